@@ -166,7 +166,9 @@ void Operation::storage_advanced(Instant now) {
   for (Receiver& receiver : receivers_) {
     const uint64_t saved = saved_[receiver.index()];
     receiver.review_saved();
-    if (!started_ || saved_[receiver.index()] == saved) continue;
+    if (!started_) continue;
+    outbox_.arrange_ack(receiver, receiver.review_limit(), now);
+    if (saved_[receiver.index()] == saved) continue;
     outbox_.arrange_ack(receiver, AckNeed::kNow, now);
     incoming_advanced(receiver, now);
   }

@@ -37,7 +37,8 @@ void Receiver::receive_open(const Open& open, int attempt, Instant now) {
 }
 
 uint64_t Receiver::limit() {
-  const uint64_t furthest = received_ + kReorderSlots;
+  const uint64_t room = request_.storage->writable(index_) / context_.slot_bytes;
+  const uint64_t furthest = std::clamp(room, received_, received_ + kReorderSlots);
   return std::clamp(map_.frontier(saved_, furthest), received_, furthest);
 }
 

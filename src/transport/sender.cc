@@ -26,6 +26,8 @@ bool Sender::transmit(Packet& packet, Instant now, Instant& paced_until) {
     return false;
   }
   if (paths_ != nullptr && !paths_->is_reachable()) return false;
+  const Piece piece = map_.piece(slot);
+  if (!request_.storage->prepare_read(piece.range, piece.at, piece.length)) return false;
 
   if (!std::exchange(is_sending_, true) && windows_.last_hop().is_idle()) {
     windows_.last_hop().start_among(contenders_, context_.random, now);
@@ -50,7 +52,6 @@ bool Sender::transmit(Packet& packet, Instant now, Instant& paced_until) {
   if (!repeat) moved_at_ = now;
   const SpineId spine =
       paths_ != nullptr ? paths_->choose_for_data(peer(), context_.start) : kNoSpine;
-  const Piece piece = map_.piece(slot);
   context_.steering.paths().address(packet, peer(), spine);
   packet.attempt = scoreboard_.record_send(slot, spine, now);
   packet.wants_ack = repeat.has_value() || windows_.last_hop().is_small();
@@ -88,6 +89,7 @@ bool Sender::receive(const Ack& ack, Instant now) {
   if (is_sending_ && !ack.receipts.empty()) windows_.last_hop().follow_contenders(contenders_);
   limit_ = std::max(limit_, ack.limit);
   received_ = std::max(received_, ack.received);
+  request_.storage->delivered(index_, received_ * context_.slot_bytes);
 
   scoreboard_.apply(ack);
   const bool has_delivered = scoreboard_.in_flight() < in_flight;

@@ -29,6 +29,22 @@ class Storage {
   // that a restart goes on from. Memory saves at once. A file lags until it has been synced, and
   // its owner then calls Transport::storage_advanced.
   virtual uint64_t saved(int stream) const = 0;
+
+  // The rest is for a storage that is slower than the link, and holds only a stretch in memory.
+
+  // Whether read() can give these bytes without waiting. If not, the storage fetches them, and the
+  // sender asks again whenever the link is offered.
+  virtual bool prepare_read(const Range& /*range*/, uint64_t /*at*/, int /*length*/) {
+    return true;
+  }
+
+  // Outgoing stream number `stream` has arrived up to `offset`, so nothing before that will be read
+  // again, unless the receiver restarts.
+  virtual void delivered(int /*stream*/, uint64_t /*offset*/) {}
+
+  // The offset up to which an incoming stream has room. Its sender is granted no more. When this
+  // grows, the owner calls Transport::storage_advanced.
+  virtual uint64_t writable(int /*stream*/) const { return UINT64_MAX; }
 };
 
 }  // namespace weft
