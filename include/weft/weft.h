@@ -199,7 +199,10 @@ WEFT_API weft_status weft_receive(weft_group* group, void* output, size_t count,
 
 /* Sends the file at `path` to `to_host`, where it appears as `name` in the directory for received
  * files. Succeeds only once it is there whole, checked and synced. The daemons carry on if this
- * process ends, and across their own restarts.
+ * process ends, and once the receiver has answered, across their own restarts.
+ *
+ * Of sends to one name, the one that reaches the receiver last wins. An earlier one, such as one
+ * that failed and is resumed, never replaces its file, and ends with WEFT_ABORTED instead.
  *
  * `identity` is any text of up to 128 bytes that names this transfer among those from this host.
  * Sending again under the same identity resumes or confirms the transfer, and never delivers twice.
@@ -211,7 +214,8 @@ WEFT_API weft_status weft_send_file(weft_client* client, const char* identity, i
 typedef enum weft_file_state {
   WEFT_FILE_UNKNOWN = 0, /* The receiver has no record of it. */
   WEFT_FILE_PARTIAL = 1, /* Begun, and not whole: under way, or to be resumed by sending again. */
-  WEFT_FILE_SAVED = 2
+  WEFT_FILE_SAVED = 2,
+  WEFT_FILE_CANCELLED = 3 /* Never to be saved: it was cancelled, or a later file took its name. */
 } weft_file_state;
 
 typedef struct weft_file_outcome {
@@ -224,6 +228,13 @@ typedef struct weft_file_outcome {
  * progress of one that is under way. */
 WEFT_API weft_status weft_ask_file(weft_client* client, const char* identity, int to_host,
                                    double timeout_seconds, weft_file_outcome* outcome);
+
+/* Cancels a transfer from this host, whichever process began it, and even if it has failed or has
+ * not begun. After WEFT_OK the state is WEFT_FILE_CANCELLED: the file has not appeared and never
+ * will, and sends under this identity end with WEFT_ABORTED. Or it is WEFT_FILE_SAVED: too late.
+ * After an error the file may still appear; call again. */
+WEFT_API weft_status weft_cancel_file(weft_client* client, const char* identity, int to_host,
+                                      double timeout_seconds, weft_file_outcome* outcome);
 
 #ifdef __cplusplus
 }

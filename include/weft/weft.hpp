@@ -197,6 +197,13 @@ class Client {
     return outcome;
   }
 
+  // The state is WEFT_FILE_CANCELLED, or WEFT_FILE_SAVED if it was too late.
+  weft_file_outcome cancel_file(const std::string& identity, int to_host, double timeout_seconds = 0) {
+    weft_file_outcome outcome;
+    check(weft_cancel_file(get(), identity.c_str(), to_host, timeout_seconds, &outcome));
+    return outcome;
+  }
+
  private:
   std::unique_ptr<weft_client, void (*)(weft_client*)> handle_{nullptr, weft_disconnect};
 };

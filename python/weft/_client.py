@@ -18,7 +18,7 @@ from ._group import Group
 from ._library import GROUP_ID_BYTES, RawFileOutcome, call, create, library, number, numbers, text
 from ._request import Request, check_process
 
-FileState = Literal["unknown", "partial", "saved"]
+FileState = Literal["unknown", "partial", "saved", "cancelled"]
 
 
 @dataclasses.dataclass(frozen=True)
@@ -120,9 +120,19 @@ class Client:
 
     def ask_file(self, identity: str, to_host: int, *, timeout: float = 10) -> FileOutcome:
         """Asks what became of a transfer from this host, whichever process began it."""
+        return self._outcome_of("weft_ask_file", identity, to_host, timeout)
+
+    def cancel_file(self, identity: str, to_host: int, *, timeout: float = 10) -> FileOutcome:
+        """Cancels a transfer from this host, whichever process began it.
+
+        The state is "cancelled" if the file will never appear, and "saved" if it was too late.
+        """
+        return self._outcome_of("weft_cancel_file", identity, to_host, timeout)
+
+    def _outcome_of(self, function: str, identity: str, to_host: int, timeout: float) -> FileOutcome:
         outcome = RawFileOutcome()
         arguments = text(identity.encode()), number(to_host), float(timeout)
-        call("weft_ask_file", self._open(), *arguments, ctypes.byref(outcome))
+        call(function, self._open(), *arguments, ctypes.byref(outcome))
         state = get_args(FileState)[outcome.state]
         return FileOutcome(state, outcome.bytes_saved, outcome.bytes_in_all)
 

@@ -37,9 +37,14 @@ class DiskTask {
 using SyncTask = std::unique_ptr<DiskTask<std::monostate>>;
 using DigestTask = std::unique_ptr<DiskTask<Digest>>;
 
+// By the clock that a disk stamps its files with. It goes on across restarts, but may be set wrong.
+using CalendarTime = std::chrono::sys_time<std::chrono::nanoseconds>;
+
 struct FileFacts {
   uint64_t size = 0;
-  uint64_t version = 0;  // Differs if the file was replaced or changed. Never 0.
+  uint64_t version = 0;   // Differs if the file was replaced or changed. Never 0.
+  uint64_t inode = 0;     // No two files that exist at once share it. A rename keeps it.
+  CalendarTime modified;  // When its bytes last changed.
 };
 
 // An open file, which must not outlive its disk.
@@ -71,11 +76,19 @@ class Disk {
   // For reading and writing. Makes an empty file if there is none.
   virtual Result<std::unique_ptr<File>> open(const std::string& name) = 0;
 
+  // Fails if there is no such file.
+  virtual Result<std::unique_ptr<File>> open_to_read(const std::string& name) = 0;
+
   // An application's file anywhere on the machine, for reading only.
   virtual Result<std::unique_ptr<File>> open_source(const std::string& path) = 0;
 
   // An error means that the disk cannot tell.
   virtual Result<bool> exists(const std::string& name) = 0;
+
+  // Nothing unless a regular file has that name.
+  virtual Result<std::optional<FileFacts>> look_up(const std::string& name) = 0;
+
+  virtual CalendarTime calendar_time(Instant now) = 0;
 
   // Replaces any file called `to`.
   virtual Status rename(const std::string& from, const std::string& to) = 0;

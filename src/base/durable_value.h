@@ -34,8 +34,9 @@ class DurableValue {
 
   Status erase();
 
+  std::string file_name(int slot) const;  // Of slot 0 or 1.
+
  private:
-  std::string file_name(int slot) const;
   Status write_spare(const std::string& value);
 
   Disk& disk_;

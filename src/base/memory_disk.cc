@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <utility>
 
 namespace weft {
@@ -79,7 +80,7 @@ class MemoryDisk::OpenFile final : public File {
     return {};
   }
 
-  Result<FileFacts> facts() override { return FileFacts{inode_->visible.size(), inode_->version}; }
+  Result<FileFacts> facts() override { return inode_->facts(); }
 
   DigestTask digest(Instant now) override {
     const Duration time = disk_.timing_.digest.time_for(inode_->visible.size());
@@ -89,6 +90,7 @@ class MemoryDisk::OpenFile final : public File {
  private:
   void note(Change change) {
     inode_->version = ++disk_.last_version_;
+    inode_->modified = disk_.calendar_ += 1ns;
     disk_.unsynced_.push(std::move(change));
   }
 
@@ -99,9 +101,14 @@ class MemoryDisk::OpenFile final : public File {
 Result<std::unique_ptr<File>> MemoryDisk::open(const std::string& name) {
   if (!is_contained_name(name)) return stray_name(name);
   if (!visible_.contains(name)) {
-    move_visibly(std::make_shared<Inode>(Inode{.version = ++last_version_}), "", name);
+    move_visibly(std::make_shared<Inode>(Inode{.version = ++last_version_, .modified = calendar_}),
+                 "", name);
   }
   return std::unique_ptr<File>(std::make_unique<OpenFile>(*this, visible_[name]));
+}
+
+Result<std::unique_ptr<File>> MemoryDisk::open_to_read(const std::string& name) {
+  return visible_.contains(name) ? open(name) : no_such_file(name);
 }
 
 Result<std::unique_ptr<File>> MemoryDisk::open_source(const std::string& path) {
@@ -111,6 +118,17 @@ Result<std::unique_ptr<File>> MemoryDisk::open_source(const std::string& path) {
 
 Result<bool> MemoryDisk::exists(const std::string& name) {
   return visible_.contains(name);
+}
+
+Result<std::optional<FileFacts>> MemoryDisk::look_up(const std::string& name) {
+  const auto entry = visible_.find(name);
+  return entry == visible_.end() ? std::nullopt : std::optional(entry->second->facts());
+}
+
+CalendarTime MemoryDisk::calendar_time(Instant now) {
+  const CalendarTime told(std::chrono::floor<std::chrono::nanoseconds>(now.time_since_epoch()));
+  calendar_ = std::max(calendar_, told);
+  return calendar_;
 }
 
 Status MemoryDisk::rename(const std::string& from, const std::string& to) {
@@ -137,6 +155,7 @@ Result<std::vector<std::string>> MemoryDisk::list(const std::string& folder) {
 }
 
 SyncTask MemoryDisk::sync(Instant now) {
+  calendar_time(now);
   return std::make_unique<Sync>(*this, now + timing_.sync);
 }
 
@@ -183,7 +202,10 @@ void MemoryDisk::restore(const Snapshot& snapshot) {
   unsynced_.clear();
   visible_.clear();
   for (const auto& [name, contents] : snapshot) {
-    visible_[name] = std::make_shared<Inode>(Inode{contents, contents, ++last_version_});
+    visible_[name] = std::make_shared<Inode>(Inode{.visible = contents,
+                                                   .durable = contents,
+                                                   .version = ++last_version_,
+                                                   .modified = calendar_});
   }
   durable_ = visible_;
 }

@@ -29,8 +29,11 @@ class MemoryDisk final : public Disk {
   explicit MemoryDisk(Timing timing) : timing_(timing) {}
 
   Result<std::unique_ptr<File>> open(const std::string& name) override;
+  Result<std::unique_ptr<File>> open_to_read(const std::string& name) override;
   Result<std::unique_ptr<File>> open_source(const std::string& path) override;
   Result<bool> exists(const std::string& name) override;
+  Result<std::optional<FileFacts>> look_up(const std::string& name) override;
+  CalendarTime calendar_time(Instant now) override;
   Status rename(const std::string& from, const std::string& to) override;
   Status remove(const std::string& name) override;
   Result<std::vector<std::string>> list(const std::string& folder) override;
@@ -61,6 +64,10 @@ class MemoryDisk final : public Disk {
     Contents visible;
     Contents durable;
     uint64_t version = 0;
+    uint64_t number = version;
+    CalendarTime modified;
+
+    FileFacts facts() const { return {visible.size(), version, number, modified}; }
   };
   using Names = std::map<std::string, std::shared_ptr<Inode>>;
 
@@ -82,6 +89,7 @@ class MemoryDisk final : public Disk {
   Timing timing_;
   uint64_t capacity_ = std::numeric_limits<uint64_t>::max();
   uint64_t last_version_ = 0;
+  CalendarTime calendar_;  // The latest time that the disk was told, and a tick for each change.
   Names visible_;
   Names durable_;
   Names sources_;

@@ -29,6 +29,7 @@ struct SendOptions {
   std::string identity;
   std::string timeout = "10s";
   bool ask = false;
+  bool cancel = false;
 };
 
 // The options, once they are known to make sense.
@@ -69,6 +70,7 @@ Result<weft_file_outcome> ask(const Errand& errand, double timeout_seconds) {
 
 std::string describe(const weft_file_outcome& outcome) {
   if (outcome.state == WEFT_FILE_UNKNOWN) return "hashing the file, before offering it";
+  if (outcome.state == WEFT_FILE_CANCELLED) return "it will never be saved";
   return fmt::format("{} of {} on the receiver's disk", rounded_bytes(outcome.bytes_saved),
                      rounded_bytes(outcome.bytes_in_all));
 }
@@ -80,9 +82,26 @@ ExitStatus report_outcome(const Errand& errand) {
     fmt::print("unknown: host{} has no record of it\n", errand.to);
     return kFailed;
   }
+  if (outcome->state == WEFT_FILE_CANCELLED) {
+    fmt::print("cancelled, or overtaken by a newer file: {}\n", describe(*outcome));
+    return kFailed;
+  }
   const bool is_saved = outcome->state == WEFT_FILE_SAVED;
   fmt::print("{}: {}\n", is_saved ? "saved" : "partial", describe(*outcome));
   return is_saved ? kSucceeded : kFailed;
+}
+
+ExitStatus cancel(const Errand& errand) {
+  weft_file_outcome outcome{};
+  const weft_status status = weft_cancel_file(errand.client.get(), errand.identity.c_str(),
+                                              errand.to, errand.timeout_seconds, &outcome);
+  if (status != WEFT_OK) return report(status_of(status).error());
+  if (outcome.state == WEFT_FILE_SAVED) {
+    fmt::print("too late: host{} has saved it already\n", errand.to);
+    return kFailed;
+  }
+  fmt::print("cancelled: host{} has not saved it, and never will\n", errand.to);
+  return kSucceeded;
 }
 
 weft_status wait_showing_progress(const Errand& errand, weft_request* request) {
@@ -106,12 +125,14 @@ weft_status wait_showing_progress(const Errand& errand, weft_request* request) {
 }
 
 ExitStatus send(const SendOptions& options) {
-  if (options.file.empty() && !options.ask) {
-    return report({ErrorCode::kInvalid, "name the file to send, or give --ask and --id"});
+  if (options.file.empty() && !options.ask && !options.cancel) {
+    return report(
+        {ErrorCode::kInvalid, "name the file to send, or give --id with --ask or --cancel"});
   }
   const Result<Errand> errand = prepare(options);
   if (!errand) return report(errand.error());
   if (options.ask) return report_outcome(*errand);
+  if (options.cancel) return cancel(*errand);
 
   const std::filesystem::path file = options.file;
   const std::string name = options.name.empty() ? file.filename().string() : options.name;
@@ -140,9 +161,13 @@ Action declare(CLI::App& command) {
   command.add_option("--as", options->name, "Its name there; by default, its name here");
   CLI::Option* identity = command.add_option(
       "--id", options->identity, "Names the transfer. Sending again with it never delivers twice");
-  command.add_flag("--ask", options->ask, "Send nothing; ask what became of the transfer --id")
+  CLI::Option* asking =
+      command.add_flag("--ask", options->ask, "Send nothing; ask what became of the transfer --id")
+          ->needs(identity)
+          ->excludes(file);
+  command.add_flag("--cancel", options->cancel, "Cancel the transfer --id, unless it is saved")
       ->needs(identity)
-      ->excludes(file);
+      ->excludes(file, asking);
   command.add_option("--timeout", options->timeout, "Give up after this long without progress")
       ->capture_default_str();
   declare_fabric_option(command, options->fabric);

@@ -150,6 +150,21 @@ Result<FileOrder> make_file_order(const Client& client, const char* identity, in
                    .timeout_ms = static_cast<uint32_t>(*timeout / 1ms)};
 }
 
+Status ask_about_file(Client& client, MessageKind kind, const char* identity, int receiver,
+                      double timeout_seconds, weft_file_outcome* outcome) {
+  if (outcome == nullptr) return invalid("the file's outcome needs somewhere to be put");
+  Result<FileOrder> order = make_file_order(client, identity, receiver, timeout_seconds);
+  if (!order) return order.error();
+  order->kind = kind;
+  const Result<Operation*> question = client.order_file(*order, "", Descriptor());
+  if (!question) return question.error();
+  client.wait(**question, kNever);
+  const Slot& slot = client.slot_of(**question);
+  *outcome = {static_cast<weft_file_state>(slot.file_state), slot.file_bytes_saved,
+              slot.file_bytes_in_all};
+  return client.release(**question);
+}
+
 }  // namespace
 
 const char* weft_last_error() {
@@ -398,16 +413,15 @@ weft_status weft_send_file(weft_client* owner, const char* identity, int to_host
 
 weft_status weft_ask_file(weft_client* owner, const char* identity, int to_host,
                           double timeout_seconds, weft_file_outcome* outcome) {
-  return with_client(client_of(owner), [&](Client& client) -> Status {
-    if (outcome == nullptr) return invalid("weft_ask_file needs somewhere to put the outcome");
-    const Result<FileOrder> order = make_file_order(client, identity, to_host, timeout_seconds);
-    if (!order) return order.error();
-    const Result<Operation*> question = client.order_file(*order, "", Descriptor());
-    if (!question) return question.error();
-    client.wait(**question, kNever);
-    const Slot& slot = client.slot_of(**question);
-    *outcome = {static_cast<weft_file_state>(slot.file_state), slot.file_bytes_saved,
-                slot.file_bytes_in_all};
-    return client.release(**question);
+  return with_client(client_of(owner), [&](Client& client) {
+    return ask_about_file(client, MessageKind::kFile, identity, to_host, timeout_seconds, outcome);
+  });
+}
+
+weft_status weft_cancel_file(weft_client* owner, const char* identity, int to_host,
+                             double timeout_seconds, weft_file_outcome* outcome) {
+  return with_client(client_of(owner), [&](Client& client) {
+    return ask_about_file(client, MessageKind::kCancelFile, identity, to_host, timeout_seconds,
+                          outcome);
   });
 }

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "transport/transport.h"
 
@@ -49,8 +50,7 @@ void Conversation::hurry(Instant now) {
   next_offer_ = now;
 }
 
-Status Conversation::offer_if_due(const files::Manifest* manifest, Instant now) {
-  if (now < next_offer_) return {};
+Status Conversation::offer(files::Offer content, Instant now) {
   // A receiver that has answered is there, whatever an old disk says about the members.
   const Transport& transport = context_.transport;
   if (transport.is_ready() && !transport.is_member(receiver_) && last_answered_ == 0) {
@@ -58,14 +58,13 @@ Status Conversation::offer_if_due(const files::Manifest* manifest, Instant now) 
   }
 
   files::Datagram datagram;
-  files::Offer& offer = *datagram.mutable_offer();
+  files::Offer& offer = *datagram.mutable_offer() = std::move(content);
   offer.set_id(id_);
   offer.mutable_nonce()->set_session(session_);
   offer.mutable_nonce()->set_serial(++last_offered_);
   offer.set_is_repeat(last_offered_ > last_answered_ + 2);
   offer.set_cookie(cookie_);
   offer.set_timeout_ticks(timeout_.count());
-  if (manifest != nullptr) *offer.mutable_manifest() = *manifest;
   if (transport.is_ready()) send_datagram(context_, receiver_, datagram, offer.is_repeat(), now);
 
   next_offer_ = now + gap_;

@@ -28,8 +28,11 @@ class Conversation {
   // Offers now, and often for a while, because something is about to change.
   void hurry(Instant now);
 
-  // `manifest` is null for a mere question. Fails if the receiver is not a member of the fabric.
-  Status offer_if_due(const files::Manifest* manifest, Instant now);
+  // Makes no offer until the next hurry().
+  void pause() { next_offer_ = kNever; }
+
+  // `content` is empty for a mere question. Fails if the receiver is not a member of the fabric.
+  Status offer(files::Offer content, Instant now);
   Instant next_offer() const { return next_offer_; }
 
   // Whether the answer is fresh and says something about the transfer.
@@ -53,7 +56,7 @@ class Conversation {
   Instant next_offer_ = kNever;
 };
 
-// The error in an answer whose state is FAILED.
+// The error in an answer whose state is FAILED or CANCELLED.
 Error error_in(const files::Answer& answer);
 
 }  // namespace weft

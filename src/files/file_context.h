@@ -20,6 +20,8 @@ struct FileContext {
   Random random;
   uint64_t cookie = random.next() | 1;  // Of this life.
 
+  uint64_t turns_issued = 0;
+
   // Set by a storage, which is called from inside the transport and so cannot act at once.
   bool needs_advancing = false;
 };

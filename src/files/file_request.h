@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <string>
 
 #include "base/result.h"
@@ -29,6 +30,13 @@ struct FileRequest {
 
   std::string name;        // Inside kReceivedFolder. It may have folders of its own.
   Duration timeout = 10s;  // Without progress.
+
+  // With no source: asks the receiver never to save `id`, and then what became of it.
+  bool cancels = false;
+
+  // Whether the application has been told that this request failed, as its library does when the
+  // daemon stalls. Such a request must not take a turn, which would put it after later sends.
+  std::function<bool()> was_given_up;
 };
 
 enum class FilePhase : uint8_t {
@@ -38,6 +46,7 @@ enum class FilePhase : uint8_t {
   kSending,
   kChecking,
   kSaved,
+  kCancelled,  // By its sender, or because a later file took its name. It will never be saved.
 };
 
 struct FileProgress {
@@ -54,6 +63,7 @@ struct FileCompletion {
   Status status;
   bool was_question = false;
   FileProgress progress;
+  bool was_cancellation = false;  // Which is a kind of question.
 };
 
 }  // namespace weft

@@ -8,6 +8,7 @@
 #include "files/incoming_file.h"
 #include "files/outgoing_file.h"
 #include "files/question.h"
+#include "files/turns.h"
 
 namespace weft {
 namespace {
@@ -21,6 +22,7 @@ bool is_valid_timeout(Duration timeout) {
 
 bool is_valid(const files::Offer& offer) {
   return is_valid_timeout(Duration(offer.timeout_ticks())) &&
+         (offer.turn_wanted_for().empty() || check_file_name(offer.turn_wanted_for())) &&
          (!offer.has_manifest() ||
           (check_file_name(offer.manifest().name()) && offer.manifest().size() <= kLargestFile));
 }
@@ -41,7 +43,10 @@ Error identity_in_use() {
 
 FileService::FileService(const Settings& settings, HostId self, uint64_t seed, Transport& transport,
                          Disk& disk, Instant now)
-    : context_{settings, self, transport, disk, Random(seed)}, now_(now) {
+    : context_{settings, self, transport, disk, Random(seed)},
+      collector_(
+          disk, [this](TransferKey key) { return incoming_.contains(key); }, now),
+      now_(now) {
   // If the journals cannot be read, applications can still send again, and will be told why not.
   const Result<std::vector<std::string>> journals = disk.list(kSendingFolder);
   if (!journals) return;
@@ -58,10 +63,11 @@ FileService::~FileService() = default;
 Status FileService::send(const FileRequest& request, Instant now) {
   if (Status valid = check(request); !valid) return valid;
   if (request.source.empty()) {
-    std::unique_ptr<Question>& question = questions_[request.id];
+    const QuestionKey key{request.id, request.cancels};
+    std::unique_ptr<Question>& question = questions_[key];
     if (!question) question = std::make_unique<Question>(context_, request, now);
     if (question->receiver() != request.receiver) return identity_in_use();
-    if (advance_sender(*question, now)) questions_.erase(request.id);
+    if (advance_question(*question, now)) questions_.erase(key);
   } else {
     std::unique_ptr<OutgoingFile>& file = outgoing_[request.id];
     if (!file) file = std::make_unique<OutgoingFile>(context_, request, now);
@@ -101,14 +107,29 @@ void FileService::advance(Instant now) {
   now_ = now;
   context_.needs_advancing = false;
   deadline_ = kNever;
-  const auto has_ended = [&](const auto& entry) { return advance_sender(*entry.second, now); };
-  std::erase_if(outgoing_, has_ended);
-  std::erase_if(questions_, has_ended);
+  std::erase_if(outgoing_, [&](const auto& entry) { return advance_sender(*entry.second, now); });
+  std::erase_if(questions_,
+                [&](const auto& entry) { return advance_question(*entry.second, now); });
   std::erase_if(incoming_, [now](const auto& entry) { return entry.second->is_over(now); });
   for (const auto& [key, file] : incoming_) {
     file->advance(now);
     deadline_ = std::min(deadline_, file->deadline());
   }
+  collector_.advance(now);
+}
+
+// A cancellation that gets no answer still stops the sending. One that comes too late leaves the
+// transfer to hear for itself that it has succeeded.
+bool FileService::advance_question(Question& question, Instant now) {
+  if (!advance_sender(question, now)) return false;
+  const FileCompletion& answer = *question.completion();
+  if (!answer.was_cancellation || answer.progress.phase == FilePhase::kSaved) return true;
+  const auto file = outgoing_.find(answer.id);
+  if (file == outgoing_.end() || file->second->receiver() != question.receiver()) return true;
+  file->second->abandon(now);
+  completions_.push(*file->second->completion());
+  outgoing_.erase(file);
+  return true;
 }
 
 // Returns whether it has ended, and its completion has been queued.
@@ -134,8 +155,9 @@ Status FileService::check(const FileRequest& request) const {
     return Error{ErrorCode::kInvalid, "the timeout must be more than 0 and at most a year"};
   }
   const bool is_question = request.source.empty();
-  const size_t others = is_question ? questions_.size() - questions_.count(request.id)
-                                    : outgoing_.size() - outgoing_.count(request.id);
+  const size_t others = is_question
+                            ? questions_.size() - questions_.count({request.id, request.cancels})
+                            : outgoing_.size() - outgoing_.count(request.id);
   if (others >= kMostTransfers) {
     return Error{ErrorCode::kUnavailable,
                  fmt::format("host{} is busy with {} files already; wait for one to finish",
@@ -148,6 +170,12 @@ void FileService::receive_offer(HostId from, const files::Offer& offer, Instant 
   if (!is_valid(offer)) return;
   if (offer.cookie() != context_.cookie) {
     return answer_offer(context_, from, offer, bare_answer(files::Answer::STALE_COOKIE), now);
+  }
+  if (!offer.turn_wanted_for().empty()) {
+    files::Answer answer = bare_answer(files::Answer::TURN);
+    *answer.mutable_turn() = issue_turn(context_.disk, offer.turn_wanted_for(), context_.cookie,
+                                        ++context_.turns_issued);
+    return answer_offer(context_, from, offer, std::move(answer), now);
   }
   if (incoming_.size() >= kMostTransfers && !incoming_.contains({from, offer.id()})) {
     return answer_offer(context_, from, offer, bare_answer(files::Answer::BUSY), now);
@@ -163,14 +191,16 @@ void FileService::receive_offer(HostId from, const files::Offer& offer, Instant 
 
 // Only its own transfer is advanced: there may be a thousand, each hearing many answers a second.
 void FileService::receive_answer(HostId from, const files::Answer& answer, Instant now) {
-  const auto tell = [&](auto& ends) {
-    const auto found = ends.find(answer.id());
-    if (found == ends.end()) return;
-    found->second->hear(from, answer, now);
-    if (advance_sender(*found->second, now)) ends.erase(found);
-  };
-  tell(outgoing_);
-  tell(questions_);
+  if (const auto file = outgoing_.find(answer.id()); file != outgoing_.end()) {
+    file->second->hear(from, answer, now);
+    if (advance_sender(*file->second, now)) outgoing_.erase(file);
+  }
+  for (const bool cancels : {false, true}) {
+    const auto question = questions_.find({answer.id(), cancels});
+    if (question == questions_.end()) continue;
+    question->second->hear(from, answer, now);
+    if (advance_question(*question->second, now)) questions_.erase(question);
+  }
 }
 
 }  // namespace weft

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <map>
 #include <memory>
@@ -10,6 +11,7 @@
 #include "base/ring.h"
 #include "files/file_context.h"
 #include "files/file_request.h"
+#include "files/garbage_collector.h"
 
 namespace weft {
 
@@ -45,20 +47,27 @@ class FileService {
   void receive(HostId from, std::span<const std::byte> message, Instant now);
   bool claim(const Completion& completion, Instant now);  // False if it is not a file's.
   void advance(Instant now);
-  Instant deadline() const { return context_.needs_advancing ? now_ : deadline_; }
+  Instant deadline() const {
+    return context_.needs_advancing ? now_ : std::min(deadline_, collector_.deadline());
+  }
 
  private:
+  using QuestionKey = std::pair<TransferId, bool>;  // And whether it cancels.
+
   Status check(const FileRequest& request) const;
   void receive_offer(HostId from, const files::Offer& offer, Instant now);
   void receive_answer(HostId from, const files::Answer& answer, Instant now);
+
+  bool advance_question(Question& question, Instant now);
 
   template <typename End>
   bool advance_sender(End& end, Instant now);
 
   FileContext context_;
   std::map<TransferId, std::unique_ptr<OutgoingFile>> outgoing_;
-  std::map<TransferId, std::unique_ptr<Question>> questions_;
-  std::map<std::pair<HostId, TransferId>, std::unique_ptr<IncomingFile>> incoming_;
+  std::map<QuestionKey, std::unique_ptr<Question>> questions_;
+  std::map<TransferKey, std::unique_ptr<IncomingFile>> incoming_;
+  GarbageCollector collector_;
   Ring<FileCompletion> completions_;
   Instant now_;
   Instant deadline_ = kNever;

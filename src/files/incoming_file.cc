@@ -11,24 +11,35 @@ namespace weft {
 namespace {
 
 using Stage = PartialFile::Stage;
+using Journal = files::ReceiverJournal;
 
 constexpr size_t kLongestErrorMessage = 600;
-
-bool operator==(const files::Manifest& one, const files::Manifest& other) {
-  return one.name() == other.name() && one.size() == other.size() &&
-         one.digest_low() == other.digest_low() && one.digest_high() == other.digest_high();
-}
-
-files::Answer::State state_at(Stage stage) {
-  if (stage == Stage::kUnknown) return files::Answer::UNKNOWN;
-  return stage == Stage::kSaved ? files::Answer::SAVED : files::Answer::RECEIVING;
-}
 
 files::Answer failure(ErrorCode code, const std::string& message) {
   files::Answer answer;
   answer.set_state(files::Answer::FAILED);
   answer.set_error_code(static_cast<uint32_t>(code));
   answer.set_error_message(message.substr(0, kLongestErrorMessage));
+  return answer;
+}
+
+// For any outcome but SAVED.
+files::Answer explain(Journal::Outcome outcome, HostId self) {
+  if (outcome == Journal::IN_DOUBT) {
+    return failure(ErrorCode::kStorage,
+                   fmt::format("host{} was interrupted as it gave the file its name, and the file "
+                               "is gone: it may or may not have been delivered; if it is still "
+                               "wanted, send it under a new identity",
+                               self));
+  }
+  const char* const reason = outcome == Journal::CANCELLED
+                                 ? "the transfer was cancelled"
+                                 : "a newer file has taken its name since it was first sent";
+  files::Answer answer = failure(
+      ErrorCode::kAborted, fmt::format("host{} will never save the file, because {}; if it is "
+                                       "still wanted, send it under a new identity",
+                                       self, reason));
+  answer.set_state(files::Answer::CANCELLED);
   return answer;
 }
 
@@ -47,7 +58,7 @@ void answer_offer(FileContext& context, HostId sender, const files::Offer& offer
 IncomingFile::IncomingFile(FileContext& context, HostId sender, TransferId id, Instant now)
     : context_(context),
       sender_(sender),
-      file_(context, sender, id),
+      file_(context, {sender, id}),
       status_(file_.recall(now)),
       last_offer_(now),
       stream_(context, FileStream::End::kReceiver, sender, file_) {}
@@ -55,20 +66,21 @@ IncomingFile::IncomingFile(FileContext& context, HostId sender, TransferId id, I
 void IncomingFile::hear(const files::Offer& offer, Instant now) {
   const bool is_same_session = offer.nonce().session() == offer_.nonce().session();
   if (is_same_session && offer.nonce().serial() <= offer_.nonce().serial()) return;
-  if (offer.has_manifest() && file_.stage() != Stage::kUnknown &&
-      !(offer.manifest() == file_.manifest())) {
+  if (offer.has_manifest() && file_.is_other_than(offer.manifest())) {
     const std::string message = fmt::format(
-        "host{} knows this identity as that of another file, {} of {} bytes; send "
+        "host{} knows this identity as that of another file, of {} bytes; send "
         "this one under a new identity",
-        context_.self, file_.manifest().name(), file_.manifest().size());
+        context_.self, file_.manifest().size());
     return answer_offer(context_, sender_, offer, failure(ErrorCode::kMismatch, message), now);
   }
   offer_ = offer;
   last_offer_ = now;
   owes_answer_ = true;
+  if (offer.cancels()) file_.cancel();
   if (!offer.has_manifest()) return;
   timeout_ = Duration(offer.timeout_ticks());
-  if (status_ && file_.stage() == Stage::kUnknown) status_ = file_.begin(offer.manifest(), now);
+  if (status_ && file_.stage() == Stage::kUnknown)
+    status_ = file_.begin(offer.manifest(), offer.turn(), now);
 }
 
 // After a success the transport's completion record must stay, to repeat the last acknowledgement.
@@ -97,9 +109,9 @@ bool IncomingFile::has_failed_other_than(const files::Offer& offer) const {
 
 // A question gets one answer, and that must not be "checking" for a file that was saved long ago.
 bool IncomingFile::is_about_to_know() const {
-  const bool is_publishing = file_.stage() == Stage::kSealing || file_.stage() == Stage::kRenaming;
   return status_ &&
-         (file_.stage() == Stage::kRecalling || (is_publishing && !offer_.has_manifest()));
+         (file_.stage() == Stage::kRecalling ||
+          (file_.is_settling() && (!offer_.has_manifest() || file_.has_ended_unsaved())));
 }
 
 Status IncomingFile::serve(Instant now) {
@@ -112,8 +124,9 @@ Status IncomingFile::serve(Instant now) {
     stream_.stop();
     owes_answer_ = true;
   }
+  if (file_.has_ended_unsaved()) stream_.stop();
   if (file_.bytes_saved() != saved) stream_.storage_advanced(now);
-  if (file_.stage() != stage && file_.stage() == Stage::kSaved) owes_answer_ = true;
+  if (file_.stage() != stage && file_.stage() == Stage::kConcluded) owes_answer_ = true;
 
   const uint64_t size = file_.manifest().size();
   const bool wants_bytes = file_.stage() == Stage::kFilling && file_.bytes_saved() < size;
@@ -132,7 +145,14 @@ files::Answer IncomingFile::make_answer() const {
                                context_.self, error.message));
   }
   files::Answer answer;
-  answer.set_state(state_at(file_.stage()));
+  if (file_.stage() != Stage::kConcluded) {
+    answer.set_state(file_.stage() == Stage::kUnknown ? files::Answer::UNKNOWN
+                                                      : files::Answer::RECEIVING);
+  } else if (file_.outcome() == Journal::SAVED) {
+    answer.set_state(files::Answer::SAVED);
+  } else {
+    answer = explain(file_.outcome(), context_.self);
+  }
   answer.set_group(file_.group());
   answer.set_saved(file_.bytes_saved());
   answer.set_size(file_.manifest().size());
@@ -140,8 +160,10 @@ files::Answer IncomingFile::make_answer() const {
 }
 
 Instant IncomingFile::over_at() const {
+  // To stop between the rename and its record would leave the outcome in doubt.
+  if (status_ && file_.is_settling()) return kNever;
   const Duration linger = 2 * longest_offer_gap(context_.settings);
-  const bool is_settled = !status_ || file_.stage() == Stage::kSaved;
+  const bool is_settled = !status_ || file_.stage() == Stage::kConcluded;
   return last_offer_ + (is_settled ? linger : std::max(linger, timeout_));
 }
 

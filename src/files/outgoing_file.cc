@@ -33,7 +33,9 @@ files::SenderJournal journal_of(const FileRequest& request) {
 
 OutgoingFile::OutgoingFile(FileContext& context, const FileRequest& request, Instant now)
     : OutgoingFile(context, journal_of(request),
-                   DurableValue(context.disk, journal_name(request.id)), now) {}
+                   DurableValue(context.disk, journal_name(request.id)), now) {
+  conversation_.hurry(now);
+}
 
 OutgoingFile::OutgoingFile(FileContext& context, files::SenderJournal journal, DurableValue record,
                            Instant now)
@@ -53,7 +55,7 @@ std::unique_ptr<OutgoingFile> OutgoingFile::resume(FileContext& context, Transfe
   const Result<std::optional<std::string>> loaded = record.load(now);
   if (!loaded) return nullptr;
   files::SenderJournal journal;
-  if (!*loaded || !journal.ParseFromString(**loaded) || journal.id() != id ||
+  if (!*loaded || !journal.ParseFromString(**loaded) || journal.id() != id || !journal.has_turn() ||
       !context.settings.shape.contains(NodeId::host(journal.receiver()))) {
     std::ignore = record.erase();  // If it stays, the next life finds it just as useless.
     return nullptr;
@@ -70,7 +72,14 @@ bool OutgoingFile::join(const FileRequest& request, Instant now) {
   journal_.set_timeout_ticks(request.timeout.count());
   conversation_.set_timeout(request.timeout);
   last_progress_ = last_answer_ = now;
+  if (!journal_.has_turn()) were_given_up_.push_back(request.was_given_up);
   return true;
+}
+
+void OutgoingFile::abandon(Instant now) {
+  finish(Error{ErrorCode::kAborted, fmt::format("host{} has cancelled sending {}", context_.self,
+                                                journal_.manifest().name())},
+         now);
 }
 
 void OutgoingFile::hear(HostId from, const files::Answer& answer, Instant now) {
@@ -80,13 +89,16 @@ void OutgoingFile::hear(HostId from, const files::Answer& answer, Instant now) {
   if (conversation_.last_answered() > answered_before) last_answer_ = now;
   if (answer.state() == files::Answer::BUSY) {
     last_progress_ = last_answer_;
+  } else if (answer.state() == files::Answer::TURN) {
+    if (Status taken = take_turn(answer.turn(), now); !taken) finish(taken, now);
   } else if (answer.state() == files::Answer::RECEIVING) {
     if (Status followed = follow(answer, now); !followed) finish(followed, now);
   } else if (answer.state() == files::Answer::SAVED) {
     progress_.phase = FilePhase::kSaved;
     progress_.bytes_saved = progress_.bytes_in_all;
     finish({}, now);
-  } else if (answer.state() == files::Answer::FAILED) {
+  } else if (answer.state() == files::Answer::FAILED ||
+             answer.state() == files::Answer::CANCELLED) {
     finish(error_in(answer), now);
   }
 }
@@ -117,7 +129,7 @@ Instant OutgoingFile::deadline() const {
 
 void OutgoingFile::finish(Status status, Instant now) {
   stream_.stop();
-  // Should the journal outlive this, the next life asks the receiver again, and no harm is done.
+  // Should the journal outlive this, the next life goes on in the same turn, and no harm is done.
   if (record_.erase()) context_.disk.sync(now);
   completion_ = FileCompletion{journal_.id(), std::move(status), false, progress_};
 }
@@ -142,21 +154,52 @@ Status OutgoingFile::step(Instant now) {
   }
   if (Status written = record_.advance(now); !written) return local_trouble(written.error());
 
-  // Whatever a receiver has heard of is resumed after a power cut here.
+  // Whatever a receiver has begun to save is resumed after a power cut here.
   if (progress_.phase == FilePhase::kHashing && journal_.is_hashed() && record_.is_saved()) {
     progress_.phase = FilePhase::kOffering;
     last_progress_ = last_answer_ = now;
     conversation_.hurry(now);
   }
   if (now >= give_up_at()) return explain_timeout(now);
-  return conversation_.offer_if_due(&journal_.manifest(), now);
+  return offer_if_due(now);
+}
+
+Status OutgoingFile::offer_if_due(Instant now) {
+  if (journal_.has_turn() && progress_.phase == FilePhase::kHashing) conversation_.pause();
+  if (now < conversation_.next_offer()) return {};
+  files::Offer content;
+  if (journal_.has_turn()) {
+    *content.mutable_manifest() = journal_.manifest();
+    *content.mutable_turn() = journal_.turn();
+  } else {
+    content.set_turn_wanted_for(journal_.manifest().name());
+  }
+  return conversation_.offer(std::move(content), now);
+}
+
+// The turn was issued before this moment. So if an application still waits, the turn comes before
+// that of every send that begins after the application hears of a failure.
+Status OutgoingFile::take_turn(const files::Turn& turn, Instant now) {
+  if (journal_.has_turn()) return {};
+  const auto holds = [](const std::function<bool()>& condition) {
+    return condition && condition();
+  };
+  if (std::ranges::all_of(std::exchange(were_given_up_, {}), holds)) {
+    return local_trouble({ErrorCode::kAborted, "its application has given up waiting"});
+  }
+  *journal_.mutable_turn() = turn;
+  record_.store(journal_.SerializeAsString());
+  // What remains to be waited for is this host's own disk.
+  if (std::exchange(progress_.phase, FilePhase::kHashing) != FilePhase::kHashing) {
+    last_progress_ = now;
+  }
+  return {};
 }
 
 Status OutgoingFile::hash(Instant now) {
   if (!hashing_) {
     if (Status usable = check_source(); !usable) return usable;
     hashing_ = source_->digest(now);
-    record_.store(journal_.SerializeAsString());
   }
   const std::optional<Result<Digest>> digest = hashing_->poll(now);
   if (!digest) return {};
@@ -166,7 +209,7 @@ Status OutgoingFile::hash(Instant now) {
   journal_.mutable_manifest()->set_digest_low((*digest)->low);
   journal_.mutable_manifest()->set_digest_high((*digest)->high);
   journal_.set_is_hashed(true);
-  record_.store(journal_.SerializeAsString());
+  if (journal_.has_turn()) record_.store(journal_.SerializeAsString());
   return {};
 }
 

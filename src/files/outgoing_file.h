@@ -2,6 +2,7 @@
 
 #include <memory>
 #include <optional>
+#include <vector>
 
 #include "base/durable_value.h"
 #include "files/conversation.h"
@@ -11,8 +12,10 @@ namespace weft {
 
 inline constexpr char kSendingFolder[] = "transfers/sending";
 
-// The sender's end of a transfer. It journals the request, hashes the source, and from then on
-// does as the receiver's latest answer says. It keeps no offset: the receiver's is the only one.
+// The sender's end of a transfer. It gets a turn while it hashes the source, journals both, and
+// from then on does as the receiver's latest answer says. It keeps no offset: the receiver's is the
+// only one. Nothing is journaled without a turn, so no later life takes one for a send that has
+// failed.
 class OutgoingFile final : private Storage {
  public:
   OutgoingFile(FileContext& context, const FileRequest& request, Instant now);
@@ -23,11 +26,15 @@ class OutgoingFile final : private Storage {
   // Returns false unless `request` asks for this very transfer. If it does, its time starts now.
   bool join(const FileRequest& request, Instant now);
 
+  // Ends it with an error, whatever the receiver may yet do with the bytes that it has.
+  void abandon(Instant now);
+
   void hear(HostId from, const files::Answer& answer, Instant now);
   void stream_ended(const Completion& completion, Instant now);
   void advance(Instant now);
   Instant deadline() const;
 
+  HostId receiver() const { return static_cast<HostId>(journal_.receiver()); }
   const FileProgress& progress() const { return progress_; }
   const std::optional<FileCompletion>& completion() const { return completion_; }
 
@@ -43,6 +50,8 @@ class OutgoingFile final : private Storage {
   Status step(Instant now);
   void finish(Status status, Instant now);
   Status hash(Instant now);
+  Status take_turn(const files::Turn& turn, Instant now);
+  Status offer_if_due(Instant now);
   Status follow(const files::Answer& answer, Instant now);
   Status check_source();
 
@@ -55,6 +64,7 @@ class OutgoingFile final : private Storage {
   files::SenderJournal journal_;
   DurableValue record_;
   Conversation conversation_;
+  std::vector<std::function<bool()>> were_given_up_;  // Of each request, until there is a turn.
   std::unique_ptr<File> source_;
   DigestTask hashing_;
   FileProgress progress_{.phase = FilePhase::kHashing};

@@ -6,8 +6,8 @@
 
 #include "base/durable_value.h"
 #include "files/file_context.h"
-#include "files/file_request.h"
 #include "files/messages.pb.h"
+#include "files/receiver_layout.h"
 
 namespace weft {
 
@@ -15,29 +15,37 @@ namespace weft {
 //
 //   1. Bytes are written to a file apart, and synced.
 //   2. The journal notes their offset, and is synced. Only now are they acknowledged.
-//   3. Once all are synced and their digest is right, the journal notes that, and is synced.
-//   4. The file is renamed, and that is synced. Only now is it called saved.
+//   3. Once all are synced and their digest is right, the journal notes "checked", and is synced.
+//   4. If it is still the file that was checked, it is renamed, and that is synced.
+//   5. The journal notes the outcome, and is synced. Only now is the file called saved.
 //
-// After step 3 the file apart exists if and only if the rename has not happened. So any later life
-// can redo step 4, and delivers nothing twice even if the file has been consumed since.
+// "Checked" means that the rename may have happened, so it stops a second delivery, but it proves
+// nothing. A life that finds it without an outcome goes by the bytes that it can hash: the file
+// apart if that is there, or else the file under the name. With neither, the outcome is in doubt.
 class PartialFile final : public Storage {
  public:
+  using Outcome = files::ReceiverJournal::Outcome;
+
   enum class Stage {
     kUnknown,    // There is no journal.
-    kRecalling,  // There is one, but it may not be durable yet.
+    kRecalling,  // There is one. Once it is durable, it says how to go on.
     kFilling,
     kSealing,
+    kVerifying,  // The file under the name is hashed, since an earlier life may have put it there.
     kRenaming,
-    kSaved,
+    kConcluding,
+    kConcluded,
   };
 
-  PartialFile(FileContext& context, HostId sender, TransferId id);
+  PartialFile(FileContext& context, TransferKey key);
 
-  // Reads the journal. One that is torn, or promises bytes that are not there, counts as none.
+  // Reads the journal, or the archive. A journal that is torn counts as none.
   Status recall(Instant now);
 
-  // Starts from nothing, under a new group, so that no packet meant for the old bytes is taken.
-  Status begin(const files::Manifest& manifest, Instant now);
+  Status begin(const files::Manifest& manifest, const files::Turn& turn, Instant now);
+
+  // The outcome will be CANCELLED, unless the rename has happened.
+  void cancel() { is_cancelled_ = true; }
 
   Status advance(Instant now);
   Instant deadline() const;
@@ -46,6 +54,14 @@ class PartialFile final : public Storage {
   const files::Manifest& manifest() const { return journal_.manifest(); }
   GroupId group() const { return journal_.group(); }
   uint64_t bytes_saved() const { return saved_; }
+  Outcome outcome() const { return journal_.outcome(); }
+
+  // Whether it waits for nothing but its disk before it has an outcome, or needs bytes again.
+  bool is_settling() const { return stage_ >= Stage::kSealing && stage_ < Stage::kConcluded; }
+  bool has_ended_unsaved() const;
+
+  // Whether the identity is known to stand for another file.
+  bool is_other_than(const files::Manifest& offered) const;
 
   Payload read(const Range&, uint64_t, int) override { return {}; }
   void write(const Range& range, uint64_t at, int length, const Payload& payload) override;
@@ -53,20 +69,37 @@ class PartialFile final : public Storage {
   uint64_t saved(int stream) const override;
 
  private:
+  Status resume(Instant now);
+  Status recover_checked_file(Instant now);
+  Status open_or_start_over(Instant now);
+  Status start_over(Instant now);
+
   Status fill(Instant now);
   Status sync_bytes(Instant now);
   Status check(Instant now);
+  Result<bool> is_still_apart();
+
   Status publish(Instant now);
+  Status verify(Instant now);
+  Status await_rename(Instant now);
+  Status unseal(Status failure, Instant now);
+  Status conclude(Outcome outcome, Instant now);
+  Status store_journal(Instant now);
+
+  std::optional<Result<bool>> poll_digest(Instant now);
   Instant next_sync() const;
   uint64_t size() const { return journal_.manifest().size(); }
 
   FileContext& context_;
+  TransferKey key_;
   std::string file_name_;
   DurableValue record_;
   files::ReceiverJournal journal_;
+  uint64_t manifest_hash_ = 0;
   Stage stage_ = Stage::kUnknown;
   std::unique_ptr<File> file_;
   Status writing_;
+  Status failure_;  // To be reported once the journal no longer says "checked".
 
   // Each is at least as far as the next.
   uint64_t written_ = 0;
@@ -78,7 +111,10 @@ class PartialFile final : public Storage {
   Instant last_sync_;
   DigestTask hashing_;
   bool digest_is_right_ = false;
+  FileFacts checked_;  // As hashing began.
   bool was_redone_ = false;
+  int losses_ = 0;
+  bool is_cancelled_ = false;
 };
 
 }  // namespace weft

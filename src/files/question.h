@@ -6,7 +6,7 @@
 
 namespace weft {
 
-// Asks a receiver what became of a transfer.
+// Asks a receiver what became of a transfer, perhaps after cancelling it.
 class Question {
  public:
   Question(FileContext& context, const FileRequest& request, Instant now);
@@ -23,6 +23,7 @@ class Question {
 
   TransferId id_;
   HostId receiver_;
+  bool cancels_;
   Conversation conversation_;
   Instant give_up_at_;
   std::optional<FileCompletion> completion_;

@@ -60,7 +60,11 @@ void Applications::send_file(const Task& task, Host& host, Instant now) {
                             .receiver = task.roster->host_of(1),
                             .source = source_path(task),
                             .name = file_name(task),
-                            .timeout = task.timeout};
+                            .timeout = task.timeout,
+                            .was_given_up = [this, id = task.id] {
+                              const auto found = running_.find(id);
+                              return found == running_.end() || found->second.has_ended;
+                            }};
   const Status taken = host.files().send(request, now);
   if (!taken) complete(FileCompletion{request.id, taken}, now);
 }

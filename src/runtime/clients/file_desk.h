@@ -26,6 +26,7 @@ class FileDesk {
   struct Waiter {
     Reply reply;
     bool is_question = false;
+    bool is_cancellation = false;
   };
 
   void complete(const FileCompletion& completion);

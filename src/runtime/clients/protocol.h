@@ -35,6 +35,7 @@ enum class MessageKind : uint32_t {
   kLeave,
   kFile,
   kFindCaller,
+  kCancelFile,
 };
 
 // The secret that admits to a group. The GroupId, which operators and the wire see, is its hash.
@@ -121,6 +122,7 @@ struct Leave {
 };
 
 // With the file's descriptor, sends it; without, asks what became of it. Tail: its name there.
+// With the kind kCancelFile, cancels it before asking.
 struct FileOrder {
   MessageKind kind = MessageKind::kFile;
   uint32_t slot = 0;

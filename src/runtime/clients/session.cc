@@ -42,6 +42,7 @@ bool Session::handle(Received& received, Instant now) {
     case MessageKind::kLeave:
       return leave(message, now);
     case MessageKind::kFile:
+    case MessageKind::kCancelFile:
       return order_file(received, now);
     case MessageKind::kFindCaller:
       return find_caller(message);

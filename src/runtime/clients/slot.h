@@ -35,7 +35,7 @@ class Slot {
 
   // The answers to questions.
   int32_t caller;  // A host, or -1.
-  enum class FileState : uint32_t { kUnknown, kPartial, kSaved };
+  enum class FileState : uint32_t { kUnknown, kPartial, kSaved, kCancelled };
   FileState file_state;
   uint64_t file_bytes_saved;
   uint64_t file_bytes_in_all;

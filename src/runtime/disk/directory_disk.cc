@@ -23,16 +23,21 @@ namespace {
 namespace fs = std::filesystem;
 using SharedDescriptor = std::shared_ptr<Descriptor>;
 
+FileFacts facts_in(const struct stat& facts) {
+  // Unlike the time of modification, the time of change cannot be set back.
+  const uint64_t changed = mix(facts.st_ctim.tv_sec, facts.st_ctim.tv_nsec);
+  const uint64_t version = mix(mix(facts.st_ino, facts.st_size), changed);
+  const CalendarTime modified(facts.st_mtim.tv_sec * 1s + facts.st_mtim.tv_nsec * 1ns);
+  return {static_cast<uint64_t>(facts.st_size), version | 1, facts.st_ino, modified};
+}
+
 Result<FileFacts> facts_of(int file, const std::string& name) {
   struct stat facts {};
   if (::fstat(file, &facts) != 0) return disk_error("examine", name);
   if (!S_ISREG(facts.st_mode)) {
     return Error{ErrorCode::kInvalid, fmt::format("{} is not a regular file", name)};
   }
-  // Unlike the time of modification, the time of change cannot be set back.
-  const uint64_t changed = mix(facts.st_ctim.tv_sec, facts.st_ctim.tv_nsec);
-  const uint64_t version = mix(mix(facts.st_ino, facts.st_size), changed);
-  return FileFacts{static_cast<uint64_t>(facts.st_size), version | 1};
+  return facts_in(facts);
 }
 
 // Hashes a file in turns, so that a small one never waits for a large one.
@@ -150,6 +155,19 @@ class DirectoryDisk final : public Disk {
     return std::unique_ptr<File>(std::make_unique<RealFile>(machinery_, std::move(file), name));
   }
 
+  Result<std::unique_ptr<File>> open_to_read(const std::string& name) override {
+    const Result<Entry> entry = find(name, Intent::kLook);
+    if (!entry) return entry.error();
+    if (!entry->folder) return system_error("cannot open " + name, ErrorCode::kStorage, ENOENT);
+    const int number =
+        ::openat(entry->at(), entry->name.c_str(), O_RDONLY | O_NONBLOCK | O_NOFOLLOW | O_CLOEXEC);
+    if (number < 0) return disk_error("open", name);
+    auto file = std::make_shared<Descriptor>(number);
+    if (Result<FileFacts> facts = facts_of(number, name); !facts) return facts.error();
+    machinery_.syncer.note_file(file);
+    return std::unique_ptr<File>(std::make_unique<RealFile>(machinery_, std::move(file), name));
+  }
+
   Result<std::unique_ptr<File>> open_source(const std::string& path) override {
     // Without O_NONBLOCK, a pipe put in the file's place would hang the daemon.
     const int number = ::open(path.c_str(), O_RDONLY | O_NONBLOCK | O_NOCTTY | O_CLOEXEC);
@@ -169,6 +187,19 @@ class DirectoryDisk final : public Disk {
     if (errno == ENOENT) return false;
     return disk_error("examine", name);
   }
+
+  Result<std::optional<FileFacts>> look_up(const std::string& name) override {
+    const Result<Entry> entry = find(name, Intent::kLook);
+    if (!entry) return entry.error();
+    if (!entry->folder) return std::optional<FileFacts>();
+    struct stat facts {};
+    if (::fstatat(entry->at(), entry->name.c_str(), &facts, AT_SYMLINK_NOFOLLOW) != 0) {
+      if (errno != ENOENT) return disk_error("examine", name);
+    }
+    return S_ISREG(facts.st_mode) ? std::optional(facts_in(facts)) : std::nullopt;
+  }
+
+  CalendarTime calendar_time(Instant) override { return std::chrono::system_clock::now(); }
 
   Status rename(const std::string& from, const std::string& to) override {
     const Result<Entry> source = find(from, Intent::kMake);

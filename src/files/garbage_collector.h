@@ -1,0 +1,55 @@
+#pragma once
+
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "base/disk.h"
+#include "files/receiver_layout.h"
+
+namespace weft {
+
+// Clears away what transfers leave on a receiver's disk, once it has been untouched for a day.
+//
+//   1. The record of a transfer that ended is copied to the archive. That of one that was
+//      abandoned is removed, so a retry starts from the first byte.
+//   2. The disk is synced.
+//   3. Archived records are removed, and partial files that have no record, and old notes of turns.
+//
+// No answer depends on the clock: collecting too early only costs an abandoned transfer its bytes.
+// Whatever fails is left for the next sweep.
+class GarbageCollector {
+ public:
+  static constexpr Duration kRetention = 24h;
+  static constexpr Duration kFirstSweep = 10s;
+  static constexpr Duration kSweepPeriod = 1h;
+
+  using IsInUse = std::function<bool(TransferKey)>;
+
+  GarbageCollector(Disk& disk, IsInUse is_in_use, Instant now)
+      : disk_(disk), is_in_use_(std::move(is_in_use)), next_step_(now + kFirstSweep) {}
+
+  void advance(Instant now);
+  Instant deadline() const { return sync_ ? sync_->deadline() : next_step_; }
+
+ private:
+  enum class Stage { kIdle, kRecords, kSyncing, kArchivedRecords, kPartialFiles, kTurns };
+
+  void begin_next_stage(Instant now);
+  void begin_listing(Stage stage, const char* folder);
+  void collect(const std::string& file_name);
+  void retire_record(TransferKey key, const std::string& file_name);
+  bool is_old(const std::string& path) const;
+  bool is_absent(const std::string& path) const;
+
+  Disk& disk_;
+  IsInUse is_in_use_;
+  Instant next_step_;
+  Stage stage_ = Stage::kIdle;
+  CalendarTime old_before_;
+  std::vector<std::string> to_visit_;
+  std::vector<std::string> archived_;
+  SyncTask sync_;
+};
+
+}  // namespace weft
