@@ -77,14 +77,17 @@ typedef struct weft_group_id {
 } weft_group_id;
 
 /* One rank draws an id and gives it to the others by any means. An id forms one group, once: using
- * it again is an error, even after that group has failed or been destroyed. */
+ * it again is an error, even after that group has failed or been destroyed. If a daemon's restart
+ * hides that from weft_group_create, the error comes from the first operation that meets a rank of
+ * the old group. */
 WEFT_API weft_status weft_draw_group_id(weft_client* client, weft_group_id* id);
 
 /* Joins a group as `rank` of `size`. `hosts[r]` is the weft_host() of rank r, and is the same list
  * on every rank. Does not wait for the other ranks.
  *
  * An operation fails after `timeout_seconds` without progress, be it for a rank that does not
- * arrive, a path or a daemon; 0 means 10 seconds. A group fails as a whole: once one operation has,
+ * arrive, a path or a daemon; 0 means 10 seconds. Progress counts on any host that it waits for,
+ * and in any operation that is queued before it. A group fails as a whole: once one operation has,
  * all others do, on every rank, with the same reason. Destroy it, and form another. */
 WEFT_API weft_status weft_group_create(weft_client* client, const weft_group_id* id, int rank,
                                        int size, const int* hosts, double timeout_seconds,
@@ -104,6 +107,11 @@ WEFT_API weft_status weft_find_caller(weft_client* client, const weft_group_id* 
 
 WEFT_API int weft_group_rank(const weft_group* group);
 WEFT_API int weft_group_size(const weft_group* group);
+
+/* Groups that compete for a host's link, in either direction, share it in proportion to their
+ * weights: from 1 to 256, and 16 unless set. All file transfers together have a weight of 1. It
+ * applies to the operations that are started afterwards. Give every rank the same. */
+WEFT_API weft_status weft_group_set_weight(weft_group* group, int weight);
 
 /* Fails the group on every rank with WEFT_ABORTED, quoting `reason`, which may be NULL. Requests
  * must still be waited for. */

@@ -90,6 +90,7 @@ class Group {
   weft_group* get() const { return handle_.get(); }
   int rank() const { return weft_group_rank(get()); }
   int size() const { return weft_group_size(get()); }
+  void set_weight(int weight) { check(weft_group_set_weight(get(), weight)); }
   void abort(const std::string& reason) { weft_group_abort(get(), reason.c_str()); }
 
   Group subset(const std::vector<int>& ranks) {

@@ -121,6 +121,11 @@ class Group:
             handle = create("weft_group_subset", self._open(), numbers(ranks), len(ranks))
             return Group(self._client, handle)
 
+    def set_weight(self, weight: int) -> None:
+        """Sets its share of a contended link, from 1 to 256. Groups start at 16; files have 1."""
+        with self._lock:
+            check(library().weft_group_set_weight(self._open(), weight))
+
     def abort(self, reason: str = "") -> None:
         """Fails the group on every rank with AbortedError, quoting `reason`."""
         with self._lock:

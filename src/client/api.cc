@@ -305,6 +305,16 @@ int weft_group_size(const weft_group* group) {
   return group != nullptr ? group->membership->roster.ranks() : -1;
 }
 
+weft_status weft_group_set_weight(weft_group* group, int weight) {
+  return with_client(client_of(group), [&](Client& client) -> Status {
+    if (weight < 1 || weight > kGreatestWeight) {
+      return invalid("a group's weight is from 1 to {}, not {}", kGreatestWeight, weight);
+    }
+    client.set_weight(*group->membership, weight);
+    return {};
+  });
+}
+
 void weft_group_abort(weft_group* group, const char* reason) {
   with_client(client_of(group), [&](Client& client) {
     client.abort(

@@ -192,6 +192,10 @@ Status Arena::copy_out(Extent from, void* to) const {
   return copy_all(pread, descriptor(), from, static_cast<std::byte*>(to), "output");
 }
 
+void Arena::clear(Extent extent) const {
+  std::memset(memory_->base() + extent.offset, 0, extent.bytes);
+}
+
 void Arena::copy_within(Extent from, Extent to) const {
   std::memcpy(memory_->base() + to.offset, memory_->base() + from.offset, from.bytes);
 }

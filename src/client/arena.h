@@ -35,6 +35,7 @@ class Arena {
   // For staging and workspaces. It may hold anything.
   Result<Extent> borrow(uint64_t bytes);
   void give_back(Extent extent);
+  void clear(Extent extent) const;
 
   // Through the kernel, which turns a bad pointer into an error.
   Status copy_in(Extent to, const void* from) const;

@@ -4,6 +4,7 @@
 
 #include "base/random.h"
 #include "base/ring.h"
+#include "collective/rank_records.h"
 #include "runtime/clock.h"
 
 namespace weft::clients {
@@ -85,8 +86,16 @@ Result<std::shared_ptr<Membership>> Client::join(const GroupKey& key, int rank,
       Membership{key, rank, std::move(hosts), std::move(*roster), timeout});
 
   std::unique_lock lock(mutex_);
+  const Result<Extent> peers = arena_.borrow(peer_words(membership->roster) * sizeof(uint64_t));
+  if (!peers) return peers.error();
+  arena_.clear(*peers);
+  membership->peers = *peers;
+  membership->incarnation = fresh_seed() | uint64_t{1} << 63;
   const Result<Operation*> taken = take_slot(timeout);
-  if (!taken) return taken.error();
+  if (!taken) {
+    release_if_unused(*membership);
+    return taken.error();
+  }
   Operation& operation = **taken;
   membership->number = ++members_made_;
   memberships_[membership->number] = operation.membership = membership;
@@ -98,6 +107,7 @@ Result<std::shared_ptr<Membership>> Client::join(const GroupKey& key, int rank,
   if (admitted) return membership;
   lock.lock();
   memberships_.erase(membership->number);
+  release_if_unused(*membership);
   return admitted.error();
 }
 
@@ -109,6 +119,11 @@ GroupKey Client::key_of_subset(Membership& parent, std::span<const int> ranks) {
   // Both halves go into each, so that a subset's key does not give its parent's away at a glance.
   return {mix(mix(salt, parent.key[0]), parent.key[1]),
           mix(mix(~salt, parent.key[1]), parent.key[0])};
+}
+
+void Client::set_weight(Membership& membership, Weight weight) {
+  const std::lock_guard lock(mutex_);
+  membership.weight = weight;
 }
 
 void Client::abort(Membership& membership, const Error& error) {
@@ -150,7 +165,16 @@ void Client::depart(Membership& membership) {
   send({encode(Leave{.member = membership.number})});
   departed_.emplace_back(membership.key, membership.succeeded);
   if (departed_.size() > kMostDeparted) departed_.pop_front();
-  memberships_.erase(MemberNumber{membership.number});
+  const auto kept_alive = memberships_.extract(membership.number);
+  release_if_unused(membership);
+}
+
+// The daemon may write to a rank's record of its peers until the last of its operations has ended.
+void Client::release_if_unused(Membership& membership) {
+  if (memberships_.contains(membership.number) || membership.peers.bytes == 0) return;
+  const auto uses_it = [&](const Operation& each) { return each.membership.get() == &membership; };
+  if (std::ranges::none_of(operations_, uses_it))
+    arena_.give_back(std::exchange(membership.peers, {}));
 }
 
 Result<Operation*> Client::start(const std::shared_ptr<Membership>& membership, const Call& call) {
@@ -190,7 +214,10 @@ Result<Operation*> Client::start(const std::shared_ptr<Membership>& membership, 
                       .collective = collective,
                       .input = loan.input(),
                       .output = loan.output(),
-                      .workspace = loan.workspace()};
+                      .workspace = loan.workspace(),
+                      .peers = membership->peers,
+                      .incarnation = membership->incarnation,
+                      .weight = membership->weight};
   operation.membership = membership;
   operation.sequence = sequence_of(collective, submit.number);
   operation.loan = loan;
@@ -243,10 +270,15 @@ void Client::settle(const Operation& operation) {
   if (!status) {
     if (!membership->failure) membership->failure = status.error();
   } else if (operation.sequence) {
-    membership->succeeded.add(*operation.sequence, *operation.sequence);
+    record_success(operation);
   } else {
     membership->is_admitted = true;
   }
+}
+
+void Client::record_success(const Operation& operation) {
+  SequenceSet& sequences = operation.membership->succeeded[slot_of(operation).incarnation];
+  sequences.add(*operation.sequence, *operation.sequence);
 }
 
 Result<Operation*> Client::take_slot(Duration timeout) {
@@ -270,7 +302,9 @@ Result<Operation*> Client::take_slot(Duration timeout) {
 
 void Client::free_slot(Operation& operation) {
   operation.loan.return_to(arena_);
+  const std::shared_ptr<Membership> membership = std::move(operation.membership);
   operation = {this, operation.slot};
+  if (membership != nullptr) release_if_unused(*membership);
   free_slots_.push_back(operation.slot);
 }
 

@@ -34,6 +34,7 @@ class Client {
   Result<std::shared_ptr<Membership>> join(const GroupKey& key, int rank, std::vector<HostId> hosts,
                                            Duration timeout);
   GroupKey key_of_subset(Membership& parent, std::span<const int> ranks);
+  void set_weight(Membership& membership, Weight weight);
   void abort(Membership& membership, const Error& error);
   void leave(Membership& membership);
 
@@ -64,6 +65,8 @@ class Client {
   void fail(Membership& membership, const Error& error);
   void fail_unfinished(const Membership& membership, const Error& error);
   void depart(Membership& membership);
+  void release_if_unused(Membership& membership);
+  void record_success(const Operation& operation);
   std::vector<Operation*> unfinished();
 
   // The keeper.
@@ -89,7 +92,7 @@ class Client {
   std::map<MemberNumber, std::shared_ptr<Membership>> memberships_;
 
   // The groups last left. A peer may yet ask a restarted daemon how their operations ended.
-  std::deque<std::pair<GroupKey, SequenceSet>> departed_;
+  std::deque<std::pair<GroupKey, Successes>> departed_;
 
   Descriptor doorbell_;
   bool is_stopping_ = false;

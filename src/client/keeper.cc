@@ -143,13 +143,18 @@ void Client::reintroduce() {
     if (slot_of(operation).is_concluded()) {
       settle(operation);
     } else if (slot_of(operation).succeeded != 0) {
-      operation.membership->succeeded.add(*operation.sequence, *operation.sequence);
+      record_success(operation);
       succeeded_unheard.push_back(&operation);
     }
   }
-  const auto recall = [this](const GroupKey& key, const SequenceSet& succeeded) {
-    for (const auto& [first, last] : succeeded.runs()) {
-      link_.send({encode(Recall{.key = key, .first_sequence = first, .last_sequence = last})});
+  const auto recall = [this](const GroupKey& key, const Successes& succeeded) {
+    for (const auto& [incarnation, sequences] : succeeded) {
+      for (const auto& [first, last] : sequences.runs()) {
+        link_.send({encode(Recall{.key = key,
+                                  .incarnation = incarnation,
+                                  .first_sequence = first,
+                                  .last_sequence = last})});
+      }
     }
   };
   for (const auto& [number, membership] : memberships_) {

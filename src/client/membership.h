@@ -10,6 +10,9 @@
 
 namespace weft::clients {
 
+// By the incarnation that each ran under: that of the host's ranks together, or of one in a send.
+using Successes = std::map<Incarnation, SequenceSet>;
+
 // One rank in one group: all that a restarted daemon must be told about it.
 struct Membership {
   // These never change.
@@ -19,12 +22,15 @@ struct Membership {
   Roster roster;
   Duration timeout{};
   MemberNumber number = 0;
+  Incarnation incarnation = 0;
+  Extent peers;  // Where the daemon notes the incarnations of the other ranks.
 
   // Under the client's lock.
   bool is_admitted = false;
   std::map<uint64_t, uint64_t> operations_started;  // By the first sequence of each space.
   std::map<uint64_t, uint64_t> subsets_formed;      // By the hash of their ranks.
-  SequenceSet succeeded;
+  Weight weight = kDefaultWeight;
+  Successes succeeded;
   std::optional<Error> failure;
 };
 

@@ -37,10 +37,13 @@ class Builder {
   Inlet inlet_from(HostId peer) { return {{peer, inlets_from_[peer]++}}; }
   Inlet local_work() { return inlet_from(self_); }
 
-  void add(Outlet& outlet, const Range& range) { append(schedule_.outgoing, outlet, range); }
+  // `origin` says which bytes these are, as for Stream::append. Local work needs none.
+  void add(Outlet& outlet, const Range& range, uint64_t origin) {
+    append(schedule_.outgoing, outlet, range, origin);
+  }
 
   // Returns the gate that opens as the range is written.
-  Gate add(Inlet& inlet, const Range& range);
+  Gate add(Inlet& inlet, const Range& range, uint64_t origin = 0);
 
   // Scratch is never used twice, so nothing in it can be overwritten too soon.
   Place allocate_scratch(uint64_t bytes);
@@ -48,7 +51,8 @@ class Builder {
   Schedule finish() &&;
 
  private:
-  uint64_t append(std::vector<Stream>& streams, Channel& channel, const Range& range) const;
+  uint64_t append(std::vector<Stream>& streams, Channel& channel, const Range& range,
+                  uint64_t origin) const;
 
   HostId self_;
   int slot_bytes_;

@@ -24,8 +24,9 @@ void Dataflow::hold(Extent extent, Place place, Gate gate) {
 void Dataflow::send(Outlet& outlet, const Extents& extents) {
   for (const Extent extent : extents) {
     for (const Piece& piece : pieces_of(extent)) {
-      builder_.add(
-          outlet, Range{.length = piece.extent.length, .from = piece.place, .gates = {piece.gate}});
+      builder_.add(outlet,
+                   Range{.length = piece.extent.length, .from = piece.place, .gates = {piece.gate}},
+                   piece.extent.offset);
     }
   }
 }
@@ -33,7 +34,7 @@ void Dataflow::send(Outlet& outlet, const Extents& extents) {
 void Dataflow::receive_result(Inlet& inlet, const Extents& extents) {
   for (const Extent extent : extents) {
     const Place to = output_at(extent.offset);
-    hold(extent, to, builder_.add(inlet, Range{.length = extent.length, .to = to}));
+    hold(extent, to, builder_.add(inlet, Range{.length = extent.length, .to = to}, extent.offset));
   }
 }
 
@@ -104,7 +105,8 @@ void Dataflow::cut_at(uint64_t offset) {
 
 Dataflow::Piece Dataflow::land(Inlet& inlet, Extent extent) {
   const Place place = builder_.allocate_scratch(extent.length);
-  return {extent, place, builder_.add(inlet, Range{.length = extent.length, .to = place})};
+  return {extent, place,
+          builder_.add(inlet, Range{.length = extent.length, .to = place}, extent.offset)};
 }
 
 Inlet& Dataflow::local_work_for(const Inlet& inlet) {
@@ -131,7 +133,7 @@ void Dataflow::reduce(Inlet& inlet, const Piece& first, const Piece& second, Pla
               .to = to,
               .gates = {first.gate, second.gate}};
   if (first.gate.is_open()) range.gates = {second.gate};
-  hold(first.extent, to, builder_.add(inlet, range));
+  hold(first.extent, to, builder_.add(inlet, range, first.extent.offset));
 }
 
 }  // namespace weft

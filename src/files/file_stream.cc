@@ -28,6 +28,7 @@ void FileStream::start(GroupId group, uint64_t size, Duration timeout, Instant n
                   .hosts = {context_.self},
                   .storage = &storage_,
                   .timeout = timeout,
+                  .weight = kFileWeight,
                   .known_as = OperationId{transfer, kFileSequence}};
   (end_ == End::kSender ? request.schedule.outgoing : request.schedule.incoming).push_back(stream);
   group_ = group;

@@ -96,8 +96,9 @@ void Host::abort(GroupId group, const std::vector<HostId>& hosts, const Error& e
   transport_.abort(group, hosts, error, now);
 }
 
-void Host::recall_completed(GroupId group, uint64_t first_sequence, uint64_t last_sequence) {
-  transport_.recall_completed(group, first_sequence, last_sequence);
+void Host::recall_completed(GroupId group, Incarnation incarnation, uint64_t first_sequence,
+                            uint64_t last_sequence) {
+  transport_.recall_completed(group, incarnation, first_sequence, last_sequence);
 }
 
 void Host::install(PathSet paths, Instant now) {

@@ -61,7 +61,11 @@ class Host : private Reporter {
 
   // Tells a restarted daemon that these operations of a group had succeeded here, so that it can
   // answer a peer who missed the last acknowledgement.
-  void recall_completed(GroupId group, uint64_t first_sequence, uint64_t last_sequence);
+  void recall_completed(GroupId group, Incarnation incarnation, uint64_t first_sequence,
+                        uint64_t last_sequence);
+
+  // The same for ranks that have exited: reads the last daemon's log, and goes on with it.
+  void keep_successes_in(SuccessLog log) { transport_.keep_successes_in(log); }
 
   const Outcomes& outcomes() const { return transport_.outcomes(); }
 

@@ -1,3 +1,5 @@
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "node/host.h"
@@ -6,6 +8,7 @@
 #include "runtime/directory_disk.h"
 #include "runtime/node_process.h"
 #include "runtime/replay_limit.h"
+#include "runtime/success_file.h"
 
 namespace weft {
 namespace {
@@ -33,6 +36,13 @@ class HostProcess {
     clients_ = std::move(*server);
     host_.set_rank_directory(&clients_->groups());
     return {};
+  }
+
+  // Without the file a peer may time out after a restart. That is no reason not to start.
+  void keep_successes_in(const std::filesystem::path& path) {
+    const Result<std::span<uint64_t>> words = map_success_file(path);
+    if (!words) return spdlog::warn("event=no_success_log error=\"{}\"", words.error().message);
+    host_.keep_successes_in(SuccessLog(*words));
   }
 
   void run() {
@@ -109,6 +119,7 @@ Status run_host(const Cluster& cluster, HostId self) {
   const auto disk = open_directory_disk(cluster.state_directory(NodeId::host(self)));
   if (!disk) return disk.error();
   HostProcess process(**chassis, cluster, self, **disk);
+  process.keep_successes_in(cluster.client_socket(self).replace_filename("successes"));
   const Status listening = process.listen_for_clients(self, cluster.client_socket(self));
   if (listening) process.run();
   return listening;

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "collective/rank_records.h"
 #include "sim/checking_storage.h"
 #include "sim/real_memory.h"
 
@@ -19,13 +20,28 @@ void Applications::add(std::shared_ptr<const Task> task) {
   } else {
     running.memory = std::make_unique<CheckingStorage>(*task, self_, slot_bytes);
   }
+  if (!task->durable) running.member = join(*task);
   unsubmitted_.push_back(task->id);
   running.task = std::move(task);
 }
 
+std::shared_ptr<Applications::Member> Applications::join(const Task& task) {
+  std::shared_ptr<Member>& member = members_[task.id.group];
+  if (member == nullptr) {
+    member = std::make_shared<Member>(
+        Member{mix(self_, ++members_made_), std::vector<uint64_t>(peer_words(*task.roster))});
+  }
+  return member;
+}
+
 void Applications::submit_to(Host& host, Instant now) {
   if (std::exchange(must_recall_, false)) {
-    for (const auto& [group, last] : last_completed_) host.recall_completed(group, 0, last);
+    for (const auto& [group, member] : members_) {
+      for (const auto& [incarnation, sequences] : member->succeeded) {
+        for (const auto& [first, last] : sequences.runs())
+          host.recall_completed(group, incarnation, first, last);
+      }
+    }
   }
   for (const OperationId& id : std::exchange(unsubmitted_, {})) {
     const auto found = running_.find(id);
@@ -45,11 +61,17 @@ void Applications::submit(Running& running, Host& host, Instant now) {
     complete(Completion{task.id, schedule.error()}, now);
     return;
   }
+  const RankRecord rank{task.roster->ranks_of(task.roster->member_at(self_)).front(),
+                        running.member->incarnation, running.member->peers};
+  running.deliveries.resize(schedule->outgoing.size());
+  running.participants =
+      std::move(*make_participants(task.collective, *task.roster, {&rank, 1}, running.deliveries));
   Request request{.id = task.id,
                   .description = describe(task.collective, *task.roster),
                   .hosts = task.roster->hosts(),
                   .schedule = std::move(*schedule),
-                  .timeout = task.timeout};
+                  .timeout = task.timeout,
+                  .participants = running.participants.get()};
   request.storage = &running.memory->attach(request.schedule);
   if (world_.watcher != nullptr) world_.watcher->submitted(self_, request, now);
   host.submit(std::move(request), now);
@@ -80,7 +102,10 @@ void Applications::complete(const Completion& completion, Instant now) {
   if (world_.watcher != nullptr) world_.watcher->completed(self_, completion, now);
   const auto found = running_.find(completion.id);
   WEFT_CHECK(found != running_.end());
-  if (completion.status) last_completed_[completion.id.group] = completion.id.sequence;
+  if (const Running& running = found->second; completion.status) {
+    const uint64_t sequence = completion.id.sequence;
+    running.member->succeeded[running.participants->own_incarnation()].add(sequence, sequence);
+  }
   end(found->second, completion.status, now);
   running_.erase(found);
 }
@@ -105,7 +130,7 @@ void Applications::lose_memory(Instant now) {
   for (auto& [id, running] : running_) {
     if (!running.task->durable) end(running, error, now);
   }
-  last_completed_.clear();
+  members_.clear();
 }
 
 Instant Applications::give_up(Instant away_since, Instant now) {

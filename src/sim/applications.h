@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/memory_disk.h"
+#include "base/sequence_set.h"
 #include "node/host.h"
 #include "sim/cell.h"
 #include "sim/task.h"
@@ -33,13 +34,24 @@ class Applications {
   Instant give_up(Instant away_since, Instant now);
 
  private:
+  // This host's ranks in one group. They live and die together, so one record serves them all.
+  struct Member {
+    Incarnation incarnation = 0;
+    std::vector<uint64_t> peers;
+    std::map<Incarnation, SequenceSet> succeeded;
+  };
+
   struct Running {
     std::shared_ptr<const Task> task;
     std::unique_ptr<TaskMemory> memory;  // Null for a file.
-    Instant waiting_since = kNever;      // Set once the daemon is found to be away.
-    bool has_ended = false;              // For the application, though not yet for the daemon.
+    std::shared_ptr<Member> member;
+    std::vector<uint64_t> deliveries;
+    std::unique_ptr<Participants> participants;
+    Instant waiting_since = kNever;  // Set once the daemon is found to be away.
+    bool has_ended = false;          // For the application, though not yet for the daemon.
   };
 
+  std::shared_ptr<Member> join(const Task& task);
   void submit(Running& running, Host& host, Instant now);
   void send_file(const Task& task, Host& host, Instant now);
   void end(Running& running, Status status, Instant now);
@@ -50,7 +62,8 @@ class Applications {
   std::vector<Ending>& endings_;
   std::map<OperationId, Running> running_;
   std::vector<OperationId> unsubmitted_;
-  std::map<GroupId, uint64_t> last_completed_;
+  std::map<GroupId, std::shared_ptr<Member>> members_;
+  uint64_t members_made_ = 0;
   bool must_recall_ = false;
 };
 

@@ -89,6 +89,7 @@ void SimulatedHost::runs_again() {
 
 void SimulatedHost::create_machine(uint64_t seed) {
   host_ = std::make_unique<Host>(world_.settings, self_.index(), seed, *this, disk_, now_);
+  host_->keep_successes_in(SuccessLog(successes_));
 }
 
 void SimulatedHost::destroy_machine(const Fault& fault) {
@@ -100,6 +101,7 @@ void SimulatedHost::destroy_machine(const Fault& fault) {
   applications_.daemon_died();
   if (!fault.application) return;
   applications_.lose_memory(now_);
+  successes_.fill(0);
   Random random(mix(self_.bits(), now_.time_since_epoch().count()));
   disk_.cut_power(random);
 }

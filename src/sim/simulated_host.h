@@ -52,6 +52,7 @@ class SimulatedHost final : public SimulatedNode {
   MemoryDisk disk_;
   MemoryDisk::Snapshot old_disk_;
   uint64_t disks_replaced_ = 0;
+  std::array<uint64_t, SuccessLog::words_for(64)> successes_{};  // Lost only with the power.
   std::unique_ptr<Host> host_;
   bool may_have_packet_ = false;
   Instant deadline_ = kNever;

@@ -1,11 +1,10 @@
 #pragma once
 
-#include <unordered_map>
-
 #include "base/random.h"
 #include "steering/observer.h"
 #include "steering/steering.h"
 #include "transport/congestion.h"
+#include "transport/contenders.h"
 #include "transport/request.h"
 
 namespace weft {
@@ -27,9 +26,7 @@ struct Context {
   Instant start;
   Instant throttled_until = kNever;
 
-  // The hosts that are sending here, or about to, and on how many streams. All of one host's
-  // streams share one window, so it counts once.
-  std::unordered_map<HostId, int> contenders;
+  Contenders contenders{timing};
 };
 
 }  // namespace weft

@@ -19,6 +19,9 @@ constexpr int kLocalSlotsPerTurn = 64;
 // A stalled operation asks after all its peers this often in a timeout, to learn whom to name.
 constexpr int kRollCalls = 8;
 
+// It asks this many of the peers that it waits for whether anything advances, and others next time.
+constexpr size_t kMostAskedAtOnce = 32;
+
 // When all hosts stall together, the first to give up spares the rest their broadcasts. So each
 // shortens its timeout by a random part, up to this.
 constexpr double kTimeoutSpread = 0.01;
@@ -39,7 +42,7 @@ Operation::Operation(Context& context, Tickets& tickets, Outbox& outbox, Request
       outbox_(outbox),
       request_(std::move(request)),
       saved_(request_.schedule.incoming.size()),
-      progress_at_(now),
+      progress_(request_.timeout, now),
       roll_call_at_(now),
       timeout_(scaled(request_.timeout, 1 - kTimeoutSpread * context.random.unit())),
       deadline_(now + timeout_) {
@@ -76,13 +79,24 @@ void Operation::start(Instant now) {
     return std::pair(schedule.incoming[index].peer, schedule.incoming[index].lane);
   });
 
+  const Participants* participants = request_.participants;
+
   // Gated streams may wait on one another across hosts in any order, so none can be put off.
   const bool opens_all = !gated_.empty() || std::ranges::any_of(schedule.outgoing, has_gates);
   for (int index = 0; index < std::ssize(schedule.outgoing); ++index) {
     if (schedule.outgoing[index].ranges.empty()) continue;
-    opens_all ? open_sender(index, now) : unopened_.push(index);
+    if (participants != nullptr && participants->delivery(index) == Delivery::kFinished) {
+      slots_sent_ += StreamMap(schedule.outgoing[index], context_.slot_bytes).slots();
+    } else {
+      opens_all ? open_sender(index, now) : unopened_.push(index);
+    }
   }
   open_more_senders(now);
+  for (const auto& sender : senders_) {
+    if (participants != nullptr && !participants->is_known_to(sender->peer())) {
+      strangers_.push_back(sender->peer());
+    }
+  }
   has_local_work_ = !local_.empty();
   deadline_ = now;
 }
@@ -130,15 +144,27 @@ Receiver* Operation::find_receiver(HostId peer, uint16_t lane) {
 Status Operation::receive_open(const Open& open, const Packet& packet, Instant now) {
   Receiver* receiver = find_receiver(packet.source.index(), open.lane);
   if (receiver == nullptr ||
-      open.fingerprint != fingerprint_of(request_.description, receiver->slots())) {
+      open.fingerprint != fingerprint_of(request_.description,
+                                         request_.schedule.incoming[receiver->index()],
+                                         receiver->slots())) {
     // Left unanswered, the sender says in words what it is doing, and the error can quote both.
     dissenter_ = packet.source.index();
     if (packet.attempt == 0) return {};
+    if (open.description == request_.description) {
+      return Error{ErrorCode::kMismatch,
+                   fmt::format("{} and host{} plan \"{}\" differently; run one build of Weft, with "
+                               "one cluster file, on every host",
+                               packet.source.name(), context_.self, request_.description)};
+    }
     return Error{ErrorCode::kMismatch,
                  fmt::format("ranks disagree about operation {}: {} calls \"{}\" but host{} calls "
                              "\"{}\"; make every rank call the same operations in the same order",
                              request_.id.sequence, packet.source.name(), open.description,
                              context_.self, request_.description)};
+  }
+  if (!request_.is_file() &&
+      !request_.participants->recognize(receiver->peer(), open.incarnation)) {
+    return rejoined_with_old_id(receiver->peer());
   }
   // A new sender gets a new ticket, which shuts out whatever the old one left in flight.
   if (packet.ticket != receiver->sender_ticket()) {
@@ -157,8 +183,8 @@ void Operation::receive_data(Receiver& receiver, const Packet& packet, Instant n
   const uint64_t saved = saved_[receiver.index()];
   const uint64_t bytes = context_.counters.bytes_received;
   receiver.heard_at = now;
-  outbox_.arrange_ack(receiver, receiver.receive_data(packet), now);
-  if (context_.counters.bytes_received != bytes) progress_at_ = now;
+  outbox_.arrange_ack(receiver, receiver.receive_data(packet, now), now);
+  if (context_.counters.bytes_received != bytes) progress_.advance(now);
   if (saved_[receiver.index()] != saved) incoming_advanced(receiver, now);
 }
 
@@ -175,7 +201,7 @@ void Operation::storage_advanced(Instant now) {
 }
 
 void Operation::incoming_advanced(Receiver& receiver, Instant now) {
-  progress_at_ = now;
+  progress_.advance(now);
   if (receiver.is_finished()) {
     --receivers_left_;
     std::erase(gated_, &receiver);
@@ -202,8 +228,11 @@ void Operation::do_local_work(Instant now) {
   if (has_local_work_) deadline_ = now;
 }
 
-void Operation::receive_ack(Sender& sender, const Ack& ack, Instant now) {
-  if (sender.receive(ack, now)) progress_at_ = now;
+Status Operation::receive_ack(Sender& sender, const Ack& ack, Instant now) {
+  const Result<bool> has_advanced = sender.receive(ack, now);
+  if (!has_advanced) return has_advanced.error();
+  if (*has_advanced) progress_.advance(now);
+  if (!strangers_.empty() && sender.was_accepted()) std::erase(strangers_, sender.peer());
   if (sender.is_finished()) {
     slots_sent_ += sender.slots_received();
     tickets_.revoke(sender.ticket());
@@ -212,9 +241,11 @@ void Operation::receive_ack(Sender& sender, const Ack& ack, Instant now) {
   } else {
     deadline_ = std::min(deadline_, std::max(now, sender.open_due_at()));
   }
+  return {};
 }
 
 bool Operation::transmit(Packet& packet, Instant now, Instant& paced_until) {
+  if (!strangers_.empty()) return false;
   for (const auto& sender : senders_) {
     if (!sender->transmit(packet, now, paced_until)) continue;
     deadline_ = std::min(deadline_, now + kRoundTripsUntilReview * context_.timing.round_trip);
@@ -227,8 +258,8 @@ bool Operation::transmit(Packet& packet, Instant now, Instant& paced_until) {
 Status Operation::expire(Instant now) {
   if (now < deadline_) return {};
 
-  const Instant name_at = progress_at_ + scaled(timeout_, kPatienceWithACulprit);
-  const Instant give_up_at = progress_at_ + timeout_;
+  const Instant name_at = progress_.anywhere() + scaled(timeout_, kPatienceWithACulprit);
+  const Instant give_up_at = progress_.anywhere() + timeout_;
   if (now >= name_at) {
     const std::vector<Suspect> found = suspects(now);
     if (!found.empty() || now >= give_up_at) return explain_timeout(found, now);
@@ -238,9 +269,12 @@ Status Operation::expire(Instant now) {
 
   if (has_local_work_) do_local_work(now);
   const Duration between_roll_calls = std::max(timeout_ / kRollCalls, context_.timing.probe_return);
-  const bool is_roll_call = now >= std::max(progress_at_, roll_call_at_) + between_roll_calls;
-  if (is_roll_call) roll_call_at_ = now;
-  deadline_ = std::min(deadline_, std::max(progress_at_, roll_call_at_) + between_roll_calls);
+  const bool is_roll_call = now >= std::max(progress_.here(), roll_call_at_) + between_roll_calls;
+  if (is_roll_call) {
+    roll_call_at_ = now;
+    ask_about_progress(now);
+  }
+  deadline_ = std::min(deadline_, std::max(progress_.here(), roll_call_at_) + between_roll_calls);
 
   for (const auto& sender : senders_) {
     if (is_roll_call || now >= sender->open_due_at()) outbox_.push(sender->make_open(now));
@@ -250,9 +284,30 @@ Status Operation::expire(Instant now) {
   return {};
 }
 
-void Operation::flush_acks() {
+void Operation::send(Packet packet, HostId peer) {
+  context_.steering.paths().address_control(packet, peer);
+  outbox_.push(std::move(packet));
+}
+
+void Operation::ask_about_progress(Instant now) {
+  std::vector<HostId> peers = awaited_peers();
+  std::ranges::sort(peers);
+  peers.erase(std::unique(peers.begin(), peers.end()), peers.end());
+  const Packet query = ProgressQuery{request_.id.group, request_.id.sequence, now}.to_packet();
+  for (size_t asked = 0; asked < std::min(peers.size(), kMostAskedAtOnce); ++asked) {
+    send(query, peers[peers_asked_++ % peers.size()]);
+  }
+}
+
+void Operation::report_progress(Instant now, bool is_last) {
+  progress_.tell_askers(now, is_last, [&](HostId asker, const ProgressReport& report) {
+    send(report.to_packet(), asker);
+  });
+}
+
+void Operation::flush_acks(Instant now) {
   for (Receiver& receiver : receivers_) {
-    if (receiver.arranged != AckNeed::kNone) outbox_.push(receiver.make_ack());
+    if (receiver.arranged != AckNeed::kNone) outbox_.push(receiver.make_ack(now));
   }
 }
 

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "transport/outbox.h"
+#include "transport/progress.h"
 #include "transport/receiver.h"
 #include "transport/sender.h"
 #include "transport/tickets.h"
@@ -25,10 +26,10 @@ class Operation {
   void start(Instant now);
   bool has_started() const { return started_; }
 
-  // An error if the sender and this host disagree about the operation.
+  // The errors are for a peer that disagrees about the operation, or is not the one that began it.
   Status receive_open(const Open& open, const Packet& packet, Instant now);
   void receive_data(Receiver& receiver, const Packet& packet, Instant now);
-  void receive_ack(Sender& sender, const Ack& ack, Instant now);
+  Status receive_ack(Sender& sender, const Ack& ack, Instant now);
   void storage_advanced(Instant now);
 
   bool transmit(Packet& packet, Instant now, Instant& paced_until);
@@ -42,12 +43,17 @@ class Operation {
   std::optional<Warning> warning_due(Instant now) const;
   Warnings& warnings() { return warnings_; }
 
+  Progress& progress() { return progress_; }
+
+  // Answers the hosts that have asked about its progress. `is_last` is for when it has finished.
+  void report_progress(Instant now, bool is_last = false);
+
   bool is_finished() const {
     return started_ && receivers_left_ == 0 && senders_.empty() && unopened_.empty() && !dissenter_;
   }
 
   // Its receivers are about to go, and must not take their last acknowledgements with them.
-  void flush_acks();
+  void flush_acks(Instant now);
 
   const Request& request() const { return request_; }
   bool is_resumed() const;
@@ -65,6 +71,8 @@ class Operation {
   void open_more_senders(Instant now);
   void incoming_advanced(Receiver& receiver, Instant now);
   void do_local_work(Instant now);
+  void ask_about_progress(Instant now);
+  void send(Packet packet, HostId peer);
   Receiver* find_receiver(HostId peer, uint16_t lane);
   std::vector<Suspect> suspects(Instant now) const;
   std::vector<HostId> awaited_peers() const;
@@ -93,8 +101,13 @@ class Operation {
   Ring<int> unopened_;
   uint64_t slots_sent_ = 0;  // By finished senders.
 
+  // The first receivers that have yet to accept a stream from these ranks. No data leaves until all
+  // have. So a rank and its successor under the same group id cannot each reach some of them.
+  std::vector<HostId> strangers_;
+
   Warnings warnings_;
-  Instant progress_at_;
+  Progress progress_;
+  size_t peers_asked_ = 0;
   Instant roll_call_at_;
   Duration timeout_;
   Instant deadline_;

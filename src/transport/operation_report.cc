@@ -18,7 +18,7 @@ std::vector<Operation::Suspect> Operation::suspects(Instant now) const {
     if (sender->is_unanswered()) {
       found.push_back({sender->peer(), ErrorCode::kTimedOut,
                        "does not answer; check that its daemon runs and its link is up"});
-    } else if (sender->is_unknown_there() && sender->has_started()) {
+    } else if (sender->is_unknown_there() && sender->was_accepted()) {
       found.push_back({sender->peer(), ErrorCode::kPeerLost,
                        "has restarted and its ranks' memory is lost; form the group again"});
     } else if (sender->is_unknown_there()) {
@@ -52,7 +52,7 @@ std::vector<HostId> Operation::awaited_peers() const {
 }
 
 std::optional<Warning> Operation::warning_due(Instant now) const {
-  if (!started_ || request_.hosts.size() < 2 || now < progress_at_ + timeout_ / 2) {
+  if (!started_ || request_.hosts.size() < 2 || now < progress_.anywhere() + timeout_ / 2) {
     return std::nullopt;
   }
   const std::vector<Suspect> found = suspects(now);
@@ -64,7 +64,7 @@ std::optional<Warning> Operation::warning_due(Instant now) const {
 
 std::string Operation::explain_cut(HostId peer) const {
   return context_.steering.links().explain_cut(context_.self, peer,
-                                               warnings_.has_heard(progress_at_));
+                                               warnings_.has_heard(progress_.anywhere()));
 }
 
 std::string Operation::explain_wait_for(HostId awaited, Instant now) const {
@@ -77,7 +77,7 @@ std::string Operation::explain_wait_for(HostId awaited, Instant now) const {
 Error Operation::explain_timeout(const std::vector<Suspect>& suspects, Instant now) const {
   const std::string stalled =
       fmt::format("{} made no progress on host{} for {:.3g} s", request_.description, context_.self,
-                  to_seconds(now - progress_at_));
+                  to_seconds(now - progress_.anywhere()));
   if (!started_) {
     return {ErrorCode::kUnavailable,
             context_.steering.has_caught_up()
@@ -97,7 +97,7 @@ Error Operation::explain_timeout(const std::vector<Suspect>& suspects, Instant n
   const Suspect& first = suspects.front();
   const std::string cut = explain_cut(first.host);
   // To a deaf host every peer seems silent, and the whole group would believe it.
-  if (warnings_.is_unechoed(progress_at_, now - 2 * context_.timing.round_trip)) {
+  if (warnings_.is_unechoed(progress_.anywhere(), now - 2 * context_.timing.round_trip)) {
     return {ErrorCode::kTimedOut,
             fmt::format(
                 "{}: host{} hears neither host{} nor its own echo; check its link to leaf{}{}",
@@ -110,8 +110,9 @@ Error Operation::explain_timeout(const std::vector<Suspect>& suspects, Instant n
 }
 
 OperationReport Operation::report(Instant now) const {
-  OperationReport report{
-      .id = request_.id, .description = request_.description, .since_progress = now - progress_at_};
+  OperationReport report{.id = request_.id,
+                         .description = request_.description,
+                         .since_progress = now - progress_.anywhere()};
   const auto slot_bytes = static_cast<int>(context_.slot_bytes);
   report.bytes_done = slots_sent_ * slot_bytes;
   for (const auto& sender : senders_) report.bytes_done += sender->slots_received() * slot_bytes;

@@ -27,11 +27,11 @@ class Outbox {
     delayed_.push({receiver.ticket(), receiver.ack_due_at});
   }
 
-  std::optional<Packet> pop() {
+  std::optional<Packet> pop(Instant now) {
     while (!acks_.empty()) {
       const Tickets::Holder* holder = tickets_.find(acks_.pop());
       if (holder == nullptr) continue;
-      Packet ack = holder->receiver->make_ack();
+      Packet ack = holder->receiver->make_ack(now);
       drop_overtaken();
       return ack;
     }

@@ -5,6 +5,7 @@ namespace {
 
 constexpr size_t kMostGroups = 8192;
 constexpr size_t kMostRunsPerGroup = 1 << 16;
+constexpr size_t kMostIncarnationsPerGroup = 2048;  // Twice the ranks that a host can have.
 
 }  // namespace
 
@@ -17,8 +18,12 @@ Outcomes::Group& Outcomes::touch(GroupId id) {
   return group;
 }
 
-void Outcomes::record_success(GroupId group, uint64_t first, uint64_t last) {
-  SequenceSet& succeeded = touch(group).succeeded;
+void Outcomes::record_success(GroupId group, Incarnation incarnation, uint64_t first,
+                              uint64_t last) {
+  auto& by_incarnation = touch(group).succeeded;
+  if (by_incarnation.size() == kMostIncarnationsPerGroup && !by_incarnation.contains(incarnation))
+    return;
+  SequenceSet& succeeded = by_incarnation[incarnation];
   succeeded.add(first, last);
   if (succeeded.runs().size() > kMostRunsPerGroup) succeeded.drop_first_run();
 }
@@ -34,9 +39,13 @@ void Outcomes::forget(GroupId group) {
   groups_.erase(found);
 }
 
-bool Outcomes::has_succeeded(const OperationId& id) const {
+std::optional<Incarnation> Outcomes::succeeded_for(const OperationId& id) const {
   const auto group = groups_.find(id.group);
-  return group != groups_.end() && group->second.succeeded.contains(id.sequence);
+  if (group == groups_.end()) return std::nullopt;
+  for (const auto& [incarnation, sequences] : group->second.succeeded) {
+    if (sequences.contains(id.sequence)) return incarnation;
+  }
+  return std::nullopt;
 }
 
 const Error* Outcomes::failure_of(GroupId group) const {

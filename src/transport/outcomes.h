@@ -14,16 +14,18 @@ namespace weft {
 // forgotten, which can turn an answer into a timeout but never into a wrong one.
 class Outcomes {
  public:
-  void record_success(GroupId group, uint64_t first_sequence, uint64_t last_sequence);
+  void record_success(GroupId group, Incarnation incarnation, uint64_t first_sequence,
+                      uint64_t last_sequence);
   void record_failure(GroupId group, const Error& error);
   void forget(GroupId group);
 
-  bool has_succeeded(const OperationId& id) const;
+  // The incarnation of the ranks for which it succeeded. The answer holds for no others.
+  std::optional<Incarnation> succeeded_for(const OperationId& id) const;
   const Error* failure_of(GroupId group) const;
 
  private:
   struct Group {
-    SequenceSet succeeded;
+    std::map<Incarnation, SequenceSet> succeeded;
     std::optional<Error> failure;
     uint64_t used_at = 0;
   };

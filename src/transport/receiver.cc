@@ -26,6 +26,7 @@ void Receiver::bind(uint64_t ticket, uint64_t sender_ticket) {
   ticket_ = ticket;
   sender_ticket_ = sender_ticket;
   serial_ = 0;
+  sender_knows_ticket_ = false;
   receipts_.clear();
   arranged = AckNeed::kNone;
 }
@@ -42,7 +43,8 @@ uint64_t Receiver::limit() {
   return std::clamp(map_.frontier(saved_, furthest), received_, furthest);
 }
 
-AckNeed Receiver::receive_data(const Packet& packet) {
+AckNeed Receiver::receive_data(const Packet& packet, Instant now) {
+  sender_knows_ticket_ = true;
   if (packet.is_scout()) {
     if (receipts_.size() < Ack::kMostReceipts) {
       receipts_.push_back({received_, packet.spine, Receipt::kScout, false, packet.stamps});
@@ -66,6 +68,7 @@ AckNeed Receiver::receive_data(const Packet& packet) {
     const Piece piece = map_.piece(slot);
     request_.storage->write(piece.range, piece.at, piece.length, packet.payload);
     context_.counters.bytes_received += piece.length;
+    context_.contenders.count_packet(request_.weight, now);
     accept(slot);
   }
 
@@ -121,7 +124,7 @@ AckNeed Receiver::review_limit() {
   return headroom == 0 ? AckNeed::kSoon : AckNeed::kNone;
 }
 
-Packet Receiver::make_ack() {
+Packet Receiver::make_ack(Instant now) {
   std::array<std::byte, kBitmapBytes> bitmap;
   size_t bytes = 0;
   if (highest_ > received_) {
@@ -130,8 +133,7 @@ Packet Receiver::make_ack() {
     }
   }
   granted_ = std::max(granted_, limit());
-  const int contenders = static_cast<int>(context_.contenders.size()) +
-                         (contending_ || context_.contenders.contains(peer()) ? 0 : 1);
+  const int contenders = context_.contenders.hosts(request_.weight, peer());
   const Ack ack{.ticket = ticket_,
                 .serial = serial_,
                 .contenders = static_cast<uint16_t>(std::min(contenders, UINT16_MAX)),
@@ -140,6 +142,8 @@ Packet Receiver::make_ack() {
                 .saved = saved_[index_] / context_.slot_bytes,
                 .received = received_,
                 .limit = granted_,
+                .incarnation = sender_knows_ticket_ ? 0 : request_.own_incarnation(),
+                .share = context_.contenders.share(request_.weight, now),
                 .bitmap = std::span(bitmap).first(bytes),
                 .receipts = receipts_};
   Packet packet = ack.to_packet();
@@ -154,9 +158,11 @@ Packet Receiver::make_ack() {
 
 void Receiver::set_contending(bool contending) {
   if (std::exchange(contending_, contending) == contending) return;
-  int& streams = context_.contenders[peer()];
-  streams += contending ? 1 : -1;
-  if (streams == 0) context_.contenders.erase(peer());
+  if (contending) {
+    context_.contenders.add(request_.weight, peer());
+  } else {
+    context_.contenders.remove(request_.weight, peer());
+  }
 }
 
 }  // namespace weft

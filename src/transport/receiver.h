@@ -26,7 +26,7 @@ class Receiver {
   // From now on takes only data that carries `ticket`, and answers to `sender_ticket`.
   void bind(uint64_t ticket, uint64_t sender_ticket);
   void receive_open(const Open& open, int attempt, Instant now);
-  AckNeed receive_data(const Packet& packet);
+  AckNeed receive_data(const Packet& packet, Instant now);
 
   // Its gates may have opened further.
   AckNeed review_limit();
@@ -37,7 +37,7 @@ class Receiver {
   // For a local stream: does up to `most` slots of the work, and returns how many it did.
   int work(int most);
 
-  Packet make_ack();
+  Packet make_ack(Instant now);
 
   bool is_finished() const { return saved_[index_] == map_.slots() * context_.slot_bytes; }
   int index() const { return index_; }
@@ -80,6 +80,7 @@ class Receiver {
   uint8_t acks_sent_ = 0;
   SpineId ack_spine_ = kNoSpine;
   bool contending_ = false;
+  bool sender_knows_ticket_ = false;
 
   uint64_t received_;  // The first slot that is missing.
   uint64_t highest_;   // One past the last that has arrived.

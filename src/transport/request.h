@@ -8,6 +8,7 @@
 
 #include "base/result.h"
 #include "base/time.h"
+#include "transport/participants.h"
 #include "transport/schedule.h"
 #include "transport/storage.h"
 
@@ -25,6 +26,26 @@ struct OperationId {
   auto operator<=>(const OperationId&) const = default;
 };
 
+// A group's operations form queues, each started in order by every rank that has a part in it. The
+// collectives are one queue, and count from zero. The sends from one rank to another are a queue of
+// their own, since other ranks know nothing of them: its number lies above these low bits.
+inline constexpr int kSendNumberBits = 31;
+inline constexpr uint64_t kFirstSendSequence = uint64_t{1} << 63;
+
+constexpr uint64_t queue_of(uint64_t sequence) {
+  return sequence < kFirstSendSequence ? 0 : sequence >> kSendNumberBits;
+}
+
+constexpr bool are_in_one_queue(const OperationId& a, const OperationId& b) {
+  return a.group == b.group && queue_of(a.sequence) == queue_of(b.sequence);
+}
+
+// Groups that compete for a host's link share it in proportion to their weights.
+using Weight = int;
+inline constexpr Weight kFileWeight = 1;  // Of all files together, and the lowest there is.
+inline constexpr Weight kDefaultWeight = 16;
+inline constexpr Weight kGreatestWeight = 256;
+
 // Asks a host to play its part in an operation. Submitting it again to a restarted daemon, with
 // the same storage, resumes it.
 struct Request {
@@ -37,12 +58,21 @@ struct Request {
   std::vector<HostId> hosts;  // Everyone who is told if it fails here.
   Schedule schedule;
   Storage* storage = nullptr;  // Must live until the completion has been taken.
-  Duration timeout = 10s;      // Without progress.
+  Duration timeout = 10s;      // Without progress, here or where it waits.
+  Weight weight = kDefaultWeight;
+
+  // Must live as long as the storage. A file has none: its offers and answers say who takes part.
+  Participants* participants = nullptr;
+  bool is_file() const { return participants == nullptr; }
+  Incarnation own_incarnation() const { return is_file() ? 0 : participants->own_incarnation(); }
 
   // What observers are told instead of `id`. A file that starts again from nothing does so in a new
   // group, and must still be seen to repeat itself.
   std::optional<OperationId> known_as;
 };
+
+// The error for a group in which `host` has ranks other than those that began it.
+Error rejoined_with_old_id(HostId host);
 
 // Success means that all incoming streams are saved here, and all outgoing ones at their receivers.
 struct Completion {

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <vector>
 
+#include "base/random.h"
 #include "base/rounding.h"
 #include "topology/node_id.h"
 
@@ -70,6 +71,10 @@ struct Stream {
   uint16_t lane = 0;  // Tells apart the streams of one operation from one host to another.
   std::vector<Range> ranges;
 
+  // A digest of which bytes of the operation's data lie where in the stream. The two ends compare
+  // it, since two builds that ordered their ranges differently would add the wrong bytes together.
+  uint64_t layout = 0;
+
   // Each range starts on a slot boundary, so that a packet never spans two, and the packet that
   // holds a given byte is the same one whoever sends it and whenever.
   uint64_t length(int slot_bytes) const {
@@ -77,10 +82,15 @@ struct Stream {
     return round_up(ranges.back().start + ranges.back().length, slot_bytes);
   }
 
-  // Returns the range's offset in the stream. An empty range is left out.
-  uint64_t append(Range range, int slot_bytes) {
+  // Returns the range's offset in the stream. An empty range is left out. `origin` is where its
+  // bytes lie in the operation's data as a whole, in terms that both ends share.
+  uint64_t append(Range range, int slot_bytes, uint64_t origin = 0) {
     range.start = length(slot_bytes);
     if (range.length > 0) ranges.push_back(range);
+
+    // The terms at a cut cancel, so it makes no difference whether a stretch is one range or two.
+    const uint64_t shift = mix(origin - range.start);
+    layout += mix(shift + range.start + range.length) - mix(shift + range.start);
     return range.start;
   }
 };

@@ -1,5 +1,7 @@
 #include "transport/sender.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 
 namespace weft {
@@ -32,7 +34,7 @@ bool Sender::transmit(Packet& packet, Instant now, Instant& paced_until) {
   if (!std::exchange(is_sending_, true) && windows_.last_hop().is_idle()) {
     windows_.last_hop().start_among(contenders_, context_.random, now);
   }
-  if (const Instant opens_at = windows_.opens_at(); opens_at > now) {
+  if (const Instant opens_at = std::max(windows_.opens_at(), share_opens_at_); opens_at > now) {
     paced_until = std::min(paced_until, opens_at);
     return false;
   }
@@ -60,6 +62,11 @@ bool Sender::transmit(Packet& packet, Instant now, Instant& paced_until) {
   packet.payload = request_.storage->read(piece.range, piece.at, piece.length);
   windows_.packet_sent(now);
   ++charged_;
+  if (share_ < 1) {
+    // A sender that wakes late may make up for a little of it.
+    share_opens_at_ = std::max(share_opens_at_, now - context_.timing.ack_delay) +
+                      scaled(context_.timing.packet, 1.0 / share_);
+  }
 
   ++context_.counters.data_packets;
   context_.counters.retransmitted_packets += repeat.has_value();
@@ -67,8 +74,39 @@ bool Sender::transmit(Packet& packet, Instant now, Instant& paced_until) {
   return true;
 }
 
-bool Sender::receive(const Ack& ack, Instant now) {
-  if (ack.standing == Ack::Standing::kCompleted) return finished_ = true;
+bool Sender::was_accepted() const {
+  return request_.is_file() ? has_started()
+                            : request_.participants->delivery(index_) != Delivery::kNotAccepted;
+}
+
+Status Sender::recognize_receiver(const Ack& ack) {
+  if (request_.is_file() || request_.participants->recognize(peer(), ack.incarnation)) return {};
+  return rejoined_with_old_id(peer());
+}
+
+// The receiver has compared fingerprints and incarnations only if it once accepted this stream.
+// Otherwise what it finished was another call, or this one with the ranks that were here before.
+Result<bool> Sender::receive_completed(const Ack& ack) {
+  if (!request_.is_file() && !was_accepted()) {
+    return Error{
+        ErrorCode::kMismatch,
+        fmt::format("host{} has already finished its part without host{}, which calls "
+                    "\"{}\": either their ranks disagree, or a rank has joined again with an "
+                    "old group id",
+                    peer(), context_.self, request_.description)};
+  }
+  if (const Status same = recognize_receiver(ack); !same) return same.error();
+  finish();
+  return true;
+}
+
+void Sender::finish() {
+  finished_ = true;
+  if (!request_.is_file()) request_.participants->record_delivery(index_, Delivery::kFinished);
+}
+
+Result<bool> Sender::receive(const Ack& ack, Instant now) {
+  if (ack.standing == Ack::Standing::kCompleted) return receive_completed(ack);
   if (ack.standing == Ack::Standing::kNotSubmitted) {
     if (ack.serial != serial_) return false;
     unanswered_opens_ = 0;
@@ -77,7 +115,11 @@ bool Sender::receive(const Ack& ack, Instant now) {
     return false;
   }
   if (ack.limit > map_.slots()) return false;
-  if (ack.ticket != receiver_ticket_ && !adopt_receiver(ack, now)) return false;
+  if (ack.ticket != receiver_ticket_ || !has_started()) {
+    if (!is_fresh_answer(ack)) return false;
+    if (const Status same = recognize_receiver(ack); !same) return same.error();
+    adopt_receiver(ack, now);
+  }
 
   const int in_flight = scoreboard_.in_flight();
   const bool has_advanced = ack.received > received_ || ack.saved > acknowledged_;
@@ -86,6 +128,7 @@ bool Sender::receive(const Ack& ack, Instant now) {
   unanswered_opens_ = 0;
   unknown_there_ = false;
   contenders_ = ack.contenders;
+  share_ = ack.share;
   if (is_sending_ && !ack.receipts.empty()) windows_.last_hop().follow_contenders(contenders_);
   limit_ = std::max(limit_, ack.limit);
   received_ = std::max(received_, ack.received);
@@ -100,7 +143,7 @@ bool Sender::receive(const Ack& ack, Instant now) {
 
   if (ack.saved > acknowledged_) {
     acknowledged_ = ack.saved;
-    finished_ = acknowledged_ == map_.slots();
+    if (acknowledged_ == map_.slots()) finish();
     context_.observer.stream_acknowledged(request_.known_as.value_or(request_.id), index_,
                                           ack.saved * context_.slot_bytes);
   }
@@ -109,8 +152,15 @@ bool Sender::receive(const Ack& ack, Instant now) {
 
 // A new ticket means that the receiver has started, or started again, and has only what it says.
 // It is believed only in answer to an open sent since the last start, which no replay can be.
-bool Sender::adopt_receiver(const Ack& ack, Instant now) {
-  if (ack.serial <= serial_at_start_ || ack.serial > serial_ || ack.ticket == 0) return false;
+bool Sender::is_fresh_answer(const Ack& ack) const {
+  return ack.serial > serial_at_start_ && ack.serial <= serial_ && ack.ticket != 0;
+}
+
+void Sender::adopt_receiver(const Ack& ack, Instant now) {
+  if (!request_.is_file()) {
+    request_.participants->record_known_to(peer());
+    request_.participants->record_delivery(index_, Delivery::kAccepted);
+  }
   serial_at_start_ = serial_;
   receiver_ticket_ = ack.ticket;
   release_windows();
@@ -121,7 +171,6 @@ bool Sender::adopt_receiver(const Ack& ack, Instant now) {
   waiting_since_ = moved_at_ = now;
   context_.observer.stream_started(request_.known_as.value_or(request_.id), index_,
                                    ack.received * context_.slot_bytes);
-  return true;
 }
 
 void Sender::learn(const Ack& ack, Instant now) {
@@ -205,7 +254,8 @@ Packet Sender::make_open(Instant now) {
                   .lane = stream_.lane,
                   .serial = ++serial_,
                   .has_data = has_new_data(),
-                  .fingerprint = fingerprint_of(request_.description, map_.slots()),
+                  .fingerprint = fingerprint_of(request_.description, stream_, map_.slots()),
+                  .incarnation = request_.own_incarnation(),
                   .description = unanswered_opens_ > 0 ? request_.description : std::string()};
   Packet packet = open.to_packet();
   packet.ticket = ticket_;

@@ -29,8 +29,9 @@ class Sender {
   // `paced_until` forward to when it will not.
   bool transmit(Packet& packet, Instant now, Instant& paced_until);
 
-  // Returns whether the receiver has got further.
-  bool receive(const Ack& ack, Instant now);
+  // Returns whether the receiver has got further, or an error if it speaks for other ranks than
+  // those that this stream is for.
+  Result<bool> receive(const Ack& ack, Instant now);
 
   Packet make_open(Instant now);
 
@@ -48,11 +49,18 @@ class Sender {
   bool is_unknown_there() const { return unknown_there_; }
   bool has_started() const { return receiver_ticket_ != 0; }
 
+  // Whether the receiver has ever accepted this stream, in this life of the daemon or an earlier.
+  bool was_accepted() const;
+
  private:
   bool has_new_data() {
     return map_.frontier(saved_, scoreboard_.next_new()) > scoreboard_.next_new();
   }
-  bool adopt_receiver(const Ack& ack, Instant now);
+  Status recognize_receiver(const Ack& ack);
+  Result<bool> receive_completed(const Ack& ack);
+  bool is_fresh_answer(const Ack& ack) const;
+  void adopt_receiver(const Ack& ack, Instant now);
+  void finish();
   void learn(const Ack& ack, Instant now);
   void find_losses(Instant now);
   void charge_windows(int packets);
@@ -80,6 +88,8 @@ class Sender {
   bool unknown_there_ = false;
   bool is_sending_ = false;  // Whether the last-hop window has been set up for this stream.
   uint16_t contenders_ = 0;
+  float share_ = 1;  // Of the receiver's link. Less than the whole while heavier groups want it.
+  Instant share_opens_at_;
 
   uint32_t serial_ = 0;
   uint32_t serial_at_start_ = 0;
@@ -91,8 +101,8 @@ class Sender {
 };
 
 // What two ends compare to be sure that they mean the same stream.
-inline uint64_t fingerprint_of(std::string_view description, uint64_t slots) {
-  return hash_of(description, slots);
+inline uint64_t fingerprint_of(std::string_view description, const Stream& stream, uint64_t slots) {
+  return hash_of(description, mix(slots, stream.layout));
 }
 
 }  // namespace weft

@@ -10,9 +10,6 @@ namespace {
 // Each after four times as long as the one before.
 constexpr int kAnnouncements = 4;
 
-// The `attempt` of an abort that is only a warning. Its offset is the culprit.
-constexpr uint8_t kOnlyWarning = 1;
-
 }  // namespace
 
 Transport::Transport(const Settings& settings, const Timing& timing, HostId self, uint64_t seed,
@@ -30,7 +27,7 @@ Transport::Transport(const Settings& settings, const Timing& timing, HostId self
 
 Status Transport::check(const Request& request) const {
   if (const Error* failure = outcomes_.failure_of(request.id.group)) return *failure;
-  if (operations_.contains(request.id) || outcomes_.has_succeeded(request.id)) {
+  if (operations_.contains(request.id) || outcomes_.succeeded_for(request.id)) {
     return Error{ErrorCode::kInvalid,
                  fmt::format("host{} has already had operation {} of group {:016x}; draw a new id "
                              "for each group",
@@ -74,8 +71,8 @@ void Transport::start(Operation& operation, Instant now) {
     return abort(id.group, request.hosts, refusal_of(*stranger), now);
   }
   operation.start(now);
-  if (!request.schedule.outgoing.empty()) turns_.push_back(&operation);
-  follow_up(operation);
+  if (!request.schedule.outgoing.empty()) turns_.add(operation, request);
+  follow_up(operation, now);
   for (const Packet& packet : early_opens_.take(id)) receive_open(packet, now);
 }
 
@@ -87,23 +84,34 @@ Error Transport::refusal_of(HostId stranger) const {
 }
 
 // Must follow every call that may have finished an operation or brought its deadline forward.
-void Transport::follow_up(Operation& operation) {
+void Transport::follow_up(Operation& operation, Instant now) {
   if (!operation.is_finished()) {
     deadline_ = std::min(deadline_, operation.deadline());
     return;
   }
-  const OperationId id = operation.request().id;
-  operation.flush_acks();
-  outcomes_.record_success(id.group, id.sequence, id.sequence);
+  const Request& request = operation.request();
+  const OperationId id = request.id;
+  operation.flush_acks(now);
+  operation.progress().advance(now);
+  operation.report_progress(now, /*is_last=*/true);
+  if (Operation* next = next_in_queue(id)) next->progress().follow(operation.progress());
+  outcomes_.record_success(id.group, request.own_incarnation(), id.sequence, id.sequence);
+  if (!request.is_file()) success_log_.append(id, request.own_incarnation());
   completions_.push({id, {}});
   remove(operation);
 }
 
 void Transport::remove(const Operation& operation) {
-  std::erase(turns_, &operation);
+  turns_.remove(operation, operation.request());
   const OperationId id = operation.request().id;
   std::erase(waiting_, id);
   operations_.erase(id);
+}
+
+Operation* Transport::next_in_queue(const OperationId& id) const {
+  const auto next = operations_.upper_bound(id);
+  return next != operations_.end() && are_in_one_queue(id, next->first) ? next->second.get()
+                                                                        : nullptr;
 }
 
 std::vector<Operation*> Transport::operations_of(GroupId group) const {
@@ -137,16 +145,24 @@ void Transport::forget(GroupId group) {
   outcomes_.forget(group);
 }
 
-void Transport::recall_completed(GroupId group, uint64_t first_sequence, uint64_t last_sequence) {
+void Transport::recall_completed(GroupId group, Incarnation incarnation, uint64_t first_sequence,
+                                 uint64_t last_sequence) {
   if (first_sequence > last_sequence) return;
-  outcomes_.record_success(group, first_sequence, last_sequence);
+  outcomes_.record_success(group, incarnation, first_sequence, last_sequence);
+}
+
+void Transport::keep_successes_in(SuccessLog log) {
+  success_log_ = log;
+  log.for_each([&](const OperationId& id, Incarnation incarnation) {
+    recall_completed(id.group, incarnation, id.sequence, id.sequence);
+  });
 }
 
 void Transport::storage_advanced(const OperationId& id, Instant now) {
   const auto found = operations_.find(id);
   if (found == operations_.end()) return;
   found->second->storage_advanced(now);
-  follow_up(*found->second);
+  follow_up(*found->second, now);
 }
 
 SpineId Transport::send(Packet packet, HostId destination) {
@@ -168,6 +184,7 @@ void Transport::send_message(HostId destination, std::span<const std::byte> body
 }
 
 void Transport::receive(const Packet& packet, Instant now) {
+  const HostId source = packet.source.index();
   switch (packet.kind) {
     case PacketKind::kData:
       return receive_data(packet, now);
@@ -176,7 +193,17 @@ void Transport::receive(const Packet& packet, Instant now) {
     case PacketKind::kOpen:
       return receive_open(packet, now);
     case PacketKind::kAbort:
-      if (const auto abort = Abort::from(packet)) return receive_abort(*abort, packet, now);
+      if (const auto abort = Abort::from(packet)) return fail(abort->group, abort->error);
+      break;
+    case PacketKind::kWarning:
+      if (const auto warning = StallWarning::from(packet))
+        return receive_warning(*warning, source, now);
+      break;
+    case PacketKind::kProgressQuery:
+      if (const auto query = ProgressQuery::from(packet)) return receive_query(*query, source, now);
+      break;
+    case PacketKind::kProgressReport:
+      if (const auto report = ProgressReport::from(packet)) return receive_report(*report, now);
       break;
     default:
       break;
@@ -184,19 +211,41 @@ void Transport::receive(const Packet& packet, Instant now) {
   ++context_.counters.rejected_packets;
 }
 
-void Transport::receive_abort(const Abort& abort, const Packet& packet, Instant now) {
-  if (packet.attempt != kOnlyWarning) return fail(abort.group, abort.error);
-  const Warning warning{packet.source.index(), static_cast<HostId>(packet.offset),
-                        abort.error.message, now};
-  for (Operation* operation : operations_of(abort.group)) operation->warnings().hear(warning);
+void Transport::receive_warning(const StallWarning& warning, HostId witness, Instant now) {
+  for (Operation* operation : operations_of(warning.group)) {
+    operation->warnings().hear({witness, warning.culprit, warning.symptom, now});
+  }
 }
 
 void Transport::warn(const Request& request, const Warning& warning) {
   for (Operation* operation : operations_of(request.id.group)) operation->warnings().say(warning);
-  Packet packet = Abort{request.id.group, {ErrorCode::kTimedOut, warning.symptom}}.to_packet();
-  packet.attempt = kOnlyWarning;
-  packet.offset = warning.culprit;
+  const Packet packet =
+      StallWarning{request.id.group, warning.culprit, warning.symptom}.to_packet();
   for (HostId host : request.hosts) send(packet, host);
+}
+
+// Of the operations up to the one asked about, that which advanced last answers. With none, this
+// host's ranks are late, and that is what a timeout is for.
+void Transport::receive_query(const ProgressQuery& query, HostId asker, Instant now) {
+  const OperationId asked{query.group, query.sequence};
+  const auto first =
+      operations_.lower_bound({asked.group, queue_of(asked.sequence) << kSendNumberBits});
+  if (first == operations_.end() || first->first > asked) return;
+
+  Operation* latest = first->second.get();
+  for (auto next = first; next != operations_.end() && next->first <= asked; ++next) {
+    if (next->second->progress().anywhere() > latest->progress().anywhere())
+      latest = next->second.get();
+  }
+  latest->progress().add_asker(asker, query, now);
+  latest->report_progress(now);
+}
+
+void Transport::receive_report(const ProgressReport& report, Instant now) {
+  const auto found = operations_.find({report.group, report.sequence});
+  if (found == operations_.end()) return;
+  found->second->progress().hear(std::min(report.advanced_at, now));
+  found->second->report_progress(now);
 }
 
 void Transport::receive_data(const Packet& packet, Instant now) {
@@ -209,7 +258,7 @@ void Transport::receive_data(const Packet& packet, Instant now) {
   Operation& operation = *holder->operation;
   context_.steering.count_traffic(now);
   operation.receive_data(*holder->receiver, packet, now);
-  follow_up(operation);
+  follow_up(operation, now);
 }
 
 void Transport::receive_ack(const Packet& packet, Instant now) {
@@ -222,8 +271,10 @@ void Transport::receive_ack(const Packet& packet, Instant now) {
     return;
   }
   Operation& operation = *holder->operation;
-  operation.receive_ack(*holder->sender, *ack, now);
-  follow_up(operation);
+  if (const Status agreed = operation.receive_ack(*holder->sender, *ack, now); !agreed) {
+    return abort(operation.request().id.group, operation.request().hosts, agreed.error(), now);
+  }
+  follow_up(operation, now);
 }
 
 void Transport::receive_open(const Packet& packet, Instant now) {
@@ -233,7 +284,9 @@ void Transport::receive_open(const Packet& packet, Instant now) {
     return;
   }
   const OperationId id{open->group, open->sequence};
-  if (outcomes_.has_succeeded(id)) return answer(packet, *open, Ack::Standing::kCompleted, now);
+  if (const std::optional<Incarnation> ranks = outcomes_.succeeded_for(id)) {
+    return answer(packet, {.standing = Ack::Standing::kCompleted, .incarnation = *ranks}, now);
+  }
   if (const Error* failure = outcomes_.failure_of(id.group)) {
     send(Abort{id.group, *failure}.to_packet(), packet.source.index());
     return;
@@ -242,7 +295,8 @@ void Transport::receive_open(const Packet& packet, Instant now) {
   if (found == operations_.end() || !found->second->has_started()) {
     early_opens_.keep(id, open->lane, packet);
     // To deny an operation that only waits for a path set would say that its memory is lost.
-    if (found == operations_.end()) answer(packet, *open, Ack::Standing::kNotSubmitted, now);
+    if (found != operations_.end()) return;
+    answer(packet, {.standing = Ack::Standing::kNotSubmitted, .serial = open->serial}, now);
     return;
   }
   if (const Status agreed = found->second->receive_open(*open, packet, now); !agreed) {
@@ -250,9 +304,8 @@ void Transport::receive_open(const Packet& packet, Instant now) {
   }
 }
 
-void Transport::answer(const Packet& open_packet, const Open& open, Ack::Standing standing,
-                       Instant now) {
-  Packet packet = Ack{.standing = standing, .serial = open.serial}.to_packet();
+void Transport::answer(const Packet& open_packet, const Ack& ack, Instant now) {
+  Packet packet = ack.to_packet();
   packet.ticket = open_packet.ticket;
   const HostId peer = open_packet.source.index();
   const SpineId spine = send(std::move(packet), peer);
@@ -263,22 +316,22 @@ void Transport::answer(const Packet& open_packet, const Open& open, Ack::Standin
 std::optional<Packet> Transport::transmit(Instant now, Instant start) {
   context_.start = start;
   context_.throttled_until = kNever;
-  std::optional<Packet> packet = outbox_.pop();
+  std::optional<Packet> packet = outbox_.pop(now);
   if (packet || turns_.empty()) return packet;
 
   packet.emplace();
   Instant paced_until = kNever;
-  for (size_t tried = 0; tried < turns_.size(); ++tried) {
-    if (++next_turn_ >= turns_.size()) next_turn_ = 0;
-    Operation& operation = *turns_[next_turn_];
-    if (!operation.transmit(*packet, now, paced_until)) continue;
+  const bool has_packet = turns_.offer([&](Operation& operation) {
+    if (!operation.transmit(*packet, now, paced_until)) return false;
     deadline_ = std::min(deadline_, operation.deadline());
+    return true;
+  });
+  paced_until_ = has_packet ? kNever : paced_until;
+  if (has_packet) {
     context_.steering.count_traffic(now);
-    paced_until_ = kNever;
-    return packet;
+  } else {
+    packet.reset();
   }
-  paced_until_ = paced_until;
-  packet.reset();
   return packet;
 }
 
@@ -290,9 +343,10 @@ void Transport::expire(Instant now) {
   for (auto next = operations_.begin(); next != operations_.end();) {
     const OperationId id = next->first;
     Operation& operation = *next->second;
+    if (Operation* behind = next_in_queue(id)) behind->progress().follow(operation.progress());
     if (const Status alive = operation.expire(now); alive) {
       if (const auto warning = operation.warning_due(now)) warn(operation.request(), *warning);
-      follow_up(operation);
+      follow_up(operation, now);
     } else {
       abort(id.group, operation.request().hosts, alive.error(), now);
     }

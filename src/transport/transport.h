@@ -9,11 +9,13 @@
 #include "transport/early_opens.h"
 #include "transport/operation.h"
 #include "transport/outcomes.h"
+#include "transport/success_log.h"
+#include "transport/turns.h"
 
 namespace weft {
 
 // One host's operations. It hands each packet to the stream that it belongs to, shares the link
-// among the operations in turn, and answers for those that are not here yet, or any more.
+// among the groups by weight, and answers for those that are not here yet, or any more.
 class Transport {
  public:
   Transport(const Settings& settings, const Timing& timing, HostId self, uint64_t seed,
@@ -27,7 +29,9 @@ class Transport {
 
   // Drops a group's operations and records, here only, so that their ids can be submitted afresh.
   void forget(GroupId group);
-  void recall_completed(GroupId group, uint64_t first_sequence, uint64_t last_sequence);
+  void recall_completed(GroupId group, Incarnation incarnation, uint64_t first_sequence,
+                        uint64_t last_sequence);
+  void keep_successes_in(SuccessLog log);
   const Outcomes& outcomes() const { return outcomes_; }
   std::optional<HostId> caller_of(GroupId group) const { return early_opens_.caller_of(group); }
   void storage_advanced(const OperationId& id, Instant now);
@@ -48,7 +52,7 @@ class Transport {
   void send_message(HostId destination, std::span<const std::byte> body, bool is_repeat,
                     Instant now);
 
-  // Data, opens, acknowledgements and aborts.
+  // Everything that concerns a stream, an operation or a group.
   void receive(const Packet& packet, Instant now);
   std::optional<Packet> transmit(Instant now, Instant start);
   Instant throttled_until() const { return context_.throttled_until; }
@@ -72,27 +76,30 @@ class Transport {
   void receive_data(const Packet& packet, Instant now);
   void receive_ack(const Packet& packet, Instant now);
   void receive_open(const Packet& packet, Instant now);
-  void answer(const Packet& open_packet, const Open& open, Ack::Standing standing, Instant now);
+  void answer(const Packet& open_packet, const Ack& ack, Instant now);
   SpineId send(Packet packet, HostId destination);
 
   Status check(const Request& request) const;
   void start(Operation& operation, Instant now);
-  void follow_up(Operation& operation);
+  void follow_up(Operation& operation, Instant now);
   void remove(const Operation& operation);
   void fail(GroupId group, const Error& error);
   void announce(Instant now);
   void warn(const Request& request, const Warning& warning);
-  void receive_abort(const Abort& abort, const Packet& packet, Instant now);
+  void receive_warning(const StallWarning& warning, HostId witness, Instant now);
+  void receive_query(const ProgressQuery& query, HostId asker, Instant now);
+  void receive_report(const ProgressReport& report, Instant now);
+  Operation* next_in_queue(const OperationId& id) const;
   std::vector<Operation*> operations_of(GroupId group) const;
 
   Context context_;
   Tickets tickets_;
   Outbox outbox_;
   Outcomes outcomes_;
+  SuccessLog success_log_;
 
   std::map<OperationId, std::unique_ptr<Operation>> operations_;
-  std::vector<Operation*> turns_;  // Those that have started and have something to send.
-  size_t next_turn_ = 0;
+  Turns turns_;                       // Those that have started and have something to send.
   std::vector<OperationId> waiting_;  // For is_ready(), in the order of their submission.
 
   EarlyOpens early_opens_;

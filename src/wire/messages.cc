@@ -5,10 +5,12 @@
 namespace weft {
 namespace {
 
-constexpr size_t kOpenBytes = 31;
+constexpr size_t kOpenBytes = 39;
 constexpr size_t kAckBytes = 34;
 constexpr size_t kReceiptBytes = 10;
 constexpr size_t kAbortBytes = 9;
+constexpr size_t kWarningBytes = 10;
+constexpr size_t kProgressBytes = 24;
 constexpr size_t kNoticeBytes = 29;
 constexpr size_t kLinkStateBytes = 14;
 
@@ -17,6 +19,12 @@ constexpr uint16_t kSpineMask = 0x0fff;
 constexpr uint16_t kAttemptMask = 7;
 constexpr int kAttemptShift = 12;
 constexpr int kTrimmedShift = 15;
+
+// An acknowledgement's first byte has the standing, and says which optional fields follow.
+constexpr uint8_t kStandingMask = 0x0f;
+constexpr uint8_t kHasIncarnation = 0x80;
+constexpr uint8_t kHasShare = 0x40;
+constexpr float kWholeLink = 65536;
 
 // No stream has this many slots, and sums below it cannot overflow.
 constexpr uint64_t kSlotBound = uint64_t{1} << 48;
@@ -33,6 +41,28 @@ NodeId get_node(ByteReader& reader) {
   return NodeId::from_bits(reader.get<uint16_t>());
 }
 
+// A query and a report have one layout.
+Packet progress_packet(PacketKind kind, uint64_t group, uint64_t sequence, Instant time) {
+  Packet packet;
+  ByteWriter writer = start_body(packet, kind, kProgressBytes);
+  writer.put(group);
+  writer.put(sequence);
+  writer.put(static_cast<uint64_t>(time.time_since_epoch().count()));
+  return packet;
+}
+
+template <typename Message>
+std::optional<Message> read_progress(const Packet& packet) {
+  ByteReader reader(packet.body());
+  const auto group = reader.get<uint64_t>();
+  const auto sequence = reader.get<uint64_t>();
+  const auto ticks = static_cast<int64_t>(reader.get<uint64_t>());
+  // Room is left to add a timeout.
+  const bool is_sane = ticks > INT64_MIN / 2 && ticks < INT64_MAX / 2;
+  if (!reader.ok() || reader.left() != 0 || !is_sane) return std::nullopt;
+  return Message{group, sequence, Instant(Duration(ticks))};
+}
+
 }  // namespace
 
 Packet Open::to_packet() const {
@@ -45,6 +75,7 @@ Packet Open::to_packet() const {
   writer.put(serial);
   writer.put<uint8_t>(has_data);
   writer.put(fingerprint);
+  writer.put(incarnation);
   writer.put_text(text);
   return packet;
 }
@@ -58,6 +89,7 @@ std::optional<Open> Open::from(const Packet& packet) {
   open.serial = reader.get<uint32_t>();
   open.has_data = reader.get<uint8_t>() != 0;
   open.fingerprint = reader.get<uint64_t>();
+  open.incarnation = reader.get<uint64_t>();
   if (!reader.ok() || reader.left() > kLongestDescription) return std::nullopt;
   open.description = reader.get_rest_as_text();
   return open;
@@ -65,9 +97,15 @@ std::optional<Open> Open::from(const Packet& packet) {
 
 Packet Ack::to_packet() const {
   Packet packet;
-  ByteWriter writer = start_body(packet, PacketKind::kAck,
-                                 kAckBytes + bitmap.size() + receipts.size() * kReceiptBytes);
-  writer.put(static_cast<uint8_t>(standing));
+  const bool has_incarnation = incarnation != 0;
+  const bool has_share = share < 1;
+  const size_t optional_bytes =
+      (has_incarnation ? sizeof incarnation : 0) + (has_share ? sizeof(uint16_t) : 0);
+  ByteWriter writer =
+      start_body(packet, PacketKind::kAck,
+                 kAckBytes + optional_bytes + bitmap.size() + receipts.size() * kReceiptBytes);
+  writer.put<uint8_t>(static_cast<uint8_t>(standing) | (has_incarnation ? kHasIncarnation : 0) |
+                      (has_share ? kHasShare : 0));
   writer.put(ticket);
   writer.put(serial);
   writer.put(contenders);
@@ -78,6 +116,8 @@ Packet Ack::to_packet() const {
   writer.put(static_cast<uint32_t>(limit - received));
   writer.put(static_cast<uint16_t>(bitmap.size()));
   writer.put(static_cast<uint16_t>(receipts.size()));
+  if (has_incarnation) writer.put(incarnation);
+  if (has_share) writer.put(static_cast<uint16_t>(share * kWholeLink));
   writer.put_bytes(bitmap);
   for (const Receipt& receipt : receipts) {
     writer.put(static_cast<uint16_t>(receipt.slot - received));
@@ -92,7 +132,8 @@ Packet Ack::to_packet() const {
 std::optional<Ack> Ack::from(const Packet& packet, std::span<Receipt, kMostReceipts> receipts) {
   ByteReader reader(packet.body());
   Ack ack;
-  ack.standing = static_cast<Standing>(reader.get<uint8_t>());
+  const auto flags = reader.get<uint8_t>();
+  ack.standing = static_cast<Standing>(flags & kStandingMask);
   ack.ticket = reader.get<uint64_t>();
   ack.serial = reader.get<uint32_t>();
   ack.contenders = reader.get<uint16_t>();
@@ -103,6 +144,10 @@ std::optional<Ack> Ack::from(const Packet& packet, std::span<Receipt, kMostRecei
   ack.limit = ack.received + reader.get<uint32_t>();
   const size_t bitmap_bytes = reader.get<uint16_t>();
   const size_t count = reader.get<uint16_t>();
+  if ((flags & kHasIncarnation) != 0) ack.incarnation = reader.get<uint64_t>();
+  if ((flags & kHasShare) != 0) {
+    ack.share = std::max<float>(reader.get<uint16_t>(), 1) / kWholeLink;
+  }
   ack.bitmap = reader.get_bytes(bitmap_bytes);
   if (!reader.ok() || ack.standing > Standing::kCompleted || ack.saved > ack.received ||
       ack.received >= kSlotBound || bitmap_bytes > kMostBitmapBytes || count > kMostReceipts ||
@@ -141,6 +186,42 @@ std::optional<Abort> Abort::from(const Packet& packet) {
   }
   abort.error.message = reader.get_rest_as_text();
   return abort;
+}
+
+Packet StallWarning::to_packet() const {
+  const auto text = std::string_view(symptom).substr(0, Abort::kLongestMessage);
+  Packet packet;
+  ByteWriter writer = start_body(packet, PacketKind::kWarning, kWarningBytes + text.size());
+  writer.put(group);
+  writer.put<uint16_t>(culprit);
+  writer.put_text(text);
+  return packet;
+}
+
+std::optional<StallWarning> StallWarning::from(const Packet& packet) {
+  ByteReader reader(packet.body());
+  StallWarning warning;
+  warning.group = reader.get<uint64_t>();
+  warning.culprit = reader.get<uint16_t>();
+  if (!reader.ok() || reader.left() > Abort::kLongestMessage) return std::nullopt;
+  warning.symptom = reader.get_rest_as_text();
+  return warning;
+}
+
+Packet ProgressQuery::to_packet() const {
+  return progress_packet(PacketKind::kProgressQuery, group, sequence, sent_at);
+}
+
+std::optional<ProgressQuery> ProgressQuery::from(const Packet& packet) {
+  return read_progress<ProgressQuery>(packet);
+}
+
+Packet ProgressReport::to_packet() const {
+  return progress_packet(PacketKind::kProgressReport, group, sequence, advanced_at);
+}
+
+std::optional<ProgressReport> ProgressReport::from(const Packet& packet) {
+  return read_progress<ProgressReport>(packet);
 }
 
 Packet Notice::to_packet() const {

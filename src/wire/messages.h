@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "base/time.h"
 #include "topology/link_state.h"
 #include "wire/packet.h"
 
@@ -25,7 +26,8 @@ struct Open {
   uint16_t lane = 0;
   uint32_t serial = 0;  // Counts the stream's opens from 1, so that an answer can say which it saw.
   bool has_data = false;     // It would send now if it were allowed.
-  uint64_t fingerprint = 0;  // Of the description and the stream's length.
+  uint64_t fingerprint = 0;  // Of the description, and the stream's length and layout.
+  uint64_t incarnation = 0;  // Of the sender's ranks.
   std::string description;   // Left out until the first has gone unanswered.
 
   Packet to_packet() const;
@@ -53,7 +55,7 @@ struct Ack {
   enum class Standing : uint8_t {
     kOpen,
     kNotSubmitted,  // The receiver's application has not got this far.
-    kCompleted,     // The operation has succeeded there. Nothing below is meaningful.
+    kCompleted,     // The operation has succeeded there, for ranks of this `incarnation`.
   };
 
   Standing standing = Standing::kOpen;
@@ -65,6 +67,10 @@ struct Ack {
   uint64_t saved = 0;                 // All below would survive a crash.
   uint64_t received = 0;              // All below have arrived.
   uint64_t limit = 0;                 // None at or above may be sent.
+
+  // These two take room on the wire only when they have something to say.
+  uint64_t incarnation = 0;  // Of the receiver's ranks, until data shows that the sender knows it.
+  float share = 1;           // The most of the receiver's link that this stream may use.
 
   // Bit n tells of slot n, counted from `received` rounded down to a multiple of 8.
   std::span<const std::byte> bitmap;
@@ -84,6 +90,35 @@ struct Abort {
 
   Packet to_packet() const;
   static std::optional<Abort> from(const Packet& packet);
+};
+
+// Half way to its timeout, a stalled host tells its group who holds it up.
+struct StallWarning {
+  uint64_t group = 0;
+  HostId culprit = 0;
+  std::string symptom;
+
+  Packet to_packet() const;
+  static std::optional<StallWarning> from(const Packet& packet);
+};
+
+// Asks when this operation, or one queued before it, last advanced.
+struct ProgressQuery {
+  uint64_t group = 0;
+  uint64_t sequence = 0;
+  Instant sent_at;
+
+  Packet to_packet() const;
+  static std::optional<ProgressQuery> from(const Packet& packet);
+};
+
+struct ProgressReport {
+  uint64_t group = 0;
+  uint64_t sequence = 0;
+  Instant advanced_at;  // On the asker's clock.
+
+  Packet to_packet() const;
+  static std::optional<ProgressReport> from(const Packet& packet);
 };
 
 // Asks a warden to try a link. It has no body: the link is in the header's offset.

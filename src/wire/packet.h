@@ -20,8 +20,11 @@ enum class PacketKind : uint8_t {
   kProbe,      // Loops through chosen links and back to its sender.
   kSuspicion,  // Asks another host to probe one of its leaf's links.
   kNotice,     // Between neighbours: the state of links. An empty one is a keepalive.
+  kWarning,    // A stalled host tells its group who holds it up.
+  kProgressQuery,   // An idle host asks a peer that it waits for whether anything is advancing.
+  kProgressReport,  // The answer.
 };
-inline constexpr int kPacketKinds = 8;
+inline constexpr int kPacketKinds = 11;
 
 inline constexpr int kHeaderBytes = 80;      // IPv6's 40, and 40 of ours with the header's tag.
 inline constexpr int kPayloadTagBytes = 8;   // Present when a payload is.

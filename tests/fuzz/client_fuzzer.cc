@@ -49,7 +49,9 @@ std::string any_submit(Input& input) {
                        usually_below<uint64_t>(200, input),
                        usually_below<int>(1, input),
                        usually_below<int>(2, input)};
-  for (Extent* each : {&submit.input, &submit.output, &submit.workspace}) *each = extent(input);
+  for (Extent* each : {&submit.input, &submit.output, &submit.workspace, &submit.peers})
+    *each = extent(input);
+  submit.incarnation = mix(input.below(4), 1);
   return encode(submit);
 }
 
@@ -70,8 +72,10 @@ std::string any_message(Input& input) {
     case 2:
       return encode(clients::Abort{.code = input.number<ErrorCode>(), .member = input.below(2)});
     case 3:
-      return encode(
-          Recall{.key = key, .first_sequence = quantity(input), .last_sequence = quantity(input)});
+      return encode(Recall{.key = key,
+                           .incarnation = quantity(input),
+                           .first_sequence = quantity(input),
+                           .last_sequence = quantity(input)});
     case 4:
       return encode(static_cast<uint32_t>(MessageKind::kHello) + uint32_t{input.number<uint8_t>()},
                     input.text(input.below(40)));

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "collective/rank_records.h"
 #include "files/file_service.h"
 
 namespace weft {
@@ -57,7 +58,7 @@ void TinyFabric::start(NodeId node) {
   machine.daemon.reset();
   machine.daemon =
       std::make_unique<Host>(settings_, node.index(), ++lives_, observer, machine.disk, now_);
-  if (machine.rounds_done > 0) machine.daemon->recall_completed(kGroup, 0, machine.rounds_done - 1);
+  machine.daemon->keep_successes_in(SuccessLog(machine.successes));
   submit(node.index());
   if (node.index() != kFileSender || file_is_done_) return;
   note(machine.daemon->files().send(
@@ -90,11 +91,17 @@ void TinyFabric::submit(HostId host) {
   machine.storage =
       std::move(*MemoryStorage::make(kSum, roster_, host, schedule, settings_.slot_bytes(),
                                      {{rank}, round.scratch, round.progress}));
+  round.deliveries.resize(schedule.outgoing.size());
+  machine.peers.resize(peer_words(roster_));
+  const RankRecord record{roster_.member_at(host), mix(host, 1), machine.peers};
+  machine.participants =
+      std::move(*make_participants(kSum, roster_, {&record, 1}, round.deliveries));
   machine.daemon->submit({.id = {kGroup, static_cast<uint64_t>(machine.rounds_done)},
                           .description = describe(kSum, roster_),
                           .hosts = roster_.hosts(),
                           .schedule = std::move(schedule),
-                          .storage = machine.storage.get()},
+                          .storage = machine.storage.get(),
+                          .participants = machine.participants.get()},
                          now_);
 }
 

@@ -56,6 +56,7 @@ class TinyFabric : private Observer {
     std::vector<uint32_t> input, output;
     std::vector<std::byte> scratch;
     std::vector<uint64_t> progress;
+    std::vector<uint64_t> deliveries;
   };
 
   // All but `daemon` and `storage` outlive a restart.
@@ -64,6 +65,9 @@ class TinyFabric : private Observer {
     std::array<Round, kRounds> rounds;
     int rounds_done = 0;
     std::unique_ptr<MemoryStorage> storage;
+    std::vector<uint64_t> peers;
+    std::unique_ptr<Participants> participants;
+    std::array<uint64_t, SuccessLog::words_for(kRounds)> successes{};
     std::unique_ptr<Host> daemon;
   };
 

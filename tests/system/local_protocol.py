@@ -10,9 +10,10 @@ from fabrics import PATIENCE, wait_for
 HELLO, WELCOME, PING, JOIN, RECALL, SUBMIT, ABORT, LEAVE, FILE, FIND_CALLER = range(
     0x77656674, 0x77656674 + 10)
 NO_SLOT = 0xffffffff
+INCARNATION, WEIGHT = 0x1234567890, 16
 MEMORY_BYTES = 64 << 30
 PENDING, SUCCEEDED = 0, 1
-INPUT, OUTPUT, WORKSPACE = (2 << 20, 3 << 20, 4 << 20)
+PEERS, INPUT, OUTPUT, WORKSPACE = (3 << 19, 2 << 20, 3 << 20, 4 << 20)
 
 
 class Memory:
@@ -23,16 +24,16 @@ class Memory:
 
     @staticmethod
     def _slot(slot):
-        return 8 + 1016 * slot
+        return 8 + 1024 * slot
 
     def outcome(self, slot):
-        return struct.unpack_from("I", self.bytes, self._slot(slot) + 40)[0]
+        return struct.unpack_from("I", self.bytes, self._slot(slot) + 48)[0]
 
     def message(self, slot):
-        return self.bytes[self._slot(slot) + 44:self._slot(slot + 1)].split(b"\0")[0].decode()
+        return self.bytes[self._slot(slot) + 52:self._slot(slot + 1)].split(b"\0")[0].decode()
 
     def conclude(self, slot, outcome=SUCCEEDED):
-        struct.pack_into("I", self.bytes, self._slot(slot) + 40, outcome)
+        struct.pack_into("I", self.bytes, self._slot(slot) + 48, outcome)
 
     def mark_succeeded(self, slot):
         struct.pack_into("I", self.bytes, self._slot(slot), 1)
@@ -52,8 +53,8 @@ def join(key, rank, hosts, slot=0, member=1):
 def submit(count, slot=1, member=1, number=0, kind=0, root=0, peer=0, receives=0, extents=None):
     """By default an all-reduce of `count` int32."""
     extents = extents or (INPUT, 4 * count, OUTPUT, 4 * count, WORKSPACE, 4 << 20)
-    return struct.pack("IIQQIIBBBBQii6Q", SUBMIT, slot, member, number, 100_000, receives, kind, 0, 4,
-                       0, count, root, peer, *extents)
+    return struct.pack("IIQQIIBBBBQii10Q", SUBMIT, slot, member, number, 100_000, receives, kind, 0, 4,
+                       0, count, root, peer, *extents, PEERS, 1 << 19, INCARNATION, WEIGHT)
 
 
 def file_order(receiver, name, slot=1):
@@ -61,7 +62,7 @@ def file_order(receiver, name, slot=1):
 
 
 class RawClient:
-    def __init__(self, path, file=None, version=1):
+    def __init__(self, path, file=None, version=2):
         self.file = file or make_memory()
         self.socket = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET)
         self.socket.connect(str(path))

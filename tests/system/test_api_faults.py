@@ -108,6 +108,7 @@ def test_a_rank_that_was_not_told_hears_from_one_that_was(fabric, library):
     assert untold.request(protocol.submit(4), 1) == protocol.SUCCEEDED and request.wait() == OK
     rank.leave()
 
+    fabric.socket(0).with_name("successes").unlink()
     restart(fabric, 0, "--disk", "empty")
     told.join(told.draw_id(), 0, [0])  # Returns once it has reconnected.
     untold = protocol.RawClient(fabric.socket(0), untold.file)
@@ -146,7 +147,7 @@ def test_a_rank_that_was_not_told_needs_nobody_else(library, tmp_path):
         memory.mark_succeeded(struct.unpack_from("II", next_of(connection, protocol.SUBMIT))[1])
         connection.close()
         connection, memory = greet()
-        assert struct.unpack("I4x16xQQ", next_of(connection, protocol.RECALL))[1:] == (0, 0)
+        assert struct.unpack("I4x16x8xQQ", next_of(connection, protocol.RECALL))[1:] == (0, 0)
         assert outcome.result(PATIENCE) == OK
 
 

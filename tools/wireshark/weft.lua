@@ -5,7 +5,8 @@
 local weft = Proto("weft", "Weft")
 
 local HEADER_BYTES, TAG_BYTES, NO_SPINE = 40, 8, 0xffff
-local KINDS = { [0] = "data", "open", "ack", "abort", "message", "probe", "suspicion", "notice" }
+local KINDS = { [0] = "data", "open", "ack", "abort", "message", "probe", "suspicion", "notice",
+                "warning", "progress query", "progress report" }
 local STANDINGS = { [0] = "open", "not submitted", "completed" }
 local TIERS = { "leaf", "spine", "controller" }
 local STAMPS = { "uplink", "downlink", "last_hop" }
@@ -36,7 +37,7 @@ declare(ProtoField.bytes, "payload", "Payload")
 declare(ProtoField.uint64, "group", "Group", base.HEX)
 declare(ProtoField.uint64, "open.sequence", "Sequence")
 declare(ProtoField.uint16, "open.lane", "Lane")
-declare(ProtoField.uint8, "ack.standing", "Standing", base.DEC, STANDINGS)
+declare(ProtoField.uint8, "ack.standing", "Standing", base.DEC, STANDINGS, 0x0f)
 declare(ProtoField.uint64, "ack.ticket", "Receiver's ticket", base.HEX)
 declare(ProtoField.uint8, "abort.code", "Error code")
 declare(ProtoField.string, "abort.message", "Error")

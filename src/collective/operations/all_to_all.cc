@@ -16,7 +16,8 @@ void plan_all_to_all(const Planning& planning) {
     for (const int sender : roster.ranks_of(team.member(from_seat))) {
       for (const int receiver : roster.ranks_of(team.member(to_seat))) {
         add(input_at(receiver * part, roster.local_index_of(sender)),
-            output_at(sender * part, roster.local_index_of(receiver)));
+            output_at(sender * part, roster.local_index_of(receiver)),
+            (static_cast<uint64_t>(sender) * roster.ranks() + receiver) * part);
       }
     }
   };
@@ -24,16 +25,17 @@ void plan_all_to_all(const Planning& planning) {
   const int seat = team.own_seat();
   for (int shift = 1; shift < team.size(); ++shift) {
     Outlet outlet = builder.outlet_to(team.host(seat + shift));
-    for_each_pair(seat, seat + shift, [&](Place from, Place) {
-      builder.add(outlet, Range{.length = part, .from = from});
+    for_each_pair(seat, seat + shift, [&](Place from, Place, uint64_t origin) {
+      builder.add(outlet, Range{.length = part, .from = from}, origin);
     });
     Inlet inlet = builder.inlet_from(team.host(seat - shift));
-    for_each_pair(seat - shift, seat,
-                  [&](Place, Place to) { builder.add(inlet, Range{.length = part, .to = to}); });
+    for_each_pair(seat - shift, seat, [&](Place, Place to, uint64_t origin) {
+      builder.add(inlet, Range{.length = part, .to = to}, origin);
+    });
   }
 
   Inlet local = builder.local_work();
-  for_each_pair(seat, seat, [&](Place from, Place to) {
+  for_each_pair(seat, seat, [&](Place from, Place to, uint64_t) {
     builder.add(local, Range{.length = part, .from = from, .to = to});
   });
 }

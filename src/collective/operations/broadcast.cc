@@ -57,7 +57,7 @@ void plan_broadcast(const Planning& planning) {
     const bool digit_is_full = number / worth % base == base - 1;
     if (digit_is_full || number + worth >= team.size()) continue;
     Outlet outlet = builder.outlet_to(team.host(team.own_seat() + worth));
-    builder.add(outlet, onward);
+    builder.add(outlet, onward, 0);
   }
 }
 

@@ -20,6 +20,7 @@ class Transfers {
     if (from_host != planning_.self && to_host != planning_.self) return;
 
     Builder& builder = planning_.builder;
+    const uint64_t origin = sender * planning_.bytes;
     Range range{.length = planning_.bytes};
     Place from = input_at(0, roster.local_index_of(sender));
     Place to = output_at(output_offset, roster.local_index_of(receiver));
@@ -34,10 +35,10 @@ class Transfers {
     if (to_host == planning_.self) {
       range.to = to;
       if (!inlets_.contains(from_host)) inlets_[from_host] = builder.inlet_from(from_host);
-      builder.add(inlets_[from_host], range);
+      builder.add(inlets_[from_host], range, origin);
     } else {
       if (!outlets_.contains(to_host)) outlets_[to_host] = builder.outlet_to(to_host);
-      builder.add(outlets_[to_host], range);
+      builder.add(outlets_[to_host], range, origin);
     }
   }
 

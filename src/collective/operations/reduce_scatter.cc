@@ -42,7 +42,7 @@ void reduce_pair_by_pair(const Planning& planning, const Team& team) {
   for (int shift = 1; shift < team.size(); ++shift) {
     Outlet outlet = builder.outlet_to(team.host(team.own_seat() + shift));
     for (const int rank : planning.roster.ranks_of(team.member(team.own_seat() + shift))) {
-      builder.add(outlet, Range{.length = part, .from = input_at(rank * part)});
+      builder.add(outlet, Range{.length = part, .from = input_at(rank * part)}, rank * part);
     }
 
     Inlet inlet = builder.inlet_from(team.host(team.own_seat() - shift));
@@ -50,11 +50,13 @@ void reduce_pair_by_pair(const Planning& planning, const Team& team) {
     for (size_t local = 0; local < totals.size(); ++local) {
       Total& total = totals[local];
       const Place to = steps_left % 2 == 0 ? output_at(0, local) : total.spare;
-      total.gate = builder.add(inlet, Range{.length = part,
-                                            .completes_reduction = steps_left == 0,
-                                            .with = total.place,
-                                            .to = to,
-                                            .gates = {total.gate}});
+      total.gate = builder.add(inlet,
+                               Range{.length = part,
+                                     .completes_reduction = steps_left == 0,
+                                     .with = total.place,
+                                     .to = to,
+                                     .gates = {total.gate}},
+                               own_ranks[local] * part);
       total.place = to;
     }
   }

@@ -91,9 +91,10 @@ std::optional<HostId> GroupTable::caller_of(const GroupKey& key) const {
 
 void GroupTable::recall(const Recall& recall, Instant now) {
   const GroupId id = id_of(recall.key);
-  daemon_.host.recall_completed(id, recall.first_sequence, recall.last_sequence);
+  daemon_.host.recall_completed(id, recall.incarnation, recall.first_sequence,
+                                recall.last_sequence);
   if (const auto entry = groups_.find(id); entry != groups_.end()) {
-    entry->second.group->recall(recall.first_sequence, recall.last_sequence, now);
+    entry->second.group->recall(recall, now);
   }
 }
 

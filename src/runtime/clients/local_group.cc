@@ -9,11 +9,6 @@
 namespace weft::clients {
 namespace {
 
-// Equal for operations that ranks start one after another.
-uint64_t space_of(uint64_t sequence) {
-  return sequence < kFirstSendSequence ? 0 : sequence >> kSendNumberBits;
-}
-
 // The transport knows only hosts. Adds which ranks live on the last that a timeout blames.
 Error name_ranks(Error error, const Roster& roster) {
   constexpr std::string_view kBlame = ": host";
@@ -63,15 +58,19 @@ void LocalGroup::lose(int rank, Instant now) {
 
 void LocalGroup::add(const Submit& submit, Part part, Instant now) {
   const uint64_t sequence = sequence_of(submit.collective, submit.number);
-  // Another local rank had heard of its success before the daemon restarted, and this one had not.
-  if (daemon_.host.outcomes().has_succeeded({id_, sequence})) return part.reply.slot().conclude({});
+  if (const auto incarnation = daemon_.host.outcomes().succeeded_for({id_, sequence})) {
+    // It succeeded just before the daemon restarted, and this rank had not heard.
+    if (part.reply.slot().incarnation == *incarnation) return part.reply.slot().conclude({});
+    fail(rejoined_with_old_id(daemon_.self), now);
+  }
   hear_of_failure(now);
   if (failure_) return part.reply.slot().conclude(*failure_);
 
   Entry& entry = operations_[sequence];
   if (entry.operation == nullptr) {
-    entry.operation = std::make_unique<LocalOperation>(
-        submit.collective, roster_, daemon_.self, std::chrono::milliseconds(submit.timeout_ms));
+    entry.operation = std::make_unique<LocalOperation>(submit.collective, roster_, daemon_.self,
+                                                       std::chrono::milliseconds(submit.timeout_ms),
+                                                       static_cast<Weight>(submit.weight));
   }
   entry.last_progress = now;
   Status status = entry.operation->add(std::move(part), submit.collective);
@@ -110,19 +109,23 @@ void LocalGroup::complete(const Completion& completion, Instant now) {
   }
 }
 
-void LocalGroup::recall(uint64_t first_sequence, uint64_t last_sequence, Instant now) {
-  auto entry = operations_.lower_bound(first_sequence);
-  while (entry != operations_.end() && entry->first <= last_sequence) {
-    entry = entry->second.operation->is_running() ? std::next(entry) : conclude(entry, {}, now);
+void LocalGroup::recall(const Recall& recall, Instant now) {
+  auto entry = operations_.lower_bound(recall.first_sequence);
+  while (entry != operations_.end() && entry->first <= recall.last_sequence) {
+    const LocalOperation& operation = *entry->second.operation;
+    if (!operation.has_only_parts_of(recall.incarnation)) {
+      return fail(rejoined_with_old_id(daemon_.self), now);
+    }
+    entry = operation.is_running() ? std::next(entry) : conclude(entry, {}, now);
   }
 }
 
 LocalGroup::Operations::iterator LocalGroup::conclude(Operations::iterator entry,
                                                       const Status& status, Instant now) {
   entry->second.operation->conclude(status);
-  const uint64_t space = space_of(entry->first);
+  const uint64_t queue = queue_of(entry->first);
   const auto next = operations_.erase(entry);
-  if (next != operations_.end() && space_of(next->first) == space) next->second.last_progress = now;
+  if (next != operations_.end() && queue_of(next->first) == queue) next->second.last_progress = now;
   return next;
 }
 
@@ -153,10 +156,10 @@ void LocalGroup::record_failure(const Error& error, Instant now) {
 Instant LocalGroup::expire(Instant now) {
   hear_of_failure(now);
   Instant next = kNever;
-  std::optional<uint64_t> previous_space;
+  std::optional<uint64_t> previous_queue;
   for (const auto& [sequence, entry] : operations_) {
     // A rank that is busy with an earlier operation is not late for this one.
-    const bool is_first = std::exchange(previous_space, space_of(sequence)) != space_of(sequence);
+    const bool is_first = std::exchange(previous_queue, queue_of(sequence)) != queue_of(sequence);
     const LocalOperation& operation = *entry.operation;
     if (operation.is_running()) continue;
     const Duration patience = patience_with_ranks(operation.timeout());

@@ -44,7 +44,7 @@ class LocalGroup {
   // Operations. `submit` has been validated against the roster.
   void add(const Submit& submit, Part part, Instant now);
   void complete(const Completion& completion, Instant now);
-  void recall(uint64_t first_sequence, uint64_t last_sequence, Instant now);
+  void recall(const Recall& recall, Instant now);
 
   // Tells every host. Operations that are running end when the transport has let go of them.
   void fail(const Error& error, Instant now);

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <bit>
 
 #include "base/random.h"
 #include "base/rounding.h"
@@ -14,11 +15,19 @@ namespace {
 constexpr uint64_t kMostPlannedRanges = 1 << 21;
 constexpr size_t kCacheLine = 64;
 
-// Tells whether progress words were saved under this schedule, or one made with other settings.
+// Tells whether progress words were saved under this schedule, or one made by another build
+// or with other settings.
 uint64_t fingerprint_of(const Schedule& schedule, int slot_bytes) {
   uint64_t fingerprint = mix(slot_bytes, schedule.scratch_bytes);
-  for (const Stream& stream : schedule.incoming) {
-    fingerprint = mix(fingerprint, mix(stream.peer, stream.length(slot_bytes)));
+  const auto add = [&](uint64_t value) { fingerprint = mix(fingerprint, value); };
+  for (const auto* streams : {&schedule.incoming, &schedule.outgoing}) {
+    for (const Stream& stream : *streams) {
+      add(mix(stream.peer, stream.layout));
+      for (const Range& range : stream.ranges) {
+        for (const Place place : {range.from, range.with, range.to})
+          add(std::bit_cast<uint64_t>(place));
+      }
+    }
   }
   return fingerprint | 1;
 }
@@ -26,11 +35,12 @@ uint64_t fingerprint_of(const Schedule& schedule, int slot_bytes) {
 }  // namespace
 
 LocalOperation::LocalOperation(const Collective& collective, const Roster& roster, HostId self,
-                               Duration timeout)
+                               Duration timeout, Weight weight)
     : collective_(collective),
       roster_(roster),
       self_(self),
       timeout_(timeout),
+      weight_(weight),
       description_(describe(collective, roster)) {
   if (collective.kind == CollectiveKind::kSend) {
     if (roster.host_of(collective.root) == self) missing_.push_back({collective.root, false});
@@ -75,6 +85,11 @@ bool LocalOperation::has_part_of(int rank) const {
                      [rank](const Part& part) { return part.rank == rank; });
 }
 
+bool LocalOperation::has_only_parts_of(Incarnation incarnation) const {
+  return std::ranges::all_of(
+      parts_, [&](const Part& part) { return part.reply.slot().incarnation == incarnation; });
+}
+
 Result<Request> LocalOperation::start(OperationId id, const Settings& settings) {
   Result<Schedule> schedule = plan(collective_, roster_, self_, settings);
   if (!schedule) return schedule.error();
@@ -83,13 +98,33 @@ Result<Request> LocalOperation::start(OperationId id, const Settings& settings) 
     return std::pair(a.rank, a.receives) < std::pair(b.rank, b.receives);
   });
   if (Status charged = charge(first.reply.account(), *schedule); !charged) return charged.error();
-  Result<OperationMemory> memory = lay_out(first, *schedule, settings.slot_bytes());
-  if (!memory) return memory.error();
+  const Result<Workspace> workspace = open_workspace(first, *schedule, settings.slot_bytes());
+  if (!workspace) return workspace.error();
+  if (Status same = identify_ranks(workspace->deliveries); !same) return same.error();
   auto storage = MemoryStorage::make(collective_, roster_, self_, *schedule, settings.slot_bytes(),
-                                     std::move(*memory));
+                                     {rank_memories(), workspace->scratch, workspace->progress});
   if (!storage) return storage.error();
   storage_ = std::move(*storage);
-  return Request{id, description_, roster_.hosts(), std::move(*schedule), storage_.get(), timeout_};
+  return Request{.id = id,
+                 .description = description_,
+                 .hosts = roster_.hosts(),
+                 .schedule = std::move(*schedule),
+                 .storage = storage_.get(),
+                 .timeout = timeout_,
+                 .weight = weight_,
+                 .participants = participants_.get()};
+}
+
+Status LocalOperation::identify_ranks(std::span<uint64_t> deliveries) {
+  std::vector<RankRecord> ranks;
+  ranks.reserve(parts_.size());
+  for (const Part& part : parts_) ranks.push_back({part.rank, part.incarnation, part.peers});
+  std::ranges::sort(ranks, {}, &RankRecord::rank);
+  auto participants = make_participants(collective_, roster_, ranks, deliveries);
+  if (!participants) return participants.error();
+  participants_ = std::move(*participants);
+  for (const Part& part : parts_) part.reply.slot().incarnation = participants_->own_incarnation();
+  return {};
 }
 
 Status LocalOperation::charge(Account& account, const Schedule& schedule) {
@@ -108,9 +143,10 @@ Status LocalOperation::charge(Account& account, const Schedule& schedule) {
   return {};
 }
 
-Result<OperationMemory> LocalOperation::lay_out(Part& first, const Schedule& schedule,
-                                                int slot_bytes) const {
-  const size_t words = schedule.incoming.size();
+Result<LocalOperation::Workspace> LocalOperation::open_workspace(Part& first,
+                                                                 const Schedule& schedule,
+                                                                 int slot_bytes) const {
+  const size_t words = schedule.incoming.size() + schedule.outgoing.size();
   const size_t scratch_at = round_up(words * sizeof(uint64_t), kCacheLine);
   const std::span<std::byte> workspace = first.workspace;
   if (workspace.size() < scratch_at + schedule.scratch_bytes ||
@@ -121,30 +157,33 @@ Result<OperationMemory> LocalOperation::lay_out(Part& first, const Schedule& sch
                              description_, scratch_at + schedule.scratch_bytes, first.rank,
                              workspace.size())};
   }
-  OperationMemory memory;
-  memory.progress = {reinterpret_cast<uint64_t*>(workspace.data()), words};
-  memory.scratch = workspace.subspan(scratch_at, schedule.scratch_bytes);
+  const std::span<uint64_t> state(reinterpret_cast<uint64_t*>(workspace.data()), words);
 
   const uint64_t fingerprint = fingerprint_of(schedule, slot_bytes);
   std::atomic<uint64_t>& recorded = first.reply.slot().schedule_fingerprint;
   if (recorded == 0) {
-    std::fill(memory.progress.begin(), memory.progress.end(), 0);
+    std::ranges::fill(state, 0);
     recorded = fingerprint;
   } else if (recorded != fingerprint) {
     return Error{ErrorCode::kUnavailable,
-                 fmt::format("the daemon of {} came back with other settings, and cannot resume "
+                 fmt::format("the daemon of {} came back with another plan, and cannot resume "
                              "\"{}\": form a new group",
                              NodeId::host(self_).name(), description_)};
   }
 
-  memory.ranks.resize(roster_.ranks_of(roster_.member_at(self_)).size());
+  return Workspace{state.first(schedule.incoming.size()), state.last(schedule.outgoing.size()),
+                   workspace.subspan(scratch_at, schedule.scratch_bytes)};
+}
+
+std::vector<RankMemory> LocalOperation::rank_memories() const {
+  std::vector<RankMemory> ranks(roster_.ranks_of(roster_.member_at(self_)).size());
   const bool is_send = collective_.kind == CollectiveKind::kSend;
   for (const Part& part : parts_) {
-    RankMemory& rank = memory.ranks[roster_.local_index_of(part.rank)];
+    RankMemory& rank = ranks[roster_.local_index_of(part.rank)];
     if (!is_send || !part.receives) rank.input = part.buffers.input;
     if (!is_send || part.receives) rank.output = part.buffers.output;
   }
-  return memory;
+  return ranks;
 }
 
 void LocalOperation::conclude(const Status& status) {

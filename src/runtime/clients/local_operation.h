@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "collective/memory_storage.h"
+#include "collective/rank_records.h"
 #include "runtime/clients/client_memory.h"
 #include "transport/request.h"
 
@@ -18,12 +19,15 @@ struct Part {
   bool receives = false;
   RankMemory buffers;
   std::span<std::byte> workspace;
+  Incarnation incarnation = 0;
+  std::span<uint64_t> peers;
 };
 
 // An operation on one host: gathers the local ranks' parts, and makes one Request of them.
 class LocalOperation {
  public:
-  LocalOperation(const Collective& collective, const Roster& roster, HostId self, Duration timeout);
+  LocalOperation(const Collective& collective, const Roster& roster, HostId self, Duration timeout,
+                 Weight weight);
   LocalOperation(const LocalOperation&) = delete;
   ~LocalOperation();
 
@@ -33,6 +37,9 @@ class LocalOperation {
   // The local ranks whose parts are still to come.
   std::vector<int> missing_ranks() const;
   bool has_part_of(int rank) const;
+
+  // Whether every rank that has come was in it when it ran under this incarnation.
+  bool has_only_parts_of(Incarnation incarnation) const;
 
   // Once none is missing. Resumes from whatever progress the workspace holds.
   Result<Request> start(OperationId id, const Settings& settings);
@@ -50,17 +57,27 @@ class LocalOperation {
     bool operator==(const Role&) const = default;
   };
 
+  struct Workspace {
+    std::span<uint64_t> progress;
+    std::span<uint64_t> deliveries;
+    std::span<std::byte> scratch;
+  };
+
   Status charge(Account& account, const Schedule& schedule);
-  Result<OperationMemory> lay_out(Part& first, const Schedule& schedule, int slot_bytes) const;
+  Result<Workspace> open_workspace(Part& first, const Schedule& schedule, int slot_bytes) const;
+  std::vector<RankMemory> rank_memories() const;
+  Status identify_ranks(std::span<uint64_t> deliveries);
 
   Collective collective_;
   const Roster& roster_;
   HostId self_;
   Duration timeout_;
+  Weight weight_;
   std::string description_;
   std::vector<Role> missing_;
   std::vector<Part> parts_;
   std::unique_ptr<MemoryStorage> storage_;
+  std::unique_ptr<Participants> participants_;
   Account* charged_ = nullptr;  // Kept alive by one of the parts.
   uint64_t charged_ranges_ = 0;
 };

@@ -11,6 +11,7 @@
 
 #include "collective/collective.h"
 #include "topology/shape.h"
+#include "transport/request.h"
 
 // What the client library says to its host's daemon, over a Unix socket that keeps message
 // boundaries. The daemon answers in the client's shared memory (slot.h), and writes to the socket
@@ -19,7 +20,7 @@
 // A message is one of the structures below, then a tail whose meaning each describes.
 namespace weft::clients {
 
-inline constexpr uint32_t kProtocolVersion = 1;
+inline constexpr uint32_t kProtocolVersion = 2;
 inline constexpr int kMostRanks = 1 << 16;
 inline constexpr size_t kLongestMessage = kMostRanks * sizeof(HostId) + 256;
 inline constexpr uint32_t kNoSlot = 0xffffffff;
@@ -91,6 +92,7 @@ struct Join {
 struct Recall {
   MessageKind kind = MessageKind::kRecall;
   GroupKey key{};
+  Incarnation incarnation = 0;  // As their slots named it.
   uint64_t first_sequence = 0;
   uint64_t last_sequence = 0;
 };
@@ -107,6 +109,9 @@ struct Submit {
   Extent input;
   Extent output;
   Extent workspace;  // For progress and scratch. Only that of the host's first rank is used.
+  Extent peers;      // The rank's memory of the others. The same for all its operations.
+  Incarnation incarnation = 0;
+  int64_t weight = kDefaultWeight;
 };
 
 // Tail: the error's message.
@@ -137,11 +142,6 @@ struct FindCaller {
   uint32_t slot = 0;
   GroupKey key{};
 };
-
-// Collectives count from zero. Each ordered pair of ranks counts its sends in a space of its own,
-// since the other ranks know nothing of them.
-inline constexpr int kSendNumberBits = 31;
-inline constexpr uint64_t kFirstSendSequence = uint64_t{1} << 63;
 
 constexpr uint64_t most_operations(const Collective& collective) {
   return collective.kind == CollectiveKind::kSend ? uint64_t{1} << kSendNumberBits

@@ -124,7 +124,10 @@ bool Session::submit(std::string_view message, Instant now) {
   const auto input = account_->memory->find(submit->input);
   const auto output = account_->memory->find(submit->output);
   const auto workspace = account_->memory->find(submit->workspace);
-  if (!reply || !input || !output || !workspace || submit->timeout_ms == 0) return false;
+  const auto peers = account_->memory->find(submit->peers);
+  if (!reply || !input || !output || !workspace || !peers) return false;
+  if (submit->timeout_ms == 0 || submit->weight < 1 || submit->weight > kGreatestWeight)
+    return false;
 
   const auto member = members_.find(submit->member);
   if (member == members_.end()) {
@@ -139,7 +142,16 @@ bool Session::submit(std::string_view message, Instant now) {
       submit->number >= most_operations(submit->collective)) {
     return false;
   }
-  Part part{std::move(*reply), rank, submit->receives != 0, {*input, *output}, *workspace};
+  const size_t words = peer_words(group->roster());
+  if (peers->size() < words * sizeof(uint64_t) || submit->peers.offset % alignof(uint64_t) != 0)
+    return false;
+  Part part{.reply = std::move(*reply),
+            .rank = rank,
+            .receives = submit->receives != 0,
+            .buffers = {*input, *output},
+            .workspace = *workspace,
+            .incarnation = submit->incarnation,
+            .peers = {reinterpret_cast<uint64_t*>(peers->data()), words}};
   group->add(*submit, std::move(part), now);
   const Duration timeout = std::chrono::milliseconds(submit->timeout_ms);
   services_.next_expiry = std::min(

@@ -14,6 +14,7 @@ namespace weft::clients {
 void Slot::clear() {
   succeeded = 0;
   schedule_fingerprint = 0;
+  incarnation = 0;
   outcome_ = kPending;
 }
 

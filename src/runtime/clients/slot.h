@@ -33,6 +33,9 @@ class Slot {
   // Names the schedule that the workspace's progress words belong to. Zero until they are cleared.
   std::atomic<uint64_t> schedule_fingerprint;
 
+  // That of the host's ranks in the operation. Zero until it has started with this rank in it.
+  std::atomic<uint64_t> incarnation;
+
   // The answers to questions.
   int32_t caller;  // A host, or -1.
   enum class FileState : uint32_t { kUnknown, kPartial, kSaved, kCancelled };

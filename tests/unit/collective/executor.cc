@@ -68,6 +68,7 @@ std::string Executor::connect() {
       if (flow.sender != member) {
         const auto offer = offered.extract({flow.sender, member, stream.lane});
         if (offer.empty()) return "a stream has no sender";
+        if (offer.mapped()->layout != stream.layout) return "two ends lay a stream out differently";
         flow.sent = slots_of(*offer.mapped());
       }
       if (!std::ranges::equal(flow.sent, flow.received, {}, &Slot::length, &Slot::length)) {

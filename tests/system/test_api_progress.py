@@ -1,0 +1,100 @@
+"""A timeout means that nothing advances, and files neither starve a group nor are starved by it."""
+import os
+
+import numpy as np
+import pytest
+
+from c_api import INVALID, OK, TIMED_OUT, failure_of, wait_all
+from fabrics import wait_for
+
+TIMEOUT = 2
+RATE = 20e6 / 8  # In bytes a second. Low enough for two busy cores.
+
+
+@pytest.fixture(name="fabric")
+def slow_fabric(make_fabric):
+    return make_fabric("--link-rate", "20Mbps", leaves=2, spines=4, hosts_per_leaf=3)
+
+
+def test_an_alltoall_may_advance_for_longer_than_its_timeout(fabric, library):
+    fabric.run("fault", "degrade", "host3>leaf1", "--share", 0.1)
+    ranks = library.form(fabric, list(range(6)), TIMEOUT)
+    inputs = [np.full(6 * 400_000, each.rank, np.uint8) for each in ranks]
+    outputs = [np.zeros_like(each) for each in inputs]
+    wait_all(each.alltoall(inputs[each.rank], outputs[each.rank]) for each in ranks)
+    assert all((output.reshape(6, -1).T == np.arange(6)).all() for output in outputs)
+
+
+def test_operations_may_queue_behind_others_that_advance(fabric, library):
+    sender, receiver = library.form(fabric, [0, 3], TIMEOUT)
+    message = np.ones(int(RATE / 2), np.uint8)
+    sends = [sender.send(message, 1) for _ in range(6 * TIMEOUT)]
+    for _ in sends:
+        receiver.receive(np.zeros_like(message), 0).wait()
+    wait_all(sends)
+
+
+def test_progress_is_heard_along_a_chain_of_waiting_hosts(fabric, library):
+    """The last host of a broadcast is slow to receive, and all the others wait in a barrier."""
+    fabric.run("fault", "degrade", "leaf1>host5", "--share", 0.05)
+    ranks = library.form(fabric, list(range(6)), TIMEOUT)
+    size = int(RATE * 0.05 * 3 * TIMEOUT)
+    broadcasts = [each.broadcast(np.ones(size, np.uint8), 0) for each in ranks]
+    barriers = []
+    for each, broadcast in zip(ranks, broadcasts):
+        broadcast.wait()
+        barriers.append(each.barrier())
+    wait_all(barriers)
+
+
+def test_other_traffic_does_not_hide_a_rank_that_never_comes(fabric, library):
+    first, second = library.form(fabric, [0, 3], TIMEOUT)
+    barrier = first.barrier()
+    message = np.ones(int(RATE * 30), np.uint8)
+    first.send(message, 1)
+    second.receive(np.zeros_like(message), 0)
+    failure = failure_of(lambda: barrier.wait(10 * TIMEOUT))
+    assert failure.status == TIMED_OUT and "host3 has not started it" in str(failure)
+
+
+def progress_of_files(library, clients, to_hosts):
+    outcome = np.zeros(3, np.uint64)
+    saved = 0
+    for number, (client, to_host) in enumerate(zip(clients, to_hosts)):
+        library.call("ask_file", client.handle, b"%d" % number, to_host, 60.0, outcome)
+        saved += int(outcome[1])
+    return saved
+
+
+@pytest.mark.parametrize("from_hosts, to_hosts", [([0] * 4, [1, 2, 4, 5]), ([1, 2, 4, 5], [3] * 4)],
+                         ids=["leaving the sender", "reaching the receiver"])
+def test_files_yield_to_a_group_and_still_advance(fabric, library, tmp_path, from_hosts, to_hosts):
+    """Counts bytes, not seconds: with equal shares the files would move four times the message."""
+    source = tmp_path / "checkpoint"
+    source.write_bytes(os.urandom(int(RATE * 20)))
+    clients = [library.connect(fabric.socket(host)) for host in from_hosts]
+    for number, (client, to_host) in enumerate(zip(clients, to_hosts)):
+        library.make("send_file", client.handle, b"%d" % number, to_host, bytes(source),
+                     b"%d" % number, 60.0)
+    before = wait_for(lambda: progress_of_files(library, clients, to_hosts), "the files to start")
+
+    sender, receiver = library.form(fabric, [0, 3])
+    message = np.ones(int(RATE * 6), np.uint8)
+    wait_all([sender.send(message, 1), receiver.receive(np.zeros_like(message), 0)])
+    moved = progress_of_files(library, clients, to_hosts) - before
+    assert 0.02 < moved / message.size < 0.5
+
+
+def test_groups_share_a_link_by_weight(fabric, library):
+    message = np.ones(int(RATE * 3), np.uint8)
+    targets, requests = [], []
+    for weight, to_host in ((48, 3), (16, 4)):
+        sender, receiver = library.form(fabric, [0, to_host])
+        for each in (sender, receiver):
+            assert library.call("group_set_weight", each.handle, weight) == OK
+        targets.append(receiver.client.share(np.zeros_like(message)))
+        requests += [receiver.receive(targets[-1], 0), sender.send(message, 1)]
+    requests[0].wait()
+    assert 0.2 < np.count_nonzero(targets[1]) / message.size < 0.5
+    wait_all(requests[1:])
+    assert failure_of(lambda: library.call("group_set_weight", sender.handle, 0)).status == INVALID
