@@ -31,6 +31,7 @@ and commits, why one won, and what we guessed wrong. If you read three, read the
 | | |
 |---|---|
 | [durable-files](durable-files.md) | One exchange, one offset, and a power cut that really drops bytes. |
+| [saved-and-superseded](saved-and-superseded.md) | A missing file proves nothing, and a send takes its turn while its application still waits. |
 | [controller-memory](controller-memory.md) | The fabric remembers, and the controller asks. |
 | [authentication](authentication.md) | Tags on every packet, with no nonce that a restart could repeat. |
 | [finding-the-slow-one](finding-the-slow-one.md) | What `weft status` may conclude, and from what. |

@@ -22,8 +22,9 @@ that bytes are synced but not that they are right.
 
 Writing it after the rename leaves a window in which the file is delivered and no record says so. If
 an application takes the file in that window, a retry delivers twice. So the record ("checked") is
-synced first, and whether the partial file still exists says whether the rename is yet to be done.
-A small file costs five syncs in a row, one at the sender: 11, 12 and 24 ms from command to "saved"
+synced first. We took a missing partial file to prove the rename, which was wrong:
+[saved-and-superseded](saved-and-superseded.md) adds a second record, after it. Before that, a small file cost
+five syncs in a row, one at the sender: 11, 12 and 24 ms from command to "saved"
 on a busy machine.
 
 Reading this over found one hole. On recall, the partial file was made *after* the journal's sync had

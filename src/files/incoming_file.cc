@@ -154,7 +154,7 @@ files::Answer IncomingFile::make_answer() const {
     answer = explain(file_.outcome(), context_.self);
   }
   answer.set_group(file_.group());
-  answer.set_saved(file_.bytes_saved());
+  answer.set_saved(file_.is_settling() ? file_.manifest().size() : file_.bytes_saved());
   answer.set_size(file_.manifest().size());
   return answer;
 }

@@ -118,7 +118,7 @@ uint64_t PartialFile::saved(int) const {
 Status PartialFile::resume(Instant now) {
   if (outcome() != Journal::NONE) {
     // If it stays, the garbage collector removes it.
-    if (has_ended_unsaved()) std::ignore = context_.disk.remove(file_name_);
+    std::ignore = context_.disk.remove(file_name_);
     stage_ = Stage::kConcluded;
     return {};
   }
@@ -129,22 +129,26 @@ Status PartialFile::resume(Instant now) {
   const Result<bool> is_allowed =
       may_take_name(context_.disk, manifest().name(), journal_.turn(), context_.cookie);
   if (!is_allowed) return is_allowed.error();
-  if (!*is_allowed) return conclude(Journal::SUPERSEDED, now);
+  if (!*is_allowed) return look_under_name(Journal::SUPERSEDED, now);
   return stage_ == Stage::kUnknown ? start_over(now) : open_or_start_over(now);
 }
 
 Status PartialFile::recover_checked_file(Instant now) {
   const Result<bool> is_apart = context_.disk.exists(file_name_);
   if (!is_apart) return is_apart.error();
-  if (*is_apart) return unseal({}, now);
+  return *is_apart ? unseal({}, now) : look_under_name(Journal::IN_DOUBT, now);
+}
 
+// The file that has the name may be this very one, put there by a life that left no record of it.
+Status PartialFile::look_under_name(Outcome otherwise, Instant now) {
   const std::string path = received_path(manifest().name());
   const Result<std::optional<FileFacts>> facts = context_.disk.look_up(path);
   if (!facts) return facts.error();
-  if (!*facts || (*facts)->size != size()) return conclude(Journal::IN_DOUBT, now);
+  if (!*facts || (*facts)->size != size()) return conclude(otherwise, now);
   Result<std::unique_ptr<File>> opened = context_.disk.open_to_read(path);
   if (!opened) return opened.error();
   file_ = std::move(*opened);
+  unless_verified_ = otherwise;
   stage_ = Stage::kVerifying;
   return verify(now);
 }
@@ -246,7 +250,7 @@ Status PartialFile::publish(Instant now) {
   const Result<Placement> placement = place_file(
       context_.disk, file_name_, checked_, manifest().name(), journal_.turn(), context_.cookie);
   if (!placement) return unseal(placement.error(), now);
-  if (*placement == Placement::kSuperseded) return conclude(Journal::SUPERSEDED, now);
+  if (*placement == Placement::kSuperseded) return look_under_name(Journal::SUPERSEDED, now);
   if (*placement == Placement::kDisturbed) return recover_checked_file(now);
   if (*placement == Placement::kLost) {
     return unseal(++losses_ <= kMostLosses ? Status() : lost_too_often(), now);
@@ -260,7 +264,7 @@ Status PartialFile::verify(Instant now) {
   const std::optional<Result<bool>> is_right = poll_digest(now);
   if (!is_right) return {};
   if (!is_right->ok()) return is_right->error();
-  if (!**is_right) return conclude(Journal::IN_DOUBT, now);
+  if (!**is_right) return conclude(unless_verified_, now);
   sync_ = context_.disk.sync(now);
   stage_ = Stage::kRenaming;
   return {};

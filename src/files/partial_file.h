@@ -71,6 +71,7 @@ class PartialFile final : public Storage {
  private:
   Status resume(Instant now);
   Status recover_checked_file(Instant now);
+  Status look_under_name(Outcome otherwise, Instant now);
   Status open_or_start_over(Instant now);
   Status start_over(Instant now);
 
@@ -112,6 +113,7 @@ class PartialFile final : public Storage {
   DigestTask hashing_;
   bool digest_is_right_ = false;
   FileFacts checked_;  // As hashing began.
+  Outcome unless_verified_ = files::ReceiverJournal::IN_DOUBT;
   bool was_redone_ = false;
   int losses_ = 0;
   bool is_cancelled_ = false;

@@ -59,6 +59,8 @@ bool allows(Disk& disk, const std::string& name, uint64_t present, const files::
   if (present != kNoFile && present == turn.found()) return true;
   const std::optional<Note> note = read_note(disk, name);
   if (!note) return present == kNoFile;
+  const bool is_own = note->life == turn.life() && note->serial == turn.serial();
+  if (is_own && present == note->placed) return false;  // It has been delivered already.
   const bool is_same_life = note->life == turn.life();
   const bool is_earlier = is_same_life ? turn.serial() < note->serial : note->life == life;
   const bool is_later = is_same_life ? !is_earlier : turn.life() == life;

@@ -2,6 +2,7 @@
 import os
 import random
 import resource
+import shutil
 import signal
 
 import pytest
@@ -72,6 +73,70 @@ def test_a_retry_never_delivers_twice(fabric, source):
     source.write_bytes(b"other bytes")
     assert "new identity" in fabric.run("send", source, "--id", "step9", *ROUTE, status=1).stderr
     assert not fabric.received(3, "weights").exists()
+
+
+@pytest.mark.parametrize("harm", ["change", "remove"])
+def test_a_failed_rename_proves_nothing_about_the_bytes(fabric, source, harm):
+    os.truncate(source, 100_000)
+    received = fabric.received(3, "weights")
+    received.mkdir(parents=True)
+    assert "directory" in fabric.run("send", source, "--id", "step9", *ROUTE, status=1).stderr
+    (partial,) = (received.parents[1] / "transfers/partial").iterdir()
+    if harm == "remove":
+        partial.unlink()
+    else:
+        partial.write_bytes(bytes(100_000))
+    received.rmdir()
+    fabric.run("send", source, "--id", "step9", *ROUTE)
+    assert received.read_bytes() == source.read_bytes()
+
+
+def test_cleaning_the_receivers_folders_in_mid_transfer_costs_only_time(fabric, source):
+    sending = start_sending(fabric, source)
+    received = fabric.received(3, "weights")
+    for folder in ("transfers/partial", "transfers/records", "received"):
+        shutil.rmtree(received.parents[1] / folder, ignore_errors=True)
+    assert sending.wait(PATIENCE) == 0, sending.stderr.read()
+    assert received.read_bytes() == source.read_bytes()
+
+
+@pytest.mark.parametrize("receiver_has_heard", [False, True])
+@pytest.mark.parametrize("fault", ["kill", "pause"])
+def test_a_failed_send_never_replaces_a_newer_file(fabric, source, tmp_path, fault,
+                                                   receiver_has_heard):
+    if not receiver_has_heard:
+        os.truncate(source, 1000)
+        fabric.run("fault", "pause", "host3")
+    sending = fabric.start("send", source, "--id", "step9", *ROUTE[:4], "--timeout", "3s")
+    assert "sending" in sending.stderr.readline()
+    if receiver_has_heard:
+        wait_for(lambda: "MB of" in ask(fabric), "the first megabyte")
+    fabric.run("fault", fault, "host0")
+    assert sending.wait(PATIENCE) == 1
+    os.kill(fabric.pid("host3"), signal.SIGCONT)
+
+    newer = tmp_path / "newer"
+    newer.write_bytes(b"newer")
+    fabric.run("send", newer, "--as", "weights", "--from", "host1", *ROUTE[2:])
+    fabric.run("fault", "heal")
+    # The failed send has a head start on this one, so it has ended if this one has.
+    wait_for(lambda: ask(fabric), "host0 to run again")
+    fabric.run("send", source, "--as", "other", *ROUTE)
+    assert fabric.received(3, "weights").read_bytes() == b"newer"
+    assert ask(fabric).startswith("cancelled" if receiver_has_heard else "unknown")
+
+
+def test_a_sender_can_cancel_and_is_told_if_that_is_too_late(fabric, source):
+    sending = start_sending(fabric, source)
+    assert fabric.run("send", "--cancel", "--id", "step9", *ROUTE).stdout.startswith("cancelled")
+    assert sending.wait(PATIENCE) == 1
+    assert "cancelled" in fabric.run("send", source, "--id", "step9", *ROUTE, status=1).stderr
+    assert not fabric.received(3, "weights").exists()
+
+    os.truncate(source, 1000)
+    fabric.run("send", source, "--id", "step10", *ROUTE)
+    assert "too late" in fabric.run("send", "--cancel", "--id", "step10", *ROUTE, status=1).stdout
+    assert fabric.received(3, "weights").read_bytes() == source.read_bytes()
 
 
 def test_a_source_that_changes_is_never_delivered(fabric, source):

@@ -1,0 +1,115 @@
+// Transfers that are cancelled or given up, and what becomes of their files and records.
+
+#include "unit/node/file_transfer.h"
+
+#include <gmock/gmock.h>
+
+namespace weft {
+namespace {
+
+using testing::HasSubstr;
+
+using testing::IsEmpty;
+
+class FileEnding : public FileTransfer {
+ protected:
+  // The outcome of a send that ends meanwhile is left in `sent_`.
+  FileCompletion cancel() {
+    EXPECT_TRUE(sender().send(
+        {.id = request_.id, .receiver = kReceiver, .timeout = 20ms, .cancels = true}, now_));
+    FileCompletion completion = finish();
+    for (; !completion.was_cancellation; completion = finish()) sent_ = completion.status;
+    return completion;
+  }
+
+  Status outcome_of_send() { return sent_ ? *std::exchange(sent_, std::nullopt) : finish().status; }
+
+  void begin_a_sweep_after(Duration age) {
+    for (const HostId id : {kSender, kReceiver}) kill(id);
+    now_ += age;
+    start(kReceiver);
+    now_ += GarbageCollector::kFirstSweep;
+  }
+
+  void sweep_after(Duration age) {
+    begin_a_sweep_after(age);
+    run_for(20ms);
+    for (const HostId id : {kSender, kReceiver}) restart(id);
+  }
+
+  std::optional<Status> sent_;
+};
+
+TEST_F(FileEnding, ACancellationSaysTrulyWhetherItWasTooLate) {
+  std::map<FilePhase, int> answers;
+  for (Duration after{}; after < 2ms; after += 25us) {
+    ++request_.id;
+    ASSERT_TRUE(disk(kReceiver).remove(kReceivedName));
+    begin(kMegabyte);
+    run_for(after);
+    const FilePhase answer = cancel().progress.phase;
+    ++answers[answer];
+    const bool was_too_late = answer == FilePhase::kSaved;
+    ASSERT_EQ(outcome_of_send().ok(), was_too_late);
+    ASSERT_THAT(receivers_files("transfers/partial"), IsEmpty());
+    cut_power(kReceiver);
+    start(kReceiver);
+    ASSERT_EQ(send(request_).status.ok(), was_too_late);
+    ASSERT_EQ(has_appeared(), was_too_late);
+    ASSERT_EQ(ask(), answer);
+  }
+  EXPECT_THAT(answers, testing::ElementsAre(testing::Key(FilePhase::kSaved),
+                                            testing::Key(FilePhase::kCancelled)));
+}
+
+TEST_F(FileEnding, ACancellationWithoutAnAnswerFailsButStopsTheSender) {
+  begin(40 * kMegabyte);
+  run_until_saved(kMegabyte);
+  kill(kReceiver);
+  EXPECT_THAT(cancel().status.error().message, HasSubstr("host1 has not answered"));
+  EXPECT_EQ(outcome_of_send().error().code, ErrorCode::kAborted);
+  start(kReceiver);
+  EXPECT_EQ(cancel().progress.phase, FilePhase::kCancelled);
+}
+
+TEST_F(FileEnding, ARequestThatItsApplicationHasGivenUpTakesNoTurn) {
+  request_.was_given_up = [] { return true; };
+  begin(kMegabyte);
+  EXPECT_EQ(finish().status.error().code, ErrorCode::kAborted);
+  EXPECT_EQ(ask(), FilePhase::kUnknown);
+}
+
+TEST_F(FileEnding, AnAbandonedTransferIsCollectedAfterADay) {
+  begin(40 * kMegabyte);
+  run_until_saved(kMegabyte);
+  sweep_after(23h);
+  EXPECT_EQ(receivers_files("transfers/partial").size(), 1u);
+  sweep_after(2h);
+  EXPECT_THAT(receivers_files("transfers/partial"), IsEmpty());
+  EXPECT_THAT(receivers_files("transfers/records"), IsEmpty());
+  expect_delivery();
+}
+
+TEST_F(FileEnding, CollectedRecordsStillPreventASecondDeliveryWhereverThePowerIsCut) {
+  for (Duration after{}; after < 10ms; after += 250us) {
+    ++request_.id;
+    begin(kMegabyte);
+    expect_delivery();
+    ASSERT_TRUE(disk(kReceiver).remove(kReceivedName));
+    ASSERT_TRUE(disk(kReceiver).sync(now_)->poll(kNever));
+    begin_a_sweep_after(25h);
+    run_for(after);
+    cut_power(kReceiver);
+    sweep_after(0s);
+    ASSERT_THAT(receivers_files("transfers/records"), IsEmpty());
+    ASSERT_THAT(receivers_files("transfers/turns"), IsEmpty());
+    ASSERT_EQ(ask(), FilePhase::kSaved);
+    ASSERT_TRUE(send(request_).status);
+    ASSERT_FALSE(has_appeared());
+  }
+  request_.name = "other";
+  EXPECT_EQ(send(request_).status.error().code, ErrorCode::kMismatch);
+}
+
+}  // namespace
+}  // namespace weft

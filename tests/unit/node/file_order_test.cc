@@ -1,0 +1,124 @@
+// Of the sends to one name, an earlier one never replaces the file of a later one.
+
+#include "unit/node/file_transfer.h"
+
+#include <gmock/gmock.h>
+
+namespace weft {
+namespace {
+
+using testing::HasSubstr;
+
+class FileOrder : public FileTransfer {
+ protected:
+  FileRequest another(TransferId id, uint64_t size) {
+    FileRequest request = request_;
+    request.id = id;
+    request.source = "/source" + std::to_string(id);
+    disk(kSender).put_source(request.source, Contents::patterned(size, id));
+    return request;
+  }
+
+  bool holds(TransferId id) {
+    return received() != nullptr && *received() == Contents::patterned(received()->size(), id);
+  }
+
+  // Returns the disk that would resume it.
+  MemoryDisk::Snapshot lose_the_sender() {
+    kill(kSender);
+    MemoryDisk::Snapshot old = disk(kSender).snapshot();
+    disk(kSender).wipe();
+    start(kSender);
+    return old;
+  }
+
+  void bring_back(HostId id, const MemoryDisk::Snapshot& old) {
+    kill(id);
+    disk(id).restore(old);
+    start(id);
+  }
+};
+
+TEST_F(FileOrder, ASenderThatComesBackLeavesANewerFileAlone) {
+  for (Duration after{}; after < 1500us; after += 50us) {
+    request_.id += 2;
+    begin(4 * kMegabyte);
+    run_for(after);
+    const MemoryDisk::Snapshot old = lose_the_sender();
+    ASSERT_TRUE(send(another(request_.id + 1, kMegabyte)).status);
+    bring_back(kSender, old);
+    run_for(5ms);
+    ASSERT_TRUE(holds(request_.id + 1)) << "lost after " << to_seconds(after) << " s";
+  }
+}
+
+TEST_F(FileOrder, ItHoldsWhateverDiskTheReceiverComesBackWith) {
+  const MemoryDisk::Snapshot empty;
+  ASSERT_TRUE(send(another(100, kMegabyte)).status);
+  const MemoryDisk::Snapshot early = disk(kReceiver).snapshot();
+  for (const MemoryDisk::Snapshot& receivers_disk : {early, empty}) {
+    request_.id += 2;
+    begin(40 * kMegabyte);
+    run_for(1ms);
+    const MemoryDisk::Snapshot old = lose_the_sender();
+    bring_back(kReceiver, receivers_disk);
+    ASSERT_TRUE(send(another(request_.id + 1, kMegabyte)).status);
+    restart(kReceiver);
+    bring_back(kSender, old);
+    const Status status = finish().status;
+    ASSERT_FALSE(status);
+    EXPECT_THAT(status.error().message, HasSubstr("a newer file has taken its name"));
+    EXPECT_TRUE(holds(request_.id + 1));
+  }
+}
+
+TEST_F(FileOrder, ItHoldsIfTheReceiversBookkeepingIsRemoved) {
+  begin(40 * kMegabyte);
+  run_until_saved(kMegabyte);
+  const MemoryDisk::Snapshot old = lose_the_sender();
+  ASSERT_TRUE(send(another(100, kMegabyte)).status);
+  run_for(300ms);
+  for (const auto& [name, contents] : disk(kReceiver).snapshot()) {
+    if (!name.starts_with("transfers/")) continue;
+    ASSERT_TRUE(disk(kReceiver).remove(name));
+  }
+  bring_back(kSender, old);
+  EXPECT_FALSE(finish().status);
+  EXPECT_TRUE(holds(100));
+}
+
+TEST_F(FileOrder, ARetryKeepsTheTurnOfItsIdentity) {
+  begin(40 * kMegabyte);
+  run_until_saved(kMegabyte);
+  kill(kReceiver);
+  ASSERT_FALSE(finish().status);
+  start(kReceiver);
+  ASSERT_TRUE(send(another(100, kMegabyte)).status);
+  EXPECT_FALSE(send(request_).status);
+  EXPECT_TRUE(holds(100));
+  EXPECT_THAT(receivers_files("transfers/partial"), testing::IsEmpty());
+}
+
+TEST_F(FileOrder, OfTwoSendsThatOverlapTheLaterWinsWhicheverEndsFirst) {
+  TransferId id = 100;
+  for (const uint64_t earlier_size : {kMegabyte, 40 * kMegabyte}) {
+    ASSERT_TRUE(sender().send(another(++id, earlier_size), now_));
+    run_for(100us);
+    ASSERT_TRUE(sender().send(another(++id, 10 * kMegabyte), now_));
+    EXPECT_TRUE(finish().status);
+    EXPECT_EQ(finish().status.ok(), earlier_size == kMegabyte);
+    EXPECT_TRUE(holds(id));
+  }
+}
+
+TEST_F(FileOrder, AResumedSendStillReplacesAnOlderFile) {
+  ASSERT_TRUE(send(another(100, kMegabyte)).status);
+  begin(40 * kMegabyte);
+  run_for(1ms);
+  for (const HostId id : {kSender, kReceiver}) cut_power(id);
+  for (const HostId id : {kSender, kReceiver}) start(id);
+  expect_delivery();
+}
+
+}  // namespace
+}  // namespace weft

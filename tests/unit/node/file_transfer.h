@@ -1,0 +1,138 @@
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include <array>
+#include <functional>
+
+#include "base/memory_disk.h"
+#include "node/host.h"
+
+namespace weft {
+
+inline constexpr uint64_t kMegabyte = 1 << 20;
+inline constexpr HostId kSender = 0;
+inline constexpr HostId kReceiver = 1;
+inline constexpr char kReceivedName[] = "received/folder/name";
+
+// Two hosts, joined by a leaf that is no more than a cable and a greeting. One step is one packet.
+class FileTransfer : public testing::Test, private Observer {
+ protected:
+  FileTransfer() {
+    for (const HostId id : {kSender, kReceiver}) start(id);
+  }
+
+  void start(HostId id) {
+    End& end = ends_[id];
+    end.host = std::make_unique<Host>(settings_, id, ++lives_, static_cast<Observer&>(*this),
+                                      end.disk, now_);
+    end.host->install(plan_paths(settings_.shape, id), now_);
+    end.leaf.emplace(NodeId::leaf(0), NodeId::host(id), 1, links_, timing_);
+  }
+  void kill(HostId id) { ends_[id].host.reset(); }
+  void cut_power(HostId id) {
+    kill(id);
+    disk(id).cut_power(random_);
+  }
+
+  void restart(HostId id) {
+    kill(id);
+    start(id);
+  }
+
+  MemoryDisk& disk(HostId id) { return ends_[id].disk; }
+  FileService& sender() { return ends_[kSender].host->files(); }
+  bool has_appeared() { return disk(kReceiver).find(kReceivedName) != nullptr; }
+  std::vector<std::string> receivers_files(const std::string& folder) {
+    return *disk(kReceiver).list(folder);
+  }
+  const Contents* received() { return disk(kReceiver).find_durable(kReceivedName); }
+
+  void begin(uint64_t size) {
+    contents_ = Contents::patterned(size, 1);
+    disk(kSender).put_source(request_.source, contents_);
+    ASSERT_TRUE(sender().send(request_, now_));
+  }
+
+  void run_until(const std::function<bool()>& condition) {
+    for (const Instant limit = now_ + 10s; !condition(); step()) ASSERT_LT(now_, limit);
+  }
+
+  void run_for(Duration duration) {
+    run_until([this, end = now_ + duration] { return now_ >= end; });
+  }
+
+  void run_until_saved(uint64_t bytes) {
+    run_until([&] { return acknowledged_ >= bytes; });
+  }
+
+  FileCompletion finish() {
+    std::optional<FileCompletion> completion;
+    run_until([&] { return (completion = sender().take_completion()).has_value(); });
+    return completion.value_or(FileCompletion{.status = Error{}});
+  }
+
+  FileCompletion send(const FileRequest& request) {
+    const Status taken = sender().send(request, now_);
+    return taken ? finish() : FileCompletion{.status = taken};
+  }
+
+  FilePhase ask() { return send({.id = request_.id, .receiver = kReceiver}).progress.phase; }
+
+  void expect_delivery() {
+    const Status status = finish().status;
+    ASSERT_TRUE(status) << status.error().message;
+    ASSERT_NE(received(), nullptr);
+    EXPECT_TRUE(*received() == contents_);
+  }
+
+  const Settings settings_{
+      .shape = {1, 1, 2}, .link_rate = Rate::from_bits_per_second(100e9), .payload_bytes = 32768};
+  FileRequest request_{7, kReceiver, "/source", 0, "folder/name", 50ms};
+  Contents contents_;
+  Instant now_;
+  uint64_t acknowledged_ = 0;
+  uint64_t started_from_ = 0;
+  std::vector<Packet> messages_;  // All that the sender's service has said.
+
+  void deliver(const Packet& packet) {
+    Host* host = ends_[packet.destination.index()].host.get();
+    if (host != nullptr) host->receive(packet, now_);
+  }
+
+ private:
+  struct End {
+    MemoryDisk disk;
+    std::unique_ptr<Host> host;
+    std::optional<Neighbour> leaf;
+  };
+
+  void stream_acknowledged(const OperationId&, int, uint64_t offset) override {
+    acknowledged_ = offset;
+  }
+  void stream_started(const OperationId&, int, uint64_t offset) override { started_from_ = offset; }
+
+  void step() {
+    now_ += settings_.packet_time();
+    for (End& end : ends_) {
+      if (!end.host) continue;
+      if (end.host->deadline() <= now_) end.host->expire(now_);
+      EXPECT_FALSE(end.host->take_completion());
+      if (const auto notice = end.leaf->transmit(true, now_)) deliver(*notice);
+      const std::optional<Packet> packet = end.host->transmit(now_);
+      if (!packet) continue;
+      if (packet->kind == PacketKind::kMessage && &end == &ends_[kSender]) {
+        messages_.push_back(*packet);
+      }
+      if (!end.leaf->receive(*packet, now_)) deliver(*packet);
+    }
+  }
+
+  const Timing timing_{settings_};
+  LinkTable links_{settings_.shape, timing_, NodeId::leaf(0), *this};
+  Random random_{1};
+  uint64_t lives_ = 0;
+  std::array<End, 2> ends_;
+};
+
+}  // namespace weft
