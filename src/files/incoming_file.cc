@@ -79,8 +79,9 @@ void IncomingFile::hear(const files::Offer& offer, Instant now) {
   if (offer.cancels()) file_.cancel();
   if (!offer.has_manifest()) return;
   timeout_ = Duration(offer.timeout_ticks());
-  if (status_ && file_.stage() == Stage::kUnknown)
+  if (status_ && file_.stage() == Stage::kUnknown) {
     status_ = file_.begin(offer.manifest(), offer.turn(), now);
+  }
 }
 
 // After a success the transport's completion record must stay, to repeat the last acknowledgement.

@@ -247,12 +247,12 @@ Result<bool> PartialFile::is_still_apart() {
 }
 
 Status PartialFile::publish(Instant now) {
-  const Result<Placement> placement = place_file(
+  const Result<PlaceResult> placing = place_file(
       context_.disk, file_name_, checked_, manifest().name(), journal_.turn(), context_.cookie);
-  if (!placement) return unseal(placement.error(), now);
-  if (*placement == Placement::kSuperseded) return look_under_name(Journal::SUPERSEDED, now);
-  if (*placement == Placement::kDisturbed) return recover_checked_file(now);
-  if (*placement == Placement::kLost) {
+  if (!placing) return unseal(placing.error(), now);
+  if (*placing == PlaceResult::kSuperseded) return look_under_name(Journal::SUPERSEDED, now);
+  if (*placing == PlaceResult::kDisturbed) return recover_checked_file(now);
+  if (*placing == PlaceResult::kLost) {
     return unseal(++losses_ <= kMostLosses ? Status() : lost_too_often(), now);
   }
   sync_ = context_.disk.sync(now);

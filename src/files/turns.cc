@@ -87,23 +87,23 @@ Result<bool> may_take_name(Disk& disk, const std::string& name, const files::Tur
   return allows(disk, name, *present, turn, life);
 }
 
-Result<Placement> place_file(Disk& disk, const std::string& from, const FileFacts& checked,
-                             const std::string& name, const files::Turn& turn, uint64_t life) {
+Result<PlaceResult> place_file(Disk& disk, const std::string& from, const FileFacts& checked,
+                               const std::string& name, const files::Turn& turn, uint64_t life) {
   const Result<uint64_t> present = fingerprint_under(disk, name);
   if (!present) return present.error();
-  if (!allows(disk, name, *present, turn, life)) return Placement::kSuperseded;
+  if (!allows(disk, name, *present, turn, life)) return PlaceResult::kSuperseded;
   try_to_write_note(disk, name, {turn.life(), turn.serial(), fingerprint_of(checked), *present});
 
   const Result<std::optional<FileFacts>> facts = disk.look_up(from);
   if (!facts) return facts.error();
-  if (!*facts || (*facts)->version != checked.version) return Placement::kLost;
+  if (!*facts || (*facts)->version != checked.version) return PlaceResult::kLost;
   if (Status renamed = disk.rename(from, received_path(name)); !renamed) return renamed.error();
 
   // No system call renames a file by its descriptor, so look at what was renamed. If nothing is
   // there, a consumer has been quick.
   const Result<uint64_t> placed = fingerprint_under(disk, name);
   const bool is_ours = placed && (*placed == fingerprint_of(checked) || *placed == kNoFile);
-  return is_ours ? Placement::kPlaced : Placement::kDisturbed;
+  return is_ours ? PlaceResult::kPlaced : PlaceResult::kDisturbed;
 }
 
 }  // namespace weft

@@ -22,7 +22,7 @@ files::Turn issue_turn(Disk& disk, const std::string& name, uint64_t life, uint6
 Result<bool> may_take_name(Disk& disk, const std::string& name, const files::Turn& turn,
                            uint64_t life);
 
-enum class Placement {
+enum class PlaceResult {
   kPlaced,      // The checked file has the name. That is not synced yet.
   kSuperseded,  // Nothing was renamed: the name belongs to a later file.
   kLost,        // Nothing was renamed: the checked file has been removed, replaced or changed.
@@ -31,7 +31,7 @@ enum class Placement {
 
 // Renames `from`, if it is still the very file that was `checked` and `turn` allows it. After an
 // error nothing was renamed. Two calls for one name must not overlap.
-Result<Placement> place_file(Disk& disk, const std::string& from, const FileFacts& checked,
-                             const std::string& name, const files::Turn& turn, uint64_t life);
+Result<PlaceResult> place_file(Disk& disk, const std::string& from, const FileFacts& checked,
+                               const std::string& name, const files::Turn& turn, uint64_t life);
 
 }  // namespace weft
