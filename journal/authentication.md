@@ -42,10 +42,11 @@ multiplication. We did not measure on Arm.
 Subkeys come from the fabric's key by HMAC-SHA-256, apart for packets and control messages, and apart
 for each of the three uses below.
 
-    header tag  = CBC-MAC(k1, the 24 fixed bytes, source)                        first 64 bits
-    payload tag = CBC-MAC(k2, header tag, length, GMAC(k3, nonce 0, payload))    first 64 bits
+    header tag  = CBC-MAC(k1, the 24 fixed bytes, source)                                first 64 bits
+    payload tag = CBC-MAC(k2, the 24 fixed bytes, source, GMAC(k3, nonce 0, payload))    first 64 bits
 
-CBC-MAC is a pseudorandom function on inputs of one length, and both inputs are always two blocks.
+CBC-MAC is a pseudorandom function on inputs of one length, and the inputs are always two blocks under
+k1 and three under k2. GMAC covers the payload's length.
 A pseudorandom function of a secret universal hash is itself one; AES-GCM-SIV makes its tags that
 way. The hash is never shown, so its fixed nonce reveals nothing. Two 4 KiB payloads collide in it
 with a chance of about 2^-120. A forger has 2^-64 for each try, and must send each try.
@@ -54,6 +55,17 @@ The limit is AES's birthday bound. At the target's 2^35 packets a second, a key 
 17 years, and the proof's margin shrinks as the square of that count. To exploit it an attacker
 would have to record and search most of the fabric's traffic. Change the key when the fabric is down
 for other work.
+
+## A mistake: a tag standing in for the header
+
+At first the payload's tag covered the header's *tag*, not the header, which saved one AES block. We
+reasoned about a forger's guesses and overlooked that tags are public. Two of 64 bits are equal after
+about 2^32 packets, which is under a second of the target's traffic, and an eavesdropper who has seen
+such a pair can exchange their payloads without the key. An audit did so after 1.15 billion headers.
+
+A longer header tag would have cost 8 bytes in each packet. Covering the header itself costs one more
+block: 381 ns became 402 ns for 4,096 bytes, in one run each on a busy machine (the table above
+predates it). `codec_test` keeps the audit's colliding pair, so the test needs no search.
 
 ## Should switches check tags in transit?
 

@@ -54,7 +54,7 @@ void header_tag(benchmark::State& state) {
 void payload_tag(benchmark::State& state) {
   Authenticator authenticator(FabricKey{});
   const std::vector<std::byte> bytes(state.range(0));
-  for (auto _ : state) benchmark::DoNotOptimize(authenticator.tag(0, bytes));
+  for (auto _ : state) benchmark::DoNotOptimize(authenticator.tag({}, bytes));
   state.SetBytesProcessed(state.iterations() * state.range(0));
 }
 

@@ -12,7 +12,6 @@ namespace {
 
 static_assert(std::endian::native == std::endian::little, "Tags are made from words in memory.");
 
-using Words = Authenticator::Words;
 using AesBlock = std::array<uint64_t, 2>;
 
 class Aes {
@@ -28,12 +27,16 @@ class Aes {
                           static_cast<const unsigned char*>(input), sizeof(AesBlock)) > 0);
   }
 
-  // CBC-MAC is a pseudorandom function as long as all its inputs have one length, as here.
-  uint64_t cbc_mac(const Words& words) const {
+  // CBC-MAC is a pseudorandom function as long as all inputs under one key have one length.
+  template <size_t kWords>
+  uint64_t cbc_mac(const std::array<uint64_t, kWords>& words) const {
+    static_assert(kWords % 2 == 0);
     AesBlock state;
     encrypt(words.data(), state.data());
-    state = {state[0] ^ words[2], state[1] ^ words[3]};
-    encrypt(state.data(), state.data());
+    for (size_t next = 2; next < kWords; next += 2) {
+      state = {state[0] ^ words[next], state[1] ^ words[next + 1]};
+      encrypt(state.data(), state.data());
+    }
     return state[0];
   }
 
@@ -94,9 +97,10 @@ uint64_t Authenticator::tag(const Words& words) {
   return primitives_->for_words.cbc_mac(words);
 }
 
-uint64_t Authenticator::tag(uint64_t context, std::span<const std::byte> bytes) {
-  const AesBlock digest = primitives_->hash.digest(bytes);
-  return primitives_->for_digests.cbc_mac({context, bytes.size(), digest[0], digest[1]});
+uint64_t Authenticator::tag(const Words& context, std::span<const std::byte> bytes) {
+  const AesBlock digest = primitives_->hash.digest(bytes);  // It covers their length too.
+  return primitives_->for_digests.cbc_mac(
+      std::array{context[0], context[1], context[2], context[3], digest[0], digest[1]});
 }
 
 }  // namespace weft

@@ -23,8 +23,9 @@ class Authenticator {
 
   uint64_t tag(const Words& words);
 
-  // A tag on `bytes` that is valid in no other `context`.
-  uint64_t tag(uint64_t context, std::span<const std::byte> bytes);
+  // A tag on `bytes` that is valid in no other `context`. The context must be the thing itself,
+  // never a tag of it: two tags of 64 bits are equal by chance after about 2^32 of them.
+  uint64_t tag(const Words& context, std::span<const std::byte> bytes);
 
  private:
   struct Primitives;

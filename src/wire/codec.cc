@@ -152,8 +152,8 @@ bool only_forwards(NodeId receiver, const Packet& packet) {
   return receiver.is_switch() && packet.source.is_host() && packet.kind != PacketKind::kNotice;
 }
 
-uint64_t context_of(const ControlHeader& header) {
-  return uint64_t{header.from} << 16 | header.to;
+Authenticator::Words context_of(const ControlHeader& header) {
+  return {header.from, header.to};
 }
 
 }  // namespace
@@ -169,7 +169,8 @@ size_t Codec::encode_prefix(const Packet& packet, NodeId sender,
   store(header, prefix.data());
   if (!packet.has_payload()) return kHeaderBytes;
 
-  const uint64_t tag = signs ? packets_.tag(header.tag, packet.body()) : packet.payload_tag;
+  const uint64_t tag =
+      signs ? packets_.tag(signed_part(header), packet.body()) : packet.payload_tag;
   store(BigEndian(tag), prefix.data() + kHeaderBytes);
   return kLongestPrefix;
 }
@@ -202,7 +203,7 @@ Decoded Codec::decode(std::span<const std::byte>& datagram, Block* block, NodeId
   const std::span body = bytes.subspan(kLongestPrefix, packet.length);
   packet.payload_tag = load<BigEndian<uint64_t>>(bytes.data() + kHeaderBytes);
   if (!only_forwards(receiver, packet) &&
-      packets_.tag(packet.header_tag, body) != packet.payload_tag) {
+      packets_.tag(signed_part(header), body) != packet.payload_tag) {
     return Decoded::kBadPayloadTag;
   }
   packet.payload = block != nullptr ? Payload(body.data(), block) : Payload::borrow(body.data());

@@ -55,12 +55,13 @@ def tags(key, packet, payload):
 
     def cbc_mac(purpose, blocks):
         cipher = Cipher(algorithms.AES(subkey(purpose)), modes.CBC(bytes(16)))
-        return int.from_bytes(cipher.encryptor().update(blocks)[16:24], "little")
+        return int.from_bytes(cipher.encryptor().update(blocks)[-16:-8], "little")
 
     header = bytes(packet)
-    header_tag = cbc_mac(b"words", header[48:72] + header[12:14][::-1] + bytes(6))
+    signed = header[48:72] + header[12:14][::-1] + bytes(6)
+    header_tag = cbc_mac(b"words", signed)
     digest = AESGCM(subkey(b"hash")).encrypt(bytes(12), b"", payload)
-    payload_tag = cbc_mac(b"digests", struct.pack("<QQ", header_tag, len(payload)) + digest)
+    payload_tag = cbc_mac(b"digests", signed + digest)
     return struct.pack("!Q", header_tag), struct.pack("!Q", payload_tag)
 
 

@@ -129,6 +129,35 @@ TEST_F(CodecTest, APayloadCannotMoveUnderAnotherHeader) {
   EXPECT_EQ(decode(spliced), Decoded::kBadPayloadTag);
 }
 
+// An eavesdropper sees two equal header tags after about 2^32 packets. These two tickets were found
+// by such a search, so a change to the header's tag needs a new pair.
+TEST_F(CodecTest, APayloadCannotMoveUnderAHeaderWithTheSameTag) {
+  FabricKey key;
+  for (size_t index = 0; index < key.bytes.size(); ++index) {
+    key.bytes[index] = static_cast<std::byte>(index * 7 + 1);
+  }
+  codec_ = Codec(key);
+  const auto packet_with = [this](uint64_t ticket) {
+    Packet packet;
+    packet.source = NodeId::host(0);
+    packet.destination = NodeId::host(7);
+    packet.spine = 1;
+    packet.length = 4096;
+    packet.ticket = ticket;
+    packet.payload = Payload::copy_of(random_bytes(packet.length, ticket));
+    return encode(packet, packet.source);
+  };
+  const Bytes first = packet_with(0x7cdc8cfc9cf0ab09);
+  Bytes second = packet_with(0xb9196179116b26c9);
+  ASSERT_EQ(decode(first), Decoded::kAccepted);
+  const uint64_t header_tag = decoded_.header_tag;
+  ASSERT_EQ(decode(second), Decoded::kAccepted);
+  ASSERT_EQ(decoded_.header_tag, header_tag);
+
+  std::copy_n(first.begin(), kHeaderBytes, second.begin());
+  EXPECT_EQ(decode(second), Decoded::kBadPayloadTag);
+}
+
 // With a bare polynomial hash the tags of a, b, c and a^b^c would cancel.
 TEST_F(CodecTest, PayloadTagsAreNotLinear) {
   uint64_t sum = 0;
