@@ -41,5 +41,5 @@ plain random inputs, in the ordinary build, found it within 10 seconds. On targe
 runs seem to be worth more than guidance. The three inputs are kept in `tests/fuzz/seeds/`, and
 `./dev test` replays them.
 
-Not fuzzed: HTTP and JSON, which cpp-httplib and nlohmann-json parse; etcd's answers; and what a
+Not fuzzed: HTTP and JSON, which Boost.Beast and nlohmann-json parse; etcd's answers; and what a
 launcher does with an order once its HMAC has been checked.

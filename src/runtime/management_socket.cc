@@ -10,6 +10,9 @@ namespace {
 constexpr int kBufferBytes = 8 << 20;  // A controller hears from every host at once.
 constexpr int kMostAtOnce = 256;
 
+// Checking a tag takes time in proportion to the datagram, on the thread that also moves packets.
+constexpr ssize_t kMostBytesAtOnce = 256 << 10;
+
 }  // namespace
 
 Result<std::unique_ptr<ManagementSocket>> ManagementSocket::open(EventLoop& loop,
@@ -54,12 +57,14 @@ void ManagementSocket::ring(NodeId node) {
 
 void ManagementSocket::receive() {
   std::array<std::byte, 65536> datagram;
-  for (int count = 0; count < kMostAtOnce; ++count) {
+  ssize_t bytes = 0;
+  for (int count = 0; count < kMostAtOnce && bytes < kMostBytesAtOnce; ++count) {
     Address from = cluster_.launcher_address(0);
     socklen_t from_size = from.size();
     const ssize_t size =
         recvfrom(socket_.get(), datagram.data(), datagram.size(), 0, from.raw(), &from_size);
     if (size < 0) return;
+    bytes += size;
     const std::optional<ControlMessage> message = codec_.open(std::span(datagram).first(size));
     if (!message || message->to != self_) continue;
     if (!cluster_.contains(message->from)) visitor_ = from;

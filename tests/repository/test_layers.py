@@ -22,7 +22,7 @@ HARMLESS_C = re.compile(r"""(__)?(mem|str)[a-z]+(_chk)? | bcmp | is[a-z]+ | to(l
     | _Unwind_Resume | _GLOBAL_OFFSET_TABLE_ | malloc | calloc | realloc | free""", re.VERBOSE)
 HARMFUL_CPP = re.compile(r"""_clock::now | std::(thread|random_device|filesystem|condition_variable)
     | std::(basic_[io]?fstream|basic_filebuf|cout|cerr|clog|cin)\b | fmt::v\d+::vprint | spdlog::
-    | httplib::""", re.VERBOSE)
+    | boost::asio::""", re.VERBOSE)
 # A failed check is the end of the process, and says so.
 LAST_WORDS = "check.cc.o"
 

@@ -1,10 +1,11 @@
 #include "runtime/controller/etcd_store.h"
 
 #include <fmt/format.h>
-#include <httplib.h>
 #include <openssl/evp.h>
 
 #include <nlohmann/json.hpp>
+
+#include "runtime/http/client.h"
 
 namespace weft {
 namespace {
@@ -14,6 +15,22 @@ using nlohmann::json;
 // The shortest that etcd grants by default. We count on less, in case clocks run at odd rates.
 constexpr int kLeaseSeconds = 2;
 constexpr Duration kTrustedLease = 1700ms;
+
+// By default etcd stores no value above 1.5 MiB, which base64 makes 2.
+constexpr http::ClientLimits kLimits{
+    .time_to_connect = 300ms, .time_in_all = 1300ms, .reply_bytes = 4 << 20};
+
+Result<http::Response> post_to(const std::string& endpoint, const std::string& method,
+                               const json& request) {
+  const Result<Address> server = http::resolve_url(endpoint);
+  if (!server) return server.error();
+  return http::fetch(*server,
+                     {.method = "POST",
+                      .path = "/v3/" + method,
+                      .headers = {{"content-type", "application/json"}},
+                      .body = request.dump()},
+                     kLimits);
+}
 
 std::string to_base64(const std::string& bytes) {
   std::string text(4 * ((bytes.size() + 2) / 3) + 1, '\0');
@@ -110,17 +127,12 @@ class EtcdStore : public ControlStore {
   Result<json> post(const std::string& method, const json& request) {
     std::string trouble;
     for (size_t tried = 0; tried < endpoints_.size(); ++tried) {
-      httplib::Client client(endpoints_[current_]);
-      client.set_connection_timeout(300ms);
-      client.set_read_timeout(1s);
-      client.set_tcp_nodelay(true);
-      const httplib::Result response =
-          client.Post("/v3/" + method, request.dump(), "application/json");
+      const Result<http::Response> response = post_to(endpoints_[current_], method, request);
       if (response && response->status == 200) {
         json reply = json::parse(response->body, nullptr, false);
         if (reply.is_object() && !reply.contains("error")) return reply;
       }
-      trouble = response ? response->body.substr(0, 200) : "no answer";
+      trouble = response ? response->body.substr(0, 200) : response.error().message;
       current_ = (current_ + 1) % endpoints_.size();
     }
     return Error{ErrorCode::kUnavailable,

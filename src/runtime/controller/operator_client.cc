@@ -1,27 +1,22 @@
 #include "runtime/controller/operator_client.h"
 
 #include <fmt/core.h>
-#include <httplib.h>
-
-#include <csignal>
 
 #include "control/bulletin.h"
 #include "runtime/controller/api.h"
+#include "runtime/http/client.h"
 
 namespace weft {
 namespace {
 
 using nlohmann::json;
 
-httplib::Client connect(const Address& address, Duration patience) {
-  std::signal(SIGPIPE, SIG_IGN);
-  httplib::Client client(address.ip(), address.port());
-  client.set_connection_timeout(1s);
-  client.set_read_timeout(std::chrono::ceil<std::chrono::milliseconds>(patience));
-  return client;
-}
+constexpr size_t kLongestReply = 32 << 20;
 
-Result<json> read_reply(const httplib::Result& response, const Address& address) {
+Result<json> call(const Address& address, const http::Request& request, Duration patience) {
+  const Result<http::Response> response =
+      http::fetch(address, request,
+                  {.time_to_connect = 1s, .time_in_all = patience, .reply_bytes = kLongestReply});
   json body = response ? json::parse(response->body, nullptr, false) : json();
   if (!body.is_object()) {
     return Error{ErrorCode::kUnavailable,
@@ -38,19 +33,19 @@ Result<json> read_reply(const httplib::Result& response, const Address& address)
 }
 
 // A paused controller still accepts connections, so each is asked something quick first.
-std::optional<Address> find_leader(const Cluster& cluster) {
+std::optional<Address> find_leader(const Cluster& cluster, const http::Fields& headers = {}) {
   for (int index = 0; index < cluster.settings().controllers; ++index) {
     const Address address = cluster.api_address(NodeId::controller(index));
-    const Result<json> census = read_reply(connect(address, 2s).Get("/api/census"), address);
+    const Result<json> census = call(address, {.path = "/api/census", .headers = headers}, 2s);
     if (census && census->value("serving", false)) return address;
   }
   return std::nullopt;
 }
 
-Result<json> ask(const Cluster& cluster, const std::string& path, const httplib::Params& parameters,
+Result<json> ask(const Cluster& cluster, const std::string& path, const http::Fields& query,
                  const std::function<Result<json>(Desk&)>& ask_directly) {
   if (const std::optional<Address> leader = find_leader(cluster)) {
-    Result<json> reply = read_reply(connect(*leader, 15s).Get(path, parameters, {}), *leader);
+    Result<json> reply = call(*leader, {.path = path, .query = query}, 15s);
     if (reply || reply.error().code != ErrorCode::kUnavailable) return reply;
   }
   const auto driver = ControllerDriver::start(cluster, kVisitor);
@@ -90,21 +85,25 @@ Result<json> send_drain(const Cluster& cluster, const DrainOrder& order) {
   const Result<std::string> token = cluster.read_token();
   if (!token) return token.error();
 
+  // With the token, even the search for the leader does not queue behind strangers' requests.
+  http::Fields headers = {{"authorization", "Bearer " + *token}};
+
   // Long enough for a restart or a takeover that is under way.
   const Instant limit = clock_now() + std::min<Duration>(order.patience, 5s);
   std::optional<Address> leader;
-  while (!(leader = find_leader(cluster)) && clock_now() < limit) sleep_until(clock_now() + 100ms);
+  while (!(leader = find_leader(cluster, headers)) && clock_now() < limit)
+    sleep_until(clock_now() + 100ms);
   if (!leader) {
     return Error{ErrorCode::kUnavailable,
                  "no controller is serving, and drains go through the controller. Nothing was "
                  "changed. Start it and try again"};
   }
-  httplib::Client client = connect(*leader, order.patience + 15s);
-  client.set_bearer_token_auth(*token);
+  headers["content-type"] = "application/json";
   const json body = {
       {"target", order.target}, {"force", order.force}, {"timeout_s", to_seconds(order.patience)}};
   const char* path = order.drained ? "/api/drain" : "/api/undrain";
-  return read_reply(client.Post(path, to_text(body), "application/json"), *leader);
+  return call(*leader, {.method = "POST", .path = path, .headers = headers, .body = to_text(body)},
+              order.patience + 15s);
 }
 
 }  // namespace weft

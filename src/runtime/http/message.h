@@ -1,0 +1,31 @@
+#pragma once
+
+#include <map>
+#include <string>
+
+namespace weft::http {
+
+// Header fields, by their names in lower case, or the parameters of a query.
+using Fields = std::map<std::string, std::string>;
+
+// Empty if there is no such field.
+inline std::string value_of(const Fields& fields, const std::string& name) {
+  const auto field = fields.find(name);
+  return field == fields.end() ? "" : field->second;
+}
+
+struct Request {
+  std::string method = "GET";
+  std::string path;
+  Fields query;
+  Fields headers;
+  std::string body;
+};
+
+struct Response {
+  int status = 200;
+  Fields headers;
+  std::string body;
+};
+
+}  // namespace weft::http
