@@ -1,6 +1,5 @@
 #include "runtime/node_process.h"
 
-#include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 #include <sys/prctl.h>
 #include <unistd.h>
@@ -8,6 +7,7 @@
 #include <csignal>
 
 #include "runtime/controller/controller_process.h"
+#include "runtime/node_log.h"
 
 namespace weft {
 
@@ -15,10 +15,7 @@ Status run_node(const Cluster& cluster, NodeId self) {
   prctl(PR_SET_NAME, ("weft-" + self.name()).c_str());
   std::signal(SIGPIPE, SIG_IGN);
 
-  // Lines of key=value pairs, which log collectors read without being taught.
-  spdlog::set_default_logger(spdlog::stderr_logger_mt(self.name()));
-  spdlog::set_pattern("time=%Y-%m-%dT%H:%M:%S.%fZ level=%l node=%n %v",
-                      spdlog::pattern_time_type::utc);
+  const NodeLog log(self.name());
   spdlog::info("event=started pid={} address={}", getpid(),
                cluster.management_address(self).text());
 

@@ -121,10 +121,11 @@ class Client {
 void fuzz(Input input) {
   TinyFabric fabric;
   const Daemon daemon{fabric.host(0), fabric.settings(), 0};
+  Reclaimer reclaimer;
   GroupTable groups(daemon);
   FileDesk files(daemon);
   Instant next_expiry = kNever;
-  const Session::Services services{daemon, groups, files, next_expiry};
+  const Session::Services services{daemon, groups, files, reclaimer, next_expiry};
   fabric.on_other_completion = [&](const Completion& done) { groups.complete(done, fabric.now()); };
 
   std::array<std::optional<Client>, 2> clients;

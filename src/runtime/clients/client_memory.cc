@@ -32,7 +32,23 @@ Result<std::shared_ptr<ClientMemory>> ClientMemory::map(int descriptor) {
 }
 
 ClientMemory::~ClientMemory() {
-  munmap(base_, kClientMemoryBytes);
+  if (base_ != nullptr) munmap(base_, kClientMemoryBytes);
+}
+
+// The kernel holds the process's mmap lock for the whole of each call, and another thread that
+// grows its heap waits for it. So pages go in small steps, and the emptied page tables in larger
+// ones. The last munmap may free the file itself, but does so after it has released the lock.
+void ClientMemory::unmap_gradually() {
+  constexpr uint64_t kPagesStep = 8 << 20;
+  constexpr uint64_t kTablesStep = 512 << 20;
+  static_assert(kClientMemoryBytes % kTablesStep == 0);
+  std::byte* const base = std::exchange(base_, nullptr);
+  for (std::byte* part = base; part < base + kClientMemoryBytes; part += kTablesStep) {
+    for (uint64_t done = 0; done < kTablesStep; done += kPagesStep) {
+      madvise(part + done, kPagesStep, MADV_DONTNEED);
+    }
+    munmap(part, kTablesStep);
+  }
 }
 
 std::optional<std::span<std::byte>> ClientMemory::find(Extent extent) const {

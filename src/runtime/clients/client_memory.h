@@ -20,6 +20,10 @@ class ClientMemory {
   ClientMemory(const ClientMemory&) = delete;
   ~ClientMemory();
 
+  // Unmaps the memory without keeping the process's other threads waiting. It takes long, and the
+  // object is of no further use.
+  void unmap_gradually();
+
   std::byte* base() const { return base_; }
   SlotTable& table() const { return *reinterpret_cast<SlotTable*>(base_); }
 

@@ -29,14 +29,19 @@ class ClientServer {
  private:
   struct Connection {
     std::unique_ptr<Session> session;
-    std::unique_ptr<Watch> watch;
+    std::unique_ptr<Watch> watch;  // None while the client is paused.
   };
 
   ClientServer(EventLoop& loop, const Daemon& daemon, std::filesystem::path path,
                Descriptor listener);
 
   void accept_client();
-  void serve(Session& session);
+  void watch(Connection& connection);
+  void serve(Connection& connection);
+  void release_attachments(Connection& connection, Received& received);
+  void resume_clients();
+  void drop(Session& session);
+  void hang_up(Descriptor socket);
   void expire();
 
   EventLoop& loop_;
@@ -45,6 +50,8 @@ class ClientServer {
   Descriptor listener_;
   Watch listener_watch_;
   Timer listener_rest_;
+  Timer resumption_;
+  Reclaimer reclaimer_;  // Before all that holds a client's memory.
   GroupTable groups_;
   FileDesk files_;
   Instant last_served_{};

@@ -41,8 +41,11 @@ Transfer transfer_after_error() {
   return passing ? Transfer::kLater : Transfer::kClosed;
 }
 
+constexpr size_t kMostDescriptorsInMessage = 253;  // The kernel's SCM_MAX_FD.
+
+template <size_t kDescriptors>
 struct alignas(cmsghdr) Control {
-  std::array<char, CMSG_SPACE(sizeof(int))> bytes{};
+  std::array<char, CMSG_SPACE(kDescriptors * sizeof(int))> bytes{};
 };
 
 }  // namespace
@@ -61,7 +64,7 @@ Result<Descriptor> connect_to(const std::filesystem::path& path) {
 Transfer send_message(int socket, std::string_view message, int attachment) {
   iovec bytes{const_cast<char*>(message.data()), message.size()};
   msghdr header{.msg_iov = &bytes, .msg_iovlen = 1};
-  Control control;
+  Control<1> control;
   if (attachment >= 0) {
     header.msg_control = control.bytes.data();
     header.msg_controllen = control.bytes.size();
@@ -76,25 +79,25 @@ Transfer send_message(int socket, std::string_view message, int attachment) {
 
 Received receive_message(int socket, std::span<char> buffer) {
   iovec bytes{buffer.data(), buffer.size()};
-  Control control;
-  // With room for exactly one descriptor, the kernel closes any others.
+  // The kernel would close, on this thread, any descriptor that it had no room for.
+  Control<kMostDescriptorsInMessage> control;
   msghdr header{.msg_iov = &bytes,
                 .msg_iovlen = 1,
                 .msg_control = control.bytes.data(),
-                .msg_controllen = CMSG_LEN(sizeof(int))};
+                .msg_controllen = control.bytes.size()};
   const ssize_t length = recvmsg(socket, &header, MSG_CMSG_CLOEXEC);
   if (length < 0) return {transfer_after_error()};
 
   Received received;
   const cmsghdr* rights = CMSG_FIRSTHDR(&header);
-  if (rights != nullptr && rights->cmsg_type == SCM_RIGHTS &&
-      rights->cmsg_len == CMSG_LEN(sizeof(int))) {
-    int attachment = -1;
-    std::memcpy(&attachment, CMSG_DATA(rights), sizeof attachment);
-    received.attachment = Descriptor(attachment);
-  } else {
-    received.lost_attachment = (header.msg_flags & MSG_CTRUNC) != 0;
+  if (rights != nullptr && rights->cmsg_type == SCM_RIGHTS) {
+    for (size_t at = 0; CMSG_LEN(at + sizeof(int)) <= rights->cmsg_len; at += sizeof(int)) {
+      int number = -1;
+      std::memcpy(&number, CMSG_DATA(rights) + at, sizeof number);
+      (at == 0 ? received.attachment : received.surplus.emplace_back()) = Descriptor(number);
+    }
   }
+  received.lost_attachment = !received.attachment.is_open() && (header.msg_flags & MSG_CTRUNC) != 0;
   if (length > 0 && (header.msg_flags & MSG_TRUNC) == 0) {
     received.transfer = Transfer::kDone;
     received.message = {buffer.data(), static_cast<size_t>(length)};

@@ -3,6 +3,7 @@
 #include <filesystem>
 #include <span>
 #include <string_view>
+#include <vector>
 
 #include "base/result.h"
 #include "runtime/descriptor.h"
@@ -22,7 +23,8 @@ struct Received {
   Transfer transfer = Transfer::kClosed;  // Also for a message too long for the buffer.
   std::string_view message;
   Descriptor attachment;
-  bool lost_attachment = false;  // One was sent, but this process may open no more.
+  bool lost_attachment = false;     // One was sent, but this process may open no more.
+  std::vector<Descriptor> surplus;  // Any that came after the first.
 };
 Received receive_message(int socket, std::span<char> buffer);
 

@@ -74,7 +74,7 @@ bool Session::greet(const Received& received) {
     turn_away(socket(), mapped.error().message);
     return false;
   }
-  account_ = std::make_shared<Account>(Account{std::move(*mapped)});
+  account_ = std::make_shared<Account>(Account{services_.reclaimer.adopt(std::move(*mapped))});
   const Welcome welcome = make_welcome(services_.daemon.self, services_.daemon.settings);
   return send_message(socket(), encode(welcome)) == Transfer::kDone;
 }

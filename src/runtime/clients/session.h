@@ -7,6 +7,7 @@
 #include "runtime/clients/file_desk.h"
 #include "runtime/clients/group_table.h"
 #include "runtime/clients/local_socket.h"
+#include "runtime/clients/reclaimer.h"
 
 namespace weft::clients {
 
@@ -17,6 +18,7 @@ class Session {
     const Daemon& daemon;
     GroupTable& groups;
     FileDesk& files;
+    Reclaimer& reclaimer;
     Instant& next_expiry;  // Brought forward for each operation that may have to wait for ranks.
   };
 
@@ -24,6 +26,7 @@ class Session {
       : socket_(std::move(socket)), services_(services) {}
 
   int socket() const { return socket_.get(); }
+  Descriptor take_socket() { return std::move(socket_); }
 
   // Returns false for a message that the library would never send. The session is then over.
   bool handle(Received& received, Instant now);
