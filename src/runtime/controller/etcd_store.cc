@@ -16,9 +16,10 @@ using nlohmann::json;
 constexpr int kLeaseSeconds = 2;
 constexpr Duration kTrustedLease = 1700ms;
 
+// The controller does nothing else while it waits, so it waits for well under a lease.
 // By default etcd stores no value above 1.5 MiB, which base64 makes 2.
 constexpr http::ClientLimits kLimits{
-    .time_to_connect = 300ms, .time_in_all = 1300ms, .reply_bytes = 4 << 20};
+    .time_to_connect = 300ms, .time_in_all = 1s, .reply_bytes = 4 << 20};
 
 Result<http::Response> post_to(const std::string& endpoint, const std::string& method,
                                const json& request) {

@@ -91,8 +91,9 @@ Result<json> send_drain(const Cluster& cluster, const DrainOrder& order) {
   // Long enough for a restart or a takeover that is under way.
   const Instant limit = clock_now() + std::min<Duration>(order.patience, 5s);
   std::optional<Address> leader;
-  while (!(leader = find_leader(cluster, headers)) && clock_now() < limit)
+  while (!(leader = find_leader(cluster, headers)) && clock_now() < limit) {
     sleep_until(clock_now() + 100ms);
+  }
   if (!leader) {
     return Error{ErrorCode::kUnavailable,
                  "no controller is serving, and drains go through the controller. Nothing was "
