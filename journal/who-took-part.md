@@ -1,0 +1,53 @@
+# An answer holds only for the ranks that took part
+
+**The problem.** An outside review aimed at the edges of a group, and got wrong answers that 200,000
+soak seeds had not. A host crashed, its rank came back with the old group id, and an all-reduce
+returned success with a quarter of the sum wrong; sends returned success and never arrived. Ranks that
+named different broadcast roots all succeeded, 19 times in 20 after a short blackhole. One cause lay
+under both: an operation was known only by its group and number, and the record "operation 5 has
+completed" answered whoever asked. The options that lost below were argued, not built.
+
+## Telling a rank from its successor
+
+- *Write used ids to the daemon's disk.* It gives the clearest error, at the join. But a host may come
+  back with an old or an empty disk, and it puts a sync in every join.
+- *Refuse ids that were drawn before the daemon started.* It needs clocks that agree, and it refuses a
+  rank that is merely late.
+- *Let rank 0's host admit each rank once.* It is tight, but two ranks could then not exchange a
+  message before rank 0 had come or after it had gone, and 2,048 hosts would all call one.
+- *Incarnations* (chosen). A rank draws a random number when it joins. Each host remembers the first
+  that it sees from each peer, in its own ranks' memory, and fails the group on any other. The record
+  is lost exactly when the data that it guards is lost, so no disk matters.
+
+Remembering peers one by one left a gap: a rank and its successor might each reach different peers
+first. So an operation sends no data until its first receivers have all accepted these ranks, once in
+the life of a group. The successor has the same receivers, and one of them refuses it.
+
+What remains is the case in which a rank and all of those receivers are replaced together. The group is
+then refused as soon as any of them meets a survivor.
+
+## Believing "completed"
+
+The first plan was to keep each operation's fingerprints in the completion record. That is a record
+for every stream, 2,047 of them in an all-to-all. The sender can supply the proof instead: a receiver
+cannot finish a stream that it never accepted, and it accepts one only after comparing fingerprints and
+incarnations. So the sender notes "accepted" in its ranks' memory before it sends a byte, and takes
+"completed" as an error without that note. The record needs only the receiver's incarnation.
+
+The fingerprint now also covers which bytes of the tensor lie where in the stream. The two ends cut a
+stream into ranges differently, so the digest is a sum whose terms cancel at each cut.
+
+## Remembering that a peer has finished
+
+A sender that restarted opened every stream again, and timed out on a peer that had finished, left and
+restarted too. It now notes "finished" beside "accepted". That leaves the peer whose last
+acknowledgement was lost just before its daemon died and its ranks exited.
+
+- *Confirm the acknowledgement before reporting success* costs every operation a round trip.
+- *Linger in `weft_group_destroy`* costs a packet for each stream, and blocks while the daemon is down.
+- *A log on the disk* puts a write on the packet thread.
+- *A ring of 4,096 successes in a mapped file beside the socket* (chosen) costs four stores. It
+  outlives the daemon and its state directory, but not the machine. If the power fails just then, the
+  peer gets an error, which is what a lost host costs a group anyway.
+
+`tests/system/test_api_identity.py` has a test for each case. All nine fail at `fcc8199`.
