@@ -35,9 +35,10 @@ barrier now takes about 10 ms, against a median of 3.
 - **The log** was written by the packet thread, so a full pipe stopped the daemon for good. It now goes
   through spdlog's queue, which drops the oldest lines when full. A crash may lose the last few.
 - **Local copies and sums** were already done 64 slots at a time.
-- **Planning is still on the packet thread.** For 2,048 hosts of 8 ranks an all-reduce takes 2 ms to
-  plan, and an all-to-all 11 ms and 0.5 ms to free. With 32 ranks a host the all-to-all takes 358 ms and
-  16 ms. Its ranges number the local ranks times all ranks, and the mend is to have fewer.
+- **Planning.** For 2,048 hosts of 8 ranks an all-reduce takes 2 ms to plan and an all-to-all 11 ms, or
+  358 ms with 32 ranks a host. Groups of over 1,024 pairs of ranks are now planned on another thread.
+  Checking a schedule against its memory, and freeing it, stay on the packet thread: over ten all-to-alls
+  of 2,432 ranks its time fell from 218 ms to 70, which includes the 320 joins.
 
 The test compares the processor time of the packet thread with that of the whole daemon while 3 GiB
 are freed. Unlike a limit on latency, that holds on a busy machine with two cores.

@@ -6,9 +6,11 @@ import socket
 import struct
 from pathlib import Path
 
+import numpy as np
 import pytest
 
 import local_protocol as protocol
+from c_api import OK, failure_of
 from fabrics import wait_for
 from local_protocol import RawClient
 
@@ -87,3 +89,29 @@ def test_a_log_that_nobody_reads_stops_no_job(fabric):
     finally:
         log.unlink()
         os.close(pipe)
+
+
+def test_a_large_group_is_planned_on_another_thread(fabric, library):
+    hosts = [0] * 32 + [1, 2, 3] * 800
+    tensor = np.zeros(len(hosts), np.uint8)
+    daemon = fabric.pid("host0")
+    clients = [library.connect(fabric.socket(0)) for _ in range(32)]
+    for _ in range(10):
+        group_id = clients[0].draw_id()
+        ranks = [client.join(group_id, rank, hosts) for rank, client in enumerate(clients)]
+        requests = [each.alltoall(tensor, np.zeros_like(tensor)) for each in ranks]
+        wait_for(lambda: has_begun(library, fabric, group_id), "the first packet")
+        ranks[0].abort("that will do")
+        for each, request in zip(ranks, requests):
+            failure_of(request.wait)
+            each.leave()
+    by_thread = nanoseconds_run(daemon)
+    assert by_thread[daemon] < 0.8 * sum(by_thread.values())
+
+
+def has_begun(library, fabric, group_id):
+    client = library.connect(fabric.socket(1))
+    caller = np.zeros(1, np.int32)
+    has_caller = library.call("find_caller", client.handle, group_id, 60.0, caller) == OK
+    client.close()
+    return has_caller

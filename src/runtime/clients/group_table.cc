@@ -55,7 +55,7 @@ Result<LocalGroup*> GroupTable::join(const Join& join, std::span<const HostId> h
 
   Entry& entry = groups_[id];
   if (entry.group == nullptr) {
-    entry.group = std::make_unique<LocalGroup>(daemon_, id, std::move(*roster));
+    entry.group = std::make_unique<LocalGroup>(daemon_, planner_, id, std::move(*roster));
   }
   entry.last_join = ++joins_;
   if (!entry.group->admit(static_cast<int>(join.rank))) return already_used(join.rank, daemon_);

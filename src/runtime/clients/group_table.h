@@ -45,6 +45,7 @@ class GroupTable : public RankDirectory {
   void forget_idle_groups();
 
   const Daemon& daemon_;
+  Planner planner_;
   std::map<GroupId, Entry> groups_;
   uint64_t joins_ = 0;
   std::map<GroupId, Use> uses_;

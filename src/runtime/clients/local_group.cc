@@ -56,30 +56,48 @@ void LocalGroup::lose(int rank, Instant now) {
        now);
 }
 
-void LocalGroup::add(const Submit& submit, Part part, Instant now) {
+Instant LocalGroup::add(const Submit& submit, Part part, Instant now) {
   const uint64_t sequence = sequence_of(submit.collective, submit.number);
   if (const auto incarnation = daemon_.host.outcomes().succeeded_for({id_, sequence})) {
     // It succeeded just before the daemon restarted, and this rank had not heard.
-    if (part.reply.slot().incarnation == *incarnation) return part.reply.slot().conclude({});
+    if (part.reply.slot().incarnation == *incarnation) {
+      part.reply.slot().conclude({});
+      return kNever;
+    }
     fail(rejoined_with_old_id(daemon_.self), now);
   }
   hear_of_failure(now);
-  if (failure_) return part.reply.slot().conclude(*failure_);
+  if (failure_) {
+    part.reply.slot().conclude(*failure_);
+    return kNever;
+  }
 
   Entry& entry = operations_[sequence];
   if (entry.operation == nullptr) {
-    entry.operation = std::make_unique<LocalOperation>(submit.collective, roster_, daemon_.self,
+    entry.operation = std::make_unique<LocalOperation>(submit.collective, *roster_, daemon_.self,
                                                        std::chrono::milliseconds(submit.timeout_ms),
                                                        static_cast<Weight>(submit.weight));
   }
   entry.last_progress = now;
   Status status = entry.operation->add(std::move(part), submit.collective);
   if (status) status = start_if_gathered(sequence, *entry.operation, now);
-  if (!status) fail(status.error(), now);
+  if (!status) {
+    fail(status.error(), now);
+    return kNever;
+  }
+  const LocalOperation& operation = *entry.operation;
+  if (operation.is_running()) return kNever;
+  if (operation.plan() != nullptr) return now + kPlanCheckPeriod;
+  return now + std::min(patience_with_ranks(operation.timeout()), kGatheringCheckPeriod);
 }
 
 Status LocalGroup::start_if_gathered(uint64_t sequence, LocalOperation& operation, Instant now) {
   if (!operation.missing_ranks().empty()) return check_nobody_left(operation);
+  if (operation.plan() == nullptr) {
+    operation.set_plan(
+        planner_.start(operation.collective(), roster_, daemon_.self, daemon_.settings));
+  }
+  if (!operation.plan()->is_ready) return {};
   Result<Request> request = operation.start({id_, sequence}, daemon_.settings);
   if (!request) return request.error();
   daemon_.host.submit(std::move(*request), now);
@@ -104,7 +122,7 @@ void LocalGroup::complete(const Completion& completion, Instant now) {
   if (completion.status) {
     conclude(entry, {}, now);
   } else {
-    record_failure(name_ranks(completion.status.error(), roster_), now);
+    record_failure(name_ranks(completion.status.error(), *roster_), now);
     conclude(entry, *failure_, now);
   }
 }
@@ -133,14 +151,14 @@ void LocalGroup::fail(const Error& error, Instant now) {
   hear_of_failure(now);
   if (failure_) return;
   record_failure(error, now);
-  daemon_.host.abort(id_, roster_.hosts(), *failure_, now);
+  daemon_.host.abort(id_, roster_->hosts(), *failure_, now);
 }
 
 // The transport reports a failure only to the operations that it has been given.
 void LocalGroup::hear_of_failure(Instant now) {
   if (failure_) return;
   if (const Error* failure = daemon_.host.outcomes().failure_of(id_)) {
-    record_failure(name_ranks(*failure, roster_), now);
+    record_failure(name_ranks(*failure, *roster_), now);
   }
 }
 
@@ -160,8 +178,16 @@ Instant LocalGroup::expire(Instant now) {
   for (const auto& [sequence, entry] : operations_) {
     // A rank that is busy with an earlier operation is not late for this one.
     const bool is_first = std::exchange(previous_queue, queue_of(sequence)) != queue_of(sequence);
-    const LocalOperation& operation = *entry.operation;
+    LocalOperation& operation = *entry.operation;
     if (operation.is_running()) continue;
+    if (operation.plan() != nullptr) {
+      if (const Status started = start_if_gathered(sequence, operation, now); !started) {
+        fail(started.error(), now);
+        return kNever;
+      }
+      next = std::min(next, now + kPlanCheckPeriod);
+      continue;
+    }
     const Duration patience = patience_with_ranks(operation.timeout());
     const Instant deadline = (is_first ? entry.last_progress : now) + patience;
     if (is_first && deadline <= now) {

@@ -30,26 +30,31 @@ struct Daemon {
 // A group, as one host sees it: which of its ranks are here, and their unfinished operations.
 class LocalGroup {
  public:
-  LocalGroup(const Daemon& daemon, GroupId id, Roster roster)
-      : daemon_(daemon), id_(id), roster_(std::move(roster)) {}
+  LocalGroup(const Daemon& daemon, Planner& planner, GroupId id, Roster roster)
+      : daemon_(daemon),
+        planner_(planner),
+        id_(id),
+        roster_(std::make_shared<const Roster>(std::move(roster))) {}
 
   GroupId id() const { return id_; }
-  const Roster& roster() const { return roster_; }
+  const Roster& roster() const { return *roster_; }
 
   // Ranks. `rank` is one of this host's. Returns false if it is here, or has been.
   bool admit(int rank);
   void leave(int rank, Instant now);
   void lose(int rank, Instant now);
 
-  // Operations. `submit` has been validated against the roster.
-  void add(const Submit& submit, Part part, Instant now);
+  // Operations. `submit` has been validated against the roster. add() returns when expire() is
+  // next due.
+  Instant add(const Submit& submit, Part part, Instant now);
   void complete(const Completion& completion, Instant now);
   void recall(const Recall& recall, Instant now);
 
   // Tells every host. Operations that are running end when the transport has let go of them.
   void fail(const Error& error, Instant now);
 
-  // Fails the group if a local rank has kept the others waiting too long. Returns when to ask next.
+  // Starts operations whose plans are ready, and fails the group if a local rank has kept the
+  // others waiting too long. Returns when to ask next.
   Instant expire(Instant now);
 
   bool is_idle() const { return present_.empty() && operations_.empty(); }
@@ -71,8 +76,9 @@ class LocalGroup {
   void hear_of_failure(Instant now);
 
   const Daemon& daemon_;
+  Planner& planner_;
   GroupId id_;
-  Roster roster_;
+  std::shared_ptr<const Roster> roster_;  // Shared with the planner's thread.
   std::set<int> present_;
   std::set<int> departed_;
   Operations operations_;

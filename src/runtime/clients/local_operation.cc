@@ -3,7 +3,6 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <bit>
 
 #include "base/random.h"
 #include "base/rounding.h"
@@ -14,23 +13,6 @@ namespace {
 // About 100 MB of schedules for each client.
 constexpr uint64_t kMostPlannedRanges = 1 << 21;
 constexpr size_t kCacheLine = 64;
-
-// Tells whether progress words were saved under this schedule, or one made by another build
-// or with other settings.
-uint64_t fingerprint_of(const Schedule& schedule, int slot_bytes) {
-  uint64_t fingerprint = mix(slot_bytes, schedule.scratch_bytes);
-  const auto add = [&](uint64_t value) { fingerprint = mix(fingerprint, value); };
-  for (const auto* streams : {&schedule.incoming, &schedule.outgoing}) {
-    for (const Stream& stream : *streams) {
-      add(mix(stream.peer, stream.layout));
-      for (const Range& range : stream.ranges) {
-        for (const Place place : {range.from, range.with, range.to})
-          add(std::bit_cast<uint64_t>(place));
-      }
-    }
-  }
-  return fingerprint | 1;
-}
 
 }  // namespace
 
@@ -91,14 +73,14 @@ bool LocalOperation::has_only_parts_of(Incarnation incarnation) const {
 }
 
 Result<Request> LocalOperation::start(OperationId id, const Settings& settings) {
-  Result<Schedule> schedule = plan(collective_, roster_, self_, settings);
+  Result<Schedule>& schedule = *plan_->schedule;
   if (!schedule) return schedule.error();
 
   Part& first = *std::min_element(parts_.begin(), parts_.end(), [](const Part& a, const Part& b) {
     return std::pair(a.rank, a.receives) < std::pair(b.rank, b.receives);
   });
   if (Status charged = charge(first.reply.account(), *schedule); !charged) return charged.error();
-  const Result<Workspace> workspace = open_workspace(first, *schedule, settings.slot_bytes());
+  const Result<Workspace> workspace = open_workspace(first, *schedule);
   if (!workspace) return workspace.error();
   if (Status same = identify_ranks(workspace->deliveries); !same) return same.error();
   auto storage = MemoryStorage::make(collective_, roster_, self_, *schedule, settings.slot_bytes(),
@@ -144,8 +126,7 @@ Status LocalOperation::charge(Account& account, const Schedule& schedule) {
 }
 
 Result<LocalOperation::Workspace> LocalOperation::open_workspace(Part& first,
-                                                                 const Schedule& schedule,
-                                                                 int slot_bytes) const {
+                                                                 const Schedule& schedule) const {
   const size_t words = schedule.incoming.size() + schedule.outgoing.size();
   const size_t scratch_at = round_up(words * sizeof(uint64_t), kCacheLine);
   const std::span<std::byte> workspace = first.workspace;
@@ -159,7 +140,7 @@ Result<LocalOperation::Workspace> LocalOperation::open_workspace(Part& first,
   }
   const std::span<uint64_t> state(reinterpret_cast<uint64_t*>(workspace.data()), words);
 
-  const uint64_t fingerprint = fingerprint_of(schedule, slot_bytes);
+  const uint64_t fingerprint = plan_->fingerprint;
   std::atomic<uint64_t>& recorded = first.reply.slot().schedule_fingerprint;
   if (recorded == 0) {
     std::ranges::fill(state, 0);

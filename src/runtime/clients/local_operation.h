@@ -8,6 +8,7 @@
 #include "collective/memory_storage.h"
 #include "collective/rank_records.h"
 #include "runtime/clients/client_memory.h"
+#include "runtime/clients/planner.h"
 #include "transport/request.h"
 
 namespace weft::clients {
@@ -41,7 +42,12 @@ class LocalOperation {
   // Whether every rank that has come was in it when it ran under this incarnation.
   bool has_only_parts_of(Incarnation incarnation) const;
 
-  // Once none is missing. Resumes from whatever progress the workspace holds.
+  // Once none is missing, it is given a plan, which may not be ready yet.
+  const Collective& collective() const { return collective_; }
+  void set_plan(std::shared_ptr<PendingPlan> plan) { plan_ = std::move(plan); }
+  const PendingPlan* plan() const { return plan_.get(); }
+
+  // Once the plan is ready. Resumes from whatever progress the workspace holds.
   Result<Request> start(OperationId id, const Settings& settings);
   bool is_running() const { return storage_ != nullptr; }
 
@@ -64,7 +70,7 @@ class LocalOperation {
   };
 
   Status charge(Account& account, const Schedule& schedule);
-  Result<Workspace> open_workspace(Part& first, const Schedule& schedule, int slot_bytes) const;
+  Result<Workspace> open_workspace(Part& first, const Schedule& schedule) const;
   std::vector<RankMemory> rank_memories() const;
   Status identify_ranks(std::span<uint64_t> deliveries);
 
@@ -76,6 +82,7 @@ class LocalOperation {
   std::string description_;
   std::vector<Role> missing_;
   std::vector<Part> parts_;
+  std::shared_ptr<PendingPlan> plan_;
   std::unique_ptr<MemoryStorage> storage_;
   std::unique_ptr<Participants> participants_;
   Account* charged_ = nullptr;  // Kept alive by one of the parts.

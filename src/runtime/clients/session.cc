@@ -152,10 +152,8 @@ bool Session::submit(std::string_view message, Instant now) {
             .workspace = *workspace,
             .incarnation = submit->incarnation,
             .peers = {reinterpret_cast<uint64_t*>(peers->data()), words}};
-  group->add(*submit, std::move(part), now);
-  const Duration timeout = std::chrono::milliseconds(submit->timeout_ms);
-  services_.next_expiry = std::min(
-      {services_.next_expiry, now + patience_with_ranks(timeout), now + kGatheringCheckPeriod});
+  services_.next_expiry =
+      std::min(services_.next_expiry, group->add(*submit, std::move(part), now));
   return true;
 }
 
