@@ -22,11 +22,11 @@ struct Slot {
   std::string value;
 };
 
-Result<Slot> read_slot(Disk& disk, const std::string& name) {
-  const Result<bool> exists = disk.exists(name);
+Result<Slot> read_slot(Directory& directory, const std::string& name) {
+  const Result<bool> exists = directory.exists(name);
   if (!exists) return exists.error();
   if (!*exists) return Slot{};
-  Result<std::unique_ptr<File>> file = disk.open(name);
+  Result<std::unique_ptr<File>> file = directory.open(name);
   if (!file) return file.error();
   const Result<FileFacts> facts = (*file)->facts();
   if (!facts) return facts.error();
@@ -44,22 +44,45 @@ Result<Slot> read_slot(Disk& disk, const std::string& name) {
   return Slot{header.serial, std::move(value)};
 }
 
+Status write_slot(Directory& directory, const std::string& name, const Slot& slot) {
+  Result<std::unique_ptr<File>> file = directory.open(name);
+  if (!file) return file.error();
+  const Header header{slot.serial, slot.value.size(), hash_of(slot.value, slot.serial)};
+  const Status written = (*file)->write(sizeof(header), std::as_bytes(std::span(slot.value)));
+  return written ? (*file)->write(0, std::as_bytes(std::span(&header, 1))) : written;
+}
+
 }  // namespace
 
 DurableValue::DurableValue(Disk& disk, std::string name) : disk_(disk), name_(std::move(name)) {}
 
-Result<std::optional<std::string>> DurableValue::load(Instant now) {
-  std::optional<std::string> newest;
+Result<DurableValue::Found> DurableValue::read(Directory& directory, const std::string& name) {
+  Found newest;
   for (int index : {0, 1}) {
-    Result<Slot> slot = read_slot(disk_, file_name(index));
+    Result<Slot> slot = read_slot(directory, file_name(name, index));
     if (!slot) return slot.error();
-    if (slot->serial <= serial_) continue;
-    serial_ = slot->serial;
-    spare_ = index;
-    newest = std::move(slot->value);
+    if (slot->serial > newest.serial) newest = {std::move(slot->value), slot->serial, index};
   }
-  if (newest) sync_ = disk_.sync(now);
   return newest;
+}
+
+Status DurableValue::erase(Directory& directory, const std::string& name) {
+  const Status first = directory.remove(file_name(name, 0));
+  return first ? directory.remove(file_name(name, 1)) : first;
+}
+
+void DurableValue::adopt(const Found& found, Instant now) {
+  serial_ = found.serial;
+  spare_ = found.slot;
+  if (found.value) sync_ = disk_.sync(now);
+}
+
+Result<std::optional<std::string>> DurableValue::load_at_start(Instant now) {
+  Result<Found> found;
+  disk_.run_at_start([&](Directory& directory) { found = read(directory, name_); });
+  if (!found) return found.error();
+  adopt(*found, now);
+  return found->value;
 }
 
 void DurableValue::store(std::string value) {
@@ -68,42 +91,40 @@ void DurableValue::store(std::string value) {
 }
 
 Status DurableValue::advance(Instant now) {
-  if (sync_) {
-    const std::optional<Status> outcome = sync_->poll(now);
-    if (!outcome) return {};
+  if (Status saving = finish_saving(now); !saving) {
+    failed_ = true;
+    waiting_.reset();
     sync_.reset();
-    failed_ = !outcome->ok();
-    if (failed_) {
-      waiting_.reset();
-      return *outcome;
-    }
-    spare_ = 1 - spare_;
+    return saving;
   }
-  if (!waiting_) return {};
-  const Status written = write_spare(*std::exchange(waiting_, std::nullopt));
-  failed_ = !written.ok();
-  if (written) sync_ = disk_.sync(now);
-  return written;
+  if (sync_ || !waiting_) return {};
+  failed_ = false;
+  Slot slot{++serial_, *std::exchange(waiting_, std::nullopt)};
+  writing_ =
+      disk_.run(now, [name = file_name(name_, spare_), slot = std::move(slot)](
+                         Directory& directory) { return write_slot(directory, name, slot); });
+  sync_ = disk_.sync(now);
+  return {};
 }
 
-Status DurableValue::erase() {
+DiskTaskOf<std::monostate> DurableValue::erase(Instant now) {
   waiting_.reset();
+  writing_.reset();
   sync_.reset();
-  const Status first = disk_.remove(file_name(0));
-  return first ? disk_.remove(file_name(1)) : first;
+  return disk_.run(now, [name = name_](Directory& directory) { return erase(directory, name); });
 }
 
-std::string DurableValue::file_name(int slot) const {
-  return fmt::format("{}.{}", name_, slot);
+std::string DurableValue::file_name(const std::string& name, int slot) {
+  return fmt::format("{}.{}", name, slot);
 }
 
-Status DurableValue::write_spare(const std::string& value) {
-  Result<std::unique_ptr<File>> file = disk_.open(file_name(spare_));
-  if (!file) return file.error();
-  ++serial_;
-  const Header header{serial_, value.size(), hash_of(value, serial_)};
-  const Status written = (*file)->write(sizeof(header), std::as_bytes(std::span(value)));
-  return written ? (*file)->write(0, std::as_bytes(std::span(&header, 1))) : written;
+Status DurableValue::finish_saving(Instant now) {
+  const std::optional<Status> written = take_outcome(writing_, now);
+  if (written && !written->ok()) return *written;
+  if (writing_) return {};
+  const std::optional<Status> synced = take_outcome(sync_, now);
+  if (synced && synced->ok()) spare_ = 1 - spare_;
+  return synced.value_or(Status());
 }
 
 }  // namespace weft

@@ -33,22 +33,44 @@ class SlowDigest final : public DiskTask<Digest> {
 
 }  // namespace
 
+class MemoryDisk::Task final : public DiskTask<std::monostate> {
+ public:
+  Task(MemoryDisk& disk, std::shared_ptr<Job> job) : disk_(disk), job_(std::move(job)) {}
+
+  Instant deadline() const override { return job_->done; }
+  std::optional<Status> poll(Instant now) override {
+    if (now < job_->done) return std::nullopt;
+    disk_.run_jobs(now);
+    if (job_->work) job_->work();  // It is on sources, and in no queue.
+    return Status();
+  }
+
+ private:
+  MemoryDisk& disk_;
+  std::shared_ptr<Job> job_;
+};
+
 // Takes effect only when it is polled, so nothing is durable a moment before its owner may say so.
 class MemoryDisk::Sync final : public DiskTask<std::monostate> {
  public:
-  Sync(MemoryDisk& disk, Instant done)
-      : disk_(disk), changes_(disk.settled_changes_ + disk.unsynced_.size()), done_(done) {}
+  Sync(MemoryDisk& disk, Instant begins)
+      : disk_(disk),
+        beginning_(disk.enqueue(
+            {begins, [this] { changes_ = disk_.settled_changes_ + disk_.unsynced_.size(); }})),
+        done_(begins + disk.timing_.sync) {}
 
   Instant deadline() const override { return done_; }
   std::optional<Status> poll(Instant now) override {
     if (now < done_) return std::nullopt;
+    disk_.run_jobs(now);
     disk_.settle(changes_);
     return Status();
   }
 
  private:
   MemoryDisk& disk_;
-  uint64_t changes_;
+  uint64_t changes_ = 0;
+  SyncTask beginning_;
   Instant done_;
 };
 
@@ -156,7 +178,50 @@ Result<std::vector<std::string>> MemoryDisk::list(const std::string& folder) {
 
 SyncTask MemoryDisk::sync(Instant now) {
   calendar_time(now);
-  return std::make_unique<Sync>(*this, now + timing_.sync);
+  auto task = std::make_unique<Sync>(*this, std::max(now, directory_busy_until_));
+  run_jobs(now);
+  return task;
+}
+
+void MemoryDisk::run_at_start(const std::function<void(Directory&)>& job) {
+  run_jobs(kNever);
+  job(*this);
+}
+
+SyncTask MemoryDisk::start(std::function<void(Directory&)> job, uint64_t bytes, Instant now) {
+  run_jobs(now);
+  const bool is_idle = jobs_.empty() && directory_busy_until_ <= now;
+  directory_busy_until_ =
+      std::max(now, directory_busy_until_) + timing_.access + timing_.transfer.time_for(bytes);
+  // A job takes effect as late as it may, or else as early. So one whose task is dropped, or whose
+  // node dies, has sometimes run and sometimes not.
+  if (is_idle && mix(++jobs_given_, 0) % 2 == 0) {
+    job(*this);
+    return enqueue({directory_busy_until_, nullptr});
+  }
+  return enqueue({directory_busy_until_, [this, job = std::move(job)] { job(*this); }});
+}
+
+SyncTask MemoryDisk::start_on_sources(std::function<void(Sources&)> job, uint64_t bytes,
+                                      Instant now) {
+  const Instant done =
+      std::max(now, sources_hung_until_) + timing_.access + timing_.transfer.time_for(bytes);
+  return std::make_unique<Task>(
+      *this, std::make_shared<Job>(Job{done, [this, job = std::move(job)] { job(*this); }}));
+}
+
+SyncTask MemoryDisk::enqueue(Job job) {
+  auto shared = std::make_shared<Job>(std::move(job));
+  jobs_.push(shared);
+  return std::make_unique<Task>(*this, std::move(shared));
+}
+
+void MemoryDisk::run_jobs(Instant now) {
+  for (; !jobs_.empty(); jobs_.pop()) {
+    const std::shared_ptr<Job> job = jobs_.front().lock();
+    if (job && job->done > now) return;
+    if (job && job->work) std::exchange(job->work, nullptr)();
+  }
 }
 
 void MemoryDisk::put_source(const std::string& path, Contents contents) {

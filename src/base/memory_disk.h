@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <limits>
 #include <map>
 #include <memory>
@@ -17,11 +18,15 @@ namespace weft {
 
 // A disk for simulated time and for tests, as treacherous as the interface allows. Its owner keeps
 // it across the lives of a node. Tasks carry their own deadlines, so it needs no driving.
-class MemoryDisk final : public Disk {
+//
+// Tests may also use it as a Directory, at any time, as another process could.
+class MemoryDisk final : public Disk, public Directory, public Sources {
  public:
   struct Timing {
     Duration sync = 200us;
     Rate digest = Rate::from_bits_per_second(160e9);
+    Duration access = 2us;  // For each job, and then its bytes at the following rate.
+    Rate transfer = Rate::from_bits_per_second(3200e9);
   };
   using Snapshot = std::map<std::string, Contents>;
 
@@ -38,6 +43,11 @@ class MemoryDisk final : public Disk {
   Status remove(const std::string& name) override;
   Result<std::vector<std::string>> list(const std::string& folder) override;
   SyncTask sync(Instant now) override;
+  void run_at_start(const std::function<void(Directory&)>& job) override;
+
+  // No job that is given from now on ends before `until`.
+  void hang_directory(Instant until) { directory_busy_until_ = until; }
+  void hang_sources(Instant until) { sources_hung_until_ = until; }
 
   // Makes or changes an application's file. No fault of the state directory touches it.
   void put_source(const std::string& path, Contents contents);
@@ -59,6 +69,12 @@ class MemoryDisk final : public Disk {
  private:
   class OpenFile;
   class Sync;
+  class Task;
+
+  struct Job {
+    Instant done;
+    std::function<void()> work;  // Null once it has run.
+  };
 
   struct Inode {
     Contents visible;
@@ -80,6 +96,12 @@ class MemoryDisk final : public Disk {
     std::string to;    // Empty when it is removed.
   };
 
+  SyncTask start(std::function<void(Directory&)> job, uint64_t bytes, Instant now) override;
+  SyncTask start_on_sources(std::function<void(Sources&)> job, uint64_t bytes,
+                            Instant now) override;
+  SyncTask enqueue(Job job);
+  void run_jobs(Instant now);
+
   static void move(Names& names, const Change& change);
   void move_visibly(std::shared_ptr<Inode> inode, std::string from, std::string to);
   void make_durable(const Change& change);
@@ -95,6 +117,11 @@ class MemoryDisk final : public Disk {
   Names sources_;
   Ring<Change> unsynced_;
   uint64_t settled_changes_ = 0;
+
+  Ring<std::weak_ptr<Job>> jobs_;  // On the state directory. Each belongs to its task.
+  uint64_t jobs_given_ = 0;
+  Instant directory_busy_until_;
+  Instant sources_hung_until_;
 };
 
 }  // namespace weft

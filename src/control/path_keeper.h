@@ -33,7 +33,7 @@ class PathKeeper {
  private:
   std::string load(Instant now) {
     deadline_ = now;
-    const Result<std::optional<std::string>> saved = record_.load(now);
+    const Result<std::optional<std::string>> saved = record_.load_at_start(now);
     return saved ? saved->value_or("") : "";
   }
 

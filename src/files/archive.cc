@@ -38,12 +38,12 @@ uint64_t hash_of(const files::Manifest& manifest) {
                  mix(mix(manifest.digest_low(), manifest.digest_high()), manifest.size()));
 }
 
-Result<std::optional<ArchivedTransfer>> find_in_archive(Disk& disk, TransferKey key) {
+Result<std::optional<ArchivedTransfer>> find_in_archive(Directory& directory, TransferKey key) {
   using Found = std::optional<ArchivedTransfer>;
-  const Result<std::optional<FileFacts>> facts = disk.look_up(bucket_path(key));
+  const Result<std::optional<FileFacts>> facts = directory.look_up(bucket_path(key));
   if (!facts) return facts.error();
   if (!*facts) return Found();
-  const Result<std::unique_ptr<File>> file = disk.open_to_read(bucket_path(key));
+  const Result<std::unique_ptr<File>> file = directory.open_to_read(bucket_path(key));
   if (!file) return file.error();
   std::vector<Entry> entries((*facts)->size / sizeof(Entry));
   const Status read = (*file)->read(0, std::as_writable_bytes(std::span(entries)));
@@ -57,11 +57,11 @@ Result<std::optional<ArchivedTransfer>> find_in_archive(Disk& disk, TransferKey 
   return Found();
 }
 
-Status add_to_archive(Disk& disk, TransferKey key, const files::ReceiverJournal& record) {
+Status add_to_archive(Directory& directory, TransferKey key, const files::ReceiverJournal& record) {
   Entry entry{key.id, record.manifest().size(), hash_of(record.manifest()), key.sender,
               static_cast<uint16_t>(record.outcome())};
   entry.checksum = entry.expected_checksum();
-  const Result<std::unique_ptr<File>> file = disk.open(bucket_path(key));
+  const Result<std::unique_ptr<File>> file = directory.open(bucket_path(key));
   if (!file) return file.error();
   const Result<FileFacts> facts = (*file)->facts();
   if (!facts) return facts.error();

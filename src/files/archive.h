@@ -19,9 +19,9 @@ struct ArchivedTransfer {
 
 uint64_t hash_of(const files::Manifest& manifest);
 
-Result<std::optional<ArchivedTransfer>> find_in_archive(Disk& disk, TransferKey key);
+Result<std::optional<ArchivedTransfer>> find_in_archive(Directory& directory, TransferKey key);
 
 // The caller syncs the disk before it removes the record.
-Status add_to_archive(Disk& disk, TransferKey key, const files::ReceiverJournal& record);
+Status add_to_archive(Directory& directory, TransferKey key, const files::ReceiverJournal& record);
 
 }  // namespace weft

@@ -4,6 +4,8 @@
 
 #include "base/disk.h"
 #include "base/random.h"
+#include "base/ring.h"
+#include "files/buffer_budget.h"
 #include "steering/settings.h"
 #include "transport/request.h"
 
@@ -20,7 +22,10 @@ struct FileContext {
   Random random;
   uint64_t cookie = random.next() | 1;  // Of this life.
 
-  uint64_t turns_issued = 0;
+  BufferBudget buffers;
+
+  // Work that nobody waits for, oldest first. A disk may skip a job whose task has been dropped.
+  Ring<DiskTaskOf<std::monostate>> chores;
 
   // Set by a storage, which is called from inside the transport and so cannot act at once.
   bool needs_advancing = false;

@@ -8,13 +8,15 @@
 #include "files/incoming_file.h"
 #include "files/outgoing_file.h"
 #include "files/question.h"
-#include "files/turns.h"
 
 namespace weft {
 namespace {
 
 constexpr uint64_t kLargestFile = uint64_t{1} << 47;  // Stream offsets have 48 bits.
 constexpr Duration kLongestTimeout = 24h * 365;
+
+// Each send that ends leaves two, so only a disk that has stopped lets this many pile up.
+constexpr size_t kMostChores = 16 * FileService::kMostTransfers;
 
 bool is_valid_timeout(Duration timeout) {
   return timeout > 0s && timeout <= kLongestTimeout;
@@ -44,11 +46,13 @@ Error identity_in_use() {
 FileService::FileService(const Settings& settings, HostId self, uint64_t seed, Transport& transport,
                          Disk& disk, Instant now)
     : context_{settings, self, transport, disk, Random(seed)},
+      turns_(context_, kMostTransfers),
       collector_(
           disk, [this](TransferKey key) { return incoming_.contains(key); }, now),
       now_(now) {
   // If the journals cannot be read, applications can still send again, and will be told why not.
-  const Result<std::vector<std::string>> journals = disk.list(kSendingFolder);
+  Result<std::vector<std::string>> journals;
+  disk.run_at_start([&](Directory& directory) { journals = directory.list(kSendingFolder); });
   if (!journals) return;
   for (const std::string& name : *journals) {
     const TransferId id = std::strtoull(name.c_str(), nullptr, 16);
@@ -115,7 +119,9 @@ void FileService::advance(Instant now) {
     file->advance(now);
     deadline_ = std::min(deadline_, file->deadline());
   }
+  turns_.advance(now);
   collector_.advance(now);
+  while (!context_.chores.empty() && context_.chores.front()->poll(now)) context_.chores.pop();
 }
 
 // A cancellation that gets no answer still stops the sending. One that comes too late leaves the
@@ -163,6 +169,11 @@ Status FileService::check(const FileRequest& request) const {
                  fmt::format("host{} is busy with {} files already; wait for one to finish",
                              context_.self, others)};
   }
+  if (!is_question && context_.chores.size() >= kMostChores) {
+    return Error{
+        ErrorCode::kStorage,
+        fmt::format("the disk of host{} does not respond; mend it, and send again", context_.self)};
+  }
   return is_question ? Status() : check_file_name(request.name);
 }
 
@@ -171,12 +182,7 @@ void FileService::receive_offer(HostId from, const files::Offer& offer, Instant 
   if (offer.cookie() != context_.cookie) {
     return answer_offer(context_, from, offer, bare_answer(files::Answer::STALE_COOKIE), now);
   }
-  if (!offer.turn_wanted_for().empty()) {
-    files::Answer answer = bare_answer(files::Answer::TURN);
-    *answer.mutable_turn() = issue_turn(context_.disk, offer.turn_wanted_for(), context_.cookie,
-                                        ++context_.turns_issued);
-    return answer_offer(context_, from, offer, std::move(answer), now);
-  }
+  if (!offer.turn_wanted_for().empty()) return turns_.hear(from, offer, now);
   if (incoming_.size() >= kMostTransfers && !incoming_.contains({from, offer.id()})) {
     return answer_offer(context_, from, offer, bare_answer(files::Answer::BUSY), now);
   }

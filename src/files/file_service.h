@@ -12,6 +12,7 @@
 #include "files/file_context.h"
 #include "files/file_request.h"
 #include "files/garbage_collector.h"
+#include "files/turn_issuer.h"
 
 namespace weft {
 
@@ -48,7 +49,9 @@ class FileService {
   bool claim(const Completion& completion, Instant now);  // False if it is not a file's.
   void advance(Instant now);
   Instant deadline() const {
-    return context_.needs_advancing ? now_ : std::min(deadline_, collector_.deadline());
+    if (context_.needs_advancing) return now_;
+    const Instant chore = context_.chores.empty() ? kNever : context_.chores.front()->deadline();
+    return std::min({deadline_, chore, turns_.deadline(), collector_.deadline()});
   }
 
  private:
@@ -67,6 +70,7 @@ class FileService {
   std::map<TransferId, std::unique_ptr<OutgoingFile>> outgoing_;
   std::map<QuestionKey, std::unique_ptr<Question>> questions_;
   std::map<TransferKey, std::unique_ptr<IncomingFile>> incoming_;
+  TurnIssuer turns_;
   GarbageCollector collector_;
   Ring<FileCompletion> completions_;
   Instant now_;

@@ -5,7 +5,7 @@
 #include <utility>
 
 #include "base/durable_value.h"
-#include "files/archive.h"
+#include "files/receiver_jobs.h"
 
 namespace weft {
 namespace {
@@ -14,103 +14,134 @@ namespace {
 constexpr int kFilesInAStep = 4;
 constexpr Duration kStepPeriod = 1ms;
 
+using Names = std::vector<std::string>;
+
+// So is a file that is not there.
+bool is_old(Directory& directory, const std::string& path, CalendarTime old_before) {
+  const Result<std::optional<FileFacts>> facts = directory.look_up(path);
+  return facts && (!*facts || (*facts)->modified < old_before);
+}
+
+bool is_absent(Directory& directory, const std::string& path) {
+  const Result<bool> exists = directory.exists(path);
+  return exists && !*exists;
+}
+
+// Returns whether the record is in the archive, and so may go after a sync.
+bool retire_record(Directory& directory, TransferKey key, CalendarTime old_before) {
+  for (const int slot : {0, 1}) {
+    if (!is_old(directory, DurableValue::file_name(record_path(key), slot), old_before))
+      return false;
+  }
+  const Result<Recollection> found = recollect(directory, key);
+  if (!found) return false;
+  if (found->archived) return true;
+
+  files::ReceiverJournal journal;
+  if (!found->record.value || !journal.ParseFromString(*found->record.value)) journal.Clear();
+  if (journal.outcome() != files::ReceiverJournal::NONE) {
+    return add_to_archive(directory, key, journal).ok();
+  }
+  // A checked file that is no longer apart may have been delivered. Its record stays until the
+  // sender asks, and so has that settled.
+  if (journal.is_checked()) {
+    const Result<bool> is_apart = directory.exists(partial_path(key));
+    if (!is_apart || !*is_apart) return false;
+  }
+  std::ignore = DurableValue::erase(directory, record_path(key));
+  return false;
+}
+
+void remove_if_unrecorded(Directory& directory, TransferKey key) {
+  for (const int slot : {0, 1}) {
+    if (!is_absent(directory, DurableValue::file_name(record_path(key), slot))) return;
+  }
+  std::ignore = directory.remove(partial_path(key));
+}
+
+void remove_note_if_old(Directory& directory, const std::string& name, CalendarTime old_before) {
+  const std::string path = fmt::format("{}/{}", kTurnsFolder, name);
+  if (is_old(directory, path, old_before)) std::ignore = directory.remove(path);
+}
+
 }  // namespace
 
 void GarbageCollector::advance(Instant now) {
   if (now < deadline()) return;
   next_step_ = now + kStepPeriod;
-  if (to_visit_.empty()) return begin_next_stage(now);
-  for (int count = 0; count < kFilesInAStep && !to_visit_.empty(); ++count) {
-    collect(to_visit_.back());
-    to_visit_.pop_back();
-  }
+  if (!step_.is_pending()) return to_visit_.empty() ? begin_next_stage(now) : visit_some(now);
+  if (!step_.advance(now)) rest(now);
 }
 
 void GarbageCollector::begin_next_stage(Instant now) {
   switch (stage_) {
     case Stage::kIdle:
       old_before_ = disk_.calendar_time(now) - std::chrono::floor<std::chrono::seconds>(kRetention);
-      return begin_listing(Stage::kRecords, kRecordsFolder);
+      return begin_listing(Stage::kRecords, kRecordsFolder, now);
     case Stage::kRecords:
-      sync_ = disk_.sync(now);
-      stage_ = Stage::kSyncing;
-      return;
-    case Stage::kSyncing: {
-      const std::optional<Status> synced = sync_->poll(now);
-      if (!synced) return;
-      sync_.reset();
-      to_visit_ = std::exchange(archived_, {});
       stage_ = Stage::kArchivedRecords;
-      if (synced->ok()) return;
-      break;
-    }
+      return step_.await(disk_.sync(now), [this](std::monostate, Instant) {
+        to_visit_ = std::exchange(archived_, {});
+        return Status();
+      });
     case Stage::kArchivedRecords:
-      return begin_listing(Stage::kPartialFiles, kPartialFolder);
+      return begin_listing(Stage::kPartialFiles, kPartialFolder, now);
     case Stage::kPartialFiles:
-      return begin_listing(Stage::kTurns, kTurnsFolder);
+      return begin_listing(Stage::kTurns, kTurnsFolder, now);
     case Stage::kTurns:
-      break;
+      return rest(now);
   }
+}
+
+void GarbageCollector::begin_listing(Stage stage, const char* folder, Instant now) {
+  stage_ = stage;
+  const auto job = [folder](Directory& directory) -> Result<Names> {
+    const Result<Names> names = directory.list(folder);
+    return names ? names : Names();
+  };
+  step_.await(disk_.run(now, job), [this](Names names, Instant) {
+    to_visit_ = std::move(names);
+    return Status();
+  });
+}
+
+// A transfer that comes into use after this reads its journal in a later job, and so never sees its
+// files half collected.
+void GarbageCollector::visit_some(Instant now) {
+  Names names;
+  for (int count = 0; count < kFilesInAStep && !to_visit_.empty(); ++count) {
+    const std::optional<TransferKey> key = key_of_file(to_visit_.back());
+    if (stage_ == Stage::kTurns || (key && !is_in_use_(*key))) names.push_back(to_visit_.back());
+    to_visit_.pop_back();
+  }
+  const auto job = [names, stage = stage_,
+                    old_before = old_before_](Directory& directory) -> Result<Names> {
+    Names archived;
+    for (const std::string& name : names) {
+      const TransferKey key = key_of_file(name).value_or(TransferKey());
+      if (stage == Stage::kTurns) {
+        remove_note_if_old(directory, name, old_before);
+      } else if (stage == Stage::kPartialFiles) {
+        remove_if_unrecorded(directory, key);
+      } else if (stage == Stage::kArchivedRecords) {
+        std::ignore = DurableValue::erase(directory, record_path(key));
+      } else if (retire_record(directory, key, old_before)) {
+        archived.push_back(name);
+      }
+    }
+    return archived;
+  };
+  step_.await(disk_.run(now, job), [this](const Names& archived, Instant) {
+    archived_.insert(archived_.end(), archived.begin(), archived.end());
+    return Status();
+  });
+}
+
+void GarbageCollector::rest(Instant now) {
   to_visit_.clear();
+  archived_.clear();
   stage_ = Stage::kIdle;
   next_step_ = now + kSweepPeriod;
-}
-
-void GarbageCollector::begin_listing(Stage stage, const char* folder) {
-  stage_ = stage;
-  if (Result<std::vector<std::string>> names = disk_.list(folder)) to_visit_ = std::move(*names);
-}
-
-void GarbageCollector::collect(const std::string& file_name) {
-  if (stage_ == Stage::kTurns) {
-    const std::string path = fmt::format("{}/{}", kTurnsFolder, file_name);
-    if (is_old(path)) std::ignore = disk_.remove(path);
-    return;
-  }
-  const std::optional<TransferKey> key = key_of_file(file_name);
-  if (!key || is_in_use_(*key)) return;
-  DurableValue record(disk_, record_path(*key));
-  if (stage_ == Stage::kRecords) {
-    if (is_old(record.file_name(0)) && is_old(record.file_name(1))) retire_record(*key, file_name);
-  } else if (stage_ == Stage::kArchivedRecords) {
-    std::ignore = record.erase();
-  } else if (is_absent(record.file_name(0)) && is_absent(record.file_name(1))) {
-    std::ignore = disk_.remove(partial_path(*key));
-  }
-}
-
-void GarbageCollector::retire_record(TransferKey key, const std::string& file_name) {
-  const Result<std::optional<ArchivedTransfer>> archived = find_in_archive(disk_, key);
-  if (!archived) return;
-  if (*archived) return archived_.push_back(file_name);
-
-  DurableValue record(disk_, record_path(key));
-  const Result<std::optional<std::string>> loaded = record.load(next_step_);
-  if (!loaded) return;
-  files::ReceiverJournal journal;
-  if (!*loaded || !journal.ParseFromString(**loaded)) journal.Clear();
-  if (journal.outcome() != files::ReceiverJournal::NONE) {
-    if (add_to_archive(disk_, key, journal)) archived_.push_back(file_name);
-    return;
-  }
-  // A checked file that is no longer apart may have been delivered. Its record stays until the
-  // sender asks, and so has that settled.
-  if (journal.is_checked()) {
-    const Result<bool> is_apart = disk_.exists(partial_path(key));
-    if (!is_apart || !*is_apart) return;
-  }
-  std::ignore = record.erase();
-}
-
-// So is a file that is not there.
-bool GarbageCollector::is_old(const std::string& path) const {
-  const Result<std::optional<FileFacts>> facts = disk_.look_up(path);
-  return facts && (!*facts || (*facts)->modified < old_before_);
-}
-
-bool GarbageCollector::is_absent(const std::string& path) const {
-  const Result<bool> exists = disk_.exists(path);
-  return exists && !*exists;
 }
 
 }  // namespace weft

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/disk.h"
+#include "files/disk_step.h"
 #include "files/receiver_layout.h"
 
 namespace weft {
@@ -30,17 +31,15 @@ class GarbageCollector {
       : disk_(disk), is_in_use_(std::move(is_in_use)), next_step_(now + kFirstSweep) {}
 
   void advance(Instant now);
-  Instant deadline() const { return sync_ ? sync_->deadline() : next_step_; }
+  Instant deadline() const { return step_.is_pending() ? step_.deadline() : next_step_; }
 
  private:
-  enum class Stage { kIdle, kRecords, kSyncing, kArchivedRecords, kPartialFiles, kTurns };
+  enum class Stage { kIdle, kRecords, kArchivedRecords, kPartialFiles, kTurns };
 
   void begin_next_stage(Instant now);
-  void begin_listing(Stage stage, const char* folder);
-  void collect(const std::string& file_name);
-  void retire_record(TransferKey key, const std::string& file_name);
-  bool is_old(const std::string& path) const;
-  bool is_absent(const std::string& path) const;
+  void begin_listing(Stage stage, const char* folder, Instant now);
+  void visit_some(Instant now);
+  void rest(Instant now);
 
   Disk& disk_;
   IsInUse is_in_use_;
@@ -49,7 +48,7 @@ class GarbageCollector {
   CalendarTime old_before_;
   std::vector<std::string> to_visit_;
   std::vector<std::string> archived_;
-  SyncTask sync_;
+  DiskStep step_;
 };
 
 }  // namespace weft

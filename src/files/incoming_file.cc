@@ -15,6 +15,9 @@ using Journal = files::ReceiverJournal;
 
 constexpr size_t kLongestErrorMessage = 600;
 
+// A send, a question and a cancellation may be asking at once. Any other asks again.
+constexpr size_t kMostOffersPutAside = 4;
+
 files::Answer failure(ErrorCode code, const std::string& message) {
   files::Answer answer;
   answer.set_state(files::Answer::FAILED);
@@ -58,12 +61,12 @@ void answer_offer(FileContext& context, HostId sender, const files::Offer& offer
 IncomingFile::IncomingFile(FileContext& context, HostId sender, TransferId id, Instant now)
     : context_(context),
       sender_(sender),
-      file_(context, {sender, id}),
-      status_(file_.recall(now)),
+      file_(context, {sender, id}, now),
       last_offer_(now),
       stream_(context, FileStream::End::kReceiver, sender, file_) {}
 
 void IncomingFile::hear(const files::Offer& offer, Instant now) {
+  if (status_ && file_.stage() == Stage::kLoading) return put_aside(offer, now);
   const bool is_same_session = offer.nonce().session() == offer_.nonce().session();
   if (is_same_session && offer.nonce().serial() <= offer_.nonce().serial()) return;
   if (offer.has_manifest() && file_.is_other_than(offer.manifest())) {
@@ -84,6 +87,17 @@ void IncomingFile::hear(const files::Offer& offer, Instant now) {
   }
 }
 
+// Only the latest of each session is kept.
+void IncomingFile::put_aside(const files::Offer& offer, Instant now) {
+  last_offer_ = now;
+  for (files::Offer& earlier : put_aside_) {
+    if (earlier.nonce().session() != offer.nonce().session()) continue;
+    if (earlier.nonce().serial() < offer.nonce().serial()) earlier = offer;
+    return;
+  }
+  if (put_aside_.size() < kMostOffersPutAside) put_aside_.push_back(offer);
+}
+
 // After a success the transport's completion record must stay, to repeat the last acknowledgement.
 void IncomingFile::stream_ended(const Completion& completion) {
   if (!completion.status && stream_.is_running(completion.id.group)) stream_.stop();
@@ -93,6 +107,12 @@ void IncomingFile::advance(Instant now) {
   if (status_) {
     status_ = serve(now);
     owes_answer_ |= !status_;
+  }
+  if (!put_aside_.empty() && (!status_ || file_.stage() != Stage::kLoading)) {
+    for (const files::Offer& offer : std::exchange(put_aside_, {})) {
+      hear(offer, now);
+      advance(now);
+    }
   }
   if (!status_) stream_.stop();
   if (!owes_answer_ || is_about_to_know()) return;
@@ -118,6 +138,7 @@ bool IncomingFile::is_about_to_know() const {
 Status IncomingFile::serve(Instant now) {
   const Stage stage = file_.stage();
   const uint64_t saved = file_.bytes_saved();
+  const uint64_t writable = file_.writable(0);
   const GroupId group = file_.group();
   if (Status advanced = file_.advance(now); !advanced) return advanced;
 
@@ -126,7 +147,7 @@ Status IncomingFile::serve(Instant now) {
     owes_answer_ = true;
   }
   if (file_.has_ended_unsaved()) stream_.stop();
-  if (file_.bytes_saved() != saved) stream_.storage_advanced(now);
+  if (file_.bytes_saved() != saved || file_.writable(0) != writable) stream_.storage_advanced(now);
   if (file_.stage() != stage && file_.stage() == Stage::kConcluded) owes_answer_ = true;
 
   const uint64_t size = file_.manifest().size();
@@ -156,6 +177,7 @@ files::Answer IncomingFile::make_answer() const {
   }
   answer.set_group(file_.group());
   answer.set_saved(file_.is_settling() ? file_.manifest().size() : file_.bytes_saved());
+  answer.set_waits_for_disk(file_.bytes_arrived() > file_.bytes_saved());
   answer.set_size(file_.manifest().size());
   return answer;
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <vector>
 
 #include "files/file_stream.h"
 #include "files/partial_file.h"
@@ -29,6 +30,7 @@ class IncomingFile {
   bool is_over(Instant now) const { return now >= over_at(); }
 
  private:
+  void put_aside(const files::Offer& offer, Instant now);
   bool is_about_to_know() const;
   Status serve(Instant now);
   files::Answer make_answer() const;
@@ -38,7 +40,8 @@ class IncomingFile {
   HostId sender_;
   PartialFile file_;
   Status status_;
-  files::Offer offer_;  // The latest.
+  files::Offer offer_;                   // The latest.
+  std::vector<files::Offer> put_aside_;  // Until the journal has been read.
   Instant last_offer_;
   Duration timeout_{};
   bool owes_answer_ = false;

@@ -52,12 +52,13 @@ OutgoingFile::OutgoingFile(FileContext& context, files::SenderJournal journal, D
 std::unique_ptr<OutgoingFile> OutgoingFile::resume(FileContext& context, TransferId id,
                                                    Instant now) {
   DurableValue record(context.disk, journal_name(id));
-  const Result<std::optional<std::string>> loaded = record.load(now);
+  const Result<std::optional<std::string>> loaded = record.load_at_start(now);
   if (!loaded) return nullptr;
   files::SenderJournal journal;
   if (!*loaded || !journal.ParseFromString(**loaded) || journal.id() != id || !journal.has_turn() ||
       !context.settings.shape.contains(NodeId::host(journal.receiver()))) {
-    std::ignore = record.erase();  // If it stays, the next life finds it just as useless.
+    // If it stays, the next life finds it just as useless.
+    context.chores.push(record.erase(now));
     return nullptr;
   }
   return std::unique_ptr<OutgoingFile>(new OutgoingFile(context, journal, std::move(record), now));
@@ -92,7 +93,7 @@ void OutgoingFile::hear(HostId from, const files::Answer& answer, Instant now) {
   } else if (answer.state() == files::Answer::TURN) {
     if (Status taken = take_turn(answer.turn(), now); !taken) finish(taken, now);
   } else if (answer.state() == files::Answer::RECEIVING) {
-    if (Status followed = follow(answer, now); !followed) finish(followed, now);
+    follow(answer, now);
   } else if (answer.state() == files::Answer::SAVED) {
     progress_.phase = FilePhase::kSaved;
     progress_.bytes_saved = progress_.bytes_in_all;
@@ -123,34 +124,34 @@ void OutgoingFile::advance(Instant now) {
 }
 
 Instant OutgoingFile::deadline() const {
-  const Instant hashed = hashing_ ? hashing_->deadline() : kNever;
-  return std::min({hashed, record_.deadline(), conversation_.next_offer(), give_up_at()});
+  return std::min({source_step_.deadline(), buffer_ ? buffer_->deadline() : kNever,
+                   record_.deadline(), conversation_.next_offer(), give_up_at()});
 }
 
 void OutgoingFile::finish(Status status, Instant now) {
   stream_.stop();
   // Should the journal outlive this, the next life goes on in the same turn, and no harm is done.
-  if (record_.erase()) context_.disk.sync(now);
+  context_.chores.push(record_.erase(now));
+  context_.chores.push(context_.disk.sync(now));
   completion_ = FileCompletion{journal_.id(), std::move(status), false, progress_};
 }
 
 Payload OutgoingFile::read(const Range&, uint64_t at, int length) {
   std::byte* memory = nullptr;
   Payload payload = Payload::allocate(length, memory);
-  const std::span bytes(memory, length);
-  if (reading_) reading_ = source_->read(at, bytes);
-  if (!reading_) {
-    // A packet must go. If the receiver keeps it, the digest will show that.
-    std::ranges::fill(bytes, std::byte{0});
-    context_.needs_advancing = true;
-  }
+  buffer_->read(at, {memory, static_cast<size_t>(length)});
   return payload;
 }
 
+bool OutgoingFile::prepare_read(const Range&, uint64_t at, int length) {
+  return buffer_->prepare_read(at, length);
+}
+
 Status OutgoingFile::step(Instant now) {
-  if (!reading_) return local_trouble(reading_.error());
-  if (!journal_.is_hashed()) {
-    if (Status hashed = hash(now); !hashed) return hashed;
+  if (Status stepped = source_step_.advance(now); !stepped) return local_trouble(stepped.error());
+  if (!journal_.is_hashed() && !source_step_.is_pending()) source_ ? hash(now) : open_source(now);
+  if (Status read = buffer_ ? buffer_->advance(now) : Status(); !read) {
+    return local_trouble(read.error());
   }
   if (Status written = record_.advance(now); !written) return local_trouble(written.error());
 
@@ -196,60 +197,62 @@ Status OutgoingFile::take_turn(const files::Turn& turn, Instant now) {
   return {};
 }
 
-Status OutgoingFile::hash(Instant now) {
-  if (!hashing_) {
-    if (Status usable = check_source(); !usable) return usable;
-    hashing_ = source_->digest(now);
-  }
-  const std::optional<Result<Digest>> digest = hashing_->poll(now);
-  if (!digest) return {};
-  hashing_.reset();
-  if (!digest->ok()) return local_trouble(digest->error());
-  if (Status usable = check_source(); !usable) return usable;
-  journal_.mutable_manifest()->set_digest_low((*digest)->low);
-  journal_.mutable_manifest()->set_digest_high((*digest)->high);
-  journal_.set_is_hashed(true);
-  if (journal_.has_turn()) record_.store(journal_.SerializeAsString());
-  return {};
+void OutgoingFile::open_source(Instant now) {
+  source_step_.await(
+      SourceFile::open(context_.disk, journal_.source(), journal_.source_version(), now),
+      [this](SourceFile source, Instant then) {
+        journal_.set_source_version(source.version());
+        journal_.mutable_manifest()->set_size(source.size());
+        progress_.bytes_in_all = source.size();
+        source_ = std::move(source);
+        // A resumed transfer opens its source only once bytes are wanted. The next answer starts
+        // the stream.
+        if (progress_.phase == FilePhase::kSending) conversation_.hurry(then);
+        return Status();
+      });
 }
 
-Status OutgoingFile::follow(const files::Answer& answer, Instant now) {
+void OutgoingFile::hash(Instant now) {
+  source_step_.await(source_->digest(now), [this](Digest digest, Instant then) {
+    source_step_.await(source_->confirm(then), [this, digest](std::monostate, Instant) {
+      note_digest(digest);
+      return Status();
+    });
+    return Status();
+  });
+}
+
+void OutgoingFile::note_digest(Digest digest) {
+  journal_.mutable_manifest()->set_digest_low(digest.low);
+  journal_.mutable_manifest()->set_digest_high(digest.high);
+  journal_.set_is_hashed(true);
+  if (journal_.has_turn()) record_.store(journal_.SerializeAsString());
+}
+
+void OutgoingFile::follow(const files::Answer& answer, Instant now) {
   if (answer.saved() < progress_.bytes_saved) ++progress_.setbacks;
   if (answer.saved() != progress_.bytes_saved || progress_.phase == FilePhase::kOffering) {
     last_progress_ = now;
     stream_error_.reset();
+    receiver_waits_for_disk_since_ = kNever;
+  }
+  if (!answer.waits_for_disk()) receiver_waits_for_disk_since_ = kNever;
+  if (answer.waits_for_disk() && receiver_waits_for_disk_since_ == kNever) {
+    receiver_waits_for_disk_since_ = now;
   }
   progress_.bytes_saved = answer.saved();
   if (progress_.bytes_saved >= progress_.bytes_in_all) {
     progress_.phase = FilePhase::kChecking;
     stream_.stop();
-    return {};
+    buffer_.reset();
+    return;
   }
   progress_.phase = FilePhase::kSending;
-  if (Status usable = check_source(); !usable) return usable;
-  if (stream_.is_running(answer.group())) return {};
+  if (stream_.is_running(answer.group()) || source_step_.is_pending()) return;
+  if (!source_) return open_source(now);
+  if (!buffer_) buffer_.emplace(context_, *source_);
   stream_.start(answer.group(), progress_.bytes_in_all, scaled(timeout(), kStreamsShareOfTimeout),
                 now, journal_.id());
-  return {};
-}
-
-Status OutgoingFile::check_source() {
-  if (!source_) {
-    Result<std::unique_ptr<File>> opened = context_.disk.open_source(journal_.source());
-    if (!opened) return local_trouble(opened.error());
-    source_ = std::move(*opened);
-  }
-  const Result<FileFacts> facts = source_->facts();
-  if (!facts) return local_trouble(facts.error());
-  if (journal_.source_version() == 0) journal_.set_source_version(facts->version);
-  if (journal_.source_version() != facts->version) {
-    return Error{ErrorCode::kStorage,
-                 fmt::format("{} changed while host{} was sending it; send it under a new identity",
-                             journal_.source(), context_.self)};
-  }
-  journal_.mutable_manifest()->set_size(facts->size);
-  progress_.bytes_in_all = facts->size;
-  return {};
 }
 
 Instant OutgoingFile::give_up_at() const {
@@ -260,11 +263,17 @@ Instant OutgoingFile::give_up_at() const {
 }
 
 Error OutgoingFile::explain_timeout(Instant now) const {
+  if (source_step_.is_pending() || (buffer_ && buffer_->reading_since() < now - timeout() / 2)) {
+    return local_trouble({ErrorCode::kTimedOut, "the disk that holds it does not respond"});
+  }
   if (progress_.phase == FilePhase::kHashing) {
     return local_trouble({ErrorCode::kTimedOut, "its disk does not respond"});
   }
-  if (stream_error_) return *stream_error_;
-  if (now - last_answer_ > timeout() / 2) return conversation_.silence();
+  // A stream cannot tell a receiver that grants no more from one that is waiting for others.
+  const bool is_silent = now - last_answer_ > timeout() / 2;
+  const bool is_receivers_disk = !is_silent && receiver_waits_for_disk_since_ < now - timeout() / 2;
+  if (stream_error_ && !is_receivers_disk) return *stream_error_;
+  if (is_silent) return conversation_.silence();
   return {ErrorCode::kTimedOut,
           fmt::format("host{} answers, but has saved no more of {} for {:g} s; check its disk",
                       journal_.receiver(), journal_.manifest().name(), to_seconds(timeout()))};

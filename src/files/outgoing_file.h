@@ -6,7 +6,9 @@
 
 #include "base/durable_value.h"
 #include "files/conversation.h"
+#include "files/disk_step.h"
 #include "files/file_stream.h"
+#include "files/read_ahead.h"
 
 namespace weft {
 
@@ -21,6 +23,7 @@ class OutgoingFile final : private Storage {
   OutgoingFile(FileContext& context, const FileRequest& request, Instant now);
 
   // From the journal of an earlier life. Null if that is torn: nothing was offered then.
+  // It waits for the disk, and so is only for a host that is starting.
   static std::unique_ptr<OutgoingFile> resume(FileContext& context, TransferId id, Instant now);
 
   // Returns false unless `request` asks for this very transfer. If it does, its time starts now.
@@ -43,17 +46,20 @@ class OutgoingFile final : private Storage {
                Instant now);
 
   Payload read(const Range& range, uint64_t at, int length) override;
+  bool prepare_read(const Range& range, uint64_t at, int length) override;
+  void delivered(int, uint64_t offset) override { buffer_->delivered(offset); }
   void write(const Range&, uint64_t, int, const Payload&) override {}
   void save(int, uint64_t) override {}
   uint64_t saved(int) const override { return 0; }
 
   Status step(Instant now);
   void finish(Status status, Instant now);
-  Status hash(Instant now);
+  void open_source(Instant now);
+  void hash(Instant now);
+  void note_digest(Digest digest);
   Status take_turn(const files::Turn& turn, Instant now);
   Status offer_if_due(Instant now);
-  Status follow(const files::Answer& answer, Instant now);
-  Status check_source();
+  void follow(const files::Answer& answer, Instant now);
 
   Duration timeout() const { return Duration(journal_.timeout_ticks()); }
   Instant give_up_at() const;
@@ -65,12 +71,13 @@ class OutgoingFile final : private Storage {
   DurableValue record_;
   Conversation conversation_;
   std::vector<std::function<bool()>> were_given_up_;  // Of each request, until there is a turn.
-  std::unique_ptr<File> source_;
-  DigestTask hashing_;
+  std::optional<SourceFile> source_;
+  DiskStep source_step_;             // Opening or hashing it.
+  std::optional<ReadAhead> buffer_;  // Whenever the stream runs.
   FileProgress progress_{.phase = FilePhase::kHashing};
   Instant last_progress_;
   Instant last_answer_;
-  Status reading_;
+  Instant receiver_waits_for_disk_since_ = kNever;
   std::optional<Error> stream_error_;  // Since the last progress.
   std::optional<FileCompletion> completion_;
   FileStream stream_;

@@ -6,8 +6,6 @@
 #include <utility>
 
 #include "base/rounding.h"
-#include "files/archive.h"
-#include "files/turns.h"
 
 namespace weft {
 namespace {
@@ -28,26 +26,26 @@ Error lost_too_often() {
 
 }  // namespace
 
-PartialFile::PartialFile(FileContext& context, TransferKey key)
-    : context_(context),
-      key_(key),
-      file_name_(partial_path(key)),
-      record_(context.disk, record_path(key)) {}
+PartialFile::PartialFile(FileContext& context, TransferKey key, Instant now)
+    : context_(context), key_(key), record_(context.disk, record_path(key)) {
+  std::ignore = take_step(
+      now, [key](Directory& directory) { return recollect(directory, key); },
+      [this](const Recollection& found, Instant then) { return recall(found, then); });
+}
 
-Status PartialFile::recall(Instant now) {
-  // The archive comes first: a record that was being removed may have only its older half left.
-  const Result<std::optional<ArchivedTransfer>> archived = find_in_archive(context_.disk, key_);
-  if (!archived) return archived.error();
-  if (*archived) {
-    journal_.set_outcome((*archived)->outcome);
-    journal_.mutable_manifest()->set_size((*archived)->size);
-    manifest_hash_ = (*archived)->manifest_hash;
+// A journal that is torn counts as none.
+Status PartialFile::recall(const Recollection& found, Instant now) {
+  if (found.archived) {
+    journal_.set_outcome(found.archived->outcome);
+    journal_.mutable_manifest()->set_size(found.archived->size);
+    manifest_hash_ = found.archived->manifest_hash;
     stage_ = Stage::kConcluded;
     return {};
   }
-  const Result<std::optional<std::string>> loaded = record_.load(now);
-  if (!loaded) return loaded.error();
-  if (!*loaded || !journal_.ParseFromString(**loaded) || journal_.saved() > size()) {
+  record_.adopt(found.record, now);
+  const std::optional<std::string>& loaded = found.record.value;
+  if (!loaded || !journal_.ParseFromString(*loaded) || journal_.saved() > size()) {
+    stage_ = Stage::kUnknown;
     journal_.Clear();
     return {};
   }
@@ -64,12 +62,14 @@ Status PartialFile::begin(const files::Manifest& manifest, const files::Turn& tu
 }
 
 Status PartialFile::advance(Instant now) {
-  if (!writing_) return writing_;
+  if (Status written = buffer_ ? buffer_->advance(now) : Status(); !written) return written;
   if (Status journaled = record_.advance(now); !journaled) return journaled;
+  if (record_.is_saved()) saved_ = journal_.saved();
+  if (Status stepped = step_.advance(now); !stepped || step_.is_pending()) return stepped;
+
   const bool is_before_rename =
       stage_ == Stage::kUnknown || stage_ == Stage::kFilling || stage_ == Stage::kSealing;
   if (is_cancelled_ && is_before_rename) return conclude(Journal::CANCELLED, now);
-  if (record_.is_saved()) saved_ = journal_.saved();
 
   if (stage_ == Stage::kFilling) return fill(now);
   if (stage_ == Stage::kVerifying) return verify(now);
@@ -87,26 +87,25 @@ bool PartialFile::has_ended_unsaved() const {
 
 // A transfer may be cancelled before the receiver has heard of its file.
 bool PartialFile::is_other_than(const files::Manifest& offered) const {
-  return stage_ != Stage::kUnknown && !has_ended_unsaved() && hash_of(offered) != manifest_hash_;
+  return stage_ > Stage::kUnknown && !has_ended_unsaved() && hash_of(offered) != manifest_hash_;
 }
 
 Instant PartialFile::deadline() const {
-  return std::min({record_.deadline(), sync_ ? sync_->deadline() : next_sync(),
-                   hashing_ ? hashing_->deadline() : kNever});
+  const Instant writes = std::min(record_.deadline(), buffer_ ? buffer_->deadline() : kNever);
+  if (step_.is_pending()) return std::min(writes, step_.deadline());
+  return std::min({writes, sync_ ? kNever : next_sync(), earliest_deadline(sync_, hashing_)});
 }
 
 void PartialFile::write(const Range&, uint64_t at, int length, const Payload& payload) {
-  // A stream that starts again repeats what was not yet saved, and that may be being hashed.
-  if (!writing_ || stage_ != Stage::kFilling || at < written_) return;
-  writing_ = file_->write(at, {payload.data(), static_cast<size_t>(length)});
-  if (!writing_) context_.needs_advancing = true;
+  if (buffer_) buffer_->write(at, {payload.data(), static_cast<size_t>(length)});
 }
 
 void PartialFile::save(int, uint64_t offset) {
   offset = std::min(offset, size());
-  if (!writing_ || offset <= written_) return;
-  if (written_ == syncing_ || offset == size()) context_.needs_advancing = true;
-  written_ = offset;
+  if (!buffer_ || offset <= arrived_) return;
+  if (arrived_ == syncing_) context_.needs_advancing = true;
+  arrived_ = offset;
+  buffer_->arrived(offset);
 }
 
 uint64_t PartialFile::saved(int) const {
@@ -117,113 +116,145 @@ uint64_t PartialFile::saved(int) const {
 // Goes on from a journal that is durable, or from the first offer.
 Status PartialFile::resume(Instant now) {
   if (outcome() != Journal::NONE) {
-    // If it stays, the garbage collector removes it.
-    std::ignore = context_.disk.remove(file_name_);
-    stage_ = Stage::kConcluded;
-    return {};
+    const auto remove_bytes = [key = key_](Directory& directory) {
+      std::ignore = directory.remove(partial_path(key));  // Or else the garbage collector will.
+      return Status();
+    };
+    return take_step(now, remove_bytes, [this](std::monostate, Instant) {
+      stage_ = Stage::kConcluded;
+      return Status();
+    });
   }
   if (journal_.is_checked()) return recover_checked_file(now);
   if (is_cancelled_) return conclude(Journal::CANCELLED, now);
 
   // Only to spare the network: what counts is the same test at the rename.
-  const Result<bool> is_allowed =
-      may_take_name(context_.disk, manifest().name(), journal_.turn(), context_.cookie);
-  if (!is_allowed) return is_allowed.error();
-  if (!*is_allowed) return look_under_name(Journal::SUPERSEDED, now);
-  return stage_ == Stage::kUnknown ? start_over(now) : open_or_start_over(now);
+  const bool is_new = std::exchange(stage_, Stage::kRecalling) == Stage::kUnknown;
+  const auto test = [journal = journal_, life = context_.cookie](Directory& directory) {
+    return may_take_name(directory, journal.manifest().name(), journal.turn(), life);
+  };
+  return take_step(now, test, [this, is_new](bool is_allowed, Instant then) {
+    if (!is_allowed) return look_under_name(Journal::SUPERSEDED, then);
+    return is_new ? start_over(then) : open_or_start_over(then);
+  });
 }
 
 Status PartialFile::recover_checked_file(Instant now) {
-  const Result<bool> is_apart = context_.disk.exists(file_name_);
-  if (!is_apart) return is_apart.error();
-  return *is_apart ? unseal({}, now) : look_under_name(Journal::IN_DOUBT, now);
+  const auto look = [key = key_](Directory& directory) {
+    return directory.exists(partial_path(key));
+  };
+  return take_step(now, look, [this](bool is_apart, Instant then) {
+    return is_apart ? unseal({}, then) : look_under_name(Journal::IN_DOUBT, then);
+  });
 }
 
 // The file that has the name may be this very one, put there by a life that left no record of it.
 Status PartialFile::look_under_name(Outcome otherwise, Instant now) {
-  const std::string path = received_path(manifest().name());
-  const Result<std::optional<FileFacts>> facts = context_.disk.look_up(path);
-  if (!facts) return facts.error();
-  if (!*facts || (*facts)->size != size()) return conclude(otherwise, now);
-  Result<std::unique_ptr<File>> opened = context_.disk.open_to_read(path);
-  if (!opened) return opened.error();
-  file_ = std::move(*opened);
-  unless_verified_ = otherwise;
-  stage_ = Stage::kVerifying;
-  return verify(now);
+  const auto open = [manifest = manifest()](Directory& directory) {
+    return open_under_name(directory, manifest);
+  };
+  return take_step(now, open, [this, otherwise](const std::shared_ptr<File>& file, Instant then) {
+    if (!file) return conclude(otherwise, then);
+    hashing_ = file->digest(then);
+    unless_verified_ = otherwise;
+    stage_ = Stage::kVerifying;
+    return Status();
+  });
 }
 
 Status PartialFile::open_or_start_over(Instant now) {
-  const Result<std::optional<FileFacts>> facts = context_.disk.look_up(file_name_);
-  if (!facts) return facts.error();
-  if (!*facts || (*facts)->size < journal_.saved()) return start_over(now);
-  Result<std::unique_ptr<File>> opened = context_.disk.open(file_name_);
-  if (!opened) return opened.error();
-  file_ = std::move(*opened);
-  written_ = syncing_ = synced_ = journal_.saved();
-  last_sync_ = now;
-  digest_is_right_ = false;
-  stage_ = Stage::kFilling;
-  return fill(now);
+  const auto reopen = [key = key_, least = journal_.saved()](Directory& directory) {
+    return reopen_partial_file(directory, key, least);
+  };
+  return take_step(now, reopen, [this](std::shared_ptr<File> file, Instant then) {
+    if (!file) return start_over(then);
+    start_filling(std::move(file), then);
+    return Status();
+  });
 }
 
 // Under a new group, so that no packet meant for the old bytes is taken.
 Status PartialFile::start_over(Instant now) {
-  if (Status removed = context_.disk.remove(file_name_); !removed) return removed;
-  Result<std::unique_ptr<File>> opened = context_.disk.open(file_name_);
-  if (!opened) return opened.error();
-  file_ = std::move(*opened);
-  written_ = syncing_ = synced_ = saved_ = 0;
+  buffer_.reset();
   sync_.reset();
-  last_sync_ = now;
   hashing_.reset();
-  digest_is_right_ = false;
-  stage_ = Stage::kFilling;
+  stage_ = Stage::kRecalling;
   journal_.set_group(context_.random.next());
   journal_.set_saved(0);
-  return store_journal(now);
+  saved_ = 0;
+  const auto make = [key = key_](Directory& directory) {
+    return make_partial_file(directory, key);
+  };
+  return take_step(now, make, [this](std::shared_ptr<File> file, Instant then) {
+    start_filling(std::move(file), then);
+    return store_journal(then);
+  });
+}
+
+void PartialFile::start_filling(std::shared_ptr<File> file, Instant now) {
+  file_ = std::move(file);
+  arrived_ = syncing_ = synced_ = journal_.saved();
+  buffer_.emplace(context_, file_, arrived_, size());
+  last_sync_ = now;
+  digest_is_right_ = false;
+  stage_ = Stage::kFilling;
 }
 
 Status PartialFile::fill(Instant now) {
   if (Status synced = sync_bytes(now); !synced) return synced;
-  if (written_ == size() && !digest_is_right_) {
-    if (Status checked = check(now); !checked) return checked;
+  if (buffer_->written() == size() && !digest_is_right_) {
+    if (Status checked = check(now); !checked || step_.is_pending()) return checked;
   }
   const bool is_whole = digest_is_right_ && synced_ == size();
   if (!record_.is_saved() || (synced_ == journal_.saved() && !is_whole)) return {};
+  return note_progress(is_whole, now);
+}
 
-  // Writes to a file that has lost its name go on succeeding, but no restart would find them.
-  const Result<bool> is_apart = is_still_apart();
-  if (!is_apart) return is_apart.error();
-  if (!*is_apart) return ++losses_ <= kMostLosses ? start_over(now) : lost_too_often();
-  journal_.set_saved(synced_);
-  journal_.set_is_checked(is_whole);
-  if (is_whole) stage_ = Stage::kSealing;
-  return store_journal(now);
+// Writes to a file that has lost its name go on succeeding, but no restart would find them.
+Status PartialFile::note_progress(bool is_whole, Instant now) {
+  const auto test = [key = key_, file = file_](Directory& directory) {
+    return is_still_apart(directory, key, *file);
+  };
+  return take_step(now, test, [this, is_whole](bool is_apart, Instant then) -> Status {
+    if (!is_apart) return ++losses_ <= kMostLosses ? start_over(then) : lost_too_often();
+    journal_.set_saved(synced_);
+    journal_.set_is_checked(is_whole);
+    if (is_whole) stage_ = Stage::kSealing;
+    return store_journal(then);
+  });
 }
 
 Status PartialFile::sync_bytes(Instant now) {
-  if (sync_) {
-    const std::optional<Status> synced = sync_->poll(now);
-    if (!synced) return {};
-    sync_.reset();
+  if (const std::optional<Status> synced = take_outcome(sync_, now)) {
     if (!synced->ok()) return *synced;
+    // The writes that came before the sync are over too, but one of them may have failed.
+    if (Status written = buffer_->advance(now); !written) return written;
+    WEFT_CHECK(buffer_->written() >= syncing_);
     synced_ = syncing_;
   }
-  if (now < next_sync()) return {};
-  syncing_ = written_;
+  if (sync_ || now < next_sync()) return {};
+  buffer_->flush(now);
+  syncing_ = arrived_;
   last_sync_ = now;
   sync_ = context_.disk.sync(now);
   return {};
 }
 
 Instant PartialFile::next_sync() const {
-  if (stage_ != Stage::kFilling || written_ == syncing_) return kNever;
-  if (written_ == size()) return last_sync_;
+  if (stage_ != Stage::kFilling || arrived_ == syncing_) return kNever;
+  if (arrived_ == size()) return last_sync_;
   return last_sync_ + kRoundTripsBetweenSyncs * context_.settings.base_round_trip();
 }
 
 Status PartialFile::check(Instant now) {
+  if (!hashing_) {
+    const auto examine = [file = file_](Directory&) { return file->facts(); };
+    return take_step(now, examine, [this](const FileFacts& facts, Instant then) {
+      checked_ = facts;
+      hashing_ = file_->digest(then);
+      return Status();
+    });
+  }
   const std::optional<Result<bool>> is_right = poll_digest(now);
   if (!is_right) return {};
   if (!is_right->ok()) return is_right->error();
@@ -232,27 +263,32 @@ Status PartialFile::check(Instant now) {
 
   // Once, it may be damage to what an earlier life left behind.
   if (!std::exchange(was_redone_, true)) return start_over(now);
-  std::ignore = context_.disk.remove(file_name_);  // If it stays, the next check throws it out.
-  return Error{ErrorCode::kStorage,
-               "twice its bytes did not match their digest; either the source keeps changing or a "
-               "disk is failing"};
-}
-
-Result<bool> PartialFile::is_still_apart() {
-  const Result<std::optional<FileFacts>> named = context_.disk.look_up(file_name_);
-  if (!named) return named.error();
-  const Result<FileFacts> held = file_->facts();
-  if (!held) return held.error();
-  return *named && (*named)->inode == held->inode;
+  const auto give_up = [key = key_](Directory& directory) -> Status {
+    std::ignore = directory.remove(partial_path(key));  // If it stays, the next check finds it.
+    return Error{ErrorCode::kStorage,
+                 "twice its bytes did not match their digest; either the source keeps changing or "
+                 "a disk is failing"};
+  };
+  return take_step(now, give_up, [](std::monostate, Instant) { return Status(); });
 }
 
 Status PartialFile::publish(Instant now) {
-  const Result<PlaceResult> placing = place_file(
-      context_.disk, file_name_, checked_, manifest().name(), journal_.turn(), context_.cookie);
-  if (!placing) return unseal(placing.error(), now);
-  if (*placing == PlaceResult::kSuperseded) return look_under_name(Journal::SUPERSEDED, now);
-  if (*placing == PlaceResult::kDisturbed) return recover_checked_file(now);
-  if (*placing == PlaceResult::kLost) {
+  const auto place = [key = key_, checked = checked_, journal = journal_,
+                      life = context_.cookie](Directory& directory) {
+    // Wrapped once more, because even a failure calls for further steps.
+    return Result<Result<PlaceResult>>(place_file(directory, partial_path(key), checked,
+                                                  journal.manifest().name(), journal.turn(), life));
+  };
+  return take_step(now, place, [this](const Result<PlaceResult>& placement, Instant then) {
+    return follow_placement(placement, then);
+  });
+}
+
+Status PartialFile::follow_placement(const Result<PlaceResult>& placement, Instant now) {
+  if (!placement) return unseal(placement.error(), now);
+  if (*placement == PlaceResult::kSuperseded) return look_under_name(Journal::SUPERSEDED, now);
+  if (*placement == PlaceResult::kDisturbed) return recover_checked_file(now);
+  if (*placement == PlaceResult::kLost) {
     return unseal(++losses_ <= kMostLosses ? Status() : lost_too_often(), now);
   }
   sync_ = context_.disk.sync(now);
@@ -288,6 +324,7 @@ Status PartialFile::unseal(Status failure, Instant now) {
 Status PartialFile::conclude(Outcome outcome, Instant now) {
   sync_.reset();
   hashing_.reset();
+  buffer_.reset();
   file_.reset();
   journal_.set_outcome(outcome);
   stage_ = Stage::kConcluding;
@@ -299,17 +336,10 @@ Status PartialFile::store_journal(Instant now) {
   return record_.advance(now);
 }
 
-// Whether the open file has the manifest's digest. Nothing until that is known.
+// Whether the file that is being hashed has the manifest's digest. Nothing until that is known.
 std::optional<Result<bool>> PartialFile::poll_digest(Instant now) {
-  if (!hashing_) {
-    const Result<FileFacts> facts = file_->facts();
-    if (!facts) return facts.error();
-    checked_ = *facts;
-    hashing_ = file_->digest(now);
-  }
-  const std::optional<Result<Digest>> digest = hashing_->poll(now);
+  const std::optional<Result<Digest>> digest = take_outcome(hashing_, now);
   if (!digest) return std::nullopt;
-  hashing_.reset();
   if (!digest->ok()) return digest->error();
   return Result<bool>(**digest == Digest{manifest().digest_low(), manifest().digest_high()});
 }

@@ -5,9 +5,13 @@
 #include <string>
 
 #include "base/durable_value.h"
+#include "files/disk_step.h"
 #include "files/file_context.h"
 #include "files/messages.pb.h"
+#include "files/receiver_jobs.h"
 #include "files/receiver_layout.h"
+#include "files/turns.h"
+#include "files/write_behind.h"
 
 namespace weft {
 
@@ -22,13 +26,17 @@ namespace weft {
 // "Checked" means that the rename may have happened, so it stops a second delivery, but it proves
 // nothing. A life that finds it without an outcome goes by the bytes that it can hash: the file
 // apart if that is there, or else the file under the name. With neither, the outcome is in doubt.
+//
+// While the disk works on one of its steps it decides nothing, not even to cancel: the step may be
+// the rename.
 class PartialFile final : public Storage {
  public:
   using Outcome = files::ReceiverJournal::Outcome;
 
   enum class Stage {
+    kLoading,    // The journal, or the archive, is being read.
     kUnknown,    // There is no journal.
-    kRecalling,  // There is one. Once it is durable, it says how to go on.
+    kRecalling,  // Where to go on from is being settled: the journal synced, the file opened.
     kFilling,
     kSealing,
     kVerifying,  // The file under the name is hashed, since an earlier life may have put it there.
@@ -37,10 +45,7 @@ class PartialFile final : public Storage {
     kConcluded,
   };
 
-  PartialFile(FileContext& context, TransferKey key);
-
-  // Reads the journal, or the archive. A journal that is torn counts as none.
-  Status recall(Instant now);
+  PartialFile(FileContext& context, TransferKey key, Instant now);
 
   Status begin(const files::Manifest& manifest, const files::Turn& turn, Instant now);
 
@@ -53,6 +58,7 @@ class PartialFile final : public Storage {
   Stage stage() const { return stage_; }
   const files::Manifest& manifest() const { return journal_.manifest(); }
   GroupId group() const { return journal_.group(); }
+  uint64_t bytes_arrived() const { return arrived_; }
   uint64_t bytes_saved() const { return saved_; }
   Outcome outcome() const { return journal_.outcome(); }
 
@@ -67,25 +73,36 @@ class PartialFile final : public Storage {
   void write(const Range& range, uint64_t at, int length, const Payload& payload) override;
   void save(int stream, uint64_t offset) override;
   uint64_t saved(int stream) const override;
+  uint64_t writable(int) const override { return buffer_ ? buffer_->writable() : 0; }
 
  private:
+  Status recall(const Recollection& found, Instant now);
   Status resume(Instant now);
   Status recover_checked_file(Instant now);
   Status look_under_name(Outcome otherwise, Instant now);
   Status open_or_start_over(Instant now);
   Status start_over(Instant now);
+  void start_filling(std::shared_ptr<File> file, Instant now);
 
   Status fill(Instant now);
   Status sync_bytes(Instant now);
   Status check(Instant now);
-  Result<bool> is_still_apart();
+  Status note_progress(bool is_whole, Instant now);
 
   Status publish(Instant now);
+  Status follow_placement(const Result<PlaceResult>& placement, Instant now);
   Status verify(Instant now);
   Status await_rename(Instant now);
   Status unseal(Status failure, Instant now);
   Status conclude(Outcome outcome, Instant now);
   Status store_journal(Instant now);
+
+  // Has the disk run `job`, and goes on with `then`.
+  template <typename Job, typename Then>
+  Status take_step(Instant now, Job job, Then then) {
+    step_.await(context_.disk.run(now, std::move(job)), std::move(then));
+    return {};
+  }
 
   std::optional<Result<bool>> poll_digest(Instant now);
   Instant next_sync() const;
@@ -93,17 +110,17 @@ class PartialFile final : public Storage {
 
   FileContext& context_;
   TransferKey key_;
-  std::string file_name_;
   DurableValue record_;
   files::ReceiverJournal journal_;
   uint64_t manifest_hash_ = 0;
-  Stage stage_ = Stage::kUnknown;
-  std::unique_ptr<File> file_;
-  Status writing_;
+  Stage stage_ = Stage::kLoading;
+  DiskStep step_;
+  std::shared_ptr<File> file_;
+  std::optional<WriteBehind> buffer_;
   Status failure_;  // To be reported once the journal no longer says "checked".
 
   // Each is at least as far as the next.
-  uint64_t written_ = 0;
+  uint64_t arrived_ = 0;
   uint64_t syncing_ = 0;
   uint64_t synced_ = 0;
   uint64_t saved_ = 0;

@@ -29,8 +29,8 @@ uint64_t fingerprint_of(const FileFacts& facts) {
   return mix(mix(facts.inode, facts.size), facts.modified.time_since_epoch().count()) | 1;
 }
 
-Result<uint64_t> fingerprint_under(Disk& disk, const std::string& name) {
-  const Result<std::optional<FileFacts>> facts = disk.look_up(received_path(name));
+Result<uint64_t> fingerprint_under(Directory& directory, const std::string& name) {
+  const Result<std::optional<FileFacts>> facts = directory.look_up(received_path(name));
   if (!facts) return facts.error();
   return *facts ? fingerprint_of(**facts) : kNoFile;
 }
@@ -39,25 +39,25 @@ std::string note_path(const std::string& name) {
   return fmt::format("{}/{:016x}", kTurnsFolder, hash_of(name));
 }
 
-std::optional<Note> read_note(Disk& disk, const std::string& name) {
-  const Result<std::unique_ptr<File>> file = disk.open_to_read(note_path(name));
+std::optional<Note> read_note(Directory& directory, const std::string& name) {
+  const Result<std::unique_ptr<File>> file = directory.open_to_read(note_path(name));
   Note note;
   if (!file || !(*file)->read(0, std::as_writable_bytes(std::span(&note, 1)))) return std::nullopt;
   return note.checksum == note.expected_checksum() ? std::optional(note) : std::nullopt;
 }
 
-void try_to_write_note(Disk& disk, const std::string& name, Note note) {
+void try_to_write_note(Directory& directory, const std::string& name, Note note) {
   note.checksum = note.expected_checksum();
-  const Result<std::unique_ptr<File>> file = disk.open(note_path(name));
+  const Result<std::unique_ptr<File>> file = directory.open(note_path(name));
   if (file) std::ignore = (*file)->write(0, std::as_bytes(std::span(&note, 1)));
 }
 
 // The present life comes after all others. Two past lives cannot be ordered without trusting the
 // disk, which may be an old one.
-bool allows(Disk& disk, const std::string& name, uint64_t present, const files::Turn& turn,
-            uint64_t life) {
+bool allows(Directory& directory, const std::string& name, uint64_t present,
+            const files::Turn& turn, uint64_t life) {
   if (present != kNoFile && present == turn.found()) return true;
-  const std::optional<Note> note = read_note(disk, name);
+  const std::optional<Note> note = read_note(directory, name);
   if (!note) return present == kNoFile;
   const bool is_own = note->life == turn.life() && note->serial == turn.serial();
   if (is_own && present == note->placed) return false;  // It has been delivered already.
@@ -71,37 +71,41 @@ bool allows(Disk& disk, const std::string& name, uint64_t present, const files::
 
 }  // namespace
 
-files::Turn issue_turn(Disk& disk, const std::string& name, uint64_t life, uint64_t serial) {
+files::Turn issue_turn(Directory& directory, const std::string& name, uint64_t life,
+                       uint64_t serial) {
   files::Turn turn;
   turn.set_life(life);
   turn.set_serial(serial);
   // If the disk cannot tell, the offer that follows meets the same error and reports it.
-  if (const Result<uint64_t> present = fingerprint_under(disk, name)) turn.set_found(*present);
+  if (const Result<uint64_t> present = fingerprint_under(directory, name)) turn.set_found(*present);
   return turn;
 }
 
-Result<bool> may_take_name(Disk& disk, const std::string& name, const files::Turn& turn,
+Result<bool> may_take_name(Directory& directory, const std::string& name, const files::Turn& turn,
                            uint64_t life) {
-  const Result<uint64_t> present = fingerprint_under(disk, name);
+  const Result<uint64_t> present = fingerprint_under(directory, name);
   if (!present) return present.error();
-  return allows(disk, name, *present, turn, life);
+  return allows(directory, name, *present, turn, life);
 }
 
-Result<PlaceResult> place_file(Disk& disk, const std::string& from, const FileFacts& checked,
-                               const std::string& name, const files::Turn& turn, uint64_t life) {
-  const Result<uint64_t> present = fingerprint_under(disk, name);
+Result<PlaceResult> place_file(Directory& directory, const std::string& from,
+                               const FileFacts& checked, const std::string& name,
+                               const files::Turn& turn, uint64_t life) {
+  const Result<uint64_t> present = fingerprint_under(directory, name);
   if (!present) return present.error();
-  if (!allows(disk, name, *present, turn, life)) return PlaceResult::kSuperseded;
-  try_to_write_note(disk, name, {turn.life(), turn.serial(), fingerprint_of(checked), *present});
+  if (!allows(directory, name, *present, turn, life)) return PlaceResult::kSuperseded;
+  try_to_write_note(directory, name,
+                    {turn.life(), turn.serial(), fingerprint_of(checked), *present});
 
-  const Result<std::optional<FileFacts>> facts = disk.look_up(from);
+  const Result<std::optional<FileFacts>> facts = directory.look_up(from);
   if (!facts) return facts.error();
   if (!*facts || (*facts)->version != checked.version) return PlaceResult::kLost;
-  if (Status renamed = disk.rename(from, received_path(name)); !renamed) return renamed.error();
+  if (Status renamed = directory.rename(from, received_path(name)); !renamed)
+    return renamed.error();
 
   // No system call renames a file by its descriptor, so look at what was renamed. If nothing is
   // there, a consumer has been quick.
-  const Result<uint64_t> placed = fingerprint_under(disk, name);
+  const Result<uint64_t> placed = fingerprint_under(directory, name);
   const bool is_ours = placed && (*placed == fingerprint_of(checked) || *placed == kNoFile);
   return is_ours ? PlaceResult::kPlaced : PlaceResult::kDisturbed;
 }

@@ -13,13 +13,15 @@
 // nothing else. What the receiver notes about turns only ever permits a replacement, so a note that
 // is lost, damaged or old can cost a refusal but never a file.
 //
-// These functions touch nothing but the disk. `life` is the cookie of the receiver's present life.
+// These functions block, and are for jobs on the disk. `life` is the cookie of the receiver's
+// present life.
 namespace weft {
 
 // `serial` must grow with each turn of this life.
-files::Turn issue_turn(Disk& disk, const std::string& name, uint64_t life, uint64_t serial);
+files::Turn issue_turn(Directory& directory, const std::string& name, uint64_t life,
+                       uint64_t serial);
 
-Result<bool> may_take_name(Disk& disk, const std::string& name, const files::Turn& turn,
+Result<bool> may_take_name(Directory& directory, const std::string& name, const files::Turn& turn,
                            uint64_t life);
 
 enum class PlaceResult {
@@ -31,7 +33,8 @@ enum class PlaceResult {
 
 // Renames `from`, if it is still the very file that was `checked` and `turn` allows it. After an
 // error nothing was renamed. Two calls for one name must not overlap.
-Result<PlaceResult> place_file(Disk& disk, const std::string& from, const FileFacts& checked,
-                               const std::string& name, const files::Turn& turn, uint64_t life);
+Result<PlaceResult> place_file(Directory& directory, const std::string& from,
+                               const FileFacts& checked, const std::string& name,
+                               const files::Turn& turn, uint64_t life);
 
 }  // namespace weft

@@ -123,7 +123,8 @@ void fuzz(Input input) {
   const Daemon daemon{fabric.host(0), fabric.settings(), 0};
   Reclaimer reclaimer;
   GroupTable groups(daemon);
-  FileDesk files(daemon);
+  EventLoop loop;
+  FileDesk files(loop, daemon);
   Instant next_expiry = kNever;
   const Session::Services services{daemon, groups, files, reclaimer, next_expiry};
   fabric.on_other_completion = [&](const Completion& done) { groups.complete(done, fabric.now()); };

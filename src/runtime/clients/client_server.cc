@@ -47,7 +47,7 @@ ClientServer::ClientServer(EventLoop& loop, const Daemon& daemon, std::filesyste
       listener_rest_(loop, [this] { listener_watch_.change(EPOLLIN); }),
       resumption_(loop, [this] { resume_clients(); }),
       groups_(daemon_),
-      files_(daemon_),
+      files_(loop, daemon_),
       expiry_(loop, [this] { expire(); }),
       buffer_(new char[kLongestMessage]) {}
 

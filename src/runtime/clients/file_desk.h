@@ -1,21 +1,25 @@
 #pragma once
 
+#include <list>
 #include <map>
 #include <string_view>
 
 #include "files/file_request.h"
 #include "runtime/clients/local_group.h"
 #include "runtime/descriptor.h"
+#include "runtime/directory_disk.h"
+#include "runtime/event_loop.h"
 
 namespace weft::clients {
 
 // Hands clients' orders to the host's file service, and its completions to whoever still waits.
 class FileDesk {
  public:
-  explicit FileDesk(const Daemon& daemon) : daemon_(daemon) {}
+  FileDesk(EventLoop& loop, const Daemon& daemon)
+      : daemon_(daemon), proof_timer_(loop, [this, &loop] { follow_proofs(loop.now()); }) {}
 
-  // Without a `source`, it is a question.
-  void order(const FileOrder& order, std::string_view name, const Descriptor& source, Reply reply,
+  // Without a `source`, it is a question. If the file is to be sent, the descriptor is taken.
+  void order(const FileOrder& order, std::string_view name, Descriptor& source, Reply reply,
              Instant now);
   void hand_out_completions();
 
@@ -29,10 +33,25 @@ class FileDesk {
     bool is_cancellation = false;
   };
 
+  // An order whose descriptor another thread is examining, since its file system may be hung.
+  struct Unproven {
+    FileRequest request;
+    Reply reply;
+    DiskTaskOf<ProvenSource> proof;
+    Instant give_up_at;
+    bool is_awaited = true;
+  };
+
+  void follow_proofs(Instant now);
+  bool settle(Unproven& order, Instant now);
+  void cancel_unproven(const FileRequest& cancellation);
+  void submit(const FileRequest& request, Reply reply, bool is_awaited, Instant now);
   void complete(const FileCompletion& completion);
 
   const Daemon& daemon_;
   std::multimap<TransferId, Waiter> waiters_;
+  std::list<Unproven> unproven_;
+  Timer proof_timer_;
 };
 
 }  // namespace weft::clients

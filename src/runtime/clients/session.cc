@@ -188,7 +188,7 @@ bool Session::find_caller(std::string_view message) {
   return true;
 }
 
-bool Session::order_file(const Received& received, Instant now) {
+bool Session::order_file(Received& received, Instant now) {
   std::string_view message = received.message;
   const std::optional<FileOrder> order = take<FileOrder>(message);
   if (!order) return false;

@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "base/random.h"
+#include "runtime/disk/file_threads.h"
 #include "runtime/disk/syncer.h"
 #include "runtime/disk/undo_log.h"
 #include "runtime/disk/whole_io.h"
@@ -83,16 +84,16 @@ class Hashing {
   std::promise<Result<Digest>> promise_;
 };
 
-// What a disk shares with its open files.
+// What a state directory shares with its open files.
 struct Machinery {
   UndoLog undo_log;
   Syncer syncer;
-  Worker hasher;
 };
 
 class RealFile final : public File {
  public:
-  RealFile(Machinery& machinery, SharedDescriptor file, std::string name)
+  // A source, which cannot be written to, has no `machinery`.
+  RealFile(Machinery* machinery, SharedDescriptor file, std::string name)
       : machinery_(machinery), file_(std::move(file)), name_(std::move(name)) {}
 
   Status read(uint64_t offset, std::span<std::byte> bytes) override {
@@ -114,7 +115,7 @@ class RealFile final : public File {
   DigestTask digest(Instant now) override {
     auto hashing = std::make_shared<Hashing>(file_, name_);
     auto task = std::make_unique<WorkerTask<Digest>>(hashing->outcome(), now, hashing);
-    machinery_.hasher.add([wanted = std::weak_ptr(hashing)] {
+    hashing_threads().add([wanted = std::weak_ptr(hashing)] {
       const std::shared_ptr<Hashing> held = wanted.lock();
       return held == nullptr || held->take_turn();
     });
@@ -123,18 +124,32 @@ class RealFile final : public File {
 
  private:
   Status note_change(uint64_t offset, uint64_t length) {
-    machinery_.syncer.note_file(file_);
-    return machinery_.undo_log.before_changing(name_, file_->get(), offset, length);
+    WEFT_CHECK(machinery_ != nullptr);
+    machinery_->syncer.note_file(file_);
+    return machinery_->undo_log.before_changing(name_, file_->get(), offset, length);
   }
 
-  Machinery& machinery_;
+  Machinery* machinery_;
   SharedDescriptor file_;
   std::string name_;
 };
 
-class DirectoryDisk final : public Disk {
+class RealSources final : public Sources {
  public:
-  DirectoryDisk(const fs::path& directory, Descriptor root)
+  Result<std::unique_ptr<File>> open_source(const std::string& path) override {
+    // Without O_NONBLOCK, a pipe put in the file's place would hang this thread.
+    const int number = ::open(path.c_str(), O_RDONLY | O_NONBLOCK | O_NOCTTY | O_CLOEXEC);
+    if (number < 0) return disk_error("open", path);
+    auto file = share_descriptor(Descriptor(number));
+    if (Result<FileFacts> facts = facts_of(number, path); !facts) return facts.error();
+    ::posix_fadvise(number, 0, 0, POSIX_FADV_SEQUENTIAL);
+    return std::unique_ptr<File>(std::make_unique<RealFile>(nullptr, std::move(file), path));
+  }
+};
+
+class RealDirectory final : public Directory {
+ public:
+  RealDirectory(const fs::path& directory, Descriptor root)
       : directory_(directory),
         root_(std::make_shared<Descriptor>(std::move(root))),
         machinery_{UndoLog(directory), Syncer(directory)} {}
@@ -150,9 +165,9 @@ class DirectoryDisk final : public Disk {
       number = ::openat(entry->at(), entry->name.c_str(), kFlags | O_CREAT, 0666);
     }
     if (number < 0) return disk_error("open", name);
-    auto file = std::make_shared<Descriptor>(number);
+    auto file = share_descriptor(Descriptor(number));
     machinery_.syncer.note_file(file);
-    return std::unique_ptr<File>(std::make_unique<RealFile>(machinery_, std::move(file), name));
+    return std::unique_ptr<File>(std::make_unique<RealFile>(&machinery_, std::move(file), name));
   }
 
   Result<std::unique_ptr<File>> open_to_read(const std::string& name) override {
@@ -162,20 +177,10 @@ class DirectoryDisk final : public Disk {
     const int number =
         ::openat(entry->at(), entry->name.c_str(), O_RDONLY | O_NONBLOCK | O_NOFOLLOW | O_CLOEXEC);
     if (number < 0) return disk_error("open", name);
-    auto file = std::make_shared<Descriptor>(number);
+    auto file = share_descriptor(Descriptor(number));
     if (Result<FileFacts> facts = facts_of(number, name); !facts) return facts.error();
     machinery_.syncer.note_file(file);
-    return std::unique_ptr<File>(std::make_unique<RealFile>(machinery_, std::move(file), name));
-  }
-
-  Result<std::unique_ptr<File>> open_source(const std::string& path) override {
-    // Without O_NONBLOCK, a pipe put in the file's place would hang the daemon.
-    const int number = ::open(path.c_str(), O_RDONLY | O_NONBLOCK | O_NOCTTY | O_CLOEXEC);
-    if (number < 0) return disk_error("open", path);
-    auto file = std::make_shared<Descriptor>(number);
-    if (Result<FileFacts> facts = facts_of(number, path); !facts) return facts.error();
-    ::posix_fadvise(number, 0, 0, POSIX_FADV_SEQUENTIAL);
-    return std::unique_ptr<File>(std::make_unique<RealFile>(machinery_, std::move(file), path));
+    return std::unique_ptr<File>(std::make_unique<RealFile>(&machinery_, std::move(file), name));
   }
 
   Result<bool> exists(const std::string& name) override {
@@ -198,8 +203,6 @@ class DirectoryDisk final : public Disk {
     }
     return S_ISREG(facts.st_mode) ? std::optional(facts_in(facts)) : std::nullopt;
   }
-
-  CalendarTime calendar_time(Instant) override { return std::chrono::system_clock::now(); }
 
   Status rename(const std::string& from, const std::string& to) override {
     const Result<Entry> source = find(from, Intent::kMake);
@@ -240,8 +243,8 @@ class DirectoryDisk final : public Disk {
     return names;
   }
 
-  SyncTask sync(Instant now) override {
-    return machinery_.syncer.start(machinery_.undo_log.close_generation(), now);
+  void start_sync(std::shared_ptr<std::promise<Status>> outcome) {
+    machinery_.syncer.start(machinery_.undo_log.close_generation(), std::move(outcome));
   }
 
  private:
@@ -289,6 +292,58 @@ class DirectoryDisk final : public Disk {
   fs::path directory_;
   SharedDescriptor root_;
   Machinery machinery_;
+};
+
+// One thread has the directory to itself, and passes syncs on to another so that writes go on.
+class DirectoryDisk final : public Disk {
+ public:
+  DirectoryDisk(const fs::path& directory, Descriptor root)
+      : directory_(directory, std::move(root)) {}
+
+  SyncTask sync(Instant now) override {
+    auto outcome = std::make_shared<std::promise<Status>>();
+    auto task =
+        std::make_unique<WorkerTask<std::monostate>>(outcome->get_future().share(), now, outcome);
+    worker_.add([this, wanted = std::weak_ptr(outcome)] {
+      if (auto held = wanted.lock()) directory_.start_sync(std::move(held));
+      return true;
+    });
+    return task;
+  }
+
+  CalendarTime calendar_time(Instant) override { return std::chrono::system_clock::now(); }
+
+  void run_at_start(const std::function<void(Directory&)>& job) override {
+    auto done = std::make_shared<std::promise<void>>();
+    const std::future<void> waiting = done->get_future();
+    worker_.add([this, &job, done] {
+      job(directory_);
+      done->set_value();
+      return true;
+    });
+    waiting.wait();
+  }
+
+ private:
+  SyncTask start(std::function<void(Directory&)> job, uint64_t, Instant now) override {
+    const auto work = [this, job = std::move(job)] {
+      job(directory_);
+      return Status();
+    };
+    return run_on<std::monostate>(worker_, work, now);
+  }
+
+  SyncTask start_on_sources(std::function<void(Sources&)> job, uint64_t, Instant now) override {
+    const auto work = [job = std::move(job)] {
+      RealSources sources;
+      job(sources);
+      return Status();
+    };
+    return run_on<std::monostate>(file_threads(), work, now);
+  }
+
+  RealDirectory directory_;
+  Worker worker_;  // Last, so that it stops first.
 };
 
 }  // namespace

@@ -4,13 +4,13 @@
 
 #include "runtime/disk/undo_log.h"
 #include "runtime/disk/whole_io.h"
-#include "runtime/disk/worker_task.h"
 
 namespace weft {
 
 namespace fs = std::filesystem;
 
-SyncTask Syncer::start(std::vector<fs::path> generations, Instant now) {
+void Syncer::start(std::vector<fs::path> generations,
+                   std::shared_ptr<std::promise<Status>> outcome) {
   const std::lock_guard lock(mutex_);
   if (!next_) {
     next_ = std::make_unique<Batch>();
@@ -24,7 +24,7 @@ SyncTask Syncer::start(std::vector<fs::path> generations, Instant now) {
   next_->generations.insert(next_->generations.end(), generations.begin(), generations.end());
   files_.clear();
   folders_.clear();
-  return std::make_unique<WorkerTask<std::monostate>>(next_->outcome, now);
+  next_->outcomes.push_back(std::move(outcome));
 }
 
 void Syncer::run_next() {
@@ -33,7 +33,7 @@ void Syncer::run_next() {
   lock.unlock();
   if (health_) health_ = sync(*batch);
   if (health_) UndoLog::discard(batch->generations);
-  batch->promise.set_value(health_);
+  for (const auto& outcome : batch->outcomes) outcome->set_value(health_);
 }
 
 Status Syncer::sync(const Batch& batch) {

@@ -25,15 +25,15 @@ class Syncer {
     folders_.insert_or_assign(name, folder);
   }
 
-  // The `generations` of the undo log are discarded before the task finishes.
-  SyncTask start(std::vector<std::filesystem::path> generations, Instant now);
+  // The `generations` of the undo log are discarded before `outcome` is set.
+  void start(std::vector<std::filesystem::path> generations,
+             std::shared_ptr<std::promise<Status>> outcome);
 
  private:
   struct Batch {
     std::map<int, std::shared_ptr<Descriptor>> descriptors;
     std::vector<std::filesystem::path> generations;
-    std::promise<Status> promise;
-    std::shared_future<Status> outcome = promise.get_future().share();
+    std::vector<std::shared_ptr<std::promise<Status>>> outcomes;
   };
 
   void run_next();
@@ -42,7 +42,7 @@ class Syncer {
 
   const std::filesystem::path directory_;
 
-  // The event loop's alone.
+  // Only for the thread that changes the directory.
   std::map<int, std::shared_ptr<Descriptor>> files_;
   std::map<std::string, std::shared_ptr<Descriptor>> folders_;
 

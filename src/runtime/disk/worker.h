@@ -9,7 +9,7 @@
 namespace weft {
 
 // A thread for work that would stall the event loop. It starts with its first job, since most nodes
-// never have one. The queue is as long as its callers' tasks are many.
+// never have one. Jobs run in the order in which they came. Only one thread may add them.
 class Worker {
  public:
   // Returns whether it is finished. If not, it runs again after the others have had a turn.

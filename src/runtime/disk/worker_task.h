@@ -31,7 +31,7 @@ class WorkerTask final : public DiskTask<Value> {
   }
 
  private:
-  static constexpr Duration kShortestWait = 250us;
+  static constexpr Duration kShortestWait = 50us;
   static constexpr Duration kLongestWait = 10ms;
 
   std::shared_future<Result<Value>> outcome_;

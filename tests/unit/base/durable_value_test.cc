@@ -22,7 +22,7 @@ TEST(DurableValue, NeverReadsBackOlderThanWhatWasSavedNorTorn) {
     for (int life = 0; life < 8; ++life) {
       {
         DurableValue record(disk, "folder/value");
-        const std::optional<std::string> loaded = *record.load(now);
+        const std::optional<std::string> loaded = *record.load_at_start(now);
         int current = loaded ? std::stoi(*loaded) : 0;
         ASSERT_GE(current, saved) << seed;
         ASSERT_EQ(loaded.value_or(value_number(0)), value_number(current)) << seed;
@@ -42,13 +42,14 @@ TEST(DurableValue, ReportsAFullDiskAndRecovers) {
   DurableValue record(disk, "value");
   disk.set_capacity(10);
   record.store("more than fits");
-  EXPECT_EQ(record.advance(Instant()).error().code, ErrorCode::kStorage);
+  ASSERT_TRUE(record.advance(Instant()));
+  EXPECT_EQ(record.advance(record.deadline()).error().code, ErrorCode::kStorage);
   EXPECT_FALSE(record.is_saved());
 
   disk.set_capacity(1000);
   record.store("this fits");
-  ASSERT_TRUE(record.advance(Instant()));
-  ASSERT_TRUE(record.advance(record.deadline()));
+  ASSERT_TRUE(record.advance(Instant() + 1ms));
+  ASSERT_TRUE(record.advance(Instant() + 2ms));
   EXPECT_TRUE(record.is_saved());
 }
 

@@ -20,7 +20,7 @@ class FileTampering : public FileTransfer {
   static constexpr Duration kStride = 50us;
 
   void inflict(Harm harm) {
-    Disk& victim = disk(kReceiver);
+    Directory& victim = disk(kReceiver);
     if (harm == Harm::kTakeDelivery) {
       deliveries_taken_ += has_appeared();
       ASSERT_TRUE(victim.remove(kReceivedName));

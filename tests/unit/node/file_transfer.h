@@ -40,6 +40,7 @@ class FileTransfer : public testing::Test, private Observer {
     start(id);
   }
 
+  Host& host(HostId id) { return *ends_[id].host; }
   MemoryDisk& disk(HostId id) { return ends_[id].disk; }
   FileService& sender() { return ends_[kSender].host->files(); }
   bool has_appeared() { return disk(kReceiver).find(kReceivedName) != nullptr; }

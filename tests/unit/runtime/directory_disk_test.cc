@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include <fstream>
+#include <future>
 #include <thread>
 
 #include "base/contents.h"
@@ -18,7 +19,7 @@ namespace fs = std::filesystem;
 template <typename Value>
 Result<Value> wait_for(std::unique_ptr<DiskTask<Value>> task) {
   while (true) {
-    if (auto outcome = task->poll(Instant())) return *outcome;
+    if (auto outcome = task->poll(Instant())) return std::move(*outcome);
     std::this_thread::yield();
   }
 }
@@ -36,8 +37,30 @@ class DirectoryDiskTest : public testing::Test {
 
   void restart() { disk_ = std::move(*open_directory_disk(state_)); }
 
+  template <typename Job>
+  auto run(Job job) {
+    return wait_for(disk_->run(Instant(), job));
+  }
+
+  Result<std::unique_ptr<File>> open(const std::string& name) {
+    return run([=](Directory& directory) { return directory.open(name); });
+  }
+  Status rename(const std::string& from, const std::string& to) {
+    return run([=](Directory& directory) { return directory.rename(from, to); });
+  }
+  Status remove(const std::string& name) {
+    return run([=](Directory& directory) { return directory.remove(name); });
+  }
+
   void write(const std::string& name, uint64_t offset, std::string_view text) {
-    ASSERT_TRUE((*disk_->open(name))->write(offset, std::as_bytes(std::span(text))));
+    ASSERT_TRUE(run([=](Directory& directory) {
+      return (*directory.open(name))->write(offset, std::as_bytes(std::span(text)));
+    }));
+  }
+
+  uint64_t version_of_source(const std::string& path) {
+    const auto examine = [=](Sources& sources) { return (*sources.open_source(path))->facts(); };
+    return wait_for(disk_->run_on_sources(Instant(), examine))->version;
   }
 
   std::string text_of(const std::string& name) const {
@@ -57,10 +80,10 @@ TEST_F(DirectoryDiskTest, APowerCutDropsExactlyWhatWasNotSynced) {
 
   write("a/edited", 2, "EDITED and longer");
   write("new", 0, "new");
-  ASSERT_TRUE(disk_->rename("a/moved", "replaced"));
+  ASSERT_TRUE(rename("a/moved", "replaced"));
   restart();  // A mere kill loses nothing, and saves nothing either.
   EXPECT_EQ(text_of("replaced"), "a/moved");
-  ASSERT_TRUE(disk_->remove("removed"));
+  ASSERT_TRUE(remove("removed"));
   write("replaced", 0, "x");
 
   disk_.reset();
@@ -77,12 +100,12 @@ TEST_F(DirectoryDiskTest, FollowsNoLinkOutOfTheDirectory) {
   fs::create_symlink(outside_ / "secret", state_ / "window");
   write("file", 0, "file");
 
-  EXPECT_FALSE(disk_->open("door/secret"));
-  EXPECT_FALSE(disk_->open("window"));
-  EXPECT_FALSE(disk_->open("../secret"));
-  EXPECT_FALSE(disk_->rename("file", "door/secret"));
-  EXPECT_FALSE(disk_->remove("door/secret"));
-  EXPECT_TRUE(disk_->rename("file", "window"));  // Replaces the link itself.
+  EXPECT_FALSE(open("door/secret"));
+  EXPECT_FALSE(open("window"));
+  EXPECT_FALSE(open("../secret"));
+  EXPECT_FALSE(rename("file", "door/secret"));
+  EXPECT_FALSE(remove("door/secret"));
+  EXPECT_TRUE(rename("file", "window"));  // Replaces the link itself.
   EXPECT_EQ(text_of("../secret"), "secret");
 }
 
@@ -90,9 +113,43 @@ TEST_F(DirectoryDiskTest, HashesAsTheDiskInMemoryDoes) {
   const Contents contents = Contents::patterned((9 << 20) + 3, 1);
   std::vector<std::byte> bytes(contents.size());
   contents.read(0, bytes);
-  const std::unique_ptr<File> file = std::move(*disk_->open("file"));
-  ASSERT_TRUE(file->write(0, bytes));
+  const std::unique_ptr<File> file = std::move(*open("file"));
+  ASSERT_TRUE(run([&](Directory&) { return file->write(0, bytes); }));
   EXPECT_EQ(*wait_for(file->digest(Instant())), contents.digest());
+}
+
+TEST_F(DirectoryDiskTest, RunsJobsInOrderAndSkipsThoseThatWereDropped) {
+  std::promise<void> release;
+  std::string ran;
+  const auto note = [&](char letter) {
+    return disk_->run(Instant(), [&ran, letter](Directory&) {
+      ran += letter;
+      return Status();
+    });
+  };
+  const SyncTask stuck = disk_->run(Instant(), [held = release.get_future().share()](Directory&) {
+    held.wait();
+    return Status();
+  });
+  const SyncTask first = note('a');
+  note('b');
+  SyncTask last = note('c');
+  release.set_value();
+  ASSERT_TRUE(wait_for(std::move(last)));
+  EXPECT_EQ(ran, "ac");
+}
+
+TEST_F(DirectoryDiskTest, SourcesThatHangHoldUpNeitherOtherSourcesNorTheDirectory) {
+  std::promise<void> release;
+  const auto hang = [held = release.get_future().share()](Sources&) {
+    held.wait();
+    return Status();
+  };
+  std::vector<SyncTask> stuck(20);
+  for (SyncTask& task : stuck) task = disk_->run_on_sources(Instant(), hang);
+  write("file", 0, "text");
+  EXPECT_NE(version_of_source(state_ / "file"), 0u);
+  release.set_value();
 }
 
 TEST_F(DirectoryDiskTest, OnlyAReadableDescriptorProvesASource) {
@@ -106,10 +163,10 @@ TEST_F(DirectoryDiskTest, OnlyAReadableDescriptorProvesASource) {
   EXPECT_FALSE(prove(outside_, O_RDONLY));
 
   const ProvenSource source = *prove(path, O_RDONLY);
-  EXPECT_EQ((*disk_->open_source(source.path))->facts()->version, source.version);
+  EXPECT_EQ(version_of_source(source.path), source.version);
   std::ofstream(outside_ / "other") << "TEXT";
   fs::rename(outside_ / "other", path);
-  EXPECT_NE((*disk_->open_source(source.path))->facts()->version, source.version);
+  EXPECT_NE(version_of_source(source.path), source.version);
 }
 
 }  // namespace
