@@ -8,7 +8,7 @@ import numpy
 
 from ._arrays import Array, Output, address_of, as_input, elements_of
 from ._errors import InvalidError
-from ._library import MOST_REQUESTS, create, library, number, numbers
+from ._library import MOST_REQUESTS, call, create, library, number, numbers
 from ._request import Request, Result
 
 if TYPE_CHECKING:
@@ -124,7 +124,7 @@ class Group:
     def set_weight(self, weight: int) -> None:
         """Sets its share of a contended link, from 1 to 256. Groups start at 16; files have 1."""
         with self._lock:
-            check(library().weft_group_set_weight(self._open(), weight))
+            call("weft_group_set_weight", self._open(), number(weight))
 
     def abort(self, reason: str = "") -> None:
         """Fails the group on every rank with AbortedError, quoting `reason`."""

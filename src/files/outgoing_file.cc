@@ -91,7 +91,7 @@ void OutgoingFile::hear(HostId from, const files::Answer& answer, Instant now) {
   if (answer.state() == files::Answer::BUSY) {
     last_progress_ = last_answer_;
   } else if (answer.state() == files::Answer::TURN) {
-    if (Status taken = take_turn(answer.turn(), now); !taken) finish(taken, now);
+    if (Status taken = take_turn(answer.turn()); !taken) finish(taken, now);
   } else if (answer.state() == files::Answer::RECEIVING) {
     follow(answer, now);
   } else if (answer.state() == files::Answer::SAVED) {
@@ -155,18 +155,21 @@ Status OutgoingFile::step(Instant now) {
   }
   if (Status written = record_.advance(now); !written) return local_trouble(written.error());
 
-  // Whatever a receiver has begun to save is resumed after a power cut here.
   if (progress_.phase == FilePhase::kHashing && journal_.is_hashed() && record_.is_saved()) {
     progress_.phase = FilePhase::kOffering;
     last_progress_ = last_answer_ = now;
-    conversation_.hurry(now);
   }
   if (now >= give_up_at()) return explain_timeout(now);
   return offer_if_due(now);
 }
 
 Status OutgoingFile::offer_if_due(Instant now) {
-  if (journal_.has_turn() && progress_.phase == FilePhase::kHashing) conversation_.pause();
+  // Whatever a receiver has begun to save is resumed after a power cut here.
+  if (journal_.has_turn() && !(journal_.is_hashed() && record_.is_saved())) {
+    conversation_.pause();
+    return {};
+  }
+  if (conversation_.next_offer() == kNever) conversation_.hurry(now);
   if (now < conversation_.next_offer()) return {};
   files::Offer content;
   if (journal_.has_turn()) {
@@ -180,7 +183,7 @@ Status OutgoingFile::offer_if_due(Instant now) {
 
 // The turn was issued before this moment. So if an application still waits, the turn comes before
 // that of every send that begins after the application hears of a failure.
-Status OutgoingFile::take_turn(const files::Turn& turn, Instant now) {
+Status OutgoingFile::take_turn(const files::Turn& turn) {
   if (journal_.has_turn()) return {};
   const auto holds = [](const std::function<bool()>& condition) {
     return condition && condition();
@@ -190,10 +193,6 @@ Status OutgoingFile::take_turn(const files::Turn& turn, Instant now) {
   }
   *journal_.mutable_turn() = turn;
   record_.store(journal_.SerializeAsString());
-  // What remains to be waited for is this host's own disk.
-  if (std::exchange(progress_.phase, FilePhase::kHashing) != FilePhase::kHashing) {
-    last_progress_ = now;
-  }
   return {};
 }
 
@@ -266,7 +265,8 @@ Error OutgoingFile::explain_timeout(Instant now) const {
   if (source_step_.is_pending() || (buffer_ && buffer_->reading_since() < now - timeout() / 2)) {
     return local_trouble({ErrorCode::kTimedOut, "the disk that holds it does not respond"});
   }
-  if (progress_.phase == FilePhase::kHashing) {
+  if (progress_.phase == FilePhase::kHashing ||
+      (!record_.is_saved() && now - last_answer_ > timeout() / 2)) {
     return local_trouble({ErrorCode::kTimedOut, "its disk does not respond"});
   }
   // A stream cannot tell a receiver that grants no more from one that is waiting for others.

@@ -57,7 +57,7 @@ class OutgoingFile final : private Storage {
   void open_source(Instant now);
   void hash(Instant now);
   void note_digest(Digest digest);
-  Status take_turn(const files::Turn& turn, Instant now);
+  Status take_turn(const files::Turn& turn);
   Status offer_if_due(Instant now);
   void follow(const files::Answer& answer, Instant now);
 
