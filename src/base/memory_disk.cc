@@ -156,6 +156,10 @@ CalendarTime MemoryDisk::calendar_time(Instant now) {
 Status MemoryDisk::rename(const std::string& from, const std::string& to) {
   if (!is_contained_name(to)) return stray_name(to);
   if (!visible_.contains(from)) return no_such_file(from);
+  if (!paths_under(to + "/").empty()) {
+    return Error{ErrorCode::kStorage, fmt::format("cannot rename to {}: Is a directory", to)};
+  }
+  if (watcher_) watcher_({to, visible_[from]->visible, find(to), false});
   move_visibly(visible_[from], from, to);
   return {};
 }
@@ -241,6 +245,34 @@ const Contents* MemoryDisk::find_durable(const std::string& name) const {
   return entry == durable_.end() ? nullptr : &entry->second->durable;
 }
 
+std::vector<std::string> MemoryDisk::paths_under(const std::string& prefix) const {
+  std::vector<std::string> paths;
+  for (auto entry = visible_.lower_bound(prefix);
+       entry != visible_.end() && entry->first.starts_with(prefix); ++entry) {
+    paths.push_back(entry->first);
+  }
+  return paths;
+}
+
+void MemoryDisk::create_from_outside(const std::string& name, Contents contents) {
+  move_visibly(std::make_shared<Inode>(Inode{.version = ++last_version_}), "", name);
+  overwrite_from_outside(name, std::move(contents));
+}
+
+void MemoryDisk::overwrite_from_outside(const std::string& name, Contents contents) {
+  settle_all();
+  Inode& inode = *visible_.at(name);
+  inode.visible = contents;
+  inode.durable = std::move(contents);
+  inode.version = ++last_version_;
+  inode.modified = calendar_ += 1ns;
+}
+
+void MemoryDisk::remove_from_outside(const std::string& name) {
+  move_visibly(visible_.at(name), name, "");
+  settle_all();
+}
+
 void MemoryDisk::cut_power(Random& random) {
   constexpr double kSharesKept[] = {0, 0.5, 0.9};
   const double share_kept = kSharesKept[random.below(std::size(kSharesKept))];
@@ -296,6 +328,9 @@ void MemoryDisk::make_durable(const Change& change) {
     case Change::kResize:
       return change.inode->durable.resize(change.offset);
     case Change::kMove:
+      if (watcher_ && !change.from.empty() && !change.to.empty()) {
+        watcher_({change.to, change.inode->durable, find_durable(change.to), true});
+      }
       return move(durable_, change);
   }
 }

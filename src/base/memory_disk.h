@@ -30,6 +30,14 @@ class MemoryDisk final : public Disk, public Directory, public Sources {
   };
   using Snapshot = std::map<std::string, Contents>;
 
+  // A rename is shown twice: just before readers see it, and just before it becomes durable.
+  struct Renaming {
+    const std::string& to;
+    const Contents& contents;
+    const Contents* replaced;  // Null if the name is free.
+    bool is_durable;
+  };
+
   MemoryDisk() = default;
   explicit MemoryDisk(Timing timing) : timing_(timing) {}
 
@@ -55,6 +63,23 @@ class MemoryDisk final : public Disk, public Directory, public Sources {
   // What a reader would see now, and what is certain to survive a power cut. Null if no such file.
   const Contents* find(const std::string& name) const;
   const Contents* find_durable(const std::string& name) const;
+
+  std::vector<std::string> paths_under(const std::string& prefix) const;
+
+  void watch_renames(std::function<void(const Renaming&)> watcher) {
+    watcher_ = std::move(watcher);
+  }
+
+  // What somebody else does in the state directory, at any time. Each is durable at once, together
+  // with all earlier changes. A file that is open stays so when it loses its name.
+  void create_from_outside(const std::string& name, Contents contents);
+  void overwrite_from_outside(const std::string& name, Contents contents);
+  void remove_from_outside(const std::string& name);
+
+  // As if so much more time had passed since the file was written.
+  void age(const std::string& name, std::chrono::hours time) {
+    visible_.at(name)->modified -= time;
+  }
 
   // These three are for when the node is dead: it must hold no file and no task.
   void cut_power(Random& random);  // Each unsynced change is kept, lost or torn.
@@ -106,6 +131,7 @@ class MemoryDisk final : public Disk, public Directory, public Sources {
   void move_visibly(std::shared_ptr<Inode> inode, std::string from, std::string to);
   void make_durable(const Change& change);
   void settle(uint64_t changes);
+  void settle_all() { settle(settled_changes_ + unsynced_.size()); }
   Status make_room(const Inode& inode, uint64_t size) const;
 
   Timing timing_;
@@ -117,6 +143,7 @@ class MemoryDisk final : public Disk, public Directory, public Sources {
   Names sources_;
   Ring<Change> unsynced_;
   uint64_t settled_changes_ = 0;
+  std::function<void(const Renaming&)> watcher_;
 
   Ring<std::weak_ptr<Job>> jobs_;  // On the state directory. Each belongs to its task.
   uint64_t jobs_given_ = 0;

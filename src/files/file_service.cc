@@ -48,7 +48,8 @@ FileService::FileService(const Settings& settings, HostId self, uint64_t seed, T
     : context_{settings, self, transport, disk, Random(seed)},
       turns_(context_, kMostTransfers),
       collector_(
-          disk, [this](TransferKey key) { return incoming_.contains(key); }, now),
+          disk, [this](TransferKey key) { return incoming_.contains(key); }, settings.sweep_period,
+          now),
       now_(now) {
   // If the journals cannot be read, applications can still send again, and will be told why not.
   Result<std::vector<std::string>> journals;

@@ -12,7 +12,8 @@ namespace {
 
 // A sweep goes in small steps, so that transfers never wait long for the disk.
 constexpr int kFilesInAStep = 4;
-constexpr Duration kStepPeriod = 1ms;
+constexpr Duration kLongestStepPeriod = 1ms;
+constexpr int kStepsInASweepPeriod = 16;  // At least.
 
 using Names = std::vector<std::string>;
 
@@ -68,7 +69,7 @@ void remove_note_if_old(Directory& directory, const std::string& name, CalendarT
 
 void GarbageCollector::advance(Instant now) {
   if (now < deadline()) return;
-  next_step_ = now + kStepPeriod;
+  next_step_ = now + std::min(kLongestStepPeriod, sweep_period_ / kStepsInASweepPeriod);
   if (!step_.is_pending()) return to_visit_.empty() ? begin_next_stage(now) : visit_some(now);
   if (!step_.advance(now)) rest(now);
 }
@@ -141,7 +142,7 @@ void GarbageCollector::rest(Instant now) {
   to_visit_.clear();
   archived_.clear();
   stage_ = Stage::kIdle;
-  next_step_ = now + kSweepPeriod;
+  next_step_ = now + sweep_period_;
 }
 
 }  // namespace weft

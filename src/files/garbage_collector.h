@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <functional>
 #include <string>
 #include <vector>
@@ -23,12 +24,14 @@ class GarbageCollector {
  public:
   static constexpr Duration kRetention = 24h;
   static constexpr Duration kFirstSweep = 10s;
-  static constexpr Duration kSweepPeriod = 1h;
 
   using IsInUse = std::function<bool(TransferKey)>;
 
-  GarbageCollector(Disk& disk, IsInUse is_in_use, Instant now)
-      : disk_(disk), is_in_use_(std::move(is_in_use)), next_step_(now + kFirstSweep) {}
+  GarbageCollector(Disk& disk, IsInUse is_in_use, Duration sweep_period, Instant now)
+      : disk_(disk),
+        is_in_use_(std::move(is_in_use)),
+        sweep_period_(sweep_period),
+        next_step_(now + std::min(kFirstSweep, sweep_period)) {}
 
   void advance(Instant now);
   Instant deadline() const { return step_.is_pending() ? step_.deadline() : next_step_; }
@@ -43,6 +46,7 @@ class GarbageCollector {
 
   Disk& disk_;
   IsInUse is_in_use_;
+  Duration sweep_period_;
   Instant next_step_;
   Stage stage_ = Stage::kIdle;
   CalendarTime old_before_;

@@ -38,8 +38,9 @@ void Applications::submit_to(Host& host, Instant now) {
   if (std::exchange(must_recall_, false)) {
     for (const auto& [group, member] : members_) {
       for (const auto& [incarnation, sequences] : member->succeeded) {
-        for (const auto& [first, last] : sequences.runs())
+        for (const auto& [first, last] : sequences.runs()) {
           host.recall_completed(group, incarnation, first, last);
+        }
       }
     }
   }
@@ -78,23 +79,32 @@ void Applications::submit(Running& running, Host& host, Instant now) {
 }
 
 void Applications::send_file(const Task& task, Host& host, Instant now) {
+  const bool is_question = task.id.sequence != kSendFile;
   const FileRequest request{.id = task.id.group,
                             .receiver = task.roster->host_of(1),
-                            .source = source_path(task),
+                            .source = is_question ? "" : source_path(task),
                             .name = file_name(task),
                             .timeout = task.timeout,
+                            .cancels = task.id.sequence == kCancelFile,
                             .was_given_up = [this, id = task.id] {
                               const auto found = running_.find(id);
                               return found == running_.end() || found->second.has_ended;
                             }};
   const Status taken = host.files().send(request, now);
-  if (!taken) complete(FileCompletion{request.id, taken}, now);
+  if (!taken) complete(FileCompletion{request.id, taken, is_question, {}, request.cancels}, now);
 }
 
 void Applications::complete(const FileCompletion& completion, Instant now) {
-  const auto found = running_.find({completion.id, 0});
+  const uint64_t question = completion.was_cancellation ? kCancelFile : kAskAboutFile;
+  const auto found = running_.find({completion.id, completion.was_question ? question : kSendFile});
   if (found == running_.end()) return;  // The daemon resumed it, and nobody waits any more.
-  end(found->second, completion.status, now);
+  if (!std::exchange(found->second.has_ended, true)) {
+    endings_.push_back({.task = found->second.task,
+                        .host = self_,
+                        .time = now,
+                        .status = completion.status,
+                        .phase = completion.progress.phase});
+  }
   running_.erase(found);
 }
 

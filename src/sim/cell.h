@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "files/file_request.h"
 #include "scenario/record.h"
 #include "sim/inbox.h"
 #include "sim/task.h"
@@ -20,7 +21,8 @@ struct Ending {
   HostId host = 0;
   Instant time;
   Status status;
-  std::optional<std::string> flaw;  // It was reported as good, and is not.
+  std::optional<std::string> flaw;        // It was reported as good, and is not.
+  FilePhase phase = FilePhase::kUnknown;  // What the receiver has said of a file.
 };
 
 // Nodes that one thread runs together: the hosts of one leaf, a switch, or the controller.

@@ -5,7 +5,12 @@ namespace weft::sim {
 SimulatedHost::SimulatedHost(const World& world, NodeId self, Cell& cell)
     : SimulatedNode(world, self, cell),
       disk_(world.disks),
-      applications_(world, self.index(), disk_, cell.endings) {}
+      applications_(world, self.index(), disk_, cell.endings) {
+  if (world.watcher == nullptr) return;
+  disk_.watch_renames([this](const MemoryDisk::Renaming& renaming) {
+    world_.watcher->file_renamed(self_.index(), renaming, now_);
+  });
+}
 
 Instant SimulatedHost::advance(Arrivals arrivals, Instant end) {
   for (const ArrivalSorter::Entry& entry : arrivals) {

@@ -7,11 +7,11 @@
 namespace weft::sim {
 
 std::string source_path(const Task& task) {
-  return "/" + file_name(task);
+  return task.name.empty() ? "/" + file_name(task) : fmt::format("/{:x}", task.data_seed);
 }
 
 std::string file_name(const Task& task) {
-  return fmt::format("{:x}", task.id.group);
+  return task.name.empty() ? fmt::format("{:x}", task.id.group) : task.name;
 }
 
 std::string received_name(const Task& task) {

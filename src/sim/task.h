@@ -21,7 +21,13 @@ struct Task {
   uint64_t data_seed = 0;
   Duration timeout{};
   bool durable = false;  // A file from rank 0 to rank 1.
+  std::string name;      // Of that file at its receiver. If empty, it is named after its identity.
 };
+
+// The sequence in a durable task's id says what is wanted of the transfer that its group names.
+inline constexpr uint64_t kSendFile = 0;
+inline constexpr uint64_t kAskAboutFile = 1;
+inline constexpr uint64_t kCancelFile = 2;
 
 // For a durable task: the file at its sender, and the name that it has on its receiver's disk.
 std::string source_path(const Task& task);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/memory_disk.h"
 #include "link/shaped_link.h"
 #include "topology/link_state.h"
 #include "transport/request.h"
@@ -39,6 +40,9 @@ class Watcher {
                                    int /*stream*/, uint64_t /*offset*/, Instant /*now*/) {}
   virtual void stream_started(HostId /*host*/, const OperationId& /*operation*/, int /*stream*/,
                               uint64_t /*offset*/, Instant /*now*/) {}
+
+  virtual void file_renamed(HostId /*host*/, const MemoryDisk::Renaming& /*renaming*/,
+                            Instant /*now*/) {}
 
   // Again after each restart of the daemon.
   virtual void submitted(HostId /*host*/, const Request& /*request*/, Instant /*now*/) {}

@@ -36,6 +36,9 @@ class Audience final : public sim::Watcher {
                       Instant now) override {
     tell(&Watcher::stream_started, host, operation, stream, offset, now);
   }
+  void file_renamed(HostId host, const MemoryDisk::Renaming& renaming, Instant now) override {
+    tell(&Watcher::file_renamed, host, renaming, now);
+  }
 
  private:
   template <typename Method, typename... Values>

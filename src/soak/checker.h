@@ -43,6 +43,11 @@ class Checker : public sim::Watcher {
   virtual void task_begun(HostId /*host*/, const sim::Task& /*task*/, Instant /*now*/) {}
   virtual void task_ended(const sim::Ending& /*ending*/) {}
 
+  // A script has made a request or changed a disk, and a request of a script has ended.
+  virtual void file_step(const SharedName& /*name*/, const FileStep& /*step*/, Instant /*now*/) {}
+  virtual void file_request_ended(const SharedName& /*name*/, const FileStep& /*step*/,
+                                  const sim::Ending& /*ending*/) {}
+
   // About twice in each round trip.
   virtual void look() {}
 
@@ -66,6 +71,7 @@ std::unique_ptr<Checker> check_right_answers(Scene& scene);
 std::unique_ptr<Checker> check_completion(Scene& scene);
 std::unique_ptr<Checker> check_nothing_hangs(Scene& scene);
 std::unique_ptr<Checker> check_files(Scene& scene);
+std::unique_ptr<Checker> check_shared_names(Scene& scene);
 std::unique_ptr<Checker> check_resumption(Scene& scene);
 std::unique_ptr<Checker> check_reaction(Scene& scene);
 std::unique_ptr<Checker> check_blame(Scene& scene);

@@ -6,6 +6,7 @@
 #include "sim/simulation.h"
 #include "soak/audience.h"
 #include "soak/draws.h"
+#include "soak/files/script_runner.h"
 #include "soak/meddler.h"
 
 namespace weft::soak {
@@ -24,9 +25,9 @@ class Episode final : private sim::Watcher {
         meddler_(scene_),
         random_(mix(plan.scenario.seed, 2)) {
     if (narration.print) checkers_.push_back(narrate(scene_, narration.detail, narration.print));
-    for (const auto make :
-         {check_right_answers, check_files, check_resumption, check_completion, check_nothing_hangs,
-          check_reaction, check_blame, check_detection, check_healing, check_epochs}) {
+    for (const auto make : {check_right_answers, check_files, check_resumption, check_completion,
+                            check_nothing_hangs, check_reaction, check_blame, check_detection,
+                            check_healing, check_epochs, check_shared_names}) {
       checkers_.push_back(make(scene_));
     }
     audience_.add(*this);
@@ -72,7 +73,8 @@ class Episode final : private sim::Watcher {
         if (session.is_file()) break;  // A receiver needs no application.
       }
     }
-    run_until([this] { return tasks_open_ == 0; });
+    scripts_.start(origin);
+    run_until([this] { return tasks_open_ == 0 && scripts_.is_done(); });
   }
 
   void begin(const Session& session, size_t index, HostId id, Instant earliest) {
@@ -86,8 +88,9 @@ class Episode final : private sim::Watcher {
   }
 
   void note(const sim::Ending& ending) {
-    --tasks_open_;
     ++(ending.status ? outcome_.tasks_succeeded : outcome_.tasks_failed);
+    if (scripts_.claim(ending)) return;
+    --tasks_open_;
     for (const auto& checker : checkers_) checker->task_ended(ending);
     const Session& session = *sessions_.at(ending.task->id.group);
     const size_t next = ending.task->id.sequence + 1;
@@ -128,6 +131,7 @@ class Episode final : private sim::Watcher {
   Meddler meddler_;
   Random random_;
   std::vector<std::unique_ptr<Checker>> checkers_;
+  ScriptRunner scripts_{scene_, checkers_};
   std::map<GroupId, const Session*> sessions_;
   int tasks_open_ = 0;
   Outcome outcome_;

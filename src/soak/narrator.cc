@@ -23,6 +23,25 @@ class Narrator final : public Checker {
                                  ending.status ? "ok" : ending.status.error().message));
   }
 
+  void file_step(const SharedName& name, const FileStep& step, Instant now) override {
+    say(now, describe(name, step));
+  }
+
+  void file_request_ended(const SharedName& name, const FileStep& step,
+                          const sim::Ending& ending) override {
+    constexpr const char* kPhases[] = {"unknown",  "hashing", "offering", "sending",
+                                       "checking", "saved",   "cancelled"};
+    say(ending.time, fmt::format("{} ends: {}", describe(name, step),
+                                 ending.status ? kPhases[static_cast<int>(ending.phase)]
+                                               : ending.status.error().message));
+  }
+
+  void file_renamed(HostId host, const MemoryDisk::Renaming& renaming, Instant now) override {
+    say(now, fmt::format("host{} {} {}, {} bytes", host,
+                         renaming.is_durable ? "has synced" : "renames a file to", renaming.to,
+                         renaming.contents.size()));
+  }
+
   void link_judged(NodeId node, const LinkState& state, Instant now) override {
     say(now, fmt::format("{} judges {} {}, version {}, {} relapses", node.name(), state.link.name(),
                          name_of(state.condition), state.version, state.relapses));

@@ -40,6 +40,12 @@ std::string describe(const Session& session, const Plan& plan) {
 }  // namespace
 
 Plan draw_plan(uint64_t seed) {
+  Plan plan = draw_orderly_plan(seed);
+  draw_shared_names(plan);
+  return plan;
+}
+
+Plan draw_orderly_plan(uint64_t seed) {
   Plan plan;
   plan.scenario.seed = seed;
   Random random(seed);
@@ -84,6 +90,11 @@ std::vector<std::string> kinds_of_trouble(const Plan& plan) {
   for (const Mishap& mishap : plan.mishaps) {
     if (mishap.kind != Mishap::kBackup) kinds.emplace_back(kind_of(mishap));
   }
+  for (const SharedName& name : plan.shared_names) {
+    for (const FileScript& script : name.storm) {
+      for (const FileStep& step : script) kinds.push_back(kind_of(step));
+    }
+  }
   return kinds;
 }
 
@@ -105,6 +116,7 @@ std::string describe(const Plan& plan) {
   for (const Session& session : plan.storm) text += describe(session, plan);
   text += "Finale:\n";
   for (const Session& session : plan.finale) text += describe(session, plan);
+  for (const SharedName& name : plan.shared_names) text += describe(name, plan.round_trip);
   text += "Trouble:\n";
   for (const Fault& fault : plan.scenario.faults) {
     text += fmt::format("  {} {} from {} to {}, share {:g}, period or delay {}\n", kind_of(fault),

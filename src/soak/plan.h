@@ -8,6 +8,7 @@
 #include "base/memory_disk.h"
 #include "scenario/scenario.h"
 #include "sim/task.h"
+#include "soak/files/shared_name.h"
 
 namespace weft::soak {
 
@@ -41,6 +42,7 @@ struct Plan {
   std::vector<Session> storm;
   std::vector<Mishap> mishaps;
   std::vector<Session> finale;  // Its times count from its own start.
+  std::vector<SharedName> shared_names;
 
   Duration round_trip{};
   Duration storm_ends{};
@@ -59,10 +61,17 @@ struct Plan {
 
 Plan draw_plan(uint64_t seed);
 
-// The three parts of draw_plan(), in order.
+// A seed's faults and work, with applications and operators that behave.
+Plan draw_orderly_plan(uint64_t seed);
+
+// The three parts of draw_orderly_plan(), in order.
 void draw_fabric(Plan& plan, Random& random);
 void draw_work(Plan& plan, Random& random);
 void draw_trouble(Plan& plan, Random& random);
+
+// Adds shared names to some plans, with faults that are aimed at them and may lengthen the storm.
+// It has a random stream of its own, and so leaves the rest of a seed's plan alone.
+void draw_shared_names(Plan& plan);
 
 // What each of a plan's faults and mishaps is counted as, such as "kill host, empty disk".
 std::vector<std::string> kinds_of_trouble(const Plan& plan);

@@ -78,6 +78,9 @@ struct Settings {
   // anything. Zero for hardware; a tenth of a second or more for processes that share cores.
   Duration stall_allowance = 0s;
 
+  // How often a host looks for old records and abandoned partial files on its disk.
+  Duration sweep_period = 1h;
+
   Tuning tuning;
 
   int paths() const { return paths_in_use > 0 ? paths_in_use : shape.spines; }

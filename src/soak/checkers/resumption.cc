@@ -25,6 +25,7 @@ class Resumption final : public Checker {
     const uint64_t acknowledged = acknowledged_[{host, operation, stream}];
     if (offset >= acknowledged) return;
     if (operation.sequence == kFileSequence && may_have_lost_its_disk(host)) return;
+    if (operation.sequence == kFileSequence && is_for_shared_name(operation.group)) return;
     complain("host{} sends {:x}/{} again from {}, though {} bytes were acknowledged", host,
              operation.group, operation.sequence, offset, acknowledged);
   }
@@ -34,6 +35,14 @@ class Resumption final : public Checker {
     return std::ranges::any_of(scene_.plan.storm, [&](const Session& session) {
       return session.is_file() && session.hosts()[0] == sender &&
              scene_.fabric.host(session.hosts()[1]).disks_replaced() > 0;
+    });
+  }
+
+  // Operators take away the acknowledged bytes of these transfers.
+  bool is_for_shared_name(TransferId id) const {
+    return std::ranges::any_of(scene_.plan.shared_names, [id](const SharedName& name) {
+      return std::ranges::any_of(name.versions,
+                                 [id](const sim::Task& task) { return task.id.group == id; });
     });
   }
 

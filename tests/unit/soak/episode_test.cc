@@ -15,7 +15,8 @@ TEST(Soak, KeepsEveryPromiseOnTheFirstSeeds) {
   }
 }
 
-// A seed tells the same story only while plans are drawn the same way.
+// A seed tells the same story only while plans are drawn the same way. These seeds are older than
+// shared names.
 TEST(Soak, KeepsEveryPromiseOnSeedsThatOnceBrokeOne) {
   const uint64_t seeds[] = {
       2026344,  // Every trial of a blackhole overloaded the slow direction of its cable.
@@ -25,7 +26,7 @@ TEST(Soak, KeepsEveryPromiseOnSeedsThatOnceBrokeOne) {
       18807,    // Appeals that crawled after a mere pause brought links back too late.
   };
   for (const uint64_t seed : seeds) {
-    const std::optional<Violation> violation = run_episode(draw_plan(seed)).violation;
+    const std::optional<Violation> violation = run_episode(draw_orderly_plan(seed)).violation;
     EXPECT_FALSE(violation) << "weft soak --replay " << seed << ": " << violation->what;
   }
 }
