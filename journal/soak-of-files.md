@@ -47,6 +47,9 @@ Nothing else broke there.
 - A replayed answer brought a sender its turn long after the receiver had died. That restarted the
   timeout without any progress to show for it (1 of 20,000). It no longer does (541dbd1).
 
+One failure (seed 5000896) was the soak's own. Aging changed a file's time but not its version, which
+no real disk allows, and so made a sound rename look disturbed.
+
 Twelve bugs are planted for this checker. One was at first not caught in 10,000 seeds: taking any
 file of the right size under the name for the one that was sent. It needs the receiver to die in the
 one sync before the rename, the partial file to go while it is dead, and an earlier file of the same

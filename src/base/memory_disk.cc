@@ -273,6 +273,12 @@ void MemoryDisk::remove_from_outside(const std::string& name) {
   settle_all();
 }
 
+void MemoryDisk::age(const std::string& name, std::chrono::hours time) {
+  Inode& inode = *visible_.at(name);
+  inode.modified -= time;
+  inode.version = ++last_version_;
+}
+
 void MemoryDisk::cut_power(Random& random) {
   constexpr double kSharesKept[] = {0, 0.5, 0.9};
   const double share_kept = kSharesKept[random.below(std::size(kSharesKept))];

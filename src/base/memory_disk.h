@@ -76,10 +76,8 @@ class MemoryDisk final : public Disk, public Directory, public Sources {
   void overwrite_from_outside(const std::string& name, Contents contents);
   void remove_from_outside(const std::string& name);
 
-  // As if so much more time had passed since the file was written.
-  void age(const std::string& name, std::chrono::hours time) {
-    visible_.at(name)->modified -= time;
-  }
+  // Sets a file's time back, as `touch` can. As on a real disk, that gives it a new version.
+  void age(const std::string& name, std::chrono::hours time);
 
   // These three are for when the node is dead: it must hold no file and no task.
   void cut_power(Random& random);  // Each unsynced change is kept, lost or torn.

@@ -31,8 +31,9 @@ bool is_absent(Directory& directory, const std::string& path) {
 // Returns whether the record is in the archive, and so may go after a sync.
 bool retire_record(Directory& directory, TransferKey key, CalendarTime old_before) {
   for (const int slot : {0, 1}) {
-    if (!is_old(directory, DurableValue::file_name(record_path(key), slot), old_before))
+    if (!is_old(directory, DurableValue::file_name(record_path(key), slot), old_before)) {
       return false;
+    }
   }
   const Result<Recollection> found = recollect(directory, key);
   if (!found) return false;
