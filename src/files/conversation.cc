@@ -89,8 +89,8 @@ bool Conversation::accept(HostId from, const files::Answer& answer, Instant now)
 
 Error Conversation::silence() const {
   return {ErrorCode::kTimedOut,
-          fmt::format("host{} has not answered host{} for {:g} s; see that it runs, that its "
-                      "links are up and that its disk responds, then try again",
+          fmt::format("host{} has not answered host{} for {:g} s; see that it runs, that the "
+                      "links of both are up and that its disk responds, then try again",
                       receiver_, context_.self, to_seconds(timeout_))};
 }
 

@@ -43,8 +43,8 @@ void Host::receive(const Packet& packet, Instant now) {
 }
 
 std::optional<Packet> Host::transmit(Instant now, Instant start) {
-  std::optional<Packet> packet = steering_.transmit(now);
-  if (!packet) packet = transport_.transmit(now, start);
+  std::optional<Packet> packet = arbiter_.next([&] { return steering_.transmit(now); },
+                                               [&] { return transport_.transmit(now, start); });
   packets_in_a_row_ = packet ? packets_in_a_row_ + 1 : 0;
   if (packet) backlog_.count(packet->link_bytes(), packets_in_a_row_ > kLongestBurst, now);
   return packet;

@@ -8,6 +8,7 @@
 #include "control/rank_directory.h"
 #include "files/file_service.h"
 #include "node/backlog_meter.h"
+#include "node/link_arbiter.h"
 #include "steering/observer.h"
 #include "steering/path_report.h"
 #include "steering/settings.h"
@@ -104,6 +105,7 @@ class Host : private Reporter {
   OperationLog log_;
   BacklogMeter backlog_;
   uint64_t packets_in_a_row_ = 0;
+  LinkArbiter arbiter_{timing_.probe_burst};
   Instant last_event_;  // Dates the next completion.
   const RankDirectory* ranks_ = nullptr;
 };

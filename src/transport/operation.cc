@@ -173,7 +173,8 @@ Status Operation::receive_open(const Open& open, const Packet& packet, Instant n
     holder.receiver = receiver;
     receiver->bind(holder.ticket, packet.ticket);
   }
-  receiver->heard_at = now;
+  // A packet that says nothing new may be a replay, and is no sign of life.
+  if (open.serial > receiver->serial()) receiver->heard_at = now;
   receiver->receive_open(open, packet.attempt, now);
   outbox_.arrange_ack(*receiver, AckNeed::kNow, now);
   return {};
@@ -182,9 +183,11 @@ Status Operation::receive_open(const Open& open, const Packet& packet, Instant n
 void Operation::receive_data(Receiver& receiver, const Packet& packet, Instant now) {
   const uint64_t saved = saved_[receiver.index()];
   const uint64_t bytes = context_.counters.bytes_received;
-  receiver.heard_at = now;
   outbox_.arrange_ack(receiver, receiver.receive_data(packet, now), now);
-  if (context_.counters.bytes_received != bytes) progress_.advance(now);
+  if (context_.counters.bytes_received != bytes) {
+    receiver.heard_at = now;
+    progress_.advance(now);
+  }
   if (saved_[receiver.index()] != saved) incoming_advanced(receiver, now);
 }
 
@@ -276,9 +279,14 @@ Status Operation::expire(Instant now) {
   }
   deadline_ = std::min(deadline_, std::max(progress_.here(), roll_call_at_) + between_roll_calls);
 
+  // On a link that control packets fill, an open is unanswered because it has not left yet. To
+  // repeat it would lengthen the queue without end, and keep all data behind it.
+  const Duration round_trip = context_.timing.round_trip;
+  const Instant repeat_at = outbox_.has_been_busy_since(now - round_trip) ? now + round_trip : now;
   for (const auto& sender : senders_) {
-    if (is_roll_call || now >= sender->open_due_at()) outbox_.push(sender->make_open(now));
-    deadline_ = std::min(deadline_, sender->open_due_at());
+    const auto due_at = [&] { return std::max(sender->open_due_at(), repeat_at); };
+    if (is_roll_call || now >= due_at()) outbox_.push(sender->make_open(now));
+    deadline_ = std::min(deadline_, due_at());
   }
   open_more_senders(now);
   return {};
@@ -295,7 +303,9 @@ void Operation::ask_about_progress(Instant now) {
   peers.erase(std::unique(peers.begin(), peers.end()), peers.end());
   const Packet query = ProgressQuery{request_.id.group, request_.id.sequence, now}.to_packet();
   for (size_t asked = 0; asked < std::min(peers.size(), kMostAskedAtOnce); ++asked) {
-    send(query, peers[peers_asked_++ % peers.size()]);
+    const HostId peer = peers[peers_asked_++ % peers.size()];
+    send(query, peer);
+    unanswered_since_.try_emplace(peer, now);
   }
 }
 

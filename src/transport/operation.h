@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -51,6 +52,9 @@ class Operation {
   bool is_finished() const {
     return started_ && receivers_left_ == 0 && senders_.empty() && unopened_.empty() && !dissenter_;
   }
+
+  bool awaits_bytes_from(HostId peer) const;
+  void note_answer_from(HostId peer) { unanswered_since_.erase(peer); }
 
   // Its receivers are about to go, and must not take their last acknowledgements with them.
   void flush_acks(Instant now);
@@ -108,6 +112,7 @@ class Operation {
   Warnings warnings_;
   Progress progress_;
   size_t peers_asked_ = 0;
+  std::map<HostId, Instant> unanswered_since_;  // The first query that a peer has left open.
   Instant roll_call_at_;
   Duration timeout_;
   Instant deadline_;

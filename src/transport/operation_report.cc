@@ -36,7 +36,15 @@ std::vector<Operation::Suspect> Operation::suspects(Instant now) const {
                        was_heard ? "has fallen silent; check that its daemon and its ranks run"
                                  : "has sent nothing; check that its ranks make this call"});
     }
-    if (!found.empty()) break;
+    if (!found.empty()) return found;
+  }
+  // A peer that was only waiting in turn would answer queries. One that is deaf still sends opens.
+  for (const HostId peer : awaited_peers()) {
+    const auto asked = unanswered_since_.find(peer);
+    if (asked == unanswered_since_.end() || asked->second > now - timeout_ / 8) continue;
+    found.push_back(
+        {peer, ErrorCode::kTimedOut,
+         "does not answer; check that its daemon and its ranks run and its link is up"});
   }
   return found;
 }
@@ -51,8 +59,14 @@ std::vector<HostId> Operation::awaited_peers() const {
   return peers;
 }
 
+bool Operation::awaits_bytes_from(HostId peer) const {
+  return std::ranges::any_of(receivers_, [peer](const Receiver& receiver) {
+    return receiver.peer() == peer && !receiver.is_finished();
+  });
+}
+
 std::optional<Warning> Operation::warning_due(Instant now) const {
-  if (!started_ || request_.hosts.size() < 2 || now < progress_.anywhere() + timeout_ / 2) {
+  if (!started_ || now < progress_.anywhere() + timeout_ / 2) {
     return std::nullopt;
   }
   const std::vector<Suspect> found = suspects(now);

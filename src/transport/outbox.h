@@ -28,6 +28,8 @@ class Outbox {
   }
 
   std::optional<Packet> pop(Instant now) {
+    const bool is_empty = acks_.empty() && packets_.empty();
+    busy_since_ = is_empty ? kNever : std::min(busy_since_, now);
     while (!acks_.empty()) {
       const Tickets::Holder* holder = tickets_.find(acks_.pop());
       if (holder == nullptr) continue;
@@ -37,6 +39,9 @@ class Outbox {
     }
     return packets_.try_pop();
   }
+
+  // Whether control packets have had the link to themselves ever since `time`.
+  bool has_been_busy_since(Instant time) const { return busy_since_ <= time; }
 
   Instant deadline() const { return delayed_.empty() ? kNever : delayed_.front().due_at; }
 
@@ -67,6 +72,7 @@ class Outbox {
 
   const Tickets& tickets_;
   Duration ack_delay_;
+  Instant busy_since_ = kNever;
   Ring<Packet> packets_;
   Ring<uint64_t> acks_;
   Ring<Delayed> delayed_;

@@ -45,6 +45,7 @@ class Receiver {
   uint64_t slots() const { return map_.slots(); }
   uint64_t slots_received() const { return received_; }
   uint64_t ticket() const { return ticket_; }
+  uint32_t serial() const { return serial_; }  // Of the latest open.
   uint64_t sender_ticket() const { return sender_ticket_; }
 
   // What the transport has already arranged, so that it queues each receiver once.

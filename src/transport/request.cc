@@ -12,4 +12,12 @@ Error rejoined_with_old_id(HostId host) {
                   host)};
 }
 
+Error finished_without(HostId peer, HostId self, const Request& request) {
+  return {
+      ErrorCode::kMismatch,
+      fmt::format("host{} has already finished its part without host{}, which calls \"{}\": "
+                  "either their ranks disagree, or a rank has joined again with an old group id",
+                  peer, self, request.description)};
+}
+
 }  // namespace weft

@@ -74,6 +74,9 @@ struct Request {
 // The error for a group in which `host` has ranks other than those that began it.
 Error rejoined_with_old_id(HostId host);
 
+// The error for a request on `self` that still needs `peer`, where the operation has succeeded.
+Error finished_without(HostId peer, HostId self, const Request& request);
+
 // Success means that all incoming streams are saved here, and all outgoing ones at their receivers.
 struct Completion {
   OperationId id;

@@ -1,7 +1,5 @@
 #include "transport/sender.h"
 
-#include <fmt/core.h>
-
 #include <algorithm>
 
 namespace weft {
@@ -88,12 +86,7 @@ Status Sender::recognize_receiver(const Ack& ack) {
 // Otherwise what it finished was another call, or this one with the ranks that were here before.
 Result<bool> Sender::receive_completed(const Ack& ack) {
   if (!request_.is_file() && !was_accepted()) {
-    return Error{
-        ErrorCode::kMismatch,
-        fmt::format("host{} has already finished its part without host{}, which calls "
-                    "\"{}\": either their ranks disagree, or a rank has joined again with an "
-                    "old group id",
-                    peer(), context_.self, request_.description)};
+    return finished_without(peer(), context_.self, request_);
   }
   if (const Status same = recognize_receiver(ack); !same) return same.error();
   finish();

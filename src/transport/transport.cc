@@ -203,7 +203,8 @@ void Transport::receive(const Packet& packet, Instant now) {
       if (const auto query = ProgressQuery::from(packet)) return receive_query(*query, source, now);
       break;
     case PacketKind::kProgressReport:
-      if (const auto report = ProgressReport::from(packet)) return receive_report(*report, now);
+      if (const auto report = ProgressReport::from(packet))
+        return receive_report(*report, source, now);
       break;
     default:
       break;
@@ -228,6 +229,15 @@ void Transport::warn(const Request& request, const Warning& warning) {
 // host's ranks are late, and that is what a timeout is for.
 void Transport::receive_query(const ProgressQuery& query, HostId asker, Instant now) {
   const OperationId asked{query.group, query.sequence};
+  if (outcomes_.succeeded_for(asked)) {
+    send(ProgressReport{asked.group, asked.sequence, {}, /*has_succeeded=*/true}.to_packet(),
+         asker);
+    return;
+  }
+  if (const Error* failure = outcomes_.failure_of(asked.group)) {
+    send(Abort{asked.group, *failure}.to_packet(), asker);
+    return;
+  }
   const auto first =
       operations_.lower_bound({asked.group, queue_of(asked.sequence) << kSendNumberBits});
   if (first == operations_.end() || first->first > asked) return;
@@ -241,11 +251,19 @@ void Transport::receive_query(const ProgressQuery& query, HostId asker, Instant 
   latest->report_progress(now);
 }
 
-void Transport::receive_report(const ProgressReport& report, Instant now) {
+void Transport::receive_report(const ProgressReport& report, HostId peer, Instant now) {
   const auto found = operations_.find({report.group, report.sequence});
   if (found == operations_.end()) return;
-  found->second->progress().hear(std::min(report.advanced_at, now));
-  found->second->report_progress(now);
+  Operation& operation = *found->second;
+  operation.note_answer_from(peer);
+  if (!report.has_succeeded) {
+    operation.progress().hear(std::min(report.advanced_at, now));
+    operation.report_progress(now);
+  } else if (operation.awaits_bytes_from(peer)) {
+    // Its success says that all it sent was saved. So that went to other ranks, or another call.
+    const Request& request = operation.request();
+    abort(report.group, request.hosts, finished_without(peer, context_.self, request), now);
+  }
 }
 
 void Transport::receive_data(const Packet& packet, Instant now) {

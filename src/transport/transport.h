@@ -88,7 +88,7 @@ class Transport {
   void warn(const Request& request, const Warning& warning);
   void receive_warning(const StallWarning& warning, HostId witness, Instant now);
   void receive_query(const ProgressQuery& query, HostId asker, Instant now);
-  void receive_report(const ProgressReport& report, Instant now);
+  void receive_report(const ProgressReport& report, HostId peer, Instant now);
   Operation* next_in_queue(const OperationId& id) const;
   std::vector<Operation*> operations_of(GroupId group) const;
 

@@ -10,19 +10,19 @@ constexpr size_t kMostWarnings = 32;
 }  // namespace
 
 void Warnings::say(const Warning& warning) {
-  said_at_ = warning.heard_at;
+  said_ = warning;
   unechoed_since_ = std::min(unechoed_since_, warning.heard_at);
   keep(warning);
 }
 
 void Warnings::hear(const Warning& warning) {
   heard_at_ = warning.heard_at;
-  unechoed_since_ = kNever;
+  if (said_ && warning.witness == said_->witness) unechoed_since_ = kNever;
   keep(warning);
 }
 
 bool Warnings::is_unechoed(Instant since, Instant until) const {
-  return said_at_ && *said_at_ > since && unechoed_since_ < until && !has_heard(since);
+  return said_ && said_->heard_at > since && unechoed_since_ < until;
 }
 
 void Warnings::keep(const Warning& warning) {

@@ -26,7 +26,7 @@ class Warnings {
   bool has_heard(Instant since) const { return heard_at_ && *heard_at_ > since; }
 
   // A warning goes to its own sender too, by way of the leaf. Whether one was said between these
-  // times, and yet none at all has come in.
+  // times, and has not come back. Others' warnings still reach a host that only cannot send.
   bool is_unechoed(Instant since, Instant until) const;
 
   // Whether a warning from `self` would tell the group something that it has not heard `since`.
@@ -39,7 +39,7 @@ class Warnings {
   void keep(const Warning& warning);
 
   std::vector<Warning> heard_;  // One for each witness, the oldest first.
-  std::optional<Instant> said_at_;
+  std::optional<Warning> said_;
   std::optional<Instant> heard_at_;
   Instant unechoed_since_ = kNever;
 };

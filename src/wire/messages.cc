@@ -41,25 +41,21 @@ NodeId get_node(ByteReader& reader) {
   return NodeId::from_bits(reader.get<uint16_t>());
 }
 
-// A query and a report have one layout.
-Packet progress_packet(PacketKind kind, uint64_t group, uint64_t sequence, Instant time) {
-  Packet packet;
-  ByteWriter writer = start_body(packet, kind, kProgressBytes);
+// A report is laid out as a query, with one byte more.
+void put_progress(ByteWriter& writer, uint64_t group, uint64_t sequence, Instant time) {
   writer.put(group);
   writer.put(sequence);
   writer.put(static_cast<uint64_t>(time.time_since_epoch().count()));
-  return packet;
 }
 
 template <typename Message>
-std::optional<Message> read_progress(const Packet& packet) {
-  ByteReader reader(packet.body());
+std::optional<Message> get_progress(ByteReader& reader) {
   const auto group = reader.get<uint64_t>();
   const auto sequence = reader.get<uint64_t>();
   const auto ticks = static_cast<int64_t>(reader.get<uint64_t>());
   // Room is left to add a timeout.
   const bool is_sane = ticks > INT64_MIN / 2 && ticks < INT64_MAX / 2;
-  if (!reader.ok() || reader.left() != 0 || !is_sane) return std::nullopt;
+  if (!reader.ok() || !is_sane) return std::nullopt;
   return Message{group, sequence, Instant(Duration(ticks))};
 }
 
@@ -209,19 +205,33 @@ std::optional<StallWarning> StallWarning::from(const Packet& packet) {
 }
 
 Packet ProgressQuery::to_packet() const {
-  return progress_packet(PacketKind::kProgressQuery, group, sequence, sent_at);
+  Packet packet;
+  ByteWriter writer = start_body(packet, PacketKind::kProgressQuery, kProgressBytes);
+  put_progress(writer, group, sequence, sent_at);
+  return packet;
 }
 
 std::optional<ProgressQuery> ProgressQuery::from(const Packet& packet) {
-  return read_progress<ProgressQuery>(packet);
+  ByteReader reader(packet.body());
+  const auto query = get_progress<ProgressQuery>(reader);
+  return reader.left() == 0 ? query : std::nullopt;
 }
 
 Packet ProgressReport::to_packet() const {
-  return progress_packet(PacketKind::kProgressReport, group, sequence, advanced_at);
+  Packet packet;
+  ByteWriter writer = start_body(packet, PacketKind::kProgressReport, kProgressBytes + 1);
+  put_progress(writer, group, sequence, advanced_at);
+  writer.put(static_cast<uint8_t>(has_succeeded));
+  return packet;
 }
 
 std::optional<ProgressReport> ProgressReport::from(const Packet& packet) {
-  return read_progress<ProgressReport>(packet);
+  ByteReader reader(packet.body());
+  auto report = get_progress<ProgressReport>(reader);
+  const auto has_succeeded = reader.get<uint8_t>();
+  if (!report || !reader.ok() || reader.left() != 0 || has_succeeded > 1) return std::nullopt;
+  report->has_succeeded = has_succeeded == 1;
+  return report;
 }
 
 Packet Notice::to_packet() const {

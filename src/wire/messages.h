@@ -115,7 +115,8 @@ struct ProgressQuery {
 struct ProgressReport {
   uint64_t group = 0;
   uint64_t sequence = 0;
-  Instant advanced_at;  // On the asker's clock.
+  Instant advanced_at;         // On the asker's clock.
+  bool has_succeeded = false;  // The operation is over here, so nothing more will be sent for it.
 
   Packet to_packet() const;
   static std::optional<ProgressReport> from(const Packet& packet);
