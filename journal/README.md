@@ -54,7 +54,7 @@ and commits, why one won, and what we guessed wrong. If you read three, read the
 
 | | |
 |---|---|
-| [soak](soak.md) | What random faults in simulated time found. |
+| [soak](soak.md) | What random faults in simulated time found, and what it took to make groups misbehave. |
 | [soak-of-files](soak-of-files.md) | Operators who tamper with files, and senders who share a name. One seed in 18 breaks the old code. |
 | [black-box-audit](black-box-audit.md) | What real clients' records showed. |
 | [across-machines](across-machines.md) | Nothing grows from 12 machines to 96. A witness shows whose fault the wrong blame was. |

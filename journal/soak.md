@@ -134,7 +134,56 @@ None of the three is mended. The last looks like 2071302 with a stall allowance,
 760 round trips: the age of evidence is now bounded, but too loosely. A trial that has waited long
 should probably send a fresh round before it convicts. All 16 planted bugs are caught at ee75f28.
 
+## Groups that misbehave
+
+An audit found four defects of groups that 200,000 seeds had missed. The soak's applications always
+behaved, and its checkers excused too much. With both changed, and the code of fcc8199, seeds 1 to 20,000:
+
+| defect | seeds that catch it | the first | by |
+|---|---:|---|---|
+| ranks that come back get a wrong result | 137 | 51, 104 | right answers |
+| they get OK for what never arrived | 413 | 112, 118 | participation |
+| a stream starts again to them | 520 | 16, 41 | resumption |
+| ranks that disagree get OK | 16 | 1762, 2596 | participation |
+| a timeout while advancing, on a slow or shared link | 71 | 65, 133 | patience |
+| the same, under other faults | 62 | 84, 88 | patience |
+| a finished peer is forgotten | 28 | 407, 1754 | completion |
+
+A seed counts once, by its first complaint. Another 905 accused the wrong host, and 75 fit no one row.
+Disagreements were first drawn blindly, and caught the defect in 1 seed. Making the dissenters late and
+deaf gave 2. Only when each side also named a root of its own did it reach 16.
+
+**What is progress?** The first checker counted bytes acknowledged anywhere in the group. But a host that
+waits only for a dead one is right to give up while others still exchange bytes. So it follows unfinished
+streams from the host that timed out. Where nothing is broken, *completion* allows no timeout at all.
+
+**What is a partition?** At first only the time of the faults counted. Seeds 12943 and 14772 then timed out
+on a last path that stayed dark for 80 and 100 round trips after its fault, and 2058 on a daemon that had
+no path set yet. Those times now count. Two more allowances were added after failures: progress on
+another host may be dated 4 round trips early, and a disk's fixed 2 us for a call is at most a round trip.
+
+**Which direction?** Demanding the right one wherever all loops through it are sound fails no seed.
+Demanding it wherever one loop is sound fails 37 of 8,000. That needs other failure detection, so it is
+kept as `--strict-directions`.
+
+With the four defects mended, 363 of 16,000 seeds still failed. A fifth of those were the simulated
+applications' own mistake: one record served all ranks of a host, though a send concerns only one. The rest:
+
+| seed | cause | mend |
+|---|---|---|
+| 10, 144 | A file's sender that was itself cut off blamed its receiver | Its stream tests the echo too; an unanswered offer names both hosts' links |
+| 1402 | A rank that came back to receive waited for a finished peer, and blamed it | A finished peer answers the query, and the rank fails at once |
+| 1667 | A host that could not send still heard others' warnings, and blamed a peer | Only its own echo counts |
+| 3446 | Replayed packets made a dead host seem to be waiting | Only new packets are signs of life |
+| 6406 | A deaf host still sent opens, and so seemed to be waiting | A peer that answers no query is a suspect |
+| 2677, 5802 | Probes took 85% of a link at a tenth of its rate | After a burst the transport may send as many bytes. One packet was not enough |
+| 30827 | Repeated opens queued faster than that link sent them | No repeats while control packets fill the link |
+
+Fourteen of 64,000 are left, and [docs/soak.md](../docs/soak.md#where-the-system-falls-short) lists them.
+Seed 18565 once failed *nothing hangs* too, probably for progress by a replayed acknowledgement that no
+host shows. It stopped when its plan changed, not because that was mended.
+
 ## Planted bugs
 
 `./dev planted` catches all 16. At c7500b4 the latest first catch was at seed 259, and half were caught
-by seed 20. They are kept as replacements of text, and a quick test says when one no longer fits.
+by seed 20. The four added for groups are caught by seed 91. They are kept as replacements of text, and a quick test says when one no longer fits.

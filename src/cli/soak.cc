@@ -25,7 +25,14 @@ struct SoakOptions {
   uint64_t most_failures = 10;
   std::optional<uint64_t> replay;
   bool packets = false;
+  bool strict_directions = false;
 };
+
+soak::Plan plan_for(uint64_t seed, const SoakOptions& options) {
+  soak::Plan plan = soak::draw_plan(seed);
+  plan.one_sound_loop_is_enough = options.strict_directions;
+  return plan;
+}
 
 // Ready beforehand, since a signal handler may format nothing.
 thread_local std::string crash_note;
@@ -55,7 +62,7 @@ class Soak {
       if (failures_ >= options_.most_failures) return;
       const uint64_t seed = options_.first + index;
       crash_note = fmt::format("seed {} broke \"no crash\"\n", seed);
-      const soak::Plan plan = soak::draw_plan(seed);
+      const soak::Plan plan = plan_for(seed, options_);
       note(plan, soak::run_episode(plan));
     }
   }
@@ -103,12 +110,11 @@ class Soak {
   Instant next_report_ = start_ + kReportPeriod;
 };
 
-ExitStatus replay(uint64_t seed, soak::Detail detail) {
+ExitStatus replay(const soak::Plan& plan, soak::Detail detail) {
   const auto print = [](const std::string& text) {
     fmt::print("{}", text);
     std::fflush(stdout);  // The next thing may be a crash.
   };
-  const soak::Plan plan = soak::draw_plan(seed);
   print(soak::describe(plan));
   const soak::Outcome outcome = soak::run_episode(plan, {detail, print});
   fmt::print("{:8.2f} {}\n", ratio(outcome.ended_at, plan.round_trip),
@@ -126,11 +132,13 @@ Action declare(CLI::App& command) {
   command.add_option("--stop-after", options->most_failures, "Stop after so many have failed")
       ->check(CLI::PositiveNumber)
       ->capture_default_str();
+  command.add_flag("--strict-directions", options->strict_directions,
+                   "Demand the right direction of a fault wherever one sound loop can show it");
   CLI::Option* one = command.add_option("--replay", options->replay, "Tell the story of one seed");
   command.add_flag("--packets", options->packets, "With every packet")->needs(one);
   return [options] {
     if (!options->replay) return Soak(*options).run();
-    return replay(*options->replay,
+    return replay(plan_for(*options->replay, *options),
                   options->packets ? soak::Detail::kPackets : soak::Detail::kEvents);
   };
 }

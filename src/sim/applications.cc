@@ -7,6 +7,17 @@
 #include "sim/real_memory.h"
 
 namespace weft::sim {
+namespace {
+
+// The rank whose memory says who takes part: one end of a send, or else the host's first.
+int acting_rank(const Task& task, HostId host) {
+  const Collective& call = task.collective;
+  const Roster& roster = *task.roster;
+  if (call.kind != CollectiveKind::kSend) return roster.ranks_of(roster.member_at(host)).front();
+  return roster.host_of(call.root) == host ? call.root : call.peer;
+}
+
+}  // namespace
 
 void Applications::add(std::shared_ptr<const Task> task) {
   const int slot_bytes = world_.settings.slot_bytes();
@@ -27,10 +38,7 @@ void Applications::add(std::shared_ptr<const Task> task) {
 
 std::shared_ptr<Applications::Member> Applications::join(const Task& task) {
   std::shared_ptr<Member>& member = members_[task.id.group];
-  if (member == nullptr) {
-    member = std::make_shared<Member>(
-        Member{mix(self_, ++members_made_), std::vector<uint64_t>(peer_words(*task.roster))});
-  }
+  if (member == nullptr) member = std::make_shared<Member>(Member{mix(self_, ++members_made_)});
   return member;
 }
 
@@ -62,8 +70,10 @@ void Applications::submit(Running& running, Host& host, Instant now) {
     complete(Completion{task.id, schedule.error()}, now);
     return;
   }
-  const RankRecord rank{task.roster->ranks_of(task.roster->member_at(self_)).front(),
-                        running.member->incarnation, running.member->peers};
+  const int number = acting_rank(task, self_);
+  std::vector<uint64_t>& peers = running.member->peers[number];
+  peers.resize(peer_words(*task.roster));
+  const RankRecord rank{number, mix(running.member->incarnation, number), peers};
   running.deliveries.resize(schedule->outgoing.size());
   running.participants =
       std::move(*make_participants(task.collective, *task.roster, {&rank, 1}, running.deliveries));
@@ -141,6 +151,18 @@ void Applications::lose_memory(Instant now) {
     if (!running.task->durable) end(running, error, now);
   }
   members_.clear();
+}
+
+void Applications::leave(GroupId group) {
+  members_.erase(group);
+}
+
+void Applications::crash(GroupId group, Instant now) {
+  const Error error{ErrorCode::kPeerLost, fmt::format("the ranks on host{} crashed", self_)};
+  for (auto& [id, running] : running_) {
+    if (id.group == group) end(running, error, now);
+  }
+  leave(group);
 }
 
 Instant Applications::give_up(Instant away_since, Instant now) {

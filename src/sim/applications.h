@@ -29,6 +29,10 @@ class Applications {
   void daemon_died();
   void lose_memory(Instant now);
 
+  // A group's ranks exit. They may crash only while the daemon is dead, which so cannot report it.
+  void leave(GroupId group);
+  void crash(GroupId group, Instant now);
+
   // Fails the tasks that have waited their whole timeout for a daemon that has not run since
   // `away_since`. Returns when to look again.
   Instant give_up(Instant away_since, Instant now);
@@ -37,7 +41,7 @@ class Applications {
   // This host's ranks in one group. They live and die together, so one record serves them all.
   struct Member {
     Incarnation incarnation = 0;
-    std::vector<uint64_t> peers;
+    std::map<int, std::vector<uint64_t>> peers;  // What each rank remembers of the others.
     std::map<Incarnation, SequenceSet> succeeded;
   };
 

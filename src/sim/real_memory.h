@@ -20,7 +20,12 @@ class RealMemory final : public TaskMemory {
     std::vector<std::byte> output;
   };
 
-  void fill(std::span<std::byte> bytes, int rank, uint64_t offset) const;
+  using Editions = std::vector<int>;  // Of the input of each member.
+
+  void fill(std::span<std::byte> bytes, int rank, uint64_t offset, const Editions& editions) const;
+  Editions first_editions() const;
+  bool advance(Editions& editions) const;
+  std::optional<std::string> find_flaw(const Editions& editions) const;
 
   const Task& task_;
   HostId host_;

@@ -23,6 +23,7 @@ class SimulatedHost final : public SimulatedNode {
 
   // From one of its own actions.
   void begin(std::shared_ptr<const Task> task);
+  Applications& applications() { return applications_; }
 
   void remember_disk() override { old_disk_ = disk_.snapshot(); }
   void add_counters(Record& record) const override;

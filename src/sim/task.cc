@@ -6,6 +6,12 @@
 
 namespace weft::sim {
 
+bool takes_part(const Task& task, HostId host) {
+  const Collective& call = task.collective;
+  if (call.kind != CollectiveKind::kSend) return task.roster->member_at(host) != Roster::kNoMember;
+  return host == task.roster->host_of(call.root) || host == task.roster->host_of(call.peer);
+}
+
 std::string source_path(const Task& task) {
   return task.name.empty() ? "/" + file_name(task) : fmt::format("/{:x}", task.data_seed);
 }

@@ -22,7 +22,15 @@ struct Task {
   Duration timeout{};
   bool durable = false;  // A file from rank 0 to rank 1.
   std::string name;      // Of that file at its receiver. If empty, it is named after its identity.
+
+  // Ranks that crash may come back with other input. These say which of its inputs this host has,
+  // and how many each member may have had. A right result is made of one input from each member.
+  int edition = 0;
+  std::vector<int> editions;  // By member. Empty if each has one.
 };
+
+// A send involves the hosts of two ranks, and anything else the whole group.
+bool takes_part(const Task& task, HostId host);
 
 // The sequence in a durable task's id says what is wanted of the transfer that its group names.
 inline constexpr uint64_t kSendFile = 0;

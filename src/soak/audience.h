@@ -39,6 +39,9 @@ class Audience final : public sim::Watcher {
   void file_renamed(HostId host, const MemoryDisk::Renaming& renaming, Instant now) override {
     tell(&Watcher::file_renamed, host, renaming, now);
   }
+  void submitted(HostId host, const Request& request, Instant now) override {
+    tell(&Watcher::submitted, host, request, now);
+  }
 
  private:
   template <typename Method, typename... Values>

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "sim/fabric.h"
+#include "soak/partitions.h"
 #include "soak/plan.h"
 
 namespace weft::soak {
@@ -22,6 +23,7 @@ struct Violation {
 struct Scene {
   const Plan& plan;
   sim::Fabric& fabric;
+  Partitions partitions{plan, fabric};
   Instant origin = kNever;  // Of the plan's times. Not known until the fabric is up.
   bool is_finale = false;
   std::optional<Violation> violation;  // The first.
@@ -68,6 +70,8 @@ class Checker : public sim::Watcher {
 };
 
 std::unique_ptr<Checker> check_right_answers(Scene& scene);
+std::unique_ptr<Checker> check_participation(Scene& scene);
+std::unique_ptr<Checker> check_patience(Scene& scene);
 std::unique_ptr<Checker> check_completion(Scene& scene);
 std::unique_ptr<Checker> check_nothing_hangs(Scene& scene);
 std::unique_ptr<Checker> check_files(Scene& scene);

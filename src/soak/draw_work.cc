@@ -33,6 +33,33 @@ class WorkDrawer {
     return {.tasks = {file}};
   }
 
+  Collective draw_collective(const Roster& roster, int packets) {
+    using enum CollectiveKind;
+    const int ranks = roster.ranks();
+    while (true) {
+      Collective collective;
+      collective.kind = one_of(
+          random_, {kAllReduce, kAllReduce, kAllReduce, kAllReduce, kReduceScatter, kAllGather,
+                    kBroadcast, kAllToAll, kBarrier, kSend, kPermutation, kGather});
+      if (collective.kind == kSend && roster.members() > 2) continue;
+      collective.algorithm = static_cast<Algorithm>(random_.below(count_algorithms()));
+      collective.root = between(random_, 0, ranks - 1);
+      collective.peer = between(random_, 0, ranks - 1);
+      const bool is_sum = collective.kind == kAllReduce || collective.kind == kReduceScatter;
+      const bool has_parts = collective.kind == kReduceScatter || collective.kind == kAllGather ||
+                             collective.kind == kAllToAll;
+      collective.element = is_sum ? Element::kFloat32 : Element::kByte;
+      const double share = 1.0 / ranks / (has_parts ? ranks : 1);
+      collective.count = draw_bytes(packets * share) / size_of(collective.element);
+      if (collective.kind == kBarrier) collective.count = 0;
+      if (collective.kind == kSend &&
+          roster.member_of(collective.root) == roster.member_of(collective.peer)) {
+        continue;
+      }
+      if (validate(collective, roster)) return collective;
+    }
+  }
+
  private:
   std::shared_ptr<sim::Task> task(OperationId id, const Collective& collective,
                                   std::shared_ptr<const Roster> roster) {
@@ -67,33 +94,6 @@ class WorkDrawer {
     return edge < 0.3 ? (bytes / slot + 1) * slot : bytes;
   }
 
-  Collective draw_collective(const Roster& roster, int packets) {
-    using enum CollectiveKind;
-    const int ranks = roster.ranks();
-    while (true) {
-      Collective collective;
-      collective.kind = one_of(
-          random_, {kAllReduce, kAllReduce, kAllReduce, kAllReduce, kReduceScatter, kAllGather,
-                    kBroadcast, kAllToAll, kBarrier, kSend, kPermutation, kGather});
-      if (collective.kind == kSend && roster.members() > 2) continue;
-      collective.algorithm = static_cast<Algorithm>(random_.below(count_algorithms()));
-      collective.root = between(random_, 0, ranks - 1);
-      collective.peer = between(random_, 0, ranks - 1);
-      const bool is_sum = collective.kind == kAllReduce || collective.kind == kReduceScatter;
-      const bool has_parts = collective.kind == kReduceScatter || collective.kind == kAllGather ||
-                             collective.kind == kAllToAll;
-      collective.element = is_sum ? Element::kFloat32 : Element::kByte;
-      const double share = 1.0 / ranks / (has_parts ? ranks : 1);
-      collective.count = draw_bytes(packets * share) / size_of(collective.element);
-      if (collective.kind == kBarrier) collective.count = 0;
-      if (collective.kind == kSend &&
-          roster.member_of(collective.root) == roster.member_of(collective.peer)) {
-        continue;
-      }
-      if (validate(collective, roster)) return collective;
-    }
-  }
-
   static int count_algorithms() {
     int count = 0;
     while (!name_of(static_cast<Algorithm>(count)).empty()) ++count;
@@ -105,6 +105,14 @@ class WorkDrawer {
 };
 
 }  // namespace
+
+Session draw_group(const Plan& plan, Random& random, int hosts, int operations, int packets) {
+  return WorkDrawer(plan, random).collectives(hosts, operations, packets);
+}
+
+Collective draw_collective(const Plan& plan, Random& random, const Roster& roster, int packets) {
+  return WorkDrawer(plan, random).draw_collective(roster, packets);
+}
 
 void draw_work(Plan& plan, Random& random) {
   WorkDrawer drawer(plan, random);

@@ -5,9 +5,9 @@
 
 #include "sim/simulation.h"
 #include "soak/audience.h"
-#include "soak/draws.h"
 #include "soak/files/script_runner.h"
 #include "soak/meddler.h"
+#include "soak/session_player.h"
 
 namespace weft::soak {
 namespace {
@@ -25,13 +25,15 @@ class Episode final : private sim::Watcher {
         meddler_(scene_),
         random_(mix(plan.scenario.seed, 2)) {
     if (narration.print) checkers_.push_back(narrate(scene_, narration.detail, narration.print));
-    for (const auto make : {check_right_answers, check_files, check_resumption, check_completion,
-                            check_nothing_hangs, check_reaction, check_blame, check_detection,
-                            check_healing, check_epochs, check_shared_names}) {
+    for (const auto make :
+         {check_right_answers, check_participation, check_files, check_resumption, check_patience,
+          check_completion, check_nothing_hangs, check_reaction, check_blame, check_detection,
+          check_healing, check_epochs, check_shared_names}) {
       checkers_.push_back(make(scene_));
     }
     audience_.add(*this);
     audience_.add(meddler_);
+    audience_.add(scene_.partitions);
     for (const auto& checker : checkers_) audience_.add(*checker);
   }
 
@@ -66,37 +68,23 @@ class Episode final : private sim::Watcher {
 
   // Returns when every host has come to the end of each session, or to its first failure there.
   void play(const std::vector<Session>& sessions, Instant origin) {
+    players_.clear();
     for (const Session& session : sessions) {
-      sessions_[session.tasks.front()->id.group] = &session;
-      for (const HostId host : session.hosts()) {
-        begin(session, 0, host, origin + session.start);
-        if (session.is_file()) break;  // A receiver needs no application.
-      }
+      players_.try_emplace(session.tasks.front()->id.group, scene_, session, random_, checkers_)
+          .first->second.start(origin);
     }
     scripts_.start(origin);
-    run_until([this] { return tasks_open_ == 0 && scripts_.is_done(); });
-  }
-
-  void begin(const Session& session, size_t index, HostId id, Instant earliest) {
-    ++tasks_open_;
-    sim::SimulatedHost& host = scene_.fabric.host(id);
-    const Instant time = std::max(earliest, scene_.fabric.now()) + up_to(random_, session.pause);
-    host.at(time, [this, &host, id, task = session.tasks[index]] {
-      for (const auto& checker : checkers_) checker->task_begun(id, *task, host.now());
-      host.begin(task);
+    run_until([this] {
+      return scripts_.is_done() &&
+             std::ranges::all_of(players_, [](const auto& each) { return each.second.is_done(); });
     });
   }
 
   void note(const sim::Ending& ending) {
     ++(ending.status ? outcome_.tasks_succeeded : outcome_.tasks_failed);
     if (scripts_.claim(ending)) return;
-    --tasks_open_;
     for (const auto& checker : checkers_) checker->task_ended(ending);
-    const Session& session = *sessions_.at(ending.task->id.group);
-    const size_t next = ending.task->id.sequence + 1;
-    if (ending.status && next < session.tasks.size()) {
-      begin(session, next, ending.host, ending.time);
-    }
+    players_.at(ending.task->id.group).task_ended(ending);
   }
 
   // The condition is tested only as often as the checkers look.
@@ -108,6 +96,7 @@ class Episode final : private sim::Watcher {
       while (!scene_.violation && scene_.fabric.now() < next_look) {
         for (const sim::Ending& ending : scene_.fabric.run_window()) note(ending);
       }
+      scene_.partitions.look();
       for (const auto& checker : checkers_) checker->look();
     }
   }
@@ -132,8 +121,7 @@ class Episode final : private sim::Watcher {
   Random random_;
   std::vector<std::unique_ptr<Checker>> checkers_;
   ScriptRunner scripts_{scene_, checkers_};
-  std::map<GroupId, const Session*> sessions_;
-  int tasks_open_ = 0;
+  std::map<GroupId, SessionPlayer> players_;
   Outcome outcome_;
 };
 

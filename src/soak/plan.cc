@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "scenario/units.h"
 #include "sim/simulation.h"
 #include "soak/draws.h"
@@ -26,6 +28,28 @@ const char* kind_of(const Mishap& mishap) {
   return kNames[mishap.kind];
 }
 
+std::string describe_conduct(const Session& session, const Plan& plan) {
+  const sim::Task& first = *session.tasks.front();
+  std::string text;
+  if (session.depth > 1) text += fmt::format("    {} operations at once\n", session.depth);
+  if (session.leaves_early) text += "    ranks leave as soon as they are done\n";
+  if (first.timeout < plan.timeout) {
+    text += fmt::format("    timeout {:.1f}\n", ratio(first.timeout, plan.round_trip));
+  }
+  for (const Comeback& comeback : session.comebacks) {
+    text += fmt::format("    host{} crashes at {:.1f} and is back at {:.1f} with {} input\n",
+                        comeback.host, ratio(comeback.crashes_at, plan.round_trip),
+                        ratio(comeback.returns_at, plan.round_trip),
+                        session.has_new_input ? "new" : "the same");
+  }
+  for (const auto& [host, calls] : session.dissent) {
+    for (const Collective& call : calls) {
+      text += fmt::format("    host{} calls {}\n", host, describe(call, *first.roster));
+    }
+  }
+  return text;
+}
+
 std::string describe(const Session& session, const Plan& plan) {
   std::string text =
       fmt::format("  at {:.1f}, on hosts {}:\n", ratio(session.start, plan.round_trip),
@@ -34,13 +58,25 @@ std::string describe(const Session& session, const Plan& plan) {
     text += fmt::format("    {:x}/{}: {}{}\n", task->id.group, task->id.sequence,
                         task->durable ? "a file, " : "", describe(task->collective, *task->roster));
   }
-  return text;
+  return text + describe_conduct(session, plan);
 }
 
 }  // namespace
 
+const Collective& Session::call_of(HostId host, size_t position) const {
+  const auto calls = dissent.find(host);
+  return calls == dissent.end() ? tasks[position]->collective : calls->second[position];
+}
+
+const Session& Plan::session_of(GroupId group) const {
+  const auto group_of = [](const Session& session) { return session.tasks.front()->id.group; };
+  const auto found = std::ranges::find(storm, group, group_of);
+  return found != storm.end() ? *found : *std::ranges::find(finale, group, group_of);
+}
+
 Plan draw_plan(uint64_t seed) {
   Plan plan = draw_orderly_plan(seed);
+  draw_group_conduct(plan);
   draw_shared_names(plan);
   return plan;
 }
@@ -75,6 +111,8 @@ void draw_fabric(Plan& plan, Random& random) {
   delays.down_notice = spread_up_to(random, 10 * plan.round_trip);
   delays.control_delay = delays.link_delay + spread_up_to(random, 10 * plan.round_trip);
   plan.disks = {spread_up_to(random, 8 * plan.round_trip), settings.link_rate * 4};
+  // Or on the fastest fabrics a few calls to a healthy disk would outlast a timeout.
+  plan.disks.access = std::min(plan.disks.access, plan.round_trip);
 
   plan.storm_ends = between(random, 20, 120) * plan.round_trip;
   plan.has_outage = random.chance(0.12);
@@ -94,6 +132,14 @@ std::vector<std::string> kinds_of_trouble(const Plan& plan) {
     for (const FileScript& script : name.storm) {
       for (const FileStep& step : script) kinds.push_back(kind_of(step));
     }
+  }
+  for (const Session& session : plan.storm) {
+    const Duration timeout = session.tasks.front()->timeout;
+    if (session.depth > 1) kinds.emplace_back("group with operations queued");
+    if (session.leaves_early) kinds.emplace_back("group that leaves early");
+    if (!session.comebacks.empty()) kinds.emplace_back("group with ranks that come back");
+    if (!session.dissent.empty()) kinds.emplace_back("group that disagrees");
+    if (timeout < plan.timeout && !session.is_file()) kinds.emplace_back("group on a slow link");
   }
   return kinds;
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <string>
 #include <vector>
@@ -12,11 +13,29 @@
 
 namespace weft::soak {
 
+// A host's ranks die together with its daemon, and later start again from their first operation,
+// under the group's old id.
+struct Comeback {
+  HostId host = 0;
+  Duration crashes_at{};
+  Duration returns_at{};
+};
+
 // Ranks that form a group and then do some operations, each host at its own pace.
 struct Session {
   Duration start{};
   Duration pause{};  // The longest that a host idles before each operation.
   std::vector<std::shared_ptr<const sim::Task>> tasks;
+
+  int depth = 1;              // How many operations each host keeps in flight.
+  bool leaves_early = false;  // A host's ranks exit as soon as their own part is done.
+  std::vector<Comeback> comebacks;
+  bool has_new_input = false;                         // After each comeback.
+  std::map<HostId, std::vector<Collective>> dissent;  // What some hosts call instead, by task.
+  Duration dissent_lag{};                             // How much later than the others they start.
+
+  // What a host calls for the task at this position in `tasks`.
+  const Collective& call_of(HostId host, size_t position) const;
 
   const std::vector<HostId>& hosts() const { return tasks.front()->roster->hosts(); }
   bool is_file() const { return tasks.front()->durable; }
@@ -56,7 +75,12 @@ struct Plan {
   // A spine that no fault harms, nor any of its links.
   std::optional<SpineId> spared_spine;
 
+  // A verdict must spare the sound direction of a cable if all loops through that direction are
+  // sound. With this it must if even one is, which failure detection does not yet achieve.
+  bool one_sound_loop_is_enough = false;
+
   const Shape& shape() const { return scenario.settings.shape; }
+  const Session& session_of(GroupId group) const;
 };
 
 Plan draw_plan(uint64_t seed);
@@ -72,6 +96,14 @@ void draw_trouble(Plan& plan, Random& random);
 // Adds shared names to some plans, with faults that are aimed at them and may lengthen the storm.
 // It has a random stream of its own, and so leaves the rest of a seed's plan alone.
 void draw_shared_names(Plan& plan);
+
+// Adds to some plans groups that misbehave or are demanding, and faults that are aimed at them.
+// It draws from a stream of its own, so that the other seeds stay what they were without it.
+void draw_group_conduct(Plan& plan);
+
+// A group, and one operation, that move about `packets` in all with each operation.
+Session draw_group(const Plan& plan, Random& random, int hosts, int operations, int packets);
+Collective draw_collective(const Plan& plan, Random& random, const Roster& roster, int packets);
 
 // What each of a plan's faults and mishaps is counted as, such as "kill host, empty disk".
 std::vector<std::string> kinds_of_trouble(const Plan& plan);

@@ -7,7 +7,8 @@ namespace weft::soak {
 namespace {
 
 // Every party learns the outcome within the timeout, counted from the last progress that any host
-// shows for its operation, or from the end of the storm, in which pauses and restarts stop clocks.
+// shows for its operation or one that the group called before it, or from the end of the storm, in
+// which pauses and restarts stop clocks.
 class NothingHangs final : public Checker {
  public:
   explicit NothingHangs(Scene& scene) : Checker("nothing hangs", scene) {}
@@ -27,12 +28,12 @@ class NothingHangs final : public Checker {
     const Instant now = scene_.fabric.now();
     next_look_ = now + plan.timeout / 64;
     for (auto& [key, wait] : waiting_) {
-      Instant& moved_at = moved_at_[key.second];
-      if (has_moved(key.first, wait)) moved_at = now;
+      if (has_moved(key.first, wait)) moved_at_[key.second] = now;
       wait.looked_at = now;
-
+    }
+    for (const auto& [key, wait] : waiting_) {
       // Packets that are on their way may be progress that nobody shows yet.
-      const Instant since = std::max(moved_at, scene_.origin + plan.storm_ends);
+      const Instant since = std::max(last_moved_at(key.second), scene_.origin + plan.storm_ends);
       if (now <= since + wait.task->timeout + 10 * plan.round_trip) continue;
       complain("host{} still waits for {:x}/{}, which last moved at {:.1f}", key.first,
                key.second.group, key.second.sequence, scene_.in_round_trips(since));
@@ -46,6 +47,15 @@ class NothingHangs final : public Checker {
     uint64_t bytes_received = 0;  // By its host, for any operation.
     Instant looked_at{};
   };
+
+  Instant last_moved_at(const OperationId& id) {
+    Instant latest = moved_at_[id];
+    for (const auto& earlier : scene_.plan.session_of(id.group).tasks) {
+      if (earlier->id == id) break;
+      latest = std::max(latest, moved_at_[earlier->id]);
+    }
+    return latest;
+  }
 
   bool has_moved(HostId id, Wait& wait) {
     const auto changes = [](uint64_t& last, uint64_t next) {

@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <climits>
 #include <map>
 #include <tuple>
 
@@ -13,6 +14,13 @@ namespace {
 class Resumption final : public Checker {
  public:
   explicit Resumption(Scene& scene) : Checker("resumption", scene) {}
+
+  // Ranks that come back have sent nothing yet, whatever those before them had.
+  void task_begun(HostId host, const sim::Task& task, Instant) override {
+    if (task.durable) return;
+    acknowledged_.erase(acknowledged_.lower_bound({host, task.id, 0}),
+                        acknowledged_.upper_bound({host, task.id, INT_MAX}));
+  }
 
   void stream_acknowledged(HostId host, const OperationId& operation, int stream, uint64_t offset,
                            Instant) override {

@@ -31,6 +31,22 @@ TEST(Soak, KeepsEveryPromiseOnSeedsThatOnceBrokeOne) {
   }
 }
 
+TEST(Soak, KeepsEveryPromiseOnSeedsWhoseGroupsOnceBrokeOne) {
+  const uint64_t seeds[] = {
+      1402,   // A rank that came back to receive waited for a finished peer, and then blamed it.
+      1667,   // A host that could not send heard others' warnings, and so blamed a peer.
+      6406,   // A deaf host still sent opens, and so passed for one that was only waiting.
+      2677,   // Probes filled a slow link.
+      30827,  // Repeated opens filled a slow link.
+  };
+  for (const uint64_t seed : seeds) {
+    Plan plan = draw_orderly_plan(seed);  // They were found without shared names.
+    draw_group_conduct(plan);
+    const std::optional<Violation> violation = run_episode(plan).violation;
+    EXPECT_FALSE(violation) << "seed " << seed << ": " << violation->what;
+  }
+}
+
 TEST(Soak, ASeedTellsTheSameStoryEveryTime) {
   const auto story = [](uint64_t seed) {
     std::string text;
