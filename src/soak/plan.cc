@@ -119,6 +119,11 @@ void draw_fabric(Plan& plan, Random& random) {
   // As for processes that share cores. Drawn apart, which leaves the rest of a seed's plan alone.
   Random apart(mix(plan.scenario.seed, 3));
   if (apart.chance(0.15)) settings.stall_allowance = between(apart, 5, 40) * plan.round_trip;
+  // Some disks are slower than the link, so that reading and writing hold streams back.
+  if (apart.chance(0.3)) {
+    plan.disks.access = spread_up_to(apart, 2 * plan.round_trip);
+    plan.disks.transfer = settings.link_rate * one_of(apart, {0.5, 1.0, 4.0});
+  }
   plan.timeout = (plan.has_outage ? between(random, 60, 200) : 2000) * plan.round_trip;
 }
 
