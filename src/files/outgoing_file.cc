@@ -149,7 +149,13 @@ bool OutgoingFile::prepare_read(const Range&, uint64_t at, int length) {
 
 Status OutgoingFile::step(Instant now) {
   if (Status stepped = source_step_.advance(now); !stepped) return local_trouble(stepped.error());
-  if (!journal_.is_hashed() && !source_step_.is_pending()) source_ ? hash(now) : open_source(now);
+  if (!journal_.is_hashed() && !source_step_.is_pending()) {
+    if (source_) {
+      hash(now);
+    } else {
+      open_source(now);
+    }
+  }
   if (Status read = buffer_ ? buffer_->advance(now) : Status(); !read) {
     return local_trouble(read.error());
   }

@@ -156,13 +156,13 @@ std::string describe(const Plan& plan) {
   };
   std::string text = fmt::format(
       "{} leaves, {} spines, {} hosts a leaf, {} paths in use, {}, payload {} B, buffer {} B\n"
-      "Times are in round trips of {}: timeout {}, sync {}, control delay {}, stalls {}, calm from "
-      "{}\n",
+      "Times are in round trips of {}: timeout {}, sync {}, disk access {}, control delay {}, "
+      "stalls {}, calm from {}\n",
       plan.shape().leaves, plan.shape().spines, plan.shape().hosts_per_leaf, settings.paths(),
       format_rate(settings.link_rate), settings.payload_bytes, settings.buffer_bytes,
       rounded_seconds(to_seconds(plan.round_trip)), trips(plan.timeout), trips(plan.disks.sync),
-      trips(plan.scenario.delays.control_delay), trips(settings.stall_allowance),
-      trips(plan.calm_from));
+      trips(plan.disks.access), trips(plan.scenario.delays.control_delay),
+      trips(settings.stall_allowance), trips(plan.calm_from));
   text += "Storm:\n";
   for (const Session& session : plan.storm) text += describe(session, plan);
   text += "Finale:\n";
