@@ -31,9 +31,8 @@ bool is_absent(Directory& directory, const std::string& path) {
 // Returns whether the record is in the archive, and so may go after a sync.
 bool retire_record(Directory& directory, TransferKey key, CalendarTime old_before) {
   for (const int slot : {0, 1}) {
-    if (!is_old(directory, DurableValue::file_name(record_path(key), slot), old_before)) {
-      return false;
-    }
+    const std::string path = DurableValue::file_name(record_path(key), slot);
+    if (!is_old(directory, path, old_before)) return false;
   }
   const Result<Recollection> found = recollect(directory, key);
   if (!found) return false;

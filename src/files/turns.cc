@@ -100,8 +100,8 @@ Result<PlaceResult> place_file(Directory& directory, const std::string& from,
   const Result<std::optional<FileFacts>> facts = directory.look_up(from);
   if (!facts) return facts.error();
   if (!*facts || (*facts)->version != checked.version) return PlaceResult::kLost;
-  if (Status renamed = directory.rename(from, received_path(name)); !renamed)
-    return renamed.error();
+  const Status renamed = directory.rename(from, received_path(name));
+  if (!renamed) return renamed.error();
 
   // No system call renames a file by its descriptor, so look at what was renamed. If nothing is
   // there, a consumer has been quick.

@@ -15,8 +15,8 @@ Status write_chunks(File& file, const std::vector<Chunk>& chunks, uint64_t offse
   for (const Chunk& chunk : chunks) {
     const uint64_t skip = offset % kChunkBytes;
     const uint64_t count = std::min(end - offset, kChunkBytes - skip);
-    if (Status written = file.write(offset, {chunk->data() + skip, count}); !written)
-      return written;
+    Status written = file.write(offset, {chunk->data() + skip, count});
+    if (!written) return written;
     offset += count;
   }
   return {};
