@@ -8,12 +8,19 @@ include(cmake/layer.cmake)
 include(cmake/messages.cmake)
 
 # The architecture, from the bottom up. A layer may use only those named before it.
-# Everything up to and including `node` is free of I/O.
-foreach(layer IN ITEMS base topology wire steering transport collective files control node
-                       scenario link sim soak runtime client run cli)
-  if(EXISTS ${PROJECT_SOURCE_DIR}/src/${layer}/CMakeLists.txt)
-    add_subdirectory(src/${layer})
-  endif()
+# The protocol, which does no I/O:
+set(core base topology wire settings health steering transport collective files control node)
+# What makes programs and a library of it:
+set(product io config client_protocol daemon controller client)
+# What stands in for a datacenter, or measures one. Nothing above knows of it:
+set(lab scenario network sim soak testbed)
+
+list(TRANSFORM core PREPEND src/core/)
+list(TRANSFORM product PREPEND src/)
+list(TRANSFORM lab PREPEND lab/)
+# The command `weft` is the one place where the product and the lab meet.
+foreach(folder IN LISTS core product lab ITEMS src/cli)
+  add_subdirectory(${folder})
 endforeach()
 
 add_subdirectory(plugins/nccl)

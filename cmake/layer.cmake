@@ -3,7 +3,7 @@ function(weft_layer name)
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc *.h)
   add_library(weft_${name} STATIC ${sources})
   set_target_properties(weft_${name} PROPERTIES LINKER_LANGUAGE CXX)
-  target_include_directories(weft_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src)
+  target_include_directories(weft_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR})
   target_link_libraries(weft_${name} PUBLIC ${ARGN})
 endfunction()
 

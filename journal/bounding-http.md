@@ -21,7 +21,7 @@ the controller grew to 538 MB. Looking for more of the kind, with Debian's versi
 - **Boost.Beast with Asio's sockets.** A second event loop in the program, and we would still be
   trusting separate limits for headers and bodies to add up to a limit on everything.
 - **Beast's parser alone, on our own event loop.** Chosen. It is headers only, so the program loses a
-  shared library. The price is about 500 lines of ours, in `src/runtime/http/`.
+  shared library. The price is about 500 lines of ours, in `src/io/http/`.
 
 ## The rules
 

@@ -47,7 +47,7 @@ Simulated. From the onset of the slowest of four faults to the last data packet 
 | `sim-odd-shape`, 100 Gb/s | 0.69 ms | 0.70 ms |
 | `sim-slow-fabric`, 10 Gb/s | 4.8 and 5.6 ms | 3.0 and 3.6 ms |
 
-On slow links the time goes to sending the probes, about 4,000 of them. `tests/unit/steering/warden_test.cc`
+On slow links the time goes to sending the probes, about 4,000 of them. `tests/unit/health/prober_test.cc`
 holds the error rates: of 100 single trials, at least 90 convict at 2%, and none at 0.1%, on the wrong
 half of a path, or for a sick host.
 

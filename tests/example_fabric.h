@@ -1,6 +1,6 @@
 #pragma once
 
-#include "steering/settings.h"
+#include "core/settings/settings.h"
 
 namespace weft {
 

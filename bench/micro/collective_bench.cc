@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "collective/collective.h"
+#include "core/collective/collective.h"
 
 namespace weft {
 namespace {

@@ -3,7 +3,7 @@
 #include <openssl/core_names.h>
 #include <openssl/evp.h>
 
-#include "wire/codec.h"
+#include "core/wire/codec.h"
 
 namespace weft {
 namespace {

@@ -5,9 +5,9 @@
 #include <future>
 #include <mutex>
 
-#include "base/random.h"
 #include "client/status.h"
-#include "runtime/clock.h"
+#include "core/base/random.h"
+#include "io/clock.h"
 
 namespace weft::cli {
 namespace {

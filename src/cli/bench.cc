@@ -8,10 +8,10 @@
 #include "cli/allreduce_bench.h"
 #include "cli/command.h"
 #include "cli/fabric_option.h"
-#include "collective/collective.h"
-#include "runtime/descriptor.h"
-#include "scenario/units.h"
-#include "topology/names.h"
+#include "config/units.h"
+#include "core/collective/collective.h"
+#include "core/topology/names.h"
+#include "io/descriptor.h"
 
 namespace weft::cli {
 namespace {

@@ -1,4 +1,4 @@
-#include "runtime/capture/capture.h"
+#include "lab/testbed/nodes/capture/capture.h"
 
 #include <fcntl.h>
 #include <fmt/core.h>
@@ -7,9 +7,9 @@
 
 #include "cli/command.h"
 #include "cli/fabric_option.h"
-#include "runtime/descriptor.h"
-#include "scenario/units.h"
-#include "topology/names.h"
+#include "config/units.h"
+#include "core/topology/names.h"
+#include "io/descriptor.h"
 
 namespace weft::cli {
 namespace {

@@ -3,7 +3,7 @@
 #include <CLI/CLI.hpp>
 #include <functional>
 
-#include "base/result.h"
+#include "core/base/result.h"
 
 namespace weft::cli {
 

@@ -3,7 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/sim_options.h"
-#include "scenario/comparison.h"
+#include "lab/scenario/comparison.h"
 
 namespace weft::cli {
 namespace {

@@ -5,10 +5,10 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/command.h"
-#include "run/run.h"
-#include "runtime/planning.h"
-#include "scenario/result.h"
-#include "scenario/units.h"
+#include "config/units.h"
+#include "lab/scenario/result.h"
+#include "lab/testbed/nodes/planning.h"
+#include "lab/testbed/run.h"
 
 namespace weft::cli {
 namespace {

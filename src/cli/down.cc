@@ -5,8 +5,8 @@
 
 #include "cli/command.h"
 #include "cli/fabric_option.h"
-#include "runtime/clock.h"
-#include "runtime/launcher.h"
+#include "io/clock.h"
+#include "lab/testbed/nodes/launcher.h"
 
 namespace weft::cli {
 namespace {

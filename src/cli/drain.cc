@@ -3,8 +3,8 @@
 #include <memory>
 
 #include "cli/operator_options.h"
-#include "runtime/controller/operator_client.h"
-#include "scenario/units.h"
+#include "config/units.h"
+#include "controller/operator_client.h"
 
 namespace weft::cli {
 namespace {

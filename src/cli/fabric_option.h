@@ -3,7 +3,7 @@
 #include <CLI/CLI.hpp>
 #include <string>
 
-#include "runtime/cluster.h"
+#include "config/cluster.h"
 
 namespace weft::cli {
 

@@ -4,10 +4,10 @@
 
 #include "cli/command.h"
 #include "cli/fabric_option.h"
-#include "run/fleet.h"
-#include "run/share/share.h"
-#include "scenario/units.h"
-#include "topology/names.h"
+#include "config/units.h"
+#include "core/topology/names.h"
+#include "lab/testbed/fleet.h"
+#include "lab/testbed/share/share.h"
 
 namespace weft::cli {
 namespace {

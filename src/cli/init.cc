@@ -5,7 +5,7 @@
 #include "cli/command.h"
 #include "cli/fabric_option.h"
 #include "cli/plan_options.h"
-#include "scenario/units.h"
+#include "config/units.h"
 
 namespace weft::cli {
 namespace {

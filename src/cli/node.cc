@@ -2,7 +2,7 @@
 
 #include "cli/command.h"
 #include "cli/fabric_option.h"
-#include "runtime/node_process.h"
+#include "lab/testbed/nodes/node_process.h"
 
 namespace weft::cli {
 namespace {

@@ -7,7 +7,7 @@
 
 #include "cli/command.h"
 #include "cli/fabric_option.h"
-#include "runtime/controller/api.h"
+#include "controller/api.h"
 
 namespace weft::cli {
 

@@ -3,9 +3,9 @@
 #include <algorithm>
 
 #include "cli/scenario_options.h"
-#include "runtime/planning.h"
-#include "scenario/scenario.h"
-#include "scenario/units.h"
+#include "config/units.h"
+#include "lab/scenario/scenario.h"
+#include "lab/testbed/nodes/planning.h"
 
 namespace weft::cli {
 namespace {

@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "runtime/cluster.h"
+#include "config/cluster.h"
 
 namespace weft::cli {
 

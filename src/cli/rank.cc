@@ -1,8 +1,8 @@
 #include <sys/stat.h>
 
 #include "cli/command.h"
-#include "run/rank/rank_process.h"
-#include "runtime/child_process.h"
+#include "lab/testbed/nodes/child_process.h"
+#include "lab/testbed/rank/rank_process.h"
 
 namespace weft::cli {
 namespace {

@@ -3,7 +3,7 @@
 #include <span>
 #include <string>
 
-#include "scenario/result.h"
+#include "lab/scenario/result.h"
 
 namespace weft::cli {
 

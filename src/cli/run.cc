@@ -1,9 +1,9 @@
-#include "run/run.h"
+#include "lab/testbed/run.h"
 
 #include <fmt/core.h>
 
 #include "cli/scenario_options.h"
-#include "scenario/units.h"
+#include "config/units.h"
 
 namespace weft::cli {
 namespace {

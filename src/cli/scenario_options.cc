@@ -11,7 +11,7 @@
 #include <sstream>
 
 #include "cli/report_page.h"
-#include "scenario/link_load.h"
+#include "lab/scenario/link_load.h"
 
 namespace weft::cli {
 namespace {

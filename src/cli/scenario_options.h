@@ -6,7 +6,7 @@
 #include <string>
 
 #include "cli/command.h"
-#include "scenario/result.h"
+#include "lab/scenario/result.h"
 
 namespace weft::cli {
 

@@ -9,10 +9,10 @@
 #include "cli/command.h"
 #include "cli/fabric_option.h"
 #include "client/status.h"
-#include "files/file_request.h"
-#include "runtime/clock.h"
-#include "scenario/units.h"
-#include "topology/names.h"
+#include "config/units.h"
+#include "core/files/file_request.h"
+#include "core/topology/names.h"
+#include "io/clock.h"
 
 namespace weft::cli {
 namespace {

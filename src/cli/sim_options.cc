@@ -7,7 +7,7 @@
 #include <cstdio>
 #include <thread>
 
-#include "scenario/units.h"
+#include "config/units.h"
 
 namespace weft::cli {
 namespace {

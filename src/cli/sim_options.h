@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "cli/scenario_options.h"
-#include "sim/simulation.h"
+#include "lab/sim/simulation.h"
 
 namespace weft::cli {
 

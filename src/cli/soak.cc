@@ -10,8 +10,8 @@
 #include <vector>
 
 #include "cli/command.h"
-#include "runtime/clock.h"
-#include "soak/episode.h"
+#include "io/clock.h"
+#include "lab/soak/episode.h"
 
 namespace weft::cli {
 namespace {

@@ -4,9 +4,9 @@
 
 #include "cli/command.h"
 #include "cli/fabric_option.h"
-#include "run/share/share.h"
-#include "runtime/child_process.h"
-#include "runtime/supervisor.h"
+#include "lab/testbed/nodes/child_process.h"
+#include "lab/testbed/nodes/supervisor.h"
+#include "lab/testbed/share/share.h"
 
 namespace weft::cli {
 namespace {

@@ -9,11 +9,11 @@
 #include "cli/command.h"
 #include "cli/fabric_option.h"
 #include "cli/plan_options.h"
-#include "run/share/share.h"
-#include "runtime/event_loop.h"
-#include "runtime/launcher.h"
-#include "runtime/supervisor.h"
-#include "scenario/units.h"
+#include "config/units.h"
+#include "io/event_loop.h"
+#include "lab/testbed/nodes/launcher.h"
+#include "lab/testbed/nodes/supervisor.h"
+#include "lab/testbed/share/share.h"
 
 namespace weft::cli {
 namespace {

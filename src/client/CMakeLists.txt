@@ -1,4 +1,4 @@
-weft_layer(client weft_runtime)
+weft_layer(client weft_client_protocol)
 target_include_directories(weft_client PUBLIC ${PROJECT_SOURCE_DIR}/include)
 
 # libweft.so. It takes only what it calls from the layers below, and exports only the C API.

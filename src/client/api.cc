@@ -8,13 +8,13 @@
 #include <bit>
 #include <cstdlib>
 
-#include "base/hash.h"
-#include "base/invalid.h"
-#include "base/random.h"
 #include "client/client.h"
 #include "client/status.h"
-#include "files/file_request.h"
-#include "runtime/clock.h"
+#include "core/base/hash.h"
+#include "core/base/invalid.h"
+#include "core/base/random.h"
+#include "core/files/file_request.h"
+#include "io/clock.h"
 #include "weft/weft.h"
 
 using namespace weft;

@@ -7,7 +7,7 @@
 #include <algorithm>
 #include <bit>
 
-#include "base/rounding.h"
+#include "core/base/rounding.h"
 
 namespace weft::clients {
 namespace {

@@ -6,8 +6,8 @@
 #include <memory>
 #include <optional>
 
-#include "runtime/clients/client_memory.h"
-#include "runtime/descriptor.h"
+#include "client_protocol/client_memory.h"
+#include "io/descriptor.h"
 
 namespace weft::clients {
 

@@ -2,10 +2,10 @@
 
 #include <fmt/core.h>
 
-#include "base/random.h"
-#include "base/ring.h"
-#include "collective/rank_records.h"
-#include "runtime/clock.h"
+#include "core/base/random.h"
+#include "core/base/ring.h"
+#include "core/collective/rank_records.h"
+#include "io/clock.h"
 
 namespace weft::clients {
 namespace {

@@ -7,7 +7,7 @@
 #include <mutex>
 #include <set>
 
-#include "runtime/clients/local_socket.h"
+#include "io/local_socket.h"
 
 namespace weft::clients {
 namespace {

@@ -8,8 +8,8 @@
 #include <optional>
 #include <string>
 
-#include "runtime/clients/protocol.h"
-#include "runtime/descriptor.h"
+#include "client_protocol/protocol.h"
+#include "io/descriptor.h"
 
 namespace weft::clients {
 

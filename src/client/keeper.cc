@@ -7,8 +7,8 @@
 #include <array>
 
 #include "client/client.h"
-#include "runtime/clock.h"
-#include "runtime/thread.h"
+#include "io/clock.h"
+#include "io/thread.h"
 
 namespace weft::clients {
 namespace {

@@ -4,9 +4,9 @@
 #include <optional>
 #include <vector>
 
-#include "base/sequence_set.h"
-#include "collective/roster.h"
-#include "runtime/clients/protocol.h"
+#include "client_protocol/protocol.h"
+#include "core/base/sequence_set.h"
+#include "core/collective/roster.h"
 
 namespace weft::clients {
 

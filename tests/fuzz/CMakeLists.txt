@@ -2,7 +2,7 @@
 # replays seeds/NAME/, which holds examples and every input that once failed.
 add_custom_target(fuzzers)
 add_library(fuzz_support STATIC tiny_fabric.cc)
-target_link_libraries(fuzz_support PUBLIC weft_run)
+target_link_libraries(fuzz_support PUBLIC weft_testbed weft_sim)
 if(WEFT_SANITIZE MATCHES fuzzer)
   target_sources(fuzz_support INTERFACE entry.cc)
   target_link_options(fuzz_support INTERFACE -fsanitize=fuzzer)

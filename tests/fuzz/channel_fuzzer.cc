@@ -2,8 +2,8 @@
 #include <sys/socket.h>
 
 #include "input.h"
-#include "run/channel.h"
-#include "run/messages.pb.h"
+#include "lab/testbed/channel.h"
+#include "lab/testbed/messages.pb.h"
 
 namespace weft {
 

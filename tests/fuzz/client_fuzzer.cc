@@ -4,7 +4,7 @@
 #include <sys/mman.h>
 #include <sys/socket.h>
 
-#include "runtime/clients/session.h"
+#include "daemon/clients/session.h"
 #include "tiny_fabric.h"
 
 namespace weft {

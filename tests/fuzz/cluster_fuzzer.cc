@@ -1,8 +1,8 @@
 // The cluster file. Whatever is accepted must be written in a form that reads back the same.
 #include <netdb.h>
 
+#include "config/cluster_file.h"
 #include "input.h"
-#include "runtime/cluster_file.h"
 
 // The linker sends look-ups here, so that no made-up name ever reaches a name server.
 extern "C" decltype(getaddrinfo) __real_getaddrinfo;

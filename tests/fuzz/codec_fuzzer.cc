@@ -1,10 +1,10 @@
 // Datagrams from somebody without the key: random ones, and genuine ones with changes.
 #include <vector>
 
-#include "base/check.h"
+#include "core/base/check.h"
+#include "core/wire/codec.h"
 #include "input.h"
-#include "runtime/ports/datagram.h"
-#include "wire/codec.h"
+#include "lab/testbed/nodes/ports/datagram.h"
 
 namespace weft {
 namespace {
@@ -21,7 +21,7 @@ Bytes encode(Codec& codec, const Packet& packet, NodeId sender) {
 
 auto signed_fields(const Packet& packet) {
   return std::tie(packet.kind, packet.attempt, packet.wants_ack, packet.source, packet.destination,
-                  packet.spine, packet.length, packet.ticket, packet.offset);
+                  packet.spine, packet.length, packet.stream_id, packet.offset);
 }
 
 }  // namespace

@@ -4,7 +4,7 @@
 #include <iterator>
 #include <vector>
 
-#include "base/random.h"
+#include "core/base/random.h"
 #include "input.h"
 
 int main(int argc, char** argv) {

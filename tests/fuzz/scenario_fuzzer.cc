@@ -1,7 +1,7 @@
 // Scenario files, and what is worked out from those that are accepted.
-#include "base/check.h"
+#include "core/base/check.h"
 #include "input.h"
-#include "scenario/ideal.h"
+#include "lab/scenario/ideal.h"
 
 namespace weft {
 

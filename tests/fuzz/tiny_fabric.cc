@@ -2,8 +2,8 @@
 
 #include <fmt/core.h>
 
-#include "collective/rank_records.h"
-#include "files/file_service.h"
+#include "core/collective/rank_records.h"
+#include "core/files/file_service.h"
 
 namespace weft {
 namespace {

@@ -5,12 +5,12 @@
 #include <optional>
 #include <vector>
 
-#include "base/memory_disk.h"
-#include "collective/memory_storage.h"
+#include "core/collective/memory_storage.h"
+#include "core/node/controller.h"
+#include "core/node/host.h"
 #include "input.h"
-#include "node/controller.h"
-#include "node/host.h"
-#include "node/switch.h"
+#include "lab/network/switch.h"
+#include "lab/sim/memory_disk.h"
 
 namespace weft {
 

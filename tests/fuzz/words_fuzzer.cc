@@ -1,9 +1,9 @@
 // Quantities, names and keys as people type them. Whatever is read must read back the same.
-#include "base/check.h"
+#include "config/units.h"
+#include "core/base/check.h"
+#include "core/topology/names.h"
+#include "core/wire/fabric_key.h"
 #include "input.h"
-#include "scenario/units.h"
-#include "topology/names.h"
-#include "wire/fabric_key.h"
 
 namespace weft {
 

@@ -6,10 +6,16 @@ from pathlib import Path
 import pytest
 
 ROOT = Path(__file__).resolve().parents[2]
-LAYERS = re.search(r"foreach\(layer IN ITEMS([^)]*)\)",
-                   (ROOT / "CMakeLists.txt").read_text())[1].split()
-PURE_LAYERS = LAYERS[:LAYERS.index("node") + 1]
-STRANGERS = {("runtime", "sim")}
+
+
+def listed(name, parent):
+    names = re.search(rf"set\({name} ([^)]*)\)", (ROOT / "CMakeLists.txt").read_text())[1].split()
+    return [f"{parent}/{each}" for each in names]
+
+
+PURE_LAYERS = listed("core", "src/core")
+LAYERS = [*PURE_LAYERS, *listed("product", "src"), *listed("lab", "lab"), "src/cli"]
+STRANGERS = {("lab/testbed", "lab/sim")}
 
 # The C functions that a pure layer may call. Listing what is allowed leaves no system call to be
 # forgotten.
@@ -28,10 +34,10 @@ LAST_WORDS = "check.cc.o"
 
 
 def includes(layer):
-    for path in (ROOT / "src" / layer).rglob("*"):
+    for path in (ROOT / layer).rglob("*"):
         if path.suffix in (".cc", ".h"):
-            for used in re.findall(r'^#include "(\w+)/', path.read_text(), re.MULTILINE):
-                yield path.relative_to(ROOT), used
+            for used in re.findall(r'^#include "((?:core/|lab/)?\w+)/', path.read_text(), re.MULTILINE):
+                yield path.relative_to(ROOT), used if used.startswith("lab/") else f"src/{used}"
 
 
 def outside_calls(library):
@@ -45,11 +51,13 @@ def outside_calls(library):
 
 
 def library_of(layer, program):
-    return program.parent / "src" / layer / f"libweft_{layer}.a"
+    return program.parent / layer / f"libweft_{Path(layer).name}.a"
 
 
 def test_every_folder_is_a_layer():
-    assert {path.name for path in (ROOT / "src").iterdir() if path.is_dir()} <= set(LAYERS)
+    folders = {str(path.relative_to(ROOT)) for parent in ("src", "src/core", "lab")
+               for path in (ROOT / parent).iterdir() if path.is_dir()}
+    assert folders - {"src/core"} == set(LAYERS)
 
 
 @pytest.mark.parametrize("layer", LAYERS)
@@ -66,13 +74,13 @@ def test_the_protocol_does_no_input_or_output(layer, program):
 
 
 def test_the_check_notices_input_and_output(program):
-    assert any("socket" == symbol for _, symbol in outside_calls(library_of("runtime", program)))
+    assert any("socket" == symbol for _, symbol in outside_calls(library_of("src/io", program)))
 
 
 def test_no_two_types_share_a_name():
     """The linker would quietly merge their destructors, and their vectors."""
     files_of = {}
-    for path in [*ROOT.glob("src/**/*.h"), *ROOT.glob("src/**/*.cc")]:
+    for path in (path for top in ("src", "lab") for kind in ("h", "cc") for path in ROOT.glob(f"{top}/**/*.{kind}")):
         text = re.sub(r"(?ms)^namespace \{.*?^\}  // namespace$", "", path.read_text())
         namespace = re.search(r"(?m)^namespace ([\w:]+) \{|\Z", text)[1]
         for name in re.findall(r"(?m)^(?:struct|class|enum class) (\w+)(?: [^;\n]*)? \{", text):

@@ -15,5 +15,5 @@ def test_every_bug_has_its_place():
 
 def test_every_checker_has_a_bug_to_catch():
     promises = {re.search(r'Checker\("([^"]+)"', checker.read_text())[1]
-                for checker in (ROOT / "src/soak/checkers").glob("*.cc")}
+                for checker in (ROOT / "lab/soak/checkers").glob("*.cc")}
     assert promises == {bug["breaks"] for bug in BUGS.values()}

@@ -1,4 +1,4 @@
-"""What a client and its daemon say (src/runtime/clients/protocol.h), for playing either badly."""
+"""What a client and its daemon say (src/client_protocol/protocol.h), for playing either badly."""
 import fcntl
 import mmap
 import os

@@ -27,7 +27,7 @@ class Weft(Packet):
     fields_desc = [
         ByteField("format", 1), ByteField("trimmed", 0), StrFixedLenField("stamps", bytes(6), 6),
         ByteField("kind", DATA), ByteField("attempt", 0), ShortField("destination", 0),
-        ShortField("spine", 0), ShortField("length", 0), XLongField("ticket", 0),
+        ShortField("spine", 0), ShortField("length", 0), XLongField("stream_id", 0),
         XLongField("offset", 0), StrFixedLenField("tag", bytes(8), 8)]
 
 
@@ -65,9 +65,9 @@ def tags(key, packet, payload):
     return struct.pack("!Q", header_tag), struct.pack("!Q", payload_tag)
 
 
-def data_packet(key, source, route, ticket, hop_limit=8, payload=b"intruder"):
+def data_packet(key, source, route, stream_id, hop_limit=8, payload=b"intruder"):
     packet = IPv6(src=address(source), dst=address(*route), hlim=hop_limit) / Weft(
-        destination=segment(route[-1]), length=len(payload), ticket=ticket)
+        destination=segment(route[-1]), length=len(payload), stream_id=stream_id)
     packet[Weft].tag, payload_tag = tags(key, packet, payload)
     return bytes(packet / (payload_tag + payload))
 

@@ -15,7 +15,7 @@ from packets import Weft, capture, data_packet, datagram, is_data
 pytestmark = pytest.mark.sanitized
 
 ROUTE = ["leaf0", "spine0", "leaf1", "host3"]
-GENUINE, FORGED = 0x600d_600d_600d_600d, 0xbad0_bad0_bad0_bad0  # Tickets, to know them by.
+GENUINE, FORGED = 0x600d_600d_600d_600d, 0xbad0_bad0_bad0_bad0  # Stream ids, to know them by.
 
 
 class Intruder:
@@ -47,9 +47,9 @@ class Intruder:
         wait_for(has_arrived, "a genuine packet to cross the fabric")
 
 
-def links_that_carried(packets, ticket):
+def links_that_carried(packets, stream_id):
     return {packet.sniffed_on for packet in packets
-            if Weft in packet and packet[Weft].ticket == ticket}
+            if Weft in packet and packet[Weft].stream_id == stream_id}
 
 
 def attack(intruder, tmp_path, act):

@@ -7,8 +7,8 @@ sources dev .ci/run tools/install-packages '*.sh' | xargs shellcheck --external-
 # clang-tidy needs the generated headers. It takes seconds a file, so a small machine checks only
 # the protocol.
 build_in build all
-folders=(src)
-((CORES >= 8)) || folders=(src/{wire,steering,transport,node})
+folders=(src lab)
+((CORES >= 8)) || folders=(src/core/{wire,health,steering,transport,node})
 sources "${@:-${folders[@]}}" | grep '\.cc$' |
   xargs --max-args=1 --max-procs="$(build_jobs)" clang-tidy -p build --quiet 2>&1 |
   sed '/ warnings\? generated\.$/d'

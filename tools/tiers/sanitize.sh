@@ -10,7 +10,7 @@ export TSAN_OPTIONS=log_path=$reports/tsan
 
 # Only the drivers and the client library have threads.
 declare -A sanitizers=([address]="address,undefined" [thread]=thread)
-declare -A unit_filter=([address]=. [thread]='^(runtime|client)\.|[Tt]hread')
+declare -A unit_filter=([address]=. [thread]='^(io|testbed|client)\.|[Tt]hread')
 
 status=0
 (($# > 0)) || set -- address thread

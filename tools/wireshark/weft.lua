@@ -29,7 +29,7 @@ declare(ProtoField.uint8, "kind", "Kind", base.DEC, KINDS, 0x7f)
 declare(ProtoField.uint8, "attempt", "Attempt")
 declare(ProtoField.uint16, "spine", "Spine")
 declare(ProtoField.uint16, "length", "Length")
-declare(ProtoField.uint64, "ticket", "Ticket", base.HEX)
+declare(ProtoField.uint64, "stream_id", "Stream id", base.HEX)
 declare(ProtoField.uint64, "offset", "Offset")
 declare(ProtoField.uint64, "header_tag", "Header tag", base.HEX)
 declare(ProtoField.uint64, "payload_tag", "Payload tag", base.HEX)
@@ -38,7 +38,7 @@ declare(ProtoField.uint64, "group", "Group", base.HEX)
 declare(ProtoField.uint64, "open.sequence", "Sequence")
 declare(ProtoField.uint16, "open.lane", "Lane")
 declare(ProtoField.uint8, "ack.standing", "Standing", base.DEC, STANDINGS, 0x0f)
-declare(ProtoField.uint64, "ack.ticket", "Receiver's ticket", base.HEX)
+declare(ProtoField.uint64, "ack.stream_id", "Receiver's stream id", base.HEX)
 declare(ProtoField.uint8, "abort.code", "Error code")
 declare(ProtoField.string, "abort.message", "Error")
 weft.fields = fields
@@ -46,7 +46,7 @@ weft.fields = fields
 -- The leading fields of each kind's body, and their sizes. A size of -1 takes the rest.
 local BODIES = {
   open = { { "group", 8 }, { "open.sequence", 8 }, { "open.lane", 2 } },
-  ack = { { "ack.standing", 1 }, { "ack.ticket", 8 } },
+  ack = { { "ack.standing", 1 }, { "ack.stream_id", 8 } },
   abort = { { "group", 8 }, { "abort.code", 1 }, { "abort.message", -1 } },
 }
 
@@ -105,7 +105,7 @@ function weft.dissector(bytes, packet, root)
   tree:add(fields.attempt, bytes(9, 1))
   if bytes(12, 2):uint() ~= NO_SPINE then tree:add(fields.spine, bytes(12, 2)) end
   tree:add(fields.length, bytes(14, 2))
-  tree:add(fields.ticket, bytes(16, 8))
+  tree:add(fields.stream_id, bytes(16, 8))
   tree:add(fields.offset, bytes(24, 8))
   tree:add(fields.header_tag, bytes(32, 8))
   if bytes:len() >= HEADER_BYTES + TAG_BYTES then

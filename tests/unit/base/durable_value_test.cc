@@ -1,8 +1,8 @@
-#include "base/durable_value.h"
+#include "core/base/durable_value.h"
 
 #include <gtest/gtest.h>
 
-#include "base/memory_disk.h"
+#include "lab/sim/memory_disk.h"
 
 namespace weft {
 namespace {

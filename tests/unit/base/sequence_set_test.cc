@@ -1,10 +1,10 @@
-#include "base/sequence_set.h"
+#include "core/base/sequence_set.h"
 
 #include <gtest/gtest.h>
 
 #include <set>
 
-#include "base/random.h"
+#include "core/base/random.h"
 
 namespace weft {
 namespace {

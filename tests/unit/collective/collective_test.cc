@@ -1,4 +1,4 @@
-#include "collective/collective.h"
+#include "core/collective/collective.h"
 
 #include <gmock/gmock.h>
 
@@ -83,8 +83,8 @@ std::vector<Bytes> expected_outputs(const Collective& collective,
 
 // Small slots and a range of latencies bring every pattern and threshold within reach of tensors
 // of a few hundred elements.
-struct Trial {
-  Trial(CollectiveKind kind, Algorithm algorithm, uint64_t seed) : random(seed) {
+struct ProbeRun {
+  ProbeRun(CollectiveKind kind, Algorithm algorithm, uint64_t seed) : random(seed) {
     const auto from_one_to = [&](int most) { return 1 + static_cast<int>(random.below(most)); };
     settings = {.shape = {from_one_to(5), 2, from_one_to(7)},
                 .link_rate = Rate::from_bits_per_second(1e6 * (1 << random.below(9))),
@@ -133,7 +133,7 @@ class EveryCollective : public testing::TestWithParam<Variant> {};
 
 TEST_P(EveryCollective, IsRightInAnyOrderAndThroughCrashes) {
   for (uint64_t seed = 0; seed < 400; ++seed) {
-    Trial trial(GetParam().first, GetParam().second, seed);
+    ProbeRun trial(GetParam().first, GetParam().second, seed);
     const Roster roster = roster_of(trial.hosts, trial.settings);
     SCOPED_TRACE(describe(trial.collective, roster) + ", seed " + std::to_string(seed));
     const std::vector<Bytes> inputs = random_inputs(trial.collective, roster, trial.random);
@@ -161,7 +161,7 @@ class EveryAllReduce : public testing::TestWithParam<Variant> {};
 // Random bits include NaNs, whose payloads give away even the order of two operands.
 TEST_P(EveryAllReduce, GivesEqualBitsOnEveryRankAndRun) {
   for (uint64_t seed = 0; seed < 100; ++seed) {
-    Trial trial(kAllReduce, GetParam().second, seed);
+    ProbeRun trial(kAllReduce, GetParam().second, seed);
     trial.collective.element = static_cast<Element>(seed % 7);
     trial.collective.reduction = static_cast<Reduction>(seed % 5);
     const Roster roster = roster_of(trial.hosts, trial.settings);

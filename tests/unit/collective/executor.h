@@ -6,8 +6,8 @@
 #include <string>
 #include <vector>
 
-#include "base/random.h"
-#include "collective/memory_storage.h"
+#include "core/base/random.h"
+#include "core/collective/memory_storage.h"
 
 namespace weft {
 

@@ -1,4 +1,4 @@
-#include "collective/reduction.h"
+#include "core/collective/reduction.h"
 
 #include <gtest/gtest.h>
 
@@ -7,7 +7,7 @@
 #include <limits>
 #include <vector>
 
-#include "collective/short_floats.h"
+#include "core/collective/short_floats.h"
 
 namespace weft {
 namespace {

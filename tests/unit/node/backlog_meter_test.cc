@@ -1,4 +1,4 @@
-#include "node/backlog_meter.h"
+#include "core/node/backlog_meter.h"
 
 #include <gtest/gtest.h>
 

@@ -1,9 +1,9 @@
-#include "node/controller.h"
+#include "core/node/controller.h"
 
 #include <fmt/core.h>
 #include <gmock/gmock.h>
 
-#include "control/encoding.h"
+#include "core/control/encoding.h"
 #include "unit/node/management_network.h"
 
 namespace weft {

@@ -1,4 +1,4 @@
-#include "control/diagnosis.h"
+#include "core/control/diagnosis.h"
 
 #include <gmock/gmock.h>
 

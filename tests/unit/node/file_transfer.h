@@ -5,8 +5,8 @@
 #include <array>
 #include <functional>
 
-#include "base/memory_disk.h"
-#include "node/host.h"
+#include "core/node/host.h"
+#include "lab/sim/memory_disk.h"
 
 namespace weft {
 

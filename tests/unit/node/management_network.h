@@ -5,10 +5,10 @@
 #include <memory>
 #include <set>
 
-#include "base/random.h"
-#include "control/follower.h"
-#include "control/tenure.h"
-#include "node/controller.h"
+#include "core/base/random.h"
+#include "core/control/follower.h"
+#include "core/control/tenure.h"
+#include "core/node/controller.h"
 
 namespace weft {
 

@@ -4,7 +4,7 @@
 
 #include <string>
 
-#include "scenario/scenario.h"
+#include "lab/scenario/scenario.h"
 
 namespace weft {
 

@@ -1,13 +1,13 @@
-#include "scenario/result.h"
+#include "lab/scenario/result.h"
 
 #include <gmock/gmock.h>
 
 #include <cmath>
 #include <nlohmann/json.hpp>
 
-#include "scenario/blame.h"
-#include "scenario/ideal.h"
-#include "scenario/resend_meter.h"
+#include "lab/scenario/blame.h"
+#include "lab/scenario/ideal.h"
+#include "lab/scenario/resend_meter.h"
 #include "unit/scenario/examples.h"
 
 namespace weft {

@@ -4,8 +4,8 @@
 #include <fstream>
 #include <sstream>
 
-#include "scenario/units.h"
-#include "topology/names.h"
+#include "config/units.h"
+#include "core/topology/names.h"
 #include "unit/scenario/examples.h"
 
 namespace weft {

@@ -1,4 +1,4 @@
-#include "scenario/workload.h"
+#include "lab/scenario/workload.h"
 
 #include <gmock/gmock.h>
 

@@ -1,8 +1,8 @@
-#include "sim/checking_storage.h"
+#include "lab/sim/checking_storage.h"
 
 #include <gmock/gmock.h>
 
-#include "base/random.h"
+#include "core/base/random.h"
 
 namespace weft::sim {
 namespace {

@@ -1,6 +1,6 @@
 // The control plane with real hosts and switches around it.
 
-#include "control/diagnosis.h"
+#include "core/control/diagnosis.h"
 #include "unit/sim/simulate.h"
 
 namespace weft::sim {

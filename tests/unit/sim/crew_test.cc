@@ -1,4 +1,4 @@
-#include "sim/crew.h"
+#include "lab/sim/crew.h"
 
 #include <gmock/gmock.h>
 

@@ -6,8 +6,8 @@
 #include <nlohmann/json.hpp>
 #include <string>
 
-#include "scenario/result.h"
-#include "sim/simulation.h"
+#include "lab/scenario/result.h"
+#include "lab/sim/simulation.h"
 
 namespace weft::sim {
 

@@ -1,4 +1,4 @@
-#include "soak/episode.h"
+#include "lab/soak/episode.h"
 
 #include <gtest/gtest.h>
 
@@ -21,9 +21,9 @@ TEST(Soak, KeepsEveryPromiseOnSeedsThatOnceBrokeOne) {
   const uint64_t seeds[] = {
       2026344,  // Every trial of a blackhole overloaded the slow direction of its cable.
       2071302,  // Late probes kept a trial open until long after its spine had come back.
-      3003943,  // Every appeal overloaded a slow cable, which so stayed out for ever.
+      3003943,  // Every probation overloaded a slow cable, which so stayed out for ever.
       3093964,  // Opens and their answers filled an uplink, and kept all data out of it.
-      18807,    // Appeals that crawled after a mere pause brought links back too late.
+      18807,    // Probations that crawled after a mere pause brought links back too late.
   };
   for (const uint64_t seed : seeds) {
     const std::optional<Violation> violation = run_episode(draw_orderly_plan(seed)).violation;

@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "soak/episode.h"
+#include "lab/soak/episode.h"
 
 namespace weft::soak {
 namespace {

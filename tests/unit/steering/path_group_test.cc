@@ -1,4 +1,4 @@
-#include "steering/path_group.h"
+#include "core/steering/path_group.h"
 
 #include <gmock/gmock.h>
 

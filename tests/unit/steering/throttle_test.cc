@@ -1,4 +1,4 @@
-#include "steering/throttle.h"
+#include "core/steering/throttle.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "topology/path_set.h"
+#include "core/topology/path_set.h"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "topology/shape.h"
+#include "core/topology/shape.h"
 
 #include <gtest/gtest.h>
 

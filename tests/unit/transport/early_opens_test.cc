@@ -1,8 +1,8 @@
-#include "transport/early_opens.h"
+#include "core/transport/early_opens.h"
 
 #include <gtest/gtest.h>
 
-#include "wire/messages.h"
+#include "core/wire/messages.h"
 
 namespace weft {
 namespace {

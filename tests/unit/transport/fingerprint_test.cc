@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "transport/sender.h"
+#include "core/transport/sender.h"
 
 namespace weft {
 namespace {

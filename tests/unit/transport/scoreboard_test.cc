@@ -1,4 +1,4 @@
-#include "transport/scoreboard.h"
+#include "core/transport/scoreboard.h"
 
 #include <gmock/gmock.h>
 
@@ -52,7 +52,7 @@ TEST_F(Sent, APacketOvertakenOnItsOwnPathIsLost) {
   EXPECT_EQ(board_.next_repeat(), 1U);
 }
 
-TEST_F(Sent, ATrimmedHeaderIsRepeatedAndAccusesNothing) {
+TEST_F(Sent, ATrimmedHeaderIsRepeatedAndBlamesNothing) {
   EXPECT_THAT(acknowledge({17}, /*trimmed=*/true), IsEmpty());
   EXPECT_EQ(board_.next_repeat(), 17U);
   EXPECT_EQ(board_.record_send(17, 2, Instant(30us)), 1);

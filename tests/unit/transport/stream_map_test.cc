@@ -1,4 +1,4 @@
-#include "transport/stream_map.h"
+#include "core/transport/stream_map.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "transport/success_log.h"
+#include "core/transport/success_log.h"
 
 #include <gmock/gmock.h>
 

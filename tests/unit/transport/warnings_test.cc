@@ -1,4 +1,4 @@
-#include "transport/warnings.h"
+#include "core/transport/warnings.h"
 
 #include <gtest/gtest.h>
 

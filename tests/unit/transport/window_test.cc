@@ -1,4 +1,4 @@
-#include "transport/window.h"
+#include "core/transport/window.h"
 
 #include <gtest/gtest.h>
 

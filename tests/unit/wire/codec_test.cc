@@ -1,10 +1,10 @@
-#include "wire/codec.h"
+#include "core/wire/codec.h"
 
 #include <gtest/gtest.h>
 
 #include <algorithm>
 
-#include "base/random.h"
+#include "core/base/random.h"
 
 namespace weft {
 namespace {
@@ -32,7 +32,7 @@ Packet data_packet(uint16_t length) {
   packet.destination = kReceiver;
   packet.spine = 7;
   packet.length = length;
-  packet.ticket = 0x0123456789abcdef;
+  packet.stream_id = 0x0123456789abcdef;
   packet.offset = uint64_t{5} << 40;
   packet.payload = Payload::copy_of(random_bytes(length, 1));
   return packet;
@@ -66,7 +66,7 @@ TEST_F(CodecTest, KeepsEveryField) {
     const auto fields = [](const Packet& packet) {
       return std::tie(packet.segments, packet.stamps, packet.hop_limit, packet.trimmed, packet.kind,
                       packet.attempt, packet.wants_ack, packet.source, packet.destination,
-                      packet.spine, packet.length, packet.ticket, packet.offset);
+                      packet.spine, packet.length, packet.stream_id, packet.offset);
     };
     EXPECT_TRUE(fields(decoded_) == fields(sent));
     EXPECT_TRUE(std::ranges::equal(decoded_.body(), sent.body()));
@@ -129,22 +129,22 @@ TEST_F(CodecTest, APayloadCannotMoveUnderAnotherHeader) {
   EXPECT_EQ(decode(spliced), Decoded::kBadPayloadTag);
 }
 
-// An eavesdropper sees two equal header tags after about 2^32 packets. These two tickets were found
-// by such a search, so a change to the header's tag needs a new pair.
+// An eavesdropper sees two equal header tags after about 2^32 packets. These two stream ids were
+// found by such a search, so a change to the header's tag needs a new pair.
 TEST_F(CodecTest, APayloadCannotMoveUnderAHeaderWithTheSameTag) {
   FabricKey key;
   for (size_t index = 0; index < key.bytes.size(); ++index) {
     key.bytes[index] = static_cast<std::byte>(index * 7 + 1);
   }
   codec_ = Codec(key);
-  const auto packet_with = [this](uint64_t ticket) {
+  const auto packet_with = [this](uint64_t stream_id) {
     Packet packet;
     packet.source = NodeId::host(0);
     packet.destination = NodeId::host(7);
     packet.spine = 1;
     packet.length = 4096;
-    packet.ticket = ticket;
-    packet.payload = Payload::copy_of(random_bytes(packet.length, ticket));
+    packet.stream_id = stream_id;
+    packet.payload = Payload::copy_of(random_bytes(packet.length, stream_id));
     return encode(packet, packet.source);
   };
   const Bytes first = packet_with(0x7cdc8cfc9cf0ab09);

@@ -1,4 +1,4 @@
-#include "wire/messages.h"
+#include "core/wire/messages.h"
 
 #include <gtest/gtest.h>
 
@@ -16,7 +16,7 @@ TEST(Stamp, KeepsThreeDigitsFromNanosecondsToMinutesOfEitherSign) {
 Ack sample_ack(std::span<const Receipt> receipts) {
   static constexpr std::byte kBitmap[] = {std::byte{0x80}, std::byte{0x03}};
   constexpr uint64_t kBeyond32Bits = uint64_t{1} << 40;
-  return {.ticket = 0xfeed,
+  return {.stream_id = 0xfeed,
           .serial = 3,
           .contenders = 2047,
           .saved = kBeyond32Bits - 5,

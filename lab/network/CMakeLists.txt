@@ -1,0 +1,1 @@
+weft_layer(network weft_scenario weft_node)

@@ -1,0 +1,74 @@
+#include "lab/network/shaped_link.h"
+
+namespace weft {
+
+void flip_bit(std::span<std::byte> frame, int bit) {
+  frame[bit / 8 % frame.size()] ^= std::byte{0x80} >> (bit % 8);
+}
+
+bool ShapedLink::harms(const InjectedFault& injected, const Packet& packet, Instant start) {
+  if (!injected.is_active(start)) return false;
+  switch (injected.fault.kind) {
+    case FaultKind::kDown:
+    case FaultKind::kFlap:
+      return injected.is_dark(start);
+    case FaultKind::kBlackhole:
+      return packet.source.is_host();
+    case FaultKind::kLoss:
+    case FaultKind::kCorrupt:
+    case FaultKind::kDuplicate:
+    case FaultKind::kReorder:
+      return random_.chance(injected.fault.share);
+    default:
+      return true;
+  }
+}
+
+Passage ShapedLink::send_through_faults(const Packet& packet, Instant start) {
+  Passage passage;
+  double share_of_rate = 1;
+  Duration held_back{};
+  bool lost = false;
+  for (const InjectedFault& injected : faults_) {
+    if (!harms(injected, packet, start)) continue;
+    ++packets_hit_[injected.id];
+    switch (injected.fault.kind) {
+      case FaultKind::kCorrupt:
+        passage.flipped_bit = static_cast<int>(random_.below(8 * packet.size()));
+        break;
+      case FaultKind::kDuplicate:
+        passage.copies = 2;
+        break;
+      case FaultKind::kReorder:
+        held_back += injected.fault.delay;
+        break;
+      case FaultKind::kDegrade:
+        share_of_rate *= injected.fault.share;
+        break;
+      case FaultKind::kKill:
+      case FaultKind::kPause:
+        break;  // The link itself is sound: it is the switch at its end that takes nothing.
+      default:
+        lost = true;
+    }
+  }
+  free_at_ = start + (rate_ * share_of_rate).time_for(packet.link_bytes());
+  passage.arrival = free_at_ + held_back;
+  if (lost) passage.copies = 0;
+  return passage;
+}
+
+double ShapedLink::capacity_between(Instant from, Instant to) const {
+  double capacity = 1;
+  for (const InjectedFault& injected : faults_) {
+    const Duration overlap = std::min(to, injected.until) - std::max(from, injected.at);
+    if (overlap <= 0s) continue;
+    if (injected.fault.fails_links()) return 0;
+    if (injected.fault.kind == FaultKind::kDegrade) {
+      capacity *= 1 - (1 - injected.fault.share) * ratio(overlap, to - from);
+    }
+  }
+  return capacity;
+}
+
+}  // namespace weft

@@ -1,0 +1,77 @@
+#include "lab/scenario/blame.h"
+
+#include <algorithm>
+#include <map>
+#include <set>
+
+namespace weft {
+namespace {
+
+// After this, a verdict on one of `directions` is another fault's doing.
+Duration next_failure(const Scenario& scenario, const Fault& fault,
+                      const std::set<Link>& directions) {
+  Duration next = kForever;
+  for (const Fault& other : scenario.faults) {
+    if (other.at < fault.until || !other.fails_links()) continue;
+    for (Link link : other.directions(scenario.settings.shape)) {
+      if (directions.contains(link)) next = std::min(next, other.at);
+    }
+  }
+  return next;
+}
+
+bool is_cut_off(const Shape& shape, NodeId node, const std::set<Link>& failed) {
+  for (Port port = 0; port < shape.ports(node); ++port) {
+    const Link link = shape.link_from(node, port);
+    if (link.touches_host()) continue;
+    if (!failed.contains(link) && !failed.contains(link.reversed())) return false;
+  }
+  return true;
+}
+
+}  // namespace
+
+std::optional<Duration> detection_time(const Scenario& scenario, const Fault& fault,
+                                       const std::vector<Verdict>& verdicts) {
+  const std::vector<Link> listed = fault.directions(scenario.settings.shape);
+  const std::set<Link> directions(listed.begin(), listed.end());
+  const Duration end = next_failure(scenario, fault, directions);
+  std::map<Link, LinkState> held_before;
+  std::optional<Duration> first;
+  for (const auto& [state, time] : verdicts) {
+    if (!directions.contains(state.link) || time >= end) continue;
+    if (time < fault.at) {
+      const auto [held, is_new] = held_before.emplace(state.link, state);
+      if (state.supersedes(held->second)) held->second = state;
+    } else if (state.failed()) {
+      first = std::min(first.value_or(kForever), time);
+    }
+  }
+  const auto had_failed = [&](Link link) {
+    return held_before.contains(link) && held_before[link].failed();
+  };
+  if (!listed.empty() && std::all_of(listed.begin(), listed.end(), had_failed)) return fault.at;
+  return first;
+}
+
+std::vector<std::string> blamed(const Shape& shape, const std::vector<Verdict>& verdicts) {
+  std::set<Link> failed;
+  std::set<NodeId> silent;
+  for (const auto& [state, time] : verdicts) {
+    if (state.failed()) failed.insert(state.link);
+    if (state.condition != Condition::kSilent) continue;
+    for (NodeId end : {state.link.from, state.link.to}) {
+      if (end != state.witness && end.is_switch()) silent.insert(end);
+    }
+  }
+  std::erase_if(silent, [&](NodeId node) { return !is_cut_off(shape, node, failed); });
+
+  std::vector<std::string> names;
+  for (NodeId node : silent) names.push_back(node.name());
+  for (Link link : failed) {
+    if (!silent.contains(link.from) && !silent.contains(link.to)) names.push_back(link.name());
+  }
+  return names;
+}
+
+}  // namespace weft

@@ -1,0 +1,20 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "lab/scenario/record.h"
+#include "lab/scenario/scenario.h"
+
+namespace weft {
+
+// When any node first held one of a fault's directions to be failed.
+std::optional<Duration> detection_time(const Scenario& scenario, const Fault& fault,
+                                       const std::vector<Verdict>& verdicts);
+
+// Every direction ever declared failed. A switch that all its neighbouring switches found silent is
+// named instead of its links.
+std::vector<std::string> blamed(const Shape& shape, const std::vector<Verdict>& verdicts);
+
+}  // namespace weft

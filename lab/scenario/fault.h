@@ -1,0 +1,76 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "core/base/time.h"
+#include "core/topology/shape.h"
+
+namespace weft {
+
+enum class FaultKind : uint8_t {
+  // On a link.
+  kDown,
+  kFlap,
+  kBlackhole,
+  kLoss,
+  kCorrupt,
+  kDuplicate,
+  kReorder,
+  kDegrade,
+  // On a node.
+  kKill,
+  kPause,
+  kAbsent,
+  // On the management network.
+  kStale,
+};
+
+// In the order of FaultKind.
+std::span<const std::string_view> fault_kind_names();
+std::string_view name_of(FaultKind kind);
+
+// What a killed node finds on its disk when it comes back.
+enum class DiskFate : uint8_t { kKept, kEmpty, kOld };
+
+inline constexpr Duration kForever = Duration::max();
+
+// Something that goes wrong. Its times are on the scenario's clock.
+struct Fault {
+  FaultKind kind = FaultKind::kDown;
+  std::vector<Link> links;  // One direction or both, for a fault on a link.
+  NodeId node;              // For a fault on a node.
+  Duration at{};
+  Duration until = kForever;
+  double share = 0;   // Of the packets harmed; for kDegrade, of the rate that is left.
+  Duration period{};  // kFlap: down for this long, then up for this long.
+  Duration delay{};   // kReorder, kStale.
+  DiskFate disk = DiskFate::kKept;
+  bool application = false;  // kKill: a power cut.
+
+  bool is_on_link() const { return kind <= FaultKind::kDegrade; }
+  bool is_on_node() const { return !is_on_link() && kind != FaultKind::kStale; }
+  bool is_active(Duration time) const { return at <= time && time < until; }
+
+  // Loses or corrupts enough to count as a failure.
+  bool is_lossy() const {
+    return (kind == FaultKind::kLoss || kind == FaultKind::kCorrupt) && share >= 0.01;
+  }
+
+  // Whether its directions count as failed while it lasts.
+  bool fails_links() const {
+    return kind == FaultKind::kDown || kind == FaultKind::kFlap || kind == FaultKind::kBlackhole ||
+           is_lossy() || node.is_switch();
+  }
+
+  // Its links, or both directions of every cable of its switch.
+  std::vector<Link> directions(const Shape& shape) const;
+
+  // Its link or node as a scenario names it. Empty for kStale.
+  std::string where() const;
+};
+
+}  // namespace weft

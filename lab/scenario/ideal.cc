@@ -1,0 +1,171 @@
+#include "lab/scenario/ideal.h"
+
+#include <algorithm>
+#include <limits>
+#include <set>
+
+namespace weft {
+namespace {
+
+// The bytes that a step puts on each cut. A leaf's uplinks are the cut from it to no node, and its
+// downlinks the cut from no node to it.
+class Traffic {
+ public:
+  explicit Traffic(const Shape& shape) : shape_(shape) {}
+
+  void add_on_host_links(HostId from, HostId to, double bytes) {
+    cuts_[{NodeId::host(from), NodeId::leaf(shape_.leaf_of(from))}] += bytes;
+    cuts_[{NodeId::leaf(shape_.leaf_of(to)), NodeId::host(to)}] += bytes;
+  }
+
+  void add_between_leaves(LeafId from, LeafId to, double bytes) {
+    if (from == to) return;
+    cuts_[{NodeId::leaf(from), NodeId()}] += bytes;
+    cuts_[{NodeId(), NodeId::leaf(to)}] += bytes;
+    cuts_[{NodeId::leaf(from), NodeId::leaf(to)}] += bytes;
+  }
+
+  void add(HostId from, HostId to, double bytes) {
+    add_on_host_links(from, to, bytes);
+    add_between_leaves(shape_.leaf_of(from), shape_.leaf_of(to), bytes);
+  }
+
+  // By leaves, since there are four million pairs of hosts at full size.
+  void add_all_to_all(const std::vector<HostId>& hosts, double size) {
+    std::map<LeafId, double> hosts_on;
+    for (HostId host : hosts) {
+      add_on_host_links(host, host, size);
+      ++hosts_on[shape_.leaf_of(host)];
+    }
+    const double part = size / static_cast<double>(hosts.size() - 1);
+    for (const auto& [from, senders] : hosts_on) {
+      for (const auto& [to, receivers] : hosts_on) {
+        add_between_leaves(from, to, senders * receivers * part);
+      }
+    }
+  }
+
+  void add_all_reduce(const std::vector<HostId>& ranks, Algorithm algorithm, double size) {
+    const size_t count = ranks.size();
+    const double sent = 2 * size * static_cast<double>(count - 1) / static_cast<double>(count);
+    for (size_t rank = 0; rank < count; ++rank) {
+      if (algorithm == Algorithm::kRing) {
+        add(ranks[rank], ranks[(rank + 1) % count], sent);
+      } else if (algorithm == Algorithm::kHalvingDoubling) {
+        for (size_t distance = 1; distance < count; distance *= 2) {
+          add(ranks[rank], ranks[rank ^ distance], size / static_cast<double>(distance));
+        }
+      } else {
+        add_on_host_links(ranks[rank], ranks[rank], sent);
+      }
+    }
+  }
+
+  const std::map<Link, double>& cuts() const { return cuts_; }
+
+ private:
+  Shape shape_;
+  std::map<Link, double> cuts_;
+};
+
+}  // namespace
+
+Ideal::Ideal(const Scenario& scenario)
+    : shape_(scenario.settings.shape), rate_(scenario.settings.link_rate) {
+  std::set<Duration> changes = {Duration::zero(), kForever};
+  for (const Fault& fault : scenario.faults) changes.insert({fault.at, fault.until});
+  changes_.assign(changes.begin(), changes.end());
+
+  for (const Fault& fault : scenario.faults) {
+    if (!fault.fails_links() && fault.kind != FaultKind::kDegrade) continue;
+    const double strict = fault.fails_links() ? 0 : fault.share;
+    const double lenient = fault.is_lossy() ? 1 - fault.share : strict;
+    for (Link link : fault.directions(shape_)) {
+      std::vector<Share>& shares = harmed_[link];
+      shares.resize(changes_.size() - 1);
+      for (size_t period = 0; period < shares.size(); ++period) {
+        if (!fault.is_active(changes_[period])) continue;
+        shares[period].strict *= strict;
+        shares[period].lenient *= lenient;
+      }
+    }
+  }
+}
+
+Ideal::Loads Ideal::loads(const Workload& workload, int step) const {
+  const Job& job = workload.job();
+  const auto size = static_cast<double>(job.size);
+  Traffic traffic(shape_);
+  if (job.kind == JobKind::kAllToAll) traffic.add_all_to_all(workload.ranks(), size);
+  if (job.kind == JobKind::kAllReduce) {
+    traffic.add_all_reduce(workload.ranks(), job.algorithm, size);
+  }
+  for (const Transfer& transfer : workload.transfers(step)) {
+    traffic.add(transfer.from, transfer.to, static_cast<double>(transfer.bytes));
+  }
+  Loads loads;
+  for (const auto& [cut, bytes] : traffic.cuts()) {
+    double& most =
+        loads[cut.touches_host() ? profile_of({{cut}}) : profile_between(cut.from, cut.to)];
+    most = std::max(most, bytes);
+  }
+  return loads;
+}
+
+double Ideal::seconds(const Loads& loads, Duration start) const {
+  double longest = 0;
+  for (const auto& [profile, bytes] : loads) {
+    double left = bytes;
+    double drained = std::numeric_limits<double>::infinity();
+    for (size_t period = 0; period < profile.size(); ++period) {
+      const Duration begin = std::max(changes_[period], start);
+      const Duration end = changes_[period + 1];
+      const double capacity = profile[period] * rate_.bytes_per_second();
+      if (end <= begin || capacity == 0) continue;
+      if (end == kForever || left <= capacity * to_seconds(end - begin)) {
+        drained = to_seconds(begin - start) + left / capacity;
+        break;
+      }
+      left -= capacity * to_seconds(end - begin);
+    }
+    longest = std::max(longest, drained);
+  }
+  return longest;
+}
+
+Ideal::Profile Ideal::profile_of(const std::vector<Route>& routes) const {
+  const size_t periods = changes_.size() - 1;
+  Profile strict(periods);
+  Profile lenient(periods);
+  std::vector<Share> narrowest;
+  for (const Route& route : routes) {
+    narrowest.assign(periods, Share{});
+    for (Link link : route) {
+      const auto found = harmed_.find(link);
+      for (size_t period = 0; period < periods && found != harmed_.end(); ++period) {
+        const Share& share = found->second[period];
+        narrowest[period] = {std::min(narrowest[period].strict, share.strict),
+                             std::min(narrowest[period].lenient, share.lenient)};
+      }
+    }
+    for (size_t period = 0; period < periods; ++period) {
+      strict[period] += narrowest[period].strict;
+      lenient[period] += narrowest[period].lenient;
+    }
+  }
+  for (size_t period = 0; period < periods; ++period) {
+    if (strict[period] == 0) strict[period] = lenient[period];
+  }
+  return strict;
+}
+
+Ideal::Profile Ideal::profile_between(NodeId from_leaf, NodeId to_leaf) const {
+  std::vector<Route> routes(shape_.spines);
+  for (int spine = 0; spine < shape_.spines; ++spine) {
+    if (!from_leaf.is_none()) routes[spine].push_back({from_leaf, NodeId::spine(spine)});
+    if (!to_leaf.is_none()) routes[spine].push_back({NodeId::spine(spine), to_leaf});
+  }
+  return profile_of(routes);
+}
+
+}  // namespace weft

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "lab/scenario/scenario.h"
+#include "lab/scenario/workload.h"
+
+namespace weft {
+
+// The least time in which a step's payload can cross the fabric's tightest cut, as capacity follows
+// the faults. The cuts are each host's link, each leaf's uplinks together, its downlinks together,
+// and the spines that join each ordered pair of leaves.
+class Ideal {
+ public:
+  explicit Ideal(const Scenario& scenario);
+
+  // A cut's capacity, in links, between each two times at which a fault starts or ends.
+  using Profile = std::vector<double>;
+
+  // The most bytes on any cut of each profile.
+  using Loads = std::map<Profile, double>;
+
+  // The same for every step, except in a `transfers` job.
+  Loads loads(const Workload& workload, int step) const;
+
+  // Infinite if some cut never carries its bytes.
+  double seconds(const Loads& loads, Duration start) const;
+
+ private:
+  struct Share {
+    double strict = 1;   // A lossy link counts as nothing.
+    double lenient = 1;  // It counts for what gets through.
+  };
+  using Route = std::vector<Link>;
+
+  Profile profile_of(const std::vector<Route>& routes) const;
+  Profile profile_between(NodeId from_leaf, NodeId to_leaf) const;
+
+  Shape shape_;
+  Rate rate_;
+  std::vector<Duration> changes_;              // From zero to kForever.
+  std::map<Link, std::vector<Share>> harmed_;  // Between each two changes.
+};
+
+}  // namespace weft

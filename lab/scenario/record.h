@@ -1,0 +1,89 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "core/base/result.h"
+#include "core/base/time.h"
+#include "core/topology/link_state.h"
+
+// What a driver saw during a run. All times are on the scenario's clock.
+namespace weft {
+
+struct StepRecord {
+  Duration start{};  // The release, plus the largest lateness.
+  Duration end{};    // When the last host held its whole result, or the failure was known.
+  Status status;     // ErrorCode::kRefused makes the outcome "refused"; any other, "failed".
+
+  // When each of Workload::transfers() ended. Needed only for a `transfers` job.
+  std::vector<Duration> transfer_ends;
+};
+
+struct JobRecord {
+  std::vector<StepRecord> steps;  // Ends with the first that failed. The rest count as skipped.
+  uint64_t wrong = 0;
+};
+
+// One call of Observer::link_judged.
+struct Verdict {
+  LinkState state;
+  Duration time{};
+};
+
+// From the link layer's meters, for one [[fault]].
+struct FaultRecord {
+  uint64_t packets_hit = 0;
+  std::optional<Duration> last_packet;
+};
+
+// What was offered to a link between two times.
+struct LoadSpan {
+  Duration start{};
+  Duration end{};
+  int64_t bytes = 0;
+};
+
+// One machine of a real run.
+struct MachineRecord {
+  std::string address;
+  int cores = 0;
+  double node_cpu_seconds = 0;
+  double rank_cpu_seconds = 0;  // Mostly the making and checking of data.
+  uint64_t largest_daemon_bytes = 0;
+  uint64_t socket_overflows = 0;
+  Duration clock_offset{};  // From the clock of the machine that gathered the result.
+  Duration clock_error{};   // The most by which a measurement of that offset can be wrong.
+};
+
+struct Record {
+  std::string mode;                 // "sim" or "run".
+  std::vector<JobRecord> jobs;      // One for each of the scenario's.
+  std::vector<FaultRecord> faults;  // Likewise.
+  std::vector<Verdict> verdicts;    // In any order.
+
+  // Empty where a bin is too long for them to mean anything.
+  std::optional<double> overload_ms;
+  std::optional<double> peak_load_2ms;
+
+  std::map<Link, std::vector<LoadSpan>> link_loads;  // For pictured_links().
+
+  uint64_t data_packets = 0;
+  uint64_t retransmitted_packets = 0;
+  uint64_t trimmed_packets = 0;
+  uint64_t resent_acked_bytes = 0;
+
+  double wall_seconds = 0;
+  double cpu_seconds = 0;
+  uint64_t peak_rss_bytes = 0;
+
+  std::vector<MachineRecord> machines;
+
+  // A driver's own figures, added to the result under these names.
+  std::vector<std::pair<std::string, double>> extras;
+};
+
+}  // namespace weft

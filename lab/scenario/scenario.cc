@@ -1,0 +1,213 @@
+#include "lab/scenario/scenario.h"
+
+#include <bit>
+#include <limits>
+#include <numeric>
+
+#include "config/fabric_table.h"
+#include "config/table_reader.h"
+#include "config/units.h"
+#include "core/topology/names.h"
+
+namespace weft {
+namespace {
+
+constexpr std::string_view kJobKinds[] = {"allreduce", "alltoall", "permutation", "incast",
+                                          "transfers"};
+constexpr std::string_view kPlacements[] = {"packed", "striped", "random"};
+constexpr std::string_view kDiskFates[] = {"kept", "empty", "old"};
+
+constexpr int kMostRanksPerHost = 64;
+constexpr int kMostSteps = 1'000'000;
+constexpr int kMostTransfers = 1'000'000;
+
+void read_fabric(TableReader& table, Scenario& scenario) {
+  Settings& settings = scenario.settings;
+  read_fabric_settings(table, settings);
+
+  SimulatedDelays& delays = scenario.delays;
+  table.parsed("link_delay", delays.link_delay, parse_duration);
+  if (delays.link_delay < 1ns) table.fail("link_delay", "write at least \"1ns\"");
+  table.parsed("host_delay", delays.host_delay, parse_duration);
+  table.parsed("down_notice", delays.down_notice, parse_duration);
+  table.parsed("control_delay", delays.control_delay, parse_duration);
+  settings.hop_delay = delays.link_delay;
+}
+
+void read_all_reduce(TableReader& table, Job& job) {
+  table.choice("algorithm", job.algorithm, kAlgorithmNames);
+  table.integer("ranks_per_host", job.ranks_per_host, 1, kMostRanksPerHost);
+  if (job.algorithm == Algorithm::kHalvingDoubling && !std::has_single_bit(job.hosts.size())) {
+    table.fail("algorithm", fmt::format("halving-doubling needs a power of two of hosts, not {}; "
+                                        "change the hosts, or write \"ring\" or \"auto\"",
+                                        job.hosts.size()));
+  }
+  if (job.size % 4 != 0) table.fail("size", "a tensor holds float32; write a multiple of 4B");
+}
+
+void read_transfers(TableReader& table, Job& job) {
+  table.require("count", "100");
+  table.integer("count", job.count, 1, kMostTransfers);
+  table.number("zipf", job.zipf, 0, 100);
+  table.parsed("min_size", job.min_size, parse_size);
+  if (job.size > 0 && (job.min_size < 1 || job.min_size > job.size)) {
+    table.fail("min_size", fmt::format("write a size from 1B to {}", format_size(job.size)));
+  }
+  table.boolean("durable", job.durable);
+}
+
+Job read_job(TableReader& table, const Scenario& scenario) {
+  const Shape& shape = scenario.settings.shape;
+  Job job;
+  job.name = table.text("name").value_or(fmt::format("job{}", scenario.jobs.size()));
+  for (const Job& other : scenario.jobs) {
+    if (other.name == job.name) table.fail("name", "another job has this name; choose a new one");
+  }
+  table.require("kind", "\"allreduce\"");
+  table.choice("kind", job.kind, kJobKinds);
+  table.set_title(fmt::format("a [[job]] of kind {}", name_of(job.kind)));
+
+  job.hosts.resize(shape.hosts());
+  std::iota(job.hosts.begin(), job.hosts.end(), 0);
+  table.parsed("hosts", job.hosts, [&](auto& text) { return parse_hosts(text, shape); });
+  if (job.hosts.size() < 2) table.fail("hosts", "a job needs two hosts or more; add some");
+  table.choice("placement", job.placement, kPlacements);
+
+  table.require("size", "\"64MiB\"");
+  table.parsed("size", job.size, parse_size);
+  if (job.size == 0) table.fail("size", "there is nothing to send; write a larger size");
+  job.min_size = job.size;
+  table.integer("steps", job.steps, 1, kMostSteps);
+  table.parsed("start", job.start, parse_duration);
+  table.parsed("gap", job.gap, parse_duration);
+  table.parsed("skew", job.skew, parse_duration);
+  table.parsed("timeout", job.timeout, parse_duration);
+  if (job.timeout == 0s) table.fail("timeout", "every step would fail; write a longer time");
+
+  if (job.kind == JobKind::kAllReduce) read_all_reduce(table, job);
+  if (job.kind == JobKind::kTransfers) read_transfers(table, job);
+  return job;
+}
+
+void read_link_fault(TableReader& table, const Shape& shape, Fault& fault) {
+  table.require("link", "\"leaf0>spine0\"");
+  table.parsed("link", fault.links, [&](auto& text) { return parse_link(text, shape); });
+  if (fault.kind == FaultKind::kFlap) {
+    table.require("period", "\"10ms\"");
+    table.parsed("period", fault.period, parse_duration);
+    if (fault.period == 0s) table.fail("period", "write a time longer than zero");
+  }
+  if (fault.kind >= FaultKind::kLoss) {
+    table.require("share", "0.02");
+    table.number("share", fault.share, 0, 1);
+  }
+  if (fault.kind == FaultKind::kDegrade && fault.share < 1e-6) {
+    table.fail("share", "the link would carry nothing; write a larger share, or kind = \"down\"");
+  }
+}
+
+void read_node_fault(TableReader& table, const Shape& shape, Fault& fault) {
+  table.require("node", "\"host0\"");
+  table.parsed("node", fault.node, [&](auto& text) { return parse_node(text, shape); });
+  if (fault.kind == FaultKind::kKill) {
+    table.choice("disk", fault.disk, kDiskFates);
+    table.boolean("application", fault.application);
+  }
+  if (fault.kind == FaultKind::kAbsent) {
+    if (!fault.node.is_host()) table.fail("node", "only a host can be absent; use kind = \"kill\"");
+    if (fault.at != 0s) table.fail("at", "an absent host has never joined; remove this key");
+  }
+}
+
+Fault read_fault(TableReader& table, const Shape& shape) {
+  Fault fault;
+  table.require("kind", "\"down\"");
+  table.choice("kind", fault.kind, fault_kind_names());
+  table.set_title(fmt::format("a [[fault]] of kind {}", name_of(fault.kind)));
+  table.parsed("at", fault.at, parse_duration);
+  table.parsed("until", fault.until, parse_duration);
+  if (fault.until <= fault.at) {
+    table.fail("until", fmt::format("the fault would end before it began; write a time after {}",
+                                    format_duration(fault.at)));
+  }
+  if (fault.is_on_link()) read_link_fault(table, shape, fault);
+  if (fault.is_on_node()) read_node_fault(table, shape, fault);
+  if (fault.kind == FaultKind::kReorder || fault.kind == FaultKind::kStale) {
+    table.require("delay", "\"50ms\"");
+    table.parsed("delay", fault.delay, parse_duration);
+  }
+  return fault;
+}
+
+}  // namespace
+
+std::string_view name_of(JobKind kind) {
+  return kJobKinds[static_cast<size_t>(kind)];
+}
+
+Result<Scenario> parse_scenario(std::string_view text, std::string_view file_name) {
+  const Result<toml::table> document = TableReader::parse(text, file_name);
+  if (!document) return document.error();
+  Scenario scenario{.text = std::string(text)};
+  TableReader top(*document, file_name, "a scenario");
+  top.integer("seed", scenario.seed, 0, std::numeric_limits<int64_t>::max());
+  const toml::table* fabric = top.table("fabric");
+  const toml::table* tuning = top.table("tuning");
+  const std::vector<const toml::table*> jobs = top.tables("job");
+  const std::vector<const toml::table*> faults = top.tables("fault");
+  Status status = top.finish();
+  if (!status) return status.error();
+  if (fabric == nullptr) top.fail("fabric", "add a [fabric] table with its shape and link_rate");
+  if (jobs.empty()) top.fail("job", "there is nothing to do; add a [[job]]");
+  status = top.finish();
+
+  const auto read = [&](const toml::table* keys, const char* title, auto read_keys) {
+    if (!status || keys == nullptr) return;
+    TableReader table(*keys, file_name, title);
+    read_keys(table);
+    status = table.finish();
+  };
+  read(fabric, "[fabric]", [&](TableReader& table) { read_fabric(table, scenario); });
+  read(tuning, "[tuning]", [&](TableReader& table) {
+    read_tuning(table, *tuning, scenario.settings.tuning, scenario.tuning);
+  });
+  for (const toml::table* job : jobs) {
+    read(job, "a [[job]]",
+         [&](TableReader& table) { scenario.jobs.push_back(read_job(table, scenario)); });
+  }
+  for (const toml::table* fault : faults) {
+    read(fault, "a [[fault]]", [&](TableReader& table) {
+      scenario.faults.push_back(read_fault(table, scenario.settings.shape));
+      const NodeId node = scenario.faults.back().node;
+      if (node.is_controller() && node.index() > 0) {
+        table.fail("node", "a scenario's fabric has no standbys; write \"controller\"");
+      }
+    });
+  }
+  if (!status) return status.error();
+  return scenario;
+}
+
+Result<Fault> parse_fault(std::string_view text, const Shape& shape) {
+  const Result<toml::table> document = TableReader::parse(text, "");
+  if (!document) return document.error();
+  TableReader table(*document, "", "a fault");
+  Fault fault = read_fault(table, shape);
+  if (const Status status = table.finish(); !status) return status.error();
+  return fault;
+}
+
+Status override_scenario(Scenario& scenario, const std::optional<std::string>& policy,
+                         std::optional<uint64_t> seed) {
+  scenario.seed = seed.value_or(scenario.seed);
+  if (!policy) return {};
+  const std::span<const std::string_view> names = policy_names();
+  if (std::find(names.begin(), names.end(), *policy) == names.end()) {
+    return Error{ErrorCode::kInvalid, fmt::format("there is no policy \"{}\"; choose one of {}",
+                                                  *policy, fmt::join(names, ", "))};
+  }
+  scenario.settings.policy = *policy;
+  return {};
+}
+
+}  // namespace weft

@@ -1,0 +1,79 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+#include "core/base/result.h"
+#include "core/collective/collective.h"
+#include "core/settings/settings.h"
+#include "lab/scenario/fault.h"
+
+namespace weft {
+
+enum class JobKind : uint8_t { kAllReduce, kAllToAll, kPermutation, kIncast, kTransfers };
+enum class Placement : uint8_t { kPacked, kStriped, kRandom };
+
+std::string_view name_of(JobKind kind);
+
+// A [[job]], as written. Workload draws what it leaves to the seed.
+struct Job {
+  std::string name;
+  JobKind kind = JobKind::kAllReduce;
+  std::vector<HostId> hosts;  // In rising order; at least two.
+  Placement placement = Placement::kPacked;
+  Algorithm algorithm = Algorithm::kAuto;
+  int ranks_per_host = 1;
+  int64_t size = 0;  // For an all-reduce, a whole number of float32.
+  int steps = 1;
+  Duration start{};
+  Duration gap{};
+  Duration skew{};
+  Duration timeout = 10s;
+
+  // kTransfers only.
+  int count = 0;
+  double zipf = 0;
+  int64_t min_size = 0;
+  bool durable = false;
+};
+
+// The delays that only a simulated fabric can be given.
+struct SimulatedDelays {
+  Duration link_delay = 1us;
+  Duration host_delay = 500ns;
+  Duration down_notice = 100us;
+  Duration control_delay = 500us;
+};
+
+// A fabric, the jobs on it, and what goes wrong. docs/scenarios.md describes the file.
+struct Scenario {
+  std::string text;  // That it was read from, for other processes to read again.
+  uint64_t seed = 1;
+
+  // hop_delay is link_delay and stall_allowance is zero, which suits the simulator. The driver of
+  // real processes sets its own.
+  Settings settings;
+
+  SimulatedDelays delays;
+  std::vector<Job> jobs;
+  std::vector<Fault> faults;
+
+  // The [tuning] table, already applied to `settings`.
+  std::vector<std::pair<std::string, double>> tuning;
+};
+
+// `file_name` is only for the errors, which are all kInvalid and name the line and the mend.
+Result<Scenario> parse_scenario(std::string_view text, std::string_view file_name);
+
+// The keys of one [[fault]] table, for a fabric that is already running.
+Result<Fault> parse_fault(std::string_view text, const Shape& shape);
+
+// Applies --policy and --seed.
+Status override_scenario(Scenario& scenario, const std::optional<std::string>& policy,
+                         std::optional<uint64_t> seed);
+
+}  // namespace weft

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "lab/scenario/scenario.h"
+
+namespace weft {
+
+struct Transfer {
+  HostId from = 0;
+  HostId to = 0;
+  int64_t bytes = 0;
+
+  bool operator==(const Transfer&) const = default;
+};
+
+// What one job does, with everything drawn from the seed. Both drivers, and every process of a real
+// run, work it out for themselves and get the same. Any step can be asked for in any order.
+class Workload {
+ public:
+  Workload(const Scenario& scenario, int job_index);
+
+  const Job& job() const { return job_; }
+
+  // The job's hosts in rank order.
+  const std::vector<HostId>& ranks() const { return ranks_; }
+
+  // How long after a step's release the host at `rank` enters it.
+  Duration lateness(int step, int rank) const;
+
+  // A step's time starts to run this long after its release.
+  Duration largest_lateness(int step) const;
+
+  // Every transfer of a step of a permutation, an incast or a `transfers` job. Empty for the
+  // others.
+  std::vector<Transfer> transfers(int step) const;
+
+  // What a host of an all-to-all sends to each other one: size / (hosts - 1), rounded up.
+  int64_t part_bytes() const;
+
+  // Differs for every scenario seed, job and step: for the step's data.
+  uint64_t step_seed(int step) const;
+
+ private:
+  Job job_;
+  uint64_t seed_;
+  std::vector<HostId> ranks_;
+};
+
+}  // namespace weft

@@ -1,0 +1,1 @@
+weft_layer(sim weft_network)

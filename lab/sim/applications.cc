@@ -1,0 +1,184 @@
+#include "lab/sim/applications.h"
+
+#include <fmt/core.h>
+
+#include "core/collective/rank_records.h"
+#include "lab/sim/checking_storage.h"
+#include "lab/sim/real_memory.h"
+
+namespace weft::sim {
+namespace {
+
+// The rank whose memory says who takes part: one end of a send, or else the host's first.
+int acting_rank(const Task& task, HostId host) {
+  const Collective& call = task.collective;
+  const Roster& roster = *task.roster;
+  if (call.kind != CollectiveKind::kSend) return roster.ranks_of(roster.member_at(host)).front();
+  return roster.host_of(call.root) == host ? call.root : call.peer;
+}
+
+}  // namespace
+
+void Applications::add(std::shared_ptr<const Task> task) {
+  const int slot_bytes = world_.settings.slot_bytes();
+  Running& running = running_[task->id] = {};
+  std::erase(unsubmitted_, task->id);  // A file may be sent again under its old identity.
+  if (task->durable) {
+    const std::string path = source_path(*task);
+    if (!disk_.open_source(path)) disk_.put_source(path, file_contents(*task));
+  } else if (world_.payloads == Payloads::kReal) {
+    running.memory = std::make_unique<RealMemory>(*task, self_, slot_bytes);
+  } else {
+    running.memory = std::make_unique<CheckingStorage>(*task, self_, slot_bytes);
+  }
+  if (!task->durable) running.member = join(*task);
+  unsubmitted_.push_back(task->id);
+  running.task = std::move(task);
+}
+
+std::shared_ptr<Applications::Member> Applications::join(const Task& task) {
+  std::shared_ptr<Member>& member = members_[task.id.group];
+  if (member == nullptr) member = std::make_shared<Member>(Member{mix(self_, ++members_made_)});
+  return member;
+}
+
+void Applications::submit_to(Host& host, Instant now) {
+  if (std::exchange(must_recall_, false)) {
+    for (const auto& [group, member] : members_) {
+      for (const auto& [incarnation, sequences] : member->succeeded) {
+        for (const auto& [first, last] : sequences.runs()) {
+          host.recall_completed(group, incarnation, first, last);
+        }
+      }
+    }
+  }
+  for (const OperationId& id : std::exchange(unsubmitted_, {})) {
+    const auto found = running_.find(id);
+    if (found->second.has_ended) {
+      running_.erase(found);
+    } else {
+      submit(found->second, host, now);
+    }
+  }
+}
+
+void Applications::submit(Running& running, Host& host, Instant now) {
+  const Task& task = *running.task;
+  if (task.durable) return send_file(task, host, now);
+  Result<Schedule> schedule = plan(task.collective, *task.roster, self_, world_.settings);
+  if (!schedule) {
+    complete(Completion{task.id, schedule.error()}, now);
+    return;
+  }
+  const int number = acting_rank(task, self_);
+  std::vector<uint64_t>& peers = running.member->peers[number];
+  peers.resize(peer_words(*task.roster));
+  const RankRecord rank{number, mix(running.member->incarnation, number), peers};
+  running.deliveries.resize(schedule->outgoing.size());
+  running.participants =
+      std::move(*make_participants(task.collective, *task.roster, {&rank, 1}, running.deliveries));
+  Request request{.id = task.id,
+                  .description = describe(task.collective, *task.roster),
+                  .hosts = task.roster->hosts(),
+                  .schedule = std::move(*schedule),
+                  .timeout = task.timeout,
+                  .participants = running.participants.get()};
+  request.storage = &running.memory->attach(request.schedule);
+  if (world_.watcher != nullptr) world_.watcher->submitted(self_, request, now);
+  host.submit(std::move(request), now);
+}
+
+void Applications::send_file(const Task& task, Host& host, Instant now) {
+  const bool is_question = task.id.sequence != kSendFile;
+  const FileRequest request{.id = task.id.group,
+                            .receiver = task.roster->host_of(1),
+                            .source = is_question ? "" : source_path(task),
+                            .name = file_name(task),
+                            .timeout = task.timeout,
+                            .cancels = task.id.sequence == kCancelFile,
+                            .was_given_up = [this, id = task.id] {
+                              const auto found = running_.find(id);
+                              return found == running_.end() || found->second.has_ended;
+                            }};
+  const Status taken = host.files().send(request, now);
+  if (!taken) complete(FileCompletion{request.id, taken, is_question, {}, request.cancels}, now);
+}
+
+void Applications::complete(const FileCompletion& completion, Instant now) {
+  const uint64_t question = completion.was_cancellation ? kCancelFile : kAskAboutFile;
+  const auto found = running_.find({completion.id, completion.was_question ? question : kSendFile});
+  if (found == running_.end()) return;  // The daemon resumed it, and nobody waits any more.
+  if (!std::exchange(found->second.has_ended, true)) {
+    endings_.push_back({.task = found->second.task,
+                        .host = self_,
+                        .time = now,
+                        .status = completion.status,
+                        .phase = completion.progress.phase});
+  }
+  running_.erase(found);
+}
+
+void Applications::complete(const Completion& completion, Instant now) {
+  if (world_.watcher != nullptr) world_.watcher->completed(self_, completion, now);
+  const auto found = running_.find(completion.id);
+  WEFT_CHECK(found != running_.end());
+  if (const Running& running = found->second; completion.status) {
+    const uint64_t sequence = completion.id.sequence;
+    running.member->succeeded[running.participants->own_incarnation()].add(sequence, sequence);
+  }
+  end(found->second, completion.status, now);
+  running_.erase(found);
+}
+
+void Applications::end(Running& running, Status status, Instant now) {
+  if (std::exchange(running.has_ended, true)) return;
+  Ending ending{running.task, self_, now, std::move(status)};
+  if (ending.status && running.memory) ending.flaw = running.memory->find_flaw();
+  if (ending.flaw) ending.flaw = fmt::format("host{}: {}", self_, *ending.flaw);
+  endings_.push_back(std::move(ending));
+}
+
+void Applications::daemon_died() {
+  must_recall_ = true;
+  unsubmitted_.clear();
+  for (const auto& [id, running] : running_) unsubmitted_.push_back(id);
+}
+
+void Applications::lose_memory(Instant now) {
+  const Error error{ErrorCode::kPeerLost,
+                    fmt::format("host{} lost power, and with it its ranks' memory", self_)};
+  for (auto& [id, running] : running_) {
+    if (!running.task->durable) end(running, error, now);
+  }
+  members_.clear();
+}
+
+void Applications::leave(GroupId group) {
+  members_.erase(group);
+}
+
+void Applications::crash(GroupId group, Instant now) {
+  const Error error{ErrorCode::kPeerLost, fmt::format("the ranks on host{} crashed", self_)};
+  for (auto& [id, running] : running_) {
+    if (id.group == group) end(running, error, now);
+  }
+  leave(group);
+}
+
+Instant Applications::give_up(Instant away_since, Instant now) {
+  Instant next = kNever;
+  for (auto& [id, running] : running_) {
+    if (running.has_ended) continue;
+    running.waiting_since = std::max(std::min(running.waiting_since, now), away_since);
+    const Instant limit = running.waiting_since + running.task->timeout;
+    if (limit > now) {
+      next = std::min(next, limit);
+      continue;
+    }
+    const std::string message = fmt::format("the daemon of host{} is not running", self_);
+    end(running, Error{ErrorCode::kUnavailable, message}, now);
+  }
+  return next;
+}
+
+}  // namespace weft::sim

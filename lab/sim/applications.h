@@ -1,0 +1,74 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "core/base/sequence_set.h"
+#include "core/node/host.h"
+#include "lab/sim/cell.h"
+#include "lab/sim/memory_disk.h"
+#include "lab/sim/task.h"
+
+namespace weft::sim {
+
+// The applications on one host. As the client library does, they keep their memory and their
+// requests while the daemon is away, and hand them in again when it is back.
+class Applications {
+ public:
+  Applications(const World& world, HostId self, MemoryDisk& disk, std::vector<Ending>& endings)
+      : world_(world), self_(self), disk_(disk), endings_(endings) {}
+
+  void add(std::shared_ptr<const Task> task);
+
+  // Hands in whatever this life of the daemon has not been given yet.
+  void submit_to(Host& host, Instant now);
+  void complete(const Completion& completion, Instant now);
+  void complete(const FileCompletion& completion, Instant now);
+
+  void daemon_died();
+  void lose_memory(Instant now);
+
+  // A group's ranks exit. They may crash only while the daemon is dead, which so cannot report it.
+  void leave(GroupId group);
+  void crash(GroupId group, Instant now);
+
+  // Fails the tasks that have waited their whole timeout for a daemon that has not run since
+  // `away_since`. Returns when to look again.
+  Instant give_up(Instant away_since, Instant now);
+
+ private:
+  // This host's ranks in one group. They live and die together, so one record serves them all.
+  struct Member {
+    Incarnation incarnation = 0;
+    std::map<int, std::vector<uint64_t>> peers;  // What each rank remembers of the others.
+    std::map<Incarnation, SequenceSet> succeeded;
+  };
+
+  struct Running {
+    std::shared_ptr<const Task> task;
+    std::unique_ptr<TaskMemory> memory;  // Null for a file.
+    std::shared_ptr<Member> member;
+    std::vector<uint64_t> deliveries;
+    std::unique_ptr<Participants> participants;
+    Instant waiting_since = kNever;  // Set once the daemon is found to be away.
+    bool has_ended = false;          // For the application, though not yet for the daemon.
+  };
+
+  std::shared_ptr<Member> join(const Task& task);
+  void submit(Running& running, Host& host, Instant now);
+  void send_file(const Task& task, Host& host, Instant now);
+  void end(Running& running, Status status, Instant now);
+
+  const World& world_;
+  HostId self_;
+  MemoryDisk& disk_;
+  std::vector<Ending>& endings_;
+  std::map<OperationId, Running> running_;
+  std::vector<OperationId> unsubmitted_;
+  std::map<GroupId, std::shared_ptr<Member>> members_;
+  uint64_t members_made_ = 0;
+  bool must_recall_ = false;
+};
+
+}  // namespace weft::sim

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <atomic>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "core/files/file_request.h"
+#include "core/wire/codec.h"
+#include "lab/scenario/record.h"
+#include "lab/sim/inbox.h"
+#include "lab/sim/task.h"
+
+namespace weft::sim {
+
+class SimulatedNode;
+
+// An application on one host has seen its part of a step end.
+struct Ending {
+  std::shared_ptr<const Task> task;
+  HostId host = 0;
+  Instant time;
+  Status status;
+  std::optional<std::string> flaw;        // It was reported as good, and is not.
+  FilePhase phase = FilePhase::kUnknown;  // What the receiver has said of a file.
+};
+
+// Nodes that one thread runs together: the hosts of one leaf, a switch, or the controller.
+struct alignas(64) Cell {
+  struct SentControl {
+    Instant time;
+    ControlMessage message;
+  };
+
+  std::vector<SimulatedNode*> nodes;
+
+  Instant wake = kNever;  // When one of them next has work, leaving aside post not yet opened.
+
+  // Passed on between windows.
+  uint64_t events = 0;
+  Instant first_arrival_sent = kNever;
+  std::vector<SentControl> sent_control;
+  std::vector<Ending> endings;
+
+  // Tools that the nodes take turns with.
+  ArrivalSorter sorter;
+  std::optional<Codec> codec;  // With real payloads.
+
+  alignas(64) std::atomic<bool> has_post = false;  // Set by other threads.
+};
+
+}  // namespace weft::sim

@@ -1,0 +1,230 @@
+#include "lab/sim/checking_storage.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <array>
+#include <bit>
+#include <cstring>
+
+#include "core/base/random.h"
+
+namespace weft::sim {
+namespace {
+
+constexpr uint64_t kRankStride = uint64_t{1} << 48;
+
+uint64_t hash_of(const Range& range) {
+  uint64_t hash = 0;
+  for (const uint64_t word : std::bit_cast<std::array<uint64_t, sizeof(Range) / 8>>(range)) {
+    hash = mix(hash ^ word) + 1;
+  }
+  return hash;
+}
+
+}  // namespace
+
+CheckingStorage::CheckingStorage(const Task& task, HostId host, int slot_bytes)
+    : task_(task),
+      slot_bytes_(slot_bytes),
+      local_ranks_(task.roster->ranks_of(task.roster->member_at(host))) {
+  for (const int rank : local_ranks_) local_signature_ += signature_of(rank);
+}
+
+Storage& CheckingStorage::attach(const Schedule& schedule) {
+  incoming_.resize(schedule.incoming.size());
+  stream_of_range_.clear();
+  for (int stream = 0; stream < std::ssize(incoming_); ++stream) {
+    incoming_[stream].unsaved.clear();
+    incoming_[stream].cursors.resize(local_ranks_.size());
+    incoming_[stream].length = schedule.incoming[stream].length(static_cast<int>(slot_bytes_));
+    for (const Range& range : schedule.incoming[stream].ranges) {
+      stream_of_range_.emplace_back(hash_of(range), stream);
+    }
+  }
+  std::ranges::sort(stream_of_range_);
+  mixed_.clear();
+  mixed_unsaved_ = 0;
+  return *this;
+}
+
+uint64_t CheckingStorage::signature_of(int rank) const {
+  return mix(task_.data_seed, rank) | 1;
+}
+
+uint64_t CheckingStorage::address_of(Place place) const {
+  const uint64_t rank = place.rank == Place::kEveryRank ? 0 : place.rank;
+  return static_cast<uint64_t>(place.buffer) << 60 | rank * kRankStride | place.offset;
+}
+
+void CheckingStorage::complain(const char* what, uint64_t offset) {
+  if (!flaw_) flaw_ = fmt::format("{}, at offset {}", what, offset);
+}
+
+CheckingStorage::Piece CheckingStorage::first_piece(Place place, uint64_t length,
+                                                    ProvenanceMap::Cursor& cursor) {
+  if (place.buffer == Buffer::kInput) {
+    const bool is_all = place.rank == Place::kEveryRank || local_ranks_.size() == 1;
+    const uint64_t signature = is_all ? local_signature_ : signature_of(local_ranks_[place.rank]);
+    return {Provenance::of(signature, place.offset), length};
+  }
+  const uint64_t address = address_of(place);
+  const ProvenanceMap::Run* run = memory_.find(address, cursor);
+  if (run == nullptr) {
+    complain("bytes were read before they were there", place.offset);
+    return {{}, length};
+  }
+  return {run->at(address), std::min(length, run->end - address)};
+}
+
+CheckingStorage::Pieces CheckingStorage::pieces_of(Place place, uint64_t length) {
+  Pieces pieces;
+  for (uint64_t at = 0; at < length;) {
+    const Piece piece = first_piece(place + at, length - at, from_cursor_);
+    if (at > 0 && pieces.back().provenance + pieces.back().length == piece.provenance) {
+      pieces.back().length += piece.length;
+    } else {
+      pieces.push_back(piece);
+    }
+    at += piece.length;
+  }
+  return pieces;
+}
+
+Payload CheckingStorage::read(const Range& range, uint64_t at, int length) {
+  const Piece piece = first_piece(range.from + at, length, from_cursor_);
+  if (piece.length == static_cast<uint64_t>(length)) {
+    return Payload::stand_in(piece.provenance.word());
+  }
+  const Pieces pieces = pieces_of(range.from + at, length);
+  return Payload::copy_of(std::as_bytes(std::span(pieces)));
+}
+
+CheckingStorage::Pieces CheckingStorage::reduced(const Pieces& arrived, Place with) {
+  Pieces sums;
+  for (Piece piece : arrived) {
+    for (const Piece& other : pieces_of(with, piece.length)) {
+      sums.push_back({piece.provenance.reduced_with(other.provenance), other.length});
+      piece.provenance = piece.provenance + other.length;
+    }
+    with = with + piece.length;
+  }
+  return sums;
+}
+
+CheckingStorage::Slot* CheckingStorage::claim_slot(const Range& range, uint64_t at) {
+  if (last_stream_ < 0 || std::memcmp(&range, &last_range_, sizeof range) != 0) {
+    const uint64_t hash = hash_of(range);
+    const auto known = std::ranges::lower_bound(stream_of_range_, std::pair(hash, 0));
+    WEFT_CHECK(known != stream_of_range_.end() && known->first == hash);
+    last_range_ = range;
+    last_stream_ = known->second;
+  }
+  Incoming& incoming = incoming_[last_stream_];
+  const uint64_t offset = range.start + at;
+  if (offset >= incoming.saved) {
+    const uint64_t index = (offset - incoming.saved) / slot_bytes_;
+    while (incoming.unsaved.size() <= index) incoming.unsaved.push({});
+    if (incoming.unsaved[index].length == 0) return &incoming.unsaved[index];
+  }
+  complain("a slot was written twice", offset);
+  return nullptr;
+}
+
+void CheckingStorage::write(const Range& range, uint64_t at, int length, const Payload& payload) {
+  const auto bytes = static_cast<uint64_t>(length);
+  if (at >= range.length || bytes != std::min<uint64_t>(slot_bytes_, range.length - at)) {
+    complain("a write does not fit its slot", range.start + at);
+    return;
+  }
+  Slot* slot = claim_slot(range, at);
+  if (slot == nullptr) return;
+  *slot = {address_of(range.to + at), Provenance::from_word(payload.word()),
+           static_cast<uint32_t>(length)};
+  if (range.to.buffer == Buffer::kOutput && range.to.rank == Place::kEveryRank) {
+    slot->ranks = static_cast<uint16_t>(local_ranks_.size());
+  }
+
+  Pieces pieces;
+  if (payload.is_borrowed()) {
+    if (range.with.is_none()) return;
+    const Piece other = first_piece(range.with + at, bytes, with_cursor_);
+    if (other.length == bytes) {
+      slot->provenance = slot->provenance.reduced_with(other.provenance);
+      return;
+    }
+    pieces.push_back({slot->provenance, bytes});
+  } else {
+    for (uint64_t covered = 0; covered < bytes; covered += pieces.back().length) {
+      const std::byte* next = payload.data() + pieces.size() * sizeof(Piece);
+      std::memcpy(&pieces.emplace_back(), next, sizeof(Piece));
+    }
+  }
+  slot->is_mixed = true;
+  slot->provenance = Provenance::from_word(mixed_.size());
+  mixed_.push_back(range.with.is_none() ? pieces : reduced(pieces, range.with + at));
+  ++mixed_unsaved_;
+}
+
+void CheckingStorage::commit(const Slot& slot, Incoming& incoming) {
+  const Piece whole{slot.provenance, slot.length};
+  const std::span<const Piece> pieces =
+      slot.is_mixed ? std::span<const Piece>(mixed_[slot.provenance.word()]) : std::span(&whole, 1);
+  for (int rank = 0; rank < slot.ranks; ++rank) {
+    uint64_t address = slot.address + rank * kRankStride;
+    for (const Piece& piece : pieces) {
+      memory_.assign(address, piece.length, piece.provenance, incoming.cursors[rank]);
+      address += piece.length;
+    }
+  }
+  if (slot.is_mixed && --mixed_unsaved_ == 0) mixed_.clear();
+}
+
+void CheckingStorage::save(int stream, uint64_t offset) {
+  Incoming& incoming = incoming_[stream];
+  if (offset < incoming.saved) complain("a stream's progress went back", offset);
+  for (; incoming.saved < offset; incoming.saved += slot_bytes_) {
+    const Slot slot = incoming.unsaved.empty() ? Slot{} : incoming.unsaved.pop();
+    if (slot.length == 0) {
+      complain("a stream was saved past a gap", incoming.saved);
+    } else {
+      commit(slot, incoming);
+    }
+  }
+}
+
+std::optional<std::string> CheckingStorage::find_flaw() const {
+  if (flaw_) return flaw_;
+  for (const Incoming& incoming : incoming_) {
+    if (incoming.saved == incoming.length) continue;
+    return fmt::format("a stream ended at {} of {} bytes", incoming.saved, incoming.length);
+  }
+  for (uint64_t local = 0; local < local_ranks_.size(); ++local) {
+    if (auto flaw = find_flaw_in_output(local)) return flaw;
+  }
+  return std::nullopt;
+}
+
+std::optional<std::string> CheckingStorage::find_flaw_in_output(uint64_t local) const {
+  ProvenanceMap::Cursor cursor;
+  for (const Expectation& part : expected_output(task_, local_ranks_[local])) {
+    uint64_t signature = 0;
+    if (part.source_rank != Expectation::kSumOfAll) {
+      signature = signature_of(part.source_rank);
+    } else {
+      for (int rank = 0; rank < task_.roster->ranks(); ++rank) signature += signature_of(rank);
+    }
+    const uint64_t first = address_of(Place{0, local, Buffer::kOutput} + part.offset);
+    for (uint64_t at = 0; at < part.length;) {
+      const ProvenanceMap::Run* run = memory_.find(first + at, cursor);
+      if (run == nullptr) return fmt::format("output byte {} was never written", part.offset + at);
+      if (run->at(first + at) != Provenance::of(signature, part.source_offset + at)) {
+        return fmt::format("output byte {} has the wrong contributions", part.offset + at);
+      }
+      at = run->end - first;
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace weft::sim

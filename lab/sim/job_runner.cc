@@ -1,0 +1,124 @@
+#include "lab/sim/job_runner.h"
+
+#include "core/base/random.h"
+
+namespace weft::sim {
+namespace {
+
+std::shared_ptr<const Roster> roster_of(const std::vector<HostId>& hosts, int ranks_per_host,
+                                        const Shape& shape) {
+  std::vector<HostId> host_of_rank;
+  for (const HostId host : hosts) host_of_rank.insert(host_of_rank.end(), ranks_per_host, host);
+  return std::make_shared<const Roster>(std::move(*Roster::make(host_of_rank, shape)));
+}
+
+Collective collective_of(const Workload& workload) {
+  const Job& job = workload.job();
+  const auto bytes = static_cast<uint64_t>(job.size);
+  const auto of_bytes = [](CollectiveKind kind, uint64_t count) {
+    return Collective{.kind = kind, .element = Element::kByte, .count = count};
+  };
+  switch (job.kind) {
+    case JobKind::kAllReduce:
+      return {.algorithm = job.algorithm, .count = bytes / sizeof(float)};
+    case JobKind::kAllToAll:
+      return of_bytes(CollectiveKind::kAllToAll, workload.part_bytes());
+    case JobKind::kPermutation:
+      return of_bytes(CollectiveKind::kPermutation, bytes);
+    case JobKind::kIncast:
+      return of_bytes(CollectiveKind::kGather, bytes);
+    default:
+      return {.kind = CollectiveKind::kSend, .element = Element::kByte, .root = 0, .peer = 1};
+  }
+}
+
+}  // namespace
+
+JobRunner::JobRunner(const Scenario& scenario, int index, Fabric& fabric, Instant origin)
+    : scenario_(scenario),
+      index_(index),
+      workload_(scenario, index),
+      fabric_(fabric),
+      origin_(origin),
+      roster_(
+          roster_of(workload_.ranks(), workload_.job().ranks_per_host, scenario.settings.shape)),
+      rank_of_host_(scenario.settings.shape.hosts()) {
+  for (int rank = 0; rank < std::ssize(workload_.ranks()); ++rank) {
+    rank_of_host_[workload_.ranks()[rank]] = rank;
+  }
+  release(origin + workload_.job().start);
+}
+
+Task JobRunner::common_task(int step) const {
+  return {.job = index_,
+          .id = {mix(scenario_.seed, index_), static_cast<uint64_t>(step)},
+          .collective = collective_of(workload_),
+          .roster = roster_,
+          .data_seed = workload_.step_seed(step),
+          .timeout = workload_.job().timeout,
+          .durable = workload_.job().durable};
+}
+
+std::vector<std::shared_ptr<const Task>> JobRunner::tasks_of(int step) const {
+  const Task common = common_task(step);
+  if (workload_.job().kind != JobKind::kTransfers) return {std::make_shared<const Task>(common)};
+
+  // Each transfer is a group of its own, so that one's failure leaves the others alone.
+  std::vector<std::shared_ptr<const Task>> tasks;
+  for (const Transfer& transfer : workload_.transfers(step)) {
+    Task task = common;
+    task.transfer = static_cast<int>(tasks.size());
+    task.data_seed = mix(common.data_seed, task.transfer);
+    task.id = {task.data_seed, 0};
+    task.collective.count = transfer.bytes;
+    task.roster = roster_of({transfer.from, transfer.to}, 1, scenario_.settings.shape);
+    tasks.push_back(std::make_shared<const Task>(std::move(task)));
+  }
+  return tasks;
+}
+
+void JobRunner::release(Instant time) {
+  const int step = steps_ended();
+  const Instant release = std::max(time, fabric_.now());
+  step_ = {.start = release - origin_ + workload_.largest_lateness(step)};
+  step_.end = step_.start;
+  for (const std::shared_ptr<const Task>& task : tasks_of(step)) {
+    if (workload_.job().kind == JobKind::kTransfers) step_.transfer_ends.emplace_back();
+    for (const HostId id : task->roster->hosts()) {
+      SimulatedHost& host = fabric_.host(id);
+      host.at(release + workload_.lateness(step, rank_of_host_[id]),
+              [&host, task] { host.begin(task); });
+      ++endings_left_;
+      if (task->durable) break;  // A file's receiver needs no application.
+    }
+  }
+}
+
+void JobRunner::note(const Ending& ending) {
+  const Duration time = ending.time - origin_;
+  step_.end = std::max(step_.end, time);
+  if (!step_.transfer_ends.empty()) {
+    Duration& transfer_end = step_.transfer_ends[ending.task->transfer];
+    transfer_end = std::max(transfer_end, time);
+  }
+  if (ending.flaw) ++record_.wrong;
+  if (step_.status && !ending.status) step_.status = ending.status;
+  if (--endings_left_ == 0) end_step();
+}
+
+void JobRunner::end_step() {
+  record_.steps.push_back(step_);
+  if (step_.status && steps_ended() < workload_.job().steps) {
+    release(origin_ + step_.end + workload_.job().gap);
+  }
+}
+
+void JobRunner::abandon(const Error& error) {
+  if (is_over()) return;
+  endings_left_ = 0;
+  step_.end = std::max(step_.start, fabric_.now() - origin_);
+  step_.status = error;
+  end_step();
+}
+
+}  // namespace weft::sim

@@ -1,0 +1,39 @@
+#pragma once
+
+#include "core/collective/memory_storage.h"
+#include "lab/sim/task.h"
+
+namespace weft::sim {
+
+// Seeded bytes in the very storage that real daemons use. Every byte of the result is checked.
+class RealMemory final : public TaskMemory {
+ public:
+  RealMemory(const Task& task, HostId host, int slot_bytes);
+
+  Storage& attach(const Schedule& schedule) override;
+  std::optional<std::string> find_flaw() const override;
+
+ private:
+  struct Rank {
+    int rank;
+    std::vector<std::byte> input;
+    std::vector<std::byte> output;
+  };
+
+  using Editions = std::vector<int>;  // Of the input of each member.
+
+  void fill(std::span<std::byte> bytes, int rank, uint64_t offset, const Editions& editions) const;
+  Editions first_editions() const;
+  bool advance(Editions& editions) const;
+  std::optional<std::string> find_flaw(const Editions& editions) const;
+
+  const Task& task_;
+  HostId host_;
+  int slot_bytes_;
+  std::vector<Rank> ranks_;
+  std::vector<std::byte> scratch_;
+  std::vector<uint64_t> progress_;
+  std::unique_ptr<MemoryStorage> storage_;
+};
+
+}  // namespace weft::sim

@@ -1,0 +1,145 @@
+#include "lab/sim/simulated_host.h"
+
+namespace weft::sim {
+
+SimulatedHost::SimulatedHost(const World& world, NodeId self, Cell& cell)
+    : SimulatedNode(world, self, cell),
+      disk_(world.disks),
+      applications_(world, self.index(), disk_, cell.endings) {
+  if (world.watcher == nullptr) return;
+  disk_.watch_renames([this](const MemoryDisk::Renaming& renaming) {
+    world_.watcher->file_renamed(self_.index(), renaming, now_);
+  });
+}
+
+Instant SimulatedHost::advance(Arrivals arrivals, Instant end) {
+  for (const ArrivalSorter::Entry& entry : arrivals) {
+    const Packet& packet = entry.arrival->packet;
+    if (packet.kind == PacketKind::kAck) prefetch(packet.payload.data(), packet.length + 63);
+  }
+  auto arrival = arrivals.begin();
+  while (true) {
+    const Instant next_arrival = arrival == arrivals.end() ? kNever : arrival->time;
+    const Instant next = std::min({next_arrival, next_action(), next_work()});
+    if (next >= end) return next;
+    now_ = std::max(now_, next);
+    while (next_action() <= now_) run_next_action();
+    for (; arrival != arrivals.end() && arrival->time <= now_; ++arrival) {
+      if (is_running()) {
+        receive(*arrival->arrival);
+      } else {
+        hold(*arrival->arrival);
+      }
+    }
+    if (is_running()) work();
+  }
+}
+
+Instant SimulatedHost::next_work() const {
+  return may_have_packet_ ? std::min(deadline_, links_.port(0).free_at()) : deadline_;
+}
+
+void SimulatedHost::work() {
+  if (deadline_ <= now_) expire(*host_);
+  may_have_packet_ = true;
+  if (links_.port(0).free_at() <= now_) {
+    std::optional<Packet> packet = host_->transmit(now_);
+    may_have_packet_ = packet.has_value();
+    if (packet) send(0, std::move(*packet), now_);
+  }
+  while (const auto completion = host_->take_completion()) {
+    applications_.complete(*completion, now_);
+  }
+  while (const auto completion = host_->files().take_completion()) {
+    applications_.complete(*completion, now_);
+  }
+  send_control_from(*host_);
+  deadline_ = deadline_of(*host_);
+}
+
+void SimulatedHost::receive(Arrival& arrival) {
+  if (world_.payloads == Payloads::kLeftOut && is_spoiled(arrival.packet)) return;
+  host_->receive(arrival.packet, now_);
+}
+
+void SimulatedHost::receive_control(const ControlMessage& message) {
+  host_->receive_control(message, now_);
+}
+
+void SimulatedHost::begin(std::shared_ptr<const Task> task) {
+  applications_.add(std::move(task));
+  if (is_running()) {
+    applications_.submit_to(*host_, now_);
+  } else {
+    wait_for_daemon();
+  }
+}
+
+void SimulatedHost::wait_for_daemon() {
+  if (is_running()) return;
+  const Instant again = applications_.give_up(away_since_, now_);
+  if (again != kNever) at(again, [this] { wait_for_daemon(); });
+}
+
+void SimulatedHost::will_stop_running() {
+  may_have_packet_ = false;
+  deadline_ = kNever;
+  away_since_ = now_;
+  at(now_, [this] { wait_for_daemon(); });
+}
+
+void SimulatedHost::runs_again() {
+  applications_.submit_to(*host_, now_);
+}
+
+void SimulatedHost::create_machine(uint64_t seed) {
+  host_ = std::make_unique<Host>(world_.settings, self_.index(), seed, *this, disk_, now_);
+  host_->keep_successes_in(SuccessLog(successes_));
+}
+
+void SimulatedHost::destroy_machine(const Fault& fault) {
+  if (host_) {
+    past_lives_.data_packets += host_->counters().data_packets;
+    past_lives_.retransmitted_packets += host_->counters().retransmitted_packets;
+  }
+  host_.reset();
+  applications_.daemon_died();
+  if (!fault.application) return;
+  applications_.lose_memory(now_);
+  successes_.fill(0);
+  Random random(mix(self_.bits(), now_.time_since_epoch().count()));
+  disk_.cut_power(random);
+}
+
+void SimulatedHost::replace_disk(DiskFate fate) {
+  disks_replaced_ += fate != DiskFate::kKept;
+  if (fate == DiskFate::kOld) disk_.restore(old_disk_);
+  if (fate == DiskFate::kEmpty) disk_.wipe();
+}
+
+void SimulatedHost::add_counters(Record& record) const {
+  for (const TransportCounters& counters :
+       {past_lives_, host_ ? host_->counters() : TransportCounters{}}) {
+    record.data_packets += counters.data_packets;
+    record.retransmitted_packets += counters.retransmitted_packets;
+  }
+  if (resends_) record.resent_acked_bytes += resends_->resent_bytes();
+}
+
+void SimulatedHost::stream_acknowledged(const OperationId& operation, int stream, uint64_t offset) {
+  const HostId self = self_.index();
+  if (resends_) resends_->acknowledged({self, operation.group, operation.sequence, stream}, offset);
+  if (world_.watcher != nullptr) {
+    world_.watcher->stream_acknowledged(self, operation, stream, offset, now_);
+  }
+}
+
+void SimulatedHost::stream_started(const OperationId& operation, int stream, uint64_t offset) {
+  const HostId self = self_.index();
+  if (resends_) resends_->started({self, operation.group, operation.sequence, stream}, offset);
+  if (world_.watcher != nullptr) {
+    world_.watcher->stream_started(self, operation, stream, offset, now_);
+  }
+}
+
+}  // namespace weft::sim

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <memory>
+
+#include "core/node/host.h"
+#include "lab/scenario/resend_meter.h"
+#include "lab/sim/applications.h"
+#include "lab/sim/memory_disk.h"
+#include "lab/sim/simulated_node.h"
+
+namespace weft::sim {
+
+// Drives a Host, and holds what outlives it: the applications and the disk.
+class SimulatedHost final : public SimulatedNode {
+ public:
+  SimulatedHost(const World& world, NodeId self, Cell& cell);
+
+  // Null while it is dead.
+  Host* machine() { return host_.get(); }
+
+  MemoryDisk& disk() { return disk_; }
+  uint64_t disks_replaced() const { return disks_replaced_; }
+
+  // From one of its own actions.
+  void begin(std::shared_ptr<const Task> task);
+  Applications& applications() { return applications_; }
+
+  void remember_disk() override { old_disk_ = disk_.snapshot(); }
+  void add_counters(Record& record) const override;
+
+  void stream_acknowledged(const OperationId& operation, int stream, uint64_t offset) override;
+  void stream_started(const OperationId& operation, int stream, uint64_t offset) override;
+
+  // Resending can follow only a restart, so a run without one need not pay for the meter.
+  void measure_resends() {
+    if (!resends_) resends_.emplace();
+  }
+
+ private:
+  Instant advance(Arrivals arrivals, Instant end) override;
+  void create_machine(uint64_t seed) override;
+  void destroy_machine(const Fault& fault) override;
+  void replace_disk(DiskFate fate) override;
+  void receive_control(const ControlMessage& message) override;
+  void receive(Arrival& arrival) override;
+  void will_stop_running() override;
+  void runs_again() override;
+
+  Instant next_work() const;
+  void work();
+  void wait_for_daemon();
+
+  MemoryDisk disk_;
+  MemoryDisk::Snapshot old_disk_;
+  uint64_t disks_replaced_ = 0;
+  std::array<uint64_t, SuccessLog::words_for(64)> successes_{};  // Lost only with the power.
+  std::unique_ptr<Host> host_;
+  bool may_have_packet_ = false;
+  Instant deadline_ = kNever;
+  Applications applications_;
+  Instant away_since_{};
+  std::optional<ResendMeter> resends_;
+  TransportCounters past_lives_;
+};
+
+}  // namespace weft::sim

@@ -1,0 +1,150 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <vector>
+
+#include "core/settings/observer.h"
+#include "lab/network/node_links.h"
+#include "lab/sim/cell.h"
+#include "lab/sim/medium.h"
+
+namespace weft::sim {
+
+// What surrounds a state machine in simulated time: a process that can be killed and paused, its
+// links, and an agenda of things to happen to it.
+class SimulatedNode : public Observer {
+ public:
+  using Action = std::function<void()>;
+
+  SimulatedNode(const World& world, NodeId self, Cell& cell);
+
+  NodeId id() const { return self_; }
+  Instant now() const { return now_; }
+  bool is_running() const { return alive_ && pauses_ == 0; }
+
+  // Between windows, or from one of this node's own actions.
+  void at(Instant time, Action action);
+  void connect(Port port, SimulatedNode& neighbour);
+  void inject(int id, const Fault& fault, Instant origin);
+
+  // From its own actions.
+  void start();
+  void deliver_control(ControlMessage message);
+  void deliver(NodeId neighbour, Packet packet);  // As if it had come over their cable.
+
+  // Does all that falls in the window, if anything does.
+  void visit(const Window& window) {
+    if (wake_ < window.end || inbox_.has_post()) run(window);
+    cell_.wake = std::min(cell_.wake, wake_);
+  }
+
+  NodeLinks& links() { return links_; }
+  const std::vector<std::pair<LinkState, Instant>>& verdicts() const { return verdicts_; }
+
+  // The scenario starts, so this is the state that an old disk goes back to.
+  virtual void remember_disk() {}
+
+  // Adds the counters of all its lives.
+  virtual void add_counters(Record& /*record*/) const {}
+
+  void link_judged(const LinkState& state, Instant now) override;
+  void link_changed(const LinkState& state, Instant now) override;
+
+ protected:
+  using Arrivals = std::span<const ArrivalSorter::Entry>;
+
+  // Runs up to `end`, and returns when it next has work, leaving aside arrivals and the agenda.
+  virtual Instant advance(Arrivals arrivals, Instant end) = 0;
+
+  virtual void create_machine(uint64_t seed) = 0;
+  virtual void destroy_machine(const Fault& fault) = 0;
+  virtual void receive_control(const ControlMessage& message) = 0;
+  virtual void receive(Arrival& /*arrival*/) {}
+  virtual void will_stop_running() {}
+  virtual void runs_again() {}
+
+  virtual void replace_disk(DiskFate /*fate*/) {}
+
+  Instant next_action() const { return next_action_; }
+  void run_next_action();
+
+  // For a packet that finds the node paused or dead.
+  void hold(Arrival& arrival);
+
+  void send(Port port, Packet&& packet, Instant start) {
+    const Passage passage = links_.send(port, packet, start);
+    if (is_plain_ && passage.copies == 1 && !passage.flipped_bit &&
+        passage.arrival == links_.port(port).free_at()) {
+      post(wires_[port], std::move(packet), passage.arrival);
+    } else {
+      send_with_care(port, std::move(packet), passage, start);
+    }
+  }
+
+  template <typename Machine>
+  void send_control_from(Machine& machine) {
+    while (auto message = machine.take_control()) {
+      cell_.sent_control.push_back({now_, std::move(*message)});
+    }
+  }
+
+  // A machine whose deadline stays in the past must not stop the clock.
+  template <typename Machine>
+  Instant deadline_of(const Machine& machine) const {
+    return std::max(machine.deadline(), expired_at_ + 10ns);
+  }
+  template <typename Machine>
+  void expire(Machine& machine) {
+    expired_at_ = now_;
+    machine.expire(now_);
+  }
+
+  Instant now_{};
+  const World& world_;
+  Cell& cell_;
+  const NodeId self_;
+  NodeLinks links_;
+
+ private:
+  struct alignas(64) Wire {
+    Tray tray;
+    Duration delay{};
+    Port ingress = 0;  // At the neighbour.
+    SimulatedNode* neighbour = nullptr;
+  };
+
+  void run(const Window& window);
+  void kill(const Fault& fault);
+  void pause();
+  void resume();
+  void send_with_care(Port port, Packet&& packet, const Passage& passage, Instant start);
+  void start_tray(Wire& wire);
+
+  void post(Wire& wire, Packet&& packet, Instant sent) {
+    if (wire.tray.empty()) start_tray(wire);
+    const Instant time = sent + wire.delay;
+    cell_.first_arrival_sent = std::min(cell_.first_arrival_sent, time);
+    wire.tray.emplace_back(time, wire.ingress, std::move(packet));
+  }
+
+  Instant wake_ = kNever;
+  Instant next_action_ = kNever;
+  Instant expired_at_ = Instant{} - 1s;
+  Window window_;
+  bool is_plain_;  // Nobody watches its packets, and they need no encoding.
+  bool alive_ = false;
+  int pauses_ = 0;
+  std::vector<Wire> wires_;
+  Inbox inbox_;
+
+  int outages_ = 0;  // Faults that keep it dead.
+  uint64_t lives_ = 0;
+  std::multimap<Instant, Action> agenda_;
+  std::vector<Arrival> held_packets_;
+  int64_t held_bytes_ = 0;
+  std::vector<ControlMessage> held_control_;
+  std::vector<std::pair<LinkState, Instant>> verdicts_;
+};
+
+}  // namespace weft::sim

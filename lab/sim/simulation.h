@@ -1,0 +1,78 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "lab/scenario/record.h"
+#include "lab/scenario/scenario.h"
+#include "lab/sim/fabric.h"
+#include "lab/sim/job_runner.h"
+
+namespace weft::sim {
+
+struct Progress {
+  Duration simulated{};
+  int steps_ended = 0;
+  int steps = 0;
+  uint64_t data_packets = 0;
+};
+
+struct Options {
+  int threads = 1;
+  Payloads payloads = Payloads::kLeftOut;
+  Watcher* watcher = nullptr;
+  MemoryDisk::Timing disks;
+
+  // On the scenario's clock. A step that is still under way then fails with kAborted.
+  Duration time_limit = kForever;
+
+  // Called about once in each second of real time.
+  std::function<void(const Progress&)> report_progress;
+};
+
+// What the nodes are told, which includes the delays that the scenario gives their cables.
+Settings settings_in_simulation(const Scenario& scenario);
+
+// One run of a scenario in simulated time. The scenario and its seed decide all of the result.
+class Simulation {
+ public:
+  Simulation(Scenario scenario, Options options);
+
+  // Brings the fabric up and runs all the jobs. An error means that the fabric never came up.
+  Result<Record> run();
+
+  // Keeps the fabric running after run(), up to a time on the scenario's clock.
+  void run_until(Duration time);
+
+  // For looking at nodes and disks, and for giving them actions of one's own: before or after a
+  // run, or in Watcher::fabric_up.
+  Fabric& fabric() { return fabric_; }
+
+  // Where the scenario's clock started.
+  Instant origin() const { return origin_; }
+
+  // What was wrong with the first few results that Record counts as wrong.
+  const std::vector<std::string>& flaws() const { return flaws_; }
+
+ private:
+  Status bring_up();
+  bool is_up(const std::vector<HostId>& started);
+  void start_scenario();
+  void run_jobs();
+  void run_window();
+  std::optional<std::string> find_flaw_in_file(const Task& task);
+  void report_progress();
+  Record make_record();
+
+  Scenario scenario_;
+  Options options_;
+  World world_;
+  Fabric fabric_;
+  Instant origin_{};
+  std::deque<JobRunner> jobs_;
+  std::vector<std::string> flaws_;
+};
+
+}  // namespace weft::sim

@@ -1,0 +1,86 @@
+#pragma once
+
+#include <fmt/core.h>
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "lab/sim/fabric.h"
+#include "lab/soak/partitions.h"
+#include "lab/soak/plan.h"
+
+namespace weft::soak {
+
+struct Violation {
+  std::string promise;
+  std::string what;
+};
+
+// What checkers may look at, besides what they are told.
+struct Scene {
+  const Plan& plan;
+  sim::Fabric& fabric;
+  Partitions partitions{plan, fabric};
+  Instant origin = kNever;  // Of the plan's times. Not known until the fabric is up.
+  bool is_finale = false;
+  std::optional<Violation> violation;  // The first.
+
+  Duration now() const { return fabric.now() - origin; }
+  double in_round_trips(Instant time) const { return ratio(time - origin, plan.round_trip); }
+};
+
+// Whether a fault makes packets vanish, rather than slowing, repeating or reordering them.
+bool loses_packets(const Fault& fault);
+bool harms(const Fault& fault, Link link);
+
+// Holds the system to one promise. It sees what a user, a cable or a disk could see, and the plan.
+class Checker : public sim::Watcher {
+ public:
+  Checker(const char* promise, Scene& scene) : scene_(scene), promise_(promise) {}
+
+  // Applications on one host ask for a task, and learn how it has ended.
+  virtual void task_begun(HostId /*host*/, const sim::Task& /*task*/, Instant /*now*/) {}
+  virtual void task_ended(const sim::Ending& /*ending*/) {}
+
+  // A script has made a request or changed a disk, and a request of a script has ended.
+  virtual void file_step(const SharedName& /*name*/, const FileStep& /*step*/, Instant /*now*/) {}
+  virtual void file_request_ended(const SharedName& /*name*/, const FileStep& /*step*/,
+                                  const sim::Ending& /*ending*/) {}
+
+  // About twice in each round trip.
+  virtual void look() {}
+
+  // After the finale, the fabric runs on until no checker waits for anything, or for long enough.
+  virtual std::optional<std::string> awaited() { return std::nullopt; }
+
+  template <typename... Values>
+  void complain(fmt::format_string<Values...> format, Values&&... values) {
+    if (scene_.violation) return;
+    scene_.violation = {promise_, fmt::format(format, std::forward<Values>(values)...)};
+  }
+
+ protected:
+  Scene& scene_;
+
+ private:
+  const char* promise_;
+};
+
+std::unique_ptr<Checker> check_right_answers(Scene& scene);
+std::unique_ptr<Checker> check_participation(Scene& scene);
+std::unique_ptr<Checker> check_patience(Scene& scene);
+std::unique_ptr<Checker> check_completion(Scene& scene);
+std::unique_ptr<Checker> check_nothing_hangs(Scene& scene);
+std::unique_ptr<Checker> check_files(Scene& scene);
+std::unique_ptr<Checker> check_shared_names(Scene& scene);
+std::unique_ptr<Checker> check_resumption(Scene& scene);
+std::unique_ptr<Checker> check_reaction(Scene& scene);
+std::unique_ptr<Checker> check_blame(Scene& scene);
+std::unique_ptr<Checker> check_detection(Scene& scene);
+std::unique_ptr<Checker> check_healing(Scene& scene);
+std::unique_ptr<Checker> check_epochs(Scene& scene);
+
+}  // namespace weft::soak

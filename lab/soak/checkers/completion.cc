@@ -1,0 +1,145 @@
+#include <algorithm>
+#include <map>
+#include <regex>
+#include <set>
+#include <utility>
+
+#include "lab/soak/checker.h"
+
+namespace weft::soak {
+namespace {
+
+// The nodes that an error holds responsible, as a reader would take it: all that it names, but for
+// those that it names as having noticed, or as only waiting too.
+std::set<std::string> accused_in(const std::string& message) {
+  static const std::regex kBystander(
+      R"(progress on host\d+(?! for [^:]*: it has )|host\d+ (is held up|does not know)|)"
+      R"(host\d+, which is itself waiting)");
+  static const std::regex kNode(R"((host|leaf|spine)\d+)");
+  const std::string rest = std::regex_replace(message, kBystander, "");
+  return {std::sregex_token_iterator(rest.begin(), rest.end(), kNode), {}};
+}
+
+// Faults cost time only. A task may fail just for a cause that the promises allow and that can have
+// led to that very error, which must accuse a node that was part of the cause.
+class Completes final : public Checker {
+ public:
+  explicit Completes(Scene& scene) : Checker("completion", scene) {}
+
+  void task_ended(const sim::Ending& ending) override {
+    if (ending.status) return;
+    const sim::Task& task = *ending.task;
+    const Error& error = ending.status.error();
+    // A group fails as a whole, so an error that was just on one host is just on the others.
+    if (task.durable || reported_.insert({task.id.group, error.message}).second) judge(ending);
+    if (!task.durable) failed_[task.id.group].insert(NodeId::host(ending.host));
+  }
+
+ private:
+  using Nodes = std::set<NodeId>;
+
+  void judge(const sim::Ending& ending) {
+    const sim::Task& task = *ending.task;
+    const Error& error = ending.status.error();
+    const Nodes culprits = scene_.is_finale ? Nodes() : culprits_of(ending);
+    if (culprits.empty()) {
+      return complain("{:x}/{} failed on host{} for no good reason: {}", task.id.group,
+                      task.id.sequence, ending.host, error.message);
+    }
+    const std::set<std::string> accused = accused_in(error.message);
+    const auto is_accused = [&accused](NodeId node) { return accused.contains(node.name()); };
+    if (std::ranges::any_of(culprits, is_accused)) return;
+    complain("{:x}/{} failed on host{} because of {}, but says: {}", task.id.group,
+             task.id.sequence, ending.host, culprits.begin()->name(), error.message);
+  }
+
+  Nodes culprits_of(const sim::Ending& ending) {
+    using enum ErrorCode;
+    const sim::Task& task = *ending.task;
+    const ErrorCode code = ending.status.error().code;
+    const Duration now = ending.time - scene_.origin;
+    Nodes culprits;
+    if (code == kTimedOut || code == kUnavailable) {
+      culprits = scene_.partitions.culprits_of_silence(task.roster->hosts(), task.timeout, now);
+    }
+    if (code == kRefused) culprits.merge(absent_hosts(task));
+    if (task.durable) {
+      culprits.merge(culprits_of_file(task, code));
+      return culprits;
+    }
+    const Session& session = scene_.plan.session_of(task.id.group);
+    // Ranks that come back are refused, by their own daemon or by a peer.
+    if (code == kPeerLost || code == kTimedOut || code == kInvalid || code == kMismatch) {
+      culprits.merge(crashed_hosts(session, now));
+    }
+    if (code == kMismatch || code == kTimedOut) culprits.merge(quarrelling_hosts(session));
+    // Ranks call nothing more after a failure, and the news of it can be lost with their daemon.
+    if (code == kPeerLost || code == kTimedOut) culprits.merge(Nodes(failed_[task.id.group]));
+    return culprits;
+  }
+
+  Nodes absent_hosts(const sim::Task& task) const {
+    Nodes hosts;
+    for (const Fault& fault : scene_.plan.scenario.faults) {
+      if (fault.kind == FaultKind::kAbsent && is_member(task, fault.node)) hosts.insert(fault.node);
+    }
+    return hosts;
+  }
+
+  Nodes crashed_hosts(const Session& session, Duration now) const {
+    Nodes hosts;
+    for (const Fault& fault : scene_.plan.scenario.faults) {
+      if (fault.application && session.start <= fault.at && fault.at <= now &&
+          is_member(*session.tasks.front(), fault.node)) {
+        hosts.insert(fault.node);
+      }
+    }
+    for (const Comeback& comeback : session.comebacks) {
+      if (comeback.crashes_at <= now) hosts.insert(NodeId::host(comeback.host));
+    }
+    return hosts;
+  }
+
+  // Nobody can say which side of a disagreement is wrong, so any host of the group may be named.
+  static Nodes quarrelling_hosts(const Session& session) {
+    Nodes hosts;
+    for (const auto& [dissenter, calls] : session.dissent) {
+      for (size_t position = 0; position < calls.size(); ++position) {
+        const sim::Task& task = *session.tasks[position];
+        const Roster& roster = *task.roster;
+        if (describe(calls[position], roster) == describe(task.collective, roster)) continue;
+        for (const HostId host : roster.hosts()) hosts.insert(NodeId::host(host));
+      }
+    }
+    return hosts;
+  }
+
+  Nodes culprits_of_file(const sim::Task& task, ErrorCode code) const {
+    Nodes hosts;
+    for (const Mishap& mishap : scene_.plan.mishaps) {
+      const bool is_full = mishap.kind == Mishap::kFullDisk && is_member(task, mishap.node) &&
+                           code == ErrorCode::kStorage;
+      const bool is_changed = mishap.kind == Mishap::kChangedSource &&
+                              scene_.plan.storm[mishap.session].tasks.front()->id == task.id;
+      if (is_full || is_changed) hosts.insert(mishap.node);
+      // A sender that has lost its journal cannot tell. Its receiver can, and is rightly quoted.
+      if (is_changed) hosts.insert(NodeId::host(task.roster->host_of(1)));
+    }
+    return hosts;
+  }
+
+  static bool is_member(const sim::Task& task, NodeId node) {
+    return node.is_host() && task.roster->member_at(node.index()) != Roster::kNoMember;
+  }
+
+  std::set<std::pair<GroupId, std::string>> reported_;
+  std::map<GroupId, Nodes> failed_;
+};
+
+}  // namespace
+
+std::unique_ptr<Checker> check_completion(Scene& scene) {
+  return std::make_unique<Completes>(scene);
+}
+
+}  // namespace weft::soak

@@ -1,0 +1,61 @@
+#include <algorithm>
+#include <map>
+#include <set>
+#include <utility>
+
+#include "lab/soak/checker.h"
+
+namespace weft::soak {
+namespace {
+
+// A path that is held to be healthy, but swallows the finale's data and always will, ends up with
+// one of its links declared failed. The checker of blame sees to it that it is the right one.
+class Detection final : public Checker {
+ public:
+  explicit Detection(Scene& scene) : Checker("detection", scene) {}
+
+  void link_judged(NodeId, const LinkState& state, Instant) override {
+    is_failed_[state.link] = state.failed();
+    if (!state.failed()) return;
+    std::erase_if(deadly_, [&state](const Path& path) {
+      return path.first == state.link || path.second == state.link;
+    });
+  }
+
+  bool packet_sent(Link link, const Packet& packet, const Passage&, Instant) override {
+    if (!scene_.is_finale || !link.from.is_host() || !packet.carries_application_bytes() ||
+        packet.spine == kNoSpine) {
+      return true;
+    }
+    const Shape& shape = scene_.plan.shape();
+    const Path path{Link::up(link.to.index(), packet.spine),
+                    Link::down(packet.spine, shape.leaf_of(packet.destination.index()))};
+    const auto swallows = [&](const Fault& fault) {
+      return fault.kind == FaultKind::kBlackhole && fault.until == kForever &&
+             (harms(fault, path.first) || harms(fault, path.second));
+    };
+    if (is_failed_[path.first] || is_failed_[path.second]) return true;
+    if (std::ranges::any_of(scene_.plan.scenario.faults, swallows)) deadly_.insert(path);
+    return true;
+  }
+
+  std::optional<std::string> awaited() override {
+    if (deadly_.empty()) return std::nullopt;
+    return fmt::format("the path {}, {} swallows data, and is held to be healthy",
+                       deadly_.begin()->first.name(), deadly_.begin()->second.name());
+  }
+
+ private:
+  using Path = std::pair<Link, Link>;
+
+  std::set<Path> deadly_;
+  std::map<Link, bool> is_failed_;
+};
+
+}  // namespace
+
+std::unique_ptr<Checker> check_detection(Scene& scene) {
+  return std::make_unique<Detection>(scene);
+}
+
+}  // namespace weft::soak

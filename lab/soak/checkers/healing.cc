@@ -1,0 +1,49 @@
+#include <algorithm>
+
+#include "lab/soak/checker.h"
+
+namespace weft::soak {
+namespace {
+
+// A cable that is sound again comes back by itself, in every host's view. One that has relapsed
+// often is held out for longer than a run lasts.
+class Healing final : public Checker {
+ public:
+  explicit Healing(Scene& scene) : Checker("healing", scene) {}
+
+  std::optional<std::string> awaited() override {
+    for (int host = 0; host < scene_.plan.shape().hosts(); ++host) {
+      const std::vector<LinkState> states = scene_.fabric.host(host).machine()->link_states();
+      for (const LinkState& state : states) {
+        if (!state.failed() || !is_sound(state.link) || is_held_out(state.link, states)) continue;
+        return fmt::format("host{} still holds {} to be {}", host, state.link.name(),
+                           name_of(state.condition));
+      }
+    }
+    return std::nullopt;
+  }
+
+ private:
+  static constexpr int kMostRelapses = 2;
+
+  bool is_sound(Link link) const {
+    return std::ranges::none_of(scene_.plan.scenario.faults, [link](const Fault& fault) {
+      return fault.until == kForever && (harms(fault, link) || harms(fault, link.reversed()));
+    });
+  }
+
+  static bool is_held_out(Link link, const std::vector<LinkState>& states) {
+    return std::ranges::any_of(states, [link](const LinkState& state) {
+      return (state.link == link || state.link == link.reversed()) &&
+             state.relapses > kMostRelapses;
+    });
+  }
+};
+
+}  // namespace
+
+std::unique_ptr<Checker> check_healing(Scene& scene) {
+  return std::make_unique<Healing>(scene);
+}
+
+}  // namespace weft::soak

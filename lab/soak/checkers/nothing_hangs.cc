@@ -1,0 +1,95 @@
+#include <algorithm>
+#include <map>
+
+#include "lab/soak/checker.h"
+
+namespace weft::soak {
+namespace {
+
+// Every party learns the outcome within the timeout, counted from the last progress that any host
+// shows for its operation or one that the group called before it, or from the end of the storm, in
+// which pauses and restarts stop clocks.
+class NothingHangs final : public Checker {
+ public:
+  explicit NothingHangs(Scene& scene) : Checker("nothing hangs", scene) {}
+
+  void task_begun(HostId host, const sim::Task& task, Instant now) override {
+    waiting_[{host, task.id}] = {&task};
+    moved_at_[task.id] = now;
+  }
+
+  void task_ended(const sim::Ending& ending) override {
+    waiting_.erase({ending.host, ending.task->id});
+  }
+
+  void look() override {
+    const Plan& plan = scene_.plan;
+    if (scene_.now() < plan.storm_ends || scene_.fabric.now() < next_look_) return;
+    const Instant now = scene_.fabric.now();
+    next_look_ = now + plan.timeout / 64;
+    for (auto& [key, wait] : waiting_) {
+      if (has_moved(key.first, wait)) moved_at_[key.second] = now;
+      wait.looked_at = now;
+    }
+    for (const auto& [key, wait] : waiting_) {
+      // Packets that are on their way may be progress that nobody shows yet.
+      const Instant since = std::max(last_moved_at(key.second), scene_.origin + plan.storm_ends);
+      if (now <= since + wait.task->timeout + 10 * plan.round_trip) continue;
+      complain("host{} still waits for {:x}/{}, which last moved at {:.1f}", key.first,
+               key.second.group, key.second.sequence, scene_.in_round_trips(since));
+    }
+  }
+
+ private:
+  struct Wait {
+    const sim::Task* task;
+    uint64_t progress = 0;
+    uint64_t bytes_received = 0;  // By its host, for any operation.
+    Instant looked_at{};
+  };
+
+  Instant last_moved_at(const OperationId& id) {
+    Instant latest = moved_at_[id];
+    for (const auto& earlier : scene_.plan.session_of(id.group).tasks) {
+      if (earlier->id == id) break;
+      latest = std::max(latest, moved_at_[earlier->id]);
+    }
+    return latest;
+  }
+
+  bool has_moved(HostId id, Wait& wait) {
+    const auto changes = [](uint64_t& last, uint64_t next) {
+      return std::exchange(last, next) != next;
+    };
+    const sim::Task& task = *wait.task;
+    const Instant now = scene_.fabric.now();
+    Host* host = scene_.fabric.host(id).machine();
+    if (host == nullptr) return false;
+    if (task.durable) {
+      const FileProgress file = host->files().progress(task.id.group).value_or(FileProgress());
+      return changes(wait.progress, file.bytes_saved + static_cast<uint64_t>(file.phase));
+    }
+    for (const OperationReport& report : host->operations(now)) {
+      if (report.id != task.id) continue;
+      // Bytes beyond a gap are progress too, and only the host's counter shows them. It counts for
+      // all operations, so this one must also claim to have moved.
+      const bool has_received =
+          changes(wait.bytes_received, host->counters().bytes_received) &&
+          now - report.since_progress >= wait.looked_at - scene_.plan.round_trip;
+      return changes(wait.progress, report.bytes_done) || has_received;
+    }
+    return false;
+  }
+
+  std::map<std::pair<HostId, OperationId>, Wait> waiting_;
+  std::map<OperationId, Instant> moved_at_;
+  Instant next_look_;
+};
+
+}  // namespace
+
+std::unique_ptr<Checker> check_nothing_hangs(Scene& scene) {
+  return std::make_unique<NothingHangs>(scene);
+}
+
+}  // namespace weft::soak

@@ -1,0 +1,81 @@
+#include <algorithm>
+#include <map>
+#include <set>
+#include <utility>
+
+#include "lab/soak/checker.h"
+
+namespace weft::soak {
+namespace {
+
+// A success holds only for the very ranks that took part. Right bytes do not show that: a sender
+// has no output, and neither has a barrier.
+class Participation final : public Checker {
+ public:
+  explicit Participation(Scene& scene) : Checker("participation", scene) {}
+
+  void task_begun(HostId host, const sim::Task& task, Instant) override {
+    Part& part = parts_[{task.id, host}];
+    part.call = describe(task.collective, *task.roster);
+    ++part.calls;
+    part.accepted.clear();
+  }
+
+  void submitted(HostId host, const Request& request, Instant) override {
+    Part& part = parts_[{request.id, host}];
+    const Schedule& schedule = request.schedule;
+    for (int index = 0; index < std::ssize(schedule.outgoing); ++index) {
+      const Stream& stream = schedule.outgoing[index];
+      if (stream.ranges.empty()) continue;
+      part.receivers[index] = stream.peer;
+      part.peers.insert(stream.peer);
+    }
+    for (const Stream& stream : schedule.incoming) {
+      if (!stream.ranges.empty()) part.peers.insert(stream.peer);
+    }
+  }
+
+  void stream_started(HostId host, const OperationId& id, int stream, uint64_t, Instant) override {
+    parts_[{id, host}].accepted.insert(stream);
+  }
+
+  void task_ended(const sim::Ending& ending) override {
+    if (!ending.status || ending.task->durable) return;
+    const OperationId id = ending.task->id;
+    Part& part = parts_[{id, ending.host}];
+    ++part.successes;
+    const auto object = [&](HostId peer, const std::string& reason) {
+      complain("{:x}/{} succeeded on host{}, but host{} {}", id.group, id.sequence, ending.host,
+               peer, reason);
+    };
+    for (const HostId peer : part.peers) {
+      const Part& other = parts_[{id, peer}];
+      if (other.calls > 0 && other.call != part.call) object(peer, "called " + other.call);
+      if (other.calls < part.successes) object(peer, "never called it with these ranks");
+    }
+    for (const auto& [stream, peer] : part.receivers) {
+      if (!part.accepted.contains(stream)) object(peer, "never accepted what these ranks sent");
+    }
+  }
+
+ private:
+  // One host's part in one operation.
+  struct Part {
+    std::string call;
+    int calls = 0;  // More than one if its ranks have crashed and come back.
+    int successes = 0;
+    std::set<HostId> peers;           // Those that it sends to or receives from.
+    std::map<int, HostId> receivers;  // By outgoing stream.
+    std::set<int> accepted;           // Outgoing streams, since its latest call.
+  };
+
+  std::map<std::pair<OperationId, HostId>, Part> parts_;
+};
+
+}  // namespace
+
+std::unique_ptr<Checker> check_participation(Scene& scene) {
+  return std::make_unique<Participation>(scene);
+}
+
+}  // namespace weft::soak

@@ -1,0 +1,136 @@
+#include <algorithm>
+#include <map>
+#include <set>
+#include <tuple>
+#include <utility>
+
+#include "lab/soak/checker.h"
+
+namespace weft::soak {
+namespace {
+
+// A timeout means no progress. For that long, no bytes of the operation or of one queued before it
+// were acknowledged to its host, or to any host that this one waits for through however many
+// others. Where nothing is broken, the checker of completion allows no timeout at all.
+class Patience final : public Checker {
+ public:
+  explicit Patience(Scene& scene) : Checker("patience", scene) {}
+
+  void task_begun(HostId host, const sim::Task& task, Instant now) override {
+    if (!task.durable) parts_[{host, task.id}] = {.begun_at = now};
+  }
+
+  void submitted(HostId host, const Request& request, Instant) override {
+    Part& part = parts_[{host, request.id}];
+    part.outgoing.clear();
+    part.streams.clear();
+    for (const Stream& stream : request.schedule.outgoing) {
+      const StreamName name{request.id, host, stream.peer, stream.lane};
+      part.outgoing.emplace_back(name, stream.length(scene_.plan.scenario.settings.slot_bytes()));
+      if (!stream.ranges.empty()) part.streams.emplace_back(name, stream.peer);
+    }
+    for (const Stream& stream : request.schedule.incoming) {
+      const StreamName name{request.id, stream.peer, host, stream.lane};
+      if (!stream.ranges.empty()) part.streams.emplace_back(name, stream.peer);
+    }
+  }
+
+  void stream_acknowledged(HostId host, const OperationId& id, int stream, uint64_t offset,
+                           Instant now) override {
+    const auto part = parts_.find({host, id});
+    if (part == parts_.end()) return;
+    part->second.moved_at = now;
+    const auto& [name, length] = part->second.outgoing[stream];
+    if (offset == length) finished_.insert(name);
+  }
+
+  void task_ended(const sim::Ending& ending) override {
+    const sim::Task& task = *ending.task;
+    if (task.durable) return;
+    if (ending.status) {
+      for (const auto& [name, peer] : parts_[{ending.host, task.id}].streams) {
+        finished_.insert(name);
+      }
+    } else if (is_own_timeout(ending)) {
+      judge(ending);
+    }
+    parts_.erase({ending.host, task.id});
+  }
+
+ private:
+  // A host that can name a culprit gives up a little early, so that all hear that name.
+  static constexpr double kLeastShareOfTimeout = 0.95;
+
+  // Progress elsewhere is dated early by the time that a query and an acknowledgement take.
+  static constexpr int kRoundTripsOfNews = 4;
+
+  using StreamName = std::tuple<OperationId, HostId, HostId, uint16_t>;  // From, to, and lane.
+
+  // One host's part in an operation, while its ranks wait for it.
+  struct Part {
+    Instant begun_at;
+    Instant moved_at;
+    std::vector<std::pair<StreamName, uint64_t>> outgoing;  // With its length.
+    std::vector<std::pair<StreamName, HostId>> streams;     // Both ways, with the other end.
+  };
+
+  // The first host to report an error is the one that gave up, and the others only pass it on. That
+  // does not hold once ranks have given up on a daemon, which may go on without them.
+  bool is_own_timeout(const sim::Ending& ending) {
+    const GroupId group = ending.task->id.group;
+    const Error& error = ending.status.error();
+    if (error.code == ErrorCode::kUnavailable) unattended_.insert(group);
+    return reported_.insert({group, error.message}).second && error.code == ErrorCode::kTimedOut &&
+           !unattended_.contains(group);
+  }
+
+  // All of a group's operations fail with the one that timed out, so any of them may be that one.
+  void judge(const sim::Ending& ending) {
+    const OperationId id = ending.task->id;
+    Instant earliest = kNever;
+    for (const auto& [key, part] : parts_) {
+      if (key.first != ending.host || key.second.group != id.group) continue;
+      earliest = std::min(earliest, std::max(part.begun_at, last_progress(key.second, ending)));
+    }
+    if (ending.time - earliest >= scaled(ending.task->timeout, kLeastShareOfTimeout)) return;
+    complain("{:x}/{} timed out on host{}, though it was called or advanced at {:.1f}: {}",
+             id.group, id.sequence, ending.host, scene_.in_round_trips(earliest),
+             ending.status.error().message);
+  }
+
+  Instant last_progress(const OperationId& id, const sim::Ending& ending) const {
+    const Duration now = ending.time - scene_.origin;
+    Instant latest;
+    std::vector<std::pair<HostId, OperationId>> awaited = {{ending.host, id}};
+    for (size_t next = 0; next < awaited.size(); ++next) {
+      const auto [host, last] = awaited[next];
+      for (const auto& [key, part] : parts_) {
+        if (key.first != host || key.second > last || !are_in_one_queue(key.second, last)) continue;
+        const Duration news = host == ending.host ? 0s : kRoundTripsOfNews * scene_.plan.round_trip;
+        latest = std::max(latest, part.moved_at - news);
+        for (const auto& [name, peer] : part.streams) {
+          const std::pair wait(peer, key.second);
+          if (finished_.contains(name) || std::ranges::count(awaited, wait) > 0 ||
+              scene_.partitions.were_ever_apart(host, peer, now - ending.task->timeout, now)) {
+            continue;
+          }
+          awaited.push_back(wait);
+        }
+      }
+    }
+    return latest;
+  }
+
+  std::map<std::pair<HostId, OperationId>, Part> parts_;
+  std::set<StreamName> finished_;
+  std::set<std::pair<GroupId, std::string>> reported_;
+  std::set<GroupId> unattended_;
+};
+
+}  // namespace
+
+std::unique_ptr<Checker> check_patience(Scene& scene) {
+  return std::make_unique<Patience>(scene);
+}
+
+}  // namespace weft::soak

@@ -1,0 +1,66 @@
+#include <algorithm>
+#include <climits>
+#include <map>
+#include <tuple>
+
+#include "core/files/file_stream.h"
+#include "lab/soak/checker.h"
+
+namespace weft::soak {
+namespace {
+
+// After a restart of either end, a stream goes on from its last acknowledged offset or beyond. Only
+// a receiver with an old or empty disk may ask for less.
+class Resumption final : public Checker {
+ public:
+  explicit Resumption(Scene& scene) : Checker("resumption", scene) {}
+
+  // Ranks that come back have sent nothing yet, whatever those before them had.
+  void task_begun(HostId host, const sim::Task& task, Instant) override {
+    if (task.durable) return;
+    acknowledged_.erase(acknowledged_.lower_bound({host, task.id, 0}),
+                        acknowledged_.upper_bound({host, task.id, INT_MAX}));
+  }
+
+  void stream_acknowledged(HostId host, const OperationId& operation, int stream, uint64_t offset,
+                           Instant) override {
+    uint64_t& highest = acknowledged_[{host, operation, stream}];
+    highest = std::max(highest, offset);
+  }
+
+  void stream_started(HostId host, const OperationId& operation, int stream, uint64_t offset,
+                      Instant) override {
+    const uint64_t acknowledged = acknowledged_[{host, operation, stream}];
+    if (offset >= acknowledged) return;
+    if (operation.sequence == kFileSequence && may_have_lost_its_disk(host)) return;
+    if (operation.sequence == kFileSequence && is_for_shared_name(operation.group)) return;
+    complain("host{} sends {:x}/{} again from {}, though {} bytes were acknowledged", host,
+             operation.group, operation.sequence, offset, acknowledged);
+  }
+
+ private:
+  bool may_have_lost_its_disk(HostId sender) const {
+    return std::ranges::any_of(scene_.plan.storm, [&](const Session& session) {
+      return session.is_file() && session.hosts()[0] == sender &&
+             scene_.fabric.host(session.hosts()[1]).disks_replaced() > 0;
+    });
+  }
+
+  // Operators take away the acknowledged bytes of these transfers.
+  bool is_for_shared_name(TransferId id) const {
+    return std::ranges::any_of(scene_.plan.shared_names, [id](const SharedName& name) {
+      return std::ranges::any_of(name.versions,
+                                 [id](const sim::Task& task) { return task.id.group == id; });
+    });
+  }
+
+  std::map<std::tuple<HostId, OperationId, int>, uint64_t> acknowledged_;
+};
+
+}  // namespace
+
+std::unique_ptr<Checker> check_resumption(Scene& scene) {
+  return std::make_unique<Resumption>(scene);
+}
+
+}  // namespace weft::soak

@@ -1,0 +1,184 @@
+#include "lab/soak/plan.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "config/units.h"
+#include "core/settings/timing.h"
+#include "lab/sim/simulation.h"
+#include "lab/soak/draws.h"
+
+namespace weft::soak {
+namespace {
+
+std::string kind_of(const Fault& fault) {
+  std::string kind(name_of(fault.kind));
+  if (fault.kind != FaultKind::kKill && fault.kind != FaultKind::kPause) return kind;
+  kind += fault.node.is_host() ? " host" : fault.node.is_switch() ? " switch" : " controller";
+  if (fault.disk != DiskFate::kKept) {
+    return kind + (fault.disk == DiskFate::kOld ? ", old disk" : ", empty disk");
+  }
+  return fault.application ? kind + ", power cut" : kind;
+}
+
+const char* kind_of(const Mishap& mishap) {
+  constexpr const char* kNames[] = {"full disk", "changed source", "backup for an old disk",
+                                    "lost control messages", "replayed packets"};
+  return kNames[mishap.kind];
+}
+
+std::string describe_conduct(const Session& session, const Plan& plan) {
+  const sim::Task& first = *session.tasks.front();
+  std::string text;
+  if (session.depth > 1) text += fmt::format("    {} operations at once\n", session.depth);
+  if (session.leaves_early) text += "    ranks leave as soon as they are done\n";
+  if (first.timeout < plan.timeout) {
+    text += fmt::format("    timeout {:.1f}\n", ratio(first.timeout, plan.round_trip));
+  }
+  for (const Comeback& comeback : session.comebacks) {
+    text += fmt::format("    host{} crashes at {:.1f} and is back at {:.1f} with {} input\n",
+                        comeback.host, ratio(comeback.crashes_at, plan.round_trip),
+                        ratio(comeback.returns_at, plan.round_trip),
+                        session.has_new_input ? "new" : "the same");
+  }
+  for (const auto& [host, calls] : session.dissent) {
+    for (const Collective& call : calls) {
+      text += fmt::format("    host{} calls {}\n", host, describe(call, *first.roster));
+    }
+  }
+  return text;
+}
+
+std::string describe(const Session& session, const Plan& plan) {
+  std::string text =
+      fmt::format("  at {:.1f}, on hosts {}:\n", ratio(session.start, plan.round_trip),
+                  fmt::join(session.hosts(), " "));
+  for (const auto& task : session.tasks) {
+    text += fmt::format("    {:x}/{}: {}{}\n", task->id.group, task->id.sequence,
+                        task->durable ? "a file, " : "", describe(task->collective, *task->roster));
+  }
+  return text + describe_conduct(session, plan);
+}
+
+}  // namespace
+
+const Collective& Session::call_of(HostId host, size_t position) const {
+  const auto calls = dissent.find(host);
+  return calls == dissent.end() ? tasks[position]->collective : calls->second[position];
+}
+
+const Session& Plan::session_of(GroupId group) const {
+  const auto group_of = [](const Session& session) { return session.tasks.front()->id.group; };
+  const auto found = std::ranges::find(storm, group, group_of);
+  return found != storm.end() ? *found : *std::ranges::find(finale, group, group_of);
+}
+
+Plan draw_plan(uint64_t seed) {
+  Plan plan = draw_orderly_plan(seed);
+  draw_group_conduct(plan);
+  draw_shared_names(plan);
+  return plan;
+}
+
+Plan draw_orderly_plan(uint64_t seed) {
+  Plan plan;
+  plan.scenario.seed = seed;
+  Random random(seed);
+  draw_fabric(plan, random);
+  draw_work(plan, random);
+  draw_trouble(plan, random);
+  return plan;
+}
+
+void draw_fabric(Plan& plan, Random& random) {
+  Settings& settings = plan.scenario.settings;
+  const int most = random.chance(0.05) ? 7 : 4;
+  while (settings.shape.hosts() < 2 || settings.shape.hosts() > 4 * most) {
+    settings.shape = {between(random, 1, most), between(random, 1, most), between(random, 1, 4)};
+  }
+  if (random.chance(0.3)) settings.paths_in_use = between(random, 1, settings.shape.spines);
+  settings.link_rate =
+      Rate::from_bits_per_second(one_of(random, {4e6, 250e6, 1e9, 25e9, 100e9, 400e9}));
+  settings.payload_bytes = one_of(random, {256, 512, 1003, 1400, 4096, 4096, 8192});
+  settings.buffer_bytes = int64_t{settings.payload_bytes} * one_of(random, {16, 64, 256, 256});
+
+  // In packets, so that every rate has both fabrics whose cables hold many and ones that hold none.
+  SimulatedDelays& delays = plan.scenario.delays;
+  delays.link_delay = scaled(settings.packet_time(), one_of(random, {0.25, 1.0, 1.0, 3.0, 12.0}));
+  delays.host_delay = up_to(random, delays.link_delay);
+  plan.round_trip = Timing(sim::settings_in_simulation(plan.scenario)).round_trip;
+  delays.down_notice = spread_up_to(random, 10 * plan.round_trip);
+  delays.control_delay = delays.link_delay + spread_up_to(random, 10 * plan.round_trip);
+  plan.disks = {spread_up_to(random, 8 * plan.round_trip), settings.link_rate * 4};
+  // Or on the fastest fabrics a few calls to a healthy disk would outlast a timeout.
+  plan.disks.access = std::min(plan.disks.access, plan.round_trip);
+
+  plan.storm_ends = between(random, 20, 120) * plan.round_trip;
+  plan.has_outage = random.chance(0.12);
+  // As for processes that share cores. Drawn apart, which leaves the rest of a seed's plan alone.
+  Random apart(mix(plan.scenario.seed, 3));
+  if (apart.chance(0.15)) settings.stall_allowance = between(apart, 5, 40) * plan.round_trip;
+  // Some disks are slower than the link, so that reading and writing hold streams back.
+  if (apart.chance(0.3)) {
+    plan.disks.access = spread_up_to(apart, 2 * plan.round_trip);
+    plan.disks.transfer = settings.link_rate * one_of(apart, {0.5, 1.0, 4.0});
+  }
+  plan.timeout = (plan.has_outage ? between(random, 60, 200) : 2000) * plan.round_trip;
+}
+
+std::vector<std::string> kinds_of_trouble(const Plan& plan) {
+  std::vector<std::string> kinds;
+  for (const Fault& fault : plan.scenario.faults) kinds.push_back(kind_of(fault));
+  for (const Mishap& mishap : plan.mishaps) {
+    if (mishap.kind != Mishap::kBackup) kinds.emplace_back(kind_of(mishap));
+  }
+  for (const SharedName& name : plan.shared_names) {
+    for (const FileScript& script : name.storm) {
+      for (const FileStep& step : script) kinds.push_back(kind_of(step));
+    }
+  }
+  for (const Session& session : plan.storm) {
+    const Duration timeout = session.tasks.front()->timeout;
+    if (session.depth > 1) kinds.emplace_back("group with operations queued");
+    if (session.leaves_early) kinds.emplace_back("group that leaves early");
+    if (!session.comebacks.empty()) kinds.emplace_back("group with ranks that come back");
+    if (!session.dissent.empty()) kinds.emplace_back("group that disagrees");
+    if (timeout < plan.timeout && !session.is_file()) kinds.emplace_back("group on a slow link");
+  }
+  return kinds;
+}
+
+std::string describe(const Plan& plan) {
+  const Settings& settings = plan.scenario.settings;
+  const auto trips = [&plan](Duration time) {
+    return time == kForever ? "the end" : fmt::format("{:.1f}", ratio(time, plan.round_trip));
+  };
+  std::string text = fmt::format(
+      "{} leaves, {} spines, {} hosts a leaf, {} paths in use, {}, payload {} B, buffer {} B\n"
+      "Times are in round trips of {}: timeout {}, sync {}, disk access {}, control delay {}, "
+      "stalls {}, calm from {}\n",
+      plan.shape().leaves, plan.shape().spines, plan.shape().hosts_per_leaf, settings.paths(),
+      format_rate(settings.link_rate), settings.payload_bytes, settings.buffer_bytes,
+      rounded_seconds(to_seconds(plan.round_trip)), trips(plan.timeout), trips(plan.disks.sync),
+      trips(plan.disks.access), trips(plan.scenario.delays.control_delay),
+      trips(settings.stall_allowance), trips(plan.calm_from));
+  text += "Storm:\n";
+  for (const Session& session : plan.storm) text += describe(session, plan);
+  text += "Finale:\n";
+  for (const Session& session : plan.finale) text += describe(session, plan);
+  for (const SharedName& name : plan.shared_names) text += describe(name, plan.round_trip);
+  text += "Trouble:\n";
+  for (const Fault& fault : plan.scenario.faults) {
+    text += fmt::format("  {} {} from {} to {}, share {:g}, period or delay {}\n", kind_of(fault),
+                        fault.where(), trips(fault.at), trips(fault.until), fault.share,
+                        trips(fault.period + fault.delay));
+  }
+  for (const Mishap& mishap : plan.mishaps) {
+    text += fmt::format("  {} at {} from {} to {}\n", kind_of(mishap), mishap.node.name(),
+                        trips(mishap.at), trips(mishap.until));
+  }
+  return text;
+}
+
+}  // namespace weft::soak

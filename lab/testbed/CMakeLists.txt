@@ -1,0 +1,2 @@
+weft_messages(testbed)
+weft_layer(testbed weft_network weft_daemon weft_controller weft_client weft_testbed_messages)

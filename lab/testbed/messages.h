@@ -1,0 +1,32 @@
+#pragma once
+
+#include "core/base/result.h"
+#include "core/base/time.h"
+#include "lab/testbed/messages.pb.h"
+
+namespace weft::run {
+
+inline int64_t ticks_of(Instant time) {
+  return time.time_since_epoch().count();
+}
+
+inline Instant instant_of(int64_t ticks) {
+  return Instant(Duration(ticks));
+}
+
+inline Failure failure_of(const Error& error) {
+  Failure failure;
+  failure.set_code(static_cast<int>(error.code));
+  failure.set_message(error.message);
+  return failure;
+}
+
+inline Error error_of(const Failure& failure) {
+  return {static_cast<ErrorCode>(failure.code()), failure.message()};
+}
+
+// Adds the end of a step on some ranks to its end on others: the latest success, or else the
+// earliest failure.
+void merge_into(Ended& all, const Ended& part);
+
+}  // namespace weft::run

@@ -1,0 +1,353 @@
+#include "lab/testbed/nodes/launcher.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <fstream>
+
+#include "io/clock.h"
+#include "io/udp_socket.h"
+#include "lab/network/load_meter.h"
+#include "lab/testbed/nodes/panel.h"
+#include "lab/testbed/nodes/planning.h"
+
+namespace weft {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr Duration kPatienceForAnswers = 2s;
+
+fs::path lock_file(const Cluster& cluster, int machine) {
+  return cluster.state_root() / fmt::format("machine{}.lock", machine);
+}
+
+Error disk_error(const fs::path& path, const std::error_code& error) {
+  return system_error("cannot prepare " + path.string(), ErrorCode::kStorage, error.value());
+}
+
+// The kernel lets go of it however we die, and tells `weft down` who holds it.
+Result<Descriptor> take_lock(const Cluster& cluster, int machine) {
+  std::error_code error;
+  fs::create_directories(cluster.state_root(), error);
+  const fs::path path = lock_file(cluster, machine);
+  Descriptor file(open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
+  if (!file.is_open()) return system_error("cannot write " + path.string());
+  const flock whole{.l_type = F_WRLCK};
+  if (fcntl(file.get(), F_SETLK, &whole) == 0) return file;
+  return already_running(cluster);
+}
+
+// IP would cut longer packets into fragments, and then lose them all whenever it lost one.
+Status check_mtu(const Cluster& cluster) {
+  const int most = largest_payload(cluster.plan());
+  if (cluster.settings().payload_bytes <= most) return {};
+  return Error{ErrorCode::kInvalid,
+               fmt::format("a payload of {}B does not fit the MTU of the network between the "
+                           "machines; write payload = \"{}B\" under [fabric] in every copy of {}",
+                           cluster.settings().payload_bytes, most,
+                           (cluster.directory() / "cluster.toml").string())};
+}
+
+std::string last_line_of(const fs::path& log) {
+  std::ifstream file(log);
+  std::string last;
+  for (std::string line; std::getline(file, line);) last = line;
+  return last;
+}
+
+void raise_to(std::optional<double>& highest, double value) {
+  highest = std::max(highest.value_or(0), value);
+}
+
+void add(Readings& readings, const Tally& tally, const Cluster& cluster) {
+  readings.add(tally.counts);
+  if (cluster.plan().carriage.shaped && LoadMeter::is_meaningful(cluster.settings())) {
+    raise_to(readings.overload_ms, ratio(tally.longest_overload, 1ms));
+    raise_to(readings.peak_load_2ms, tally.peak_load);
+  }
+  for (int id = 0; id < Launcher::kMostFaults; ++id) {
+    if (tally.packets_hit[id] > 0) readings.faults[id].packets_hit += tally.packets_hit[id];
+    if (tally.last_packet[id] == Duration::zero()) continue;
+    std::optional<Duration>& last = readings.faults[id].last_packet;
+    last = std::max(last.value_or(Duration::zero()), tally.last_packet[id]);
+  }
+}
+
+template <typename Change>
+void amend(Orders& orders, Change change) {
+  ++orders.edition;
+  change();
+  ++orders.edition;
+}
+
+}  // namespace
+
+Error already_running(const Cluster& cluster) {
+  return Error{ErrorCode::kUnavailable,
+               fmt::format("the fabric in {0} is already running; stop it with `weft down --fabric "
+                           "{0}`, or give another directory with --fabric",
+                           cluster.directory().string())};
+}
+
+std::optional<pid_t> find_launcher(const Cluster& cluster, int machine) {
+  const Descriptor file(open(lock_file(cluster, machine).c_str(), O_RDONLY | O_CLOEXEC));
+  flock whole{.l_type = F_WRLCK};
+  if (fcntl(file.get(), F_GETLK, &whole) != 0 || whole.l_type == F_UNLCK) return std::nullopt;
+  if (whole.l_pid <= 0) return std::nullopt;  // In another container, beyond our signals.
+  return whole.l_pid;
+}
+
+Launcher::Launcher(const Cluster& cluster, int machine) : cluster_(cluster), machine_(machine) {
+  int slot = 0;
+  for (const NodeId node : nodes()) children_[node].slot = slot++;
+}
+
+Result<std::unique_ptr<Launcher>> Launcher::open(const Cluster& cluster, int machine) {
+  raise_descriptor_limit();
+  if (const auto key = cluster.read_key(); !key) return key.error();
+  if (const Status fits = check_mtu(cluster); !fits) return fits.error();
+  std::unique_ptr<Launcher> launcher(new Launcher(cluster, machine));
+
+  Result<Descriptor> lock = take_lock(cluster, machine);
+  if (!lock) return lock.error();
+  launcher->lock_ = std::move(*lock);
+
+  const Machine& share = cluster.machines()[machine];
+  const Status free = check_ports(share.address, share.ports_needed(cluster.settings().shape));
+  if (!free) return free.error();
+
+  Result<std::unique_ptr<Panel>> panel = Panel::create(share.nodes.size());
+  if (!panel) return panel.error();
+  launcher->panel_ = std::move(*panel);
+  return launcher;
+}
+
+Launcher::~Launcher() {
+  // All at once, so that none sees the others go and starts to blame links.
+  for (auto& [node, child] : children_) {
+    if (child.process) child.process->signal(SIGKILL);
+  }
+  for (auto& [node, child] : children_) {
+    child.process.reset();
+    if (panel_ && node.is_host()) unlink(cluster_.client_socket(node.index()).c_str());
+  }
+}
+
+Status Launcher::start_all(const std::vector<NodeId>& except) {
+  // In the order of their ids: switches, controllers, and then the hosts that need both.
+  for (const auto& [node, child] : children_) {
+    if (std::ranges::find(except, node) != except.end()) continue;
+    if (Status started = start(node); !started) return started;
+  }
+  return {};
+}
+
+Status Launcher::start(NodeId node) {
+  Child& child = children_.at(node);
+  if (child.process) return {};
+  std::error_code error;
+  fs::create_directories(cluster_.state_directory(node), error);
+  if (error) return disk_error(cluster_.state_directory(node), error);
+
+  Result<ChildProcess> process = ChildProcess::start(
+      {.arguments = {"node", node.name(), "--fabric", cluster_.directory().string()},
+       .log = cluster_.log_file(node),
+       .inherited = panel_->descriptor()});
+  if (!process) return process.error();
+  child.process = std::move(*process);
+  return {};
+}
+
+bool Launcher::is_running(NodeId node) const {
+  return children_.contains(node) && children_.at(node).process.has_value();
+}
+
+std::vector<NodeId> Launcher::not_up(int hosts) const {
+  std::vector<NodeId> waiting;
+  for (const auto& [node, child] : children_) {
+    if (!child.process || node.is_controller()) continue;
+    const NodeSlot& slot = panel_->slot(child.slot);
+    if (slot.members_known < std::max(hosts, 1) || slot.links_failed > 0) waiting.push_back(node);
+  }
+  return waiting;
+}
+
+bool Launcher::is_up(int hosts) const {
+  return not_up(hosts).empty();
+}
+
+Status Launcher::wait_until_up(int hosts, Duration patience) {
+  const Instant deadline = clock_now() + patience;
+  while (true) {
+    if (const auto dead = take_casualties(); !dead.empty()) return dead.front().error;
+    const std::vector<NodeId> waiting = not_up(hosts);
+    if (waiting.empty()) return {};
+    if (clock_now() > deadline) {
+      return Error{ErrorCode::kTimedOut,
+                   fmt::format("{} and {} more did not come up within {:.0f} s; see {}",
+                               waiting.front().name(), waiting.size() - 1, to_seconds(patience),
+                               cluster_.log_file(waiting.front()).string())};
+    }
+    sleep_until(clock_now() + 10ms);
+  }
+}
+
+void Launcher::kill(NodeId node) {
+  if (is_running(node)) bury(children_.at(node));
+}
+
+void Launcher::pause(NodeId node) {
+  if (!is_running(node)) return;
+  children_.at(node).process->signal(SIGSTOP);
+  children_.at(node).paused = true;
+}
+
+void Launcher::resume(NodeId node) {
+  if (!is_running(node)) return;
+  children_.at(node).process->signal(SIGCONT);
+  children_.at(node).paused = false;
+}
+
+void Launcher::bury(Child& child) {
+  child.process->kill();
+  const Usage usage = child.process->usage();
+  settled_.cpu_seconds += usage.cpu_seconds;
+  child.peak_rss_bytes = std::max(child.peak_rss_bytes, usage.peak_rss_bytes);
+  child.process.reset();
+  child.paused = false;
+
+  NodeSlot& slot = panel_->slot(child.slot);
+  add(settled_, slot.tally, cluster_);
+  slot.tally = {};
+  slot.members_known = 0;
+  slot.links_failed = 0;
+}
+
+Status Launcher::keep_disk(NodeId node) {
+  const fs::path old = cluster_.node_directory(node) / "old-state";
+  std::error_code error;
+  fs::remove_all(old, error);
+  fs::create_directories(cluster_.state_directory(node), error);
+  fs::copy(cluster_.state_directory(node), old, fs::copy_options::recursive, error);
+  if (error) return disk_error(old, error);
+  return {};
+}
+
+Status Launcher::change_disk(NodeId node, DiskFate fate) {
+  if (fate == DiskFate::kKept) return {};
+  const fs::path state = cluster_.state_directory(node);
+  std::error_code error;
+  fs::remove_all(state, error);
+  if (!error && fate == DiskFate::kOld) {
+    fs::copy(cluster_.node_directory(node) / "old-state", state, fs::copy_options::recursive,
+             error);
+  }
+  if (error) return disk_error(state, error);
+  return {};
+}
+
+void Launcher::inject(int id, const Fault& fault, Instant origin) {
+  WEFT_CHECK(id >= 0 && id < kMostFaults);
+  Orders& orders = panel_->orders();
+  amend(orders, [&] {
+    orders.faults[id] = PostedFault::of(fault, origin);
+    orders.faults_used = std::max(orders.faults_used, id + 1);
+  });
+  ring_all();
+}
+
+void Launcher::heal(int id) {
+  WEFT_CHECK(id >= 0 && id < kMostFaults);
+  Duration& until = panel_->orders().faults[id].until;
+  amend(panel_->orders(), [&] { until = std::min(until, clock_now().time_since_epoch()); });
+  ring_all();
+}
+
+void Launcher::ring_all() {
+  // A node that is busy sees the new edition sooner, when it next wakes.
+  for (const auto& [node, child] : children_) {
+    if (child.process && !node.is_controller()) child.process->signal(kPanelSignal);
+  }
+}
+
+void Launcher::await_answers() {
+  const Instant deadline = clock_now() + kPatienceForAnswers;
+  for (auto& [node, child] : children_) {
+    if (!child.process || child.paused || node.is_controller()) continue;
+    while (panel_->slot(child.slot).edition_obeyed != panel_->orders().edition &&
+           !child.process->poll() && clock_now() < deadline) {
+      sleep_until(clock_now() + 200us);
+    }
+  }
+}
+
+void Launcher::take_verdicts(Child& child) {
+  const NodeSlot& slot = panel_->slot(child.slot);
+  const uint64_t count = slot.verdict_count;
+  if (count - child.verdicts_taken > slot.verdicts.size()) {
+    child.verdicts_taken = count - slot.verdicts.size();
+  }
+  while (child.verdicts_taken < count) {
+    settled_.verdicts.push_back(slot.verdicts[child.verdicts_taken++ % slot.verdicts.size()]);
+  }
+}
+
+std::vector<Casualty> Launcher::take_casualties() {
+  std::vector<Casualty> casualties;
+  for (auto& [node, child] : children_) {
+    const std::optional<int> status = child.process ? child.process->poll() : std::nullopt;
+    if (!status) continue;
+    bury(child);
+    const fs::path log = cluster_.log_file(node);
+    casualties.push_back({node,
+                          {ErrorCode::kUnavailable,
+                           fmt::format("{} ended with status {}. The last line of {} is: {}",
+                                       node.name(), *status, log.string(), last_line_of(log))}});
+  }
+  return casualties;
+}
+
+Readings Launcher::read() {
+  amend(panel_->orders(), [] {});
+  ring_all();
+  await_answers();
+  for (auto& [node, child] : children_) take_verdicts(child);
+
+  Readings readings = settled_;
+  readings.cpu_seconds -= cpu_seconds_at_reset_;
+  for (const auto& [node, child] : children_) {
+    const Usage usage = child.process ? child.process->usage() : Usage{};
+    add(readings, panel_->slot(child.slot).tally, cluster_);
+    readings.cpu_seconds += usage.cpu_seconds;
+    readings.peak_rss_bytes += std::max(child.peak_rss_bytes, usage.peak_rss_bytes);
+    if (!node.is_host()) continue;
+    readings.largest_daemon_bytes = std::max(readings.largest_daemon_bytes, usage.unshared_bytes);
+  }
+  return readings;
+}
+
+std::vector<LoadSpan> Launcher::load_of(Link link) {
+  const auto child = children_.find(link.from);
+  if (child == children_.end()) return {};
+  const auto& histories = panel_->slot(child->second.slot).histories;
+  const Port port = cluster_.settings().shape.port_towards(link.from, link.to);
+  return port < std::ssize(histories) ? histories[port].spans(Instant{}) : std::vector<LoadSpan>();
+}
+
+void Launcher::reset() {
+  Orders& orders = panel_->orders();
+  amend(orders, [&] {
+    ++orders.run;
+    orders.faults_used = 0;
+    orders.faults.fill({});
+  });
+  const double cpu_seconds = read().cpu_seconds;
+  cpu_seconds_at_reset_ += cpu_seconds;
+  const double of_the_dead = settled_.cpu_seconds;
+  settled_ = {};
+  settled_.cpu_seconds = of_the_dead;
+}
+
+}  // namespace weft

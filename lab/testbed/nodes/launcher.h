@@ -1,0 +1,125 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "config/cluster.h"
+#include "core/transport/request.h"
+#include "io/descriptor.h"
+#include "lab/scenario/fault.h"
+#include "lab/scenario/record.h"
+#include "lab/testbed/nodes/child_process.h"
+
+namespace weft {
+
+class Panel;
+
+// Things that are only ever counted, all in 64 bits.
+struct Counts {
+  TransportCounters transport;
+  uint64_t resent_acked_bytes = 0;
+  uint64_t forged_packets = 0;    // Or damaged: they failed the codec's checks.
+  uint64_t socket_overflows = 0;  // Datagrams that the kernel dropped at a full socket.
+
+  void add(const Counts& other, int sign = 1);
+};
+
+// What one machine's nodes have measured, over all their lives. Times are on this machine's clock:
+// a Duration here is clock_now().time_since_epoch().
+struct Readings : Counts {
+  std::map<int, FaultRecord> faults;  // By the id given to inject().
+  std::vector<Verdict> verdicts;
+  std::optional<double> overload_ms;
+  std::optional<double> peak_load_2ms;
+  double cpu_seconds = 0;
+  uint64_t peak_rss_bytes = 0;        // All nodes' peaks, added up.
+  uint64_t largest_daemon_bytes = 0;  // The most that any host holds, shared buffers aside.
+};
+
+// A node that ended without being asked to.
+struct Casualty {
+  NodeId node;
+  Error error;  // Quotes the end of its log.
+};
+
+// Starts, harms and measures one machine's share of a fabric. No node outlives it.
+//
+// It reaches its nodes through memory that only they inherit, so nobody else can inject a fault,
+// and what a node measured survives its death. Not safe for use by two threads at once.
+class Launcher {
+ public:
+  // Fails if this share is already running, or if one of its ports is taken.
+  static Result<std::unique_ptr<Launcher>> open(const Cluster& cluster, int machine);
+  ~Launcher();
+
+  const std::vector<NodeId>& nodes() const { return cluster_.machines()[machine_].nodes; }
+
+  Status start_all(const std::vector<NodeId>& except = {});
+  Status start(NodeId node);
+  bool is_running(NodeId node) const;
+
+  // Whether every running node is ready and holds every link to be healthy, and every running host
+  // knows of `hosts` members. Switches that start far apart fail each other at first.
+  bool is_up(int hosts) const;
+  std::vector<NodeId> not_up(int hosts) const;
+  Status wait_until_up(int hosts, Duration patience);
+
+  // As in a crash. Returns once the process is gone.
+  void kill(NodeId node);
+  void pause(NodeId node);
+  void resume(NodeId node);
+
+  // For a node that is not running. kOld brings back what keep_disk() saw.
+  Status keep_disk(NodeId node);
+  Status change_disk(NodeId node, DiskFate fate);
+
+  // Starts a fault whose `at` and `until` count from `origin`, or replaces the one with this id.
+  // Every machine should be given every fault, those on nodes too, since the meters need them; but
+  // killing and pausing are up to the caller. Ids are below kMostFaults.
+  static constexpr int kMostFaults = 256;
+  void inject(int id, const Fault& fault, Instant origin);
+  void heal(int id);
+
+  // Call it now and then, or on SIGCHLD.
+  std::vector<Casualty> take_casualties();
+
+  Readings read();
+
+  // As of the last read(). Empty unless the link leaves a switch of this machine.
+  std::vector<LoadSpan> load_of(Link link);
+
+  // Forgets all faults and readings, for a new run on a fabric that stays up.
+  void reset();
+
+ private:
+  struct Child {
+    int slot = 0;  // In the panel.
+    std::optional<ChildProcess> process;
+    bool paused = false;
+    uint64_t verdicts_taken = 0;
+    uint64_t peak_rss_bytes = 0;
+  };
+
+  Launcher(const Cluster& cluster, int machine);
+
+  void bury(Child& child);
+  void take_verdicts(Child& child);
+  void ring_all();
+  void await_answers();
+
+  Cluster cluster_;
+  int machine_;
+  Descriptor lock_;
+  std::unique_ptr<Panel> panel_;
+  std::map<NodeId, Child> children_;
+  Readings settled_;  // From lives that are over, and all verdicts.
+  double cpu_seconds_at_reset_ = 0;
+};
+
+// The process whose Launcher has this machine's share, if there is one.
+std::optional<pid_t> find_launcher(const Cluster& cluster, int machine);
+Error already_running(const Cluster& cluster);
+
+}  // namespace weft

@@ -1,0 +1,14 @@
+#pragma once
+
+#include "config/cluster.h"
+
+namespace weft {
+
+// Each runs one node until it is told to stop. Only a Launcher can start them.
+Status run_host(const Cluster& cluster, HostId self);
+Status run_switch(const Cluster& cluster, NodeId self);
+
+// Sets up the log, and calls whichever suits.
+Status run_node(const Cluster& cluster, NodeId self);
+
+}  // namespace weft

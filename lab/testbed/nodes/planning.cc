@@ -1,0 +1,134 @@
+#include "lab/testbed/nodes/planning.h"
+
+#include <fmt/core.h>
+#include <sched.h>
+
+#include <algorithm>
+#include <fstream>
+
+#include "core/settings/timing.h"
+#include "io/clock.h"
+#include "io/udp_socket.h"
+#include "lab/testbed/nodes/ports/link_socket.h"
+
+namespace weft {
+namespace {
+
+// Hands out `items` things to `count` machines from `first` on, in runs of nearly equal length.
+size_t machine_for(int item, int items, int first, int count) {
+  return first + int64_t{item} * count / items;
+}
+
+// With a machine for every switch, those that are left over take the hosts away from their leaves.
+size_t place(NodeId node, const Settings& settings, int machines) {
+  const Shape& shape = settings.shape;
+  const int switches = shape.leaves + shape.spines;
+  const bool hosts_apart = machines >= switches + shape.leaves;
+  int for_leaves = shape.leaves;
+  int for_spines = std::min(machines - for_leaves, shape.spines);
+  int first_for_spines = for_leaves;
+  if (machines <= shape.leaves) {
+    for_leaves = for_spines = machines;
+    first_for_spines = 0;
+  }
+
+  if (node.is_controller()) return machines - 1 - node.index() % machines;
+  if (node.is_spine()) return machine_for(node.index(), shape.spines, first_for_spines, for_spines);
+  if (node.is_host() && hosts_apart) {
+    return machine_for(node.index(), shape.hosts(), switches, machines - switches);
+  }
+  const int leaf = node.is_host() ? shape.leaf_of(node.index()) : node.index();
+  return machine_for(leaf, shape.leaves, 0, for_leaves);
+}
+
+Duration whole_microseconds(Duration duration) {
+  return std::chrono::round<std::chrono::microseconds>(duration);
+}
+
+// journal/ticks.md has the measurements behind these figures.
+void suit_to_processes(ClusterPlan& plan, int cores) {
+  constexpr Duration kCostOfAWake = 70us;
+  constexpr Duration kCostOfADatagram = 15us;
+  constexpr double kShareOfCoresForThese = 0.23;
+
+  Settings& settings = plan.settings;
+  Duration dearest_tick{};
+  size_t most_nodes = 0;
+  for (const Machine& machine : plan.machines) {
+    const auto ports = machine.ports_needed(settings.shape) - std::ssize(machine.nodes);
+    const Duration cost = std::ssize(machine.nodes) * kCostOfAWake + ports * kCostOfADatagram;
+    dearest_tick = std::max(dearest_tick, cost);
+    most_nodes = std::max(most_nodes, machine.nodes.size());
+  }
+  // On slow links a tick of a few packets already costs too much time.
+  const Duration longest = settings.packet_time() * 3 / 2 + 1500us;
+  const Duration affordable = scaled(dearest_tick, 1 / (kShareOfCoresForThese * cores));
+  set_tick(plan, whole_microseconds(std::clamp<Duration>(affordable, 400us, longest)));
+
+  const double nodes_per_core = static_cast<double>(most_nodes) / cores;
+  settings.stall_allowance = whole_microseconds(scaled(100ms, std::max(1.0, nodes_per_core / 8)));
+}
+
+}  // namespace
+
+ClusterPlan plan_cluster(const Settings& settings, const std::vector<Address>& addresses,
+                         int cores) {
+  ClusterPlan plan{.settings = settings};
+  for (const Address& address : addresses) plan.machines.push_back({address});
+  for (const NodeId node : all_nodes(settings)) {
+    plan.machines[place(node, settings, static_cast<int>(addresses.size()))].nodes.push_back(node);
+  }
+  suit_to_processes(plan, cores);
+  return plan;
+}
+
+void set_tick(ClusterPlan& plan, Duration tick) {
+  // A packet waits half a tick at each process, and a little more for the process to run.
+  plan.carriage.tick = tick;
+  plan.settings.hop_delay = whole_microseconds(std::min<Duration>(tick, tick / 2 + 600us));
+}
+
+void fit_window_to_sockets(ClusterPlan& plan) {
+  const Settings& settings = plan.settings;
+  const double in_a_round_trip = settings.link_rate.bytes_in(Timing(settings).round_trip);
+  const double round_trips = 0.6 * granted_link_buffer() / in_a_round_trip;
+  const bool is_set = std::ranges::any_of(
+      plan.tuning, [](const auto& value) { return value.first == "largest_window"; });
+  if (is_set || round_trips >= settings.tuning.largest_window) return;
+  plan.tuning.emplace_back("largest_window", round_trips);
+}
+
+Address draw_loopback_address(int port) {
+  const uint64_t drawn = fresh_seed();
+  const std::string ip =
+      fmt::format("127.{}.{}.{}", 1 + drawn % 254, (drawn >> 16) % 256, 1 + (drawn >> 32) % 254);
+  return *Address::resolve(ip, port);
+}
+
+ClusterPlan plan_local_cluster(const Settings& settings) {
+  return plan_cluster(settings, {draw_loopback_address(kDefaultPort)}, usable_cores());
+}
+
+int largest_payload(const ClusterPlan& plan) {
+  int least_mtu = plan.carriage.mtu > 0 ? plan.carriage.mtu : 65535;
+  for (const Machine& machine : plan.machines) {
+    const int mtu = plan.carriage.mtu > 0 ? 0 : mtu_towards(machine.address);
+    if (mtu > 0) least_mtu = std::min(least_mtu, mtu);
+  }
+  return payload_for_mtu(least_mtu, plan.machines.front().address.family());
+}
+
+int usable_cores() {
+  cpu_set_t cores;
+  const int allowed =
+      sched_getaffinity(0, sizeof(cores), &cores) == 0 ? CPU_COUNT(&cores) : CPU_SETSIZE;
+
+  // A container may see every core of its machine, and be given the time of only a few.
+  int64_t quota = 0;
+  int64_t period = 0;
+  std::ifstream("/sys/fs/cgroup/cpu.max") >> quota >> period;
+  if (quota <= 0 || period <= 0) return allowed;
+  return static_cast<int>(std::clamp<int64_t>(quota / period, 1, allowed));
+}
+
+}  // namespace weft

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <vector>
+
+#include "config/cluster.h"
+
+// Turns a shape and some machines into a cluster plan.
+namespace weft {
+
+// Spreads the nodes evenly, and keeps each leaf with its hosts while there are few enough machines.
+// Sets the tick, hop_delay and stall_allowance to suit processes on machines of `cores` cores.
+ClusterPlan plan_cluster(const Settings& settings, const std::vector<Address>& addresses,
+                         int cores);
+
+// Also sets the hop_delay that follows from it.
+void set_tick(ClusterPlan& plan, Duration tick);
+
+// Without shaping, packets queue in sockets, where nothing stamps or trims them. So this keeps the
+// window within what one socket holds.
+void fit_window_to_sockets(ClusterPlan& plan);
+
+// One of the 16 million, so that fabrics run side by side without agreeing on ports.
+Address draw_loopback_address(int port);
+
+// Everything on this machine, on such an address.
+ClusterPlan plan_local_cluster(const Settings& settings);
+
+// The most data in a packet that the network between the machines carries in one piece.
+int largest_payload(const ClusterPlan& plan);
+
+// How many cores this process may use.
+int usable_cores();
+
+}  // namespace weft

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <array>
+#include <optional>
+#include <span>
+
+#include "config/cluster.h"
+#include "core/wire/codec.h"
+#include "io/descriptor.h"
+
+namespace weft {
+
+// An encoded packet: its prefix, and then its body.
+struct Frame {
+  Instant arrival;  // When its last bit reaches the far end.
+  uint16_t prefix_size = 0;
+  uint16_t body_size = 0;
+  bool is_news = false;  // A notice about a link, not a mere keepalive.
+  Payload body;
+  std::array<std::byte, kLongestPrefix> prefix;
+
+  size_t size() const { return size_t{prefix_size} + body_size; }
+};
+
+// What one system call received: datagrams of `each` bytes, though the last may be shorter.
+struct Datagrams {
+  std::span<const std::byte> bytes;
+  size_t each = 0;
+};
+
+// One end of one cable. The socket is connected, so the kernel turns away all but the neighbour,
+// and no other link's traffic can fill its buffer.
+class LinkSocket {
+ public:
+  static Result<LinkSocket> open(const Address& local, const Address& remote,
+                                 const Carriage& carriage);
+
+  int descriptor() const { return socket_.get(); }
+
+  // Returns how many it is done with: fewer than all only if the socket is full.
+  size_t send(std::span<const Frame> frames, Instant now);
+
+  std::optional<Datagrams> receive(std::span<std::byte> room);
+
+  // How many datagrams have found the receive buffer full.
+  uint64_t overflows() const { return overflows_; }
+
+ private:
+  size_t send_batch(std::span<const Frame> frames, Instant now);
+
+  Descriptor socket_;
+  size_t longest_datagram_ = 0;
+  bool bundles_ = false;
+  bool offloads_ = false;
+  uint64_t overflows_ = 0;
+};
+
+// The most data in a packet that crosses a network of this MTU in one piece.
+int payload_for_mtu(int mtu, int family);
+
+// The MTU of the route to `remote`, as far as the kernel knows. 0 if there is no route.
+int mtu_towards(const Address& remote);
+
+}  // namespace weft

@@ -1,0 +1,87 @@
+#include "lab/testbed/nodes/supervisor.h"
+
+#include <spdlog/spdlog.h>
+
+#include <csignal>
+
+namespace weft {
+namespace {
+
+constexpr Duration kProgressPeriod = 20ms;
+constexpr Duration kTimeToStart = 10s;
+constexpr Duration kRestartDelay = 1s;
+
+class Supervisor {
+ public:
+  Supervisor(const Cluster& cluster, Launcher& launcher, const StartProgress& progress)
+      : cluster_(cluster), launcher_(launcher), progress_(progress) {}
+
+  Status run(const Attachment& attach) {
+    const Result<std::shared_ptr<void>> attached = attach(loop_, launcher_);
+    if (!attached) return attached.error();
+    if (Status started = launcher_.start_all(); !started) return started;
+    started_at_ = loop_.refresh_now();
+    progress_timer_.set(started_at_);
+    loop_.run();
+    return outcome_;
+  }
+
+ private:
+  void on_signal(int signal) {
+    if (signal != SIGCHLD) return loop_.stop();
+    for (const Casualty& casualty : launcher_.take_casualties()) {
+      // One that cannot even start will do no better next time.
+      if (!has_been_up_ && loop_.now() < started_at_ + kTimeToStart) return fail(casualty.error);
+      spdlog::error("{}", casualty.error.message);
+      restart_later(casualty.node);
+    }
+  }
+
+  void restart_later(NodeId node) {
+    if (crashed_.empty()) restart_timer_.set(loop_.now() + kRestartDelay);
+    crashed_.push_back(node);
+  }
+
+  void restart() {
+    for (const NodeId node : std::exchange(crashed_, {})) {
+      if (!launcher_.start(node)) restart_later(node);
+    }
+  }
+
+  void report_progress() {
+    const size_t waiting = launcher_.not_up(cluster_.settings().shape.hosts()).size();
+    if (!progress_(waiting, launcher_.nodes().size())) loop_.stop();
+    has_been_up_ = waiting == 0;
+    if (!has_been_up_) progress_timer_.set(loop_.now() + kProgressPeriod);
+  }
+
+  void fail(const Error& error) {
+    outcome_ = error;
+    loop_.stop();
+  }
+
+  const Cluster& cluster_;
+  Launcher& launcher_;
+  const StartProgress& progress_;
+  EventLoop loop_;
+  SignalWatch signals_{
+      loop_, {SIGINT, SIGTERM, SIGHUP, SIGCHLD}, [this](int signal) { on_signal(signal); }};
+  Timer progress_timer_{loop_, [this] { report_progress(); }};
+  Timer restart_timer_{loop_, [this] { restart(); }};
+  std::vector<NodeId> crashed_;
+  Instant started_at_;
+  bool has_been_up_ = false;
+  Status outcome_;
+};
+
+}  // namespace
+
+Status supervise(const Cluster& cluster, int machine, const StartProgress& progress,
+                 const Attachment& attach) {
+  std::signal(SIGPIPE, SIG_IGN);
+  const Result<std::unique_ptr<Launcher>> launcher = Launcher::open(cluster, machine);
+  if (!launcher) return launcher.error();
+  return Supervisor(cluster, **launcher, progress).run(attach);
+}
+
+}  // namespace weft

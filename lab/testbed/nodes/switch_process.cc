@@ -1,0 +1,146 @@
+#include <algorithm>
+#include <limits>
+
+#include "lab/network/load_meter.h"
+#include "lab/network/switch.h"
+#include "lab/testbed/nodes/chassis.h"
+#include "lab/testbed/nodes/node_process.h"
+#include "lab/testbed/nodes/replay_limit.h"
+
+namespace weft {
+namespace {
+
+constexpr Duration kControlLeeway = 8ms;  // On links fast enough for a stall to be an overload.
+
+// Replays, in the links' own time, all that has happened since it last woke. So the switch sees the
+// queues that it would have had if it never slept.
+class SwitchProcess {
+ public:
+  SwitchProcess(Chassis& chassis, const Settings& settings, NodeId self, Duration patience)
+      : chassis_(chassis),
+        ports_(*chassis.ports),
+        shape_(settings.shape),
+        self_(self),
+        control_leeway_(LoadMeter::is_meaningful(settings) ? kControlLeeway : 0s),
+        switch_(settings, self, fresh_seed(), *chassis.instruments, chassis.loop.refresh_now()),
+        limit_(ports_.count(), settings.packet_time(), patience),
+        last_queued_(ports_.count()) {}
+
+  void run() {
+    do {
+      if (chassis_.instruments->obey()) restore_light();
+      forward();
+      const Instant now = chassis_.loop.refresh_now();
+      while (const auto change = ports_.links().take_light_change(now)) {
+        switch_.set_light(change->link, change->lit, now);
+      }
+      if (switch_.deadline() <= now) switch_.expire(now);
+      chassis_.exchange_control(switch_);
+      for (Port port = 0; port < ports_.count(); ++port) advance(port, now);
+      switch_.woken_ports().clear();
+      ports_.flush();
+      chassis_.instruments->publish(std::numeric_limits<int>::max(), {}, now);
+    } while (chassis_.wait(deadline()));
+  }
+
+ private:
+  void forward() {
+    const size_t held = arrivals_.size();
+    for (int reads = 0; reads < ports_.reads_per_wake() && ports_.receive(arrivals_); ++reads) {
+    }
+    for (const Arrival& arrival : std::span(arrivals_).subspan(held)) {
+      if (goes_to_a_switch(arrival.packet)) limit_.note_data(arrival.port, arrival.time);
+    }
+    order_.clear();
+    for (Arrival& arrival : arrivals_) order_.emplace_back(arrival.time, &arrival);
+    std::ranges::sort(order_);
+
+    level_ = limit_.level(chassis_.loop.now());
+    for (const auto& [time, arrival] : order_) {
+      if (time > level_ && goes_to_a_switch(arrival->packet)) {
+        held_.push_back(std::move(*arrival));
+      } else {
+        admit(*arrival);
+      }
+    }
+    arrivals_.clear();
+    std::swap(arrivals_, held_);
+  }
+
+  // On the last hop a burst can overload nothing further.
+  bool goes_to_a_switch(const Packet& packet) const {
+    return !packet.is_urgent() && packet.segments.next().is_switch();
+  }
+
+  void admit(Arrival& arrival) {
+    const Port egress = switch_.egress_of(arrival.packet);
+    Instant time = chassis_.loop.now();
+    if (egress != kNoPort) {
+      ports_.offer(egress, arrival.packet, arrival.time);
+      // A neighbour that woke late may bring a packet from before those already queued.
+      // So control packets take a gap in the recent past, and leave the rest of it to late data.
+      const Duration leeway = arrival.packet.is_urgent() ? control_leeway_ : 0s;
+      time = last_queued_[egress] = std::max(last_queued_[egress], arrival.time - leeway);
+      advance(egress, time);
+    }
+    switch_.receive(arrival.port, std::move(arrival.packet), time);
+  }
+
+  void advance(Port port, Instant until) {
+    for (Instant start; (start = next_start(port)) <= until;) {
+      ports_.send(port, switch_.transmit(port, start), start);
+    }
+  }
+
+  Instant next_start(Port port) const {
+    const Instant since = switch_.waiting_since(port);
+    if (since == kNever) return kNever;
+    // A keepalive sent at the present would close the link to the data that is being held back.
+    return ports_.next_start(
+        port, shape_.neighbour(self_, port).is_host() ? since : std::min(since, level_));
+  }
+
+  Instant deadline() const {
+    Instant earliest = std::min(switch_.deadline(), ports_.links().next_light_change());
+    if (!arrivals_.empty()) earliest = std::min(earliest, limit_.releases(arrivals_.front().time));
+    for (Port port = 0; port < ports_.count(); ++port) {
+      earliest = std::min(earliest, next_start(port));
+    }
+    return earliest;
+  }
+
+  // The faults of the last run are gone, and with them the sensor that would have said so.
+  void restore_light() {
+    for (Port port = 0; port < ports_.count(); ++port) {
+      const Link link = shape_.link_from(self_, port);
+      switch_.set_light(link, true, chassis_.loop.now());
+      switch_.set_light(link.reversed(), true, chassis_.loop.now());
+    }
+  }
+
+  Chassis& chassis_;
+  Ports& ports_;
+  Shape shape_;
+  NodeId self_;
+  Duration control_leeway_;
+  Switch switch_;
+  ReplayLimit limit_;
+  Instant level_ = kNever;
+  std::vector<Instant> last_queued_;  // By egress port.
+  std::vector<Arrival> arrivals_;     // Between wakes, those beyond the limit.
+  std::vector<Arrival> held_;
+  std::vector<std::pair<Instant, Arrival*>> order_;
+};
+
+}  // namespace
+
+Status run_switch(const Cluster& cluster, NodeId self) {
+  const Result<std::unique_ptr<Chassis>> chassis = Chassis::open(cluster, self);
+  if (!chassis) return chassis.error();
+  SwitchProcess(**chassis, cluster.settings(), self,
+                lateness_on_fast_links(cluster.plan()).value_or(0s))
+      .run();
+  return {};
+}
+
+}  // namespace weft

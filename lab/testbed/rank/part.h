@@ -1,0 +1,55 @@
+#pragma once
+
+#include <weft/weft.h>
+
+#include <memory>
+#include <span>
+
+#include "client/status.h"
+#include "lab/scenario/workload.h"
+#include "lab/testbed/messages.h"
+
+namespace weft::run {
+
+// A rank as an application sees itself. It uses the public library and nothing else.
+struct Rank {
+  Role role;
+  Workload workload;
+  weft_client* client = nullptr;
+  weft_group* group = nullptr;  // Stays null in a durable job.
+  std::span<std::byte> memory;  // Shared with the daemon.
+
+  const Job& job() const { return workload.job(); }
+  int count() const { return static_cast<int>(job().hosts.size()) * job().ranks_per_host; }
+  int host_rank() const { return role.rank() / job().ranks_per_host; }
+  HostId host() const { return workload.ranks()[host_rank()]; }
+};
+
+// One rank's part in the steps of one kind of job.
+class Part {
+ public:
+  virtual ~Part() = default;
+
+  // Enough for any step, since the daemon may be away between two.
+  virtual size_t memory_needed() const = 0;
+
+  virtual Status prepare(int step) = 0;
+
+  // Returns when the step has ended here.
+  virtual Ended perform(int step) = 0;
+
+  // Compares all that was reported as good with what it should be.
+  virtual Prepared check(int step, bool step_failed) = 0;
+};
+
+std::unique_ptr<Part> make_all_reduce_part(Rank& rank);
+std::unique_ptr<Part> make_all_to_all_part(Rank& rank);
+std::unique_ptr<Part> make_message_part(Rank& rank);  // Permutations, incasts and transfers.
+std::unique_ptr<Part> make_file_part(Rank& rank);     // Durable transfers.
+
+using clients::status_of;
+
+// A step's end, at this moment.
+Ended ended_now(const Status& status);
+
+}  // namespace weft::run

@@ -1,0 +1,11 @@
+#pragma once
+
+#include "io/descriptor.h"
+
+namespace weft::run {
+
+// Plays one rank of a scenario's job, as the share at the other end of `socket` directs, until
+// that share hangs up.
+void run_rank(Descriptor socket);
+
+}  // namespace weft::run

@@ -1,0 +1,275 @@
+#include "lab/testbed/run.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <csignal>
+
+#include "config/units.h"
+#include "lab/scenario/link_load.h"
+#include "lab/testbed/nodes/planning.h"
+#include "lab/testbed/scratch_directory.h"
+#include "lab/testbed/share/share.h"
+
+namespace weft::run {
+namespace {
+
+constexpr Duration kLookAgainAfter = 20ms;
+
+Status check_limits(const Scenario& scenario) {
+  for (const Job& job : scenario.jobs) {
+    if (job.algorithm <= Algorithm::kHalvingDoubling) continue;
+    return Error{
+        ErrorCode::kInvalid,
+        fmt::format("only the simulator can force {}, which auto chooses where it is best; "
+                    "use auto in job \"{}\"",
+                    name_of(job.algorithm), job.name)};
+  }
+  if (scenario.faults.size() <= Launcher::kMostFaults) return {};
+  return Error{ErrorCode::kInvalid,
+               fmt::format("real processes take at most {} faults; remove some, or use `weft sim`",
+                           Launcher::kMostFaults)};
+}
+
+std::vector<NodeId> absent_hosts(const Scenario& scenario) {
+  std::vector<NodeId> absent;
+  for (const Fault& fault : scenario.faults) {
+    if (fault.kind == FaultKind::kAbsent) absent.push_back(fault.node);
+  }
+  return absent;
+}
+
+std::string describe(const Settings& settings) {
+  const Shape& shape = settings.shape;
+  return fmt::format(
+      "{} leaves, {} spines, {} hosts per leaf, {}, payload {}, buffer {}, {} paths, policy {}",
+      shape.leaves, shape.spines, shape.hosts_per_leaf, format_rate(settings.link_rate),
+      format_size(settings.payload_bytes), format_size(settings.buffer_bytes), settings.paths(),
+      settings.policy);
+}
+
+Status check_fit(const Scenario& scenario, const Cluster& cluster) {
+  if (describe(scenario.settings) != describe(cluster.settings())) {
+    return Error{ErrorCode::kInvalid,
+                 fmt::format("the scenario asks for {}, but the fabric in {} has {}; change one to "
+                             "match the other",
+                             describe(scenario.settings), cluster.directory().string(),
+                             describe(cluster.settings()))};
+  }
+  if (!scenario.tuning.empty() && scenario.tuning != cluster.plan().tuning) {
+    return Error{ErrorCode::kInvalid,
+                 "a running fabric keeps its own tuning; move [tuning] to its cluster.toml"};
+  }
+  if (!absent_hosts(scenario).empty()) {
+    return Error{ErrorCode::kInvalid,
+                 "no host is absent from a fabric that is running; leave out --fabric, or use "
+                 "kind = \"kill\""};
+  }
+  return check_limits(scenario);
+}
+
+// Waking each process of a machine takes some tens of microseconds.
+Duration notice_needed(const Scenario& scenario, const Cluster& cluster, const Fleet& fleet) {
+  std::vector<int> processes;
+  for (const Machine& machine : cluster.machines()) {
+    processes.push_back(static_cast<int>(machine.nodes.size()));
+  }
+  for (const Job& job : scenario.jobs) {
+    for (HostId host : job.hosts) {
+      processes[cluster.machine_of(NodeId::host(host))] += job.ranks_per_host;
+    }
+  }
+  return 5ms + 50us * (std::ranges::max(processes) + fleet.size()) +
+         8 * fleet.largest_clock_error();
+}
+
+Status begin(const Scenario& scenario, Fleet& fleet) {
+  Order order;
+  Begin& terms = *order.mutable_begin();
+  terms.set_scenario(scenario.text);
+  terms.set_seed(scenario.seed);
+  terms.set_run_id(fresh_seed());
+  for (size_t job = 0; job < scenario.jobs.size(); ++job) {
+    std::string& id = *terms.add_group_ids();
+    id.resize(16);
+    fill_with_entropy(std::as_writable_bytes(std::span(id)));
+  }
+  const auto answers = fleet.ask_all(order);
+  return answers ? Status() : answers.error();
+}
+
+// Gives up once no further node has come up for `patience`.
+Status wait_until_up(Fleet& fleet, Duration patience) {
+  Order order;
+  order.mutable_tell_laggards();
+  size_t fewest = SIZE_MAX;
+  for (Instant give_up = kNever;;) {
+    const auto answers = fleet.ask_all(order);
+    if (!answers) return answers.error();
+    std::vector<std::string> names;
+    for (const Report& answer : *answers) {
+      for (int node : answer.laggards().nodes()) names.push_back(NodeId::from_bits(node).name());
+    }
+    if (names.empty()) return {};
+    if (names.size() < fewest) give_up = clock_now() + patience;
+    fewest = std::min(fewest, names.size());
+    if (clock_now() > give_up) {
+      return Error{
+          ErrorCode::kUnavailable,
+          fmt::format("{} nodes did not come up, among them {}; see that the controller "
+                      "runs and that UDP passes between the machines",
+                      names.size(),
+                      fmt::join(std::span(names).first(std::min<size_t>(names.size(), 5)), ", "))};
+    }
+    for (const Instant again = clock_now() + kLookAgainAfter; clock_now() < again;) {
+      if (Status status = fleet.wait(again); !status) return status;
+    }
+  }
+}
+
+void add_measures(Record& record, const Measures& measures, int machine,
+                  const Conductor& conductor) {
+  for (const auto& [id, measured] : measures.faults()) {
+    if (id < 0 || id >= std::ssize(record.faults)) continue;
+    FaultRecord& fault = record.faults[id];
+    fault.packets_hit += measured.packets_hit();
+    if (!measured.has_last_packet()) continue;
+    const std::optional last_packet = conductor.reading_at(machine, measured.last_packet());
+    fault.last_packet = std::max(fault.last_packet, last_packet);
+  }
+  for (const Measures::Verdict& verdict : measures.verdicts()) {
+    // Switches that start apart find each other silent at first, which is no part of the scenario.
+    if (conductor.reading_at(machine, verdict.time()) < 0s) continue;
+    const auto node = [](uint32_t bits) { return NodeId::from_bits(static_cast<int>(bits)); };
+    record.verdicts.push_back({{.link = {node(verdict.from()), node(verdict.to())},
+                                .version = verdict.version(),
+                                .condition = static_cast<Condition>(verdict.condition()),
+                                .witness = node(verdict.witness())},
+                               conductor.reading_at(machine, verdict.time())});
+  }
+  if (measures.has_overload_ms()) {
+    record.overload_ms = std::max(record.overload_ms.value_or(0), measures.overload_ms());
+    record.peak_load_2ms = std::max(record.peak_load_2ms.value_or(0), measures.peak_load_2ms());
+  }
+  record.data_packets += measures.data_packets();
+  record.retransmitted_packets += measures.retransmitted_packets();
+  record.trimmed_packets += measures.trimmed_packets();
+  record.resent_acked_bytes += measures.resent_acked_bytes();
+  record.cpu_seconds += measures.node_cpu_seconds() + measures.rank_cpu_seconds();
+  record.peak_rss_bytes += measures.peak_rss_bytes();
+}
+
+void add_link_loads(Record& record, const std::vector<Link>& links, const Measures& measures,
+                    int machine, const Conductor& conductor) {
+  for (const Measures::Load& load : measures.loads()) {
+    if (load.link() < 0 || load.link() >= std::ssize(links)) continue;
+    record.link_loads[links[load.link()]].push_back(
+        {conductor.reading_at(machine, load.start()),
+         conductor.reading_at(machine, load.start() + load.length()), load.bytes()});
+  }
+}
+
+// On a fleet whose run has begun and whose nodes have been started.
+Result<Record> conduct(const Scenario& scenario, const Cluster& cluster, Fleet& fleet,
+                       Duration patience, Instant began, const Progress& progress) {
+  if (Status up = wait_until_up(fleet, patience); !up) return up.error();
+  progress(
+      fmt::format("the fabric is up after {}", rounded_seconds(to_seconds(clock_now() - began))));
+  if (Status measured = fleet.measure_clocks(); !measured) return measured.error();
+  Order order;
+  order.mutable_start_ranks();
+  if (const auto started = fleet.ask_all(order); !started) return started.error();
+
+  Conductor conductor(scenario, fleet, notice_needed(scenario, cluster, fleet), progress);
+  Result<std::vector<JobRecord>> jobs = conductor.run();
+  if (!jobs) return jobs.error();
+
+  if (Status measured = fleet.measure_clocks(); !measured) return measured.error();
+  order.mutable_finish();
+  const auto answers = fleet.ask_all(order);
+  if (!answers) return answers.error();
+  Record record{.mode = "run", .jobs = std::move(*jobs)};
+  record.faults.resize(scenario.faults.size());
+  for (int machine = 0; machine < fleet.size(); ++machine) {
+    const Measures& measures = (*answers)[machine].measures();
+    add_measures(record, measures, machine, conductor);
+    add_link_loads(record, pictured_links(scenario), measures, machine, conductor);
+    record.machines.push_back({.address = cluster.launcher_address(machine).ip(),
+                               .cores = measures.cores(),
+                               .node_cpu_seconds = measures.node_cpu_seconds(),
+                               .rank_cpu_seconds = measures.rank_cpu_seconds(),
+                               .largest_daemon_bytes = measures.largest_daemon_bytes(),
+                               .socket_overflows = measures.socket_overflows(),
+                               .clock_offset = fleet.clock(machine).offset(),
+                               .clock_error = fleet.clock(machine).largest_error()});
+  }
+  record.wall_seconds = to_seconds(clock_now() - began);
+  return record;
+}
+
+SignalWatch fail_on_interrupt(EventLoop& loop, std::function<void(const Error&)> fail) {
+  return SignalWatch(loop, {SIGINT, SIGTERM, SIGHUP}, [fail](int) {
+    fail({ErrorCode::kAborted, "interrupted; there is no result"});
+  });
+}
+
+}  // namespace
+
+Result<Record> run_on_new_fabric(const Scenario& scenario, const Progress& progress,
+                                 const std::filesystem::path& kept) {
+  if (Status fits = check_limits(scenario); !fits) return fits.error();
+  const Instant began = clock_now();
+  raise_descriptor_limit();
+  EventLoop loop;
+  std::optional<Fleet> fleet;
+  const SignalWatch interrupt =
+      fail_on_interrupt(loop, [&](const Error& error) { fleet->fail(error); });
+
+  const auto directory = ScratchDirectory::make();
+  if (!directory) return directory.error();
+  ClusterPlan plan = plan_local_cluster(scenario.settings);
+  plan.tuning = scenario.tuning;
+  const Result<Cluster> cluster =
+      Cluster::create(kept.empty() ? (*directory)->path() / "fabric" : kept, plan);
+  if (!cluster) return cluster.error();
+  const auto launcher = Launcher::open(*cluster, 0);
+  if (!launcher) return launcher.error();
+
+  auto sockets = socket_pair();
+  if (!sockets) return sockets.error();
+  Share share(loop, *cluster, 0, **launcher, FabricKey());
+  share.serve(std::move(sockets->first));
+  fleet.emplace(loop, *cluster, FabricKey());
+  fleet->adopt(std::move(sockets->second));
+  Timer roll_call(loop, [&] {
+    for (const Casualty& casualty : (*launcher)->take_casualties()) fleet->fail(casualty.error);
+    roll_call.set(clock_now() + 500ms);
+  });
+  roll_call.set(clock_now());
+
+  if (Status begun = begin(scenario, *fleet); !begun) return begun.error();
+  progress(fmt::format("starting {} nodes", (*launcher)->nodes().size()));
+  if (Status started = (*launcher)->start_all(absent_hosts(scenario)); !started) {
+    return started.error();
+  }
+  return conduct(scenario, *cluster, *fleet, 30s, began, progress);
+}
+
+Result<Record> run_on_fabric(const Scenario& scenario, const Cluster& cluster, Duration patience,
+                             const Progress& progress) {
+  if (Status fits = check_fit(scenario, cluster); !fits) return fits.error();
+  const Result<FabricKey> token = read_channel_key(cluster);
+  if (!token) return token.error();
+  raise_descriptor_limit();
+  EventLoop loop;
+  Fleet fleet(loop, cluster, *token);
+  const SignalWatch interrupt =
+      fail_on_interrupt(loop, [&](const Error& error) { fleet.fail(error); });
+  progress(fmt::format("calling {} machines", fleet.size()));
+  if (Status connected = fleet.connect(patience); !connected) return connected.error();
+  const Instant began = clock_now();
+  if (Status begun = begin(scenario, fleet); !begun) return begun.error();
+  return conduct(scenario, cluster, fleet, patience, began, progress);
+}
+
+}  // namespace weft::run

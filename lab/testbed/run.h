@@ -1,0 +1,20 @@
+#pragma once
+
+#include "config/cluster.h"
+#include "lab/scenario/record.h"
+#include "lab/scenario/scenario.h"
+#include "lab/testbed/conductor.h"
+
+// Runs a scenario on real processes. docs/running.md describes how.
+namespace weft::run {
+
+// Starts a fabric on this machine, and leaves nothing of it behind unless given a directory in
+// which its files and logs are to be `kept`. Ctrl-C makes it fail.
+Result<Record> run_on_new_fabric(const Scenario& scenario, const Progress& progress,
+                                 const std::filesystem::path& kept = {});
+
+// Waits for at most `patience` until every machine has started its share.
+Result<Record> run_on_fabric(const Scenario& scenario, const Cluster& cluster, Duration patience,
+                             const Progress& progress);
+
+}  // namespace weft::run

@@ -1,0 +1,1 @@
+weft_layer(client_protocol weft_io weft_collective)

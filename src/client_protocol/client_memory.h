@@ -1,0 +1,68 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <span>
+
+#include "client_protocol/protocol.h"
+#include "client_protocol/slot.h"
+#include "core/base/result.h"
+
+namespace weft::clients {
+
+// A client's shared memory, mapped by the client or by its daemon.
+class ClientMemory {
+ public:
+  // Refuses any file whose pages could be taken from under us, which would be a fatal signal.
+  static Result<std::shared_ptr<ClientMemory>> map(int descriptor);
+  ClientMemory(const ClientMemory&) = delete;
+  ~ClientMemory();
+
+  // Unmaps the memory without keeping the process's other threads waiting. It takes long, and the
+  // object is of no further use.
+  void unmap_gradually();
+
+  std::byte* base() const { return base_; }
+  SlotTable& table() const { return *reinterpret_cast<SlotTable*>(base_); }
+
+  // Nothing if any of it lies outside.
+  std::optional<std::span<std::byte>> find(Extent extent) const;
+
+ private:
+  explicit ClientMemory(std::byte* base) : base_(base) {}
+
+  std::byte* base_;
+};
+
+// What the daemon holds on a client's behalf. Operations keep it after the client has gone.
+struct Account {
+  std::shared_ptr<ClientMemory> memory;
+  uint32_t requests = 0;
+  uint64_t planned_ranges = 0;
+};
+
+// The daemon's duty to answer one request.
+class Reply {
+ public:
+  // Nothing if there is no such slot, or the client has more requests than slots.
+  static std::optional<Reply> open(std::shared_ptr<Account> account, uint32_t slot);
+
+  Reply(Reply&&) = default;
+  ~Reply() {
+    if (account_ != nullptr) --account_->requests;
+  }
+
+  Account& account() const { return *account_; }
+  Slot& slot() const { return account_->memory->table().slots[slot_]; }
+
+ private:
+  Reply(std::shared_ptr<Account> account, uint32_t slot)
+      : account_(std::move(account)), slot_(slot) {}
+
+  std::shared_ptr<Account> account_;
+  uint32_t slot_;
+};
+
+}  // namespace weft::clients

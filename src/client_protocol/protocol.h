@@ -1,0 +1,174 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <cstring>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <type_traits>
+
+#include "core/collective/collective.h"
+#include "core/topology/shape.h"
+#include "core/transport/request.h"
+
+// What the client library says to its host's daemon, over a Unix socket that keeps message
+// boundaries. The daemon answers in the client's shared memory (slot.h), and writes to the socket
+// only once, so a client that never reads costs it nothing.
+//
+// A message is one of the structures below, then a tail whose meaning each describes.
+namespace weft::clients {
+
+inline constexpr uint32_t kProtocolVersion = 2;
+inline constexpr int kMostRanks = 1 << 16;
+inline constexpr size_t kLongestMessage = kMostRanks * sizeof(HostId) + 256;
+inline constexpr uint32_t kNoSlot = 0xffffffff;
+
+enum class MessageKind : uint32_t {
+  kHello = 0x77656674,
+  kWelcome,
+  kPing,
+  kJoin,
+  kRecall,
+  kSubmit,
+  kAbort,
+  kLeave,
+  kFile,
+  kFindCaller,
+  kCancelFile,
+};
+
+// The secret that admits to a group. The GroupId, which operators and the wire see, is its hash.
+using GroupKey = std::array<uint64_t, 2>;
+
+// Chosen by a client to name one of its ranks in one group.
+using MemberNumber = uint64_t;
+
+// Part of a client's shared memory.
+struct Extent {
+  uint64_t offset = 0;
+  uint64_t bytes = 0;
+};
+
+// Comes first, with the descriptor of the client's memory.
+struct Hello {
+  MessageKind kind = MessageKind::kHello;
+  uint32_t version = kProtocolVersion;
+};
+
+// The answer. A tail is the reason why the client is turned away.
+struct Welcome {
+  MessageKind kind = MessageKind::kWelcome;
+  int host = 0;
+  Shape shape;
+  Rate link_rate;
+  uint64_t round_trip_bytes = 0;  // What a link carries in a round trip.
+};
+
+inline Welcome make_welcome(HostId host, const Settings& settings) {
+  const double bytes = settings.link_rate.bytes_in(settings.base_round_trip());
+  return {.host = host,
+          .shape = settings.shape,
+          .link_rate = settings.link_rate,
+          .round_trip_bytes = static_cast<uint64_t>(bytes)};
+}
+
+// Asks the daemon to move the heartbeat.
+struct Ping {
+  MessageKind kind = MessageKind::kPing;
+};
+
+// Tail: the HostId of each rank.
+struct Join {
+  MessageKind kind = MessageKind::kJoin;
+  uint32_t slot = kNoSlot;  // None if an earlier life of the daemon had admitted this rank.
+  MemberNumber member = 0;
+  GroupKey key{};
+  int64_t rank = 0;
+};
+
+// These operations of a group had succeeded before the daemon restarted.
+struct Recall {
+  MessageKind kind = MessageKind::kRecall;
+  GroupKey key{};
+  Incarnation incarnation = 0;  // As their slots named it.
+  uint64_t first_sequence = 0;
+  uint64_t last_sequence = 0;
+};
+
+// One rank's part in an operation. Sent again, unchanged, to a restarted daemon.
+struct Submit {
+  MessageKind kind = MessageKind::kSubmit;
+  uint32_t slot = 0;
+  MemberNumber member = 0;
+  uint64_t number = 0;  // Counts a group's collectives, or the sends from one rank to another.
+  uint32_t timeout_ms = 0;
+  uint32_t receives = 0;  // For kSend, which end this is: a rank may send to itself.
+  Collective collective;
+  Extent input;
+  Extent output;
+  Extent workspace;  // For progress and scratch. Only that of the host's first rank is used.
+  Extent peers;      // The rank's memory of the others. The same for all its operations.
+  Incarnation incarnation = 0;
+  int64_t weight = kDefaultWeight;
+};
+
+// Tail: the error's message.
+struct Abort {
+  MessageKind kind = MessageKind::kAbort;
+  ErrorCode code = ErrorCode::kAborted;
+  MemberNumber member = 0;
+};
+
+struct Leave {
+  MessageKind kind = MessageKind::kLeave;
+  MemberNumber member = 0;
+};
+
+// With the file's descriptor, sends it; without, asks what became of it. Tail: its name there.
+// With the kind kCancelFile, cancels it before asking.
+struct FileOrder {
+  MessageKind kind = MessageKind::kFile;
+  uint32_t slot = 0;
+  uint64_t transfer = 0;
+  uint32_t receiver = 0;
+  uint32_t timeout_ms = 0;
+};
+
+// Asks which host, if any, has begun an operation of this group that involves this one.
+struct FindCaller {
+  MessageKind kind = MessageKind::kFindCaller;
+  uint32_t slot = 0;
+  GroupKey key{};
+};
+
+constexpr uint64_t most_operations(const Collective& collective) {
+  return collective.kind == CollectiveKind::kSend ? uint64_t{1} << kSendNumberBits
+                                                  : kFirstSendSequence;
+}
+
+constexpr uint64_t sequence_of(const Collective& collective, uint64_t number) {
+  if (collective.kind != CollectiveKind::kSend) return number;
+  const uint64_t pair = static_cast<uint64_t>(collective.root) * kMostRanks + collective.peer;
+  return kFirstSendSequence | pair << kSendNumberBits | number;
+}
+
+template <typename Message>
+std::string encode(const Message& message, std::string_view tail = {}) {
+  static_assert(std::is_trivially_copyable_v<Message>);
+  std::string bytes(reinterpret_cast<const char*>(&message), sizeof message);
+  return bytes.append(tail);
+}
+
+// Takes a structure off the front of `bytes`, and leaves the tail.
+template <typename Message>
+std::optional<Message> take(std::string_view& bytes) {
+  if (bytes.size() < sizeof(Message)) return std::nullopt;
+  Message message;
+  std::memcpy(static_cast<void*>(&message), bytes.data(), sizeof message);
+  bytes.remove_prefix(sizeof message);
+  return message;
+}
+
+}  // namespace weft::clients

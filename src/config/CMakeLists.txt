@@ -1,0 +1,2 @@
+find_package(tomlplusplus REQUIRED)
+weft_layer(config weft_io weft_steering tomlplusplus::tomlplusplus)

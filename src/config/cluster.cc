@@ -1,0 +1,215 @@
+#include "config/cluster.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <fstream>
+#include <sstream>
+
+#include "config/cluster_file.h"
+#include "io/clock.h"
+#include "io/udp_socket.h"
+
+namespace weft {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr const char* kClusterFile = "cluster.toml";
+
+int ports_of(NodeId node, const Shape& shape) {
+  return node.is_controller() ? 1 : 1 + shape.ports(node);
+}
+
+std::optional<std::string> read_file(const fs::path& path) {
+  const std::ifstream file(path);
+  if (!file) return std::nullopt;
+  return (std::ostringstream() << file.rdbuf()).str();
+}
+
+Status write_private_file(const fs::path& path, const std::string& text) {
+  unlink(path.c_str());  // An old one may be readable by others.
+  const Descriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
+  if (!file.is_open() || write(file.get(), text.data(), text.size()) != std::ssize(text) ||
+      fsync(file.get()) != 0) {
+    return system_error("cannot write " + path.string(), ErrorCode::kStorage);
+  }
+  return {};
+}
+
+std::string new_secret() {
+  FabricKey secret;
+  fill_with_entropy(secret.bytes);
+  return secret.to_text() + "\n";
+}
+
+Result<FabricKey> read_secret(const fs::path& path) {
+  const std::optional<FabricKey> secret = FabricKey::parse(read_file(path).value_or(""));
+  struct stat file {};
+  if (!secret || stat(path.c_str(), &file) != 0) {
+    return Error{ErrorCode::kInvalid,
+                 fmt::format("{} is missing, unreadable or damaged; copy it from where `weft init` "
+                             "wrote it",
+                             path.string())};
+  }
+  if ((file.st_mode & (S_IRWXG | S_IRWXO)) != 0) {
+    return Error{
+        ErrorCode::kInvalid,
+        fmt::format("{0} is a secret, but others can read or change it; run `chmod 600 {0}`",
+                    path.string())};
+  }
+  return *secret;
+}
+
+// In a place such as /tmp, somebody else may have made the directory first.
+Status make_own_directory(const fs::path& directory) {
+  std::error_code ignored;
+  fs::create_directories(directory.parent_path(), ignored);
+  struct stat found {};
+  if ((mkdir(directory.c_str(), 0700) != 0 && errno != EEXIST) ||
+      stat(directory.c_str(), &found) != 0) {
+    return system_error("cannot make " + directory.string(), ErrorCode::kStorage);
+  }
+  if (found.st_uid == geteuid()) return {};
+  return Error{ErrorCode::kInvalid,
+               fmt::format("{} belongs to another user; choose another directory with --fabric",
+                           directory.string())};
+}
+
+}  // namespace
+
+int Machine::ports_needed(const Shape& shape) const {
+  int ports = 1;
+  for (const NodeId node : nodes) ports += ports_of(node, shape);
+  return ports;
+}
+
+std::vector<NodeId> all_nodes(const Settings& settings) {
+  std::vector<NodeId> nodes = settings.shape.nodes();
+  for (int index = 0; index < settings.controllers; ++index) {
+    nodes.push_back(NodeId::controller(index));
+  }
+  std::ranges::sort(nodes);
+  return nodes;
+}
+
+fs::path Cluster::default_directory() {
+  if (const char* named = getenv("WEFT_FABRIC")) return named;
+  if (const char* home = getenv("HOME")) return fs::path(home) / ".local/state/weft/fabric";
+  return fmt::format("/tmp/weft-{}", geteuid());
+}
+
+Result<Cluster> Cluster::create(const fs::path& directory, const ClusterPlan& plan) {
+  // Through the text, so that the caller sees what every node will.
+  const std::string text = format_cluster_file(plan);
+  Result<ClusterPlan> parsed = parse_cluster_file(text, "");
+  if (!parsed) return parsed.error();
+  Result<Cluster> cluster = arrange(directory, std::move(*parsed));
+  if (!cluster) return cluster;
+
+  Status status = make_own_directory(cluster->directory_);
+  if (status) status = write_private_file(directory / "key", new_secret());
+  if (status) status = write_private_file(directory / "token", new_secret());
+  if (status) status = write_private_file(directory / kClusterFile, text);
+  if (!status) return status.error();
+  return cluster;
+}
+
+Result<Cluster> Cluster::load(const fs::path& directory) {
+  const fs::path path = directory / kClusterFile;
+  const std::optional<std::string> text = read_file(path);
+  if (!text) {
+    return Error{ErrorCode::kInvalid,
+                 fmt::format("there is no fabric in {}; start one with `weft up`, or name its "
+                             "directory with --fabric",
+                             directory.string())};
+  }
+  Result<ClusterPlan> plan = parse_cluster_file(*text, path.string());
+  if (!plan) return plan.error();
+  return arrange(directory, std::move(*plan));
+}
+
+Result<Cluster> Cluster::arrange(const fs::path& directory, ClusterPlan plan) {
+  const auto refuse = [&](const std::string& why) {
+    return Error{ErrorCode::kInvalid,
+                 fmt::format("{}: {}", (directory / kClusterFile).string(), why)};
+  };
+  Cluster cluster;
+  cluster.directory_ = fs::absolute(directory);
+  for (int machine = 0; machine < std::ssize(plan.machines); ++machine) {
+    int port = plan.machines[machine].address.port() + 1;
+    for (const NodeId node : plan.machines[machine].nodes) {
+      if (!cluster.places_.emplace(node, Place{machine, port}).second) {
+        return refuse(node.name() + " is listed twice; give it to one machine");
+      }
+      port += ports_of(node, plan.settings.shape);
+    }
+    if (port > 65536) {
+      return refuse(
+          fmt::format("machine {} needs ports up to {}; start from a lower port, or use "
+                      "more machines",
+                      machine, port));
+    }
+  }
+  const std::vector<NodeId> nodes = all_nodes(plan.settings);
+  for (const NodeId node : nodes) {
+    if (!cluster.contains(node)) return refuse(node.name() + " runs nowhere; add it to a machine");
+  }
+  if (nodes.size() != cluster.places_.size()) {
+    return refuse("more controllers are listed than [fabric] has; raise `controllers`");
+  }
+  cluster.plan_ = std::move(plan);
+  return cluster;
+}
+
+Result<FabricKey> Cluster::read_key() const {
+  return read_secret(directory_ / "key");
+}
+
+Result<std::string> Cluster::read_token() const {
+  const Result<FabricKey> token = read_secret(directory_ / "token");
+  if (!token) return token.error();
+  return token->to_text();
+}
+
+std::vector<int> Cluster::machines_here() const {
+  std::vector<int> here;
+  for (int machine = 0; machine < std::ssize(plan_.machines); ++machine) {
+    if (open_udp_socket(launcher_address(machine).with_port(0), 0)) here.push_back(machine);
+  }
+  return here;
+}
+
+Address Cluster::management_address(NodeId node) const {
+  const Place& place = places_.at(node);
+  return launcher_address(place.machine).with_port(place.first_port);
+}
+
+Address Cluster::link_address(NodeId node, Port port) const {
+  const Address first = management_address(node);
+  return first.with_port(first.port() + 1 + port);
+}
+
+fs::path Cluster::state_root() const {
+  return plan_.state_root.empty() ? directory_ : directory_ / plan_.state_root;
+}
+
+fs::path Cluster::node_directory(NodeId node) const {
+  return state_root() / node.name();
+}
+
+fs::path Cluster::state_directory(NodeId node) const {
+  return node_directory(node) / "state";
+}
+
+fs::path Cluster::log_file(NodeId node) const {
+  return node_directory(node) / "log";
+}
+
+fs::path Cluster::client_socket(HostId host) const {
+  return node_directory(NodeId::host(host)) / "socket";
+}
+
+}  // namespace weft

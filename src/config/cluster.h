@@ -1,0 +1,107 @@
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "core/base/result.h"
+#include "core/settings/settings.h"
+#include "core/wire/fabric_key.h"
+#include "io/address.h"
+
+namespace weft {
+
+// Below the ports that the kernel hands out by itself, with room for 2,048 hosts on one machine.
+inline constexpr int kDefaultPort = 17000;
+
+// One machine's share of a fabric. It listens on one run of ports, from its address's on: first
+// its launcher's, then for each node in turn one for management and one for each link.
+struct Machine {
+  Address address;
+  std::vector<NodeId> nodes;
+
+  int ports_needed(const Shape& shape) const;
+};
+
+// The switches, the controllers and the hosts, in that order.
+std::vector<NodeId> all_nodes(const Settings& settings);
+
+// How packets cross the real network. The state machines never see these.
+struct Carriage {
+  bool shaped = true;     // If not, link_rate only sizes the windows.
+  bool offload = true;    // Use GSO and GRO where the kernel has them.
+  bool bundling = true;   // Put several packets in one datagram where they fit.
+  int mtu = 0;            // Of the network between the machines. 0 asks the kernel.
+  Duration tick = 400us;  // How often a busy node wakes, if links are shaped.
+};
+
+// What a cluster file says: a fabric's settings, and which nodes run on which machines.
+struct ClusterPlan {
+  Settings settings;
+  std::vector<std::pair<std::string, double>> tuning;  // Applied to `settings` on loading.
+  Carriage carriage;
+  std::vector<Machine> machines;
+
+  std::vector<std::string> etcd;  // Endpoints. If there are none, the controller uses SQLite.
+  Duration telemetry_period = 1s;
+
+  // Where the nodes keep their state, logs and sockets. Empty means the fabric's directory.
+  std::filesystem::path state_root;
+};
+
+// A fabric, as every command and node finds it: a directory with cluster.toml, the key and the
+// operator's token. Each machine has a copy, or all share one.
+class Cluster {
+ public:
+  // The fabric that commands use when not given --fabric: $WEFT_FABRIC, or one for each user.
+  static std::filesystem::path default_directory();
+
+  // Writes the directory, with a new key and token that only their owner can read.
+  static Result<Cluster> create(const std::filesystem::path& directory, const ClusterPlan& plan);
+  static Result<Cluster> load(const std::filesystem::path& directory);
+
+  const std::filesystem::path& directory() const { return directory_; }
+  const ClusterPlan& plan() const { return plan_; }
+  const Settings& settings() const { return plan_.settings; }
+  const std::vector<Machine>& machines() const { return plan_.machines; }
+
+  // Both refuse a file that others can read.
+  Result<FabricKey> read_key() const;
+  Result<std::string> read_token() const;
+
+  bool contains(NodeId node) const { return places_.contains(node); }
+  int machine_of(NodeId node) const { return places_.at(node).machine; }
+
+  // The machines whose addresses belong to the one we run on.
+  std::vector<int> machines_here() const;
+
+  Address launcher_address(int machine) const { return plan_.machines[machine].address; }  // TCP.
+  Address management_address(NodeId node) const;                                           // UDP.
+  Address link_address(NodeId node, Port port) const;                                      // UDP.
+  Address api_address(NodeId controller) const { return management_address(controller); }  // TCP.
+
+  // A node's disk: what a restart keeps, and what `disk = "empty"` takes away.
+  std::filesystem::path state_directory(NodeId node) const;
+  std::filesystem::path log_file(NodeId node) const;
+  std::filesystem::path client_socket(HostId host) const;
+
+  // Holds all three, and whatever else belongs to one node.
+  std::filesystem::path node_directory(NodeId node) const;
+  std::filesystem::path state_root() const;
+
+ private:
+  struct Place {
+    int machine = 0;
+    int first_port = 0;
+  };
+
+  static Result<Cluster> arrange(const std::filesystem::path& directory, ClusterPlan plan);
+
+  std::filesystem::path directory_;
+  ClusterPlan plan_;
+  std::map<NodeId, Place> places_;
+};
+
+}  // namespace weft

@@ -1,0 +1,180 @@
+#include "config/cluster_file.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <functional>
+#include <iterator>
+#include <sstream>
+
+#include "config/fabric_table.h"
+#include "config/units.h"
+#include "core/topology/names.h"
+
+namespace weft {
+namespace {
+
+std::vector<std::string> words_of(const std::string& text) {
+  std::istringstream stream(text);
+  return {std::istream_iterator<std::string>(stream), {}};
+}
+
+// "controller leaf0 host0-31"
+Result<std::vector<NodeId>> parse_nodes(const std::string& text, const Shape& shape) {
+  std::vector<NodeId> nodes;
+  for (const std::string& word : words_of(text)) {
+    const size_t dash = word.find('-');
+    const std::string tier = word.substr(0, word.find_first_of("0123456789"));
+    const Result<NodeId> first = parse_node(word.substr(0, dash), shape);
+    if (!first) return first.error();
+    const Result<NodeId> last =
+        dash == std::string::npos ? first : parse_node(tier + word.substr(dash + 1), shape);
+    if (!last) return last.error();
+    for (int bits = first->bits(); bits <= last->bits(); ++bits) {
+      nodes.push_back(NodeId::from_bits(bits));
+    }
+  }
+  return nodes;
+}
+
+std::string format_nodes(const std::vector<NodeId>& nodes) {
+  std::vector<std::string> words;
+  for (size_t first = 0, last = 0; first < nodes.size(); first = ++last) {
+    while (!nodes[first].is_controller() && last + 1 < nodes.size() &&
+           nodes[last + 1].bits() == nodes[last].bits() + 1) {
+      ++last;
+    }
+    words.push_back(nodes[first].name());
+    if (last > first) words.back() += fmt::format("-{}", nodes[last].index());
+  }
+  return fmt::format("{}", fmt::join(words, " "));
+}
+
+void read_fabric(TableReader& table, ClusterPlan& plan) {
+  Settings& settings = plan.settings;
+  read_fabric_settings(table, settings);
+  table.integer("controllers", settings.controllers, 1, 16);
+  table.parsed("hop_delay", settings.hop_delay, parse_duration);
+  table.parsed("stall_allowance", settings.stall_allowance, parse_duration);
+  size_t policy = 0;
+  table.choice("policy", policy, policy_names());
+  settings.policy = policy_names()[policy];
+}
+
+void read_network(TableReader& table, ClusterPlan& plan) {
+  table.boolean("shaped", plan.carriage.shaped);
+  table.boolean("offload", plan.carriage.offload);
+  table.boolean("bundling", plan.carriage.bundling);
+  table.integer("mtu", plan.carriage.mtu, 0, 65536);
+  table.parsed("tick", plan.carriage.tick, parse_duration);
+}
+
+void read_control(TableReader& table, ClusterPlan& plan) {
+  plan.etcd = words_of(table.text("etcd").value_or(""));
+  table.parsed("telemetry_period", plan.telemetry_period, parse_duration);
+}
+
+void read_machine(TableReader& table, ClusterPlan& plan) {
+  Machine& machine = plan.machines.emplace_back();
+  table.require("address", "\"10.0.0.7\"");
+  table.require("nodes", "\"leaf0 host0-31\"");
+  int port = kDefaultPort;
+  table.integer("port", port, 1, 65535);
+  table.parsed("address", machine.address,
+               [&](const std::string& name) { return Address::resolve(name, port); });
+  table.parsed("nodes", machine.nodes,
+               [&](const std::string& text) { return parse_nodes(text, plan.settings.shape); });
+}
+
+std::string quoted(const std::string& text) {
+  std::ostringstream stream;
+  stream << toml::toml_formatter(toml::value(text), toml::format_flags::none);
+  return stream.str();
+}
+
+constexpr const char* kSettingsText = R"([fabric]
+leaves = {}
+spines = {}
+hosts_per_leaf = {}
+link_rate = "{}"
+payload = "{}"
+buffer = "{}"
+paths = {}
+policy = "{}"
+controllers = {}
+hop_delay = "{}"  # What crossing one process adds to a packet's time. Windows follow from it.
+stall_allowance = "{}"  # A shorter silence is never blamed on anything.
+)";
+
+constexpr const char* kServicesText = R"(
+[network]
+shaped = {}
+offload = {}  # GSO and GRO, where the kernel has them.
+bundling = {}  # Several packets in one datagram, where they fit.
+mtu = {}  # 0 asks the kernel.
+tick = "{}"  # How often a busy node wakes.
+
+[control]
+etcd = {}  # Endpoints, between spaces. With none, the controller uses SQLite.
+telemetry_period = "{}"
+)";
+
+}  // namespace
+
+Result<ClusterPlan> parse_cluster_file(std::string_view text, std::string_view file_name) {
+  const Result<toml::table> document = TableReader::parse(text, file_name);
+  if (!document) return document.error();
+  ClusterPlan plan;
+  TableReader top(*document, file_name, "the file");
+  top.require("fabric", "a [fabric] table");
+  plan.state_root = top.text("state_root").value_or("");
+
+  const toml::table* tuning = top.table("tuning");
+  using Reader = std::function<void(TableReader&, ClusterPlan&)>;
+  std::vector<std::tuple<const toml::table*, const char*, Reader>> parts = {
+      {top.table("fabric"), "[fabric]", read_fabric},
+      {top.table("network"), "[network]", read_network},
+      {top.table("control"), "[control]", read_control},
+      {tuning, "[tuning]", [&](TableReader& table, ClusterPlan&) {
+         read_tuning(table, *tuning, plan.settings.tuning, plan.tuning);
+       }}};
+  for (const toml::table* machine : top.tables("machine")) {
+    parts.emplace_back(machine, "[[machine]]", read_machine);
+  }
+  if (const Status status = top.finish(); !status) return status.error();
+
+  for (const auto& [keys, title, read] : parts) {
+    if (keys == nullptr) continue;
+    TableReader table(*keys, file_name, title);
+    read(table, plan);
+    if (const Status status = table.finish(); !status) return status.error();
+  }
+  return plan;
+}
+
+std::string format_cluster_file(const ClusterPlan& plan) {
+  const Settings& settings = plan.settings;
+  const Shape& shape = settings.shape;
+  std::string text = "# A Weft fabric. Every machine needs this file, `key` and `token`.\n";
+  if (!plan.state_root.empty()) text += "state_root = " + quoted(plan.state_root.string()) + "\n";
+  text += "\n";
+  text += fmt::format(kSettingsText, shape.leaves, shape.spines, shape.hosts_per_leaf,
+                      format_rate(settings.link_rate), format_size(settings.payload_bytes),
+                      format_size(settings.buffer_bytes), settings.paths(), settings.policy,
+                      settings.controllers, format_duration(settings.hop_delay),
+                      format_duration(settings.stall_allowance));
+  if (!plan.tuning.empty()) text += "\n[tuning]\n";
+  for (const auto& [name, value] : plan.tuning) text += fmt::format("{} = {}\n", name, value);
+  const Carriage& carriage = plan.carriage;
+  text += fmt::format(kServicesText, carriage.shaped, carriage.offload, carriage.bundling,
+                      carriage.mtu, format_duration(carriage.tick),
+                      quoted(fmt::format("{}", fmt::join(plan.etcd, " "))),
+                      format_duration(plan.telemetry_period));
+  for (const Machine& machine : plan.machines) {
+    text += fmt::format("\n[[machine]]\naddress = \"{}\"\nport = {}\nnodes = \"{}\"\n",
+                        machine.address.ip(), machine.address.port(), format_nodes(machine.nodes));
+  }
+  return text;
+}
+
+}  // namespace weft

@@ -1,0 +1,55 @@
+#include "config/fabric_table.h"
+
+#include "config/units.h"
+
+namespace weft {
+namespace {
+
+constexpr int64_t kLeastPayload = 256;
+constexpr int64_t kMostPayload = 32 << 10;
+
+}  // namespace
+
+void read_fabric_settings(TableReader& table, Settings& settings) {
+  Shape& shape = settings.shape;
+  for (const char* key : {"leaves", "spines", "hosts_per_leaf"}) table.require(key, "8");
+  table.require("link_rate", "\"250Mbps\"");
+  table.integer("leaves", shape.leaves, 1, NodeId::kMostSwitchesPerTier);
+  table.integer("spines", shape.spines, 1, NodeId::kMostSwitchesPerTier);
+  table.integer("hosts_per_leaf", shape.hosts_per_leaf, 1, NodeId::kMostHosts);
+  if (shape.hosts() > NodeId::kMostHosts) {
+    table.fail("hosts_per_leaf", fmt::format("that makes {} hosts; use at most {} in all",
+                                             shape.hosts(), NodeId::kMostHosts));
+  }
+  table.parsed("link_rate", settings.link_rate, parse_rate);
+  table.integer("paths", settings.paths_in_use, 1, NodeId::kMostSwitchesPerTier);
+  if (settings.paths_in_use > shape.spines && shape.spines > 0) {
+    table.fail("paths", fmt::format("each path needs a spine; write at most {}", shape.spines));
+  }
+
+  int64_t payload = settings.payload_bytes;
+  table.parsed("payload", payload, parse_size);
+  if (payload < kLeastPayload || payload > kMostPayload) {
+    table.fail("payload", fmt::format("write a size from {} to {}", format_size(kLeastPayload),
+                                      format_size(kMostPayload)));
+  }
+  settings.payload_bytes = static_cast<int>(payload);
+  table.parsed("buffer", settings.buffer_bytes, parse_size);
+  if (settings.buffer_bytes < 2 * payload) {
+    table.fail("buffer", fmt::format("a switch must be able to hold a packet; write at least {}",
+                                     format_size(2 * payload)));
+  }
+}
+
+void read_tuning(TableReader& table, const toml::table& keys, Tuning& tuning,
+                 TuningValues& values) {
+  for (const auto& [key, node] : keys) {
+    double value = 0;
+    table.number(key, value, -1e18, 1e18);
+    const Status set = tuning.set(key, value);
+    if (!set) table.fail(key, set.error().message);
+    values.emplace_back(key, value);
+  }
+}
+
+}  // namespace weft

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+
+#include "config/cluster.h"
+#include "core/wire/codec.h"
+#include "io/event_loop.h"
+
+namespace weft {
+
+// A node's end of the management network. It seals what it sends with the fabric's key, and hands
+// on only what was sealed with it.
+class ManagementSocket {
+ public:
+  using Handler = std::function<void(const ControlMessage&)>;
+
+  // A `self` that is not in the cluster, such as a command that asks a node something, gets any
+  // free port. Messages to it go to wherever it last spoke from. `cluster` must outlive it.
+  static Result<std::unique_ptr<ManagementSocket>> open(EventLoop& loop, const Cluster& cluster,
+                                                        NodeId self, Handler handler);
+
+  void send(const ControlMessage& message);
+
+  // Sends an empty datagram, which says nothing but wakes a node that is resting between ticks.
+  void ring(NodeId node);
+  int descriptor() const { return socket_.get(); }
+
+ private:
+  ManagementSocket(EventLoop& loop, const Cluster& cluster, const FabricKey& key, NodeId self,
+                   Descriptor socket, Handler handler);
+  void receive();
+
+  const Cluster& cluster_;
+  NodeId self_;
+  Codec codec_;
+  Handler handler_;
+  std::optional<Address> visitor_;
+  Descriptor socket_;
+  Watch watch_;
+};
+
+}  // namespace weft

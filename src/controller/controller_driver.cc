@@ -1,0 +1,103 @@
+#include "controller/controller_driver.h"
+
+#include <fmt/core.h>
+#include <spdlog/spdlog.h>
+
+#include "controller/etcd_store.h"
+#include "controller/sqlite_store.h"
+#include "core/control/tenure.h"
+#include "core/wire/fabric_key.h"
+
+namespace weft {
+namespace {
+
+Result<std::unique_ptr<ControlStore>> open_store(const Cluster& cluster, NodeId self) {
+  if (self == kVisitor) {
+    return std::unique_ptr<ControlStore>(std::make_unique<MemoryControlStore>());
+  }
+  if (cluster.plan().etcd.empty()) {
+    if (cluster.settings().controllers > 1) {
+      return Error{ErrorCode::kInvalid,
+                   "standby controllers need etcd to agree on a leader. Name its endpoints in the "
+                   "cluster file, or keep to one controller"};
+    }
+    return open_sqlite_store(cluster.state_directory(self) / "controller.sqlite");
+  }
+  // Fabrics that share an etcd are kept apart by a name that follows from the key.
+  const Result<FabricKey> key = cluster.read_key();
+  if (!key) return key.error();
+  const std::string prefix = "weft/" + key->derive("name in etcd").to_text().substr(0, 16);
+  return make_etcd_store(cluster.plan().etcd, prefix, self);
+}
+
+}  // namespace
+
+Result<std::unique_ptr<ControllerDriver>> ControllerDriver::start(const Cluster& cluster,
+                                                                  NodeId self) {
+  std::unique_ptr<ControllerDriver> driver(new ControllerDriver(cluster, self));
+  ControllerDriver& made = *driver;
+  auto socket =
+      ManagementSocket::open(made.loop_, made.cluster_, self,
+                             [&made](const ControlMessage& message) { made.receive(message); });
+  if (!socket) return socket.error();
+  made.socket_ = std::move(*socket);
+  auto store = open_store(cluster, self);
+  if (!store) return store.error();
+  made.store_ = std::move(*store);
+
+  const Duration period = self == kVisitor ? 0s : cluster.plan().telemetry_period;
+  Settings settings = cluster.settings();
+  settings.rate_is_nominal = !cluster.plan().carriage.shaped;
+  made.controller_ =
+      std::make_unique<Controller>(settings, self, fresh_seed(), *made.store_, period, clock_now());
+  made.timer_.set(clock_now());
+  made.thread_ = std::thread([&made] { made.loop_.run(); });
+  return driver;
+}
+
+ControllerDriver::~ControllerDriver() {
+  if (!thread_.joinable()) return;
+  loop_.post([this] { loop_.stop(); });
+  thread_.join();
+}
+
+void ControllerDriver::visit(const std::function<void(Controller&, Instant)>& visitor) {
+  const std::scoped_lock lock(mutex_);
+  const Instant deadline = controller_->deadline();
+  visitor(*controller_, clock_now());
+  if (controller_->deadline() != deadline) loop_.post([this] { advance(); });
+}
+
+// The clock is read afresh for every call, so that a pause cannot hide the end of a lease.
+void ControllerDriver::receive(const ControlMessage& message) {
+  const std::scoped_lock lock(mutex_);
+  controller_->receive_control(message, clock_now());
+  timer_.set(controller_->deadline());
+}
+
+void ControllerDriver::advance() {
+  const std::scoped_lock lock(mutex_);
+  controller_->expire(clock_now());
+  while (const std::optional<ControlMessage> message = controller_->take_control()) {
+    socket_->send(*message);
+  }
+  if (self_ != kVisitor) log_changes(clock_now());
+  timer_.set(controller_->deadline());
+}
+
+void ControllerDriver::log_changes(Instant now) {
+  const Tenure* tenure = controller_->tenure(now);
+  std::string state = tenure == nullptr ? "state=standby" : "state=catching_up";
+  if (tenure != nullptr && tenure->is_serving()) {
+    const Bulletin& bulletin = tenure->bulletin();
+    state = fmt::format("state=serving epoch={} revision={} drains={}", bulletin.epoch(),
+                        bulletin.revision(), bulletin.drains.size());
+  }
+  const Status store = controller_->store_health();
+  if (!store) state += fmt::format(" error={:?}", store.error().message);
+  if (state == logged_state_) return;
+  spdlog::log(store ? spdlog::level::info : spdlog::level::err, "event=changed {}", state);
+  logged_state_ = std::move(state);
+}
+
+}  // namespace weft

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <thread>
+
+#include "config/management_socket.h"
+#include "core/node/controller.h"
+
+namespace weft {
+
+// Runs a Controller on a thread of its own, with a real socket, clock and store, so that operators'
+// requests, which wait for the fabric, can come from other threads.
+class ControllerDriver {
+ public:
+  // As kVisitor it needs no store and no port of its own, and changes nothing.
+  static Result<std::unique_ptr<ControllerDriver>> start(const Cluster& cluster, NodeId self);
+  ~ControllerDriver();
+
+  // Calls `visitor` while the controller stands still.
+  void visit(const std::function<void(Controller&, Instant now)>& visitor);
+
+  const Cluster& cluster() const { return cluster_; }
+  NodeId self() const { return self_; }
+
+ private:
+  ControllerDriver(const Cluster& cluster, NodeId self) : cluster_(cluster), self_(self) {}
+
+  void receive(const ControlMessage& message);
+  void advance();
+  void log_changes(Instant now);
+
+  const Cluster cluster_;
+  const NodeId self_;
+  EventLoop loop_;
+  Timer timer_{loop_, [this] { advance(); }};
+  std::unique_ptr<ManagementSocket> socket_;
+  std::unique_ptr<ControlStore> store_;
+
+  std::mutex mutex_;
+  std::unique_ptr<Controller> controller_;
+  std::string logged_state_;
+  std::thread thread_;
+};
+
+}  // namespace weft

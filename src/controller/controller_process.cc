@@ -1,0 +1,34 @@
+#include "controller/controller_process.h"
+
+#include <fmt/core.h>
+
+#include <csignal>
+
+#include "controller/routes.h"
+
+namespace weft {
+
+Status run_controller(const Cluster& cluster, NodeId self) {
+  EventLoop loop;
+  const SignalWatch signals(loop, {SIGTERM, SIGINT}, [&](int) { loop.stop(); });
+
+  const Result<std::string> token = cluster.read_token();
+  if (!token) return token.error();
+  const Address address = cluster.api_address(self);
+  Result<Descriptor> listener = http::Server::listen(address);
+  if (!listener) {
+    return Error{ErrorCode::kUnavailable,
+                 fmt::format("{} cannot listen on {}. Stop whatever is using that port, or choose "
+                             "other ports in the cluster file",
+                             self.name(), address.text())};
+  }
+  const auto driver = ControllerDriver::start(cluster, self);
+  if (!driver) return driver.error();
+
+  Desk desk(**driver);
+  const http::Server server(loop, std::move(*listener), make_routes(desk, *token));
+  loop.run();
+  return {};
+}
+
+}  // namespace weft

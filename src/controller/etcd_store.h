@@ -1,0 +1,20 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "core/control/store.h"
+#include "core/topology/node_id.h"
+
+namespace weft {
+
+// The store of controllers with standbys, reached through etcd's JSON gateway.
+//
+// The leader is whoever holds PREFIX/leader under a lease. Every save is a transaction that first
+// compares that lease, so etcd itself refuses a leader who was paused and has been replaced.
+// The caller must already hold the port of `self`, which proves that its earlier life is over.
+std::unique_ptr<ControlStore> make_etcd_store(const std::vector<std::string>& endpoints,
+                                              const std::string& prefix, NodeId self);
+
+}  // namespace weft

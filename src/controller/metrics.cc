@@ -1,0 +1,162 @@
+#include "controller/metrics.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "core/control/diagnosis.h"
+
+namespace weft {
+namespace {
+
+// Every label's value is a name that we made, so none needs escaping.
+class Exposition {
+ public:
+  void family(std::string_view name, std::string_view help) {
+    name_ = name;
+    fmt::format_to(std::back_inserter(text_), "# HELP weft_{0} {1}\n# TYPE weft_{0} {2}\n", name,
+                   help, name.ends_with("_total") ? "counter" : "gauge");
+  }
+
+  void sample(std::string_view labels, double value) {
+    fmt::format_to(std::back_inserter(text_), "weft_{}{} {}\n", name_, labels, value);
+  }
+
+  void single(std::string_view name, std::string_view help, double value) {
+    family(name, help);
+    sample("", value);
+  }
+
+  std::string take() { return std::move(text_); }
+
+ private:
+  std::string_view name_;
+  std::string text_;
+};
+
+std::string labels_of(Link link) {
+  return fmt::format(R"({{link="{}"}})", link.name());
+}
+
+std::string labels_of(NodeId node) {
+  return fmt::format(R"({{node="{}"}})", node.name());
+}
+
+template <typename Message>
+struct Counter {
+  const char* name;
+  const char* help;
+  uint64_t (Message::*read)() const;
+};
+
+void write_links(Exposition& out, const Tenure& tenure, const Shape& shape) {
+  using Counters = pb::Telemetry::Port;
+  const Counter<Counters> counters[] = {
+      {"link_sent_bytes_total", "Bytes that a switch has sent on a link.", &Counters::bytes_sent},
+      {"link_trimmed_packets_total", "Packets cut to their headers by a full queue.",
+       &Counters::packets_trimmed}};
+  const Survey& survey = tenure.survey();
+  for (const Counter<Counters>& counter : counters) {
+    out.family(counter.name, counter.help);
+    for (const Link link : survey.measured_links()) {
+      if (link.from.is_host()) continue;
+      const Counters& port =
+          survey.node(link.from).telemetry.ports(shape.port_towards(link.from, link.to));
+      out.sample(labels_of(link), static_cast<double>((port.*counter.read)()));
+    }
+  }
+  out.family("link_speed_ratio", "True over nominal rate, for links that are slow.");
+  for (const Link link : survey.measured_links()) {
+    if (survey.port(link)->is_slow()) out.sample(labels_of(link), survey.port(link)->speed);
+  }
+  out.family("link_failed", "1 while hosts avoid a link. Only for links that have ever failed.");
+  for (const auto& [link, seen] : survey.links()) out.sample(labels_of(link), seen.state.failed());
+  out.family("link_loss_ratio", "The share of probes that a failed link lost.");
+  for (const auto& [link, seen] : survey.links()) {
+    if (seen.state.failed()) out.sample(labels_of(link), seen.state.loss_in_ten_thousand / 1e4);
+  }
+  out.family("link_relapses", "How often a link has failed soon after coming back.");
+  for (const auto& [link, seen] : survey.links()) out.sample(labels_of(link), seen.state.relapses);
+  out.family("drained", "1 for each link or spine that an operator has drained.");
+  for (const Drain& drain : tenure.bulletin().drains) {
+    out.sample(fmt::format(R"({{target="{}"}})", drain.name()), 1);
+  }
+}
+
+void write_nodes(Exposition& out, const Tenure& tenure, const Shape& shape, Instant now) {
+  using Counters = pb::Telemetry::Transport;
+  const Counter<Counters> counters[] = {
+      {"host_sent_bytes_total", "Application bytes sent.", &Counters::bytes_sent},
+      {"host_received_bytes_total", "Application bytes received.", &Counters::bytes_received},
+      {"host_data_packets_total", "Data packets sent.", &Counters::data_packets},
+      {"host_retransmitted_packets_total", "Data packets sent again.",
+       &Counters::retransmitted_packets},
+      {"host_trimmed_packets_total", "Data packets that came back trimmed.",
+       &Counters::trimmed_packets},
+      {"host_duplicate_packets_total", "Data packets received twice.",
+       &Counters::duplicate_packets},
+      {"host_rejected_packets_total", "Packets that were malformed or for no stream.",
+       &Counters::rejected_packets},
+      {"host_lost_packets_total", "Data packets given up for lost.", &Counters::lost_packets},
+      {"host_succeeded_operations_total", "Operations that succeeded.",
+       &Counters::operations_succeeded},
+      {"host_failed_operations_total", "Operations that failed.", &Counters::operations_failed}};
+  const std::vector<NodeId> nodes = shape.nodes();
+  for (const Counter<Counters>& counter : counters) {
+    out.family(counter.name, counter.help);
+    for (const NodeId node : nodes) {
+      const pb::Telemetry& telemetry = tenure.survey().node(node).telemetry;
+      if (!telemetry.has_transport()) continue;
+      out.sample(labels_of(node), static_cast<double>((telemetry.transport().*counter.read)()));
+    }
+  }
+  out.family("node_up", "Whether a switch, or a host that has joined, answers the controller.");
+  for (const NodeId node : nodes) {
+    if (node.is_host() && !tenure.bulletin().has_member(node.index())) continue;
+    out.sample(labels_of(node), !tenure.caller().contact(node).is_silent(now));
+  }
+}
+
+void write_operations(Exposition& out, const Tenure& tenure, const Shape& shape, Instant now) {
+  const std::vector<OpenOperation> open = open_operations(tenure, shape, now);
+  out.single("unfinished_operations", "Operations in progress.", static_cast<double>(open.size()));
+  out.single("longest_stall_seconds", "The longest that any of them has made no progress.",
+             open.empty() ? 0 : open.front().idle_seconds);
+
+  double seconds = 0;
+  double ideal = 0;
+  for (const StepView* step : tenure.survey().steps_in_order()) {
+    if (!step->error.empty() || step->ended < now - 60s) continue;
+    seconds += step->shortest_seconds;
+    ideal += step->ideal_seconds;
+  }
+  out.single("recent_step_seconds",
+             "Time that the last minute's operations took once all had entered.", seconds);
+  out.single("recent_step_ideal_seconds", "Time that their bytes need at the hosts' link rate.",
+             ideal);
+}
+
+}  // namespace
+
+std::string write_metrics(Controller& controller, const Settings& settings, Instant now) {
+  const Tenure* tenure = controller.tenure(now);
+  const Census census = controller.census();
+  Exposition out;
+  out.single("controller_serving", "Whether this controller leads and has caught up.",
+             census.serving);
+  out.single("controller_store_up", "Whether it can use SQLite or etcd.",
+             controller.store_health().ok());
+  if (!census.serving) return out.take();
+  out.single("controller_epoch", "Rises with every restart or takeover.",
+             tenure->bulletin().epoch());
+  out.single("members", "Hosts that have joined.", census.members);
+  out.single("members_in_step", "Members that hold the newest path set.", census.hosts_in_step);
+  out.single("link_rate_bytes_per_second", "The nominal rate of every link.",
+             settings.link_rate.bytes_per_second());
+  write_links(out, *tenure, settings.shape);
+  write_nodes(out, *tenure, settings.shape, now);
+  write_operations(out, *tenure, settings.shape, now);
+  return out.take();
+}
+
+}  // namespace weft

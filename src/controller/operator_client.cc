@@ -1,0 +1,110 @@
+#include "controller/operator_client.h"
+
+#include <fmt/core.h>
+
+#include "controller/api.h"
+#include "core/control/bulletin.h"
+#include "io/http/client.h"
+
+namespace weft {
+namespace {
+
+using nlohmann::json;
+
+constexpr size_t kLongestReply = 32 << 20;
+
+Result<json> call(const Address& address, const http::Request& request, Duration patience) {
+  const Result<http::Response> response =
+      http::fetch(address, request,
+                  {.time_to_connect = 1s, .time_in_all = patience, .reply_bytes = kLongestReply});
+  json body = response ? json::parse(response->body, nullptr, false) : json();
+  if (!body.is_object()) {
+    return Error{ErrorCode::kUnavailable,
+                 fmt::format("the controller at {} gave no answer. See where things stand with "
+                             "`weft status`",
+                             address.text())};
+  }
+  if (response->status == 200) return body;
+  Error error{ErrorCode::kRefused, body.value("error", "the controller refused")};
+  for (const auto& [code, status] : kHttpStatuses) {
+    if (response->status == status) error.code = code;
+  }
+  return error;
+}
+
+// A paused controller still accepts connections, so each is asked something quick first.
+std::optional<Address> find_leader(const Cluster& cluster, const http::Fields& headers = {}) {
+  for (int index = 0; index < cluster.settings().controllers; ++index) {
+    const Address address = cluster.api_address(NodeId::controller(index));
+    const Result<json> census = call(address, {.path = "/api/census", .headers = headers}, 2s);
+    if (census && census->value("serving", false)) return address;
+  }
+  return std::nullopt;
+}
+
+Result<json> ask(const Cluster& cluster, const std::string& path, const http::Fields& query,
+                 const std::function<Result<json>(Desk&)>& ask_directly) {
+  if (const std::optional<Address> leader = find_leader(cluster)) {
+    Result<json> reply = call(*leader, {.path = path, .query = query}, 15s);
+    if (reply || reply.error().code != ErrorCode::kUnavailable) return reply;
+  }
+  const auto driver = ControllerDriver::start(cluster, kVisitor);
+  if (!driver) return driver.error();
+  Desk desk(**driver);
+  return ask_directly(desk);
+}
+
+}  // namespace
+
+Result<json> fetch_status(const Cluster& cluster) {
+  Result<json> status =
+      ask(cluster, "/api/status", {{"fresh", "1"}}, [](Desk& desk) { return desk.status(true); });
+  if (!status) return status;
+  json& fabric = (*status)["fabric"];
+  if (fabric["hosts_answering"] == 0 && fabric["switches_answering"] == 0) {
+    return Error{ErrorCode::kUnavailable,
+                 fmt::format("no node of the fabric in {} answers. Start it with `weft up`",
+                             cluster.directory().string())};
+  }
+  const std::string name = (*status)["controller"].value("name", "");
+  if (const std::optional<NodeId> leader = NodeId::parse(name);
+      leader && cluster.contains(*leader)) {
+    (*status)["controller"]["page"] = "http://" + cluster.api_address(*leader).text() + "/";
+  }
+  return status;
+}
+
+Result<json> fetch_trace(const Cluster& cluster, const std::string& from, const std::string& to) {
+  return ask(cluster, "/api/trace", {{"from", from}, {"to", to}},
+             [&](Desk& desk) { return desk.trace(from, to); });
+}
+
+Result<json> send_drain(const Cluster& cluster, const DrainOrder& order) {
+  const Result<std::vector<Drain>> drains = Drain::parse(order.target, cluster.settings().shape);
+  if (!drains) return drains.error();
+  const Result<std::string> token = cluster.read_token();
+  if (!token) return token.error();
+
+  // With the token, even the search for the leader does not queue behind strangers' requests.
+  http::Fields headers = {{"authorization", "Bearer " + *token}};
+
+  // Long enough for a restart or a takeover that is under way.
+  const Instant limit = clock_now() + std::min<Duration>(order.patience, 5s);
+  std::optional<Address> leader;
+  while (!(leader = find_leader(cluster, headers)) && clock_now() < limit) {
+    sleep_until(clock_now() + 100ms);
+  }
+  if (!leader) {
+    return Error{ErrorCode::kUnavailable,
+                 "no controller is serving, and drains go through the controller. Nothing was "
+                 "changed. Start it and try again"};
+  }
+  headers["content-type"] = "application/json";
+  const json body = {
+      {"target", order.target}, {"force", order.force}, {"timeout_s", to_seconds(order.patience)}};
+  const char* path = order.drained ? "/api/drain" : "/api/undrain";
+  return call(*leader, {.method = "POST", .path = path, .headers = headers, .body = to_text(body)},
+              order.patience + 15s);
+}
+
+}  // namespace weft

@@ -1,0 +1,20 @@
+#pragma once
+
+#include <nlohmann/json.hpp>
+#include <string>
+
+#include "config/cluster.h"
+#include "controller/desk.h"
+
+// The commands' end of the operators' API. Each finds the leading controller by itself.
+
+namespace weft {
+
+// With no controller serving, these two ask the nodes directly, which takes the fabric's key.
+Result<nlohmann::json> fetch_status(const Cluster& cluster);
+Result<nlohmann::json> fetch_trace(const Cluster& cluster, const std::string& from,
+                                   const std::string& to);
+
+Result<nlohmann::json> send_drain(const Cluster& cluster, const DrainOrder& order);
+
+}  // namespace weft

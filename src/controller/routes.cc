@@ -1,0 +1,97 @@
+#include "controller/routes.h"
+
+#include <openssl/crypto.h>
+
+#include "controller/api.h"
+#include "controller/web_page.h"
+
+namespace weft {
+namespace {
+
+using nlohmann::json;
+
+http::Response reply(std::string_view content, const char* type, int status = 200) {
+  return {status,
+          {{"content-type", type}, {"content-security-policy", "default-src 'self'"}},
+          std::string(content)};
+}
+
+http::Response refusal(int status, const std::string& reason) {
+  return reply(to_text({{"error", reason}}), "application/json", status);
+}
+
+http::Response reply(const Result<json>& result) {
+  if (result) return reply(to_text(*result), "application/json");
+  for (const auto& [code, status] : kHttpStatuses) {
+    if (result.error().code == code) return refusal(status, result.error().message);
+  }
+  return refusal(500, result.error().message);
+}
+
+bool is_authorized(const http::Request& request, const std::string& token) {
+  const std::string given = http::value_of(request.headers, "authorization");
+  const std::string wanted = "Bearer " + token;
+  return given.size() == wanted.size() &&
+         CRYPTO_memcmp(given.data(), wanted.data(), wanted.size()) == 0;
+}
+
+Result<json> order_drain(Desk& desk, const std::string& body, bool drained) {
+  DrainOrder order{.drained = drained};
+  try {
+    const json fields = json::parse(body);
+    order.target = fields.at("target").get<std::string>();
+    order.force = fields.value("force", false);
+    order.patience = from_seconds(std::clamp(fields.value("timeout_s", 10.0), 0.0, 600.0));
+  } catch (const json::exception&) {
+    return Error{ErrorCode::kInvalid,
+                 R"(send JSON such as {"target": "spine7", "force": false, "timeout_s": 10})"};
+  }
+  return desk.drain(order);
+}
+
+http::Response answer(const http::Request& request, Desk& desk, const std::string& token) {
+  const std::string route = request.method + " " + request.path;
+  if (route == "GET /") return reply(kPageHtml, "text/html; charset=utf-8");
+  if (route == "GET /page.css") return reply(kPageStyle, "text/css; charset=utf-8");
+  if (route == "GET /page.js") return reply(kPageScript, "text/javascript; charset=utf-8");
+  if (route == "GET /metrics") return reply(desk.metrics(), "text/plain; version=0.0.4");
+  if (route == "GET /api/census") return reply(desk.census());
+  if (route == "GET /api/status") return reply(desk.status(request.query.contains("fresh")));
+  if (route == "GET /api/trace") {
+    return reply(
+        desk.trace(http::value_of(request.query, "from"), http::value_of(request.query, "to")));
+  }
+  if (route != "POST /api/drain" && route != "POST /api/undrain") {
+    return refusal(404, "there is no such page. docs/operations.md lists those that there are");
+  }
+  if (is_authorized(request, token)) {
+    return reply(order_drain(desk, request.body, request.path == "/api/drain"));
+  }
+  http::Response response =
+      refusal(401,
+              "changes need the operator's token. Send 'Authorization: Bearer TOKEN', with the "
+              "token from the fabric's directory");
+  response.headers["www-authenticate"] = "Bearer";
+  return response;
+}
+
+http::Lane choose_lane(const http::Request& request, const std::string& token) {
+  if (is_authorized(request, token)) return http::Lane::kTrusted;
+  const bool asks_nodes = request.path == "/api/trace" || request.query.contains("fresh");
+  return asks_nodes ? http::Lane::kSlow : http::Lane::kQuick;
+}
+
+}  // namespace
+
+http::Server::Handlers make_routes(Desk& desk, const std::string& token) {
+  return {[token](const http::Request& request) { return choose_lane(request, token); },
+          [&desk, token](const http::Request& request) {
+            try {
+              return answer(request, desk, token);
+            } catch (const json::exception& error) {
+              return refusal(500, error.what());  // One bad view must not end the controller.
+            }
+          }};
+}
+
+}  // namespace weft

@@ -1,0 +1,13 @@
+#pragma once
+
+#include <string>
+
+#include "controller/desk.h"
+#include "io/http/server.h"
+
+namespace weft {
+
+// The controller's page, metrics and API. docs/operations.md lists the routes.
+http::Server::Handlers make_routes(Desk& desk, const std::string& token);
+
+}  // namespace weft

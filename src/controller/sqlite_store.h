@@ -1,0 +1,14 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+
+#include "core/control/store.h"
+
+namespace weft {
+
+// The store of a lone controller. A damaged database is set aside, since the fabric knows all
+// that was in it.
+Result<std::unique_ptr<ControlStore>> open_sqlite_store(const std::filesystem::path& file);
+
+}  // namespace weft

@@ -1,0 +1,222 @@
+#include "controller/views.h"
+
+#include <fmt/chrono.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "config/units.h"
+#include "core/control/diagnosis.h"
+#include "core/steering/path_report.h"
+#include "core/wire/segment_list.h"
+#include "io/clock.h"
+
+namespace weft {
+namespace {
+
+using nlohmann::json;
+
+double unix_time(Instant time) {
+  const std::chrono::duration<double> wall = std::chrono::system_clock::now().time_since_epoch();
+  return wall.count() - to_seconds(clock_now() - time);
+}
+
+json problems_view(const Tenure& tenure, const Shape& shape, Instant now) {
+  json list = json::array();
+  for (const Problem& problem : diagnose(tenure, shape, now)) {
+    json entry = {
+        {"kind", name_of(problem.kind)}, {"subject", problem.subject}, {"text", problem.text}};
+    if (problem.since) {
+      const double since = unix_time(*problem.since);
+      entry["since"] = since;
+      entry["text"] = fmt::format("{} since {:%H:%M:%S}", problem.text,
+                                  fmt::localtime(static_cast<std::time_t>(since)));
+    }
+    list.push_back(std::move(entry));
+  }
+  return list;
+}
+
+json failed_links_view(const Survey& survey) {
+  json list = json::array();
+  for (const auto& [link, seen] : survey.links()) {
+    if (!seen.state.failed()) continue;
+    list.push_back({{"link", link.name()},
+                    {"condition", name_of(seen.state.condition)},
+                    {"loss", seen.state.loss_in_ten_thousand / 1e4},
+                    {"witness", seen.state.witness.name()},
+                    {"relapses", seen.state.relapses},
+                    {"since", unix_time(seen.since)}});
+  }
+  return list;
+}
+
+json operations_view(const Tenure& tenure, const Shape& shape, Instant now) {
+  json list = json::array();
+  for (const OpenOperation& operation : open_operations(tenure, shape, now)) {
+    json awaited = json::array();
+    for (const Awaited& one : operation.waiting_for) {
+      awaited.push_back({{"host", NodeId::host(one.host).name()},
+                         {"ranks", one.ranks},
+                         {"reason", name_of(one.reason)}});
+    }
+    list.push_back({{"group", fmt::format("{:016x}", operation.key.first)},
+                    {"sequence", operation.key.second},
+                    {"description", operation.description},
+                    {"hosts", operation.hosts},
+                    {"bytes_done", operation.bytes_done},
+                    {"bytes_in_all", operation.bytes_in_all},
+                    {"idle_s", operation.idle_seconds},
+                    {"waiting_for", std::move(awaited)},
+                    {"text", describe_wait(operation)}});
+  }
+  return list;
+}
+
+json steps_view(const Survey& survey) {
+  json list = json::array();
+  for (const StepView* step : survey.steps_in_order()) {
+    list.push_back({{"description", step->description},
+                    {"ended", unix_time(step->ended)},
+                    {"seconds", step->longest_seconds},
+                    {"seconds_after_last_entry", step->shortest_seconds},
+                    {"last_to_enter", NodeId::host(step->last_to_enter).name()},
+                    {"ideal_s", step->ideal_seconds},
+                    {"hosts", step->hosts},
+                    {"error", step->error}});
+  }
+  return list;
+}
+
+// By leaf and then spine. Null where the sending switch is not answering.
+json load_view(const Tenure& tenure, const Shape& shape, bool upwards, Instant now) {
+  json rows = json::array();
+  for (int leaf = 0; leaf < shape.leaves; ++leaf) {
+    json row = json::array();
+    for (int spine = 0; spine < shape.spines; ++spine) {
+      const Link link = upwards ? Link::up(leaf, spine) : Link::down(spine, leaf);
+      const PortView* port = tenure.survey().port(link);
+      const bool known = port != nullptr && !tenure.caller().contact(link.from).is_silent(now);
+      row.push_back(known ? json(std::round(port->load * 1000) / 1000) : json());
+    }
+    rows.push_back(std::move(row));
+  }
+  return rows;
+}
+
+json fabric_view(const Tenure& tenure, const Settings& settings, Instant now) {
+  int hosts = 0;
+  int switches = 0;
+  for (const NodeId node : settings.shape.nodes()) {
+    const Contact& contact = tenure.caller().contact(node);
+    (node.is_host() ? hosts : switches) += contact.heard && !contact.is_silent(now);
+  }
+  return {{"leaves", settings.shape.leaves}, {"spines", settings.shape.spines},
+          {"hosts", settings.shape.hosts()}, {"link_rate", format_rate(settings.link_rate)},
+          {"policy", settings.policy},       {"hosts_answering", hosts},
+          {"switches_answering", switches}};
+}
+
+std::string_view name_of_path_status(uint32_t status) {
+  switch (static_cast<PathStatus>(status)) {
+    case PathStatus::kInUse:
+      return "in use";
+    case PathStatus::kSpare:
+      return "spare";
+    case PathStatus::kResting:
+      return "resting";
+    case PathStatus::kFailed:
+      return "failed";
+    case PathStatus::kDrained:
+      return "drained";
+  }
+  return "unknown";
+}
+
+json path_view(const std::vector<NodeId>& nodes) {
+  json segments = json::array();
+  std::string address = fmt::format("{:x}:{:x}:", kAddressBlock >> 16, kAddressBlock & 0xffff);
+  for (const NodeId node : nodes) {
+    segments.push_back(node.name());
+    address += fmt::format("{:x}:", node.bits());
+  }
+  return {{"segments", std::move(segments)}, {"address", address + ":"}};
+}
+
+}  // namespace
+
+json census_view(Controller& controller, NodeId self, Instant now) {
+  const Tenure* tenure = controller.tenure(now);
+  const Census census = controller.census();
+  const char* state = tenure != nullptr ? "catching up" : "standby";
+  if (census.serving) state = "serving";
+  const Status store = controller.store_health();
+  return {{"name", self == kVisitor ? "" : self.name()},
+          {"state", self == kVisitor ? "down" : state},
+          {"serving", census.serving},
+          {"epoch", tenure != nullptr ? tenure->bulletin().epoch() : 0},
+          {"revision", tenure != nullptr ? tenure->bulletin().revision() : 0},
+          {"members", census.members},
+          {"hosts_in_step", census.hosts_in_step},
+          {"switches_in_step", census.switches_in_step},
+          {"store_error", store ? "" : store.error().message}};
+}
+
+json drains_view(const Bulletin& bulletin) {
+  json list = json::array();
+  for (const Drain& drain : bulletin.drains) list.push_back(drain.name());
+  return list;
+}
+
+json status_view(const Tenure& tenure, const Settings& settings, Instant now) {
+  const Shape& shape = settings.shape;
+  json events = json::array();
+  for (const Incident& event : tenure.survey().events()) {
+    events.push_back({{"time", unix_time(event.time)}, {"text", event.text}});
+  }
+  return {{"time", unix_time(now)},
+          {"fabric", fabric_view(tenure, settings, now)},
+          {"problems", problems_view(tenure, shape, now)},
+          {"failed_links", failed_links_view(tenure.survey())},
+          {"drains", drains_view(tenure.bulletin())},
+          {"operations", operations_view(tenure, shape, now)},
+          {"steps", steps_view(tenure.survey())},
+          {"events", std::move(events)},
+          {"load",
+           {{"up", load_view(tenure, shape, true, now)},
+            {"down", load_view(tenure, shape, false, now)}}}};
+}
+
+json trace_view(const Tenure& tenure, const Shape& shape, HostId from, HostId to) {
+  const NodeId first_leaf = NodeId::leaf(shape.leaf_of(from));
+  const NodeId last_leaf = NodeId::leaf(shape.leaf_of(to));
+  const pb::Trace& trace = tenure.survey().node(NodeId::host(from)).trace;
+  json paths = json::array();
+  if (first_leaf == last_leaf) {
+    paths.push_back(path_view({first_leaf, NodeId::host(to)}));
+    paths.back().update(
+        {{"state", "in use"}, {"share", 1.0}, {"delay_s", 0.0}, {"lost_packets", 0}});
+  }
+  for (const pb::Trace::Path& path : trace.paths()) {
+    if (first_leaf == last_leaf || path.spine() >= static_cast<uint32_t>(shape.spines)) continue;
+    const NodeId spine = NodeId::spine(static_cast<int>(path.spine()));
+    json entry = path_view({first_leaf, spine, last_leaf, NodeId::host(to)});
+    entry.update({{"state", name_of_path_status(path.status())},
+                  {"share", path.share()},
+                  {"delay_s", path.delay_seconds()},
+                  {"lost_packets", path.lost_packets()}});
+    for (const Link link : {Link{first_leaf, spine}, Link{spine, last_leaf}}) {
+      const auto seen = tenure.survey().links().find(link);
+      if (seen == tenure.survey().links().end() || !seen->second.state.failed()) continue;
+      entry["reason"] = link.name() + " " + describe_failure(seen->second.state);
+    }
+    paths.push_back(std::move(entry));
+  }
+  return {{"from", NodeId::host(from).name()},
+          {"to", NodeId::host(to).name()},
+          {"destination_is_member", tenure.bulletin().has_member(to)},
+          {"paths", std::move(paths)}};
+}
+
+}  // namespace weft

@@ -1,0 +1,20 @@
+#include "core/base/disk.h"
+
+#include <algorithm>
+#include <string_view>
+
+namespace weft {
+
+bool is_contained_name(const std::string& name) {
+  const auto is_control = [](unsigned char letter) { return letter < 0x20 || letter == 0x7f; };
+  if (std::ranges::any_of(name, is_control)) return false;
+  for (size_t start = 0; start <= name.size();) {
+    const size_t end = std::min(name.find('/', start), name.size());
+    const std::string_view part = std::string_view(name).substr(start, end - start);
+    if (part.empty() || part == "." || part == "..") return false;
+    start = end + 1;
+  }
+  return true;
+}
+
+}  // namespace weft

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <utility>
+#include <variant>
+
+#include "core/base/check.h"
+
+namespace weft {
+
+enum class ErrorCode : uint8_t {
+  kInvalid,      // The request itself is wrong.
+  kRefused,      // The destination is not known to this host.
+  kMismatch,     // Ranks disagree about what they are doing.
+  kTimedOut,     // No progress for as long as the caller allowed.
+  kPeerLost,     // A rank, or its memory, is gone.
+  kAborted,      // Somebody gave up on purpose.
+  kUnavailable,  // A daemon, a port or a controller cannot be had.
+  kStorage,      // A disk is full or failing, or a file changed.
+};
+
+// An operating failure. The message says what happened, to whom, and what to do.
+struct Error {
+  ErrorCode code = ErrorCode::kInvalid;
+  std::string message;
+};
+
+template <typename Value = std::monostate>
+class [[nodiscard]] Result {
+ public:
+  Result() = default;
+  Result(Value value) : state_(std::move(value)) {}
+  Result(Error error) : state_(std::move(error)) {}
+
+  bool ok() const { return state_.index() == 0; }
+  explicit operator bool() const { return ok(); }
+
+  Value& operator*() { return *checked(std::get_if<0>(&state_)); }
+  const Value& operator*() const { return *checked(std::get_if<0>(&state_)); }
+  Value* operator->() { return &**this; }
+  const Value* operator->() const { return &**this; }
+  const Error& error() const { return *checked(std::get_if<1>(&state_)); }
+
+ private:
+  template <typename Part>
+  static Part* checked(Part* part) {
+    WEFT_CHECK(part != nullptr);
+    return part;
+  }
+
+  std::variant<Value, Error> state_;
+};
+
+// Success is `return {};`.
+using Status = Result<>;
+
+}  // namespace weft

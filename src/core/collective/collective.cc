@@ -1,0 +1,201 @@
+#include "core/collective/collective.h"
+
+#include <fmt/format.h>
+
+#include <array>
+#include <bit>
+
+#include "core/base/invalid.h"
+#include "core/collective/operations/operations.h"
+
+namespace weft {
+namespace {
+
+// How many times Collective::count a buffer holds, and for which ranks.
+enum class Share { kNothing, kOne, kOneAtRoot, kOneAtPeer, kAll, kAllAtRoot };
+
+struct KindTraits {
+  std::string_view name;
+  Share input;
+  Share output;
+  void (*plan)(const Planning&);
+  bool reduces = false;
+
+  bool has_root() const { return input == Share::kOneAtRoot || output == Share::kAllAtRoot; }
+  bool has_peer() const { return output == Share::kOneAtPeer; }
+};
+
+// In the order of CollectiveKind.
+constexpr std::array<KindTraits, 9> kKinds = {{
+    {"allreduce", Share::kOne, Share::kOne, plan_all_reduce, true},
+    {"reduce-scatter", Share::kAll, Share::kOne, plan_reduce_scatter, true},
+    {"allgather", Share::kOne, Share::kAll, plan_all_gather},
+    {"broadcast", Share::kOneAtRoot, Share::kOne, plan_broadcast},
+    {"alltoall", Share::kAll, Share::kAll, plan_all_to_all},
+    {"barrier", Share::kNothing, Share::kNothing, plan_barrier},
+    {"send", Share::kOneAtRoot, Share::kOneAtPeer, plan_send},
+    {"permutation", Share::kOne, Share::kOne, plan_permutation},
+    {"gather", Share::kOne, Share::kAllAtRoot, plan_gather},
+}};
+
+// Leaves room for scratch, and for streams twice as long, in the 48 bits of a Place or a Gate.
+constexpr uint64_t kMostBufferBytes = uint64_t{1} << 42;
+
+// Bounds the memory of one schedule.
+constexpr uint64_t kMostPairsOfRanks = uint64_t{1} << 21;
+
+const KindTraits& traits_of(const Collective& collective) {
+  return kKinds[static_cast<size_t>(collective.kind)];
+}
+
+Status validate_size(const Collective& collective, const Roster& roster) {
+  const KindTraits& traits = traits_of(collective);
+  const bool has_parts = traits.input == Share::kAll || traits.output == Share::kAll ||
+                         traits.output == Share::kAllAtRoot;
+  const uint64_t most_count =
+      kMostBufferBytes / size_of(collective.element) / (has_parts ? roster.ranks() : 1);
+  if (collective.count > most_count) {
+    return invalid("{} of {} {} is too large; split it into pieces of at most {}", traits.name,
+                   collective.count, name_of(collective.element), most_count);
+  }
+  if (collective.kind != CollectiveKind::kAllToAll) return {};
+  for (int member = 0; member < roster.members(); ++member) {
+    const uint64_t own_ranks = roster.ranks_of(member).size();
+    if (own_ranks * roster.ranks() > kMostPairsOfRanks) {
+      return invalid("alltoall over {} ranks, {} on host{}, has too many parts; use smaller groups",
+                     roster.ranks(), own_ranks, roster.hosts()[member]);
+    }
+  }
+  return {};
+}
+
+Status validate_algorithm(Algorithm algorithm, const Roster& roster) {
+  if (name_of(algorithm).empty()) {
+    return invalid("there is no algorithm number {}; use one of {}", static_cast<int>(algorithm),
+                   fmt::join(kAlgorithmNames, ", "));
+  }
+  if (algorithm == Algorithm::kHalvingDoubling &&
+      !std::has_single_bit(static_cast<unsigned>(roster.members()))) {
+    return invalid("halving-doubling needs a power of two of hosts, not {}; use auto or ring",
+                   roster.members());
+  }
+  return {};
+}
+
+Status validate_rank(std::string_view kind, int rank, const Roster& roster) {
+  if (rank >= 0 && rank < roster.ranks()) return {};
+  return invalid("{} names rank {}, but the group has only ranks 0 to {}", kind, rank,
+                 roster.ranks() - 1);
+}
+
+}  // namespace
+
+std::string_view name_of(CollectiveKind kind) {
+  const auto index = static_cast<size_t>(kind);
+  return index < kKinds.size() ? kKinds[index].name : "";
+}
+
+std::string_view name_of(Algorithm algorithm) {
+  const auto index = static_cast<size_t>(algorithm);
+  return index < kAlgorithmNames.size() ? kAlgorithmNames[index] : "";
+}
+
+Status validate(const Collective& collective, const Roster& roster) {
+  if (name_of(collective.kind).empty()) {
+    return invalid("there is no collective number {}; is the library newer than the daemon?",
+                   static_cast<int>(collective.kind));
+  }
+  if (collective.kind == CollectiveKind::kBarrier) return {};
+
+  const KindTraits& traits = traits_of(collective);
+  if (size_of(collective.element) == 0) {
+    return invalid(
+        "there is no element type number {}; use float32, float64, bfloat16, float16, int32, "
+        "int64 or bytes",
+        static_cast<int>(collective.element));
+  }
+  if (traits.reduces && name_of(collective.reduction).empty()) {
+    return invalid("there is no reduction number {}; use sum, average, product, min or max",
+                   static_cast<int>(collective.reduction));
+  }
+  if (traits.has_root()) {
+    if (Status status = validate_rank(traits.name, collective.root, roster); !status) return status;
+  }
+  if (traits.has_peer()) {
+    if (Status status = validate_rank(traits.name, collective.peer, roster); !status) return status;
+  }
+  if (collective.kind == CollectiveKind::kAllReduce) {
+    if (Status status = validate_algorithm(collective.algorithm, roster); !status) return status;
+  }
+  return validate_size(collective, roster);
+}
+
+std::string describe(const Collective& collective, const Roster& roster) {
+  const KindTraits& traits = traits_of(collective);
+  std::string words(traits.name);
+  if (traits.reduces) words += fmt::format(" {}", name_of(collective.reduction));
+  if (traits.input != Share::kNothing) {
+    words += fmt::format(" of {} {}", collective.count, name_of(collective.element));
+  }
+  if (traits.has_root()) {
+    const bool root_sends = traits.input == Share::kOneAtRoot;
+    words += fmt::format(" {} rank {}", root_sends ? "from" : "to", collective.root);
+  }
+  if (traits.has_peer()) words += fmt::format(" to rank {}", collective.peer);
+  if (collective.kind == CollectiveKind::kAllReduce && collective.algorithm != Algorithm::kAuto) {
+    words += fmt::format(" by {}", name_of(collective.algorithm));
+  }
+  return words + fmt::format(" over {} ranks (placement {:016x})", roster.ranks(), roster.hash());
+}
+
+BufferSizes buffer_sizes(const Collective& collective, const Roster& roster, int rank) {
+  const uint64_t one = collective.count * size_of(collective.element);
+  const auto bytes_for = [&](Share share) -> uint64_t {
+    switch (share) {
+      case Share::kNothing:
+        return 0;
+      case Share::kOne:
+        return one;
+      case Share::kOneAtRoot:
+        return rank == collective.root ? one : 0;
+      case Share::kOneAtPeer:
+        return rank == collective.peer ? one : 0;
+      case Share::kAll:
+        return one * roster.ranks();
+      case Share::kAllAtRoot:
+        return rank == collective.root ? one * roster.ranks() : 0;
+    }
+    return 0;
+  };
+  return {bytes_for(traits_of(collective).input), bytes_for(traits_of(collective).output)};
+}
+
+Result<Schedule> plan(const Collective& collective, const Roster& roster, HostId self,
+                      const Settings& settings) {
+  if (Status status = validate(collective, roster); !status) return status.error();
+  if (roster.member_at(self) == Roster::kNoMember) {
+    return invalid("host{} has no rank in this group; connect to the daemon of the rank's own host",
+                   self);
+  }
+
+  Builder builder(self, settings.slot_bytes());
+  const Planning planning{
+      .collective = collective,
+      .roster = roster,
+      .self = self,
+      .builder = builder,
+      .bytes = collective.count * size_of(collective.element),
+      .latency_bytes =
+          static_cast<uint64_t>(settings.link_rate.bytes_in(settings.base_round_trip() / 2)),
+      .spines = settings.shape.spines,
+  };
+  if (planning.bytes == 0 && collective.kind != CollectiveKind::kSend) {
+    // With nothing to move the hosts still meet, or one that disagreed would never be noticed.
+    plan_barrier(planning);
+  } else {
+    traits_of(collective).plan(planning);
+  }
+  return std::move(builder).finish();
+}
+
+}  // namespace weft

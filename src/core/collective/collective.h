@@ -1,0 +1,80 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "core/base/result.h"
+#include "core/collective/reduction.h"
+#include "core/collective/roster.h"
+#include "core/settings/settings.h"
+#include "core/transport/schedule.h"
+
+namespace weft {
+
+// With N ranks, and sizes in units of Collective::count elements:
+enum class CollectiveKind : uint8_t {
+  //               input        output
+  kAllReduce,      // 1            1
+  kReduceScatter,  // N            1            rank r gets part r of the reduction
+  kAllGather,      // 1            N
+  kBroadcast,      // 1 at root    1            the root gets a copy too
+  kAllToAll,       // N            N            part s of rank r becomes part r of rank s
+  kBarrier,        // 0            0
+  kSend,           // 1 at root    1 at peer    both ends describe it in the same way
+  kPermutation,    // 1            1            rank r sends to rank r + 1, the last to the first
+  kGather,         // 1            N at root    an incast
+};
+
+// For all-reduce. Only kAuto and kTwoLevel look at the topology; the rest keep the members' order.
+enum class Algorithm : uint8_t {
+  kAuto,
+  kRing,
+  kHalvingDoubling,
+  kRecursiveDoubling,
+  kCirculant,
+  kTwoLevel,
+};
+
+inline constexpr std::array<std::string_view, 6> kAlgorithmNames = {
+    "auto", "ring", "halving-doubling", "recursive-doubling", "circulant", "two-level"};
+
+// Empty for an unknown value.
+std::string_view name_of(CollectiveKind kind);
+std::string_view name_of(Algorithm algorithm);
+
+// What every rank of a group must ask for alike. Fields that the kind does not use are ignored.
+struct Collective {
+  CollectiveKind kind = CollectiveKind::kAllReduce;
+  Algorithm algorithm = Algorithm::kAuto;
+  Element element = Element::kFloat32;
+  Reduction reduction = Reduction::kSum;
+  uint64_t count = 0;
+  int root = 0;
+  int peer = 0;
+};
+
+// Accepts any bits that a client sent. The functions below it, but for plan(), need a valid one.
+Status validate(const Collective& collective, const Roster& roster);
+
+// For Request::description: equal exactly when two ranks ask for the same thing of the same roster.
+std::string describe(const Collective& collective, const Roster& roster);
+
+struct BufferSizes {
+  uint64_t input_bytes = 0;
+  uint64_t output_bytes = 0;
+};
+
+// What one rank must provide. No input may overlap any output: inputs are never written, and are
+// read again after a restart.
+BufferSizes buffer_sizes(const Collective& collective, const Roster& roster, int rank);
+
+// The part of host `self`, to be submitted once all of its ranks have asked (for kSend: those of
+// the two that it has). It needs Schedule::scratch_bytes of scratch for the whole host, and one
+// progress word for each of Schedule::incoming. The same arguments always give the same schedule.
+// Of `settings` it uses the shape, link_rate, payload_bytes and hop_delay.
+Result<Schedule> plan(const Collective& collective, const Roster& roster, HostId self,
+                      const Settings& settings);
+
+}  // namespace weft

@@ -1,0 +1,139 @@
+#include "core/collective/dataflow.h"
+
+#include <algorithm>
+#include <iterator>
+
+#include "core/base/check.h"
+
+namespace weft {
+
+Dataflow::Piece Dataflow::Piece::part(uint64_t start, uint64_t end) const {
+  const uint64_t skipped = start - extent.offset;
+  return {{start, end - start}, place + skipped, gate.is_open() ? gate : gate + skipped};
+}
+
+void Dataflow::hold(Extent extent, Place place, Gate gate) {
+  if (extent.length == 0) return;
+  cut_at(extent.offset);
+  cut_at(extent.end());
+  const auto next =
+      pieces_.erase(pieces_.lower_bound(extent.offset), pieces_.lower_bound(extent.end()));
+  pieces_.emplace_hint(next, extent.offset, Piece{extent, place, gate});
+}
+
+void Dataflow::send(Outlet& outlet, const Extents& extents) {
+  for (const Extent extent : extents) {
+    for (const Piece& piece : pieces_of(extent)) {
+      builder_.add(outlet,
+                   Range{.length = piece.extent.length, .from = piece.place, .gates = {piece.gate}},
+                   piece.extent.offset);
+    }
+  }
+}
+
+void Dataflow::receive_result(Inlet& inlet, const Extents& extents) {
+  for (const Extent extent : extents) {
+    const Place to = output_at(extent.offset);
+    hold(extent, to, builder_.add(inlet, Range{.length = extent.length, .to = to}, extent.offset));
+  }
+}
+
+void Dataflow::receive_and_reduce(Inlet& inlet, const Extents& extents, Outcome outcome) {
+  uint64_t bytes = 0;
+  for (const Extent extent : extents) {
+    bytes += extent.length;
+    if (outcome == Outcome::kResult) set_aside(extent);
+  }
+
+  for (const Extent extent : extents) {
+    for (const Piece& own : pieces_of(extent)) {
+      const Place to = place_for(own, outcome);
+      if (own.gate.is_open() || bytes > options_.landing_bytes) {
+        reduce(inlet, Piece{.extent = own.extent}, own, to, outcome);
+      } else {
+        reduce(local_work_for(inlet), land(inlet, own.extent), own, to, outcome);
+      }
+    }
+  }
+}
+
+void Dataflow::receive_and_reduce_alike(Inlet& inlet, Extent extent, bool own_first,
+                                        Outcome outcome) {
+  for (const Piece& own : pieces_of(extent)) {
+    const Piece other = land(inlet, own.extent);
+    const Place to = outcome == Outcome::kResult ? output_at(own.extent.offset)
+                                                 : builder_.allocate_scratch(own.extent.length);
+    reduce(local_work_for(inlet), own_first ? own : other, own_first ? other : own, to, outcome);
+  }
+}
+
+void Dataflow::set_aside(Extent extent) {
+  Inlet local = builder_.local_work();
+  for (const Piece& piece : pieces_of(extent)) {
+    if (piece.place.buffer != Buffer::kOutput) continue;
+    reduce(local, piece, Piece{}, builder_.allocate_scratch(piece.extent.length),
+           Outcome::kPartial);
+  }
+}
+
+void Dataflow::deliver(Inlet& local, Extent extent, Place to) {
+  for (const Piece& piece : pieces_of(extent)) {
+    reduce(local, piece, Piece{}, to + (piece.extent.offset - extent.offset), Outcome::kResult);
+  }
+}
+
+std::vector<Dataflow::Piece> Dataflow::pieces_of(Extent extent) const {
+  std::vector<Piece> found;
+  for (uint64_t at = extent.offset; at < extent.end(); at = found.back().extent.end()) {
+    const auto after = pieces_.upper_bound(at);
+    WEFT_CHECK(after != pieces_.begin());
+    const Piece& piece = std::prev(after)->second;
+    WEFT_CHECK(at < piece.extent.end());
+    found.push_back(piece.part(at, std::min(piece.extent.end(), extent.end())));
+  }
+  return found;
+}
+
+void Dataflow::cut_at(uint64_t offset) {
+  const auto next = pieces_.lower_bound(offset);
+  if (next == pieces_.begin()) return;
+  Piece& piece = std::prev(next)->second;
+  if (piece.extent.end() <= offset) return;
+  pieces_.emplace_hint(next, offset, piece.part(offset, piece.extent.end()));
+  piece.extent.length = offset - piece.extent.offset;
+}
+
+Dataflow::Piece Dataflow::land(Inlet& inlet, Extent extent) {
+  const Place place = builder_.allocate_scratch(extent.length);
+  return {extent, place,
+          builder_.add(inlet, Range{.length = extent.length, .to = place}, extent.offset)};
+}
+
+Inlet& Dataflow::local_work_for(const Inlet& inlet) {
+  const auto [entry, is_new] = local_work_.try_emplace({inlet.peer, inlet.lane});
+  if (is_new) entry->second = builder_.local_work();
+  return entry->second;
+}
+
+Place Dataflow::place_for(const Piece& own, Outcome outcome) {
+  if (outcome == Outcome::kResult) return output_at(own.extent.offset);
+  if (options_.partials_in_output && own.place.buffer == Buffer::kInput) {
+    return output_at(own.extent.offset, 0);
+  }
+  return builder_.allocate_scratch(own.extent.length);
+}
+
+// A `first` with no place is what arrives, and a `second` with none makes this a copy.
+void Dataflow::reduce(Inlet& inlet, const Piece& first, const Piece& second, Place to,
+                      Outcome outcome) {
+  Range range{.length = first.extent.length,
+              .completes_reduction = outcome == Outcome::kResult,
+              .from = first.place,
+              .with = second.place,
+              .to = to,
+              .gates = {first.gate, second.gate}};
+  if (first.gate.is_open()) range.gates = {second.gate};
+  hold(first.extent, to, builder_.add(inlet, range, first.extent.offset));
+}
+
+}  // namespace weft

@@ -1,0 +1,155 @@
+#include "core/collective/memory_storage.h"
+
+#include <fmt/format.h>
+
+#include <atomic>
+#include <cstring>
+#include <utility>
+
+namespace weft {
+namespace {
+
+Error too_small(std::string_view what, uint64_t has, uint64_t needs) {
+  return {ErrorCode::kInvalid,
+          fmt::format("{} has {} bytes, but this operation needs {}", what, has, needs)};
+}
+
+// A slot is about a page, and the processor's own prefetching starts afresh at each. So the next
+// slot is asked for while this one is worked on. An address beyond the buffer does no harm.
+void fetch_next_slot(const std::byte* slot, int length) {
+  constexpr int kCacheLine = 64;
+  const uintptr_t next = reinterpret_cast<uintptr_t>(slot) + length;
+  for (int offset = 0; offset < length; offset += kCacheLine) {
+    __builtin_prefetch(reinterpret_cast<const void*>(next + offset), 0, 2);
+  }
+}
+
+Status check_sizes(const Collective& collective, const Roster& roster, HostId self,
+                   const Schedule& schedule, const OperationMemory& memory) {
+  const std::span<const int> ranks = roster.ranks_of(roster.member_at(self));
+  WEFT_CHECK(memory.ranks.size() == ranks.size());
+  for (size_t local = 0; local < ranks.size(); ++local) {
+    const BufferSizes needs = buffer_sizes(collective, roster, ranks[local]);
+    const RankMemory& has = memory.ranks[local];
+    if (has.input.size() < needs.input_bytes) {
+      return too_small(fmt::format("the input of rank {}", ranks[local]), has.input.size(),
+                       needs.input_bytes);
+    }
+    if (has.output.size() < needs.output_bytes) {
+      return too_small(fmt::format("the output of rank {}", ranks[local]), has.output.size(),
+                       needs.output_bytes);
+    }
+  }
+  if (memory.scratch.size() < schedule.scratch_bytes) {
+    return too_small("the scratch", memory.scratch.size(), schedule.scratch_bytes);
+  }
+  if (memory.progress.size() < schedule.incoming.size()) {
+    return too_small("the record of progress", memory.progress.size_bytes(),
+                     schedule.incoming.size() * sizeof(uint64_t));
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<std::unique_ptr<MemoryStorage>> MemoryStorage::make(const Collective& collective,
+                                                           const Roster& roster, HostId self,
+                                                           const Schedule& schedule, int slot_bytes,
+                                                           OperationMemory memory) {
+  if (Status status = check_sizes(collective, roster, self, schedule, memory); !status) {
+    return status.error();
+  }
+
+  std::vector<uint64_t> saved;
+  for (const Stream& stream : schedule.incoming) {
+    const uint64_t offset =
+        std::atomic_ref(memory.progress[saved.size()]).load(std::memory_order_acquire);
+    if (offset % slot_bytes != 0 || offset > stream.length(slot_bytes)) {
+      return Error{ErrorCode::kInvalid,
+                   fmt::format("the record of progress on host{} has been overwritten; look for a "
+                               "stray write in the application",
+                               self)};
+    }
+    saved.push_back(offset);
+  }
+  return std::unique_ptr<MemoryStorage>(
+      new MemoryStorage(collective, roster.ranks(), std::move(memory), std::move(saved)));
+}
+
+MemoryStorage::MemoryStorage(const Collective& collective, int ranks, OperationMemory memory,
+                             std::vector<uint64_t> saved)
+    : element_(collective.element),
+      reduction_(collective.reduction),
+      ranks_(ranks),
+      memory_(std::move(memory)),
+      saved_(std::move(saved)) {}
+
+Payload MemoryStorage::read(const Range& range, uint64_t at, int length) {
+  const Place from = range.from + at;
+  if (!needs_reducing(from)) {
+    fetch_next_slot(source(from), length);
+    return Payload::borrow(source(from));
+  }
+  std::byte* bytes = nullptr;
+  Payload payload = Payload::allocate(length, bytes);
+  reduce_inputs(bytes, from.offset, length);
+  return payload;
+}
+
+void MemoryStorage::write(const Range& range, uint64_t at, int length, const Payload& payload) {
+  const Place to = range.to + at;
+  const Place with = range.with + at;
+  std::byte* bytes = destination(to);
+  fetch_next_slot(bytes, length);
+  if (with.is_none()) {
+    std::memcpy(bytes, payload.data(), length);
+  } else if (needs_reducing(with)) {
+    reduce_inputs(bytes, with.offset, length);
+    reduce(element_, reduction_, bytes, payload.data(), bytes, length);
+  } else {
+    reduce(element_, reduction_, bytes, payload.data(), source(with), length);
+  }
+
+  if (range.completes_reduction && reduction_ == Reduction::kAverage) {
+    divide(element_, bytes, length, ranks_);
+  }
+  if (to.rank == Place::kEveryRank) {
+    for (const RankMemory& rank : std::span(memory_.ranks).subspan(1)) {
+      std::memcpy(rank.output.data() + to.offset, bytes, length);
+    }
+  }
+}
+
+void MemoryStorage::save(int stream, uint64_t offset) {
+  saved_[stream] = offset;
+  std::atomic_ref(memory_.progress[stream]).store(offset, std::memory_order_release);
+}
+
+bool MemoryStorage::needs_reducing(Place place) const {
+  return place.buffer == Buffer::kInput && place.rank == Place::kEveryRank &&
+         memory_.ranks.size() > 1;
+}
+
+void MemoryStorage::reduce_inputs(std::byte* to, uint64_t offset, int length) const {
+  const std::byte* so_far = memory_.ranks.front().input.data() + offset;
+  for (const RankMemory& rank : std::span(memory_.ranks).subspan(1)) {
+    reduce(element_, reduction_, to, so_far, rank.input.data() + offset, length);
+    so_far = to;
+  }
+}
+
+const std::byte* MemoryStorage::source(Place place) const {
+  if (place.buffer != Buffer::kInput) return destination(place);
+  return rank_at(place).input.data() + place.offset;
+}
+
+std::byte* MemoryStorage::destination(Place place) const {
+  if (place.buffer == Buffer::kScratch) return memory_.scratch.data() + place.offset;
+  return rank_at(place).output.data() + place.offset;
+}
+
+const RankMemory& MemoryStorage::rank_at(Place place) const {
+  return memory_.ranks[place.rank == Place::kEveryRank ? 0 : place.rank];
+}
+
+}  // namespace weft

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "core/base/result.h"
+#include "core/collective/collective.h"
+#include "core/transport/storage.h"
+
+namespace weft {
+
+struct RankMemory {
+  std::span<const std::byte> input;
+  std::span<std::byte> output;
+};
+
+// All of it belongs to applications, and so outlives the daemon.
+struct OperationMemory {
+  // One for each of this host's ranks, in rising order. Empty spans for a rank that has no part.
+  std::vector<RankMemory> ranks;
+  std::span<std::byte> scratch;  // May hold anything at the start.
+  std::span<uint64_t> progress;  // Zeros at the start; left as they are to resume.
+};
+
+// The Storage of a collective. An application can write to this memory at any time, and so spoil
+// its own group's result, but cannot make the daemon touch anything outside it.
+class MemoryStorage final : public Storage {
+ public:
+  // Fails if the memory is too small for `schedule`, or its progress could not have come from it.
+  // Keeps no reference to any argument but the memory itself.
+  static Result<std::unique_ptr<MemoryStorage>> make(const Collective& collective,
+                                                     const Roster& roster, HostId self,
+                                                     const Schedule& schedule, int slot_bytes,
+                                                     OperationMemory memory);
+
+  Payload read(const Range& range, uint64_t at, int length) override;
+  void write(const Range& range, uint64_t at, int length, const Payload& payload) override;
+  void save(int stream, uint64_t offset) override;
+  uint64_t saved(int stream) const override { return saved_[stream]; }
+
+ private:
+  MemoryStorage(const Collective& collective, int ranks, OperationMemory memory,
+                std::vector<uint64_t> saved);
+
+  bool needs_reducing(Place place) const;
+  void reduce_inputs(std::byte* to, uint64_t offset, int length) const;
+  const std::byte* source(Place place) const;
+  std::byte* destination(Place place) const;
+  const RankMemory& rank_at(Place place) const;
+
+  Element element_;
+  Reduction reduction_;
+  int ranks_;
+  OperationMemory memory_;
+  std::vector<uint64_t> saved_;  // The shared words are read only once, since they are untrusted.
+};
+
+}  // namespace weft

@@ -1,0 +1,31 @@
+// All-gather. A host receives S bytes for each rank on another host, once for all its own ranks.
+//
+// Large: a ring in leaf order, in N - 1 steps. Small: the circulant pattern, in ceil(log2 N).
+
+#include "core/collective/operations/operations.h"
+#include "core/collective/patterns/patterns.h"
+
+namespace weft {
+
+void plan_all_gather(const Planning& planning) {
+  const uint64_t part = planning.bytes;
+  Dataflow flow(planning.builder, {});
+
+  Inlet local = planning.builder.local_work();
+  for (const int rank : planning.own_ranks()) {
+    const Place input = input_at(0, planning.roster.local_index_of(rank));
+    planning.builder.add(local, Range{.length = part, .from = input, .to = output_at(rank * part)});
+    flow.hold({rank * part, part}, input);
+  }
+
+  const Team team = Team::in_leaf_order(planning.roster, planning.self);
+  const Partition blocks = by_ranks(planning.roster, team, part);
+  const int leaves = static_cast<int>(planning.roster.by_leaf().size());
+  if (planning.ring_hides_latency(part * planning.roster.ranks(), team.size(), leaves)) {
+    RingPattern(flow, team, blocks).all_gather();
+  } else {
+    circulant_all_gather(flow, team, blocks);
+  }
+}
+
+}  // namespace weft

@@ -1,0 +1,64 @@
+// Broadcast, down a tree in which every host passes bytes on as they come.
+//
+// Number the hosts from the root, in leaf order, with D digits in base B. A host's parent has its
+// last digit that is not 0 lowered by one. That takes at most D(B - 1) hops and has a host send at
+// most DS bytes: from one chain for a large tensor (D = 1) to a binomial tree for a tiny one.
+
+#include <cstdint>
+
+#include "core/collective/operations/operations.h"
+#include "core/collective/team.h"
+
+namespace weft {
+namespace {
+
+int digits_for(int hosts, int base) {
+  int digits = 0;
+  for (int64_t reach = 1; reach < hosts; reach *= base) ++digits;
+  return digits;
+}
+
+int quickest_base(const Planning& planning, int hosts) {
+  const auto cost = [&](int base) {
+    return digits_for(hosts, base) * (planning.bytes + (base - 1) * planning.latency_bytes);
+  };
+  int best = 2;
+  for (int base = 3; base <= hosts; ++base) {
+    if (cost(base) < cost(best)) best = base;
+  }
+  return best;
+}
+
+}  // namespace
+
+void plan_broadcast(const Planning& planning) {
+  Builder& builder = planning.builder;
+  const Team team = Team::in_leaf_order(planning.roster, planning.self);
+  const int root = planning.collective.root;
+  const int number = team.wrap(team.own_seat() - team.seat_of(planning.roster.member_of(root)));
+  const int base = quickest_base(planning, team.size());
+
+  // The worth of the last digit that is not 0; for the root, of the first digit.
+  int worth = 1;
+  while (worth * base < team.size() && number % (worth * base) == 0) worth *= base;
+
+  Range onward{.length = planning.bytes};
+  if (number == 0) {
+    onward.from = input_at(0, planning.roster.local_index_of(root));
+    Inlet local = builder.local_work();
+    builder.add(local, Range{.length = planning.bytes, .from = onward.from, .to = output_at(0)});
+  } else {
+    Inlet inlet = builder.inlet_from(team.host(team.own_seat() - worth));
+    onward.from = output_at(0);
+    onward.gates = {builder.add(inlet, Range{.length = planning.bytes, .to = output_at(0)})};
+  }
+
+  for (; worth > 0; worth /= base) {
+    const bool digit_is_full = number / worth % base == base - 1;
+    if (digit_is_full || number + worth >= team.size()) continue;
+    Outlet outlet = builder.outlet_to(team.host(team.own_seat() + worth));
+    builder.add(outlet, onward, 0);
+  }
+}
+
+}  // namespace weft

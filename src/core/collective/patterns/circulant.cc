@@ -1,0 +1,66 @@
+// After Träff, "Optimal, non-pipelined reduce-scatter and allreduce algorithms" (2024).
+//
+// A seat answers for a window of blocks that ends with its own. In each round it hands the first
+// half of the window to the seat that owns the last of those blocks. The window shrinks from the
+// front, so plain address order already sends first what the next round needs first.
+
+#include <algorithm>
+#include <vector>
+
+#include "core/collective/patterns/patterns.h"
+
+namespace weft {
+namespace {
+
+// The window before the first round, and after each: such as 11, 6, 3, 2, 1.
+std::vector<int> windows_for(int seats) {
+  std::vector<int> windows = {seats};
+  while (windows.back() > 1) windows.push_back((windows.back() + 1) / 2);
+  return windows;
+}
+
+// The `count` blocks that end with that of `seat`, in the order in which it gathers them.
+Extents longest_held_first(const Partition& blocks, const std::vector<int>& windows, int seat,
+                           int count) {
+  Extents extents;
+  int listed = 0;
+  for (auto window = windows.rbegin(); listed < count; ++window) {
+    const int reach = std::min(*window, count);
+    const Extents more = blocks(seat - reach + 1, reach - listed);
+    extents.insert(extents.end(), more.begin(), more.end());
+    listed = reach;
+  }
+  return extents;
+}
+
+}  // namespace
+
+void circulant_reduce_scatter(Dataflow& flow, const Team& team, const Partition& blocks,
+                              Outcome outcome) {
+  const std::vector<int> windows = windows_for(team.size());
+  const int seat = team.own_seat();
+  for (size_t round = 1; round < windows.size(); ++round) {
+    const int kept = windows[round];
+    const int moved = windows[round - 1] - kept;
+    Outlet outlet = flow.builder().outlet_to(team.host(seat - kept));
+    Inlet inlet = flow.builder().inlet_from(team.host(seat + kept));
+    flow.send(outlet, blocks(seat - kept - moved + 1, moved));
+    flow.receive_and_reduce(inlet, blocks(seat - moved + 1, moved),
+                            kept == 1 ? outcome : Outcome::kPartial);
+  }
+}
+
+void circulant_all_gather(Dataflow& flow, const Team& team, const Partition& blocks) {
+  const std::vector<int> windows = windows_for(team.size());
+  const int seat = team.own_seat();
+  for (size_t round = windows.size() - 1; round > 0; --round) {
+    const int held = windows[round];
+    const int moved = windows[round - 1] - held;
+    Outlet outlet = flow.builder().outlet_to(team.host(seat + held));
+    Inlet inlet = flow.builder().inlet_from(team.host(seat - held));
+    flow.send(outlet, longest_held_first(blocks, windows, seat, moved));
+    flow.receive_result(inlet, longest_held_first(blocks, windows, seat - held, moved));
+  }
+}
+
+}  // namespace weft

@@ -1,0 +1,79 @@
+#include "core/collective/rank_records.h"
+
+#include "core/base/random.h"
+#include "core/transport/request.h"
+
+namespace weft {
+namespace {
+
+// A peer's word holds its incarnation, with the lowest bit given up to say that it knows ours.
+constexpr uint64_t kKnowsUs = 1;
+
+bool recognize_in(uint64_t& word, Incarnation incarnation) {
+  if (word == 0) word = incarnation & ~kKnowsUs;
+  return (word | kKnowsUs) == (incarnation | kKnowsUs);
+}
+
+class RecordedParticipants final : public Participants {
+ public:
+  RecordedParticipants(const Roster& roster, Incarnation own, std::span<uint64_t> peers,
+                       uint64_t* only_peer, std::span<uint64_t> deliveries)
+      : roster_(roster), own_(own), peers_(peers), only_peer_(only_peer), deliveries_(deliveries) {}
+
+  Incarnation own_incarnation() const override { return own_; }
+  bool recognize(HostId peer, Incarnation incarnation) override {
+    return recognize_in(word_of(peer), incarnation);
+  }
+  bool is_known_to(HostId peer) const override { return (word_of(peer) & kKnowsUs) != 0; }
+  void record_known_to(HostId peer) override { word_of(peer) |= kKnowsUs; }
+
+  Delivery delivery(int stream) const override {
+    return static_cast<Delivery>(deliveries_[stream]);
+  }
+  void record_delivery(int stream, Delivery delivery) override {
+    deliveries_[stream] = static_cast<uint64_t>(delivery);
+  }
+
+ private:
+  uint64_t& word_of(HostId peer) const {
+    return only_peer_ != nullptr ? *only_peer_ : peers_[roster_.member_at(peer)];
+  }
+
+  const Roster& roster_;
+  Incarnation own_;
+  std::span<uint64_t> peers_;
+  uint64_t* only_peer_;  // For a send.
+  std::span<uint64_t> deliveries_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Participants>> make_participants(const Collective& collective,
+                                                        const Roster& roster,
+                                                        std::span<const RankRecord> ranks,
+                                                        std::span<uint64_t> deliveries) {
+  const RankRecord& first = ranks.front();
+  Incarnation own = first.incarnation;
+  uint64_t* only_peer = nullptr;
+  bool are_the_same = true;
+  if (collective.kind == CollectiveKind::kSend) {
+    const auto word_for_other = [&](const RankRecord& record) -> uint64_t& {
+      const int other = record.rank == collective.root ? collective.peer : collective.root;
+      return record.peers[roster.members() + other];
+    };
+    only_peer = &word_for_other(first);
+    if (ranks.size() == 2) {
+      are_the_same = recognize_in(word_for_other(ranks[0]), ranks[1].incarnation) &&
+                     recognize_in(word_for_other(ranks[1]), ranks[0].incarnation);
+    }
+  } else {
+    for (const RankRecord& record : ranks) own = mix(own, record.incarnation);
+    for (const RankRecord& record : ranks) {
+      are_the_same &= recognize_in(record.peers[roster.member_of(first.rank)], own);
+    }
+  }
+  if (!are_the_same) return rejoined_with_old_id(roster.host_of(first.rank));
+  return {std::make_unique<RecordedParticipants>(roster, own, first.peers, only_peer, deliveries)};
+}
+
+}  // namespace weft

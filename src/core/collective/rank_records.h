@@ -1,0 +1,34 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <span>
+
+#include "core/collective/collective.h"
+#include "core/transport/participants.h"
+
+namespace weft {
+
+// One local rank's identity, and its memory of the others'.
+struct RankRecord {
+  int rank = 0;
+  Incarnation incarnation = 0;
+  std::span<uint64_t> peers;  // peer_words() of them, all zeros when the rank joins.
+};
+
+// A word for each host, since a collective is between hosts with all their ranks, and then one for
+// each rank, since a send concerns only two.
+inline size_t peer_words(const Roster& roster) {
+  return roster.members() + roster.ranks();
+}
+
+// The Participants of one operation, kept in its ranks' memory. `ranks` are the local ones that
+// take part, in rising order. `deliveries` has a word for each outgoing stream: zeros at the start,
+// and left as they are to resume. Fails if one of the ranks remembers a predecessor of another.
+// The result refers to `roster`.
+Result<std::unique_ptr<Participants>> make_participants(const Collective& collective,
+                                                        const Roster& roster,
+                                                        std::span<const RankRecord> ranks,
+                                                        std::span<uint64_t> deliveries);
+
+}  // namespace weft

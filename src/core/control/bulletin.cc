@@ -1,0 +1,51 @@
+#include "core/control/bulletin.h"
+
+#include <fmt/core.h>
+
+#include "core/topology/names.h"
+
+namespace weft {
+
+Result<std::vector<Drain>> Drain::parse(std::string_view name, const Shape& shape) {
+  std::vector<Drain> drains;
+  if (const Result<std::vector<Link>> links = parse_link(name, shape)) {
+    for (const Link link : *links) drains.push_back({link.from, link.to});
+  } else if (const std::optional<NodeId> node = NodeId::parse(name)) {
+    drains.push_back({*node, NodeId()});
+  }
+  if (drains.empty() || !drains.front().fits(shape)) {
+    return Error{ErrorCode::kInvalid,
+                 fmt::format("'{}' is neither a spine nor a link between a leaf and a spine. Name "
+                             "one such as spine0, leaf0-spine0 or 'leaf0>spine0'; this fabric has "
+                             "leaf0 to leaf{} and spine0 to spine{}",
+                             name, shape.leaves - 1, shape.spines - 1)};
+  }
+  return drains;
+}
+
+std::string Drain::name() const {
+  return to.is_none() ? from.name() : Link{from, to}.name();
+}
+
+bool Drain::fits(const Shape& shape) const {
+  if (to.is_none()) return from.is_spine() && shape.contains(from);
+  const Link link{from, to};
+  return shape.contains(link) && !link.touches_host();
+}
+
+std::vector<Link> links_of(const std::set<Drain>& drains, const Shape& shape) {
+  std::set<Link> links;
+  for (const Drain& drain : drains) {
+    if (!drain.to.is_none()) {
+      links.insert({drain.from, drain.to});
+      continue;
+    }
+    for (int leaf = 0; leaf < shape.leaves; ++leaf) {
+      links.insert(Link::up(leaf, drain.from.index()));
+      links.insert(Link::down(drain.from.index(), leaf));
+    }
+  }
+  return {links.begin(), links.end()};
+}
+
+}  // namespace weft

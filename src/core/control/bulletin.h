@@ -1,0 +1,59 @@
+#pragma once
+
+#include <compare>
+#include <cstdint>
+#include <optional>
+#include <set>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "core/base/result.h"
+#include "core/topology/shape.h"
+
+namespace weft {
+
+// What an operator has taken out of use: one direction of a link, or a whole spine. They are kept
+// apart so that putting a spine back does not put back a link that was drained for its own sake.
+struct Drain {
+  NodeId from;
+  NodeId to;  // None for a whole spine.
+
+  // Reads "spine7", "leaf3>spine7" or, for both directions, "leaf3-spine7".
+  static Result<std::vector<Drain>> parse(std::string_view name, const Shape& shape);
+  std::string name() const;
+
+  static Drain from_bits(uint32_t bits) {
+    const Link link = Link::from_bits(bits);
+    return {link.from, link.to};
+  }
+  uint32_t bits() const { return Link{from, to}.bits(); }
+
+  bool fits(const Shape& shape) const;
+
+  auto operator<=>(const Drain&) const = default;
+};
+
+// Every direction that these drains cover, in order.
+std::vector<Link> links_of(const std::set<Drain>& drains, const Shape& shape);
+
+// The part of a path set that is the same for all hosts. Every node holds a copy, switches too, so
+// the fabric as a whole remembers it whatever becomes of any disk.
+struct Bulletin {
+  static constexpr size_t kMostDrains = 256;  // Keeps it to one packet.
+
+  uint64_t version = 0;  // Zero: there is none.
+  uint64_t drains_version = 0;
+  std::vector<bool> members;
+  std::set<Drain> drains;
+
+  // Each tenure of a controller has a greater epoch than any before it.
+  uint32_t epoch() const { return static_cast<uint32_t>(version >> 32); }
+  uint32_t revision() const { return static_cast<uint32_t>(version); }
+
+  bool has_member(HostId host) const { return host < members.size() && members[host]; }
+
+  bool operator==(const Bulletin&) const = default;
+};
+
+}  // namespace weft

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <optional>
+#include <set>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "core/control/tenure.h"
+
+// Turns the survey into answers to "which link, or which host, is slowing my job?".
+
+namespace weft {
+
+// The gravest first.
+enum class ProblemKind : uint8_t { kFailedSwitch, kSilentNode, kFailedLink, kSlowLink, kSlowHost };
+std::string_view name_of(ProblemKind kind);
+
+struct Problem {
+  ProblemKind kind;
+  std::string subject;
+  std::string text;  // Reads on with "since" and the time, if there is one.
+  std::optional<Instant> since;
+};
+
+std::vector<Problem> diagnose(const Tenure& tenure, const Shape& shape, Instant now);
+
+// The likeliest culprit first.
+enum class WaitReason : uint8_t { kSilent, kNotEntered, kExchanging };
+std::string_view name_of(WaitReason reason);
+
+struct Awaited {
+  HostId host = 0;
+  WaitReason reason = WaitReason::kExchanging;
+  std::set<uint32_t> ranks;
+};
+
+struct OpenOperation {
+  Survey::StepKey key;
+  std::string description;
+  int hosts = 0;
+  uint64_t bytes_done = 0;
+  uint64_t bytes_in_all = 0;
+  double idle_seconds = 0;  // Since the last progress on any host.
+
+  // Hosts that are only waiting in their turn are left out, unless there are no others.
+  std::vector<Awaited> waiting_for;
+};
+
+// The longest idle first.
+std::vector<OpenOperation> open_operations(const Tenure& tenure, const Shape& shape, Instant now);
+
+// Such as "waits for rank 13 on host1 (has not entered it)".
+std::string describe_wait(const OpenOperation& operation);
+
+}  // namespace weft

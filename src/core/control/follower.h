@@ -1,0 +1,92 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "core/base/ring.h"
+#include "core/control/bulletin.h"
+#include "core/control/timing.h"
+#include "core/topology/path_set.h"
+#include "core/wire/control_message.h"
+
+namespace weft {
+
+namespace pb {
+class Bulletin;
+class Call;
+class Envelope;
+class PlanPage;
+class Telemetry;
+class Trace;
+}  // namespace pb
+
+// What a node can tell operators about itself.
+class Reporter {
+ public:
+  virtual ~Reporter() = default;
+  virtual void report(pb::Telemetry& telemetry, Instant now) const = 0;
+  virtual void trace(LeafId /*leaf*/, pb::Trace& /*trace*/) const {}
+};
+
+// The end of the control protocol that is in every host and switch.
+//
+// It says hello until a controller has taken it in, and from then on speaks only when spoken to.
+// It has no lease and no timeout, so nothing changes for a node when the controller goes away.
+class Follower {
+ public:
+  // `saved` is what record() returned in an earlier life, or anything else: it is checked.
+  Follower(const Settings& settings, NodeId self, uint64_t seed, std::string_view saved,
+           Instant now);
+
+  void receive(const ControlMessage& message, const Reporter& reporter, Instant now);
+  std::optional<ControlMessage> take_message();
+
+  Instant deadline() const { return next_hello_; }
+  void expire(Instant now);
+
+  // For hosts: a path set that is newer than the last one taken. It must be installed before the
+  // next message leaves, since that message may confirm it.
+  std::optional<PathSet> take_paths();
+
+  // For hosts: what to keep on the disk.
+  std::string record() const;
+
+  const Bulletin& bulletin() const { return bulletin_; }
+
+ private:
+  void answer(const pb::Call& call, NodeId caller, const Reporter& reporter, Instant now);
+  void add_page(const pb::PlanPage& page);
+  void adopt(const pb::Bulletin& offered);
+  void send_copy(NodeId asker, uint64_t its_life);
+  NodeId next_neighbour();
+  void send(const pb::Envelope& envelope, NodeId to);
+
+  const Shape shape_;
+  const int controllers_;
+  const ControlTiming timing_;
+  const NodeId self_;
+  const uint64_t life_;
+  const Instant born_;
+
+  Bulletin bulletin_;
+  std::string plan_;
+  bool has_news_ = false;
+
+  // A saved path set may be old, so it is held back until another node has had a chance to say so.
+  bool may_use_saved_ = false;
+  bool is_confirmed_ = false;
+
+  struct PlanInTransit {
+    uint64_t digest = 0;
+    std::string content;
+  } arriving_;
+
+  Instant next_hello_;
+  Duration retry_{};
+  int hellos_ = 0;
+  Ring<ControlMessage> outbox_;
+};
+
+}  // namespace weft

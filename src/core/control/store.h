@@ -1,0 +1,45 @@
+#pragma once
+
+#include <string>
+#include <utility>
+
+#include "core/base/result.h"
+#include "core/base/time.h"
+
+namespace weft {
+
+// Where a controller keeps its one small record, and how it learns whether it is the one that
+// leads. Calls may block: the controller is off the data path.
+class ControlStore {
+ public:
+  static constexpr Duration kForGood = Duration::max();
+
+  virtual ~ControlStore() = default;
+
+  // Takes the lead, or keeps it. Returns for how long, counted from before the call, no other
+  // controller can have it: zero if another has it now.
+  virtual Result<Duration> claim() = 0;
+
+  // Empty if nothing was ever saved. It may be old or damaged: the fabric is asked as well.
+  virtual Result<std::string> load() = 0;
+
+  // Durable once it has returned. Must fail if another controller has led since claim().
+  virtual Status save(const std::string& record) = 0;
+};
+
+// For a lone controller in simulated time. An old disk is an earlier copy of this object, and an
+// empty disk is a new one.
+class MemoryControlStore : public ControlStore {
+ public:
+  Result<Duration> claim() override { return kForGood; }
+  Result<std::string> load() override { return record_; }
+  Status save(const std::string& record) override {
+    record_ = record;
+    return {};
+  }
+
+ private:
+  std::string record_;
+};
+
+}  // namespace weft

@@ -1,0 +1,237 @@
+#include "core/control/survey.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+namespace weft {
+namespace {
+
+constexpr size_t kMostEvents = 200;
+constexpr size_t kMostSteps = 240;
+constexpr size_t kMostLossyPaths = 256;
+constexpr int kPacketsToTellSpeed = 32;
+
+// Hosts lose packets before the verdict, and reports are dated when they arrive.
+constexpr Duration kLossesBeforeVerdict = 5s;
+
+Instant time_of(float age_seconds, Instant now) {
+  constexpr float kYear = 3.2e7;
+  return now - from_seconds(age_seconds > 0 ? std::min(age_seconds, kYear) : 0);
+}
+
+std::optional<LinkState> read_link(const pb::Telemetry::LinkState& in, const Shape& shape) {
+  const auto node = [](uint32_t bits) {
+    return NodeId::from_bits(static_cast<int>(bits & 0xffff));
+  };
+  const Link link{node(in.from()), node(in.to())};
+  if (!shape.contains(link) || in.condition() > static_cast<uint32_t>(Condition::kDark)) {
+    return std::nullopt;
+  }
+  return LinkState{.link = link,
+                   .version = in.version(),
+                   .condition = static_cast<Condition>(in.condition()),
+                   .relapses = static_cast<uint8_t>(in.relapses()),
+                   .loss_in_ten_thousand = static_cast<uint16_t>(in.loss_in_ten_thousand()),
+                   .witness = node(in.witness())};
+}
+
+}  // namespace
+
+std::string describe_failure(const LinkState& state) {
+  switch (state.condition) {
+    case Condition::kHealthy:
+      return "is healthy again";
+    case Condition::kLossy:
+      return fmt::format("loses {:.1f}%", state.loss_in_ten_thousand / 100.0);
+    case Condition::kBlackholed:
+      return "loses every packet";
+    case Condition::kSilent:
+      return "has a silent switch at one end";
+    case Condition::kDark:
+      return "has no light";
+  }
+  return "";
+}
+
+std::string describe_speed(const PortView& port) {
+  return fmt::format("runs at {:.0f}% of its rate", port.speed * 100);
+}
+
+Survey::Survey(const Settings& settings)
+    : shape_(settings.shape),
+      link_rate_(settings.link_rate),
+      rate_is_known_(!settings.rate_is_nominal),
+      bytes_to_tell_speed_(static_cast<uint64_t>(settings.payload_bytes) * kPacketsToTellSpeed),
+      nodes_(shape_) {}
+
+void Survey::take(NodeId node, pb::Answer&& answer, Instant now) {
+  NodeView& view = nodes_[node];
+  if (view.life != answer.life()) {
+    if (view.life != 0) note(node.name() + " has restarted", now);
+    view = {.life = answer.life()};
+  }
+  if (answer.has_trace()) {
+    view.trace = std::move(*answer.mutable_trace());
+    view.traced = now;
+  }
+  if (answer.telemetry().ports_size() != shape_.ports(node)) return;
+  take_ports(node, answer.telemetry(), now);
+  if (node.is_host()) {
+    take_losses(node, answer.telemetry(), now);
+    take_steps(node, answer.telemetry(), now);
+  } else {
+    take_links(node, answer.telemetry(), now);
+  }
+  view.telemetry = std::move(*answer.mutable_telemetry());
+  view.reported = now;
+}
+
+void Survey::take_ports(NodeId node, const pb::Telemetry& fresh, Instant now) {
+  NodeView& view = nodes_[node];
+  view.ports.resize(fresh.ports_size());
+  const bool has_earlier = view.telemetry.ports_size() == fresh.ports_size();
+  const double seconds = fresh.uptime_seconds() - view.telemetry.uptime_seconds();
+  for (Port index = 0; index < fresh.ports_size(); ++index) {
+    const pb::Telemetry::Port& counters = fresh.ports(index);
+    PortView& port = view.ports[index];
+    if (has_earlier && seconds > 0) {
+      const pb::Telemetry::Port& earlier = view.telemetry.ports(index);
+      port.load = static_cast<double>(counters.bytes_sent() - earlier.bytes_sent()) / seconds /
+                  link_rate_.bytes_per_second();
+    }
+
+    const bool was_slow = port.is_slow();
+    if (rate_is_known_) measure_speed(counters, port);
+    if (port.is_slow() == was_slow) continue;
+    port.slow_since = now;
+    const Link link = shape_.link_from(node, index);
+    note(link.name() + (was_slow ? " has its speed back" : " " + describe_speed(port)), now);
+  }
+}
+
+// It takes two slow measurements running, since one stall of the sender spoils one.
+void Survey::measure_speed(const pb::Telemetry::Port& counters, PortView& port) const {
+  const uint64_t bytes = counters.backlog_bytes() - port.backlog_bytes;
+  const uint64_t microseconds = counters.backlog_microseconds() - port.backlog_microseconds;
+  if (bytes < bytes_to_tell_speed_ || microseconds == 0) return;
+  const double speed = static_cast<double>(bytes) * 1e6 / static_cast<double>(microseconds) /
+                       link_rate_.bytes_per_second();
+  port.speed = std::max(speed, std::exchange(port.last_measured_speed, speed));
+  port.backlog_bytes = counters.backlog_bytes();
+  port.backlog_microseconds = counters.backlog_microseconds();
+}
+
+// Both ends of a link report it. Versions start again if the whole fabric restarts, so a switch is
+// also believed when it takes back what it said itself.
+void Survey::take_links(NodeId node, const pb::Telemetry& fresh, Instant now) {
+  std::map<Link, LinkView> reported;
+  for (const pb::Telemetry::LinkState& in : fresh.links()) {
+    if (const std::optional<LinkState> state = read_link(in, shape_)) {
+      reported[state->link] = {*state, time_of(in.age_seconds(), now), node};
+    }
+  }
+  std::erase_if(links_, [&](const auto& entry) {
+    return entry.second.reporter == node && !reported.contains(entry.first);
+  });
+  for (const auto& [link, view] : reported) {
+    const auto [entry, is_new] = links_.try_emplace(link, view);
+    LinkView& known = entry->second;
+    const bool taken_back = known.reporter == node && known.state.supersedes(view.state);
+    if (!is_new && !view.state.supersedes(known.state) && !taken_back) continue;
+    const bool same_condition = !is_new && known.state.condition == view.state.condition;
+    if (!same_condition) note(link.name() + " " + describe_failure(view.state), view.since);
+    known = view;
+  }
+}
+
+void Survey::take_losses(NodeId node, const pb::Telemetry& fresh, Instant now) {
+  NodeView& view = nodes_[node];
+  std::map<std::pair<LeafId, SpineId>, uint64_t> earlier;
+  for (const auto& loss : view.telemetry.losses()) {
+    earlier[{loss.leaf(), loss.spine()}] = loss.packets();
+  }
+  for (const auto& loss : fresh.losses()) {
+    const std::pair<LeafId, SpineId> path{loss.leaf(), loss.spine()};
+    if (loss.packets() > earlier[path]) view.last_loss[path] = now;
+  }
+  while (view.last_loss.size() > kMostLossyPaths) {
+    view.last_loss.erase(std::ranges::min_element(view.last_loss, {},
+                                                  [](const auto& entry) { return entry.second; }));
+  }
+}
+
+void Survey::take_steps(NodeId node, const pb::Telemetry& fresh, Instant now) {
+  const auto& earlier = nodes_[node].telemetry.finished();
+  for (const pb::Telemetry::Finished& finished : fresh.finished()) {
+    const bool counted = std::any_of(earlier.begin(), earlier.end(), [&](const auto& other) {
+      return other.group() == finished.group() && other.sequence() == finished.sequence();
+    });
+    if (counted) continue;
+    StepView& step = steps_[{finished.group(), finished.sequence()}];
+    if (step.hosts++ == 0 || finished.seconds() < step.shortest_seconds) {
+      step.shortest_seconds = finished.seconds();
+      step.last_to_enter = node.index();
+      step.ended = time_of(finished.age_seconds(), now);
+    }
+    step.longest_seconds = std::max<double>(step.longest_seconds, finished.seconds());
+    step.ideal_seconds = std::max<double>(step.ideal_seconds, finished.ideal_seconds());
+    if (step.description.empty()) step.description = finished.description();
+    if (step.error.empty() && !finished.error().empty()) {
+      step.error = finished.error();
+      note(fmt::format("an operation failed on {}: {}", node.name(), step.error), step.ended);
+    }
+  }
+  while (steps_.size() > kMostSteps) {
+    steps_.erase(
+        std::ranges::min_element(steps_, {}, [](const auto& entry) { return entry.second.ended; }));
+  }
+}
+
+void Survey::note(std::string text, Instant time) {
+  const auto place = std::ranges::upper_bound(events_, time, {}, &Incident::time);
+  events_.insert(place, {time, std::move(text)});
+  if (events_.size() > kMostEvents) events_.pop_front();
+}
+
+const PortView* Survey::port(Link link) const {
+  const std::vector<PortView>& ports = nodes_[link.from].ports;
+  return ports.empty() ? nullptr : &ports[shape_.port_towards(link.from, link.to)];
+}
+
+std::vector<Link> Survey::measured_links() const {
+  std::vector<Link> links;
+  for (const NodeId node : shape_.nodes()) {
+    for (Port port = 0; port < std::ssize(nodes_[node].ports); ++port) {
+      links.push_back(shape_.link_from(node, port));
+    }
+  }
+  return links;
+}
+
+std::vector<const StepView*> Survey::steps_in_order() const {
+  std::vector<const StepView*> steps;
+  for (const auto& [key, step] : steps_) steps.push_back(&step);
+  std::ranges::stable_sort(steps, {}, &StepView::ended);
+  return steps;
+}
+
+const StepView* Survey::step(const StepKey& key) const {
+  const auto entry = steps_.find(key);
+  return entry == steps_.end() ? nullptr : &entry->second;
+}
+
+int Survey::hosts_that_lost_on(Link link, Instant since) const {
+  int count = 0;
+  for (int host = 0; host < shape_.hosts(); ++host) {
+    const LeafId home = shape_.leaf_of(static_cast<HostId>(host));
+    count += std::ranges::any_of(nodes_[NodeId::host(host)].last_loss, [&](const auto& entry) {
+      const auto [leaf, spine] = entry.first;
+      return entry.second >= since - kLossesBeforeVerdict &&
+             (link == Link::up(home, spine) || link == Link::down(spine, leaf));
+    });
+  }
+  return count;
+}
+
+}  // namespace weft

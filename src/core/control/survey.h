@@ -1,0 +1,115 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <optional>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "core/control/messages.pb.h"
+#include "core/control/node_table.h"
+#include "core/settings/settings.h"
+#include "core/topology/link_state.h"
+
+namespace weft {
+
+// One direction of a link, as its sending end has measured it.
+struct PortView {
+  double load = 0;  // Of the nominal rate, between the last two reports.
+
+  // Its true rate over the nominal one, when it last had enough packets waiting to tell.
+  double speed = 1;
+  double last_measured_speed = 1;
+  Instant slow_since;
+  uint64_t backlog_bytes = 0;
+  uint64_t backlog_microseconds = 0;
+
+  bool is_slow() const { return speed < 0.8; }
+};
+
+struct NodeView {
+  uint64_t life = 0;
+  std::optional<Instant> reported;
+  pb::Telemetry telemetry;
+  std::vector<PortView> ports;
+
+  // By destination leaf and spine: when this host was last seen to have lost more packets there.
+  std::map<std::pair<LeafId, SpineId>, Instant> last_loss;
+
+  std::optional<Instant> traced;
+  pb::Trace trace;
+};
+
+struct LinkView {
+  LinkState state;
+  Instant since;
+  NodeId reporter;
+};
+
+// One finished operation, put together from what each of its hosts said.
+struct StepView {
+  std::string description;
+  std::string error;
+  Instant ended;
+  double ideal_seconds = 0;
+  double longest_seconds = 0;
+
+  // All hosts finish together, so the one that spent least time in it was the last to enter.
+  double shortest_seconds = 0;
+  HostId last_to_enter = 0;
+  int hosts = 0;
+};
+
+struct Incident {
+  Instant time;
+  std::string text;
+};
+
+// The evidence that operators are shown. No host or switch ever acts on it, so it may be late.
+class Survey {
+ public:
+  using StepKey = std::pair<uint64_t, uint64_t>;  // The group and the sequence number.
+
+  explicit Survey(const Settings& settings);
+
+  void take(NodeId node, pb::Answer&& answer, Instant now);
+  void note(std::string text, Instant time);
+
+  const NodeView& node(NodeId node) const { return nodes_[node]; }
+  const PortView* port(Link link) const;
+  std::vector<Link> measured_links() const;
+
+  // Links that have ever failed.
+  const std::map<Link, LinkView>& links() const { return links_; }
+
+  // How many hosts have lost packets on paths through a link, from shortly before `since` on.
+  int hosts_that_lost_on(Link link, Instant since) const;
+
+  std::vector<const StepView*> steps_in_order() const;
+  const StepView* step(const StepKey& key) const;
+  const std::deque<Incident>& events() const { return events_; }
+
+ private:
+  void take_ports(NodeId node, const pb::Telemetry& fresh, Instant now);
+  void measure_speed(const pb::Telemetry::Port& counters, PortView& port) const;
+  void take_links(NodeId node, const pb::Telemetry& fresh, Instant now);
+  void take_losses(NodeId node, const pb::Telemetry& fresh, Instant now);
+  void take_steps(NodeId node, const pb::Telemetry& fresh, Instant now);
+
+  const Shape shape_;
+  const Rate link_rate_;
+  const bool rate_is_known_;
+  const uint64_t bytes_to_tell_speed_;
+
+  NodeTable<NodeView> nodes_;
+  std::map<Link, LinkView> links_;
+  std::map<StepKey, StepView> steps_;
+  std::deque<Incident> events_;
+};
+
+// Such as "loses 2.1%".
+std::string describe_failure(const LinkState& state);
+std::string describe_speed(const PortView& port);
+
+}  // namespace weft

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "core/base/disk.h"
+#include "core/files/messages.pb.h"
+#include "core/files/receiver_layout.h"
+
+// How transfers ended long ago, in 32 bytes each. Applications choose identities and may send under
+// one again at any time, so "never twice" needs this much to be kept for good.
+namespace weft {
+
+struct ArchivedTransfer {
+  files::ReceiverJournal::Outcome outcome = files::ReceiverJournal::NONE;
+  uint64_t size = 0;
+  uint64_t manifest_hash = 0;
+};
+
+uint64_t hash_of(const files::Manifest& manifest);
+
+Result<std::optional<ArchivedTransfer>> find_in_archive(Directory& directory, TransferKey key);
+
+// The caller syncs the disk before it removes the record.
+Status add_to_archive(Directory& directory, TransferKey key, const files::ReceiverJournal& record);
+
+}  // namespace weft

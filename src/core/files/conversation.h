@@ -1,0 +1,62 @@
+#pragma once
+
+#include <cstdint>
+
+#include "core/files/file_context.h"
+#include "core/files/file_request.h"
+#include "core/files/messages.pb.h"
+
+namespace weft {
+
+// No sender is silent for longer, unless a round trip is.
+Duration longest_offer_gap(const Settings& settings);
+
+void send_datagram(FileContext& context, HostId peer, const files::Datagram& datagram,
+                   bool is_repeat, Instant now);
+
+// A name must stay inside the folder for received files.
+Status check_file_name(const std::string& name);
+
+// The sender's side of the exchange: repeats an offer, ever more slowly, and tells the answers to
+// it from late and replayed ones.
+class Conversation {
+ public:
+  Conversation(FileContext& context, TransferId id, HostId receiver, Duration timeout);
+
+  void set_timeout(Duration timeout) { timeout_ = timeout; }
+
+  // Offers now, and often for a while, because something is about to change.
+  void hurry(Instant now);
+
+  // Makes no offer until the next hurry().
+  void pause() { next_offer_ = kNever; }
+
+  // `content` is empty for a mere question. Fails if the receiver is not a member of the fabric.
+  Status offer(files::Offer content, Instant now);
+  Instant next_offer() const { return next_offer_; }
+
+  // Whether the answer is fresh and says something about the transfer.
+  bool accept(HostId from, const files::Answer& answer, Instant now);
+
+  uint64_t last_answered() const { return last_answered_; }
+  Error silence() const;
+
+ private:
+  Duration shortest_gap() const { return 4 * context_.settings.base_round_trip(); }
+
+  FileContext& context_;
+  TransferId id_;
+  HostId receiver_;
+  Duration timeout_;
+  uint64_t session_;
+  uint64_t last_offered_ = 0;
+  uint64_t last_answered_ = 0;
+  uint64_t cookie_ = 0;
+  Duration gap_{};
+  Instant next_offer_ = kNever;
+};
+
+// The error in an answer whose state is FAILED or CANCELLED.
+Error error_in(const files::Answer& answer);
+
+}  // namespace weft

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <cstdint>
+
+#include "core/base/disk.h"
+#include "core/base/random.h"
+#include "core/base/ring.h"
+#include "core/files/buffer_budget.h"
+#include "core/settings/settings.h"
+#include "core/transport/request.h"
+
+namespace weft {
+
+class Transport;
+
+// What all the transfers of one host share.
+struct FileContext {
+  const Settings& settings;
+  HostId self;
+  Transport& transport;
+  Disk& disk;
+  Random random;
+  uint64_t cookie = random.next() | 1;  // Of this life.
+
+  BufferBudget buffers;
+
+  // Work that nobody waits for, oldest first. A disk may skip a job whose task has been dropped.
+  Ring<DiskTaskOf<std::monostate>> chores;
+
+  // Set by a storage, which is called from inside the transport and so cannot act at once.
+  bool needs_advancing = false;
+};
+
+}  // namespace weft

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <string>
+
+#include "core/base/result.h"
+#include "core/base/time.h"
+#include "core/topology/node_id.h"
+
+namespace weft {
+
+// Chosen by the application, and its own to the sending host. It outlives both ends: however often
+// a file is sent under one identity, it is delivered once.
+using TransferId = uint64_t;
+
+// Where files appear, inside the receiver's state directory.
+inline constexpr char kReceivedFolder[] = "received";
+inline constexpr size_t kLongestFileName = 255;
+
+struct FileRequest {
+  TransferId id = 0;
+  HostId receiver = 0;
+
+  // For Disk::open_source. If empty, nothing is sent: the request asks what became of `id`.
+  std::string source;
+
+  // FileFacts::version of the file that the application has shown it can read. 0 accepts any.
+  uint64_t source_version = 0;
+
+  std::string name;        // Inside kReceivedFolder. It may have folders of its own.
+  Duration timeout = 10s;  // Without progress.
+
+  // With no source: asks the receiver never to save `id`, and then what became of it.
+  bool cancels = false;
+
+  // Whether the application has been told that this request failed, as its library does when the
+  // daemon stalls. Such a request must not take a turn, which would put it after later sends.
+  std::function<bool()> was_given_up;
+};
+
+enum class FilePhase : uint8_t {
+  kUnknown,  // The receiver has no record of the transfer.
+  kHashing,
+  kOffering,
+  kSending,
+  kChecking,
+  kSaved,
+  kCancelled,  // By its sender, or because a later file took its name. It will never be saved.
+};
+
+struct FileProgress {
+  FilePhase phase = FilePhase::kUnknown;
+  uint64_t bytes_saved = 0;  // On the receiver's disk.
+  uint64_t bytes_in_all = 0;
+  uint32_t setbacks = 0;  // How often the receiver said that it had lost bytes which it once held.
+};
+
+// For a transfer, success means that the file is under its name at the receiver: whole, checked and
+// synced. For a question it means that the receiver has answered, and `progress` is the answer.
+struct FileCompletion {
+  TransferId id = 0;
+  Status status;
+  bool was_question = false;
+  FileProgress progress;
+  bool was_cancellation = false;  // Which is a kind of question.
+};
+
+}  // namespace weft

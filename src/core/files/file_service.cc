@@ -1,0 +1,213 @@
+#include "core/files/file_service.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <cstdlib>
+
+#include "core/files/incoming_file.h"
+#include "core/files/outgoing_file.h"
+#include "core/files/question.h"
+
+namespace weft {
+namespace {
+
+constexpr uint64_t kLargestFile = uint64_t{1} << 47;  // Stream offsets have 48 bits.
+constexpr Duration kLongestTimeout = 24h * 365;
+
+// Each send that ends leaves two, so only a disk that has stopped lets this many pile up.
+constexpr size_t kMostChores = 16 * FileService::kMostTransfers;
+
+bool is_valid_timeout(Duration timeout) {
+  return timeout > 0s && timeout <= kLongestTimeout;
+}
+
+bool is_valid(const files::Offer& offer) {
+  return is_valid_timeout(Duration(offer.timeout_ticks())) &&
+         (offer.turn_wanted_for().empty() || check_file_name(offer.turn_wanted_for())) &&
+         (!offer.has_manifest() ||
+          (check_file_name(offer.manifest().name()) && offer.manifest().size() <= kLargestFile));
+}
+
+files::Answer bare_answer(files::Answer::State state) {
+  files::Answer answer;
+  answer.set_state(state);
+  return answer;
+}
+
+Error identity_in_use() {
+  return {ErrorCode::kMismatch,
+          "another transfer, or another version of this file, is under way with this identity; "
+          "choose a new one"};
+}
+
+}  // namespace
+
+FileService::FileService(const Settings& settings, HostId self, uint64_t seed, Transport& transport,
+                         Disk& disk, Instant now)
+    : context_{settings, self, transport, disk, Random(seed)},
+      turns_(context_, kMostTransfers),
+      collector_(
+          disk, [this](TransferKey key) { return incoming_.contains(key); }, settings.sweep_period,
+          now),
+      now_(now) {
+  // If the journals cannot be read, applications can still send again, and will be told why not.
+  Result<std::vector<std::string>> journals;
+  disk.run_at_start([&](Directory& directory) { journals = directory.list(kSendingFolder); });
+  if (!journals) return;
+  for (const std::string& name : *journals) {
+    const TransferId id = std::strtoull(name.c_str(), nullptr, 16);
+    if (outgoing_.contains(id)) continue;
+    if (auto file = OutgoingFile::resume(context_, id, now)) outgoing_[id] = std::move(file);
+  }
+  context_.needs_advancing = !outgoing_.empty();
+}
+
+FileService::~FileService() = default;
+
+Status FileService::send(const FileRequest& request, Instant now) {
+  if (Status valid = check(request); !valid) return valid;
+  if (request.source.empty()) {
+    const QuestionKey key{request.id, request.cancels};
+    std::unique_ptr<Question>& question = questions_[key];
+    if (!question) question = std::make_unique<Question>(context_, request, now);
+    if (question->receiver() != request.receiver) return identity_in_use();
+    if (advance_question(*question, now)) questions_.erase(key);
+  } else {
+    std::unique_ptr<OutgoingFile>& file = outgoing_[request.id];
+    if (!file) file = std::make_unique<OutgoingFile>(context_, request, now);
+    if (!file->join(request, now)) return identity_in_use();
+    if (advance_sender(*file, now)) outgoing_.erase(request.id);
+  }
+  return {};
+}
+
+std::optional<FileCompletion> FileService::take_completion() {
+  return completions_.try_pop();
+}
+
+std::optional<FileProgress> FileService::progress(TransferId id) const {
+  const auto found = outgoing_.find(id);
+  if (found == outgoing_.end()) return std::nullopt;
+  return found->second->progress();
+}
+
+void FileService::receive(HostId from, std::span<const std::byte> message, Instant now) {
+  files::Datagram datagram;
+  if (!datagram.ParseFromArray(message.data(), static_cast<int>(message.size()))) return;
+  if (datagram.has_offer()) receive_offer(from, datagram.offer(), now);
+  if (datagram.has_answer()) receive_answer(from, datagram.answer(), now);
+}
+
+bool FileService::claim(const Completion& completion, Instant now) {
+  if (completion.id.sequence != kFileSequence) return false;
+  for (const auto& [id, file] : outgoing_) file->stream_ended(completion, now);
+  for (const auto& [key, file] : incoming_) file->stream_ended(completion);
+  context_.needs_advancing = true;
+  now_ = now;
+  return true;
+}
+
+void FileService::advance(Instant now) {
+  now_ = now;
+  context_.needs_advancing = false;
+  deadline_ = kNever;
+  std::erase_if(outgoing_, [&](const auto& entry) { return advance_sender(*entry.second, now); });
+  std::erase_if(questions_,
+                [&](const auto& entry) { return advance_question(*entry.second, now); });
+  std::erase_if(incoming_, [now](const auto& entry) { return entry.second->is_over(now); });
+  for (const auto& [key, file] : incoming_) {
+    file->advance(now);
+    deadline_ = std::min(deadline_, file->deadline());
+  }
+  turns_.advance(now);
+  collector_.advance(now);
+  while (!context_.chores.empty() && context_.chores.front()->poll(now)) context_.chores.pop();
+}
+
+// A cancellation that gets no answer still stops the sending. One that comes too late leaves the
+// transfer to hear for itself that it has succeeded.
+bool FileService::advance_question(Question& question, Instant now) {
+  if (!advance_sender(question, now)) return false;
+  const FileCompletion& answer = *question.completion();
+  if (!answer.was_cancellation || answer.progress.phase == FilePhase::kSaved) return true;
+  const auto file = outgoing_.find(answer.id);
+  if (file == outgoing_.end() || file->second->receiver() != question.receiver()) return true;
+  file->second->abandon(now);
+  completions_.push(*file->second->completion());
+  outgoing_.erase(file);
+  return true;
+}
+
+// Returns whether it has ended, and its completion has been queued.
+template <typename End>
+bool FileService::advance_sender(End& end, Instant now) {
+  end.advance(now);
+  if (end.completion()) {
+    completions_.push(*end.completion());
+    return true;
+  }
+  deadline_ = std::min(deadline_, end.deadline());
+  return false;
+}
+
+Status FileService::check(const FileRequest& request) const {
+  const int hosts = context_.settings.shape.hosts();
+  if (request.receiver >= hosts || request.receiver == context_.self) {
+    return Error{ErrorCode::kInvalid,
+                 fmt::format("host{} cannot send a file to host{}; name another of host0 to host{}",
+                             context_.self, request.receiver, hosts - 1)};
+  }
+  if (!is_valid_timeout(request.timeout)) {
+    return Error{ErrorCode::kInvalid, "the timeout must be more than 0 and at most a year"};
+  }
+  const bool is_question = request.source.empty();
+  const size_t others = is_question
+                            ? questions_.size() - questions_.count({request.id, request.cancels})
+                            : outgoing_.size() - outgoing_.count(request.id);
+  if (others >= kMostTransfers) {
+    return Error{ErrorCode::kUnavailable,
+                 fmt::format("host{} is busy with {} files already; wait for one to finish",
+                             context_.self, others)};
+  }
+  if (!is_question && context_.chores.size() >= kMostChores) {
+    return Error{
+        ErrorCode::kStorage,
+        fmt::format("the disk of host{} does not respond; mend it, and send again", context_.self)};
+  }
+  return is_question ? Status() : check_file_name(request.name);
+}
+
+void FileService::receive_offer(HostId from, const files::Offer& offer, Instant now) {
+  if (!is_valid(offer)) return;
+  if (offer.cookie() != context_.cookie) {
+    return answer_offer(context_, from, offer, bare_answer(files::Answer::STALE_COOKIE), now);
+  }
+  if (!offer.turn_wanted_for().empty()) return turns_.hear(from, offer, now);
+  if (incoming_.size() >= kMostTransfers && !incoming_.contains({from, offer.id()})) {
+    return answer_offer(context_, from, offer, bare_answer(files::Answer::BUSY), now);
+  }
+  std::unique_ptr<IncomingFile>& file = incoming_[{from, offer.id()}];
+  if (!file || file->has_failed_other_than(offer)) {
+    file = std::make_unique<IncomingFile>(context_, from, offer.id(), now);
+  }
+  file->hear(offer, now);
+  file->advance(now);
+  deadline_ = std::min(deadline_, file->deadline());
+}
+
+// Only its own transfer is advanced: there may be a thousand, each hearing many answers a second.
+void FileService::receive_answer(HostId from, const files::Answer& answer, Instant now) {
+  if (const auto file = outgoing_.find(answer.id()); file != outgoing_.end()) {
+    file->second->hear(from, answer, now);
+    if (advance_sender(*file->second, now)) outgoing_.erase(file);
+  }
+  for (const bool cancels : {false, true}) {
+    const auto question = questions_.find({answer.id(), cancels});
+    if (question == questions_.end()) continue;
+    question->second->hear(from, answer, now);
+    if (advance_question(*question->second, now)) questions_.erase(question);
+  }
+}
+
+}  // namespace weft

@@ -1,0 +1,80 @@
+#pragma once
+
+#include <algorithm>
+#include <cstddef>
+#include <map>
+#include <memory>
+#include <optional>
+#include <span>
+#include <utility>
+
+#include "core/base/ring.h"
+#include "core/files/file_context.h"
+#include "core/files/file_request.h"
+#include "core/files/garbage_collector.h"
+#include "core/files/turn_issuer.h"
+
+namespace weft {
+
+class IncomingFile;
+class OutgoingFile;
+class Question;
+
+namespace files {
+class Answer;
+class Offer;
+}  // namespace files
+
+// A host's durable transfers, in both directions. Receiving needs no application.
+class FileService {
+ public:
+  static constexpr size_t kMostTransfers = 1024;  // At once, each way.
+
+  // Resumes the transfers that an earlier life was sending. `seed` must differ between lives.
+  FileService(const Settings& settings, HostId self, uint64_t seed, Transport& transport,
+              Disk& disk, Instant now);
+  ~FileService();
+
+  // Unless it is refused here, a request leads to a completion. If the transfer is under way
+  // already, the request joins it, and they share one. So an application that lost touch simply
+  // sends again; and after a restart a completion may come that nobody waits for.
+  Status send(const FileRequest& request, Instant now);
+  std::optional<FileCompletion> take_completion();
+
+  // Nothing unless the transfer is under way.
+  std::optional<FileProgress> progress(TransferId id) const;
+
+  // The rest is for the host, which calls advance() whenever the deadline has come.
+  void receive(HostId from, std::span<const std::byte> message, Instant now);
+  bool claim(const Completion& completion, Instant now);  // False if it is not a file's.
+  void advance(Instant now);
+  Instant deadline() const {
+    if (context_.needs_advancing) return now_;
+    const Instant chore = context_.chores.empty() ? kNever : context_.chores.front()->deadline();
+    return std::min({deadline_, chore, turns_.deadline(), collector_.deadline()});
+  }
+
+ private:
+  using QuestionKey = std::pair<TransferId, bool>;  // And whether it cancels.
+
+  Status check(const FileRequest& request) const;
+  void receive_offer(HostId from, const files::Offer& offer, Instant now);
+  void receive_answer(HostId from, const files::Answer& answer, Instant now);
+
+  bool advance_question(Question& question, Instant now);
+
+  template <typename End>
+  bool advance_sender(End& end, Instant now);
+
+  FileContext context_;
+  std::map<TransferId, std::unique_ptr<OutgoingFile>> outgoing_;
+  std::map<QuestionKey, std::unique_ptr<Question>> questions_;
+  std::map<TransferKey, std::unique_ptr<IncomingFile>> incoming_;
+  TurnIssuer turns_;
+  GarbageCollector collector_;
+  Ring<FileCompletion> completions_;
+  Instant now_;
+  Instant deadline_ = kNever;
+};
+
+}  // namespace weft

@@ -1,0 +1,46 @@
+#include "core/files/file_stream.h"
+
+#include <fmt/core.h>
+
+#include <utility>
+
+#include "core/transport/transport.h"
+
+namespace weft {
+
+void FileStream::start(GroupId group, uint64_t size, Duration timeout, Instant now,
+                       TransferId transfer) {
+  stop();
+  Range range;
+  range.length = size;
+  if (end_ == End::kSender) {
+    range.from.buffer = Buffer::kInput;
+  } else {
+    range.to.buffer = Buffer::kOutput;
+  }
+  Stream stream{.peer = peer_};
+  stream.append(range, context_.settings.slot_bytes());
+
+  // The peer is not among those told of a failure. It hears through offers and answers, whereas a
+  // late abort would fail the next attempt, which has the same group.
+  Request request{.id = {group, kFileSequence},
+                  .description = fmt::format("a file of {} bytes", size),
+                  .hosts = {context_.self},
+                  .storage = &storage_,
+                  .timeout = timeout,
+                  .weight = kFileWeight,
+                  .known_as = OperationId{transfer, kFileSequence}};
+  (end_ == End::kSender ? request.schedule.outgoing : request.schedule.incoming).push_back(stream);
+  group_ = group;
+  context_.transport.submit(std::move(request), now);
+}
+
+void FileStream::stop() {
+  if (group_) context_.transport.forget(*std::exchange(group_, std::nullopt));
+}
+
+void FileStream::storage_advanced(Instant now) {
+  if (group_) context_.transport.storage_advanced({*group_, kFileSequence}, now);
+}
+
+}  // namespace weft

@@ -1,0 +1,148 @@
+#include "core/files/garbage_collector.h"
+
+#include <fmt/core.h>
+
+#include <utility>
+
+#include "core/base/durable_value.h"
+#include "core/files/receiver_jobs.h"
+
+namespace weft {
+namespace {
+
+// A sweep goes in small steps, so that transfers never wait long for the disk.
+constexpr int kFilesInAStep = 4;
+constexpr Duration kLongestStepPeriod = 1ms;
+constexpr int kStepsInASweepPeriod = 16;  // At least.
+
+using Names = std::vector<std::string>;
+
+// So is a file that is not there.
+bool is_old(Directory& directory, const std::string& path, CalendarTime old_before) {
+  const Result<std::optional<FileFacts>> facts = directory.look_up(path);
+  return facts && (!*facts || (*facts)->modified < old_before);
+}
+
+bool is_absent(Directory& directory, const std::string& path) {
+  const Result<bool> exists = directory.exists(path);
+  return exists && !*exists;
+}
+
+// Returns whether the record is in the archive, and so may go after a sync.
+bool retire_record(Directory& directory, TransferKey key, CalendarTime old_before) {
+  for (const int slot : {0, 1}) {
+    const std::string path = DurableValue::file_name(record_path(key), slot);
+    if (!is_old(directory, path, old_before)) return false;
+  }
+  const Result<Recollection> found = recollect(directory, key);
+  if (!found) return false;
+  if (found->archived) return true;
+
+  files::ReceiverJournal journal;
+  if (!found->record.value || !journal.ParseFromString(*found->record.value)) journal.Clear();
+  if (journal.outcome() != files::ReceiverJournal::NONE) {
+    return add_to_archive(directory, key, journal).ok();
+  }
+  // A checked file that is no longer apart may have been delivered. Its record stays until the
+  // sender asks, and so has that settled.
+  if (journal.is_checked()) {
+    const Result<bool> is_apart = directory.exists(partial_path(key));
+    if (!is_apart || !*is_apart) return false;
+  }
+  std::ignore = DurableValue::erase(directory, record_path(key));
+  return false;
+}
+
+void remove_if_unrecorded(Directory& directory, TransferKey key) {
+  for (const int slot : {0, 1}) {
+    if (!is_absent(directory, DurableValue::file_name(record_path(key), slot))) return;
+  }
+  std::ignore = directory.remove(partial_path(key));
+}
+
+void remove_note_if_old(Directory& directory, const std::string& name, CalendarTime old_before) {
+  const std::string path = fmt::format("{}/{}", kTurnsFolder, name);
+  if (is_old(directory, path, old_before)) std::ignore = directory.remove(path);
+}
+
+}  // namespace
+
+void GarbageCollector::advance(Instant now) {
+  if (now < deadline()) return;
+  next_step_ = now + std::min(kLongestStepPeriod, sweep_period_ / kStepsInASweepPeriod);
+  if (!step_.is_pending()) return to_visit_.empty() ? begin_next_stage(now) : visit_some(now);
+  if (!step_.advance(now)) rest(now);
+}
+
+void GarbageCollector::begin_next_stage(Instant now) {
+  switch (stage_) {
+    case Stage::kIdle:
+      old_before_ = disk_.calendar_time(now) - std::chrono::floor<std::chrono::seconds>(kRetention);
+      return begin_listing(Stage::kRecords, kRecordsFolder, now);
+    case Stage::kRecords:
+      stage_ = Stage::kArchivedRecords;
+      return step_.await(disk_.sync(now), [this](std::monostate, Instant) {
+        to_visit_ = std::exchange(archived_, {});
+        return Status();
+      });
+    case Stage::kArchivedRecords:
+      return begin_listing(Stage::kPartialFiles, kPartialFolder, now);
+    case Stage::kPartialFiles:
+      return begin_listing(Stage::kTurns, kTurnsFolder, now);
+    case Stage::kTurns:
+      return rest(now);
+  }
+}
+
+void GarbageCollector::begin_listing(Stage stage, const char* folder, Instant now) {
+  stage_ = stage;
+  const auto job = [folder](Directory& directory) -> Result<Names> {
+    const Result<Names> names = directory.list(folder);
+    return names ? names : Names();
+  };
+  step_.await(disk_.run(now, job), [this](Names names, Instant) {
+    to_visit_ = std::move(names);
+    return Status();
+  });
+}
+
+// A transfer that comes into use after this reads its journal in a later job, and so never sees its
+// files half collected.
+void GarbageCollector::visit_some(Instant now) {
+  Names names;
+  for (int count = 0; count < kFilesInAStep && !to_visit_.empty(); ++count) {
+    const std::optional<TransferKey> key = key_of_file(to_visit_.back());
+    if (stage_ == Stage::kTurns || (key && !is_in_use_(*key))) names.push_back(to_visit_.back());
+    to_visit_.pop_back();
+  }
+  const auto job = [names, stage = stage_,
+                    old_before = old_before_](Directory& directory) -> Result<Names> {
+    Names archived;
+    for (const std::string& name : names) {
+      const TransferKey key = key_of_file(name).value_or(TransferKey());
+      if (stage == Stage::kTurns) {
+        remove_note_if_old(directory, name, old_before);
+      } else if (stage == Stage::kPartialFiles) {
+        remove_if_unrecorded(directory, key);
+      } else if (stage == Stage::kArchivedRecords) {
+        std::ignore = DurableValue::erase(directory, record_path(key));
+      } else if (retire_record(directory, key, old_before)) {
+        archived.push_back(name);
+      }
+    }
+    return archived;
+  };
+  step_.await(disk_.run(now, job), [this](const Names& archived, Instant) {
+    archived_.insert(archived_.end(), archived.begin(), archived.end());
+    return Status();
+  });
+}
+
+void GarbageCollector::rest(Instant now) {
+  to_visit_.clear();
+  archived_.clear();
+  stage_ = Stage::kIdle;
+  next_step_ = now + sweep_period_;
+}
+
+}  // namespace weft

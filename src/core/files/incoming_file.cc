@@ -1,0 +1,193 @@
+#include "core/files/incoming_file.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "core/files/conversation.h"
+
+namespace weft {
+namespace {
+
+using Stage = PartialFile::Stage;
+using Journal = files::ReceiverJournal;
+
+constexpr size_t kLongestErrorMessage = 600;
+
+// A send, a question and a cancellation may be asking at once. Any other asks again.
+constexpr size_t kMostOffersPutAside = 4;
+
+files::Answer failure(ErrorCode code, const std::string& message) {
+  files::Answer answer;
+  answer.set_state(files::Answer::FAILED);
+  answer.set_error_code(static_cast<uint32_t>(code));
+  answer.set_error_message(message.substr(0, kLongestErrorMessage));
+  return answer;
+}
+
+// For any outcome but SAVED.
+files::Answer explain(Journal::Outcome outcome, HostId self) {
+  if (outcome == Journal::IN_DOUBT) {
+    return failure(ErrorCode::kStorage,
+                   fmt::format("host{} was interrupted as it gave the file its name, and the file "
+                               "is gone: it may or may not have been delivered; if it is still "
+                               "wanted, send it under a new identity",
+                               self));
+  }
+  const char* const reason = outcome == Journal::CANCELLED
+                                 ? "the transfer was cancelled"
+                                 : "a newer file has taken its name since it was first sent";
+  files::Answer answer = failure(
+      ErrorCode::kAborted, fmt::format("host{} will never save the file, because {}; if it is "
+                                       "still wanted, send it under a new identity",
+                                       self, reason));
+  answer.set_state(files::Answer::CANCELLED);
+  return answer;
+}
+
+}  // namespace
+
+void answer_offer(FileContext& context, HostId sender, const files::Offer& offer,
+                  files::Answer answer, Instant now) {
+  answer.set_id(offer.id());
+  answer.set_cookie(context.cookie);
+  *answer.mutable_nonce() = offer.nonce();
+  files::Datagram datagram;
+  *datagram.mutable_answer() = std::move(answer);
+  send_datagram(context, sender, datagram, offer.is_repeat(), now);
+}
+
+IncomingFile::IncomingFile(FileContext& context, HostId sender, TransferId id, Instant now)
+    : context_(context),
+      sender_(sender),
+      file_(context, {sender, id}, now),
+      last_offer_(now),
+      stream_(context, FileStream::End::kReceiver, sender, file_) {}
+
+void IncomingFile::hear(const files::Offer& offer, Instant now) {
+  if (status_ && file_.stage() == Stage::kLoading) return put_aside(offer, now);
+  const bool is_same_session = offer.nonce().session() == offer_.nonce().session();
+  if (is_same_session && offer.nonce().serial() <= offer_.nonce().serial()) return;
+  if (offer.has_manifest() && file_.is_other_than(offer.manifest())) {
+    const std::string message = fmt::format(
+        "host{} knows this identity as that of another file, of {} bytes; send "
+        "this one under a new identity",
+        context_.self, file_.manifest().size());
+    return answer_offer(context_, sender_, offer, failure(ErrorCode::kMismatch, message), now);
+  }
+  offer_ = offer;
+  last_offer_ = now;
+  owes_answer_ = true;
+  if (offer.cancels()) file_.cancel();
+  if (!offer.has_manifest()) return;
+  timeout_ = Duration(offer.timeout_ticks());
+  if (status_ && file_.stage() == Stage::kUnknown) {
+    status_ = file_.begin(offer.manifest(), offer.turn(), now);
+  }
+}
+
+// Only the latest of each session is kept.
+void IncomingFile::put_aside(const files::Offer& offer, Instant now) {
+  last_offer_ = now;
+  for (files::Offer& earlier : put_aside_) {
+    if (earlier.nonce().session() != offer.nonce().session()) continue;
+    if (earlier.nonce().serial() < offer.nonce().serial()) earlier = offer;
+    return;
+  }
+  if (put_aside_.size() < kMostOffersPutAside) put_aside_.push_back(offer);
+}
+
+// After a success the transport's completion record must stay, to repeat the last acknowledgement.
+void IncomingFile::stream_ended(const Completion& completion) {
+  if (!completion.status && stream_.is_running(completion.id.group)) stream_.stop();
+}
+
+void IncomingFile::advance(Instant now) {
+  if (status_) {
+    status_ = serve(now);
+    owes_answer_ |= !status_;
+  }
+  if (!put_aside_.empty() && (!status_ || file_.stage() != Stage::kLoading)) {
+    for (const files::Offer& offer : std::exchange(put_aside_, {})) {
+      hear(offer, now);
+      advance(now);
+    }
+  }
+  if (!status_) stream_.stop();
+  if (!owes_answer_ || is_about_to_know()) return;
+  owes_answer_ = false;
+  answer_offer(context_, sender_, offer_, make_answer(), now);
+}
+
+Instant IncomingFile::deadline() const {
+  return std::min(status_ ? file_.deadline() : kNever, over_at());
+}
+
+bool IncomingFile::has_failed_other_than(const files::Offer& offer) const {
+  return !status_ && offer.nonce().session() != offer_.nonce().session();
+}
+
+// A question gets one answer, and that must not be "checking" for a file that was saved long ago.
+bool IncomingFile::is_about_to_know() const {
+  return status_ &&
+         (file_.stage() == Stage::kRecalling ||
+          (file_.is_settling() && (!offer_.has_manifest() || file_.has_ended_unsaved())));
+}
+
+Status IncomingFile::serve(Instant now) {
+  const Stage stage = file_.stage();
+  const uint64_t saved = file_.bytes_saved();
+  const uint64_t writable = file_.writable(0);
+  const GroupId group = file_.group();
+  if (Status advanced = file_.advance(now); !advanced) return advanced;
+
+  if (file_.group() != group) {
+    stream_.stop();
+    owes_answer_ = true;
+  }
+  if (file_.has_ended_unsaved()) stream_.stop();
+  if (file_.bytes_saved() != saved || file_.writable(0) != writable) stream_.storage_advanced(now);
+  if (file_.stage() != stage && file_.stage() == Stage::kConcluded) owes_answer_ = true;
+
+  const uint64_t size = file_.manifest().size();
+  const bool wants_bytes = file_.stage() == Stage::kFilling && file_.bytes_saved() < size;
+  if (wants_bytes && owes_answer_ && offer_.has_manifest() && !stream_.is_running()) {
+    stream_.start(file_.group(), size, timeout_, now);
+  }
+  return {};
+}
+
+files::Answer IncomingFile::make_answer() const {
+  if (!status_) {
+    const Error& error = status_.error();
+    return failure(error.code,
+                   fmt::format("host{} cannot save the file: {}; once that is mended, send it "
+                               "again under the same identity",
+                               context_.self, error.message));
+  }
+  files::Answer answer;
+  if (file_.stage() != Stage::kConcluded) {
+    answer.set_state(file_.stage() == Stage::kUnknown ? files::Answer::UNKNOWN
+                                                      : files::Answer::RECEIVING);
+  } else if (file_.outcome() == Journal::SAVED) {
+    answer.set_state(files::Answer::SAVED);
+  } else {
+    answer = explain(file_.outcome(), context_.self);
+  }
+  answer.set_group(file_.group());
+  answer.set_saved(file_.is_settling() ? file_.manifest().size() : file_.bytes_saved());
+  answer.set_waits_for_disk(file_.bytes_arrived() > file_.bytes_saved());
+  answer.set_size(file_.manifest().size());
+  return answer;
+}
+
+Instant IncomingFile::over_at() const {
+  // To stop between the rename and its record would leave the outcome in doubt.
+  if (status_ && file_.is_settling()) return kNever;
+  const Duration linger = 2 * longest_offer_gap(context_.settings);
+  const bool is_settled = !status_ || file_.stage() == Stage::kConcluded;
+  return last_offer_ + (is_settled ? linger : std::max(linger, timeout_));
+}
+
+}  // namespace weft

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "core/files/file_stream.h"
+#include "core/files/partial_file.h"
+
+namespace weft {
+
+// Sends `answer`, completed with what ties it to `offer`.
+void answer_offer(FileContext& context, HostId sender, const files::Offer& offer,
+                  files::Answer answer, Instant now);
+
+// The receiver's end of a transfer. It exists only while offers keep coming, and is rebuilt from
+// the journal by the next one, so a restart needs no code of its own.
+class IncomingFile {
+ public:
+  IncomingFile(FileContext& context, HostId sender, TransferId id, Instant now);
+
+  void hear(const files::Offer& offer, Instant now);
+  void stream_ended(const Completion& completion);
+  void advance(Instant now);
+  Instant deadline() const;
+
+  // A failure holds for the session that met it. Any other session gets a fresh try.
+  bool has_failed_other_than(const files::Offer& offer) const;
+
+  // Whether the sender has stopped asking.
+  bool is_over(Instant now) const { return now >= over_at(); }
+
+ private:
+  void put_aside(const files::Offer& offer, Instant now);
+  bool is_about_to_know() const;
+  Status serve(Instant now);
+  files::Answer make_answer() const;
+  Instant over_at() const;
+
+  FileContext& context_;
+  HostId sender_;
+  PartialFile file_;
+  Status status_;
+  files::Offer offer_;                   // The latest.
+  std::vector<files::Offer> put_aside_;  // Until the journal has been read.
+  Instant last_offer_;
+  Duration timeout_{};
+  bool owes_answer_ = false;
+  FileStream stream_;
+};
+
+}  // namespace weft

@@ -1,0 +1,293 @@
+#include "core/files/outgoing_file.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <utility>
+
+namespace weft {
+namespace {
+
+// Hashing shows no progress, so it is given the time that a very slow disk would need.
+constexpr Rate kSlowestHashing = Rate::from_bits_per_second(80e6);
+
+// The stream gives up a little before the transfer, because it can name the link that is to blame.
+constexpr double kStreamsShareOfTimeout = 0.9;
+
+std::string journal_name(TransferId id) {
+  return fmt::format("{}/{:016x}", kSendingFolder, id);
+}
+
+files::SenderJournal journal_of(const FileRequest& request) {
+  files::SenderJournal journal;
+  journal.set_id(request.id);
+  journal.set_receiver(request.receiver);
+  journal.set_source(request.source);
+  journal.set_source_version(request.source_version);
+  journal.set_timeout_ticks(request.timeout.count());
+  journal.mutable_manifest()->set_name(request.name);
+  return journal;
+}
+
+}  // namespace
+
+OutgoingFile::OutgoingFile(FileContext& context, const FileRequest& request, Instant now)
+    : OutgoingFile(context, journal_of(request),
+                   DurableValue(context.disk, journal_name(request.id)), now) {
+  conversation_.hurry(now);
+}
+
+OutgoingFile::OutgoingFile(FileContext& context, files::SenderJournal journal, DurableValue record,
+                           Instant now)
+    : context_(context),
+      journal_(std::move(journal)),
+      record_(std::move(record)),
+      conversation_(context, journal_.id(), journal_.receiver(), timeout()),
+      last_progress_(now),
+      last_answer_(now),
+      stream_(context, FileStream::End::kSender, journal_.receiver(), *this) {
+  progress_.bytes_in_all = journal_.manifest().size();
+}
+
+std::unique_ptr<OutgoingFile> OutgoingFile::resume(FileContext& context, TransferId id,
+                                                   Instant now) {
+  DurableValue record(context.disk, journal_name(id));
+  const Result<std::optional<std::string>> loaded = record.load_at_start(now);
+  if (!loaded) return nullptr;
+  files::SenderJournal journal;
+  if (!*loaded || !journal.ParseFromString(**loaded) || journal.id() != id || !journal.has_turn() ||
+      !context.settings.shape.contains(NodeId::host(journal.receiver()))) {
+    // If it stays, the next life finds it just as useless.
+    context.chores.push(record.erase(now));
+    return nullptr;
+  }
+  return std::unique_ptr<OutgoingFile>(new OutgoingFile(context, journal, std::move(record), now));
+}
+
+bool OutgoingFile::join(const FileRequest& request, Instant now) {
+  const bool is_same =
+      request.receiver == journal_.receiver() && request.source == journal_.source() &&
+      request.name == journal_.manifest().name() &&
+      (request.source_version == 0 || request.source_version == journal_.source_version());
+  if (!is_same) return false;
+  journal_.set_timeout_ticks(request.timeout.count());
+  conversation_.set_timeout(request.timeout);
+  last_progress_ = last_answer_ = now;
+  if (!journal_.has_turn()) were_given_up_.push_back(request.was_given_up);
+  return true;
+}
+
+void OutgoingFile::abandon(Instant now) {
+  finish(Error{ErrorCode::kAborted, fmt::format("host{} has cancelled sending {}", context_.self,
+                                                journal_.manifest().name())},
+         now);
+}
+
+void OutgoingFile::hear(HostId from, const files::Answer& answer, Instant now) {
+  const uint64_t answered_before = conversation_.last_answered();
+  if (completion_ || !conversation_.accept(from, answer, now)) return;
+  // A further answer to one offer may be news, but may be a replay, so it shows no life.
+  if (conversation_.last_answered() > answered_before) last_answer_ = now;
+  if (answer.state() == files::Answer::BUSY) {
+    last_progress_ = last_answer_;
+  } else if (answer.state() == files::Answer::TURN) {
+    if (Status taken = take_turn(answer.turn()); !taken) finish(taken, now);
+  } else if (answer.state() == files::Answer::RECEIVING) {
+    follow(answer, now);
+  } else if (answer.state() == files::Answer::SAVED) {
+    progress_.phase = FilePhase::kSaved;
+    progress_.bytes_saved = progress_.bytes_in_all;
+    finish({}, now);
+  } else if (answer.state() == files::Answer::FAILED ||
+             answer.state() == files::Answer::CANCELLED) {
+    finish(error_in(answer), now);
+  }
+}
+
+// Neither outcome decides anything. Only the receiver can say "saved", and after a failure its next
+// answer starts the stream again.
+void OutgoingFile::stream_ended(const Completion& completion, Instant now) {
+  if (!stream_.is_running(completion.id.group)) return;
+  stream_.stop();
+  if (completion.status) {
+    conversation_.hurry(now);
+  } else {
+    stream_error_ = completion.status.error();
+  }
+}
+
+void OutgoingFile::advance(Instant now) {
+  if (completion_) return;
+  // A daemon that has been paused has not been waiting for anybody.
+  if (now > deadline() + timeout() / 2) last_progress_ = last_answer_ = now;
+  if (Status stepped = step(now); !stepped) finish(stepped, now);
+}
+
+Instant OutgoingFile::deadline() const {
+  return std::min({source_step_.deadline(), buffer_ ? buffer_->deadline() : kNever,
+                   record_.deadline(), conversation_.next_offer(), give_up_at()});
+}
+
+void OutgoingFile::finish(Status status, Instant now) {
+  stream_.stop();
+  // Should the journal outlive this, the next life goes on in the same turn, and no harm is done.
+  context_.chores.push(record_.erase(now));
+  context_.chores.push(context_.disk.sync(now));
+  completion_ = FileCompletion{journal_.id(), std::move(status), false, progress_};
+}
+
+Payload OutgoingFile::read(const Range&, uint64_t at, int length) {
+  std::byte* memory = nullptr;
+  Payload payload = Payload::allocate(length, memory);
+  buffer_->read(at, {memory, static_cast<size_t>(length)});
+  return payload;
+}
+
+bool OutgoingFile::prepare_read(const Range&, uint64_t at, int length) {
+  return buffer_->prepare_read(at, length);
+}
+
+Status OutgoingFile::step(Instant now) {
+  if (Status stepped = source_step_.advance(now); !stepped) return local_trouble(stepped.error());
+  if (!journal_.is_hashed() && !source_step_.is_pending()) {
+    if (source_) {
+      hash(now);
+    } else {
+      open_source(now);
+    }
+  }
+  if (Status read = buffer_ ? buffer_->advance(now) : Status(); !read) {
+    return local_trouble(read.error());
+  }
+  if (Status written = record_.advance(now); !written) return local_trouble(written.error());
+
+  if (progress_.phase == FilePhase::kHashing && journal_.is_hashed() && record_.is_saved()) {
+    progress_.phase = FilePhase::kOffering;
+    last_progress_ = last_answer_ = now;
+  }
+  if (now >= give_up_at()) return explain_timeout(now);
+  return offer_if_due(now);
+}
+
+Status OutgoingFile::offer_if_due(Instant now) {
+  // Whatever a receiver has begun to save is resumed after a power cut here.
+  if (journal_.has_turn() && !(journal_.is_hashed() && record_.is_saved())) {
+    conversation_.pause();
+    return {};
+  }
+  if (conversation_.next_offer() == kNever) conversation_.hurry(now);
+  if (now < conversation_.next_offer()) return {};
+  files::Offer content;
+  if (journal_.has_turn()) {
+    *content.mutable_manifest() = journal_.manifest();
+    *content.mutable_turn() = journal_.turn();
+  } else {
+    content.set_turn_wanted_for(journal_.manifest().name());
+  }
+  return conversation_.offer(std::move(content), now);
+}
+
+// The turn was issued before this moment. So if an application still waits, the turn comes before
+// that of every send that begins after the application hears of a failure.
+Status OutgoingFile::take_turn(const files::Turn& turn) {
+  if (journal_.has_turn()) return {};
+  const auto holds = [](const std::function<bool()>& condition) {
+    return condition && condition();
+  };
+  if (std::ranges::all_of(std::exchange(were_given_up_, {}), holds)) {
+    return local_trouble({ErrorCode::kAborted, "its application has given up waiting"});
+  }
+  *journal_.mutable_turn() = turn;
+  record_.store(journal_.SerializeAsString());
+  return {};
+}
+
+void OutgoingFile::open_source(Instant now) {
+  source_step_.await(
+      SourceFile::open(context_.disk, journal_.source(), journal_.source_version(), now),
+      [this](SourceFile source, Instant then) {
+        journal_.set_source_version(source.version());
+        journal_.mutable_manifest()->set_size(source.size());
+        progress_.bytes_in_all = source.size();
+        source_ = std::move(source);
+        // A resumed transfer opens its source only once bytes are wanted. The next answer starts
+        // the stream.
+        if (progress_.phase == FilePhase::kSending) conversation_.hurry(then);
+        return Status();
+      });
+}
+
+void OutgoingFile::hash(Instant now) {
+  source_step_.await(source_->digest(now), [this](Digest digest, Instant then) {
+    source_step_.await(source_->confirm(then), [this, digest](std::monostate, Instant) {
+      note_digest(digest);
+      return Status();
+    });
+    return Status();
+  });
+}
+
+void OutgoingFile::note_digest(Digest digest) {
+  journal_.mutable_manifest()->set_digest_low(digest.low);
+  journal_.mutable_manifest()->set_digest_high(digest.high);
+  journal_.set_is_hashed(true);
+  if (journal_.has_turn()) record_.store(journal_.SerializeAsString());
+}
+
+void OutgoingFile::follow(const files::Answer& answer, Instant now) {
+  if (answer.saved() < progress_.bytes_saved) ++progress_.setbacks;
+  if (answer.saved() != progress_.bytes_saved || progress_.phase == FilePhase::kOffering) {
+    last_progress_ = now;
+    stream_error_.reset();
+    receiver_waits_for_disk_since_ = kNever;
+  }
+  if (!answer.waits_for_disk()) receiver_waits_for_disk_since_ = kNever;
+  if (answer.waits_for_disk() && receiver_waits_for_disk_since_ == kNever) {
+    receiver_waits_for_disk_since_ = now;
+  }
+  progress_.bytes_saved = answer.saved();
+  if (progress_.bytes_saved >= progress_.bytes_in_all) {
+    progress_.phase = FilePhase::kChecking;
+    stream_.stop();
+    buffer_.reset();
+    return;
+  }
+  progress_.phase = FilePhase::kSending;
+  if (stream_.is_running(answer.group()) || source_step_.is_pending()) return;
+  if (!source_) return open_source(now);
+  if (!buffer_) buffer_.emplace(context_, *source_);
+  stream_.start(answer.group(), progress_.bytes_in_all, scaled(timeout(), kStreamsShareOfTimeout),
+                now, journal_.id());
+}
+
+Instant OutgoingFile::give_up_at() const {
+  const Duration hashing = kSlowestHashing.time_for(progress_.bytes_in_all);
+  if (progress_.phase == FilePhase::kHashing) return last_progress_ + hashing + timeout();
+  if (progress_.phase != FilePhase::kChecking) return last_progress_ + timeout();
+  return std::min(last_answer_, last_progress_ + hashing) + timeout();
+}
+
+Error OutgoingFile::explain_timeout(Instant now) const {
+  if (source_step_.is_pending() || (buffer_ && buffer_->reading_since() < now - timeout() / 2)) {
+    return local_trouble({ErrorCode::kTimedOut, "the disk that holds it does not respond"});
+  }
+  if (progress_.phase == FilePhase::kHashing ||
+      (!record_.is_saved() && now - last_answer_ > timeout() / 2)) {
+    return local_trouble({ErrorCode::kTimedOut, "its disk does not respond"});
+  }
+  // A stream cannot tell a receiver that grants no more from one that is waiting for others.
+  const bool is_silent = now - last_answer_ > timeout() / 2;
+  const bool is_receivers_disk = !is_silent && receiver_waits_for_disk_since_ < now - timeout() / 2;
+  if (stream_error_ && !is_receivers_disk) return *stream_error_;
+  if (is_silent) return conversation_.silence();
+  return {ErrorCode::kTimedOut,
+          fmt::format("host{} answers, but has saved no more of {} for {:g} s; check its disk",
+                      journal_.receiver(), journal_.manifest().name(), to_seconds(timeout()))};
+}
+
+Error OutgoingFile::local_trouble(const Error& cause) const {
+  return {cause.code, fmt::format("host{} cannot send {}: {}", context_.self, journal_.source(),
+                                  cause.message)};
+}
+
+}  // namespace weft

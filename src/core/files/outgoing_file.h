@@ -1,0 +1,86 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "core/base/durable_value.h"
+#include "core/files/conversation.h"
+#include "core/files/disk_step.h"
+#include "core/files/file_stream.h"
+#include "core/files/read_ahead.h"
+
+namespace weft {
+
+inline constexpr char kSendingFolder[] = "transfers/sending";
+
+// The sender's end of a transfer. It gets a turn while it hashes the source, journals both, and
+// from then on does as the receiver's latest answer says. It keeps no offset: the receiver's is the
+// only one. Nothing is journaled without a turn, so no later life takes one for a send that has
+// failed.
+class OutgoingFile final : private Storage {
+ public:
+  OutgoingFile(FileContext& context, const FileRequest& request, Instant now);
+
+  // From the journal of an earlier life. Null if that is torn: nothing was offered then.
+  // It waits for the disk, and so is only for a host that is starting.
+  static std::unique_ptr<OutgoingFile> resume(FileContext& context, TransferId id, Instant now);
+
+  // Returns false unless `request` asks for this very transfer. If it does, its time starts now.
+  bool join(const FileRequest& request, Instant now);
+
+  // Ends it with an error, whatever the receiver may yet do with the bytes that it has.
+  void abandon(Instant now);
+
+  void hear(HostId from, const files::Answer& answer, Instant now);
+  void stream_ended(const Completion& completion, Instant now);
+  void advance(Instant now);
+  Instant deadline() const;
+
+  HostId receiver() const { return static_cast<HostId>(journal_.receiver()); }
+  const FileProgress& progress() const { return progress_; }
+  const std::optional<FileCompletion>& completion() const { return completion_; }
+
+ private:
+  OutgoingFile(FileContext& context, files::SenderJournal journal, DurableValue record,
+               Instant now);
+
+  Payload read(const Range& range, uint64_t at, int length) override;
+  bool prepare_read(const Range& range, uint64_t at, int length) override;
+  void delivered(int, uint64_t offset) override { buffer_->delivered(offset); }
+  void write(const Range&, uint64_t, int, const Payload&) override {}
+  void save(int, uint64_t) override {}
+  uint64_t saved(int) const override { return 0; }
+
+  Status step(Instant now);
+  void finish(Status status, Instant now);
+  void open_source(Instant now);
+  void hash(Instant now);
+  void note_digest(Digest digest);
+  Status take_turn(const files::Turn& turn);
+  Status offer_if_due(Instant now);
+  void follow(const files::Answer& answer, Instant now);
+
+  Duration timeout() const { return Duration(journal_.timeout_ticks()); }
+  Instant give_up_at() const;
+  Error explain_timeout(Instant now) const;
+  Error local_trouble(const Error& cause) const;
+
+  FileContext& context_;
+  files::SenderJournal journal_;
+  DurableValue record_;
+  Conversation conversation_;
+  std::vector<std::function<bool()>> were_given_up_;  // Of each request, until there is a turn.
+  std::optional<SourceFile> source_;
+  DiskStep source_step_;             // Opening or hashing it.
+  std::optional<ReadAhead> buffer_;  // Whenever the stream runs.
+  FileProgress progress_{.phase = FilePhase::kHashing};
+  Instant last_progress_;
+  Instant last_answer_;
+  Instant receiver_waits_for_disk_since_ = kNever;
+  std::optional<Error> stream_error_;  // Since the last progress.
+  std::optional<FileCompletion> completion_;
+  FileStream stream_;
+};
+
+}  // namespace weft

@@ -1,0 +1,347 @@
+#include "core/files/partial_file.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "core/base/rounding.h"
+
+namespace weft {
+namespace {
+
+// A fast disk would otherwise be synced for every few packets. The sender does not wait for syncs,
+// so this only sets how much is sent again after a power cut.
+constexpr int kRoundTripsBetweenSyncs = 16;
+
+// If partial files are removed more often than this one can be sent, it would go on for ever.
+constexpr int kMostLosses = 4;
+
+using Journal = files::ReceiverJournal;
+
+Error lost_too_often() {
+  return {ErrorCode::kStorage,
+          fmt::format("something keeps removing or changing its bytes in {}", kPartialFolder)};
+}
+
+}  // namespace
+
+PartialFile::PartialFile(FileContext& context, TransferKey key, Instant now)
+    : context_(context), key_(key), record_(context.disk, record_path(key)) {
+  std::ignore = take_step(
+      now, [key](Directory& directory) { return recollect(directory, key); },
+      [this](const Recollection& found, Instant then) { return recall(found, then); });
+}
+
+// A journal that is torn counts as none.
+Status PartialFile::recall(const Recollection& found, Instant now) {
+  if (found.archived) {
+    journal_.set_outcome(found.archived->outcome);
+    journal_.mutable_manifest()->set_size(found.archived->size);
+    manifest_hash_ = found.archived->manifest_hash;
+    stage_ = Stage::kConcluded;
+    return {};
+  }
+  record_.adopt(found.record, now);
+  const std::optional<std::string>& loaded = found.record.value;
+  if (!loaded || !journal_.ParseFromString(*loaded) || journal_.saved() > size()) {
+    stage_ = Stage::kUnknown;
+    journal_.Clear();
+    return {};
+  }
+  manifest_hash_ = hash_of(manifest());
+  stage_ = Stage::kRecalling;
+  return {};
+}
+
+Status PartialFile::begin(const files::Manifest& manifest, const files::Turn& turn, Instant now) {
+  *journal_.mutable_manifest() = manifest;
+  *journal_.mutable_turn() = turn;
+  manifest_hash_ = hash_of(manifest);
+  return resume(now);
+}
+
+Status PartialFile::advance(Instant now) {
+  if (Status written = buffer_ ? buffer_->advance(now) : Status(); !written) return written;
+  if (Status journaled = record_.advance(now); !journaled) return journaled;
+  if (record_.is_saved()) saved_ = journal_.saved();
+  if (Status stepped = step_.advance(now); !stepped || step_.is_pending()) return stepped;
+
+  const bool is_before_rename =
+      stage_ == Stage::kUnknown || stage_ == Stage::kFilling || stage_ == Stage::kSealing;
+  if (is_cancelled_ && is_before_rename) return conclude(Journal::CANCELLED, now);
+
+  if (stage_ == Stage::kFilling) return fill(now);
+  if (stage_ == Stage::kVerifying) return verify(now);
+  if (stage_ == Stage::kRenaming) return await_rename(now);
+  if (!record_.is_saved()) return {};
+  if (stage_ == Stage::kRecalling) return failure_ ? resume(now) : failure_;
+  if (stage_ == Stage::kSealing) return publish(now);
+  if (stage_ == Stage::kConcluding) return resume(now);
+  return {};
+}
+
+bool PartialFile::has_ended_unsaved() const {
+  return outcome() != Journal::NONE && outcome() != Journal::SAVED;
+}
+
+// A transfer may be cancelled before the receiver has heard of its file.
+bool PartialFile::is_other_than(const files::Manifest& offered) const {
+  return stage_ > Stage::kUnknown && !has_ended_unsaved() && hash_of(offered) != manifest_hash_;
+}
+
+Instant PartialFile::deadline() const {
+  const Instant writes = std::min(record_.deadline(), buffer_ ? buffer_->deadline() : kNever);
+  if (step_.is_pending()) return std::min(writes, step_.deadline());
+  return std::min({writes, sync_ ? kNever : next_sync(), earliest_deadline(sync_, hashing_)});
+}
+
+void PartialFile::write(const Range&, uint64_t at, int length, const Payload& payload) {
+  if (buffer_) buffer_->write(at, {payload.data(), static_cast<size_t>(length)});
+}
+
+void PartialFile::save(int, uint64_t offset) {
+  offset = std::min(offset, size());
+  if (!buffer_ || offset <= arrived_) return;
+  if (arrived_ == syncing_) context_.needs_advancing = true;
+  arrived_ = offset;
+  buffer_->arrived(offset);
+}
+
+uint64_t PartialFile::saved(int) const {
+  const uint64_t slot = context_.settings.slot_bytes();
+  return saved_ == size() ? round_up(saved_, slot) : saved_ / slot * slot;
+}
+
+// Goes on from a journal that is durable, or from the first offer.
+Status PartialFile::resume(Instant now) {
+  if (outcome() != Journal::NONE) {
+    const auto remove_bytes = [key = key_](Directory& directory) {
+      std::ignore = directory.remove(partial_path(key));  // Or else the garbage collector will.
+      return Status();
+    };
+    return take_step(now, remove_bytes, [this](std::monostate, Instant) {
+      stage_ = Stage::kConcluded;
+      return Status();
+    });
+  }
+  if (journal_.is_checked()) return recover_checked_file(now);
+  if (is_cancelled_) return conclude(Journal::CANCELLED, now);
+
+  // Only to spare the network: what counts is the same test at the rename.
+  const bool is_new = std::exchange(stage_, Stage::kRecalling) == Stage::kUnknown;
+  const auto test = [journal = journal_, life = context_.cookie](Directory& directory) {
+    return may_take_name(directory, journal.manifest().name(), journal.turn(), life);
+  };
+  return take_step(now, test, [this, is_new](bool is_allowed, Instant then) {
+    if (!is_allowed) return look_under_name(Journal::SUPERSEDED, then);
+    return is_new ? start_over(then) : open_or_start_over(then);
+  });
+}
+
+Status PartialFile::recover_checked_file(Instant now) {
+  const auto look = [key = key_](Directory& directory) {
+    return directory.exists(partial_path(key));
+  };
+  return take_step(now, look, [this](bool is_apart, Instant then) {
+    return is_apart ? unseal({}, then) : look_under_name(Journal::IN_DOUBT, then);
+  });
+}
+
+// The file that has the name may be this very one, put there by a life that left no record of it.
+Status PartialFile::look_under_name(Outcome otherwise, Instant now) {
+  const auto open = [manifest = manifest()](Directory& directory) {
+    return open_under_name(directory, manifest);
+  };
+  return take_step(now, open, [this, otherwise](const std::shared_ptr<File>& file, Instant then) {
+    if (!file) return conclude(otherwise, then);
+    hashing_ = file->digest(then);
+    unless_verified_ = otherwise;
+    stage_ = Stage::kVerifying;
+    return Status();
+  });
+}
+
+Status PartialFile::open_or_start_over(Instant now) {
+  const auto reopen = [key = key_, least = journal_.saved()](Directory& directory) {
+    return reopen_partial_file(directory, key, least);
+  };
+  return take_step(now, reopen, [this](std::shared_ptr<File> file, Instant then) {
+    if (!file) return start_over(then);
+    start_filling(std::move(file), then);
+    return Status();
+  });
+}
+
+// Under a new group, so that no packet meant for the old bytes is taken.
+Status PartialFile::start_over(Instant now) {
+  buffer_.reset();
+  sync_.reset();
+  hashing_.reset();
+  stage_ = Stage::kRecalling;
+  journal_.set_group(context_.random.next());
+  journal_.set_saved(0);
+  saved_ = 0;
+  const auto make = [key = key_](Directory& directory) {
+    return make_partial_file(directory, key);
+  };
+  return take_step(now, make, [this](std::shared_ptr<File> file, Instant then) {
+    start_filling(std::move(file), then);
+    return store_journal(then);
+  });
+}
+
+void PartialFile::start_filling(std::shared_ptr<File> file, Instant now) {
+  file_ = std::move(file);
+  arrived_ = syncing_ = synced_ = journal_.saved();
+  buffer_.emplace(context_, file_, arrived_, size());
+  last_sync_ = now;
+  digest_is_right_ = false;
+  stage_ = Stage::kFilling;
+}
+
+Status PartialFile::fill(Instant now) {
+  if (Status synced = sync_bytes(now); !synced) return synced;
+  if (buffer_->written() == size() && !digest_is_right_) {
+    if (Status checked = check(now); !checked || step_.is_pending()) return checked;
+  }
+  const bool is_whole = digest_is_right_ && synced_ == size();
+  if (!record_.is_saved() || (synced_ == journal_.saved() && !is_whole)) return {};
+  return note_progress(is_whole, now);
+}
+
+// Writes to a file that has lost its name go on succeeding, but no restart would find them.
+Status PartialFile::note_progress(bool is_whole, Instant now) {
+  const auto test = [key = key_, file = file_](Directory& directory) {
+    return is_still_apart(directory, key, *file);
+  };
+  return take_step(now, test, [this, is_whole](bool is_apart, Instant then) -> Status {
+    if (!is_apart) return ++losses_ <= kMostLosses ? start_over(then) : lost_too_often();
+    journal_.set_saved(synced_);
+    journal_.set_is_checked(is_whole);
+    if (is_whole) stage_ = Stage::kSealing;
+    return store_journal(then);
+  });
+}
+
+Status PartialFile::sync_bytes(Instant now) {
+  if (const std::optional<Status> synced = take_outcome(sync_, now)) {
+    if (!synced->ok()) return *synced;
+    // The writes that came before the sync are over too, but one of them may have failed.
+    if (Status written = buffer_->advance(now); !written) return written;
+    WEFT_CHECK(buffer_->written() >= syncing_);
+    synced_ = syncing_;
+  }
+  if (sync_ || now < next_sync()) return {};
+  buffer_->flush(now);
+  syncing_ = arrived_;
+  last_sync_ = now;
+  sync_ = context_.disk.sync(now);
+  return {};
+}
+
+Instant PartialFile::next_sync() const {
+  if (stage_ != Stage::kFilling || arrived_ == syncing_) return kNever;
+  if (arrived_ == size()) return last_sync_;
+  return last_sync_ + kRoundTripsBetweenSyncs * context_.settings.base_round_trip();
+}
+
+Status PartialFile::check(Instant now) {
+  if (!hashing_) {
+    const auto examine = [file = file_](Directory&) { return file->facts(); };
+    return take_step(now, examine, [this](const FileFacts& facts, Instant then) {
+      checked_ = facts;
+      hashing_ = file_->digest(then);
+      return Status();
+    });
+  }
+  const std::optional<Result<bool>> is_right = poll_digest(now);
+  if (!is_right) return {};
+  if (!is_right->ok()) return is_right->error();
+  digest_is_right_ = **is_right;
+  if (digest_is_right_) return {};
+
+  // Once, it may be damage to what an earlier life left behind.
+  if (!std::exchange(was_redone_, true)) return start_over(now);
+  const auto give_up = [key = key_](Directory& directory) -> Status {
+    std::ignore = directory.remove(partial_path(key));  // If it stays, the next check finds it.
+    return Error{ErrorCode::kStorage,
+                 "twice its bytes did not match their digest; either the source keeps changing or "
+                 "a disk is failing"};
+  };
+  return take_step(now, give_up, [](std::monostate, Instant) { return Status(); });
+}
+
+Status PartialFile::publish(Instant now) {
+  const auto place = [key = key_, checked = checked_, journal = journal_,
+                      life = context_.cookie](Directory& directory) {
+    // Wrapped once more, because even a failure calls for further steps.
+    return Result<Result<PlaceResult>>(place_file(directory, partial_path(key), checked,
+                                                  journal.manifest().name(), journal.turn(), life));
+  };
+  return take_step(now, place, [this](const Result<PlaceResult>& placement, Instant then) {
+    return follow_placement(placement, then);
+  });
+}
+
+Status PartialFile::follow_placement(const Result<PlaceResult>& placement, Instant now) {
+  if (!placement) return unseal(placement.error(), now);
+  if (*placement == PlaceResult::kSuperseded) return look_under_name(Journal::SUPERSEDED, now);
+  if (*placement == PlaceResult::kDisturbed) return recover_checked_file(now);
+  if (*placement == PlaceResult::kLost) {
+    return unseal(++losses_ <= kMostLosses ? Status() : lost_too_often(), now);
+  }
+  sync_ = context_.disk.sync(now);
+  stage_ = Stage::kRenaming;
+  return {};
+}
+
+Status PartialFile::verify(Instant now) {
+  const std::optional<Result<bool>> is_right = poll_digest(now);
+  if (!is_right) return {};
+  if (!is_right->ok()) return is_right->error();
+  if (!**is_right) return conclude(unless_verified_, now);
+  sync_ = context_.disk.sync(now);
+  stage_ = Stage::kRenaming;
+  return {};
+}
+
+Status PartialFile::await_rename(Instant now) {
+  const std::optional<Status> synced = sync_->poll(now);
+  if (!synced) return {};
+  sync_.reset();
+  return synced->ok() ? conclude(Journal::SAVED, now) : *synced;
+}
+
+// The rename is known not to have happened. The journal must say so before the file apart can go.
+Status PartialFile::unseal(Status failure, Instant now) {
+  failure_ = std::move(failure);
+  journal_.set_is_checked(false);
+  stage_ = Stage::kRecalling;
+  return store_journal(now);
+}
+
+Status PartialFile::conclude(Outcome outcome, Instant now) {
+  sync_.reset();
+  hashing_.reset();
+  buffer_.reset();
+  file_.reset();
+  journal_.set_outcome(outcome);
+  stage_ = Stage::kConcluding;
+  return store_journal(now);
+}
+
+Status PartialFile::store_journal(Instant now) {
+  record_.store(journal_.SerializeAsString());
+  return record_.advance(now);
+}
+
+// Whether the file that is being hashed has the manifest's digest. Nothing until that is known.
+std::optional<Result<bool>> PartialFile::poll_digest(Instant now) {
+  const std::optional<Result<Digest>> digest = take_outcome(hashing_, now);
+  if (!digest) return std::nullopt;
+  if (!digest->ok()) return digest->error();
+  return Result<bool>(**digest == Digest{manifest().digest_low(), manifest().digest_high()});
+}
+
+}  // namespace weft

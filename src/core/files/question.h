@@ -1,0 +1,32 @@
+#pragma once
+
+#include <optional>
+
+#include "core/files/conversation.h"
+
+namespace weft {
+
+// Asks a receiver what became of a transfer, perhaps after cancelling it.
+class Question {
+ public:
+  Question(FileContext& context, const FileRequest& request, Instant now);
+
+  void hear(HostId from, const files::Answer& answer, Instant now);
+  void advance(Instant now);
+  Instant deadline() const { return std::min(conversation_.next_offer(), give_up_at_); }
+
+  HostId receiver() const { return receiver_; }
+  const std::optional<FileCompletion>& completion() const { return completion_; }
+
+ private:
+  void finish(Status status, FileProgress progress = {});
+
+  TransferId id_;
+  HostId receiver_;
+  bool cancels_;
+  Conversation conversation_;
+  Instant give_up_at_;
+  std::optional<FileCompletion> completion_;
+};
+
+}  // namespace weft

@@ -1,0 +1,55 @@
+#include "core/files/receiver_jobs.h"
+
+#include <utility>
+
+namespace weft {
+namespace {
+
+Result<std::shared_ptr<File>> shared(Result<std::unique_ptr<File>> opened) {
+  if (!opened) return opened.error();
+  return std::shared_ptr<File>(std::move(*opened));
+}
+
+}  // namespace
+
+Result<Recollection> recollect(Directory& directory, TransferKey key) {
+  // The archive comes first: a record that was being removed may have only its older half left.
+  const Result<std::optional<ArchivedTransfer>> archived = find_in_archive(directory, key);
+  if (!archived) return archived.error();
+  if (*archived) return Recollection{.archived = *archived};
+  const Result<DurableValue::Found> record = DurableValue::read(directory, record_path(key));
+  if (!record) return record.error();
+  return Recollection{.record = *record};
+}
+
+Result<std::shared_ptr<File>> reopen_partial_file(Directory& directory, TransferKey key,
+                                                  uint64_t least) {
+  const Result<std::optional<FileFacts>> facts = directory.look_up(partial_path(key));
+  if (!facts) return facts.error();
+  if (!*facts || (*facts)->size < least) return std::shared_ptr<File>();
+  return shared(directory.open(partial_path(key)));
+}
+
+Result<std::shared_ptr<File>> make_partial_file(Directory& directory, TransferKey key) {
+  if (Status removed = directory.remove(partial_path(key)); !removed) return removed.error();
+  return shared(directory.open(partial_path(key)));
+}
+
+Result<bool> is_still_apart(Directory& directory, TransferKey key, File& file) {
+  const Result<std::optional<FileFacts>> named = directory.look_up(partial_path(key));
+  if (!named) return named.error();
+  const Result<FileFacts> held = file.facts();
+  if (!held) return held.error();
+  return *named && (*named)->inode == held->inode;
+}
+
+Result<std::shared_ptr<File>> open_under_name(Directory& directory,
+                                              const files::Manifest& manifest) {
+  const std::string path = received_path(manifest.name());
+  const Result<std::optional<FileFacts>> facts = directory.look_up(path);
+  if (!facts) return facts.error();
+  if (!*facts || (*facts)->size != manifest.size()) return std::shared_ptr<File>();
+  return shared(directory.open_to_read(path));
+}
+
+}  // namespace weft

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "core/base/disk.h"
+#include "core/files/buffer_budget.h"
+
+namespace weft {
+
+// An application's file that is being sent, in the one version that the request names. Every read
+// fails if the file has changed by the time it is done, so no other version's bytes are ever sent.
+class SourceFile {
+ public:
+  // A `version` of 0 accepts any.
+  static DiskTaskOf<SourceFile> open(Disk& disk, const std::string& path, uint64_t version,
+                                     Instant now);
+
+  uint64_t size() const { return facts_.size; }
+  uint64_t version() const { return facts_.version; }
+
+  // `offset` is that of a chunk. The last chunk of the file may be filled only in part.
+  DiskTaskOf<std::vector<Chunk>> read(uint64_t offset, uint64_t chunks, Instant now) const;
+
+  // The digest counts only if a later confirm() succeeds.
+  DigestTask digest(Instant now) const { return file_->digest(now); }
+  DiskTaskOf<std::monostate> confirm(Instant now) const;
+
+ private:
+  SourceFile(Disk& disk, std::string path, std::shared_ptr<File> file, FileFacts facts)
+      : disk_(&disk), path_(std::move(path)), file_(std::move(file)), facts_(facts) {}
+
+  Status check_unchanged() const;
+
+  Disk* disk_;
+  std::string path_;
+  std::shared_ptr<File> file_;
+  FileFacts facts_;
+};
+
+}  // namespace weft

@@ -1,0 +1,47 @@
+#include "core/files/turn_issuer.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "core/files/incoming_file.h"
+#include "core/files/turns.h"
+
+namespace weft {
+
+void TurnIssuer::hear(HostId sender, const files::Offer& offer, Instant now) {
+  const TransferKey key{sender, offer.id()};
+  if (waiting_.size() >= most_waiting_ && !waiting_.contains(key)) return;  // It will ask again.
+  Waiting& waiting = waiting_[key];
+  // A send must not be given a turn that was drawn before it began, for another under its identity.
+  if (waiting.turn && offer.nonce().session() == waiting.offer.nonce().session()) {
+    if (offer.nonce().serial() > waiting.offer.nonce().serial()) waiting.offer = offer;
+    return;
+  }
+  waiting.offer = offer;
+  waiting.turn =
+      context_.disk.run(now,
+                        [name = offer.turn_wanted_for(), life = context_.cookie,
+                         serial = ++turns_issued_](Directory& directory) -> Result<files::Turn> {
+                          return issue_turn(directory, name, life, serial);
+                        });
+  deadline_ = std::min(deadline_, waiting.turn->deadline());
+}
+
+void TurnIssuer::advance(Instant now) {
+  deadline_ = kNever;
+  std::erase_if(waiting_, [&](const auto& entry) {
+    const auto& [key, waiting] = entry;
+    const std::optional<Result<files::Turn>> turn = waiting.turn->poll(now);
+    if (!turn) {
+      deadline_ = std::min(deadline_, waiting.turn->deadline());
+      return false;
+    }
+    files::Answer answer;
+    answer.set_state(files::Answer::TURN);
+    *answer.mutable_turn() = **turn;
+    answer_offer(context_, key.sender, waiting.offer, std::move(answer), now);
+    return true;
+  });
+}
+
+}  // namespace weft

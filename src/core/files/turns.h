@@ -1,0 +1,40 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "core/base/disk.h"
+#include "core/files/messages.pb.h"
+
+// Orders the sends that share a name, so that an earlier one never replaces a later one's file.
+//
+// A send begins by asking the receiver for a turn, and keeps it for good. It may replace the file
+// that had the name at that moment, or one that an earlier turn is known to have put there, and
+// nothing else. What the receiver notes about turns only ever permits a replacement, so a note that
+// is lost, damaged or old can cost a refusal but never a file.
+//
+// These functions block, and are for jobs on the disk. `life` is the cookie of the receiver's
+// present life.
+namespace weft {
+
+// `serial` must grow with each turn of this life.
+files::Turn issue_turn(Directory& directory, const std::string& name, uint64_t life,
+                       uint64_t serial);
+
+Result<bool> may_take_name(Directory& directory, const std::string& name, const files::Turn& turn,
+                           uint64_t life);
+
+enum class PlaceResult {
+  kPlaced,      // The checked file has the name. That is not synced yet.
+  kSuperseded,  // Nothing was renamed: the name belongs to a later file.
+  kLost,        // Nothing was renamed: the checked file has been removed, replaced or changed.
+  kDisturbed,   // Something was renamed, but the name does not lead to the checked file.
+};
+
+// Renames `from`, if it is still the very file that was `checked` and `turn` allows it. After an
+// error nothing was renamed. Two calls for one name must not overlap.
+Result<PlaceResult> place_file(Directory& directory, const std::string& from,
+                               const FileFacts& checked, const std::string& name,
+                               const files::Turn& turn, uint64_t life);
+
+}  // namespace weft

@@ -1,0 +1,1 @@
+weft_layer(health weft_settings)

@@ -1,0 +1,110 @@
+#include "core/node/host.h"
+
+#include <algorithm>
+
+#include "core/control/load_reports.h"
+
+namespace weft {
+namespace {
+
+// A driver may take this many packets at once, so only longer runs tell the link's rate.
+constexpr uint64_t kLongestBurst = 32;
+
+}  // namespace
+
+Host::Host(const Settings& settings, HostId self, uint64_t seed, Observer& observer, Disk& disk,
+           Instant now)
+    : settings_(settings),
+      timing_(settings_),
+      self_(self),
+      steering_(settings_, timing_, self, mix(seed, 1), observer, now),
+      transport_(settings_, timing_, self, mix(seed, 2), steering_, observer),
+      files_(settings_, self, mix(seed, 4), transport_, disk, now),
+      keeper_(settings_, self, mix(seed, 3), disk, now),
+      log_(settings_) {}
+
+void Host::receive(const Packet& packet, Instant now) {
+  if (packet.destination != NodeId::host(self_)) return;
+  last_event_ = now;
+  if (packet.kind == PacketKind::kNotice) {
+    steering_.receive(packet, now);
+    return transport_.start_waiting_operations(now);
+  }
+  if (!packet.source.is_host() || packet.source.index() >= settings_.shape.hosts()) return;
+  switch (packet.kind) {
+    case PacketKind::kProbe:
+    case PacketKind::kSuspicion:
+      return steering_.receive(packet, now);
+    case PacketKind::kMessage:
+      return files_.receive(packet.source.index(), packet.body(), now);
+    default:
+      return transport_.receive(packet, now);
+  }
+}
+
+std::optional<Packet> Host::transmit(Instant now, Instant start) {
+  std::optional<Packet> packet = arbiter_.next([&] { return steering_.transmit(now); },
+                                               [&] { return transport_.transmit(now, start); });
+  packets_in_a_row_ = packet ? packets_in_a_row_ + 1 : 0;
+  if (packet) backlog_.count(packet->link_bytes(), packets_in_a_row_ > kLongestBurst, now);
+  return packet;
+}
+
+void Host::receive_control(const ControlMessage& message, Instant now) {
+  if (shares_loads(settings_)) {
+    std::optional<FabricLoads> loads = read_loads(message, settings_.shape);
+    if (loads) return steering_.paths().learn(std::move(*loads));
+  }
+  if (auto paths = keeper_.receive(message, *this, now)) install(std::move(*paths), now);
+}
+
+std::optional<ControlMessage> Host::take_control() {
+  return keeper_.take_message();
+}
+
+Instant Host::deadline() const {
+  return std::min(
+      {steering_.deadline(), transport_.deadline(), files_.deadline(), keeper_.deadline()});
+}
+
+void Host::expire(Instant now) {
+  last_event_ = now;
+  if (now >= keeper_.deadline()) {
+    if (auto paths = keeper_.expire(now)) install(std::move(*paths), now);
+  }
+  steering_.expire(now);
+  transport_.expire(now);
+  if (now >= files_.deadline()) files_.advance(now);
+}
+
+void Host::submit(Request request, Instant now) {
+  last_event_ = now;
+  log_.begin(request, self_, now);
+  transport_.submit(std::move(request), now);
+}
+
+std::optional<Completion> Host::take_completion() {
+  std::optional<Completion> completion = transport_.take_completion();
+  while (completion && files_.claim(*completion, last_event_)) {
+    completion = transport_.take_completion();
+  }
+  if (completion) log_.end(*completion, last_event_);
+  return completion;
+}
+
+void Host::abort(GroupId group, const std::vector<HostId>& hosts, const Error& error, Instant now) {
+  transport_.abort(group, hosts, error, now);
+}
+
+void Host::recall_completed(GroupId group, Incarnation incarnation, uint64_t first_sequence,
+                            uint64_t last_sequence) {
+  transport_.recall_completed(group, incarnation, first_sequence, last_sequence);
+}
+
+void Host::install(PathSet paths, Instant now) {
+  members_ = static_cast<int>(std::count(paths.members.begin(), paths.members.end(), true));
+  steering_.paths().install(std::move(paths));
+  transport_.start_waiting_operations(now);
+}
+
+}  // namespace weft

@@ -1,0 +1,113 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "core/control/operation_log.h"
+#include "core/control/path_keeper.h"
+#include "core/control/rank_directory.h"
+#include "core/files/file_service.h"
+#include "core/node/backlog_meter.h"
+#include "core/node/link_arbiter.h"
+#include "core/settings/observer.h"
+#include "core/settings/settings.h"
+#include "core/steering/path_report.h"
+#include "core/steering/steering.h"
+#include "core/topology/path_set.h"
+#include "core/transport/transport.h"
+#include "core/wire/control_message.h"
+#include "core/wire/packet.h"
+
+namespace weft {
+
+// A host daemon, as a passive state machine.
+//
+// After any call a driver should take completions and control messages, offer the link if it is
+// free, and look at the deadline again. `now` never goes back.
+class Host : private Reporter {
+ public:
+  // `seed` must differ between the lives of one host: its incarnation is drawn from it.
+  Host(const Settings& settings, HostId self, uint64_t seed, Observer& observer, Disk& disk,
+       Instant now);
+  Host(const Host&) = delete;
+  Host& operator=(const Host&) = delete;
+
+  // The link. A driver hands in all that has arrived before it asks for a packet, and asks only
+  // when the link is free, so that each path is chosen at the last moment.
+  void receive(const Packet& packet, Instant now);
+  std::optional<Packet> transmit(Instant now) { return transmit(now, now); }
+
+  // For a driver whose link lags behind the clock: the packet starts to leave at `start`. If none
+  // comes, throttled_until() is a later start at which one would, or kNever.
+  std::optional<Packet> transmit(Instant now, Instant start);
+  Instant throttled_until() const { return transport_.throttled_until(); }
+
+  // The management network.
+  void receive_control(const ControlMessage& message, Instant now);
+  std::optional<ControlMessage> take_control();
+
+  // Time. Calling expire() early is harmless.
+  Instant deadline() const;
+  void expire(Instant now);
+
+  // Applications. Every request leads to exactly one completion.
+  void submit(Request request, Instant now);
+  std::optional<Completion> take_completion();
+
+  // Durable transfers, which have completions of their own.
+  FileService& files() { return files_; }
+
+  // Fails a group here and on `hosts`, such as when one of its ranks has died.
+  void abort(GroupId group, const std::vector<HostId>& hosts, const Error& error, Instant now);
+
+  // Tells a restarted daemon that these operations of a group had succeeded here, so that it can
+  // answer a peer who missed the last acknowledgement.
+  void recall_completed(GroupId group, Incarnation incarnation, uint64_t first_sequence,
+                        uint64_t last_sequence);
+
+  // The same for ranks that have exited: reads the last daemon's log, and goes on with it.
+  void keep_successes_in(SuccessLog log) { transport_.keep_successes_in(log); }
+
+  const Outcomes& outcomes() const { return transport_.outcomes(); }
+
+  // A host that is waiting for this one to submit an operation of the group.
+  std::optional<HostId> caller_of(GroupId group) const { return transport_.caller_of(group); }
+
+  // Whether it has a path set and has caught up on the state of links. Requests wait until then.
+  bool is_ready() const { return transport_.is_ready(); }
+
+  void install(PathSet paths, Instant now);
+
+  // How many hosts its path set names.
+  int members() const { return members_; }
+
+  // Null, or something that lives until it is replaced.
+  void set_rank_directory(const RankDirectory* ranks) { ranks_ = ranks; }
+
+  const TransportCounters& counters() const { return transport_.counters(); }
+  std::vector<OperationReport> operations(Instant now) const { return transport_.operations(now); }
+  std::vector<PathReport> paths_to(LeafId leaf) const { return steering_.paths().report(leaf); }
+  std::vector<LinkState> link_states() const { return steering_.links().states(); }
+
+ private:
+  void report(pb::Telemetry& telemetry, Instant now) const override;
+  void trace(LeafId leaf, pb::Trace& trace) const override;
+
+  const Settings settings_;
+  const Timing timing_;
+  const HostId self_;
+  Steering steering_;
+  Transport transport_;
+  FileService files_;
+  PathKeeper keeper_;
+  int members_ = 0;
+
+  OperationLog log_;
+  BacklogMeter backlog_;
+  uint64_t packets_in_a_row_ = 0;
+  LinkArbiter arbiter_{timing_.probe_burst};
+  Instant last_event_;  // Dates the next completion.
+  const RankDirectory* ranks_ = nullptr;
+};
+
+}  // namespace weft

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <optional>
+
+#include "core/wire/packet.h"
+
+namespace weft {
+
+// Shares a host's link between steering, whose probes and notices go first, and the transport.
+//
+// Probes come in bursts, paced for the link's nominal rate. On a link that is far slower, each
+// burst would be due before the last had left. So after a whole burst the transport may send as
+// many bytes. At the nominal rate that fits in the pause between bursts, and changes nothing.
+class LinkArbiter {
+ public:
+  explicit LinkArbiter(int burst) : burst_(burst) {}
+
+  // Both arguments return that side's next packet, if it has one.
+  template <typename FromSteering, typename FromTransport>
+  std::optional<Packet> next(FromSteering from_steering, FromTransport from_transport) {
+    const bool is_transports_turn = packets_ >= burst_;
+    std::optional<Packet> packet = is_transports_turn ? from_transport() : std::nullopt;
+    if (is_transports_turn) {
+      bytes_ -= packet ? packet->link_bytes() : bytes_;
+      if (bytes_ <= 0) packets_ = bytes_ = 0;
+      if (packet) return packet;
+    }
+    packet = from_steering();
+    if (packet) {
+      ++packets_;
+      bytes_ += packet->link_bytes();
+      return packet;
+    }
+    packets_ = bytes_ = 0;
+    if (!is_transports_turn) packet = from_transport();
+    return packet;
+  }
+
+ private:
+  int burst_;
+  int packets_ = 0;  // That steering has sent in a row.
+  int bytes_ = 0;    // Of those, less what the transport has sent since.
+};
+
+}  // namespace weft

@@ -1,0 +1,1 @@
+weft_layer(settings weft_wire)

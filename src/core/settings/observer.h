@@ -1,0 +1,33 @@
+#pragma once
+
+#include <cstdint>
+
+#include "core/base/time.h"
+#include "core/topology/link_state.h"
+
+namespace weft {
+
+struct OperationId;
+
+// Lets a driver measure and log what a node does. An observer must not call back into the node.
+class Observer {
+ public:
+  virtual ~Observer() = default;
+
+  // This node has found, by its own evidence, that a link has failed or is healthy again.
+  virtual void link_judged(const LinkState& /*state*/, Instant /*now*/) {}
+
+  // This node's view of a link has changed, by its own verdict or by a notice.
+  virtual void link_changed(const LinkState& /*state*/, Instant /*now*/) {}
+
+  // The receiver of outgoing stream number `stream` has confirmed all below `offset` as saved.
+  virtual void stream_acknowledged(const OperationId& /*operation*/, int /*stream*/,
+                                   uint64_t /*offset*/) {}
+
+  // That stream has shaken hands, at first or after a restart of either end, and will be sent from
+  // `offset` on.
+  virtual void stream_started(const OperationId& /*operation*/, int /*stream*/,
+                              uint64_t /*offset*/) {}
+};
+
+}  // namespace weft

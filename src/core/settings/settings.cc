@@ -1,0 +1,77 @@
+#include "core/settings/settings.h"
+
+#include <fmt/core.h>
+
+#include "core/wire/packet.h"
+
+namespace weft {
+
+namespace {
+
+struct Knob {
+  std::string_view name;
+  double Tuning::*value;
+  double least;
+  double most;
+};
+
+constexpr Knob kKnobs[] = {
+    {"share_gain", &Tuning::share_gain, 0, 100},
+    {"weight_gain", &Tuning::weight_gain, 0, 10},
+    {"weight_leak", &Tuning::weight_leak, 0, 1},
+    {"idle_weight", &Tuning::idle_weight, 0, 100},
+    {"scout_every", &Tuning::scout_every, 1, 1024},
+    {"swap_rate", &Tuning::swap_rate, 0, 100},
+    {"swap_cost", &Tuning::swap_cost, 0, 100},
+    {"target_delay", &Tuning::target_delay, 0.01, 10},
+    {"target_rise", &Tuning::target_rise, 0, 10},
+    {"target_slope", &Tuning::target_slope, 0, 10},
+    {"window_gain", &Tuning::window_gain, 0, 10},
+    {"trim_cut", &Tuning::trim_cut, 0, 0.9},
+    {"window_floor", &Tuning::window_floor, 0.001, 1},
+    {"largest_window", &Tuning::largest_window, 0.01, 100},
+    {"incast_allowance", &Tuning::incast_allowance, 0, 100},
+    {"throttle_gain", &Tuning::throttle_gain, 0, 1},
+    {"ack_every", &Tuning::ack_every, 1, 48},
+    {"reorder_allowance", &Tuning::reorder_allowance, 0, 100},
+    {"deaf_target_delay", &Tuning::deaf_target_delay, 0.01, 10},
+    {"flowlet_gap", &Tuning::flowlet_gap, 1, 1e6},
+    {"reps_mark", &Tuning::reps_mark, 0, 100},
+    {"greedy_paths", &Tuning::greedy_paths, 1, 4096},
+    {"report_period", &Tuning::report_period, 1, 1e4},
+    {"feedback_age", &Tuning::feedback_age, 0, 1000},
+};
+
+}  // namespace
+
+Status Tuning::set(std::string_view name, double value) {
+  std::string names;
+  for (const Knob& knob : kKnobs) {
+    names += fmt::format("{}{}", names.empty() ? "" : ", ", knob.name);
+    if (knob.name != name) continue;
+    if (!(value >= knob.least && value <= knob.most)) {
+      return Error{ErrorCode::kInvalid,
+                   fmt::format("{} must be from {} to {}", name, knob.least, knob.most)};
+    }
+    this->*knob.value = value;
+    return {};
+  }
+  return Error{ErrorCode::kInvalid,
+               fmt::format("there is no setting called {}; choose from {}", name, names)};
+}
+
+double Settings::fabric_target_delay() const {
+  const bool is_deaf = policy == "rotate" || policy == "spray" || policy == "flowlet";
+  return is_deaf ? tuning.deaf_target_delay : tuning.target_delay;
+}
+
+Duration Settings::packet_time() const {
+  return link_rate.time_for(slot_bytes() + kHeaderBytes + kPayloadTagBytes + kEthernetBytes);
+}
+
+Duration Settings::base_round_trip() const {
+  // Four links each way. An acknowledgement is short, but waits for half a packet at each.
+  return 8 * hop_delay + 6 * packet_time();
+}
+
+}  // namespace weft

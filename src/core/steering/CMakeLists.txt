@@ -1,0 +1,1 @@
+weft_layer(steering weft_health)

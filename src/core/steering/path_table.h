@@ -1,0 +1,57 @@
+#pragma once
+
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "core/health/link_table.h"
+#include "core/steering/path_group.h"
+#include "core/topology/path_set.h"
+#include "core/wire/packet.h"
+
+namespace weft {
+
+// One host's paths to every other: the controller's path set, in step with the states of links.
+class PathTable {
+ public:
+  PathTable(const Settings& settings, const Timing& timing, HostId self, const LinkTable& links,
+            Random& random);
+
+  void install(PathSet paths);
+  bool has_path_set() const { return has_path_set_; }
+  bool is_member(HostId host) const {
+    return host < paths_.members.size() && (paths_.members[host] || paths_.may_be_old);
+  }
+
+  // Takes the paths that cross these links out of use, or back into it.
+  void follow(std::span<const LinkState> changes);
+
+  void learn(FabricLoads&& loads) { policy_->learn(std::move(loads)); }
+
+  // A group lives as long as this does. There is none for this host's own leaf, within which there
+  // is only one way: to_host() then gives null.
+  PathGroup& to_leaf(LeafId leaf);
+  PathGroup* to_host(HostId destination);
+
+  // Writes the path into a packet.
+  void address(Packet& packet, HostId destination, SpineId spine) const;
+  void address_control(Packet& packet, HostId destination);
+
+  std::vector<PathReport> report(LeafId leaf) const;
+
+ private:
+  std::unique_ptr<PathGroup> make_group(LeafId leaf, uint64_t phase) const;
+
+  const Settings& settings_;
+  HostId self_;
+  LeafId own_leaf_;
+  const LinkTable& links_;
+  Random& random_;
+
+  PathSet paths_;
+  bool has_path_set_ = false;
+  std::unique_ptr<PathPolicy> policy_;
+  std::vector<std::unique_ptr<PathGroup>> groups_;  // By leaf, made on first use.
+};
+
+}  // namespace weft

@@ -1,0 +1,83 @@
+#include "core/topology/names.h"
+
+#include <algorithm>
+#include <set>
+
+#include "core/base/invalid.h"
+#include "core/base/text.h"
+
+namespace weft {
+namespace {
+
+constexpr std::string_view kJoints = ">-";
+
+}  // namespace
+
+Result<NodeId> parse_node(std::string_view text, const Shape& shape) {
+  const std::optional<NodeId> node = NodeId::parse(text);
+  if (node && (node->is_controller() || shape.contains(*node))) return *node;
+  return invalid(
+      "there is no node \"{}\"; name one of host0 to host{}, leaf0 to leaf{}, spine0 to spine{}, "
+      "or controller",
+      text, shape.hosts() - 1, shape.leaves - 1, shape.spines - 1);
+}
+
+Result<HostId> parse_host(std::string_view text, const Shape& shape) {
+  const std::optional<NodeId> node = NodeId::parse(text);
+  if (node && node->is_host() && shape.contains(*node)) return node->index();
+  return invalid("there is no host \"{}\"; this fabric has host0 to host{}", text,
+                 shape.hosts() - 1);
+}
+
+bool names_a_link(std::string_view text) {
+  return text.find_first_of(kJoints) != std::string_view::npos;
+}
+
+Result<std::vector<Link>> parse_link(std::string_view text, const Shape& shape) {
+  const size_t middle = text.find_first_of(kJoints);
+  if (middle == std::string_view::npos) {
+    return invalid(
+        "\"{}\" is not a link; write \"leaf0>spine0\" for one direction, or \"leaf0-spine0\" for "
+        "both",
+        text);
+  }
+  const Result<NodeId> from = parse_node(text.substr(0, middle), shape);
+  if (!from) return from.error();
+  const Result<NodeId> to = parse_node(text.substr(middle + 1), shape);
+  if (!to) return to.error();
+  const Link link{*from, *to};
+  if (!shape.contains(link)) {
+    return invalid(
+        "no cable joins {} and {}; name a leaf and a spine, or a host and its own leaf (host h "
+        "hangs on leaf h / {})",
+        from->name(), to->name(), shape.hosts_per_leaf);
+  }
+  return text[middle] == '>' ? std::vector{link} : std::vector{link, link.reversed()};
+}
+
+Result<std::vector<HostId>> parse_hosts(std::string_view text, const Shape& shape) {
+  std::set<HostId> hosts;
+  for (size_t begin = 0; begin <= text.size();) {
+    const size_t end = std::min(text.find(',', begin), text.size());
+    const std::string_view range = trimmed(text.substr(begin, end - begin));
+    std::string_view rest = range;
+    const int first = take_number(rest, "").value_or(-1);
+    const int last = take_number(rest, "-").value_or(first);
+    const int stride = take_number(rest, "/").value_or(1);
+    if (first < 0 || last < first || stride == 0 || !rest.empty()) {
+      return invalid(
+          "\"{}\" is not a rising range of hosts; write a list such as \"0-63,128-255/2\"", range);
+    }
+    if (last >= shape.hosts()) {
+      return invalid("there is no host{}; use hosts 0 to {}, or a larger fabric", last,
+                     shape.hosts() - 1);
+    }
+    for (int64_t host = first; host <= last; host += stride) {
+      hosts.insert(static_cast<HostId>(host));
+    }
+    begin = end + 1;
+  }
+  return std::vector(hosts.begin(), hosts.end());
+}
+
+}  // namespace weft

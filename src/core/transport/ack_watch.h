@@ -1,0 +1,42 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "core/wire/messages.h"
+
+namespace weft {
+
+// Notices acknowledgements that never came. Losing one costs a stream nothing, but it may be the
+// only sign of a fault on a link that carries no data.
+class AckWatch {
+ public:
+  // Returns the spine of one that has now been missing for `patience`.
+  std::optional<SpineId> receive(const Ack& ack, Duration patience, Instant now) {
+    if (missing_ && ack.number == missing_->number) missing_.reset();
+    const auto ahead = static_cast<int8_t>(ack.number - newest_);
+    if (ahead > 1 && !missing_) {
+      missing_ = {static_cast<uint8_t>(ack.number - 1), ack.previous_spine, now};
+    }
+    if (ahead > 0) newest_ = ack.number;
+    if (!missing_ || now - missing_->since < patience) return std::nullopt;
+    return std::exchange(missing_, std::nullopt)->spine;
+  }
+
+  void restart_at(const Ack& ack) {
+    newest_ = ack.number;
+    missing_.reset();
+  }
+
+ private:
+  struct Missing {
+    uint8_t number;
+    SpineId spine;
+    Instant since;
+  };
+
+  uint8_t newest_ = 0;
+  std::optional<Missing> missing_;
+};
+
+}  // namespace weft

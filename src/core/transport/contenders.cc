@@ -1,0 +1,77 @@
+#include "core/transport/contenders.h"
+
+#include <algorithm>
+#include <ranges>
+#include <utility>
+
+namespace weft {
+namespace {
+
+// Long enough to bridge the pauses between the rounds of a collective.
+constexpr int kRoundTripsPerPeriod = 4;
+
+// Heavier streams are left twice the room that they use. Were it only what they use, they could
+// never win back what the lighter ones had once taken.
+constexpr float kRoomToGrow = 2;
+
+}  // namespace
+
+void Contenders::add(Weight weight, HostId sender) {
+  Level& level = levels_[weight];
+  ++level.streams;
+  ++level.streams_by_host[sender];
+}
+
+void Contenders::remove(Weight weight, HostId sender) {
+  Level& level = levels_[weight];
+  --level.streams;
+  if (--level.streams_by_host[sender] == 0) level.streams_by_host.erase(sender);
+}
+
+Duration Contenders::period() const {
+  return kRoundTripsPerPeriod * timing_.feedback;
+}
+
+void Contenders::count_packet(Weight weight, Instant now) {
+  Level& level = levels_[weight];
+  if (const Duration age = now - level.period_began; age >= period()) {
+    level.packets_before = age < 2 * period() ? level.packets : 0;
+    level.packets = 0;
+    level.period_began = now;
+  }
+  ++level.packets;
+}
+
+// The fraction of the link that these streams have lately used.
+float Contenders::load(const Level& level, Instant now) const {
+  if (now - level.period_began >= 2 * period()) return 0;
+  const Duration busy = std::max(level.packets, level.packets_before) * timing_.packet;
+  return static_cast<float>(to_seconds(busy) / to_seconds(period()));
+}
+
+int Contenders::hosts(Weight weight, HostId sender) const {
+  for (const auto& [heaviest, level] : std::views::reverse(levels_)) {
+    if (heaviest < weight) break;
+    if (level.streams == 0) continue;
+    const bool is_newcomer = heaviest == weight && !level.streams_by_host.contains(sender);
+    return static_cast<int>(level.streams_by_host.size()) + (is_newcomer ? 1 : 0);
+  }
+  return 1;
+}
+
+float Contenders::share(Weight weight, Instant now) const {
+  float heavier_load = 0;
+  Weight heavier_weights = 0;
+  for (auto next = levels_.upper_bound(weight); next != levels_.end(); ++next) {
+    const float used = load(next->second, now);
+    heavier_load += used;
+    if (used > 0 || next->second.streams > 0) heavier_weights += next->first;
+  }
+  if (heavier_weights == 0) return 1;
+  const float due = static_cast<float>(weight) / static_cast<float>(weight + heavier_weights);
+  const auto own = levels_.find(weight);
+  const int streams = own == levels_.end() ? 1 : std::max(own->second.streams, 1);
+  return std::max(due, 1 - kRoomToGrow * heavier_load) / static_cast<float>(streams);
+}
+
+}  // namespace weft

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <map>
+#include <unordered_map>
+
+#include "core/settings/timing.h"
+#include "core/transport/request.h"
+
+namespace weft {
+
+// The senders that want this host's incoming link, by weight.
+//
+// Windows alone would bring all senders to equal rates. So while heavier streams are arriving, each
+// lighter one is told a share of the link to which it must pace itself.
+class Contenders {
+ public:
+  explicit Contenders(const Timing& timing) : timing_(timing) {}
+
+  // A stream starts, or stops, having something to send here.
+  void add(Weight weight, HostId sender);
+  void remove(Weight weight, HostId sender);
+
+  void count_packet(Weight weight, Instant now);
+
+  // How many hosts share the link as equals, for the windows of `sender`. Lighter hosts are paced,
+  // and do not count. Nor do further streams, since those of one host share one window.
+  int hosts(Weight weight, HostId sender) const;
+
+  // The fraction of the link that one stream of this weight may use: 1 if nothing is heavier.
+  float share(Weight weight, Instant now) const;
+
+ private:
+  struct Level {
+    std::unordered_map<HostId, int> streams_by_host;
+    int streams = 0;
+    Instant period_began;
+    int packets = 0;         // In this period...
+    int packets_before = 0;  // ...and in the one before.
+  };
+
+  Duration period() const;
+  float load(const Level& level, Instant now) const;
+
+  const Timing& timing_;
+  std::map<Weight, Level> levels_;
+};
+
+}  // namespace weft

@@ -1,0 +1,34 @@
+#include "core/transport/early_opens.h"
+
+namespace weft {
+
+void EarlyOpens::keep(const OperationId& id, uint16_t lane, const Packet& packet) {
+  const auto [entry, is_new] = entries_.try_emplace({id, packet.source.index(), lane});
+  // A copy, or one small packet would hold on to a driver's whole receive buffer.
+  entry->second.packet = packet;
+  entry->second.packet.payload = Payload::copy_of(packet.body());
+  if (!is_new) return;
+  entry->second.arrival = ++arrivals_;
+  by_arrival_[arrivals_] = entry->first;
+  if (entries_.size() <= kMost) return;
+  entries_.erase(by_arrival_.begin()->second);
+  by_arrival_.erase(by_arrival_.begin());
+}
+
+std::vector<Packet> EarlyOpens::take(const OperationId& id) {
+  std::vector<Packet> packets;
+  auto entry = entries_.lower_bound({id});
+  for (; entry != entries_.end() && entry->first.id == id; entry = entries_.erase(entry)) {
+    packets.push_back(std::move(entry->second.packet));
+    by_arrival_.erase(entry->second.arrival);
+  }
+  return packets;
+}
+
+std::optional<HostId> EarlyOpens::caller_of(GroupId group) const {
+  const auto entry = entries_.lower_bound({{group, 0}});
+  if (entry == entries_.end() || entry->first.id.group != group) return std::nullopt;
+  return entry->first.host;
+}
+
+}  // namespace weft

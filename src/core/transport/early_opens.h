@@ -1,0 +1,43 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "core/transport/request.h"
+#include "core/wire/packet.h"
+
+namespace weft {
+
+// Opens for operations that have not started here, kept so that their senders can be answered the
+// moment that they do. A sender whose open has been pushed out by then finds out by asking again.
+class EarlyOpens {
+ public:
+  static constexpr size_t kMost = 8192;
+
+  // Replaces any earlier open of the same stream.
+  void keep(const OperationId& id, uint16_t lane, const Packet& packet);
+  std::vector<Packet> take(const OperationId& id);
+
+  // A host that is waiting for this one to submit an operation of the group.
+  std::optional<HostId> caller_of(GroupId group) const;
+
+ private:
+  struct Origin {
+    OperationId id;
+    HostId host = 0;
+    uint16_t lane = 0;
+    auto operator<=>(const Origin&) const = default;
+  };
+
+  struct Entry {
+    Packet packet;
+    uint64_t arrival = 0;
+  };
+
+  std::map<Origin, Entry> entries_;
+  std::map<uint64_t, Origin> by_arrival_;
+  uint64_t arrivals_ = 0;
+};
+
+}  // namespace weft

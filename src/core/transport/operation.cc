@@ -1,0 +1,324 @@
+#include "core/transport/operation.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <numeric>
+
+namespace weft {
+namespace {
+
+// Streams without gates are opened a few round trips before their turn, not all at once.
+constexpr float kRoundTripsOpenedAhead = 3;
+constexpr size_t kFewestOpenedAhead = 4;
+constexpr size_t kMostOpenedAhead = 512;
+
+// Local work is done in turns of this many slots, with packets in between.
+constexpr int kLocalSlotsPerTurn = 64;
+
+// A stalled operation asks after all its peers this often in a timeout, to learn whom to name.
+constexpr int kRollCalls = 8;
+
+// It asks this many of the peers that it waits for whether anything advances, and others next time.
+constexpr size_t kMostAskedAtOnce = 32;
+
+// When all hosts stall together, the first to give up spares the rest their broadcasts. So each
+// shortens its timeout by a random part, up to this.
+constexpr double kTimeoutSpread = 0.01;
+
+// Those who can name a culprit give up a little sooner, so that everyone hears that name rather
+// than the name of a neighbour who was only waiting too.
+constexpr double kPatienceWithACulprit = 0.97;
+
+// A sender that starts to wait is looked at within this time, and says when to look again.
+constexpr int kRoundTripsUntilReview = 2;
+
+}  // namespace
+
+Operation::Operation(Context& context, StreamTable& streams, Outbox& outbox, Request request,
+                     Instant now)
+    : context_(context),
+      streams_(streams),
+      outbox_(outbox),
+      request_(std::move(request)),
+      saved_(request_.schedule.incoming.size()),
+      progress_(request_.timeout, now),
+      roll_call_at_(now),
+      timeout_(scaled(request_.timeout, 1 - kTimeoutSpread * context.random.unit())),
+      deadline_(now + timeout_) {
+  for (int index = 0; index < std::ssize(saved_); ++index) {
+    receivers_.emplace_back(context, request_, index, saved_);
+  }
+}
+
+Operation::~Operation() {
+  for (const Receiver& receiver : receivers_) streams_.revoke(receiver.stream_id());
+  for (const auto& sender : senders_) streams_.revoke(sender->stream_id());
+}
+
+bool Operation::is_resumed() const {
+  return std::ranges::any_of(saved_, [](uint64_t saved) { return saved > 0; });
+}
+
+void Operation::start(Instant now) {
+  started_ = true;
+  const Schedule& schedule = request_.schedule;
+  for (Receiver& receiver : receivers_) {
+    if (receiver.slots() > 0 && receiver.peer() != context_.self) {
+      by_origin_.push_back(receiver.index());
+    }
+    if (receiver.is_finished()) continue;
+    ++receivers_left_;
+    if (receiver.peer() == context_.self) {
+      local_.push_back(&receiver);
+    } else if (has_gates(schedule.incoming[receiver.index()])) {
+      gated_.push_back(&receiver);
+    }
+  }
+  std::ranges::sort(by_origin_, {}, [&](int index) {
+    return std::pair(schedule.incoming[index].peer, schedule.incoming[index].lane);
+  });
+
+  const Participants* participants = request_.participants;
+
+  // Gated streams may wait on one another across hosts in any order, so none can be put off.
+  const bool opens_all = !gated_.empty() || std::ranges::any_of(schedule.outgoing, has_gates);
+  for (int index = 0; index < std::ssize(schedule.outgoing); ++index) {
+    if (schedule.outgoing[index].ranges.empty()) continue;
+    if (participants != nullptr && participants->delivery(index) == Delivery::kFinished) {
+      slots_sent_ += StreamMap(schedule.outgoing[index], context_.slot_bytes).slots();
+    } else {
+      opens_all ? open_sender(index, now) : unopened_.push(index);
+    }
+  }
+  open_more_senders(now);
+  for (const auto& sender : senders_) {
+    if (participants != nullptr && !participants->is_known_to(sender->peer())) {
+      strangers_.push_back(sender->peer());
+    }
+  }
+  has_local_work_ = !local_.empty();
+  deadline_ = now;
+}
+
+void Operation::open_sender(int index, Instant now) {
+  StreamTable::Holder& holder = streams_.issue(*this, context_.random);
+  senders_.push_back(
+      std::make_unique<Sender>(context_, request_, index, saved_, holder.stream_id, now));
+  holder.sender = senders_.back().get();
+  outbox_.push(holder.sender->make_open(now));
+  deadline_ = std::min(deadline_, holder.sender->open_due_at());
+}
+
+void Operation::open_more_senders(Instant now) {
+  if (unopened_.empty()) return;
+  size_t streams = 0;
+  uint64_t slots = 0;
+  const auto count = [&](const Sender& sender) {
+    // A peer that is late or silent must not keep the others from their turn.
+    if (sender.slots_unsent() == 0 || sender.is_unknown_there() || sender.is_unanswered()) return;
+    ++streams;
+    slots += sender.slots_unsent();
+  };
+  for (const auto& sender : senders_) count(*sender);
+
+  const auto enough =
+      static_cast<uint64_t>(kRoundTripsOpenedAhead * context_.congestion.law().full_rate);
+  while (!unopened_.empty() && senders_.size() < kMostOpenedAhead &&
+         (streams < kFewestOpenedAhead || slots < enough)) {
+    open_sender(unopened_.pop(), now);
+    count(*senders_.back());
+  }
+}
+
+Receiver* Operation::find_receiver(HostId peer, uint16_t lane) {
+  const auto origin_of = [&](int index) {
+    const Stream& stream = request_.schedule.incoming[index];
+    return std::pair(stream.peer, stream.lane);
+  };
+  const auto found = std::ranges::lower_bound(by_origin_, std::pair(peer, lane), {}, origin_of);
+  const bool exists = found != by_origin_.end() && origin_of(*found) == std::pair(peer, lane);
+  return exists ? &receivers_[*found] : nullptr;
+}
+
+Status Operation::receive_open(const Open& open, const Packet& packet, Instant now) {
+  Receiver* receiver = find_receiver(packet.source.index(), open.lane);
+  if (receiver == nullptr ||
+      open.fingerprint != fingerprint_of(request_.description,
+                                         request_.schedule.incoming[receiver->index()],
+                                         receiver->slots())) {
+    // Left unanswered, the sender says in words what it is doing, and the error can quote both.
+    dissenter_ = packet.source.index();
+    if (packet.attempt == 0) return {};
+    if (open.description == request_.description) {
+      return Error{ErrorCode::kMismatch,
+                   fmt::format("{} and host{} plan \"{}\" differently; run one build of Weft, with "
+                               "one cluster file, on every host",
+                               packet.source.name(), context_.self, request_.description)};
+    }
+    return Error{ErrorCode::kMismatch,
+                 fmt::format("ranks disagree about operation {}: {} calls \"{}\" but host{} calls "
+                             "\"{}\"; make every rank call the same operations in the same order",
+                             request_.id.sequence, packet.source.name(), open.description,
+                             context_.self, request_.description)};
+  }
+  if (!request_.is_file() &&
+      !request_.participants->recognize(receiver->peer(), open.incarnation)) {
+    return rejoined_with_old_id(receiver->peer());
+  }
+  // A new sender gets a new stream id, which shuts out whatever the old one left in flight.
+  if (packet.stream_id != receiver->sender_id()) {
+    streams_.revoke(receiver->stream_id());
+    StreamTable::Holder& holder = streams_.issue(*this, context_.random);
+    holder.receiver = receiver;
+    receiver->bind(holder.stream_id, packet.stream_id);
+  }
+  // A packet that says nothing new may be a replay, and is no sign of life.
+  if (open.serial > receiver->serial()) receiver->heard_at = now;
+  receiver->receive_open(open, packet.attempt, now);
+  outbox_.arrange_ack(*receiver, AckNeed::kNow, now);
+  return {};
+}
+
+void Operation::receive_data(Receiver& receiver, const Packet& packet, Instant now) {
+  const uint64_t saved = saved_[receiver.index()];
+  const uint64_t bytes = context_.counters.bytes_received;
+  outbox_.arrange_ack(receiver, receiver.receive_data(packet, now), now);
+  if (context_.counters.bytes_received != bytes) {
+    receiver.heard_at = now;
+    progress_.advance(now);
+  }
+  if (saved_[receiver.index()] != saved) incoming_advanced(receiver, now);
+}
+
+void Operation::storage_advanced(Instant now) {
+  for (Receiver& receiver : receivers_) {
+    const uint64_t saved = saved_[receiver.index()];
+    receiver.review_saved();
+    if (!started_) continue;
+    outbox_.arrange_ack(receiver, receiver.review_limit(), now);
+    if (saved_[receiver.index()] == saved) continue;
+    outbox_.arrange_ack(receiver, AckNeed::kNow, now);
+    incoming_advanced(receiver, now);
+  }
+}
+
+void Operation::incoming_advanced(Receiver& receiver, Instant now) {
+  progress_.advance(now);
+  if (receiver.is_finished()) {
+    --receivers_left_;
+    std::erase(gated_, &receiver);
+  }
+  for (Receiver* gated : gated_) outbox_.arrange_ack(*gated, gated->review_limit(), now);
+
+  // A sender that now has data but no grant must start to worry about the grant being lost.
+  deadline_ = std::min(deadline_, now + kRoundTripsUntilReview * context_.timing.round_trip);
+  if (!local_.empty() && receiver.peer() != context_.self) do_local_work(now);
+}
+
+void Operation::do_local_work(Instant now) {
+  int budget = kLocalSlotsPerTurn;
+  for (int before = 0; budget != before && budget > 0;) {
+    before = budget;
+    for (Receiver* receiver : local_) {
+      const int done = receiver->work(budget);
+      budget -= done;
+      if (done > 0) incoming_advanced(*receiver, now);
+    }
+    std::erase_if(local_, [](const Receiver* receiver) { return receiver->is_finished(); });
+  }
+  has_local_work_ = budget == 0;
+  if (has_local_work_) deadline_ = now;
+}
+
+Status Operation::receive_ack(Sender& sender, const Ack& ack, Instant now) {
+  const Result<bool> has_advanced = sender.receive(ack, now);
+  if (!has_advanced) return has_advanced.error();
+  if (*has_advanced) progress_.advance(now);
+  if (!strangers_.empty() && sender.was_accepted()) std::erase(strangers_, sender.peer());
+  if (sender.is_finished()) {
+    slots_sent_ += sender.slots_received();
+    streams_.revoke(sender.stream_id());
+    std::erase_if(senders_, [&](const auto& each) { return each.get() == &sender; });
+    open_more_senders(now);
+  } else {
+    deadline_ = std::min(deadline_, std::max(now, sender.open_due_at()));
+  }
+  return {};
+}
+
+bool Operation::transmit(Packet& packet, Instant now, Instant& paced_until) {
+  if (!strangers_.empty()) return false;
+  for (const auto& sender : senders_) {
+    if (!sender->transmit(packet, now, paced_until)) continue;
+    deadline_ = std::min(deadline_, now + kRoundTripsUntilReview * context_.timing.round_trip);
+    if (sender->slots_unsent() == 0) open_more_senders(now);
+    return true;
+  }
+  return false;
+}
+
+Status Operation::expire(Instant now) {
+  if (now < deadline_) return {};
+
+  const Instant name_at = progress_.anywhere() + scaled(timeout_, kPatienceWithACulprit);
+  const Instant give_up_at = progress_.anywhere() + timeout_;
+  if (now >= name_at) {
+    const std::vector<Suspect> found = suspects(now);
+    if (!found.empty() || now >= give_up_at) return explain_timeout(found, now);
+  }
+  deadline_ = now < name_at ? name_at : give_up_at;
+  if (!started_) return {};
+
+  if (has_local_work_) do_local_work(now);
+  const Duration between_roll_calls = std::max(timeout_ / kRollCalls, context_.timing.probe_return);
+  const bool is_roll_call = now >= std::max(progress_.here(), roll_call_at_) + between_roll_calls;
+  if (is_roll_call) {
+    roll_call_at_ = now;
+    ask_about_progress(now);
+  }
+  deadline_ = std::min(deadline_, std::max(progress_.here(), roll_call_at_) + between_roll_calls);
+
+  // On a link that control packets fill, an open is unanswered because it has not left yet. To
+  // repeat it would lengthen the queue without end, and keep all data behind it.
+  const Duration round_trip = context_.timing.round_trip;
+  const Instant repeat_at = outbox_.has_been_busy_since(now - round_trip) ? now + round_trip : now;
+  for (const auto& sender : senders_) {
+    const auto due_at = [&] { return std::max(sender->open_due_at(), repeat_at); };
+    if (is_roll_call || now >= due_at()) outbox_.push(sender->make_open(now));
+    deadline_ = std::min(deadline_, due_at());
+  }
+  open_more_senders(now);
+  return {};
+}
+
+void Operation::send(Packet packet, HostId peer) {
+  context_.steering.paths().address_control(packet, peer);
+  outbox_.push(std::move(packet));
+}
+
+void Operation::ask_about_progress(Instant now) {
+  std::vector<HostId> peers = awaited_peers();
+  std::ranges::sort(peers);
+  peers.erase(std::unique(peers.begin(), peers.end()), peers.end());
+  const Packet query = ProgressQuery{request_.id.group, request_.id.sequence, now}.to_packet();
+  for (size_t asked = 0; asked < std::min(peers.size(), kMostAskedAtOnce); ++asked) {
+    const HostId peer = peers[peers_asked_++ % peers.size()];
+    send(query, peer);
+    unanswered_since_.try_emplace(peer, now);
+  }
+}
+
+void Operation::report_progress(Instant now, bool is_last) {
+  progress_.tell_askers(now, is_last, [&](HostId asker, const ProgressReport& report) {
+    send(report.to_packet(), asker);
+  });
+}
+
+void Operation::flush_acks(Instant now) {
+  for (Receiver& receiver : receivers_) {
+    if (receiver.arranged != AckNeed::kNone) outbox_.push(receiver.make_ack(now));
+  }
+}
+
+}  // namespace weft

@@ -1,0 +1,121 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "core/transport/outbox.h"
+#include "core/transport/progress.h"
+#include "core/transport/receiver.h"
+#include "core/transport/sender.h"
+#include "core/transport/stream_table.h"
+#include "core/transport/warnings.h"
+
+namespace weft {
+
+// One request in progress: the ends of its streams, and the gates between them.
+class Operation {
+ public:
+  Operation(Context& context, StreamTable& streams, Outbox& outbox, Request request, Instant now);
+  ~Operation();
+  Operation(const Operation&) = delete;
+  Operation& operator=(const Operation&) = delete;
+
+  // Until this it only counts the time.
+  void start(Instant now);
+  bool has_started() const { return started_; }
+
+  // The errors are for a peer that disagrees about the operation, or is not the one that began it.
+  Status receive_open(const Open& open, const Packet& packet, Instant now);
+  void receive_data(Receiver& receiver, const Packet& packet, Instant now);
+  Status receive_ack(Sender& sender, const Ack& ack, Instant now);
+  void storage_advanced(Instant now);
+
+  bool transmit(Packet& packet, Instant now, Instant& paced_until);
+
+  Instant deadline() const { return deadline_; }
+
+  // An error if it has been without progress for too long.
+  Status expire(Instant now);
+
+  // What the group should now be told about this stall, if anything.
+  std::optional<Warning> warning_due(Instant now) const;
+  Warnings& warnings() { return warnings_; }
+
+  Progress& progress() { return progress_; }
+
+  // Answers the hosts that have asked about its progress. `is_last` is for when it has finished.
+  void report_progress(Instant now, bool is_last = false);
+
+  bool is_finished() const {
+    return started_ && receivers_left_ == 0 && senders_.empty() && unopened_.empty() && !dissenter_;
+  }
+
+  bool awaits_bytes_from(HostId peer) const;
+  void note_answer_from(HostId peer) { unanswered_since_.erase(peer); }
+
+  // Its receivers are about to go, and must not take their last acknowledgements with them.
+  void flush_acks(Instant now);
+
+  const Request& request() const { return request_; }
+  bool is_resumed() const;
+  OperationReport report(Instant now) const;
+
+ private:
+  // A peer that holds the operation up through a fault of its own, rather than by waiting in turn.
+  struct Suspect {
+    HostId host;
+    ErrorCode code;
+    const char* symptom;
+  };
+
+  void open_sender(int index, Instant now);
+  void open_more_senders(Instant now);
+  void incoming_advanced(Receiver& receiver, Instant now);
+  void do_local_work(Instant now);
+  void ask_about_progress(Instant now);
+  void send(Packet packet, HostId peer);
+  Receiver* find_receiver(HostId peer, uint16_t lane);
+  std::vector<Suspect> suspects(Instant now) const;
+  std::vector<HostId> awaited_peers() const;
+  std::string explain_cut(HostId peer) const;
+  std::string explain_wait_for(HostId awaited, Instant now) const;
+  Error explain_timeout(const std::vector<Suspect>& suspects, Instant now) const;
+
+  Context& context_;
+  StreamTable& streams_;
+  Outbox& outbox_;
+  Request request_;
+  bool started_ = false;
+
+  // A host whose open does not fit. Success here would answer its next one, and hide the mismatch.
+  std::optional<HostId> dissenter_;
+
+  std::vector<uint64_t> saved_;     // In bytes, by incoming stream.
+  std::deque<Receiver> receivers_;  // By incoming stream.
+  std::vector<int> by_origin_;      // Incoming streams, sorted by peer and lane.
+  std::vector<Receiver*> gated_;    // Unfinished, remote, and waiting on other streams.
+  std::vector<Receiver*> local_;    // Unfinished local work.
+  int receivers_left_ = 0;
+  bool has_local_work_ = false;
+
+  std::vector<std::unique_ptr<Sender>> senders_;  // Opened and unfinished, the most urgent first.
+  Ring<int> unopened_;
+  uint64_t slots_sent_ = 0;  // By finished senders.
+
+  // The first receivers that have yet to accept a stream from these ranks. No data leaves until all
+  // have. So a rank and its successor under the same group id cannot each reach some of them.
+  std::vector<HostId> strangers_;
+
+  Warnings warnings_;
+  Progress progress_;
+  size_t peers_asked_ = 0;
+  std::map<HostId, Instant> unanswered_since_;  // The first query that a peer has left open.
+  Instant roll_call_at_;
+  Duration timeout_;
+  Instant deadline_;
+};
+
+}  // namespace weft

@@ -1,0 +1,56 @@
+#include "core/transport/outcomes.h"
+
+namespace weft {
+namespace {
+
+constexpr size_t kMostGroups = 8192;
+constexpr size_t kMostRunsPerGroup = 1 << 16;
+constexpr size_t kMostIncarnationsPerGroup = 2048;  // Twice the ranks that a host can have.
+
+}  // namespace
+
+Outcomes::Group& Outcomes::touch(GroupId id) {
+  if (groups_.size() == kMostGroups && !groups_.contains(id)) forget(by_use_.begin()->second);
+  Group& group = groups_[id];
+  by_use_.erase(group.used_at);
+  group.used_at = ++uses_;
+  by_use_[group.used_at] = id;
+  return group;
+}
+
+void Outcomes::record_success(GroupId group, Incarnation incarnation, uint64_t first,
+                              uint64_t last) {
+  auto& by_incarnation = touch(group).succeeded;
+  if (by_incarnation.size() == kMostIncarnationsPerGroup && !by_incarnation.contains(incarnation))
+    return;
+  SequenceSet& succeeded = by_incarnation[incarnation];
+  succeeded.add(first, last);
+  if (succeeded.runs().size() > kMostRunsPerGroup) succeeded.drop_first_run();
+}
+
+void Outcomes::record_failure(GroupId group, const Error& error) {
+  touch(group).failure = error;
+}
+
+void Outcomes::forget(GroupId group) {
+  const auto found = groups_.find(group);
+  if (found == groups_.end()) return;
+  by_use_.erase(found->second.used_at);
+  groups_.erase(found);
+}
+
+std::optional<Incarnation> Outcomes::succeeded_for(const OperationId& id) const {
+  const auto group = groups_.find(id.group);
+  if (group == groups_.end()) return std::nullopt;
+  for (const auto& [incarnation, sequences] : group->second.succeeded) {
+    if (sequences.contains(id.sequence)) return incarnation;
+  }
+  return std::nullopt;
+}
+
+const Error* Outcomes::failure_of(GroupId group) const {
+  const auto found = groups_.find(group);
+  return found != groups_.end() && found->second.failure ? &*found->second.failure : nullptr;
+}
+
+}  // namespace weft

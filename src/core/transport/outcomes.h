@@ -1,0 +1,40 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+
+#include "core/base/sequence_set.h"
+#include "core/transport/request.h"
+
+namespace weft {
+
+// How operations ended here, kept after they are gone, for the peer who missed the last
+// acknowledgement or the news of a failure. When it is full the group unused for longest is
+// forgotten, which can turn an answer into a timeout but never into a wrong one.
+class Outcomes {
+ public:
+  void record_success(GroupId group, Incarnation incarnation, uint64_t first_sequence,
+                      uint64_t last_sequence);
+  void record_failure(GroupId group, const Error& error);
+  void forget(GroupId group);
+
+  // The incarnation of the ranks for which it succeeded. The answer holds for no others.
+  std::optional<Incarnation> succeeded_for(const OperationId& id) const;
+  const Error* failure_of(GroupId group) const;
+
+ private:
+  struct Group {
+    std::map<Incarnation, SequenceSet> succeeded;
+    std::optional<Error> failure;
+    uint64_t used_at = 0;
+  };
+
+  Group& touch(GroupId id);
+
+  std::map<GroupId, Group> groups_;
+  std::map<uint64_t, GroupId> by_use_;
+  uint64_t uses_ = 0;
+};
+
+}  // namespace weft

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <algorithm>
+#include <map>
+
+#include "core/transport/request.h"
+#include "core/wire/messages.h"
+
+namespace weft {
+
+// When an operation last got anywhere, which is what its timeout is counted from.
+//
+// An operation may have nothing to do on this host while it, or one queued before it, advances on
+// another. So a host that is idle asks the peers that it waits for. They answer, and for a while
+// pass on what they hear in turn, so the news runs down a chain of waiting hosts of any length.
+//
+// An answer is a time on the asker's clock, reckoned as if the query had taken no time to arrive.
+// It can therefore only be too early: hosts that wait in a circle cannot keep each other alive.
+class Progress {
+ public:
+  Progress(Duration timeout, Instant now) : timeout_(timeout), here_(now), anywhere_(now) {}
+
+  Instant here() const { return here_; }
+  Instant anywhere() const { return std::max(here_, anywhere_); }
+
+  void advance(Instant now) { here_ = now; }
+  void hear(Instant at) { anywhere_ = std::max(anywhere_, at); }
+
+  // For the operation that is queued behind `earlier`.
+  void follow(const Progress& earlier) {
+    here_ = std::max(here_, earlier.here_);
+    hear(earlier.anywhere_);
+  }
+
+  void add_asker(HostId host, const ProgressQuery& query, Instant now) {
+    askers_[{host, query.sequence}] = {query, now};
+  }
+
+  // Calls `send(host, report)` for each asker that has not been answered, or that lacks news worth
+  // a packet. `is_last` sends any news at all.
+  template <typename Send>
+  void tell_askers(Instant now, bool is_last, Send send) {
+    std::erase_if(askers_, [&](const auto& entry) {
+      return now - entry.second.asked_at > timeout_ / kQueryLifetimesPerTimeout;
+    });
+    const Duration least_news = is_last ? Duration() : timeout_ / kMostReportsPerTimeout;
+    for (auto& [key, asker] : askers_) {
+      if (asker.told && anywhere() - *asker.told <= least_news) continue;
+      asker.told = anywhere();
+      send(key.first, ProgressReport{asker.query.group, asker.query.sequence,
+                                     asker.query.sent_at + (anywhere() - asker.asked_at)});
+    }
+  }
+
+ private:
+  static constexpr int kQueryLifetimesPerTimeout = 2;
+  static constexpr int kMostReportsPerTimeout = 16;
+
+  struct Asker {
+    ProgressQuery query;
+    Instant asked_at;
+    std::optional<Instant> told;
+  };
+
+  Duration timeout_;
+  Instant here_;
+  Instant anywhere_;
+  std::map<std::pair<HostId, uint64_t>, Asker> askers_;  // By host, and the operation asked about.
+};
+
+}  // namespace weft

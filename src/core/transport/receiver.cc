@@ -1,0 +1,168 @@
+#include "core/transport/receiver.h"
+
+#include <algorithm>
+
+namespace weft {
+
+Receiver::Receiver(Context& context, const Request& request, int index, std::span<uint64_t> saved)
+    : context_(context),
+      request_(request),
+      index_(index),
+      saved_(saved),
+      map_(request.schedule.incoming[index], context.slot_bytes),
+      received_(std::min(request.storage->saved(index) / context.slot_bytes, map_.slots())),
+      highest_(received_),
+      granted_(received_) {
+  review_saved();
+}
+
+// Progress lives in memory that a client can write, so it is never believed beyond our own count.
+uint64_t Receiver::stored_slots() const {
+  const uint64_t stored = request_.storage->saved(index_) / context_.slot_bytes;
+  return std::clamp(stored, saved_[index_] / context_.slot_bytes, received_);
+}
+
+void Receiver::bind(uint64_t stream_id, uint64_t sender_id) {
+  stream_id_ = stream_id;
+  sender_id_ = sender_id;
+  serial_ = 0;
+  sender_knows_id_ = false;
+  receipts_.clear();
+  arranged = AckNeed::kNone;
+}
+
+void Receiver::receive_open(const Open& open, int attempt, Instant now) {
+  serial_ = std::max(serial_, open.serial);
+  if (attempt > 0) context_.steering.report_doubt(peer(), ack_spine_, now);
+  if (open.has_data && limit() > received_) set_contending(true);
+}
+
+uint64_t Receiver::limit() {
+  const uint64_t room = request_.storage->writable(index_) / context_.slot_bytes;
+  const uint64_t furthest = std::clamp(room, received_, received_ + kReorderSlots);
+  return std::clamp(map_.frontier(saved_, furthest), received_, furthest);
+}
+
+AckNeed Receiver::receive_data(const Packet& packet, Instant now) {
+  sender_knows_id_ = true;
+  if (packet.is_scout()) {
+    if (receipts_.size() < Ack::kMostReceipts) {
+      receipts_.push_back({received_, packet.spine, Receipt::kScout, false, packet.stamps});
+    }
+    return AckNeed::kNone;
+  }
+  const uint64_t slot = packet.offset / context_.slot_bytes;
+  if (slot >= granted_ || slot * context_.slot_bytes != packet.offset ||
+      map_.piece(slot).length != packet.length) {
+    ++context_.counters.rejected_packets;
+    return AckNeed::kNone;
+  }
+
+  const bool is_duplicate = has_arrived(slot);
+  if (receipts_.size() < Ack::kMostReceipts && slot + kReorderSlots >= received_) {
+    receipts_.push_back({slot, packet.spine, packet.attempt, packet.trimmed, packet.stamps});
+  }
+  if (is_duplicate) {
+    ++context_.counters.duplicate_packets;
+  } else if (!packet.trimmed) {
+    const Piece piece = map_.piece(slot);
+    request_.storage->write(piece.range, piece.at, piece.length, packet.payload);
+    context_.counters.bytes_received += piece.length;
+    context_.contenders.count_packet(request_.weight, now);
+    accept(slot);
+  }
+
+  const bool is_pressing = packet.wants_ack || packet.trimmed || received_ == map_.slots();
+  return is_pressing || std::ssize(receipts_) >= context_.ack_every ? AckNeed::kNow
+                                                                    : AckNeed::kSoon;
+}
+
+void Receiver::accept(uint64_t slot) {
+  highest_ = std::max(highest_, slot + 1);
+  if (slot != received_) {
+    if (!bitmap_) bitmap_ = std::make_unique<std::array<std::byte, kBitmapBytes>>();
+    byte_of(slot) |= bit_of(slot);
+    return;
+  }
+  for (++received_; has_arrived(received_); ++received_) byte_of(received_) &= ~bit_of(received_);
+  set_contending(received_ < map_.slots());
+  if (!contending_) bitmap_.reset();
+  save();
+}
+
+// Progress is recorded before it is acknowledged or opens any gate. So whatever a restart does
+// again, nothing has yet been built on.
+void Receiver::save() {
+  request_.storage->save(index_, received_ * context_.slot_bytes);
+  review_saved();
+}
+
+int Receiver::work(int most) {
+  int done = 0;
+  for (; done < most && received_ < map_.frontier(saved_, received_); ++done) {
+    const Piece piece = map_.piece(received_);
+    Storage& storage = *request_.storage;
+    storage.write(piece.range, piece.at, piece.length,
+                  storage.read(piece.range, piece.at, piece.length));
+    highest_ = ++received_;
+    save();
+  }
+  return done;
+}
+
+// Every acknowledgement carries the limit, so a sender that is sending needs no other word. One
+// that is not is told only of gains worth a packet.
+AckNeed Receiver::review_limit() {
+  if (stream_id_ == 0) return AckNeed::kNone;
+  const uint64_t limit = this->limit();
+  if (limit <= granted_) return AckNeed::kNone;
+  const uint64_t headroom = granted_ - highest_;
+  if (limit == map_.slots() ||
+      limit - granted_ >= std::max<uint64_t>(context_.ack_every, headroom)) {
+    return AckNeed::kNow;
+  }
+  return headroom == 0 ? AckNeed::kSoon : AckNeed::kNone;
+}
+
+Packet Receiver::make_ack(Instant now) {
+  std::array<std::byte, kBitmapBytes> bitmap;
+  size_t bytes = 0;
+  if (highest_ > received_) {
+    for (uint64_t slot = received_ / 8 * 8; slot < highest_; slot += 8) {
+      bitmap[bytes++] = byte_of(slot);
+    }
+  }
+  granted_ = std::max(granted_, limit());
+  const int contenders = context_.contenders.hosts(request_.weight, peer());
+  const Ack ack{.stream_id = stream_id_,
+                .serial = serial_,
+                .contenders = static_cast<uint16_t>(std::min(contenders, UINT16_MAX)),
+                .number = ++acks_sent_,
+                .previous_spine = ack_spine_,
+                .saved = saved_[index_] / context_.slot_bytes,
+                .received = received_,
+                .limit = granted_,
+                .incarnation = sender_knows_id_ ? 0 : request_.own_incarnation(),
+                .share = context_.contenders.share(request_.weight, now),
+                .bitmap = std::span(bitmap).first(bytes),
+                .receipts = receipts_};
+  Packet packet = ack.to_packet();
+  packet.stream_id = sender_id_;
+  context_.steering.paths().address_control(packet, peer());
+  ack_spine_ = packet.spine;
+  receipts_.clear();
+  if (received_ == map_.slots()) receipts_.shrink_to_fit();
+  arranged = AckNeed::kNone;
+  return packet;
+}
+
+void Receiver::set_contending(bool contending) {
+  if (std::exchange(contending_, contending) == contending) return;
+  if (contending) {
+    context_.contenders.add(request_.weight, peer());
+  } else {
+    context_.contenders.remove(request_.weight, peer());
+  }
+}
+
+}  // namespace weft

@@ -1,0 +1,93 @@
+#pragma once
+
+#include <array>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "core/transport/context.h"
+#include "core/transport/stream_map.h"
+
+namespace weft {
+
+// How soon a sender must hear.
+enum class AckNeed : uint8_t { kNone, kSoon, kNow };
+
+// The receiving end of one stream. Packets go straight to their place in any order, so all that it
+// keeps of them is one bit each, for a bounded stretch beyond the first gap.
+class Receiver {
+ public:
+  // `saved` is the progress of all the operation's incoming streams; this one keeps its own entry.
+  Receiver(Context& context, const Request& request, int index, std::span<uint64_t> saved);
+  ~Receiver() { set_contending(false); }
+  Receiver(const Receiver&) = delete;
+  Receiver& operator=(const Receiver&) = delete;
+
+  // From now on takes only data that carries `stream_id`, and answers to `sender_id`.
+  void bind(uint64_t stream_id, uint64_t sender_id);
+  void receive_open(const Open& open, int attempt, Instant now);
+  AckNeed receive_data(const Packet& packet, Instant now);
+
+  // Its gates may have opened further.
+  AckNeed review_limit();
+
+  // Its storage may have saved more.
+  void review_saved() { saved_[index_] = stored_slots() * context_.slot_bytes; }
+
+  // For a local stream: does up to `most` slots of the work, and returns how many it did.
+  int work(int most);
+
+  Packet make_ack(Instant now);
+
+  bool is_finished() const { return saved_[index_] == map_.slots() * context_.slot_bytes; }
+  int index() const { return index_; }
+  HostId peer() const { return request_.schedule.incoming[index_].peer; }
+  uint64_t slots() const { return map_.slots(); }
+  uint64_t slots_received() const { return received_; }
+  uint64_t stream_id() const { return stream_id_; }
+  uint32_t serial() const { return serial_; }  // Of the latest open.
+  uint64_t sender_id() const { return sender_id_; }
+
+  // What the transport has already arranged, so that it queues each receiver once.
+  AckNeed arranged = AckNeed::kNone;
+  Instant ack_due_at;
+  Instant heard_at = Instant::min();
+
+ private:
+  static constexpr uint64_t kBitmapBytes = Ack::kMostBitmapBytes;
+  static constexpr uint64_t kReorderSlots = 8 * (kBitmapBytes - 1);
+
+  std::byte& byte_of(uint64_t slot) { return (*bitmap_)[slot / 8 % kBitmapBytes]; }
+  static std::byte bit_of(uint64_t slot) { return std::byte{1} << slot % 8; }
+  bool has_arrived(uint64_t slot) {
+    return slot < received_ || (slot < highest_ && (byte_of(slot) & bit_of(slot)) != std::byte{0});
+  }
+
+  uint64_t stored_slots() const;
+  uint64_t limit();
+  void accept(uint64_t slot);
+  void save();
+  void set_contending(bool contending);
+
+  Context& context_;
+  const Request& request_;
+  int index_;
+  std::span<uint64_t> saved_;
+  StreamMap map_;
+
+  uint64_t stream_id_ = 0;
+  uint64_t sender_id_ = 0;
+  uint32_t serial_ = 0;
+  uint8_t acks_sent_ = 0;
+  SpineId ack_spine_ = kNoSpine;
+  bool contending_ = false;
+  bool sender_knows_id_ = false;
+
+  uint64_t received_;  // The first slot that is missing.
+  uint64_t highest_;   // One past the last that has arrived.
+  uint64_t granted_;   // The limit that the sender was last told.
+  std::unique_ptr<std::array<std::byte, kBitmapBytes>> bitmap_;  // A ring, made at the first gap.
+  std::vector<Receipt> receipts_;                                // Since the last acknowledgement.
+};
+
+}  // namespace weft

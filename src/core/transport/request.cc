@@ -1,0 +1,23 @@
+#include "core/transport/request.h"
+
+#include <fmt/core.h>
+
+namespace weft {
+
+Error rejoined_with_old_id(HostId host) {
+  return {
+      ErrorCode::kPeerLost,
+      fmt::format("a rank on host{} was lost, and another has joined in its place with the same "
+                  "group id: draw a new id, and form a new group",
+                  host)};
+}
+
+Error finished_without(HostId peer, HostId self, const Request& request) {
+  return {
+      ErrorCode::kMismatch,
+      fmt::format("host{} has already finished its part without host{}, which calls \"{}\": "
+                  "either their ranks disagree, or a rank has joined again with an old group id",
+                  peer, self, request.description)};
+}
+
+}  // namespace weft

@@ -1,0 +1,107 @@
+#pragma once
+
+#include <compare>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "core/base/result.h"
+#include "core/base/time.h"
+#include "core/transport/participants.h"
+#include "core/transport/schedule.h"
+#include "core/transport/storage.h"
+
+namespace weft {
+
+// Drawn at random when a group forms, and never used for another. A group fails as a whole: after
+// one operation has, all its others do, on every host, and its ranks must form a new one.
+using GroupId = uint64_t;
+
+// The same on every host that takes part, and across restarts of any of them.
+struct OperationId {
+  GroupId group = 0;
+  uint64_t sequence = 0;
+
+  auto operator<=>(const OperationId&) const = default;
+};
+
+// A group's operations form queues, each started in order by every rank that has a part in it. The
+// collectives are one queue, and count from zero. The sends from one rank to another are a queue of
+// their own, since other ranks know nothing of them: its number lies above these low bits.
+inline constexpr int kSendNumberBits = 31;
+inline constexpr uint64_t kFirstSendSequence = uint64_t{1} << 63;
+
+constexpr uint64_t queue_of(uint64_t sequence) {
+  return sequence < kFirstSendSequence ? 0 : sequence >> kSendNumberBits;
+}
+
+constexpr bool are_in_one_queue(const OperationId& a, const OperationId& b) {
+  return a.group == b.group && queue_of(a.sequence) == queue_of(b.sequence);
+}
+
+// Groups that compete for a host's link share it in proportion to their weights.
+using Weight = int;
+inline constexpr Weight kFileWeight = 1;  // Of all files together, and the lowest there is.
+inline constexpr Weight kDefaultWeight = 16;
+inline constexpr Weight kGreatestWeight = 256;
+
+// Asks a host to play its part in an operation. Submitting it again to a restarted daemon, with
+// the same storage, resumes it.
+struct Request {
+  OperationId id;
+
+  // What all ranks must agree on, in words, such as "allreduce sum of 1024 float32 over 8 ranks".
+  // Compared between peers, and quoted in the error if they differ. At most 200 bytes.
+  std::string description;
+
+  std::vector<HostId> hosts;  // Everyone who is told if it fails here.
+  Schedule schedule;
+  Storage* storage = nullptr;  // Must live until the completion has been taken.
+  Duration timeout = 10s;      // Without progress, here or where it waits.
+  Weight weight = kDefaultWeight;
+
+  // Must live as long as the storage. A file has none: its offers and answers say who takes part.
+  Participants* participants = nullptr;
+  bool is_file() const { return participants == nullptr; }
+  Incarnation own_incarnation() const { return is_file() ? 0 : participants->own_incarnation(); }
+
+  // What observers are told instead of `id`. A file that starts again from nothing does so in a new
+  // group, and must still be seen to repeat itself.
+  std::optional<OperationId> known_as;
+};
+
+// The error for a group in which `host` has ranks other than those that began it.
+Error rejoined_with_old_id(HostId host);
+
+// The error for a request on `self` that still needs `peer`, where the operation has succeeded.
+Error finished_without(HostId peer, HostId self, const Request& request);
+
+// Success means that all incoming streams are saved here, and all outgoing ones at their receivers.
+struct Completion {
+  OperationId id;
+  Status status;
+};
+
+// An unfinished operation, for an operator who wants to know what it is waiting for.
+struct OperationReport {
+  OperationId id;
+  std::string description;
+  uint64_t bytes_done = 0;
+  uint64_t bytes_in_all = 0;
+  Duration since_progress{};
+  std::vector<HostId> waiting_for;  // The silent first.
+};
+
+struct TransportCounters {
+  uint64_t data_packets = 0;  // Sent, the repeated ones included.
+  uint64_t retransmitted_packets = 0;
+  uint64_t trimmed_packets = 0;  // Of those sent, as their receivers reported.
+  uint64_t lost_packets = 0;
+  uint64_t bytes_sent = 0;
+  uint64_t bytes_received = 0;
+  uint64_t duplicate_packets = 0;
+  uint64_t rejected_packets = 0;  // Malformed, or for a stream that is no more.
+};
+
+}  // namespace weft

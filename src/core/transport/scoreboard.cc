@@ -1,0 +1,71 @@
+#include "core/transport/scoreboard.h"
+
+#include <bit>
+
+namespace weft {
+
+void Scoreboard::restart_at(uint64_t slot) {
+  first_ = slot;
+  entries_.clear();
+  repeats_.clear();
+  in_flight_ = 0;
+  newest_by_path_.resize(spines_ + 1);
+}
+
+uint8_t Scoreboard::record_send(uint64_t slot, SpineId spine, Instant now) {
+  ++in_flight_;
+  if (slot == next_new()) {
+    entries_.push({now, spine, 0, State::kInFlight});
+    return 0;
+  }
+  repeats_.pop();
+  Entry& entry = entries_[slot - first_];
+  const auto attempt = static_cast<uint8_t>(entry.attempt % Receipt::kLastAttempt + 1);
+  entry = {now, spine, attempt, State::kInFlight};
+  return attempt;
+}
+
+void Scoreboard::apply(const Ack& ack) {
+  for (const Receipt& receipt : ack.receipts) {
+    if (!holds(receipt.slot)) continue;
+    const Entry& entry = entries_[receipt.slot - first_];
+    if (entry.attempt != receipt.attempt || entry.spine != receipt.spine) {
+      continue;
+    }
+    // A trimmed header overtakes the queue, so it says nothing about the packets sent before it.
+    if (receipt.trimmed) {
+      if (entry.state == State::kInFlight) mark_for_repeat(receipt.slot);
+      continue;
+    }
+    newest_arrived_ = std::max(newest_arrived_, entry.sent_at);
+    newest_on_path(entry.spine) = std::max(newest_on_path(entry.spine), entry.sent_at);
+  }
+
+  for (; first_ < ack.received && !entries_.empty(); ++first_) {
+    mark_arrived(entries_.front());
+    entries_.pop();
+  }
+  first_ = std::max(first_, ack.received);
+
+  uint64_t base = ack.received / 8 * 8;
+  for (std::byte byte : ack.bitmap) {
+    for (auto bits = std::to_integer<unsigned>(byte); bits != 0; bits &= bits - 1) {
+      const uint64_t slot = base + std::countr_zero(bits);
+      if (holds(slot)) mark_arrived(entries_[slot - first_]);
+    }
+    base += 8;
+  }
+}
+
+void Scoreboard::mark_arrived(Entry& entry) {
+  in_flight_ -= entry.state == State::kInFlight;
+  entry.state = State::kArrived;
+}
+
+void Scoreboard::mark_for_repeat(uint64_t slot) {
+  entries_[slot - first_].state = State::kToRepeat;
+  --in_flight_;
+  repeats_.push(slot);
+}
+
+}  // namespace weft

@@ -1,0 +1,91 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "core/base/ring.h"
+#include "core/wire/messages.h"
+
+namespace weft {
+
+// A sender's record of the slots between the receiver's last gapless one and the last one sent:
+// which are in flight, which have arrived, and which must go again.
+class Scoreboard {
+ public:
+  explicit Scoreboard(int spines) : spines_(spines) {}
+
+  // Forgets everything, and goes on from `slot`.
+  void restart_at(uint64_t slot);
+
+  uint64_t next_new() const { return first_ + entries_.size(); }
+  int in_flight() const { return in_flight_; }
+
+  // The slot that most needs to go again, if any does.
+  std::optional<uint64_t> next_repeat() {
+    while (!repeats_.empty() && !needs_repeat(repeats_.front())) repeats_.pop();
+    return repeats_.empty() ? std::nullopt : std::optional(repeats_.front());
+  }
+
+  // `slot` is next_repeat() or next_new(). Returns how often it was sent before.
+  uint8_t record_send(uint64_t slot, SpineId spine, Instant now);
+
+  void apply(const Ack& ack);
+
+  // An open that was sent at this time has been answered.
+  void record_answer(Instant sent_at) { answered_ = std::max(answered_, sent_at); }
+
+  // Declares lost each packet that was overtaken on its own path, or by more than
+  // `allowance(spine)` on any other, and calls `on_loss(spine, overdue)`, where `overdue` is zero
+  // unless it might still come. Only the times of sending are compared, so a stall at either end,
+  // which delays everything alike, loses nothing. An open passes the last hop's queue, so its
+  // answer counts for `answer_allowance` less.
+  template <typename Allowance, typename OnLoss>
+  void find_losses(Allowance allowance, Duration answer_allowance, OnLoss on_loss) {
+    const Instant newest = std::max(newest_arrived_, answered_ - answer_allowance);
+    for (size_t index = 0; index < entries_.size(); ++index) {
+      Entry& entry = entries_[index];
+      if (entry.attempt == 0 && entry.sent_at >= newest) break;
+      if (entry.state != State::kInFlight) continue;
+      const bool is_overtaken = entry.sent_at < newest_on_path(entry.spine);
+      if (is_overtaken || newest - entry.sent_at > allowance(entry.spine)) {
+        mark_for_repeat(first_ + index);
+        on_loss(entry.spine, is_overtaken ? Duration() : newest - entry.sent_at);
+      }
+    }
+  }
+
+ private:
+  enum class State : uint8_t { kInFlight, kArrived, kToRepeat };
+
+  struct Entry {
+    Instant sent_at;
+    SpineId spine;
+    uint8_t attempt;
+    State state;
+  };
+
+  bool holds(uint64_t slot) const { return slot - first_ < entries_.size(); }
+  bool needs_repeat(uint64_t slot) const {
+    return holds(slot) && entries_[slot - first_].state == State::kToRepeat;
+  }
+  Instant& newest_on_path(SpineId spine) {
+    return newest_by_path_[std::min<size_t>(spine, newest_by_path_.size() - 1)];
+  }
+  void mark_arrived(Entry& entry);
+  void mark_for_repeat(uint64_t slot);
+
+  int spines_;
+  uint64_t first_ = 0;
+  Ring<Entry> entries_;
+  Ring<uint64_t> repeats_;
+  int in_flight_ = 0;
+
+  // When the latest-sent packet that is known to have arrived whole was sent.
+  Instant newest_arrived_;
+  std::vector<Instant> newest_by_path_;  // By spine; the last is for kNoSpine.
+  Instant answered_;
+};
+
+}  // namespace weft

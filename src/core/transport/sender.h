@@ -1,0 +1,108 @@
+#pragma once
+
+#include <optional>
+#include <span>
+
+#include "core/base/hash.h"
+#include "core/transport/ack_watch.h"
+#include "core/transport/context.h"
+#include "core/transport/scoreboard.h"
+#include "core/transport/stream_map.h"
+
+namespace weft {
+
+// The sending end of one stream.
+//
+// It never resends on a timer. When acknowledgements stop it sends its open again, and the answer
+// says exactly what is missing. So the same packet is the handshake, the tail probe and the way
+// back after a restart, and a peer that is merely paused is sent no data twice.
+class Sender {
+ public:
+  // `saved` is the progress of the operation's incoming streams, which the gates wait on.
+  Sender(Context& context, const Request& request, int index, std::span<const uint64_t> saved,
+         uint64_t stream_id, Instant now);
+  ~Sender() { release_windows(); }
+  Sender(const Sender&) = delete;
+  Sender& operator=(const Sender&) = delete;
+
+  // A data packet, if gates, grant and windows allow. If only pacing holds it back, brings
+  // `paced_until` forward to when it will not.
+  bool transmit(Packet& packet, Instant now, Instant& paced_until);
+
+  // Returns whether the receiver has got further, or an error if it speaks for other ranks than
+  // those that this stream is for.
+  Result<bool> receive(const Ack& ack, Instant now);
+
+  Packet make_open(Instant now);
+
+  // When make_open() is due again, or kNever if there is nothing to ask about.
+  Instant open_due_at();
+
+  bool is_finished() const { return finished_; }
+  uint64_t stream_id() const { return stream_id_; }
+  HostId peer() const { return stream_.peer; }
+  uint64_t slots_unsent() const { return map_.slots() - scoreboard_.next_new(); }
+  uint64_t slots_received() const { return finished_ ? map_.slots() : received_; }
+
+  // Whether the receiver has failed to answer lately, or says that it has no such operation.
+  bool is_unanswered() const { return unanswered_opens_ >= 2; }
+  bool is_unknown_there() const { return unknown_there_; }
+  bool has_started() const { return receiver_id_ != 0; }
+
+  // Whether the receiver has ever accepted this stream, in this life of the daemon or an earlier.
+  bool was_accepted() const;
+
+ private:
+  bool has_new_data() {
+    return map_.frontier(saved_, scoreboard_.next_new()) > scoreboard_.next_new();
+  }
+  Status recognize_receiver(const Ack& ack);
+  Result<bool> receive_completed(const Ack& ack);
+  bool is_fresh_answer(const Ack& ack) const;
+  void adopt_receiver(const Ack& ack, Instant now);
+  void finish();
+  void learn(const Ack& ack, Instant now);
+  void find_losses(Instant now);
+  void charge_windows(int packets);
+  void release_windows() { charge_windows(0); }
+
+  Context& context_;
+  const Request& request_;
+  const Stream& stream_;
+  int index_;
+  std::span<const uint64_t> saved_;
+  StreamMap map_;
+  Scoreboard scoreboard_;
+  AckWatch ack_watch_;
+  PathGroup* paths_;
+  WindowSet windows_;
+  int charged_ = 0;  // Of the packets in flight, those that count against the windows.
+
+  uint64_t stream_id_;
+  uint64_t receiver_id_ = 0;
+  uint64_t limit_ = 0;
+  uint64_t received_ = 0;
+  uint64_t acknowledged_ = 0;
+  Duration last_hop_delay_{};
+  bool finished_ = false;
+  bool unknown_there_ = false;
+  bool is_sending_ = false;  // Whether the last-hop window has been set up for this stream.
+  uint16_t contenders_ = 0;
+  float share_ = 1;  // Of the receiver's link. Less than the whole while heavier groups want it.
+  Instant share_opens_at_;
+
+  uint32_t serial_ = 0;
+  uint32_t serial_at_start_ = 0;
+  int unanswered_opens_ = 0;
+  SpineId open_spine_ = kNoSpine;
+  Instant open_sent_at_;
+  Instant waiting_since_;  // The last news, or the last packet that called for some.
+  Instant moved_at_;       // When a new slot last left, arrived or was granted.
+};
+
+// What two ends compare to be sure that they mean the same stream.
+inline uint64_t fingerprint_of(std::string_view description, const Stream& stream, uint64_t slots) {
+  return hash_of(description, mix(slots, stream.layout));
+}
+
+}  // namespace weft

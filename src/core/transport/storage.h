@@ -1,0 +1,50 @@
+#pragma once
+
+#include <cstdint>
+
+#include "core/transport/schedule.h"
+#include "core/wire/payload.h"
+
+namespace weft {
+
+// The bytes of one operation and the record of its progress, both of which outlive the daemon:
+// an application's shared memory, or a file and its journal.
+//
+// `at` counts from the start of the range, and `length` is at most one slot. A storage that fails
+// says so by having its owner abort the operation, and saves nothing further.
+class Storage {
+ public:
+  virtual ~Storage() = default;
+
+  virtual Payload read(const Range& range, uint64_t at, int length) = 0;
+
+  // Called once for each slot, in any order; again only after a restart, and then only beyond
+  // saved(). Local work is a read and then a write.
+  virtual void write(const Range& range, uint64_t at, int length, const Payload& payload) = 0;
+
+  // Incoming stream number `stream` is now written up to `offset` with no gaps.
+  virtual void save(int stream, uint64_t offset) = 0;
+
+  // How much of it would survive a crash: the offset that is acknowledged, that opens gates, and
+  // that a restart goes on from. Memory saves at once. A file lags until it has been synced, and
+  // its owner then calls Transport::storage_advanced.
+  virtual uint64_t saved(int stream) const = 0;
+
+  // The rest is for a storage that is slower than the link, and holds only a stretch in memory.
+
+  // Whether read() can give these bytes without waiting. If not, the storage fetches them, and the
+  // sender asks again whenever the link is offered.
+  virtual bool prepare_read(const Range& /*range*/, uint64_t /*at*/, int /*length*/) {
+    return true;
+  }
+
+  // Outgoing stream number `stream` has arrived up to `offset`, so nothing before that will be read
+  // again, unless the receiver restarts.
+  virtual void delivered(int /*stream*/, uint64_t /*offset*/) {}
+
+  // The offset up to which an incoming stream has room. Its sender is granted no more. When this
+  // grows, the owner calls Transport::storage_advanced.
+  virtual uint64_t writable(int /*stream*/) const { return UINT64_MAX; }
+};
+
+}  // namespace weft

@@ -1,0 +1,84 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <span>
+
+#include "core/base/rounding.h"
+#include "core/transport/schedule.h"
+
+namespace weft {
+
+// A slot's bytes.
+struct Piece {
+  const Range& range;
+  uint64_t at;
+  int length;
+};
+
+// Sees a stream as a row of slots, each the content of one packet: finds a slot's bytes, and how
+// far along the row the gates have opened.
+class StreamMap {
+ public:
+  StreamMap(const Stream& stream, uint64_t slot_bytes)
+      : ranges_(stream.ranges),
+        slot_bytes_(slot_bytes),
+        slots_(stream.length(static_cast<int>(slot_bytes)) / slot_bytes) {}
+
+  uint64_t slots() const { return slots_; }
+
+  Piece piece(uint64_t slot) {
+    const uint64_t offset = slot * slot_bytes_;
+    if (offset - ranges_[recent_].start >= ranges_[recent_].length) recent_ = find(offset);
+    const Range& range = ranges_[recent_];
+    const uint64_t at = offset - range.start;
+    return {range, at, static_cast<int>(std::min<uint64_t>(slot_bytes_, range.length - at))};
+  }
+
+  // The first slot that its gates still hold back. `saved` has the progress, in bytes, of each of
+  // the operation's incoming streams. It looks no further than the range that holds `enough`.
+  uint64_t frontier(std::span<const uint64_t> saved, uint64_t enough) {
+    while (frontier_ <= enough && frontier_range_ < ranges_.size()) {
+      const Range& range = ranges_[frontier_range_];
+      uint64_t ready = range.length;
+      for (Gate gate : range.gates) {
+        if (gate.is_open()) continue;
+        const uint64_t progress = saved[gate.stream];
+        ready = std::min<uint64_t>(ready, progress > gate.offset ? progress - gate.offset : 0);
+      }
+      if (ready < range.length) {
+        if (range.start + ready >= (frontier_ + 1) * slot_bytes_) {
+          frontier_ = (range.start + ready) / slot_bytes_;
+        }
+        break;
+      }
+      frontier_ = divide_up(range.start + range.length, slot_bytes_);
+      ++frontier_range_;
+    }
+    return frontier_;
+  }
+
+ private:
+  // Slots come roughly in order, so the answer is nearly always a neighbour of the last one.
+  size_t find(uint64_t offset) const {
+    for (size_t near : {recent_ + 1, recent_ - 1}) {
+      if (near < ranges_.size() && offset - ranges_[near].start < ranges_[near].length) return near;
+    }
+    return std::ranges::upper_bound(ranges_, offset, {}, &Range::start) - ranges_.begin() - 1;
+  }
+
+  std::span<const Range> ranges_;
+  uint64_t slot_bytes_;
+  uint64_t slots_;
+  size_t recent_ = 0;
+  size_t frontier_range_ = 0;
+  uint64_t frontier_ = 0;
+};
+
+inline bool has_gates(const Stream& stream) {
+  return std::ranges::any_of(stream.ranges, [](const Range& range) {
+    return !range.gates[0].is_open() || !range.gates[1].is_open();
+  });
+}
+
+}  // namespace weft

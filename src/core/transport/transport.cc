@@ -1,0 +1,403 @@
+#include "core/transport/transport.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+namespace weft {
+namespace {
+
+// Each after four times as long as the one before.
+constexpr int kAnnouncements = 4;
+
+}  // namespace
+
+Transport::Transport(const Settings& settings, const Timing& timing, HostId self, uint64_t seed,
+                     Steering& steering, Observer& observer)
+    : context_{.settings = settings,
+               .timing = timing,
+               .self = self,
+               .slot_bytes = static_cast<uint64_t>(settings.slot_bytes()),
+               .ack_every = static_cast<int>(settings.tuning.ack_every),
+               .steering = steering,
+               .observer = observer,
+               .congestion = Congestion(settings, timing, self),
+               .random = Random(seed)},
+      outbox_(streams_, timing.ack_delay) {}
+
+Status Transport::check(const Request& request) const {
+  if (const Error* failure = outcomes_.failure_of(request.id.group)) return *failure;
+  if (operations_.contains(request.id) || outcomes_.succeeded_for(request.id)) {
+    return Error{ErrorCode::kInvalid,
+                 fmt::format("host{} has already had operation {} of group {:016x}; draw a new id "
+                             "for each group",
+                             context_.self, request.id.sequence, request.id.group)};
+  }
+  for (const auto* streams : {&request.schedule.outgoing, &request.schedule.incoming}) {
+    for (const Stream& stream : *streams) {
+      if (stream.peer < context_.settings.shape.hosts()) continue;
+      return Error{ErrorCode::kInvalid,
+                   fmt::format("there is no host{}; hosts are 0 to {}", stream.peer,
+                               context_.settings.shape.hosts() - 1)};
+    }
+  }
+  return {};
+}
+
+void Transport::submit(Request request, Instant now) {
+  const OperationId id = request.id;
+  if (Status checked = check(request); !checked) return completions_.push({id, std::move(checked)});
+  auto& operation = operations_[id];
+  operation = std::make_unique<Operation>(context_, streams_, outbox_, std::move(request), now);
+  deadline_ = std::min(deadline_, operation->deadline());
+  if (is_ready()) return start(*operation, now);
+  waiting_.push_back(id);
+}
+
+void Transport::start_waiting_operations(Instant now) {
+  if (waiting_.empty() || !is_ready()) return;
+  for (const OperationId& id : std::exchange(waiting_, {})) {
+    const auto found = operations_.find(id);
+    if (found != operations_.end()) start(*found->second, now);
+  }
+}
+
+void Transport::start(Operation& operation, Instant now) {
+  const Request& request = operation.request();
+  const OperationId id = request.id;
+  const auto stranger = std::ranges::find_if(
+      request.hosts, [&](HostId host) { return host != context_.self && !is_member(host); });
+  if (stranger != request.hosts.end() && !operation.is_resumed()) {
+    return abort(id.group, request.hosts, refusal_of(*stranger), now);
+  }
+  operation.start(now);
+  if (!request.schedule.outgoing.empty()) turns_.add(operation, request);
+  follow_up(operation, now);
+  for (const Packet& packet : early_opens_.take(id)) receive_open(packet, now);
+}
+
+Error Transport::refusal_of(HostId stranger) const {
+  return {ErrorCode::kRefused,
+          fmt::format("host{} does not know host{}: start that host, and the controller if it is "
+                      "down, and try again",
+                      context_.self, stranger)};
+}
+
+// Must follow every call that may have finished an operation or brought its deadline forward.
+void Transport::follow_up(Operation& operation, Instant now) {
+  if (!operation.is_finished()) {
+    deadline_ = std::min(deadline_, operation.deadline());
+    return;
+  }
+  const Request& request = operation.request();
+  const OperationId id = request.id;
+  operation.flush_acks(now);
+  operation.progress().advance(now);
+  operation.report_progress(now, /*is_last=*/true);
+  if (Operation* next = next_in_queue(id)) next->progress().follow(operation.progress());
+  outcomes_.record_success(id.group, request.own_incarnation(), id.sequence, id.sequence);
+  if (!request.is_file()) success_log_.append(id, request.own_incarnation());
+  completions_.push({id, {}});
+  remove(operation);
+}
+
+void Transport::remove(const Operation& operation) {
+  turns_.remove(operation, operation.request());
+  const OperationId id = operation.request().id;
+  std::erase(waiting_, id);
+  operations_.erase(id);
+}
+
+Operation* Transport::next_in_queue(const OperationId& id) const {
+  const auto next = operations_.upper_bound(id);
+  return next != operations_.end() && are_in_one_queue(id, next->first) ? next->second.get()
+                                                                        : nullptr;
+}
+
+std::vector<Operation*> Transport::operations_of(GroupId group) const {
+  std::vector<Operation*> found;
+  for (auto next = operations_.lower_bound({group, 0});
+       next != operations_.end() && next->first.group == group; ++next) {
+    found.push_back(next->second.get());
+  }
+  return found;
+}
+
+void Transport::abort(GroupId group, const std::vector<HostId>& hosts, const Error& error,
+                      Instant now) {
+  if (outcomes_.failure_of(group) != nullptr) return;
+  announcements_.push_back({Abort{group, error}.to_packet(), hosts, now});
+  deadline_ = std::min(deadline_, now);
+  fail(group, error);
+}
+
+void Transport::fail(GroupId group, const Error& error) {
+  if (outcomes_.failure_of(group) != nullptr) return;
+  outcomes_.record_failure(group, error);
+  for (const Operation* operation : operations_of(group)) {
+    completions_.push({operation->request().id, error});
+    remove(*operation);
+  }
+}
+
+void Transport::forget(GroupId group) {
+  for (const Operation* operation : operations_of(group)) remove(*operation);
+  outcomes_.forget(group);
+}
+
+void Transport::recall_completed(GroupId group, Incarnation incarnation, uint64_t first_sequence,
+                                 uint64_t last_sequence) {
+  if (first_sequence > last_sequence) return;
+  outcomes_.record_success(group, incarnation, first_sequence, last_sequence);
+}
+
+void Transport::keep_successes_in(SuccessLog log) {
+  success_log_ = log;
+  log.for_each([&](const OperationId& id, Incarnation incarnation) {
+    recall_completed(id.group, incarnation, id.sequence, id.sequence);
+  });
+}
+
+void Transport::storage_advanced(const OperationId& id, Instant now) {
+  const auto found = operations_.find(id);
+  if (found == operations_.end()) return;
+  found->second->storage_advanced(now);
+  follow_up(*found->second, now);
+}
+
+SpineId Transport::send(Packet packet, HostId destination) {
+  if (destination >= context_.settings.shape.hosts()) return kNoSpine;
+  context_.steering.paths().address_control(packet, destination);
+  const SpineId spine = packet.spine;
+  outbox_.push(std::move(packet));
+  return spine;
+}
+
+void Transport::send_message(HostId destination, std::span<const std::byte> body, bool is_repeat,
+                             Instant now) {
+  Packet packet;
+  packet.kind = PacketKind::kMessage;
+  packet.length = static_cast<uint16_t>(body.size());
+  packet.payload = Payload::copy_of(body);
+  const SpineId spine = send(std::move(packet), destination);
+  if (is_repeat) context_.steering.report_doubt(destination, spine, now);
+}
+
+void Transport::receive(const Packet& packet, Instant now) {
+  const HostId source = packet.source.index();
+  switch (packet.kind) {
+    case PacketKind::kData:
+      return receive_data(packet, now);
+    case PacketKind::kAck:
+      return receive_ack(packet, now);
+    case PacketKind::kOpen:
+      return receive_open(packet, now);
+    case PacketKind::kAbort:
+      if (const auto abort = Abort::from(packet)) return fail(abort->group, abort->error);
+      break;
+    case PacketKind::kWarning:
+      if (const auto warning = StallWarning::from(packet))
+        return receive_warning(*warning, source, now);
+      break;
+    case PacketKind::kProgressQuery:
+      if (const auto query = ProgressQuery::from(packet)) return receive_query(*query, source, now);
+      break;
+    case PacketKind::kProgressReport:
+      if (const auto report = ProgressReport::from(packet))
+        return receive_report(*report, source, now);
+      break;
+    default:
+      break;
+  }
+  ++context_.counters.rejected_packets;
+}
+
+void Transport::receive_warning(const StallWarning& warning, HostId witness, Instant now) {
+  for (Operation* operation : operations_of(warning.group)) {
+    operation->warnings().hear({witness, warning.culprit, warning.symptom, now});
+  }
+}
+
+void Transport::warn(const Request& request, const Warning& warning) {
+  for (Operation* operation : operations_of(request.id.group)) operation->warnings().say(warning);
+  const Packet packet =
+      StallWarning{request.id.group, warning.culprit, warning.symptom}.to_packet();
+  for (HostId host : request.hosts) send(packet, host);
+}
+
+// Of the operations up to the one asked about, that which advanced last answers. With none, this
+// host's ranks are late, and that is what a timeout is for.
+void Transport::receive_query(const ProgressQuery& query, HostId asker, Instant now) {
+  const OperationId asked{query.group, query.sequence};
+  if (outcomes_.succeeded_for(asked)) {
+    send(ProgressReport{asked.group, asked.sequence, {}, /*has_succeeded=*/true}.to_packet(),
+         asker);
+    return;
+  }
+  if (const Error* failure = outcomes_.failure_of(asked.group)) {
+    send(Abort{asked.group, *failure}.to_packet(), asker);
+    return;
+  }
+  const auto first =
+      operations_.lower_bound({asked.group, queue_of(asked.sequence) << kSendNumberBits});
+  if (first == operations_.end() || first->first > asked) return;
+
+  Operation* latest = first->second.get();
+  for (auto next = first; next != operations_.end() && next->first <= asked; ++next) {
+    if (next->second->progress().anywhere() > latest->progress().anywhere())
+      latest = next->second.get();
+  }
+  latest->progress().add_asker(asker, query, now);
+  latest->report_progress(now);
+}
+
+void Transport::receive_report(const ProgressReport& report, HostId peer, Instant now) {
+  const auto found = operations_.find({report.group, report.sequence});
+  if (found == operations_.end()) return;
+  Operation& operation = *found->second;
+  operation.note_answer_from(peer);
+  if (!report.has_succeeded) {
+    operation.progress().hear(std::min(report.advanced_at, now));
+    operation.report_progress(now);
+  } else if (operation.awaits_bytes_from(peer)) {
+    // Its success says that all it sent was saved. So that went to other ranks, or another call.
+    const Request& request = operation.request();
+    abort(report.group, request.hosts, finished_without(peer, context_.self, request), now);
+  }
+}
+
+void Transport::receive_data(const Packet& packet, Instant now) {
+  const StreamTable::Holder* holder = streams_.find(packet.stream_id);
+  if (holder == nullptr || holder->receiver == nullptr ||
+      holder->receiver->peer() != packet.source.index()) {
+    ++context_.counters.rejected_packets;
+    return;
+  }
+  Operation& operation = *holder->operation;
+  context_.steering.count_traffic(now);
+  operation.receive_data(*holder->receiver, packet, now);
+  follow_up(operation, now);
+}
+
+void Transport::receive_ack(const Packet& packet, Instant now) {
+  std::array<Receipt, Ack::kMostReceipts> receipts;
+  const std::optional<Ack> ack = Ack::from(packet, receipts);
+  const StreamTable::Holder* holder = streams_.find(packet.stream_id);
+  if (!ack || holder == nullptr || holder->sender == nullptr ||
+      holder->sender->peer() != packet.source.index()) {
+    ++context_.counters.rejected_packets;
+    return;
+  }
+  Operation& operation = *holder->operation;
+  if (const Status agreed = operation.receive_ack(*holder->sender, *ack, now); !agreed) {
+    return abort(operation.request().id.group, operation.request().hosts, agreed.error(), now);
+  }
+  follow_up(operation, now);
+}
+
+void Transport::receive_open(const Packet& packet, Instant now) {
+  const std::optional<Open> open = Open::from(packet);
+  if (!open || packet.stream_id == 0) {
+    ++context_.counters.rejected_packets;
+    return;
+  }
+  const OperationId id{open->group, open->sequence};
+  if (const std::optional<Incarnation> ranks = outcomes_.succeeded_for(id)) {
+    return answer(packet, {.standing = Ack::Standing::kCompleted, .incarnation = *ranks}, now);
+  }
+  if (const Error* failure = outcomes_.failure_of(id.group)) {
+    send(Abort{id.group, *failure}.to_packet(), packet.source.index());
+    return;
+  }
+  const auto found = operations_.find(id);
+  if (found == operations_.end() || !found->second->has_started()) {
+    early_opens_.keep(id, open->lane, packet);
+    // To deny an operation that only waits for a path set would say that its memory is lost.
+    if (found != operations_.end()) return;
+    answer(packet, {.standing = Ack::Standing::kNotSubmitted, .serial = open->serial}, now);
+    return;
+  }
+  if (const Status agreed = found->second->receive_open(*open, packet, now); !agreed) {
+    abort(id.group, found->second->request().hosts, agreed.error(), now);
+  }
+}
+
+void Transport::answer(const Packet& open_packet, const Ack& ack, Instant now) {
+  Packet packet = ack.to_packet();
+  packet.stream_id = open_packet.stream_id;
+  const HostId peer = open_packet.source.index();
+  const SpineId spine = send(std::move(packet), peer);
+  // No receiver is here to notice that its answers are being lost.
+  if (open_packet.attempt > 1) context_.steering.report_doubt(peer, spine, now);
+}
+
+std::optional<Packet> Transport::transmit(Instant now, Instant start) {
+  context_.start = start;
+  context_.throttled_until = kNever;
+  std::optional<Packet> packet = outbox_.pop(now);
+  if (packet || turns_.empty()) return packet;
+
+  packet.emplace();
+  Instant paced_until = kNever;
+  const bool has_packet = turns_.offer([&](Operation& operation) {
+    if (!operation.transmit(*packet, now, paced_until)) return false;
+    deadline_ = std::min(deadline_, operation.deadline());
+    return true;
+  });
+  paced_until_ = has_packet ? kNever : paced_until;
+  if (has_packet) {
+    context_.steering.count_traffic(now);
+  } else {
+    packet.reset();
+  }
+  return packet;
+}
+
+void Transport::expire(Instant now) {
+  outbox_.expire(now);
+  if (now >= paced_until_) paced_until_ = kNever;
+  if (now < deadline_) return;
+
+  for (auto next = operations_.begin(); next != operations_.end();) {
+    const OperationId id = next->first;
+    Operation& operation = *next->second;
+    if (Operation* behind = next_in_queue(id)) behind->progress().follow(operation.progress());
+    if (const Status alive = operation.expire(now); alive) {
+      if (const auto warning = operation.warning_due(now)) warn(operation.request(), *warning);
+      follow_up(operation, now);
+    } else {
+      abort(id.group, operation.request().hosts, alive.error(), now);
+    }
+    next = operations_.upper_bound(id);
+  }
+
+  deadline_ = kNever;
+  for (const auto& [id, operation] : operations_) {
+    deadline_ = std::min(deadline_, operation->deadline());
+  }
+  announce(now);
+}
+
+void Transport::announce(Instant now) {
+  for (Announcement& announcement : announcements_) {
+    if (now < announcement.due_at) continue;
+    for (HostId host : announcement.hosts) {
+      if (host != context_.self) send(announcement.abort, host);
+    }
+    const int round_trips = 1 << (2 * ++announcement.times_sent);
+    announcement.due_at = now + round_trips * context_.timing.round_trip;
+  }
+  std::erase_if(announcements_,
+                [](const Announcement& each) { return each.times_sent == kAnnouncements; });
+  for (const Announcement& announcement : announcements_) {
+    deadline_ = std::min(deadline_, announcement.due_at);
+  }
+}
+
+std::vector<OperationReport> Transport::operations(Instant now) const {
+  std::vector<OperationReport> reports;
+  for (const auto& [id, operation] : operations_) reports.push_back(operation->report(now));
+  return reports;
+}
+
+}  // namespace weft

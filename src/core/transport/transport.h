@@ -1,0 +1,113 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "core/transport/early_opens.h"
+#include "core/transport/operation.h"
+#include "core/transport/outcomes.h"
+#include "core/transport/success_log.h"
+#include "core/transport/turns.h"
+
+namespace weft {
+
+// One host's operations. It hands each packet to the stream that it belongs to, shares the link
+// among the groups by weight, and answers for those that are not here yet, or any more.
+class Transport {
+ public:
+  Transport(const Settings& settings, const Timing& timing, HostId self, uint64_t seed,
+            Steering& steering, Observer& observer);
+
+  // Every request leads to exactly one completion, unless its group is forgotten first.
+  void submit(Request request, Instant now);
+  std::optional<Completion> take_completion() { return completions_.try_pop(); }
+
+  void abort(GroupId group, const std::vector<HostId>& hosts, const Error& error, Instant now);
+
+  // Drops a group's operations and records, here only, so that their ids can be submitted afresh.
+  void forget(GroupId group);
+  void recall_completed(GroupId group, Incarnation incarnation, uint64_t first_sequence,
+                        uint64_t last_sequence);
+  void keep_successes_in(SuccessLog log);
+  const Outcomes& outcomes() const { return outcomes_; }
+  std::optional<HostId> caller_of(GroupId group) const { return early_opens_.caller_of(group); }
+  void storage_advanced(const OperationId& id, Instant now);
+
+  bool is_ready() const {
+    return context_.steering.paths().has_path_set() && context_.steering.has_caught_up();
+  }
+  bool is_member(HostId host) const { return context_.steering.paths().is_member(host); }
+
+  // The error for a request to reach a host that is not a member.
+  Error refusal_of(HostId stranger) const;
+
+  // To be called whenever is_ready() may have become true.
+  void start_waiting_operations(Instant now);
+
+  // A datagram for another host's file service, which may be lost, late or replayed. `is_repeat`
+  // says that earlier ones have been lost, so the path that this takes is checked.
+  void send_message(HostId destination, std::span<const std::byte> body, bool is_repeat,
+                    Instant now);
+
+  // Everything that concerns a stream, an operation or a group.
+  void receive(const Packet& packet, Instant now);
+  std::optional<Packet> transmit(Instant now, Instant start);
+  Instant throttled_until() const { return context_.throttled_until; }
+
+  Instant deadline() const { return std::min({deadline_, paced_until_, outbox_.deadline()}); }
+  void expire(Instant now);
+
+  const TransportCounters& counters() const { return context_.counters; }
+  std::vector<OperationReport> operations(Instant now) const;
+
+ private:
+  // The news of a failure, which is sent a few times rather than acknowledged: a host that misses
+  // them all hears it from the next peer that it asks for anything.
+  struct Announcement {
+    Packet abort;
+    std::vector<HostId> hosts;
+    Instant due_at;
+    int times_sent = 0;
+  };
+
+  void receive_data(const Packet& packet, Instant now);
+  void receive_ack(const Packet& packet, Instant now);
+  void receive_open(const Packet& packet, Instant now);
+  void answer(const Packet& open_packet, const Ack& ack, Instant now);
+  SpineId send(Packet packet, HostId destination);
+
+  Status check(const Request& request) const;
+  void start(Operation& operation, Instant now);
+  void follow_up(Operation& operation, Instant now);
+  void remove(const Operation& operation);
+  void fail(GroupId group, const Error& error);
+  void announce(Instant now);
+  void warn(const Request& request, const Warning& warning);
+  void receive_warning(const StallWarning& warning, HostId witness, Instant now);
+  void receive_query(const ProgressQuery& query, HostId asker, Instant now);
+  void receive_report(const ProgressReport& report, HostId peer, Instant now);
+  Operation* next_in_queue(const OperationId& id) const;
+  std::vector<Operation*> operations_of(GroupId group) const;
+
+  Context context_;
+  StreamTable streams_;
+  Outbox outbox_;
+  Outcomes outcomes_;
+  SuccessLog success_log_;
+
+  std::map<OperationId, std::unique_ptr<Operation>> operations_;
+  Turns turns_;                       // Those that have started and have something to send.
+  std::vector<OperationId> waiting_;  // For is_ready(), in the order of their submission.
+
+  EarlyOpens early_opens_;
+  std::vector<Announcement> announcements_;
+  Ring<Completion> completions_;
+
+  Instant deadline_ = kNever;
+  Instant paced_until_ = kNever;
+};
+
+}  // namespace weft

@@ -1,0 +1,63 @@
+#include "core/transport/warnings.h"
+
+#include <algorithm>
+
+namespace weft {
+namespace {
+
+constexpr size_t kMostWarnings = 32;
+
+}  // namespace
+
+void Warnings::say(const Warning& warning) {
+  said_ = warning;
+  unechoed_since_ = std::min(unechoed_since_, warning.heard_at);
+  keep(warning);
+}
+
+void Warnings::hear(const Warning& warning) {
+  heard_at_ = warning.heard_at;
+  if (said_ && warning.witness == said_->witness) unechoed_since_ = kNever;
+  keep(warning);
+}
+
+bool Warnings::is_unechoed(Instant since, Instant until) const {
+  return said_ && said_->heard_at > since && unechoed_since_ < until;
+}
+
+void Warnings::keep(const Warning& warning) {
+  std::erase_if(heard_, [&](const Warning& each) { return each.witness == warning.witness; });
+  if (heard_.size() == kMostWarnings) heard_.erase(heard_.begin());
+  heard_.push_back(warning);
+}
+
+bool Warnings::is_news(HostId self, HostId culprit, Instant since) const {
+  bool is_known = false;
+  bool is_accused = false;
+  for (const Warning& warning : heard_) {
+    if (warning.heard_at < since) continue;
+    if (warning.witness == self) return false;
+    is_known |= warning.culprit == culprit;
+    is_accused |= warning.culprit == self;
+  }
+  // One witness is enough, but the accused must speak for itself, or it would seem the culprit.
+  return !is_known || is_accused;
+}
+
+const Warning* Warnings::cause_behind(HostId awaited, Instant since) const {
+  const auto is_waiting = [&](HostId host) {
+    return std::ranges::any_of(heard_, [&](const Warning& each) {
+      return each.witness == host && each.heard_at >= since;
+    });
+  };
+  const Warning* next_in_chain = nullptr;
+  for (const Warning& warning : heard_) {
+    if (warning.heard_at < since || warning.culprit == awaited) continue;
+    if (!is_waiting(warning.culprit)) return &warning;
+    // Where all wait for one another, as with a deaf host, the chain has no end.
+    if (warning.witness == awaited) next_in_chain = &warning;
+  }
+  return next_in_chain;
+}
+
+}  // namespace weft

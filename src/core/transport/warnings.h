@@ -1,0 +1,47 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "core/wire/messages.h"
+
+namespace weft {
+
+// Half way to its timeout, a stalled host tells its group who holds it up.
+struct Warning {
+  HostId witness;
+  HostId culprit;
+  std::string symptom;
+  Instant heard_at;
+};
+
+// The latest warnings that an operation has heard. The first host to time out may be waiting for a
+// peer that is stuck in an earlier operation; with these it can name the one at the chain's end.
+class Warnings {
+ public:
+  void say(const Warning& warning);
+  void hear(const Warning& warning);
+
+  bool has_heard(Instant since) const { return heard_at_ && *heard_at_ > since; }
+
+  // A warning goes to its own sender too, by way of the leaf. Whether one was said between these
+  // times, and has not come back. Others' warnings still reach a host that only cannot send.
+  bool is_unechoed(Instant since, Instant until) const;
+
+  // Whether a warning from `self` would tell the group something that it has not heard `since`.
+  bool is_news(HostId self, HostId culprit, Instant since) const;
+
+  // Of those heard `since`, the one that explains why `awaited` does not get on, if any does.
+  const Warning* cause_behind(HostId awaited, Instant since) const;
+
+ private:
+  void keep(const Warning& warning);
+
+  std::vector<Warning> heard_;  // One for each witness, the oldest first.
+  std::optional<Warning> said_;
+  std::optional<Instant> heard_at_;
+  Instant unechoed_since_ = kNever;
+};
+
+}  // namespace weft

@@ -1,0 +1,288 @@
+#include "core/wire/messages.h"
+
+#include "core/wire/bytes.h"
+
+namespace weft {
+namespace {
+
+constexpr size_t kOpenBytes = 39;
+constexpr size_t kAckBytes = 34;
+constexpr size_t kReceiptBytes = 10;
+constexpr size_t kAbortBytes = 9;
+constexpr size_t kWarningBytes = 10;
+constexpr size_t kProgressBytes = 24;
+constexpr size_t kNoticeBytes = 29;
+constexpr size_t kLinkStateBytes = 14;
+
+// A receipt packs its spine, attempt and trim flag into 16 bits.
+constexpr uint16_t kSpineMask = 0x0fff;
+constexpr uint16_t kAttemptMask = 7;
+constexpr int kAttemptShift = 12;
+constexpr int kTrimmedShift = 15;
+
+// An acknowledgement's first byte has the standing, and says which optional fields follow.
+constexpr uint8_t kStandingMask = 0x0f;
+constexpr uint8_t kHasIncarnation = 0x80;
+constexpr uint8_t kHasShare = 0x40;
+constexpr float kWholeLink = 65536;
+
+// No stream has this many slots, and sums below it cannot overflow.
+constexpr uint64_t kSlotBound = uint64_t{1} << 48;
+
+ByteWriter start_body(Packet& packet, PacketKind kind, size_t size) {
+  std::byte* bytes = nullptr;
+  packet.kind = kind;
+  packet.length = static_cast<uint16_t>(size);
+  packet.payload = Payload::allocate(size, bytes);
+  return ByteWriter(bytes);
+}
+
+NodeId get_node(ByteReader& reader) {
+  return NodeId::from_bits(reader.get<uint16_t>());
+}
+
+// A report is laid out as a query, with one byte more.
+void put_progress(ByteWriter& writer, uint64_t group, uint64_t sequence, Instant time) {
+  writer.put(group);
+  writer.put(sequence);
+  writer.put(static_cast<uint64_t>(time.time_since_epoch().count()));
+}
+
+template <typename Message>
+std::optional<Message> get_progress(ByteReader& reader) {
+  const auto group = reader.get<uint64_t>();
+  const auto sequence = reader.get<uint64_t>();
+  const auto ticks = static_cast<int64_t>(reader.get<uint64_t>());
+  // Room is left to add a timeout.
+  const bool is_sane = ticks > INT64_MIN / 2 && ticks < INT64_MAX / 2;
+  if (!reader.ok() || !is_sane) return std::nullopt;
+  return Message{group, sequence, Instant(Duration(ticks))};
+}
+
+}  // namespace
+
+Packet Open::to_packet() const {
+  const auto text = std::string_view(description).substr(0, kLongestDescription);
+  Packet packet;
+  ByteWriter writer = start_body(packet, PacketKind::kOpen, kOpenBytes + text.size());
+  writer.put(group);
+  writer.put(sequence);
+  writer.put(lane);
+  writer.put(serial);
+  writer.put<uint8_t>(has_data);
+  writer.put(fingerprint);
+  writer.put(incarnation);
+  writer.put_text(text);
+  return packet;
+}
+
+std::optional<Open> Open::from(const Packet& packet) {
+  ByteReader reader(packet.body());
+  Open open;
+  open.group = reader.get<uint64_t>();
+  open.sequence = reader.get<uint64_t>();
+  open.lane = reader.get<uint16_t>();
+  open.serial = reader.get<uint32_t>();
+  open.has_data = reader.get<uint8_t>() != 0;
+  open.fingerprint = reader.get<uint64_t>();
+  open.incarnation = reader.get<uint64_t>();
+  if (!reader.ok() || reader.left() > kLongestDescription) return std::nullopt;
+  open.description = reader.get_rest_as_text();
+  return open;
+}
+
+Packet Ack::to_packet() const {
+  Packet packet;
+  const bool has_incarnation = incarnation != 0;
+  const bool has_share = share < 1;
+  const size_t optional_bytes =
+      (has_incarnation ? sizeof incarnation : 0) + (has_share ? sizeof(uint16_t) : 0);
+  ByteWriter writer =
+      start_body(packet, PacketKind::kAck,
+                 kAckBytes + optional_bytes + bitmap.size() + receipts.size() * kReceiptBytes);
+  writer.put<uint8_t>(static_cast<uint8_t>(standing) | (has_incarnation ? kHasIncarnation : 0) |
+                      (has_share ? kHasShare : 0));
+  writer.put(stream_id);
+  writer.put(serial);
+  writer.put(contenders);
+  writer.put(number);
+  writer.put(previous_spine);
+  packet.offset = saved;
+  writer.put(received);
+  writer.put(static_cast<uint32_t>(limit - received));
+  writer.put(static_cast<uint16_t>(bitmap.size()));
+  writer.put(static_cast<uint16_t>(receipts.size()));
+  if (has_incarnation) writer.put(incarnation);
+  if (has_share) writer.put(static_cast<uint16_t>(share * kWholeLink));
+  writer.put_bytes(bitmap);
+  for (const Receipt& receipt : receipts) {
+    writer.put(static_cast<uint16_t>(receipt.slot - received));
+    writer.put<uint16_t>((receipt.spine & kSpineMask) |
+                         (receipt.attempt & kAttemptMask) << kAttemptShift |
+                         receipt.trimmed << kTrimmedShift);
+    for (Stamp stamp : receipt.stamps) writer.put(stamp.bits);
+  }
+  return packet;
+}
+
+std::optional<Ack> Ack::from(const Packet& packet, std::span<Receipt, kMostReceipts> receipts) {
+  ByteReader reader(packet.body());
+  Ack ack;
+  const auto flags = reader.get<uint8_t>();
+  ack.standing = static_cast<Standing>(flags & kStandingMask);
+  ack.stream_id = reader.get<uint64_t>();
+  ack.serial = reader.get<uint32_t>();
+  ack.contenders = reader.get<uint16_t>();
+  ack.number = reader.get<uint8_t>();
+  ack.previous_spine = reader.get<uint16_t>();
+  ack.saved = packet.offset;
+  ack.received = reader.get<uint64_t>();
+  ack.limit = ack.received + reader.get<uint32_t>();
+  const size_t bitmap_bytes = reader.get<uint16_t>();
+  const size_t count = reader.get<uint16_t>();
+  if ((flags & kHasIncarnation) != 0) ack.incarnation = reader.get<uint64_t>();
+  if ((flags & kHasShare) != 0) {
+    ack.share = std::max<float>(reader.get<uint16_t>(), 1) / kWholeLink;
+  }
+  ack.bitmap = reader.get_bytes(bitmap_bytes);
+  if (!reader.ok() || ack.standing > Standing::kCompleted || ack.saved > ack.received ||
+      ack.received >= kSlotBound || bitmap_bytes > kMostBitmapBytes || count > kMostReceipts ||
+      reader.left() != count * kReceiptBytes) {
+    return std::nullopt;
+  }
+  for (Receipt& receipt : receipts.first(count)) {
+    receipt.slot = ack.received + static_cast<int16_t>(reader.get<uint16_t>());
+    const auto packed = reader.get<uint16_t>();
+    receipt.spine = (packed & kSpineMask) == kSpineMask ? kNoSpine : packed & kSpineMask;
+    receipt.attempt = packed >> kAttemptShift & kAttemptMask;
+    receipt.trimmed = (packed >> kTrimmedShift) != 0;
+    for (Stamp& stamp : receipt.stamps) stamp.bits = reader.get<uint16_t>();
+  }
+  ack.receipts = receipts.first(count);
+  return ack;
+}
+
+Packet Abort::to_packet() const {
+  const auto text = std::string_view(error.message).substr(0, kLongestMessage);
+  Packet packet;
+  ByteWriter writer = start_body(packet, PacketKind::kAbort, kAbortBytes + text.size());
+  writer.put(group);
+  writer.put(static_cast<uint8_t>(error.code));
+  writer.put_text(text);
+  return packet;
+}
+
+std::optional<Abort> Abort::from(const Packet& packet) {
+  ByteReader reader(packet.body());
+  Abort abort;
+  abort.group = reader.get<uint64_t>();
+  abort.error.code = static_cast<ErrorCode>(reader.get<uint8_t>());
+  if (!reader.ok() || abort.error.code > ErrorCode::kStorage || reader.left() > kLongestMessage) {
+    return std::nullopt;
+  }
+  abort.error.message = reader.get_rest_as_text();
+  return abort;
+}
+
+Packet StallWarning::to_packet() const {
+  const auto text = std::string_view(symptom).substr(0, Abort::kLongestMessage);
+  Packet packet;
+  ByteWriter writer = start_body(packet, PacketKind::kWarning, kWarningBytes + text.size());
+  writer.put(group);
+  writer.put<uint16_t>(culprit);
+  writer.put_text(text);
+  return packet;
+}
+
+std::optional<StallWarning> StallWarning::from(const Packet& packet) {
+  ByteReader reader(packet.body());
+  StallWarning warning;
+  warning.group = reader.get<uint64_t>();
+  warning.culprit = reader.get<uint16_t>();
+  if (!reader.ok() || reader.left() > Abort::kLongestMessage) return std::nullopt;
+  warning.symptom = reader.get_rest_as_text();
+  return warning;
+}
+
+Packet ProgressQuery::to_packet() const {
+  Packet packet;
+  ByteWriter writer = start_body(packet, PacketKind::kProgressQuery, kProgressBytes);
+  put_progress(writer, group, sequence, sent_at);
+  return packet;
+}
+
+std::optional<ProgressQuery> ProgressQuery::from(const Packet& packet) {
+  ByteReader reader(packet.body());
+  const auto query = get_progress<ProgressQuery>(reader);
+  return reader.left() == 0 ? query : std::nullopt;
+}
+
+Packet ProgressReport::to_packet() const {
+  Packet packet;
+  ByteWriter writer = start_body(packet, PacketKind::kProgressReport, kProgressBytes + 1);
+  put_progress(writer, group, sequence, advanced_at);
+  writer.put(static_cast<uint8_t>(has_succeeded));
+  return packet;
+}
+
+std::optional<ProgressReport> ProgressReport::from(const Packet& packet) {
+  ByteReader reader(packet.body());
+  auto report = get_progress<ProgressReport>(reader);
+  const auto has_succeeded = reader.get<uint8_t>();
+  if (!report || !reader.ok() || reader.left() != 0 || has_succeeded > 1) return std::nullopt;
+  report->has_succeeded = has_succeeded == 1;
+  return report;
+}
+
+Packet Notice::to_packet() const {
+  Packet packet;
+  ByteWriter writer =
+      start_body(packet, PacketKind::kNotice, kNoticeBytes + states.size() * kLinkStateBytes);
+  writer.put(incarnation);
+  writer.put(your_incarnation);
+  writer.put(after);
+  writer.put(up_to);
+  writer.put(acknowledged);
+  writer.put<uint8_t>(complete | wants_answer << 1);
+  for (const LinkState& state : states) {
+    writer.put(state.link.from.bits());
+    writer.put(state.link.to.bits());
+    writer.put(state.version);
+    writer.put(static_cast<uint8_t>(state.condition));
+    writer.put(state.relapses);
+    writer.put(state.loss_in_ten_thousand);
+    writer.put(state.witness.bits());
+  }
+  return packet;
+}
+
+std::optional<Notice> Notice::from(const Packet& packet) {
+  ByteReader reader(packet.body());
+  Notice notice;
+  notice.incarnation = reader.get<uint64_t>();
+  notice.your_incarnation = reader.get<uint64_t>();
+  notice.after = reader.get<uint32_t>();
+  notice.up_to = reader.get<uint32_t>();
+  notice.acknowledged = reader.get<uint32_t>();
+  const auto flags = reader.get<uint8_t>();
+  notice.complete = (flags & 1) != 0;
+  notice.wants_answer = (flags & 2) != 0;
+  const size_t count = reader.left() / kLinkStateBytes;
+  if (!reader.ok() || reader.left() % kLinkStateBytes != 0 || count > kMostStates) {
+    return std::nullopt;
+  }
+  notice.states.resize(count);
+  for (LinkState& state : notice.states) {
+    state.link.from = get_node(reader);
+    state.link.to = get_node(reader);
+    state.version = reader.get<uint32_t>();
+    state.condition = static_cast<Condition>(reader.get<uint8_t>());
+    state.relapses = reader.get<uint8_t>();
+    state.loss_in_ten_thousand = reader.get<uint16_t>();
+    state.witness = get_node(reader);
+    if (state.condition > Condition::kDark) return std::nullopt;
+  }
+  return notice;
+}
+
+}  // namespace weft

@@ -1,0 +1,153 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "core/base/result.h"
+#include "core/base/time.h"
+#include "core/topology/link_state.h"
+#include "core/wire/packet.h"
+
+// The bodies of the packets that have one, data apart. None is longer than 1,024 bytes.
+// docs/protocol.md has the layouts.
+namespace weft {
+
+// Starts a stream, and is sent again whenever the sender has heard nothing for too long.
+// The packet's stream id is the sender's own, for the acknowledgements to carry.
+struct Open {
+  static constexpr size_t kLongestDescription = 200;
+
+  uint64_t group = 0;
+  uint64_t sequence = 0;
+  uint16_t lane = 0;
+  uint32_t serial = 0;  // Counts the stream's opens from 1, so that an answer can say which it saw.
+  bool has_data = false;     // It would send now if it were allowed.
+  uint64_t fingerprint = 0;  // Of the description, and the stream's length and layout.
+  uint64_t incarnation = 0;  // Of the sender's ranks.
+  std::string description;   // Left out until the first has gone unanswered.
+
+  Packet to_packet() const;
+  static std::optional<Open> from(const Packet& packet);
+};
+
+// How one data packet fared.
+struct Receipt {
+  static constexpr uint8_t kLastAttempt = 6;  // After which they count from 1 again.
+  static constexpr uint8_t kScout = 7;        // In place of an attempt.
+
+  uint64_t slot = 0;
+  SpineId spine = kNoSpine;
+  uint8_t attempt = 0;
+  bool trimmed = false;
+  std::array<Stamp, kHops> stamps;
+};
+
+// Each acknowledgement is a whole picture of its stream, so losing one loses only delay samples.
+// Positions count slots, which is offsets divided by the full payload.
+struct Ack {
+  static constexpr size_t kMostReceipts = 64;
+  static constexpr size_t kMostBitmapBytes = 256;
+
+  enum class Standing : uint8_t {
+    kOpen,
+    kNotSubmitted,  // The receiver's application has not got this far.
+    kCompleted,     // The operation has succeeded there, for ranks of this `incarnation`.
+  };
+
+  Standing standing = Standing::kOpen;
+  uint64_t stream_id = 0;   // The receiver's, for data to carry. A new one means a restart.
+  uint32_t serial = 0;      // Of the latest open.
+  uint16_t contenders = 0;  // How many streams want the receiver's link.
+  uint8_t number = 0;       // Counts the stream's acknowledgements.
+  SpineId previous_spine = kNoSpine;  // The path of the one before.
+  uint64_t saved = 0;                 // All below would survive a crash.
+  uint64_t received = 0;              // All below have arrived.
+  uint64_t limit = 0;                 // None at or above may be sent.
+
+  // These two take room on the wire only when they have something to say.
+  uint64_t incarnation = 0;  // Of the receiver's ranks, until data shows that the sender knows it.
+  float share = 1;           // The most of the receiver's link that this stream may use.
+
+  // Bit n tells of slot n, counted from `received` rounded down to a multiple of 8.
+  std::span<const std::byte> bitmap;
+  std::span<const Receipt> receipts;
+
+  Packet to_packet() const;
+
+  // The result points into `packet` and `receipts`.
+  static std::optional<Ack> from(const Packet& packet, std::span<Receipt, kMostReceipts> receipts);
+};
+
+struct Abort {
+  static constexpr size_t kLongestMessage = 1000;
+
+  uint64_t group = 0;
+  Error error;
+
+  Packet to_packet() const;
+  static std::optional<Abort> from(const Packet& packet);
+};
+
+// Half way to its timeout, a stalled host tells its group who holds it up.
+struct StallWarning {
+  uint64_t group = 0;
+  HostId culprit = 0;
+  std::string symptom;
+
+  Packet to_packet() const;
+  static std::optional<StallWarning> from(const Packet& packet);
+};
+
+// Asks when this operation, or one queued before it, last advanced.
+struct ProgressQuery {
+  uint64_t group = 0;
+  uint64_t sequence = 0;
+  Instant sent_at;
+
+  Packet to_packet() const;
+  static std::optional<ProgressQuery> from(const Packet& packet);
+};
+
+struct ProgressReport {
+  uint64_t group = 0;
+  uint64_t sequence = 0;
+  Instant advanced_at;         // On the asker's clock.
+  bool has_succeeded = false;  // The operation is over here, so nothing more will be sent for it.
+
+  Packet to_packet() const;
+  static std::optional<ProgressReport> from(const Packet& packet);
+};
+
+// Asks a prober to try a link. It has no body: the link is in the header's offset.
+struct Suspicion {
+  Link link;
+
+  Packet to_packet() const { return {.kind = PacketKind::kSuspicion, .offset = link.bits()}; }
+  static Suspicion from(const Packet& packet) {
+    return {Link::from_bits(static_cast<uint32_t>(packet.offset))};
+  }
+};
+
+// One side of the conversation by which two neighbours keep their link tables equal. Each numbers
+// the changes to its own table, and repeats them until the other has acknowledged.
+struct Notice {
+  static constexpr size_t kMostStates = 64;
+
+  uint64_t incarnation = 0;
+  uint64_t your_incarnation = 0;
+  uint32_t after = 0;         // `states` holds every change after this one...
+  uint32_t up_to = 0;         // ...up to this one.
+  uint32_t acknowledged = 0;  // Of the other's changes.
+  bool complete = false;      // There are no more, and the sender has itself caught up.
+  bool wants_answer = false;
+  std::vector<LinkState> states;
+
+  Packet to_packet() const;
+  static std::optional<Notice> from(const Packet& packet);
+};
+
+}  // namespace weft

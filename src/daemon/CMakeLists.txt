@@ -1,0 +1,1 @@
+weft_layer(daemon weft_node weft_config weft_client_protocol)

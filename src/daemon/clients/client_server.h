@@ -1,0 +1,64 @@
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <memory>
+
+#include "daemon/clients/session.h"
+#include "io/event_loop.h"
+
+namespace weft::clients {
+
+// A host daemon's door for applications. It calls the Host from the loop's handlers, so after each
+// turn of the loop its owner must look at the Host again, and call deliver_completions().
+//
+// It keeps nothing on disk. Destroying it fails no group: the clients wait for the next daemon.
+class ClientServer {
+ public:
+  static Result<std::unique_ptr<ClientServer>> start(EventLoop& loop, const Daemon& daemon,
+                                                     const std::filesystem::path& socket);
+  ~ClientServer();
+
+  void deliver_completions(Instant now);
+
+  // When a client last asked for anything.
+  Instant last_served() const { return last_served_; }
+
+  const GroupTable& groups() const { return groups_; }
+
+ private:
+  struct Connection {
+    std::unique_ptr<Session> session;
+    std::unique_ptr<Watch> watch;  // None while the client is paused.
+  };
+
+  ClientServer(EventLoop& loop, const Daemon& daemon, std::filesystem::path path,
+               Descriptor listener);
+
+  void accept_client();
+  void watch(Connection& connection);
+  void serve(Connection& connection);
+  void release_attachments(Connection& connection, Received& received);
+  void resume_clients();
+  void drop(Session& session);
+  void hang_up(Descriptor socket);
+  void expire();
+
+  EventLoop& loop_;
+  Daemon daemon_;
+  std::filesystem::path path_;
+  Descriptor listener_;
+  Watch listener_watch_;
+  Timer listener_rest_;
+  Timer resumption_;
+  Reclaimer reclaimer_;  // Before all that holds a client's memory.
+  GroupTable groups_;
+  FileDesk files_;
+  Instant last_served_{};
+  Instant next_expiry_ = kNever;
+  Timer expiry_;
+  std::map<int, Connection> connections_;
+  std::unique_ptr<char[]> buffer_;
+};
+
+}  // namespace weft::clients

@@ -1,0 +1,127 @@
+#include "daemon/clients/file_desk.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "io/disk/file_threads.h"
+
+namespace weft::clients {
+namespace {
+
+FileRequest request_of(const FileOrder& order, std::string_view name, const Reply& reply) {
+  FileRequest request{.id = order.transfer,
+                      .receiver = static_cast<HostId>(std::min<uint32_t>(order.receiver, 0xffff)),
+                      .name = std::string(name),
+                      .timeout = std::chrono::milliseconds(order.timeout_ms),
+                      .cancels = order.kind == MessageKind::kCancelFile};
+  // The library concludes the slot itself when it gives up on this daemon. A client that merely
+  // leaves does not, so its memory is kept until the transfer has its turn.
+  request.was_given_up = [memory = reply.account().memory, slot = &reply.slot()] {
+    return slot->is_concluded();
+  };
+  return request;
+}
+
+Slot::FileState state_of(FilePhase phase) {
+  if (phase == FilePhase::kUnknown) return Slot::FileState::kUnknown;
+  if (phase == FilePhase::kCancelled) return Slot::FileState::kCancelled;
+  return phase == FilePhase::kSaved ? Slot::FileState::kSaved : Slot::FileState::kPartial;
+}
+
+}  // namespace
+
+void FileDesk::order(const FileOrder& order, std::string_view name, Descriptor& source, Reply reply,
+                     Instant now) {
+  FileRequest request = request_of(order, name, reply);
+  if (request.cancels) cancel_unproven(request);
+  // A timeout of 0 is refused by the file service, which says why.
+  if (request.cancels || !source.is_open() || request.timeout == 0s) {
+    return submit(request, std::move(reply), true, now);
+  }
+  const std::shared_ptr<Descriptor> file = share_descriptor(std::move(source));
+  const Instant give_up_at = now + request.timeout;
+  DiskTaskOf<ProvenSource> proof = run_on<ProvenSource>(
+      file_threads(), [file] { return prove_source(file->get()); }, now);
+  proof_timer_.set(proof->deadline());
+  unproven_.push_back({std::move(request), std::move(reply), std::move(proof), give_up_at});
+}
+
+void FileDesk::follow_proofs(Instant now) {
+  unproven_.remove_if([&](Unproven& order) { return settle(order, now); });
+  Instant next = kNever;
+  for (const Unproven& order : unproven_) next = std::min(next, order.proof->deadline());
+  proof_timer_.set(next);
+}
+
+// Returns whether the order has been passed on or has failed.
+bool FileDesk::settle(Unproven& order, Instant now) {
+  const std::optional<Result<ProvenSource>> proven = order.proof->poll(now);
+  if (proven && proven->ok()) {
+    order.request.source = (*proven)->path;
+    order.request.source_version = (*proven)->version;
+    submit(order.request, std::move(order.reply), order.is_awaited, now);
+  } else if (proven) {
+    order.reply.slot().conclude(proven->error());
+  } else if (now >= order.give_up_at) {
+    order.reply.slot().conclude(
+        Error{ErrorCode::kTimedOut,
+              fmt::format("{} cannot send {}: the disk that holds it does not respond",
+                          daemon_.name(), order.request.name)});
+  } else {
+    return false;
+  }
+  return true;
+}
+
+void FileDesk::cancel_unproven(const FileRequest& cancellation) {
+  unproven_.remove_if([&](const Unproven& order) {
+    const FileRequest& request = order.request;
+    if (request.id != cancellation.id || request.receiver != cancellation.receiver) return false;
+    order.reply.slot().conclude(
+        Error{ErrorCode::kAborted,
+              fmt::format("{} has cancelled sending {}", daemon_.name(), request.name)});
+    return true;
+  });
+}
+
+void FileDesk::submit(const FileRequest& request, Reply reply, bool is_awaited, Instant now) {
+  // An earlier order's outcome, still in the queue, must not be taken for this one's.
+  hand_out_completions();
+  if (Status taken = daemon_.host.files().send(request, now); !taken) {
+    return reply.slot().conclude(taken);
+  }
+  if (!is_awaited) return;
+  waiters_.emplace(request.id, Waiter{std::move(reply), request.source.empty(), request.cancels});
+}
+
+void FileDesk::hand_out_completions() {
+  while (const std::optional<FileCompletion> completion = daemon_.host.files().take_completion()) {
+    complete(*completion);
+  }
+}
+
+void FileDesk::complete(const FileCompletion& completion) {
+  auto [waiter, end] = waiters_.equal_range(completion.id);
+  while (waiter != end) {
+    if (waiter->second.is_question != completion.was_question ||
+        waiter->second.is_cancellation != completion.was_cancellation) {
+      ++waiter;
+      continue;
+    }
+    Slot& slot = waiter->second.reply.slot();
+    slot.file_state = state_of(completion.progress.phase);
+    slot.file_bytes_saved = completion.progress.bytes_saved;
+    slot.file_bytes_in_all = completion.progress.bytes_in_all;
+    slot.conclude(completion.status);
+    waiter = waiters_.erase(waiter);
+  }
+}
+
+void FileDesk::forget(const Account& account) {
+  for (Unproven& order : unproven_) order.is_awaited &= &order.reply.account() != &account;
+  std::erase_if(waiters_,
+                [&](const auto& entry) { return &entry.second.reply.account() == &account; });
+}
+
+}  // namespace weft::clients

@@ -1,0 +1,128 @@
+#include "daemon/clients/group_table.h"
+
+#include <fmt/core.h>
+#include <openssl/sha.h>
+
+#include <algorithm>
+
+namespace weft::clients {
+namespace {
+
+// A group with no rank present is kept for a while, for a rank that is late to hear how it ended.
+constexpr size_t kMostIdleGroups = 128;
+constexpr size_t kMostUses = 1 << 16;
+
+GroupId id_of(const GroupKey& key) {
+  std::array<unsigned char, SHA256_DIGEST_LENGTH> digest;
+  SHA256(reinterpret_cast<const unsigned char*>(key.data()), sizeof key, digest.data());
+  GroupId id = 0;
+  std::memcpy(&id, digest.data(), sizeof id);
+  return id;
+}
+
+Error already_used(int64_t rank, const Daemon& daemon) {
+  return {ErrorCode::kInvalid,
+          fmt::format("rank {} has already joined with this group id on {}: give each rank its own "
+                      "number, and draw a new id for every group",
+                      rank, daemon.name())};
+}
+
+Error other_roster(const Daemon& daemon) {
+  return {ErrorCode::kMismatch,
+          fmt::format("this group id was used on {} with another size or list of hosts: give all "
+                      "ranks the same, and draw a new id for every group",
+                      daemon.name())};
+}
+
+}  // namespace
+
+Result<LocalGroup*> GroupTable::join(const Join& join, std::span<const HostId> hosts) {
+  Result<Roster> roster = Roster::make(hosts, daemon_.settings.shape);
+  if (!roster) return roster.error();
+  if (join.rank < 0 || join.rank >= roster->ranks() || hosts[join.rank] != daemon_.self) {
+    return Error{ErrorCode::kInvalid,
+                 fmt::format("rank {} is connected to {}, but the list of hosts does not put it "
+                             "there: list each rank's weft_host(), in the order of ranks",
+                             join.rank, daemon_.name())};
+  }
+  const GroupId id = id_of(join.key);
+  if (const auto known = groups_.find(id); known == groups_.end()) {
+    forget_idle_groups();
+  } else if (known->second.group->roster().hash() != roster->hash()) {
+    return other_roster(daemon_);
+  }
+  if (Status recorded = record_use(id, *roster, join); !recorded) return recorded.error();
+
+  Entry& entry = groups_[id];
+  if (entry.group == nullptr) {
+    entry.group = std::make_unique<LocalGroup>(daemon_, planner_, id, std::move(*roster));
+  }
+  entry.last_join = ++joins_;
+  if (!entry.group->admit(static_cast<int>(join.rank))) return already_used(join.rank, daemon_);
+  return entry.group.get();
+}
+
+Status GroupTable::record_use(GroupId id, const Roster& roster, const Join& join) {
+  if (uses_.size() >= kMostUses) uses_.erase(uses_by_age_.pop());
+  const auto [use, is_new] = uses_.try_emplace(id, Use{roster.hash()});
+  if (is_new) uses_by_age_.push(id);
+  if (use->second.roster_hash != roster.hash()) return other_roster(daemon_);
+  if (!use->second.ranks.insert(static_cast<int>(join.rank)).second) {
+    return already_used(join.rank, daemon_);
+  }
+  return {};
+}
+
+void GroupTable::forget_idle_groups() {
+  std::vector<std::pair<uint64_t, GroupId>> idle;
+  for (const auto& [id, entry] : groups_) {
+    if (entry.group->is_idle()) idle.emplace_back(entry.last_join, id);
+  }
+  if (idle.size() <= kMostIdleGroups) return;
+  std::sort(idle.begin(), idle.end());
+  idle.resize(idle.size() - kMostIdleGroups);
+  for (const auto& [last_join, id] : idle) groups_.erase(id);
+}
+
+std::optional<HostId> GroupTable::caller_of(const GroupKey& key) const {
+  const GroupId id = id_of(key);
+  return groups_.contains(id) ? daemon_.self : daemon_.host.caller_of(id);
+}
+
+void GroupTable::recall(const Recall& recall, Instant now) {
+  const GroupId id = id_of(recall.key);
+  daemon_.host.recall_completed(id, recall.incarnation, recall.first_sequence,
+                                recall.last_sequence);
+  if (const auto entry = groups_.find(id); entry != groups_.end()) {
+    entry->second.group->recall(recall, now);
+  }
+}
+
+void GroupTable::complete(const Completion& completion, Instant now) {
+  const auto entry = groups_.find(completion.id.group);
+  if (entry != groups_.end()) entry->second.group->complete(completion, now);
+}
+
+Instant GroupTable::expire(Instant now) {
+  Instant next = kNever;
+  for (const auto& [id, entry] : groups_) next = std::min(next, entry.group->expire(now));
+  return next;
+}
+
+std::vector<Gathering> GroupTable::gatherings(Instant now) const {
+  std::vector<Gathering> gatherings;
+  for (const auto& [id, entry] : groups_) entry.group->list_gatherings(gatherings, now);
+  return gatherings;
+}
+
+std::vector<int> GroupTable::ranks_on(GroupId group, HostId host) const {
+  const auto entry = groups_.find(group);
+  if (entry == groups_.end()) return {};
+  const Roster& roster = entry->second.group->roster();
+  const int member = roster.member_at(host);
+  if (member == Roster::kNoMember) return {};
+  const std::span<const int> ranks = roster.ranks_of(member);
+  return {ranks.begin(), ranks.end()};
+}
+
+}  // namespace weft::clients

@@ -1,0 +1,218 @@
+#include "daemon/clients/local_group.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "core/base/text.h"
+
+namespace weft::clients {
+namespace {
+
+// The transport knows only hosts. Adds which ranks live on the last that a timeout blames.
+Error name_ranks(Error error, const Roster& roster) {
+  constexpr std::string_view kBlame = ": host";
+  constexpr size_t kMostNamed = 16;
+  const size_t at = error.message.rfind(kBlame);
+  if (error.code != ErrorCode::kTimedOut || at == std::string::npos) return error;
+  std::string_view blame = std::string_view(error.message).substr(at);
+  const std::optional<int> number = take_number(blame, kBlame);
+  const auto host = static_cast<HostId>(number.value_or(0));
+  if (number != host || roster.member_at(host) == Roster::kNoMember) return error;
+  const std::span<const int> ranks = roster.ranks_of(roster.member_at(host));
+  error.message += fmt::format(" (host{} has rank {}{})", host,
+                               fmt::join(ranks.first(std::min(ranks.size(), kMostNamed)), ", "),
+                               ranks.size() > kMostNamed ? " and more" : "");
+  return error;
+}
+
+}  // namespace
+
+bool LocalGroup::admit(int rank) {
+  return !departed_.contains(rank) && present_.insert(rank).second;
+}
+
+void LocalGroup::leave(int rank, Instant now) {
+  present_.erase(rank);
+  departed_.insert(rank);
+  for (const auto& [sequence, entry] : operations_) {
+    Status status = check_nobody_left(*entry.operation);
+    if (entry.operation->has_part_of(rank)) {
+      status = Error{ErrorCode::kAborted,
+                     fmt::format("rank {} on {} left its group in the middle of \"{}\"", rank,
+                                 daemon_.name(), entry.operation->description())};
+    }
+    if (!status) return fail(status.error(), now);
+  }
+}
+
+void LocalGroup::lose(int rank, Instant now) {
+  present_.erase(rank);
+  departed_.insert(rank);
+  fail({ErrorCode::kPeerLost,
+        fmt::format("rank {} on {} died, or gave up on its daemon, without leaving its group: form "
+                    "a new one",
+                    rank, daemon_.name())},
+       now);
+}
+
+Instant LocalGroup::add(const Submit& submit, Part part, Instant now) {
+  const uint64_t sequence = sequence_of(submit.collective, submit.number);
+  if (const auto incarnation = daemon_.host.outcomes().succeeded_for({id_, sequence})) {
+    // It succeeded just before the daemon restarted, and this rank had not heard.
+    if (part.reply.slot().incarnation == *incarnation) {
+      part.reply.slot().conclude({});
+      return kNever;
+    }
+    fail(rejoined_with_old_id(daemon_.self), now);
+  }
+  hear_of_failure(now);
+  if (failure_) {
+    part.reply.slot().conclude(*failure_);
+    return kNever;
+  }
+
+  Entry& entry = operations_[sequence];
+  if (entry.operation == nullptr) {
+    entry.operation = std::make_unique<LocalOperation>(submit.collective, *roster_, daemon_.self,
+                                                       std::chrono::milliseconds(submit.timeout_ms),
+                                                       static_cast<Weight>(submit.weight));
+  }
+  entry.last_progress = now;
+  Status status = entry.operation->add(std::move(part), submit.collective);
+  if (status) status = start_if_gathered(sequence, *entry.operation, now);
+  if (!status) {
+    fail(status.error(), now);
+    return kNever;
+  }
+  const LocalOperation& operation = *entry.operation;
+  if (operation.is_running()) return kNever;
+  if (operation.plan() != nullptr) return now + kPlanCheckPeriod;
+  return now + std::min(patience_with_ranks(operation.timeout()), kGatheringCheckPeriod);
+}
+
+Status LocalGroup::start_if_gathered(uint64_t sequence, LocalOperation& operation, Instant now) {
+  if (!operation.missing_ranks().empty()) return check_nobody_left(operation);
+  if (operation.plan() == nullptr) {
+    operation.set_plan(
+        planner_.start(operation.collective(), roster_, daemon_.self, daemon_.settings));
+  }
+  if (!operation.plan()->is_ready) return {};
+  Result<Request> request = operation.start({id_, sequence}, daemon_.settings);
+  if (!request) return request.error();
+  daemon_.host.submit(std::move(*request), now);
+  return {};
+}
+
+Status LocalGroup::check_nobody_left(const LocalOperation& operation) const {
+  if (departed_.empty()) return {};
+  for (const int rank : operation.missing_ranks()) {
+    if (!departed_.contains(rank)) continue;
+    return Error{ErrorCode::kPeerLost,
+                 fmt::format("rank {} on {} left its group without starting \"{}\"", rank,
+                             daemon_.name(), operation.description())};
+  }
+  return {};
+}
+
+void LocalGroup::complete(const Completion& completion, Instant now) {
+  const uint64_t sequence = completion.id.sequence;
+  const auto entry = operations_.find(sequence);
+  if (entry == operations_.end()) return;
+  if (completion.status) {
+    conclude(entry, {}, now);
+  } else {
+    record_failure(name_ranks(completion.status.error(), *roster_), now);
+    conclude(entry, *failure_, now);
+  }
+}
+
+void LocalGroup::recall(const Recall& recall, Instant now) {
+  auto entry = operations_.lower_bound(recall.first_sequence);
+  while (entry != operations_.end() && entry->first <= recall.last_sequence) {
+    const LocalOperation& operation = *entry->second.operation;
+    if (!operation.has_only_parts_of(recall.incarnation)) {
+      return fail(rejoined_with_old_id(daemon_.self), now);
+    }
+    entry = operation.is_running() ? std::next(entry) : conclude(entry, {}, now);
+  }
+}
+
+LocalGroup::Operations::iterator LocalGroup::conclude(Operations::iterator entry,
+                                                      const Status& status, Instant now) {
+  entry->second.operation->conclude(status);
+  const uint64_t queue = queue_of(entry->first);
+  const auto next = operations_.erase(entry);
+  if (next != operations_.end() && queue_of(next->first) == queue) next->second.last_progress = now;
+  return next;
+}
+
+void LocalGroup::fail(const Error& error, Instant now) {
+  hear_of_failure(now);
+  if (failure_) return;
+  record_failure(error, now);
+  daemon_.host.abort(id_, roster_->hosts(), *failure_, now);
+}
+
+// The transport reports a failure only to the operations that it has been given.
+void LocalGroup::hear_of_failure(Instant now) {
+  if (failure_) return;
+  if (const Error* failure = daemon_.host.outcomes().failure_of(id_)) {
+    record_failure(name_ranks(*failure, *roster_), now);
+  }
+}
+
+void LocalGroup::record_failure(const Error& error, Instant now) {
+  if (failure_) return;
+  failure_ = error;
+  for (auto entry = operations_.begin(); entry != operations_.end();) {
+    const bool is_running = entry->second.operation->is_running();
+    entry = is_running ? std::next(entry) : conclude(entry, error, now);
+  }
+}
+
+Instant LocalGroup::expire(Instant now) {
+  hear_of_failure(now);
+  Instant next = kNever;
+  std::optional<uint64_t> previous_queue;
+  for (const auto& [sequence, entry] : operations_) {
+    // A rank that is busy with an earlier operation is not late for this one.
+    const bool is_first = std::exchange(previous_queue, queue_of(sequence)) != queue_of(sequence);
+    LocalOperation& operation = *entry.operation;
+    if (operation.is_running()) continue;
+    if (operation.plan() != nullptr) {
+      if (const Status started = start_if_gathered(sequence, operation, now); !started) {
+        fail(started.error(), now);
+        return kNever;
+      }
+      next = std::min(next, now + kPlanCheckPeriod);
+      continue;
+    }
+    const Duration patience = patience_with_ranks(operation.timeout());
+    const Instant deadline = (is_first ? entry.last_progress : now) + patience;
+    if (is_first && deadline <= now) {
+      fail(
+          {ErrorCode::kTimedOut,
+           fmt::format("rank {} on {} did not start \"{}\" within {:.3g} s of the others there: it "
+                       "is stuck, dead, or was never started",
+                       fmt::join(operation.missing_ranks(), ", "), daemon_.name(),
+                       operation.description(), to_seconds(patience))},
+          now);
+      return kNever;
+    }
+    next = std::min({next, deadline, now + kGatheringCheckPeriod});
+  }
+  return next;
+}
+
+void LocalGroup::list_gatherings(std::vector<Gathering>& gatherings, Instant now) const {
+  for (const auto& [sequence, entry] : operations_) {
+    if (entry.operation->is_running()) continue;
+    gatherings.push_back({{id_, sequence},
+                          entry.operation->description(),
+                          now - entry.last_progress,
+                          entry.operation->missing_ranks()});
+  }
+}
+
+}  // namespace weft::clients

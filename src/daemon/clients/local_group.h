@@ -1,0 +1,88 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "core/node/host.h"
+#include "daemon/clients/local_operation.h"
+
+namespace weft::clients {
+
+// Ranks that wait for one another on this host hear of a failure elsewhere within this time.
+inline constexpr Duration kGatheringCheckPeriod = 250ms;
+
+// This host can name the rank that is late, and the others only this host, so it gives up first.
+constexpr Duration patience_with_ranks(Duration timeout) {
+  return scaled(timeout, 0.9);
+}
+
+// The daemon that clients are served by.
+struct Daemon {
+  Host& host;
+  const Settings& settings;
+  HostId self = 0;
+
+  std::string name() const { return NodeId::host(self).name(); }
+};
+
+// A group, as one host sees it: which of its ranks are here, and their unfinished operations.
+class LocalGroup {
+ public:
+  LocalGroup(const Daemon& daemon, Planner& planner, GroupId id, Roster roster)
+      : daemon_(daemon),
+        planner_(planner),
+        id_(id),
+        roster_(std::make_shared<const Roster>(std::move(roster))) {}
+
+  GroupId id() const { return id_; }
+  const Roster& roster() const { return *roster_; }
+
+  // Ranks. `rank` is one of this host's. Returns false if it is here, or has been.
+  bool admit(int rank);
+  void leave(int rank, Instant now);
+  void lose(int rank, Instant now);
+
+  // Operations. `submit` has been validated against the roster. add() returns when expire() is
+  // next due.
+  Instant add(const Submit& submit, Part part, Instant now);
+  void complete(const Completion& completion, Instant now);
+  void recall(const Recall& recall, Instant now);
+
+  // Tells every host. Operations that are running end when the transport has let go of them.
+  void fail(const Error& error, Instant now);
+
+  // Starts operations whose plans are ready, and fails the group if a local rank has kept the
+  // others waiting too long. Returns when to ask next.
+  Instant expire(Instant now);
+
+  bool is_idle() const { return present_.empty() && operations_.empty(); }
+
+  // Operations that have not reached the transport yet, for an operator.
+  void list_gatherings(std::vector<Gathering>& gatherings, Instant now) const;
+
+ private:
+  struct Entry {
+    std::unique_ptr<LocalOperation> operation;
+    Instant last_progress;
+  };
+  using Operations = std::map<uint64_t, Entry>;
+
+  Status start_if_gathered(uint64_t sequence, LocalOperation& operation, Instant now);
+  Status check_nobody_left(const LocalOperation& operation) const;
+  Operations::iterator conclude(Operations::iterator entry, const Status& status, Instant now);
+  void record_failure(const Error& error, Instant now);
+  void hear_of_failure(Instant now);
+
+  const Daemon& daemon_;
+  Planner& planner_;
+  GroupId id_;
+  std::shared_ptr<const Roster> roster_;  // Shared with the planner's thread.
+  std::set<int> present_;
+  std::set<int> departed_;
+  Operations operations_;
+  std::optional<Error> failure_;
+};
+
+}  // namespace weft::clients

@@ -1,0 +1,177 @@
+#include "daemon/clients/local_operation.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "core/base/random.h"
+#include "core/base/rounding.h"
+
+namespace weft::clients {
+namespace {
+
+// About 100 MB of schedules for each client.
+constexpr uint64_t kMostPlannedRanges = 1 << 21;
+constexpr size_t kCacheLine = 64;
+
+}  // namespace
+
+LocalOperation::LocalOperation(const Collective& collective, const Roster& roster, HostId self,
+                               Duration timeout, Weight weight)
+    : collective_(collective),
+      roster_(roster),
+      self_(self),
+      timeout_(timeout),
+      weight_(weight),
+      description_(describe(collective, roster)) {
+  if (collective.kind == CollectiveKind::kSend) {
+    if (roster.host_of(collective.root) == self) missing_.push_back({collective.root, false});
+    if (roster.host_of(collective.peer) == self) missing_.push_back({collective.peer, true});
+  } else {
+    for (const int rank : roster.ranks_of(roster.member_at(self))) missing_.push_back({rank});
+  }
+}
+
+LocalOperation::~LocalOperation() {
+  if (charged_ != nullptr) charged_->planned_ranges -= charged_ranges_;
+}
+
+Status LocalOperation::add(Part part, const Collective& collective) {
+  const Role role{part.rank, part.receives};
+  parts_.push_back(std::move(part));
+  if (parts_.size() > 1) {
+    const std::string description = describe(collective, roster_);
+    if (description != description_) {
+      return Error{ErrorCode::kMismatch,
+                   fmt::format("on {}, rank {} asked for \"{}\" but rank {} for \"{}\": all ranks "
+                               "must start the same operations in the same order",
+                               NodeId::host(self_).name(), parts_.front().rank, description_,
+                               role.rank, description)};
+    }
+  }
+  if (std::erase(missing_, role) == 0) {
+    return Error{ErrorCode::kInvalid,
+                 fmt::format("rank {} has no part to add to \"{}\"", role.rank, description_)};
+  }
+  return {};
+}
+
+std::vector<int> LocalOperation::missing_ranks() const {
+  std::vector<int> ranks;
+  for (const Role& role : missing_) ranks.push_back(role.rank);
+  return ranks;
+}
+
+bool LocalOperation::has_part_of(int rank) const {
+  return std::any_of(parts_.begin(), parts_.end(),
+                     [rank](const Part& part) { return part.rank == rank; });
+}
+
+bool LocalOperation::has_only_parts_of(Incarnation incarnation) const {
+  return std::ranges::all_of(
+      parts_, [&](const Part& part) { return part.reply.slot().incarnation == incarnation; });
+}
+
+Result<Request> LocalOperation::start(OperationId id, const Settings& settings) {
+  Result<Schedule>& schedule = *plan_->schedule;
+  if (!schedule) return schedule.error();
+
+  Part& first = *std::min_element(parts_.begin(), parts_.end(), [](const Part& a, const Part& b) {
+    return std::pair(a.rank, a.receives) < std::pair(b.rank, b.receives);
+  });
+  if (Status charged = charge(first.reply.account(), *schedule); !charged) return charged.error();
+  const Result<Workspace> workspace = open_workspace(first, *schedule);
+  if (!workspace) return workspace.error();
+  if (Status same = identify_ranks(workspace->deliveries); !same) return same.error();
+  auto storage = MemoryStorage::make(collective_, roster_, self_, *schedule, settings.slot_bytes(),
+                                     {rank_memories(), workspace->scratch, workspace->progress});
+  if (!storage) return storage.error();
+  storage_ = std::move(*storage);
+  return Request{.id = id,
+                 .description = description_,
+                 .hosts = roster_.hosts(),
+                 .schedule = std::move(*schedule),
+                 .storage = storage_.get(),
+                 .timeout = timeout_,
+                 .weight = weight_,
+                 .participants = participants_.get()};
+}
+
+Status LocalOperation::identify_ranks(std::span<uint64_t> deliveries) {
+  std::vector<RankRecord> ranks;
+  ranks.reserve(parts_.size());
+  for (const Part& part : parts_) ranks.push_back({part.rank, part.incarnation, part.peers});
+  std::ranges::sort(ranks, {}, &RankRecord::rank);
+  auto participants = make_participants(collective_, roster_, ranks, deliveries);
+  if (!participants) return participants.error();
+  participants_ = std::move(*participants);
+  for (const Part& part : parts_) part.reply.slot().incarnation = participants_->own_incarnation();
+  return {};
+}
+
+Status LocalOperation::charge(Account& account, const Schedule& schedule) {
+  uint64_t ranges = 0;
+  for (const Stream& stream : schedule.incoming) ranges += stream.ranges.size();
+  for (const Stream& stream : schedule.outgoing) ranges += stream.ranges.size();
+  if (account.planned_ranges + ranges > kMostPlannedRanges) {
+    return Error{
+        ErrorCode::kUnavailable,
+        fmt::format("the daemon has no room to plan \"{}\": keep fewer operations in flight",
+                    description_)};
+  }
+  account.planned_ranges += ranges;
+  charged_ = &account;
+  charged_ranges_ = ranges;
+  return {};
+}
+
+Result<LocalOperation::Workspace> LocalOperation::open_workspace(Part& first,
+                                                                 const Schedule& schedule) const {
+  const size_t words = schedule.incoming.size() + schedule.outgoing.size();
+  const size_t scratch_at = round_up(words * sizeof(uint64_t), kCacheLine);
+  const std::span<std::byte> workspace = first.workspace;
+  if (workspace.size() < scratch_at + schedule.scratch_bytes ||
+      reinterpret_cast<uintptr_t>(workspace.data()) % kCacheLine != 0) {
+    return Error{ErrorCode::kInvalid,
+                 fmt::format("\"{}\" needs an aligned workspace of {} bytes, and rank {} gave {}: "
+                             "use the library that came with this daemon",
+                             description_, scratch_at + schedule.scratch_bytes, first.rank,
+                             workspace.size())};
+  }
+  const std::span<uint64_t> state(reinterpret_cast<uint64_t*>(workspace.data()), words);
+
+  const uint64_t fingerprint = plan_->fingerprint;
+  std::atomic<uint64_t>& recorded = first.reply.slot().schedule_fingerprint;
+  if (recorded == 0) {
+    std::ranges::fill(state, 0);
+    recorded = fingerprint;
+  } else if (recorded != fingerprint) {
+    return Error{ErrorCode::kUnavailable,
+                 fmt::format("the daemon of {} came back with another plan, and cannot resume "
+                             "\"{}\": form a new group",
+                             NodeId::host(self_).name(), description_)};
+  }
+
+  return Workspace{state.first(schedule.incoming.size()), state.last(schedule.outgoing.size()),
+                   workspace.subspan(scratch_at, schedule.scratch_bytes)};
+}
+
+std::vector<RankMemory> LocalOperation::rank_memories() const {
+  std::vector<RankMemory> ranks(roster_.ranks_of(roster_.member_at(self_)).size());
+  const bool is_send = collective_.kind == CollectiveKind::kSend;
+  for (const Part& part : parts_) {
+    RankMemory& rank = ranks[roster_.local_index_of(part.rank)];
+    if (!is_send || !part.receives) rank.input = part.buffers.input;
+    if (!is_send || part.receives) rank.output = part.buffers.output;
+  }
+  return ranks;
+}
+
+void LocalOperation::conclude(const Status& status) {
+  if (status) {
+    for (const Part& part : parts_) part.reply.slot().succeeded = 1;
+  }
+  for (const Part& part : parts_) part.reply.slot().conclude(status);
+}
+
+}  // namespace weft::clients

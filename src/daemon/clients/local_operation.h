@@ -1,0 +1,92 @@
+#pragma once
+
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "client_protocol/client_memory.h"
+#include "core/collective/memory_storage.h"
+#include "core/collective/rank_records.h"
+#include "core/transport/request.h"
+#include "daemon/clients/planner.h"
+
+namespace weft::clients {
+
+// One rank's share of an operation, checked to lie inside its client's memory.
+struct Part {
+  Reply reply;
+  int rank = 0;
+  bool receives = false;
+  RankMemory buffers;
+  std::span<std::byte> workspace;
+  Incarnation incarnation = 0;
+  std::span<uint64_t> peers;
+};
+
+// An operation on one host: gathers the local ranks' parts, and makes one Request of them.
+class LocalOperation {
+ public:
+  LocalOperation(const Collective& collective, const Roster& roster, HostId self, Duration timeout,
+                 Weight weight);
+  LocalOperation(const LocalOperation&) = delete;
+  ~LocalOperation();
+
+  // Keeps the part even if it does not fit, so that it hears of the failure with the others.
+  Status add(Part part, const Collective& collective);
+
+  // The local ranks whose parts are still to come.
+  std::vector<int> missing_ranks() const;
+  bool has_part_of(int rank) const;
+
+  // Whether every rank that has come was in it when it ran under this incarnation.
+  bool has_only_parts_of(Incarnation incarnation) const;
+
+  // Once none is missing, it is given a plan, which may not be ready yet.
+  const Collective& collective() const { return collective_; }
+  void set_plan(std::shared_ptr<PendingPlan> plan) { plan_ = std::move(plan); }
+  const PendingPlan* plan() const { return plan_.get(); }
+
+  // Once the plan is ready. Resumes from whatever progress the workspace holds.
+  Result<Request> start(OperationId id, const Settings& settings);
+  bool is_running() const { return storage_ != nullptr; }
+
+  void conclude(const Status& status);
+
+  const std::string& description() const { return description_; }
+  Duration timeout() const { return timeout_; }
+
+ private:
+  struct Role {
+    int rank = 0;
+    bool receives = false;
+    bool operator==(const Role&) const = default;
+  };
+
+  struct Workspace {
+    std::span<uint64_t> progress;
+    std::span<uint64_t> deliveries;
+    std::span<std::byte> scratch;
+  };
+
+  Status charge(Account& account, const Schedule& schedule);
+  Result<Workspace> open_workspace(Part& first, const Schedule& schedule) const;
+  std::vector<RankMemory> rank_memories() const;
+  Status identify_ranks(std::span<uint64_t> deliveries);
+
+  Collective collective_;
+  const Roster& roster_;
+  HostId self_;
+  Duration timeout_;
+  Weight weight_;
+  std::string description_;
+  std::vector<Role> missing_;
+  std::vector<Part> parts_;
+  std::shared_ptr<PendingPlan> plan_;
+  std::unique_ptr<MemoryStorage> storage_;
+  std::unique_ptr<Participants> participants_;
+  Account* charged_ = nullptr;  // Kept alive by one of the parts.
+  uint64_t charged_ranges_ = 0;
+};
+
+}  // namespace weft::clients

@@ -1,0 +1,54 @@
+#include "daemon/clients/planner.h"
+
+#include <bit>
+
+#include "core/base/random.h"
+
+namespace weft::clients {
+namespace {
+
+// A schedule has a few ranges for each pair of a local rank and any rank. This many take about as
+// long to plan as a thread takes to wake.
+constexpr size_t kMostPairsPlannedAtOnce = 1024;
+
+uint64_t fingerprint_of(const Schedule& schedule, int slot_bytes) {
+  uint64_t fingerprint = mix(slot_bytes, schedule.scratch_bytes);
+  const auto add = [&](uint64_t value) { fingerprint = mix(fingerprint, value); };
+  for (const auto* streams : {&schedule.incoming, &schedule.outgoing}) {
+    for (const Stream& stream : *streams) {
+      add(mix(stream.peer, stream.layout));
+      for (const Range& range : stream.ranges) {
+        for (const Place place : {range.from, range.with, range.to}) {
+          add(std::bit_cast<uint64_t>(place));
+        }
+      }
+    }
+  }
+  return fingerprint | 1;
+}
+
+}  // namespace
+
+std::shared_ptr<PendingPlan> Planner::start(const Collective& collective,
+                                            const std::shared_ptr<const Roster>& roster,
+                                            HostId self, const Settings& settings) {
+  auto result = std::make_shared<PendingPlan>();
+  const auto job = [wanted = std::weak_ptr(result), collective, roster, self, &settings] {
+    if (const std::shared_ptr<PendingPlan> pending = wanted.lock()) {
+      const Result<Schedule>& schedule =
+          pending->schedule.emplace(plan(collective, *roster, self, settings));
+      if (schedule) pending->fingerprint = fingerprint_of(*schedule, settings.slot_bytes());
+      pending->is_ready = true;
+    }
+    return true;
+  };
+  const size_t pairs = roster->ranks_of(roster->member_at(self)).size() * roster->ranks();
+  if (collective.kind == CollectiveKind::kSend || pairs <= kMostPairsPlannedAtOnce) {
+    job();
+  } else {
+    worker_.add(job);
+  }
+  return result;
+}
+
+}  // namespace weft::clients

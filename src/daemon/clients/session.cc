@@ -1,0 +1,206 @@
+#include "daemon/clients/session.h"
+
+#include <fmt/core.h>
+
+namespace weft::clients {
+namespace {
+
+constexpr size_t kMostMembers = 4096;
+constexpr size_t kMostRosterRanks = 1 << 22;  // In all of a client's groups together.
+constexpr size_t kMostRecalls = 1 << 20;
+constexpr size_t kLongestReason = 500;
+
+Error out_of_descriptors(const Daemon& daemon) {
+  return {ErrorCode::kUnavailable,
+          fmt::format("the daemon of {} has run out of descriptors: try again, or raise its limit "
+                      "(ulimit -n)",
+                      daemon.name())};
+}
+
+}  // namespace
+
+void turn_away(int socket, std::string_view reason) {
+  send_message(socket, encode(Welcome{}, reason));
+}
+
+bool Session::handle(Received& received, Instant now) {
+  const std::string_view message = received.message;
+  if (account_ == nullptr) return greet(received);
+  std::string_view front = message;
+  switch (take<MessageKind>(front).value_or(MessageKind::kHello)) {
+    case MessageKind::kPing:
+      ++account_->memory->table().heartbeat;
+      return true;
+    case MessageKind::kJoin:
+      return join(message);
+    case MessageKind::kRecall:
+      return recall(message, now);
+    case MessageKind::kSubmit:
+      return submit(message, now);
+    case MessageKind::kAbort:
+      return abort(message, now);
+    case MessageKind::kLeave:
+      return leave(message, now);
+    case MessageKind::kFile:
+    case MessageKind::kCancelFile:
+      return order_file(received, now);
+    case MessageKind::kFindCaller:
+      return find_caller(message);
+    default:
+      return false;
+  }
+}
+
+void Session::close(Instant now) {
+  for (const auto& [number, member] : members_) member.group->lose(member.rank, now);
+  members_.clear();
+  if (account_ != nullptr) services_.files.forget(*account_);
+}
+
+bool Session::greet(const Received& received) {
+  std::string_view message = received.message;
+  const std::optional<Hello> hello = take<Hello>(message);
+  if (!hello || hello->kind != MessageKind::kHello) return false;
+  if (hello->version != kProtocolVersion) {
+    turn_away(socket(), fmt::format("it speaks version {} of the protocol and the library version "
+                                    "{}: use the library that came with it",
+                                    kProtocolVersion, hello->version));
+    return false;
+  }
+  Result<std::shared_ptr<ClientMemory>> mapped = received.lost_attachment
+                                                     ? out_of_descriptors(services_.daemon)
+                                                     : ClientMemory::map(received.attachment.get());
+  if (!mapped) {
+    turn_away(socket(), mapped.error().message);
+    return false;
+  }
+  account_ = std::make_shared<Account>(Account{services_.reclaimer.adopt(std::move(*mapped))});
+  const Welcome welcome = make_welcome(services_.daemon.self, services_.daemon.settings);
+  return send_message(socket(), encode(welcome)) == Transfer::kDone;
+}
+
+bool Session::join(std::string_view message) {
+  const std::optional<Join> join = take<Join>(message);
+  std::vector<HostId> hosts(message.size() / sizeof(HostId));
+  if (!join || members_.contains(join->member) || hosts.empty() || hosts.size() > kMostRanks) {
+    return false;
+  }
+  std::memcpy(hosts.data(), message.data(), hosts.size() * sizeof(HostId));
+  if (join->slot == kNoSlot) {
+    // If this is refused, the rank hears of it with its next operation.
+    static_cast<void>(admit(*join, hosts));
+    return true;
+  }
+  const std::optional<Reply> reply = Reply::open(account_, join->slot);
+  if (reply) reply->slot().conclude(admit(*join, hosts));
+  return reply.has_value();
+}
+
+Status Session::admit(const Join& join, std::span<const HostId> hosts) {
+  if (members_.size() >= kMostMembers || roster_ranks_ + hosts.size() > kMostRosterRanks) {
+    return Error{ErrorCode::kUnavailable,
+                 "this client is in too many groups: destroy those that it no longer uses"};
+  }
+  Result<LocalGroup*> group = services_.groups.join(join, hosts);
+  if (!group) return group.error();
+  members_[join.member] = {*group, static_cast<int>(join.rank)};
+  roster_ranks_ += hosts.size();
+  return {};
+}
+
+bool Session::recall(std::string_view message, Instant now) {
+  const std::optional<Recall> recall = take<Recall>(message);
+  if (!recall || recall->first_sequence > recall->last_sequence || ++recalls_ > kMostRecalls) {
+    return false;
+  }
+  services_.groups.recall(*recall, now);
+  return true;
+}
+
+bool Session::submit(std::string_view message, Instant now) {
+  const std::optional<Submit> submit = take<Submit>(message);
+  if (!submit) return false;
+  std::optional<Reply> reply = Reply::open(account_, submit->slot);
+  const auto input = account_->memory->find(submit->input);
+  const auto output = account_->memory->find(submit->output);
+  const auto workspace = account_->memory->find(submit->workspace);
+  const auto peers = account_->memory->find(submit->peers);
+  if (!reply || !input || !output || !workspace || !peers) return false;
+  if (submit->timeout_ms == 0 || submit->weight < 1 || submit->weight > kGreatestWeight)
+    return false;
+
+  const auto member = members_.find(submit->member);
+  if (member == members_.end()) {
+    reply->slot().conclude(
+        Error{ErrorCode::kUnavailable,
+              fmt::format("the daemon of {} no longer knows this rank: form a new group",
+                          services_.daemon.name())});
+    return true;
+  }
+  const auto [group, rank] = member->second;
+  if (!validate(submit->collective, group->roster()) ||
+      submit->number >= most_operations(submit->collective)) {
+    return false;
+  }
+  const size_t words = peer_words(group->roster());
+  if (peers->size() < words * sizeof(uint64_t) || submit->peers.offset % alignof(uint64_t) != 0)
+    return false;
+  Part part{.reply = std::move(*reply),
+            .rank = rank,
+            .receives = submit->receives != 0,
+            .buffers = {*input, *output},
+            .workspace = *workspace,
+            .incarnation = submit->incarnation,
+            .peers = {reinterpret_cast<uint64_t*>(peers->data()), words}};
+  services_.next_expiry =
+      std::min(services_.next_expiry, group->add(*submit, std::move(part), now));
+  return true;
+}
+
+bool Session::abort(std::string_view message, Instant now) {
+  const std::optional<Abort> abort = take<Abort>(message);
+  if (!abort || abort->code > ErrorCode::kStorage) return false;
+  if (const auto member = members_.find(abort->member); member != members_.end()) {
+    member->second.group->fail({abort->code, std::string(message.substr(0, kLongestReason))}, now);
+  }
+  return true;
+}
+
+bool Session::leave(std::string_view message, Instant now) {
+  const std::optional<Leave> leave = take<Leave>(message);
+  if (!leave) return false;
+  if (const auto member = members_.extract(leave->member)) {
+    const auto [group, rank] = member.mapped();
+    roster_ranks_ -= group->roster().ranks();
+    group->leave(rank, now);
+  }
+  return true;
+}
+
+bool Session::find_caller(std::string_view message) {
+  const std::optional<FindCaller> question = take<FindCaller>(message);
+  if (!question) return false;
+  const std::optional<Reply> reply = Reply::open(account_, question->slot);
+  if (!reply) return false;
+  const std::optional<HostId> caller = services_.groups.caller_of(question->key);
+  reply->slot().caller = caller ? *caller : -1;
+  reply->slot().conclude({});
+  return true;
+}
+
+bool Session::order_file(Received& received, Instant now) {
+  std::string_view message = received.message;
+  const std::optional<FileOrder> order = take<FileOrder>(message);
+  if (!order) return false;
+  std::optional<Reply> reply = Reply::open(account_, order->slot);
+  if (!reply) return false;
+  if (received.lost_attachment) {
+    // Without its file the order would read as a question, whose answer is a success.
+    reply->slot().conclude(out_of_descriptors(services_.daemon));
+  } else {
+    services_.files.order(*order, message, received.attachment, std::move(*reply), now);
+  }
+  return true;
+}
+
+}  // namespace weft::clients

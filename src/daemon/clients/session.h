@@ -1,0 +1,65 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string_view>
+
+#include "daemon/clients/file_desk.h"
+#include "daemon/clients/group_table.h"
+#include "daemon/clients/reclaimer.h"
+#include "io/local_socket.h"
+
+namespace weft::clients {
+
+// One client's connection. Everything that it says is checked here before anything believes it.
+class Session {
+ public:
+  struct Services {
+    const Daemon& daemon;
+    GroupTable& groups;
+    FileDesk& files;
+    Reclaimer& reclaimer;
+    Instant& next_expiry;  // Brought forward for each operation that may have to wait for ranks.
+  };
+
+  Session(Descriptor socket, const Services& services)
+      : socket_(std::move(socket)), services_(services) {}
+
+  int socket() const { return socket_.get(); }
+  Descriptor take_socket() { return std::move(socket_); }
+
+  // Returns false for a message that the library would never send. The session is then over.
+  bool handle(Received& received, Instant now);
+
+  // The client has gone. Fails every group that it had not left.
+  void close(Instant now);
+
+ private:
+  struct Member {
+    LocalGroup* group = nullptr;
+    int rank = 0;
+  };
+
+  bool greet(const Received& received);
+  bool join(std::string_view message);
+  bool recall(std::string_view message, Instant now);
+  bool submit(std::string_view message, Instant now);
+  bool abort(std::string_view message, Instant now);
+  bool leave(std::string_view message, Instant now);
+  bool find_caller(std::string_view message);
+  bool order_file(Received& received, Instant now);
+
+  Status admit(const Join& join, std::span<const HostId> hosts);
+
+  Descriptor socket_;
+  Services services_;
+  std::shared_ptr<Account> account_;  // None before the greeting.
+  std::map<MemberNumber, Member> members_;
+  size_t roster_ranks_ = 0;
+  size_t recalls_ = 0;
+};
+
+// Tells a client why it will not be served.
+void turn_away(int socket, std::string_view reason);
+
+}  // namespace weft::clients

@@ -1,0 +1,48 @@
+#include "io/address.h"
+
+#include <fmt/core.h>
+#include <netdb.h>
+
+#include <array>
+#include <cstring>
+
+namespace weft {
+
+Result<Address> Address::resolve(const std::string& name, int port) {
+  const addrinfo wanted{.ai_socktype = SOCK_DGRAM};
+  addrinfo* found = nullptr;
+  if (const int code = getaddrinfo(name.c_str(), nullptr, &wanted, &found); code != 0) {
+    return Error{ErrorCode::kInvalid,
+                 fmt::format("cannot find the address of \"{}\" ({}); check the name, or give a "
+                             "numeric address",
+                             name, gai_strerror(code))};
+  }
+  Address address;
+  std::memcpy(address.raw(), found->ai_addr, found->ai_addrlen);
+  freeaddrinfo(found);
+  return address.with_port(port);
+}
+
+Address Address::with_port(int port) const {
+  Address address = *this;
+  address.storage_.v4.sin_port = htons(static_cast<uint16_t>(port));
+  return address;
+}
+
+bool Address::is_loopback() const {
+  if (family() == AF_INET6) return IN6_IS_ADDR_LOOPBACK(&storage_.v6.sin6_addr);
+  return ntohl(storage_.v4.sin_addr.s_addr) >> 24 == IN_LOOPBACKNET;
+}
+
+std::string Address::ip() const {
+  std::array<char, NI_MAXHOST> text{};
+  getnameinfo(raw(), size(), text.data(), text.size(), nullptr, 0, NI_NUMERICHOST);
+  return text.data();
+}
+
+std::string Address::text() const {
+  if (family() == AF_INET6) return fmt::format("[{}]:{}", ip(), port());
+  return fmt::format("{}:{}", ip(), port());
+}
+
+}  // namespace weft

@@ -1,0 +1,22 @@
+#pragma once
+
+#include <cstdint>
+#include <ctime>
+#include <span>
+
+#include "core/base/time.h"
+
+namespace weft {
+
+// The time since this machine started, which all its processes agree on.
+Instant clock_now();
+
+void sleep_until(Instant time);
+
+timespec to_timespec(Duration duration);
+
+// From the kernel, so that no two lives of a node draw the same, whatever their disks hold.
+void fill_with_entropy(std::span<std::byte> bytes);
+uint64_t fresh_seed();
+
+}  // namespace weft

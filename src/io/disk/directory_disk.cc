@@ -1,0 +1,376 @@
+#include "io/disk/directory_disk.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <cstdio>
+#include <utility>
+
+#include "core/base/random.h"
+#include "io/disk/file_threads.h"
+#include "io/disk/syncer.h"
+#include "io/disk/undo_log.h"
+#include "io/disk/whole_io.h"
+#include "io/disk/worker_task.h"
+
+#define XXH_INLINE_ALL
+#include <xxhash.h>
+
+namespace weft {
+namespace {
+
+namespace fs = std::filesystem;
+using SharedDescriptor = std::shared_ptr<Descriptor>;
+
+FileFacts facts_in(const struct stat& facts) {
+  // Unlike the time of modification, the time of change cannot be set back.
+  const uint64_t changed = mix(facts.st_ctim.tv_sec, facts.st_ctim.tv_nsec);
+  const uint64_t version = mix(mix(facts.st_ino, facts.st_size), changed);
+  const CalendarTime modified(facts.st_mtim.tv_sec * 1s + facts.st_mtim.tv_nsec * 1ns);
+  return {static_cast<uint64_t>(facts.st_size), version | 1, facts.st_ino, modified};
+}
+
+Result<FileFacts> facts_of(int file, const std::string& name) {
+  struct stat facts {};
+  if (::fstat(file, &facts) != 0) return disk_error("examine", name);
+  if (!S_ISREG(facts.st_mode)) {
+    return Error{ErrorCode::kInvalid, fmt::format("{} is not a regular file", name)};
+  }
+  return facts_in(facts);
+}
+
+// Hashes a file in turns, so that a small one never waits for a large one.
+class Hashing {
+ public:
+  Hashing(SharedDescriptor file, std::string name)
+      : file_(std::move(file)), name_(std::move(name)) {
+    XXH3_INITSTATE(&state_);
+    XXH3_128bits_reset(&state_);
+  }
+
+  std::shared_future<Result<Digest>> outcome() { return promise_.get_future().share(); }
+
+  // Returns whether it is finished.
+  bool take_turn() {
+    std::vector<std::byte> chunk(kChunkBytes);
+    for (int round = 0; round < kChunksInATurn; ++round) {
+      const ssize_t count = ::pread(file_->get(), chunk.data(), chunk.size(), offset_);
+      if (count < 0) return finish(disk_error("read", name_));
+      if (count == 0) {
+        const XXH128_hash_t hash = XXH3_128bits_digest(&state_);
+        return finish(Digest{hash.low64, hash.high64});
+      }
+      XXH3_128bits_update(&state_, chunk.data(), count);
+      offset_ += count;
+    }
+    return false;
+  }
+
+ private:
+  static constexpr size_t kChunkBytes = 128 << 10;
+  static constexpr int kChunksInATurn = 64;
+
+  bool finish(Result<Digest> digest) {
+    promise_.set_value(std::move(digest));
+    return true;
+  }
+
+  XXH3_state_t state_;
+  SharedDescriptor file_;
+  std::string name_;
+  uint64_t offset_ = 0;
+  std::promise<Result<Digest>> promise_;
+};
+
+// What a state directory shares with its open files.
+struct Machinery {
+  UndoLog undo_log;
+  Syncer syncer;
+};
+
+class RealFile final : public File {
+ public:
+  // A source, which cannot be written to, has no `machinery`.
+  RealFile(Machinery* machinery, SharedDescriptor file, std::string name)
+      : machinery_(machinery), file_(std::move(file)), name_(std::move(name)) {}
+
+  Status read(uint64_t offset, std::span<std::byte> bytes) override {
+    return read_whole(file_->get(), name_, offset, bytes);
+  }
+
+  Status write(uint64_t offset, std::span<const std::byte> bytes) override {
+    const Status noted = note_change(offset, bytes.size());
+    return noted ? write_whole(file_->get(), name_, offset, bytes) : noted;
+  }
+
+  Status resize(uint64_t size) override {
+    if (Status noted = note_change(size, UINT64_MAX); !noted) return noted;
+    return ::ftruncate(file_->get(), size) == 0 ? Status() : disk_error("resize", name_);
+  }
+
+  Result<FileFacts> facts() override { return facts_of(file_->get(), name_); }
+
+  DigestTask digest(Instant now) override {
+    auto hashing = std::make_shared<Hashing>(file_, name_);
+    auto task = std::make_unique<WorkerTask<Digest>>(hashing->outcome(), now, hashing);
+    hashing_threads().add([wanted = std::weak_ptr(hashing)] {
+      const std::shared_ptr<Hashing> held = wanted.lock();
+      return held == nullptr || held->take_turn();
+    });
+    return task;
+  }
+
+ private:
+  Status note_change(uint64_t offset, uint64_t length) {
+    WEFT_CHECK(machinery_ != nullptr);
+    machinery_->syncer.note_file(file_);
+    return machinery_->undo_log.before_changing(name_, file_->get(), offset, length);
+  }
+
+  Machinery* machinery_;
+  SharedDescriptor file_;
+  std::string name_;
+};
+
+class RealSources final : public Sources {
+ public:
+  Result<std::unique_ptr<File>> open_source(const std::string& path) override {
+    // Without O_NONBLOCK, a pipe put in the file's place would hang this thread.
+    const int number = ::open(path.c_str(), O_RDONLY | O_NONBLOCK | O_NOCTTY | O_CLOEXEC);
+    if (number < 0) return disk_error("open", path);
+    auto file = share_descriptor(Descriptor(number));
+    if (Result<FileFacts> facts = facts_of(number, path); !facts) return facts.error();
+    ::posix_fadvise(number, 0, 0, POSIX_FADV_SEQUENTIAL);
+    return std::unique_ptr<File>(std::make_unique<RealFile>(nullptr, std::move(file), path));
+  }
+};
+
+class RealDirectory final : public Directory {
+ public:
+  RealDirectory(const fs::path& directory, Descriptor root)
+      : directory_(directory),
+        root_(std::make_shared<Descriptor>(std::move(root))),
+        machinery_{UndoLog(directory), Syncer(directory)} {}
+
+  Result<std::unique_ptr<File>> open(const std::string& name) override {
+    const Result<Entry> entry = find(name, Intent::kMake);
+    if (!entry) return entry.error();
+    constexpr int kFlags = O_RDWR | O_NOFOLLOW | O_CLOEXEC;
+    int number = ::openat(entry->at(), entry->name.c_str(), kFlags);
+    if (number < 0 && errno == ENOENT) {
+      if (Status noted = machinery_.undo_log.before_creating(name); !noted) return noted.error();
+      note_folder(*entry);
+      number = ::openat(entry->at(), entry->name.c_str(), kFlags | O_CREAT, 0666);
+    }
+    if (number < 0) return disk_error("open", name);
+    auto file = share_descriptor(Descriptor(number));
+    machinery_.syncer.note_file(file);
+    return std::unique_ptr<File>(std::make_unique<RealFile>(&machinery_, std::move(file), name));
+  }
+
+  Result<std::unique_ptr<File>> open_to_read(const std::string& name) override {
+    const Result<Entry> entry = find(name, Intent::kLook);
+    if (!entry) return entry.error();
+    if (!entry->folder) return system_error("cannot open " + name, ErrorCode::kStorage, ENOENT);
+    const int number =
+        ::openat(entry->at(), entry->name.c_str(), O_RDONLY | O_NONBLOCK | O_NOFOLLOW | O_CLOEXEC);
+    if (number < 0) return disk_error("open", name);
+    auto file = share_descriptor(Descriptor(number));
+    if (Result<FileFacts> facts = facts_of(number, name); !facts) return facts.error();
+    machinery_.syncer.note_file(file);
+    return std::unique_ptr<File>(std::make_unique<RealFile>(&machinery_, std::move(file), name));
+  }
+
+  Result<bool> exists(const std::string& name) override {
+    const Result<Entry> entry = find(name, Intent::kLook);
+    if (!entry) return entry.error();
+    if (!entry->folder) return false;
+    struct stat facts {};
+    if (::fstatat(entry->at(), entry->name.c_str(), &facts, AT_SYMLINK_NOFOLLOW) == 0) return true;
+    if (errno == ENOENT) return false;
+    return disk_error("examine", name);
+  }
+
+  Result<std::optional<FileFacts>> look_up(const std::string& name) override {
+    const Result<Entry> entry = find(name, Intent::kLook);
+    if (!entry) return entry.error();
+    if (!entry->folder) return std::optional<FileFacts>();
+    struct stat facts {};
+    if (::fstatat(entry->at(), entry->name.c_str(), &facts, AT_SYMLINK_NOFOLLOW) != 0) {
+      if (errno != ENOENT) return disk_error("examine", name);
+    }
+    return S_ISREG(facts.st_mode) ? std::optional(facts_in(facts)) : std::nullopt;
+  }
+
+  Status rename(const std::string& from, const std::string& to) override {
+    const Result<Entry> source = find(from, Intent::kMake);
+    if (!source) return source.error();
+    const Result<Entry> target = find(to, Intent::kMake);
+    if (!target) return target.error();
+    if (Status noted = machinery_.undo_log.before_renaming(from, to); !noted) return noted;
+    note_folder(*source);
+    note_folder(*target);
+    if (::renameat(source->at(), source->name.c_str(), target->at(), target->name.c_str()) == 0) {
+      return {};
+    }
+    return disk_error("put a file at", to);
+  }
+
+  Status remove(const std::string& name) override {
+    const Result<Entry> entry = find(name, Intent::kLook);
+    if (!entry) return entry.error();
+    if (!entry->folder) return {};
+    if (Status noted = machinery_.undo_log.before_removing(name); !noted) return noted;
+    note_folder(*entry);
+    if (::unlinkat(entry->at(), entry->name.c_str(), 0) == 0 || errno == ENOENT) return {};
+    return disk_error("remove", name);
+  }
+
+  Result<std::vector<std::string>> list(const std::string& folder) override {
+    std::vector<std::string> names;
+    std::error_code error;
+    fs::directory_iterator entry(directory_ / folder, error);
+    for (; !error && entry != fs::end(entry); entry.increment(error)) {
+      std::error_code vanished;
+      if (entry->is_regular_file(vanished)) names.push_back(entry->path().filename());
+    }
+    if (error && error != std::errc::no_such_file_or_directory) {
+      return system_error("cannot list " + folder, ErrorCode::kStorage, error.value());
+    }
+    std::ranges::sort(names);
+    return names;
+  }
+
+  void start_sync(std::shared_ptr<std::promise<Status>> outcome) {
+    machinery_.syncer.start(machinery_.undo_log.close_generation(), std::move(outcome));
+  }
+
+ private:
+  enum class Intent { kLook, kMake };
+
+  struct Entry {
+    SharedDescriptor folder;  // Null if it does not exist.
+    std::string folder_name;
+    std::string name;
+
+    int at() const { return folder->get(); }
+  };
+
+  // Walks one folder at a time and follows no link, so that a name cannot lead elsewhere.
+  Result<Entry> find(const std::string& name, Intent intent) {
+    if (!is_contained_name(name)) {
+      return Error{ErrorCode::kInvalid, fmt::format("{} leads out of its directory", name)};
+    }
+    Entry entry{root_, "", name};
+    for (size_t slash = 0; (slash = entry.name.find('/')) != std::string::npos;) {
+      const std::string part = entry.name.substr(0, slash);
+      if (intent == Intent::kMake) {
+        if (::mkdirat(entry.at(), part.c_str(), 0777) == 0) {
+          note_folder(entry);
+        } else if (errno != EEXIST) {
+          return disk_error("make the folder", entry.folder_name + part);
+        }
+      }
+      Descriptor inner(
+          ::openat(entry.at(), part.c_str(), O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC));
+      if (!inner.is_open() && errno == ENOENT && intent == Intent::kLook) return Entry{};
+      if (!inner.is_open()) {
+        return disk_error("enter (links are not followed)", entry.folder_name + part);
+      }
+      entry = {std::make_shared<Descriptor>(std::move(inner)), entry.folder_name + part + "/",
+               entry.name.substr(slash + 1)};
+    }
+    return entry;
+  }
+
+  void note_folder(const Entry& entry) {
+    machinery_.syncer.note_folder(entry.folder_name, entry.folder);
+  }
+
+  fs::path directory_;
+  SharedDescriptor root_;
+  Machinery machinery_;
+};
+
+// One thread has the directory to itself, and passes syncs on to another so that writes go on.
+class DirectoryDisk final : public Disk {
+ public:
+  DirectoryDisk(const fs::path& directory, Descriptor root)
+      : directory_(directory, std::move(root)) {}
+
+  SyncTask sync(Instant now) override {
+    auto outcome = std::make_shared<std::promise<Status>>();
+    auto task =
+        std::make_unique<WorkerTask<std::monostate>>(outcome->get_future().share(), now, outcome);
+    worker_.add([this, wanted = std::weak_ptr(outcome)] {
+      if (auto held = wanted.lock()) directory_.start_sync(std::move(held));
+      return true;
+    });
+    return task;
+  }
+
+  CalendarTime calendar_time(Instant) override { return std::chrono::system_clock::now(); }
+
+  void run_at_start(const std::function<void(Directory&)>& job) override {
+    auto done = std::make_shared<std::promise<void>>();
+    const std::future<void> waiting = done->get_future();
+    worker_.add([this, &job, done] {
+      job(directory_);
+      done->set_value();
+      return true;
+    });
+    waiting.wait();
+  }
+
+ private:
+  SyncTask start(std::function<void(Directory&)> job, uint64_t, Instant now) override {
+    const auto work = [this, job = std::move(job)] {
+      job(directory_);
+      return Status();
+    };
+    return run_on<std::monostate>(worker_, work, now);
+  }
+
+  SyncTask start_on_sources(std::function<void(Sources&)> job, uint64_t, Instant now) override {
+    const auto work = [job = std::move(job)] {
+      RealSources sources;
+      job(sources);
+      return Status();
+    };
+    return run_on<std::monostate>(file_threads(), work, now);
+  }
+
+  RealDirectory directory_;
+  Worker worker_;  // Last, so that it stops first.
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Disk>> open_directory_disk(const fs::path& directory) {
+  std::error_code reported_below;
+  fs::create_directories(directory, reported_below);
+  Descriptor root(::open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!root.is_open()) return disk_error("open the state directory", directory);
+  return std::unique_ptr<Disk>(std::make_unique<DirectoryDisk>(directory, std::move(root)));
+}
+
+Result<ProvenSource> prove_source(int descriptor) {
+  const int flags = ::fcntl(descriptor, F_GETFL);
+  const int access = flags & O_ACCMODE;
+  if (flags < 0 || (flags & O_PATH) != 0 || (access != O_RDONLY && access != O_RDWR)) {
+    return Error{ErrorCode::kInvalid, "the file to send must be open for reading"};
+  }
+  std::error_code error;
+  const fs::path path = fs::read_symlink(fmt::format("/proc/self/fd/{}", descriptor), error);
+  if (error) {
+    return system_error("cannot tell where the file to send is", ErrorCode::kInvalid,
+                        error.value());
+  }
+  const Result<FileFacts> facts = facts_of(descriptor, path);
+  if (!facts) return facts.error();
+  return ProvenSource{path, facts->version};
+}
+
+}  // namespace weft

@@ -1,0 +1,22 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+
+#include "core/base/disk.h"
+
+namespace weft {
+
+// A node's real state directory. Its work runs on threads that start when first needed.
+// Tasks carry their own deadlines, so it needs no place in the event loop.
+Result<std::unique_ptr<Disk>> open_directory_disk(const std::filesystem::path& directory);
+
+// The source of a transfer, from a descriptor that a client has passed: the proof that it may read
+// the file. Refuses anything but a regular file that was opened for reading. It may block.
+struct ProvenSource {
+  std::string path;
+  uint64_t version = 0;
+};
+Result<ProvenSource> prove_source(int descriptor);
+
+}  // namespace weft

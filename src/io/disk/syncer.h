@@ -1,0 +1,59 @@
+#pragma once
+
+#include <filesystem>
+#include <future>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <string>
+#include <vector>
+
+#include "core/base/disk.h"
+#include "io/descriptor.h"
+#include "io/worker.h"
+
+namespace weft {
+
+// Syncs whatever has changed. All who ask while one sync runs share the next.
+class Syncer {
+ public:
+  explicit Syncer(std::filesystem::path directory) : directory_(std::move(directory)) {}
+
+  // A file that was written to, or a folder whose entries changed.
+  void note_file(const std::shared_ptr<Descriptor>& file) { files_.try_emplace(file->get(), file); }
+  void note_folder(const std::string& name, const std::shared_ptr<Descriptor>& folder) {
+    folders_.insert_or_assign(name, folder);
+  }
+
+  // The `generations` of the undo log are discarded before `outcome` is set.
+  void start(std::vector<std::filesystem::path> generations,
+             std::shared_ptr<std::promise<Status>> outcome);
+
+ private:
+  struct Batch {
+    std::map<int, std::shared_ptr<Descriptor>> descriptors;
+    std::vector<std::filesystem::path> generations;
+    std::vector<std::shared_ptr<std::promise<Status>>> outcomes;
+  };
+
+  void run_next();
+  Status sync(const Batch& batch);
+  Status sync_all_folders() const;
+
+  const std::filesystem::path directory_;
+
+  // Only for the thread that changes the directory.
+  std::map<int, std::shared_ptr<Descriptor>> files_;
+  std::map<std::string, std::shared_ptr<Descriptor>> folders_;
+
+  std::mutex mutex_;
+  std::unique_ptr<Batch> next_;
+
+  // The worker's alone.
+  bool is_first_ = true;
+  Status health_;
+
+  Worker worker_;  // Last, so that it stops first.
+};
+
+}  // namespace weft

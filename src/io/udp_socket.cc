@@ -1,0 +1,47 @@
+#include "io/udp_socket.h"
+
+#include <fmt/core.h>
+
+namespace weft {
+
+Result<Descriptor> open_udp_socket(const Address& local, int buffer_bytes) {
+  Descriptor socket(::socket(local.family(), SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  if (!socket.is_open()) return system_error("cannot open a UDP socket");
+  for (const int option : {SO_RCVBUF, SO_SNDBUF}) {
+    setsockopt(socket.get(), SOL_SOCKET, option, &buffer_bytes, sizeof(buffer_bytes));
+  }
+  if (bind(socket.get(), local.raw(), local.size()) == 0) return socket;
+  if (errno == EADDRINUSE) {
+    return Error{
+        ErrorCode::kUnavailable,
+        fmt::format("UDP port {} is in use; stop what holds it (`ss -ulpn` shows what), or "
+                    "choose other ports with --port or in cluster.toml",
+                    local.text())};
+  }
+  if (errno == EADDRNOTAVAIL) {
+    return Error{ErrorCode::kInvalid,
+                 fmt::format("{} is not an address of this machine; check --machine and "
+                             "cluster.toml",
+                             local.ip())};
+  }
+  return system_error("cannot listen on " + local.text());
+}
+
+int granted_link_buffer() {
+  const Descriptor socket(::socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  int bytes = kLinkBufferBytes;
+  socklen_t size = sizeof(bytes);
+  setsockopt(socket.get(), SOL_SOCKET, SO_RCVBUF, &bytes, size);
+  getsockopt(socket.get(), SOL_SOCKET, SO_RCVBUF, &bytes, &size);
+  return bytes;
+}
+
+Status check_ports(const Address& first, int count) {
+  for (int index = 0; index < count; ++index) {
+    const Result<Descriptor> socket = open_udp_socket(first.with_port(first.port() + index), 0);
+    if (!socket) return socket.error();
+  }
+  return {};
+}
+
+}  // namespace weft

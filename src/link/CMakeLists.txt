@@ -1,1 +1,0 @@
-weft_layer(link weft_scenario)

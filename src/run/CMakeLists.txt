@@ -1,2 +1,0 @@
-weft_messages(run)
-weft_layer(run weft_runtime weft_client weft_run_messages)

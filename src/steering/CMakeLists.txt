@@ -1,1 +1,0 @@
-weft_layer(steering weft_wire)

@@ -1,0 +1,135 @@
+#include "lab/testbed/nodes/ports/ports.h"
+
+#include <gtest/gtest.h>
+
+#include "io/udp_socket.h"
+#include "lab/testbed/nodes/planning.h"
+#include "lab/testbed/nodes/ports/datagram.h"
+
+namespace weft {
+namespace {
+
+constexpr NodeId kHost = NodeId::host(0);
+constexpr NodeId kLeaf = NodeId::leaf(0);
+constexpr Rate kRate = Rate::from_bits_per_second(100e6);
+
+Packet numbered_packet(int number, int length) {
+  Packet packet{.source = kHost, .destination = NodeId::host(1)};
+  packet.offset = number;
+  packet.length = static_cast<uint16_t>(length);
+  packet.payload = Payload::copy_of(std::vector(length, static_cast<std::byte>(number)));
+  return packet;
+}
+
+// A host's and its leaf's ends of one cable, over real sockets.
+class PortsTest : public testing::TestWithParam<Carriage> {
+ protected:
+  PortsTest() {
+    ClusterPlan plan = plan_local_cluster({.shape = {1, 1, 2}, .link_rate = kRate});
+    plan.settings.stall_allowance = 100s;  // However slow this test runs, nothing is clamped.
+    plan.carriage = GetParam();
+    cluster_ = *Cluster::create(
+        std::filesystem::temp_directory_path() / ("weft-" + std::to_string(fresh_seed())), plan);
+    host_ = std::move(*Ports::open(loop_, cluster_, kHost));
+    leaf_ = std::move(*Ports::open(loop_, cluster_, kLeaf));
+  }
+  ~PortsTest() override { std::filesystem::remove_all(cluster_.directory()); }
+
+  void deliver(size_t packets) {
+    const Instant patience = clock_now() + 10s;
+    while (arrivals_.size() + leaf_->forged_packets() < packets && clock_now() < patience) {
+      host_->flush();
+      loop_.run_once(std::min(host_->deadline(), patience));
+      while (leaf_->receive(arrivals_)) {
+      }
+    }
+  }
+
+  EventLoop loop_;
+  Cluster cluster_;
+  std::unique_ptr<Ports> host_;
+  std::unique_ptr<Ports> leaf_;
+  std::vector<Arrival> arrivals_;
+};
+
+TEST_P(PortsTest, ALateSenderLosesNoLinkTimeAndNeverBeatsTheRate) {
+  constexpr int kPackets = 100;
+  const auto length_of = [](int number) { return number % 7 == 6 ? number : 1368; };
+  const Instant since = loop_.refresh_now() - 5ms;
+  for (int number = 0; number < kPackets; ++number) {
+    host_->send(0, numbered_packet(number, length_of(number)), host_->next_start(0, since));
+  }
+  deliver(kPackets);
+
+  ASSERT_EQ(arrivals_.size(), kPackets);
+  Instant expected = since;
+  for (int number = 0; number < kPackets; ++number) {
+    const Packet& packet = arrivals_[number].packet;
+    EXPECT_EQ(packet.offset, number);
+    EXPECT_EQ(std::ranges::count(packet.body(), static_cast<std::byte>(number)), length_of(number));
+    expected += kRate.time_for(packet.link_bytes());
+    // An age is rounded to a 500th of itself.
+    EXPECT_LE(std::chrono::abs(arrivals_[number].time - expected), (loop_.now() - since) / 500);
+  }
+  EXPECT_GE(loop_.now(), expected);
+}
+
+TEST_P(PortsTest, ACorruptedPacketCostsNoneOfThoseBundledWithIt) {
+  const Instant since = loop_.refresh_now() - 50ms;
+  const Fault corrupt{.kind = FaultKind::kCorrupt, .links = {{kHost, kLeaf}}, .share = 1};
+  for (int number = 0; number < 200; ++number) {
+    const Instant start = host_->next_start(0, since);
+    host_->links().inject(0, corrupt, number % 2 == 0 ? start : start + 1s);
+    host_->send(0, numbered_packet(number, 0), start);
+  }
+  deliver(200);
+  const auto was_spared = [](const Arrival& arrival) { return arrival.packet.offset % 2 == 1; };
+  EXPECT_EQ(std::ranges::count_if(arrivals_, was_spared), 100);
+  EXPECT_GT(leaf_->forged_packets(), 50);
+}
+
+TEST_P(PortsTest, AStrangerWithTheKeyIsNotHeard) {
+  const Address target = cluster_.link_address(kLeaf, 0);
+  Result<LinkSocket> stranger = LinkSocket::open(target.with_port(0), target, GetParam());
+  Frame frame{.arrival = clock_now()};
+  frame.prefix_size = static_cast<uint16_t>(
+      Codec(*cluster_.read_key()).encode_prefix(numbered_packet(1, 0), kHost, frame.prefix));
+  ASSERT_EQ(stranger->send({&frame, 1}, frame.arrival), 1);
+  host_->send(0, numbered_packet(2, 0), loop_.now());
+  deliver(1);
+  ASSERT_EQ(arrivals_.size(), 1);
+  EXPECT_EQ(arrivals_.front().packet.offset, 2);
+}
+
+INSTANTIATE_TEST_SUITE_P(Carriages, PortsTest,
+                         testing::Values(Carriage{}, Carriage{.bundling = false},
+                                         Carriage{.mtu = 1500},
+                                         Carriage{.offload = false, .mtu = 1500}),
+                         [](const auto& test) {
+                           return std::string(test.param.offload ? "Offload" : "Plain") +
+                                  (test.param.bundling ? "Bundled" : "") +
+                                  std::to_string(test.param.mtu);
+                         });
+
+TEST(DatagramTest, NoFramingLeadsOutsideTheDatagram) {
+  Random random(1);
+  for (int round = 0; round < 100'000; ++round) {
+    std::vector<std::byte> bytes(random.below(40));
+    for (std::byte& byte : bytes) byte = std::byte(random.chance(0.6) ? 0 : random.below(6));
+    datagram::for_each_packet(bytes, [&](std::span<const std::byte> packet, Instant, Duration) {
+      EXPECT_LE(packet.data() + packet.size(), bytes.data() + bytes.size());
+    });
+  }
+}
+
+TEST(FarClockTest, FollowsAClockThatJumpsEitherWay) {
+  FarClock clock;
+  const Instant start{1000s};
+  EXPECT_EQ(clock.translate(start - 7s, start), start);
+  EXPECT_EQ(clock.translate(start - 7s + 1ms, start + 4ms), start + 1ms);
+  EXPECT_EQ(clock.translate(start + 50s, start + 5ms), start + 5ms);
+  EXPECT_EQ(clock.translate(start - 900s, start + 3s), start + 3s);
+}
+
+}  // namespace
+}  // namespace weft
