@@ -40,6 +40,7 @@ declare(ProtoField.uint16, "open.lane", "Lane")
 declare(ProtoField.uint8, "ack.standing", "Standing", base.DEC, STANDINGS, 0x0f)
 declare(ProtoField.uint64, "ack.stream_id", "Receiver's stream id", base.HEX)
 declare(ProtoField.uint8, "abort.code", "Error code")
+declare(ProtoField.uint16, "abort.culprit", "Culprit", base.HEX)
 declare(ProtoField.string, "abort.message", "Error")
 weft.fields = fields
 
@@ -47,7 +48,7 @@ weft.fields = fields
 local BODIES = {
   open = { { "group", 8 }, { "open.sequence", 8 }, { "open.lane", 2 } },
   ack = { { "ack.standing", 1 }, { "ack.stream_id", 8 } },
-  abort = { { "group", 8 }, { "abort.code", 1 }, { "abort.message", -1 } },
+  abort = { { "group", 8 }, { "abort.code", 1 }, { "abort.culprit", 2 }, { "abort.message", -1 } },
 }
 
 local source_address, destination_address = Field.new("ipv6.src"), Field.new("ipv6.dst")

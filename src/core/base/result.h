@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <utility>
 #include <variant>
@@ -24,6 +25,7 @@ enum class ErrorCode : uint8_t {
 struct Error {
   ErrorCode code = ErrorCode::kInvalid;
   std::string message;
+  std::optional<uint16_t> culprit;  // The host to look at first, if the message blames one.
 };
 
 template <typename Value = std::monostate>

@@ -91,7 +91,8 @@ Error Conversation::silence() const {
   return {ErrorCode::kTimedOut,
           fmt::format("host{} has not answered host{} for {:g} s; see that it runs, that the "
                       "links of both are up and that its disk responds, then try again",
-                      receiver_, context_.self, to_seconds(timeout_))};
+                      receiver_, context_.self, to_seconds(timeout_)),
+          receiver_};
 }
 
 }  // namespace weft

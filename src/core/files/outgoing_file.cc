@@ -282,12 +282,14 @@ Error OutgoingFile::explain_timeout(Instant now) const {
   if (is_silent) return conversation_.silence();
   return {ErrorCode::kTimedOut,
           fmt::format("host{} answers, but has saved no more of {} for {:g} s; check its disk",
-                      journal_.receiver(), journal_.manifest().name(), to_seconds(timeout()))};
+                      journal_.receiver(), journal_.manifest().name(), to_seconds(timeout())),
+          journal_.receiver()};
 }
 
 Error OutgoingFile::local_trouble(const Error& cause) const {
-  return {cause.code, fmt::format("host{} cannot send {}: {}", context_.self, journal_.source(),
-                                  cause.message)};
+  return {cause.code,
+          fmt::format("host{} cannot send {}: {}", context_.self, journal_.source(), cause.message),
+          context_.self};
 }
 
 }  // namespace weft

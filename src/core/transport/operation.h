@@ -81,7 +81,7 @@ class Operation {
   std::vector<Suspect> suspects(Instant now) const;
   std::vector<HostId> awaited_peers() const;
   std::string explain_cut(HostId peer) const;
-  std::string explain_wait_for(HostId awaited, Instant now) const;
+  Error blame(HostId awaited, ErrorCode code, std::string message, Instant now) const;
   Error explain_timeout(const std::vector<Suspect>& suspects, Instant now) const;
 
   Context& context_;

@@ -82,11 +82,14 @@ std::string Operation::explain_cut(HostId peer) const {
                                                warnings_.has_heard(progress_.anywhere()));
 }
 
-std::string Operation::explain_wait_for(HostId awaited, Instant now) const {
+// Blames `awaited`, unless its own warning says that another host holds it up.
+Error Operation::blame(HostId awaited, ErrorCode code, std::string message, Instant now) const {
   const Warning* cause = warnings_.cause_behind(awaited, now - timeout_ / 2);
-  if (cause == nullptr) return "";
-  return fmt::format("; but first, host{} is held up: host{} {}", cause->witness, cause->culprit,
-                     cause->symptom);
+  if (cause == nullptr) return {code, std::move(message), awaited};
+  return {code,
+          fmt::format("{}; but first, host{} is held up: host{} {}", message, cause->witness,
+                      cause->culprit, cause->symptom),
+          cause->culprit};
 }
 
 Error Operation::explain_timeout(const std::vector<Suspect>& suspects, Instant now) const {
@@ -104,10 +107,11 @@ Error Operation::explain_timeout(const std::vector<Suspect>& suspects, Instant n
     const std::vector<HostId> peers = awaited_peers();
     if (peers.empty()) return {ErrorCode::kTimedOut, stalled + ": its storage does not save"};
     const std::string cut = explain_cut(peers.front());
-    return {ErrorCode::kTimedOut,
-            fmt::format("{}: it waits for host{}, {}", stalled, peers.front(),
-                        cut.empty() ? "which is itself waiting; see weft status" : "but " + cut) +
-                explain_wait_for(peers.front(), now)};
+    return blame(
+        peers.front(), ErrorCode::kTimedOut,
+        fmt::format("{}: it waits for host{}, {}", stalled, peers.front(),
+                    cut.empty() ? "which is itself waiting; see weft status" : "but " + cut),
+        now);
   }
   const Suspect& first = suspects.front();
   const std::string cut = explain_cut(first.host);
@@ -117,11 +121,12 @@ Error Operation::explain_timeout(const std::vector<Suspect>& suspects, Instant n
             fmt::format(
                 "{}: host{} hears neither host{} nor its own echo; check its link to leaf{}{}",
                 stalled, context_.self, first.host, context_.settings.shape.leaf_of(context_.self),
-                cut.empty() ? "" : "; also, " + cut)};
+                cut.empty() ? "" : "; also, " + cut),
+            context_.self};
   }
   const std::string symptom = cut.empty() ? first.symptom : "is cut off: " + cut;
-  return {first.code, fmt::format("{}: host{} {}{}", stalled, first.host, symptom,
-                                  explain_wait_for(first.host, now))};
+  return blame(first.host, first.code, fmt::format("{}: host{} {}", stalled, first.host, symptom),
+               now);
 }
 
 OperationReport Operation::report(Instant now) const {

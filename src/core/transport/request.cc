@@ -9,7 +9,8 @@ Error rejoined_with_old_id(HostId host) {
       ErrorCode::kPeerLost,
       fmt::format("a rank on host{} was lost, and another has joined in its place with the same "
                   "group id: draw a new id, and form a new group",
-                  host)};
+                  host),
+      host};
 }
 
 Error finished_without(HostId peer, HostId self, const Request& request) {

@@ -8,7 +8,7 @@ namespace {
 constexpr size_t kOpenBytes = 39;
 constexpr size_t kAckBytes = 34;
 constexpr size_t kReceiptBytes = 10;
-constexpr size_t kAbortBytes = 9;
+constexpr size_t kAbortBytes = 11;
 constexpr size_t kWarningBytes = 10;
 constexpr size_t kProgressBytes = 24;
 constexpr size_t kNoticeBytes = 29;
@@ -168,6 +168,7 @@ Packet Abort::to_packet() const {
   ByteWriter writer = start_body(packet, PacketKind::kAbort, kAbortBytes + text.size());
   writer.put(group);
   writer.put(static_cast<uint8_t>(error.code));
+  writer.put((error.culprit ? NodeId::host(*error.culprit) : NodeId()).bits());
   writer.put_text(text);
   return packet;
 }
@@ -177,6 +178,8 @@ std::optional<Abort> Abort::from(const Packet& packet) {
   Abort abort;
   abort.group = reader.get<uint64_t>();
   abort.error.code = static_cast<ErrorCode>(reader.get<uint8_t>());
+  if (const NodeId culprit = get_node(reader); culprit.is_host())
+    abort.error.culprit = culprit.index();
   if (!reader.ok() || abort.error.code > ErrorCode::kStorage || reader.left() > kLongestMessage) {
     return std::nullopt;
   }

@@ -4,21 +4,15 @@
 
 #include <algorithm>
 
-#include "core/base/text.h"
-
 namespace weft::clients {
 namespace {
 
-// The transport knows only hosts. Adds which ranks live on the last that a timeout blames.
+// The transport knows only hosts. Adds which ranks live on the one that a timeout blames.
 Error name_ranks(Error error, const Roster& roster) {
-  constexpr std::string_view kBlame = ": host";
   constexpr size_t kMostNamed = 16;
-  const size_t at = error.message.rfind(kBlame);
-  if (error.code != ErrorCode::kTimedOut || at == std::string::npos) return error;
-  std::string_view blame = std::string_view(error.message).substr(at);
-  const std::optional<int> number = take_number(blame, kBlame);
-  const auto host = static_cast<HostId>(number.value_or(0));
-  if (number != host || roster.member_at(host) == Roster::kNoMember) return error;
+  if (error.code != ErrorCode::kTimedOut || !error.culprit) return error;
+  const HostId host = *error.culprit;
+  if (roster.member_at(host) == Roster::kNoMember) return error;
   const std::span<const int> ranks = roster.ranks_of(roster.member_at(host));
   error.message += fmt::format(" (host{} has rank {}{})", host,
                                fmt::join(ranks.first(std::min(ranks.size(), kMostNamed)), ", "),
