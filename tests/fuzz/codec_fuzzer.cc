@@ -21,7 +21,7 @@ Bytes encode(Codec& codec, const Packet& packet, NodeId sender) {
 
 auto signed_fields(const Packet& packet) {
   return std::tie(packet.kind, packet.attempt, packet.wants_ack, packet.source, packet.destination,
-                  packet.spine, packet.length, packet.stream_id, packet.offset);
+                  packet.path, packet.length, packet.stream_id, packet.offset);
 }
 
 }  // namespace

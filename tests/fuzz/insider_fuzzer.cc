@@ -32,7 +32,7 @@ void garble(Packet& packet, Input& input) {
   maybe_change(packet.attempt, input);
   maybe_change(packet.source, input);
   maybe_change(packet.destination, input);
-  maybe_change(packet.spine, input);
+  maybe_change(packet.path, input);
   maybe_change(packet.stream_id, input);
   maybe_change(packet.offset, input);
 }

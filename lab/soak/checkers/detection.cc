@@ -24,12 +24,12 @@ class Detection final : public Checker {
 
   bool packet_sent(Link link, const Packet& packet, const Passage&, Instant) override {
     if (!scene_.is_finale || !link.from.is_host() || !packet.carries_application_bytes() ||
-        packet.spine == kNoSpine) {
+        packet.path == kNoPath) {
       return true;
     }
     const Shape& shape = scene_.plan.shape();
-    const Path path{Link::up(link.to.index(), packet.spine),
-                    Link::down(packet.spine, shape.leaf_of(packet.destination.index()))};
+    const Path path{Link::up(link.to.index(), packet.path),
+                    Link::down(packet.path, shape.leaf_of(packet.destination.index()))};
     const auto swallows = [&](const Fault& fault) {
       return fault.kind == FaultKind::kBlackhole && fault.until == kForever &&
              (harms(fault, path.first) || harms(fault, path.second));

@@ -172,7 +172,7 @@ void Caller::call(NodeId node, Instant now, Ring<ControlMessage>& outbox) {
 
 // Plans are made afresh when needed: only their digests are kept, so memory is linear in hosts.
 std::string Caller::make_plan(HostId host) {
-  std::string plan = write_plan(plan_paths(shape_, host).spines_to, shape_);
+  std::string plan = write_plan(order_spines(shape_, host), shape_);
   contacts_[NodeId::host(host)].plan_digest = hash_of(plan);
   return plan;
 }

@@ -139,12 +139,13 @@ std::optional<PathSet> Follower::take_paths() {
   has_news_ = false;
   std::optional<SpineOrders> orders = read_plan(plan_, shape_, self_.index());
   // Until a controller has sent a plan, the host makes a provisional one in the same way.
-  return PathSet{
-      .version = bulletin_.version,
-      .members = bulletin_.members,
-      .spines_to = orders ? std::move(*orders) : plan_paths(shape_, self_.index()).spines_to,
-      .drained = links_of(bulletin_.drains, shape_),
-      .may_be_old = !is_confirmed_};
+  PathSet paths =
+      paths_through(shape_, self_.index(), orders ? *orders : order_spines(shape_, self_.index()));
+  paths.version = bulletin_.version;
+  paths.members = bulletin_.members;
+  paths.drained = links_of(bulletin_.drains, shape_);
+  paths.may_be_old = !is_confirmed_;
+  return paths;
 }
 
 std::string Follower::record() const {

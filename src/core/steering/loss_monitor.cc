@@ -40,7 +40,7 @@ LossMonitor::LossMonitor(const Shape& shape, const Timing& timing, const LinkTab
       idle_patrol_at_(now + scaled(timing.idle_patrol, 1 + random.unit())) {}
 
 bool LossMonitor::report_loss(HostId destination, SpineId spine, Instant now) {
-  if (spine == kNoSpine) return report_loss_within_leaf(destination, now);
+  if (spine == kNoPath) return report_loss_within_leaf(destination, now);
   const Course path{shape_.leaf_of(destination), spine};
   PathGroup& group = paths_.to_leaf(path.leaf);
   group.count_loss(spine);
@@ -70,7 +70,7 @@ bool LossMonitor::report_lost_ack(HostId from, SpineId spine, Instant now) {
 }
 
 bool LossMonitor::report_doubt(HostId destination, SpineId spine, Instant now) {
-  if (spine == kNoSpine) return false;
+  if (spine == kNoPath) return false;
   start_check({shape_.leaf_of(destination), spine}, now);
   return true;
 }

@@ -33,7 +33,7 @@ PathGroup::PathGroup(const Settings& settings, LeafId from, LeafId to,
       paths_(settings.shape.spines),
       control_turn_(static_cast<uint32_t>(phase)) {}
 
-void PathGroup::set_order(std::span<const SpineId> order) {
+void PathGroup::set_order(std::span<const Path> order) {
   std::vector<bool> listed(paths_.size());
   order_.clear();
   const auto list = [&](SpineId spine) {
@@ -41,7 +41,7 @@ void PathGroup::set_order(std::span<const SpineId> order) {
     listed[spine] = true;
     order_.push_back(spine);
   };
-  std::ranges::for_each(order, list);
+  std::ranges::for_each(order, list, &Path::id);
   for (size_t spine = 0; spine < paths_.size(); ++spine) list(static_cast<SpineId>(spine));
 }
 
@@ -74,7 +74,7 @@ void PathGroup::learn(const PathSample& sample, Instant now) {
   }
 }
 
-PathGroup::Tier PathGroup::tier_of(const Path& path) {
+PathGroup::Tier PathGroup::tier_of(const State& path) {
   switch (path.condition) {
     case Condition::kHealthy:
       if (path.drained) return Tier::kDrained;
@@ -128,7 +128,7 @@ std::vector<PathReport> PathGroup::report() const {
 
   std::vector<PathReport> reports;
   for (SpineId spine : order_) {
-    const Path& path = paths_[spine];
+    const State& path = paths_[spine];
     const bool used = contains(in_use_, spine);
     const double share = used && total > 0 ? chooser_->weight_of(spine) / total : 0;
     reports.push_back({spine, status_of(spine), share, path.delay, path.lost_packets});

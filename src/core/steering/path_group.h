@@ -10,6 +10,7 @@
 #include "core/steering/path_report.h"
 #include "core/steering/sample_line.h"
 #include "core/steering/throttle.h"
+#include "core/topology/path.h"
 
 namespace weft {
 
@@ -20,7 +21,7 @@ class PathGroup {
             uint64_t phase);
 
   // The controller's order of preference. Spines that it leaves out come last.
-  void set_order(std::span<const SpineId> order);
+  void set_order(std::span<const Path> order);
 
   // Reads the state of each path's links again.
   void review(const LinkTable& links, std::span<const Link> drained);
@@ -59,7 +60,7 @@ class PathGroup {
   std::vector<PathReport> report() const;
 
  private:
-  struct Path {
+  struct State {
     Duration delay{};
     uint32_t lost_packets = 0;
     Condition condition = Condition::kHealthy;  // The worse of its two links'.
@@ -70,7 +71,7 @@ class PathGroup {
   // Only paths of the best tier that there is are used. So nothing but darkness ever takes away
   // the last path: not a verdict, a rest or a drain.
   enum class Tier : uint8_t { kGood, kResting, kDrained, kLossy, kProbablyDead, kDark };
-  static Tier tier_of(const Path& path);
+  static Tier tier_of(const State& path);
 
   PathStatus status_of(SpineId spine) const;
   void select();
@@ -87,7 +88,7 @@ class PathGroup {
   std::unique_ptr<PathChooser> chooser_;
   SampleLine samples_;
   Throttle throttle_;
-  std::vector<Path> paths_;  // By spine.
+  std::vector<State> paths_;  // By spine.
   std::vector<SpineId> order_;
   std::vector<SpineId> in_use_;
   std::vector<SpineId> spares_;

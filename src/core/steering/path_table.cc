@@ -13,15 +13,15 @@ PathTable::PathTable(const Settings& settings, const Timing& timing, HostId self
       groups_(settings.shape.leaves) {}
 
 void PathTable::install(PathSet paths) {
-  paths.spines_to.resize(settings_.shape.leaves);
-  paths_.spines_to.resize(settings_.shape.leaves);
+  paths.to_leaf.resize(settings_.shape.leaves);
+  paths_.to_leaf.resize(settings_.shape.leaves);
   std::swap(paths_, paths);
   has_path_set_ = true;
   for (size_t leaf = 0; leaf < groups_.size(); ++leaf) {
     if (!groups_[leaf]) continue;
     // A new version that only adds a member must not undo the swaps that this host has learnt.
-    if (paths.spines_to[leaf] != paths_.spines_to[leaf]) {
-      groups_[leaf]->set_order(paths_.spines_to[leaf]);
+    if (paths.to_leaf[leaf] != paths_.to_leaf[leaf]) {
+      groups_[leaf]->set_order(paths_.to_leaf[leaf]);
     }
     groups_[leaf]->review(links_, paths_.drained);
   }
@@ -30,7 +30,7 @@ void PathTable::install(PathSet paths) {
 std::unique_ptr<PathGroup> PathTable::make_group(LeafId leaf, uint64_t phase) const {
   auto group =
       std::make_unique<PathGroup>(settings_, own_leaf_, leaf, policy_->chooser_for(leaf), phase);
-  group->set_order(has_path_set_ ? paths_.spines_to[leaf] : std::vector<SpineId>());
+  group->set_order(has_path_set_ ? paths_.to_leaf[leaf] : std::vector<Path>());
   group->review(links_, paths_.drained);
   return group;
 }
@@ -48,9 +48,9 @@ PathGroup* PathTable::to_host(HostId destination) {
 void PathTable::address(Packet& packet, HostId destination, SpineId spine) const {
   packet.source = NodeId::host(self_);
   packet.destination = NodeId::host(destination);
-  packet.spine = spine;
+  packet.path = spine;
   const NodeId leaf = NodeId::leaf(own_leaf_);
-  if (spine == kNoSpine) {
+  if (spine == kNoPath) {
     packet.segments = {{leaf, packet.destination}};
   } else {
     const NodeId far_leaf = NodeId::leaf(settings_.shape.leaf_of(destination));
@@ -60,7 +60,7 @@ void PathTable::address(Packet& packet, HostId destination, SpineId spine) const
 
 void PathTable::address_control(Packet& packet, HostId destination) {
   PathGroup* paths = to_host(destination);
-  address(packet, destination, paths != nullptr ? paths->choose_for_control() : kNoSpine);
+  address(packet, destination, paths != nullptr ? paths->choose_for_control() : kNoPath);
 }
 
 void PathTable::follow(std::span<const LinkState> changes) {

@@ -18,6 +18,7 @@ class PathTable {
             Random& random);
 
   void install(PathSet paths);
+  const PathSet& path_set() const { return paths_; }
   bool has_path_set() const { return has_path_set_; }
   bool is_member(HostId host) const {
     return host < paths_.members.size() && (paths_.members[host] || paths_.may_be_old);

@@ -6,10 +6,27 @@
 
 namespace weft {
 
-PathSet plan_paths(const Shape& shape, HostId host) {
+PathSet paths_through(const Shape& shape, HostId host,
+                      const std::vector<std::vector<SpineId>>& spines_to) {
   PathSet paths;
   paths.members.assign(shape.hosts(), true);
-  paths.spines_to.resize(shape.leaves);
+  for (int each = 0; each < shape.hosts(); ++each) paths.leaf_of.push_back(shape.leaf_of(each));
+  paths.to_leaf.resize(shape.leaves);
+  for (int leaf = 0; leaf < shape.leaves; ++leaf) {
+    for (const SpineId spine : spines_to[leaf]) {
+      paths.to_leaf[leaf].push_back(
+          {spine, {NodeId::leaf(shape.leaf_of(host)), NodeId::spine(spine), NodeId::leaf(leaf)}});
+    }
+  }
+  return paths;
+}
+
+PathSet plan_paths(const Shape& shape, HostId host) {
+  return paths_through(shape, host, order_spines(shape, host));
+}
+
+std::vector<std::vector<SpineId>> order_spines(const Shape& shape, HostId host) {
+  std::vector<std::vector<SpineId>> spines_to(shape.leaves);
 
   // The hosts of a leaf take the rows of a Latin square, so however few paths are in use, each
   // uplink is in as many sets as any other. Each leaf has a square of its own, or the downlinks
@@ -23,9 +40,9 @@ PathSet plan_paths(const Shape& shape, HostId host) {
   for (SpineId& entry : order) entry = spines[(entry + shape.position_of(host)) % shape.spines];
 
   for (int leaf = 0; leaf < shape.leaves; ++leaf) {
-    if (leaf != shape.leaf_of(host)) paths.spines_to[leaf] = order;
+    if (leaf != shape.leaf_of(host)) spines_to[leaf] = order;
   }
-  return paths;
+  return spines_to;
 }
 
 }  // namespace weft

@@ -3,12 +3,12 @@
 #include <cstdint>
 #include <vector>
 
+#include "core/topology/path.h"
 #include "core/topology/shape.h"
 
 namespace weft {
 
-// What the controller hands to one host. Between two leaves a path is named by its spine, and
-// paths through different spines share no link but the hosts' own.
+// What the controller hands to one host: all that it knows of the fabric's topology.
 //
 // It says nothing about failures: those are known from notices, which always beat a path set.
 struct PathSet {
@@ -18,7 +18,10 @@ struct PathSet {
   std::vector<bool> members;
 
   // By destination leaf: the paths to use first, then the spares. Empty for the host's own leaf.
-  std::vector<std::vector<SpineId>> spines_to;
+  std::vector<std::vector<Path>> to_leaf;
+
+  // By host: the leaf that it hangs on.
+  std::vector<LeafId> leaf_of;
 
   // Directions that an operator has taken out of use.
   std::vector<Link> drained;
@@ -29,6 +32,12 @@ struct PathSet {
 
   bool operator==(const PathSet&) const = default;
 };
+
+// The paths from a host through these spines, which are listed by destination leaf.
+PathSet paths_through(const Shape& shape, HostId host,
+                      const std::vector<std::vector<SpineId>>& spines_to);
+
+std::vector<std::vector<SpineId>> order_spines(const Shape& shape, HostId host);
 
 // Orders all the spines for each destination, with every host a member.
 PathSet plan_paths(const Shape& shape, HostId host);

@@ -33,7 +33,7 @@ void Receiver::bind(uint64_t stream_id, uint64_t sender_id) {
 
 void Receiver::receive_open(const Open& open, int attempt, Instant now) {
   serial_ = std::max(serial_, open.serial);
-  if (attempt > 0) context_.steering.report_doubt(peer(), ack_spine_, now);
+  if (attempt > 0) context_.steering.report_doubt(peer(), ack_path_, now);
   if (open.has_data && limit() > received_) set_contending(true);
 }
 
@@ -47,7 +47,7 @@ AckNeed Receiver::receive_data(const Packet& packet, Instant now) {
   sender_knows_id_ = true;
   if (packet.is_scout()) {
     if (receipts_.size() < Ack::kMostReceipts) {
-      receipts_.push_back({received_, packet.spine, Receipt::kScout, false, packet.stamps});
+      receipts_.push_back({received_, packet.path, Receipt::kScout, false, packet.stamps});
     }
     return AckNeed::kNone;
   }
@@ -60,7 +60,7 @@ AckNeed Receiver::receive_data(const Packet& packet, Instant now) {
 
   const bool is_duplicate = has_arrived(slot);
   if (receipts_.size() < Ack::kMostReceipts && slot + kReorderSlots >= received_) {
-    receipts_.push_back({slot, packet.spine, packet.attempt, packet.trimmed, packet.stamps});
+    receipts_.push_back({slot, packet.path, packet.attempt, packet.trimmed, packet.stamps});
   }
   if (is_duplicate) {
     ++context_.counters.duplicate_packets;
@@ -138,7 +138,7 @@ Packet Receiver::make_ack(Instant now) {
                 .serial = serial_,
                 .contenders = static_cast<uint16_t>(std::min(contenders, UINT16_MAX)),
                 .number = ++acks_sent_,
-                .previous_spine = ack_spine_,
+                .previous_path = ack_path_,
                 .saved = saved_[index_] / context_.slot_bytes,
                 .received = received_,
                 .limit = granted_,
@@ -149,7 +149,7 @@ Packet Receiver::make_ack(Instant now) {
   Packet packet = ack.to_packet();
   packet.stream_id = sender_id_;
   context_.steering.paths().address_control(packet, peer());
-  ack_spine_ = packet.spine;
+  ack_path_ = packet.path;
   receipts_.clear();
   if (received_ == map_.slots()) receipts_.shrink_to_fit();
   arranged = AckNeed::kNone;

@@ -79,7 +79,7 @@ class Receiver {
   uint64_t sender_id_ = 0;
   uint32_t serial_ = 0;
   uint8_t acks_sent_ = 0;
-  SpineId ack_spine_ = kNoSpine;
+  PathId ack_path_ = kNoPath;
   bool contending_ = false;
   bool sender_knows_id_ = false;
 

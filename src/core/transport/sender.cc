@@ -50,10 +50,9 @@ bool Sender::transmit(Packet& packet, Instant now, Instant& paced_until) {
 
   if (scoreboard_.in_flight() == 0) waiting_since_ = now;
   if (!repeat) moved_at_ = now;
-  const SpineId spine =
-      paths_ != nullptr ? paths_->choose_for_data(peer(), context_.start) : kNoSpine;
-  context_.steering.paths().address(packet, peer(), spine);
-  packet.attempt = scoreboard_.record_send(slot, spine, now);
+  const PathId path = paths_ != nullptr ? paths_->choose_for_data(peer(), context_.start) : kNoPath;
+  context_.steering.paths().address(packet, peer(), path);
+  packet.attempt = scoreboard_.record_send(slot, path, now);
   packet.wants_ack = repeat.has_value() || windows_.last_hop().is_small();
   packet.offset = slot * context_.slot_bytes;
   packet.length = static_cast<uint16_t>(piece.length);
@@ -167,8 +166,8 @@ void Sender::adopt_receiver(const Ack& ack, Instant now) {
 }
 
 void Sender::learn(const Ack& ack, Instant now) {
-  if (const auto spine = ack_watch_.receive(ack, context_.timing.probe_return, now)) {
-    context_.steering.report_lost_ack(peer(), *spine, now);
+  if (const auto path = ack_watch_.receive(ack, context_.timing.probe_return, now)) {
+    context_.steering.report_lost_ack(peer(), *path, now);
   }
 
   // A stamp is only a hint, and one flipped bit in it must not read as an hour in a queue.
@@ -186,9 +185,9 @@ void Sender::learn(const Ack& ack, Instant now) {
       ++context_.counters.trimmed_packets;
       windows_.shrink_for_trim(static_cast<Hop>(std::ranges::max_element(delays) - delays.begin()));
     }
-    if (paths_ != nullptr && receipt.spine < context_.settings.shape.spines) {
+    if (paths_ != nullptr && receipt.path < context_.settings.shape.spines) {
       paths_->learn(
-          {receipt.spine, delays[kUplink], delays[kDownlink], receipt.attempt == Receipt::kScout},
+          {receipt.path, delays[kUplink], delays[kDownlink], receipt.attempt == Receipt::kScout},
           now);
     }
   }
@@ -198,15 +197,15 @@ void Sender::find_losses(Instant now) {
   const Duration reordering =
       scaled(context_.timing.round_trip, context_.settings.tuning.reorder_allowance);
   scoreboard_.find_losses(
-      [&](SpineId spine) {
-        return reordering + (paths_ != nullptr ? 2 * paths_->queueing_delay(spine) : Duration());
+      [&](PathId path) {
+        return reordering + (paths_ != nullptr ? 2 * paths_->queueing_delay(path) : Duration());
       },
       2 * last_hop_delay_,
-      [&](SpineId spine, Duration overdue) {
-        if (paths_ != nullptr) paths_->learn_overdue(spine, overdue, now);
+      [&](PathId path, Duration overdue) {
+        if (paths_ != nullptr) paths_->learn_overdue(path, overdue, now);
         ++context_.counters.lost_packets;
         windows_.last_hop().shrink_for_loss();
-        context_.steering.report_loss(peer(), spine, now);
+        context_.steering.report_loss(peer(), path, now);
       });
 }
 
@@ -240,7 +239,7 @@ Packet Sender::make_open(Instant now) {
   if (unanswered_opens_ > 0) {
     // Packets to a silent host must not hold room that other destinations could use.
     release_windows();
-    context_.steering.report_doubt(peer(), open_spine_, now);
+    context_.steering.report_doubt(peer(), open_path_, now);
   }
   const Open open{.group = request_.id.group,
                   .sequence = request_.id.sequence,
@@ -254,7 +253,7 @@ Packet Sender::make_open(Instant now) {
   packet.stream_id = stream_id_;
   packet.attempt = static_cast<uint8_t>(std::min(unanswered_opens_++, UINT8_MAX));
   context_.steering.paths().address_control(packet, peer());
-  open_spine_ = packet.spine;
+  open_path_ = packet.path;
   open_sent_at_ = now;
   return packet;
 }

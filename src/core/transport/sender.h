@@ -94,7 +94,7 @@ class Sender {
   uint32_t serial_ = 0;
   uint32_t serial_at_start_ = 0;
   int unanswered_opens_ = 0;
-  SpineId open_spine_ = kNoSpine;
+  PathId open_path_ = kNoPath;
   Instant open_sent_at_;
   Instant waiting_since_;  // The last news, or the last packet that called for some.
   Instant moved_at_;       // When a new slot last left, arrived or was granted.

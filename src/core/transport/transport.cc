@@ -165,12 +165,12 @@ void Transport::storage_advanced(const OperationId& id, Instant now) {
   follow_up(*found->second, now);
 }
 
-SpineId Transport::send(Packet packet, HostId destination) {
-  if (destination >= context_.settings.shape.hosts()) return kNoSpine;
+PathId Transport::send(Packet packet, HostId destination) {
+  if (destination >= context_.settings.shape.hosts()) return kNoPath;
   context_.steering.paths().address_control(packet, destination);
-  const SpineId spine = packet.spine;
+  const PathId path = packet.path;
   outbox_.push(std::move(packet));
-  return spine;
+  return path;
 }
 
 void Transport::send_message(HostId destination, std::span<const std::byte> body, bool is_repeat,
@@ -179,8 +179,8 @@ void Transport::send_message(HostId destination, std::span<const std::byte> body
   packet.kind = PacketKind::kMessage;
   packet.length = static_cast<uint16_t>(body.size());
   packet.payload = Payload::copy_of(body);
-  const SpineId spine = send(std::move(packet), destination);
-  if (is_repeat) context_.steering.report_doubt(destination, spine, now);
+  const PathId path = send(std::move(packet), destination);
+  if (is_repeat) context_.steering.report_doubt(destination, path, now);
 }
 
 void Transport::receive(const Packet& packet, Instant now) {
@@ -326,9 +326,9 @@ void Transport::answer(const Packet& open_packet, const Ack& ack, Instant now) {
   Packet packet = ack.to_packet();
   packet.stream_id = open_packet.stream_id;
   const HostId peer = open_packet.source.index();
-  const SpineId spine = send(std::move(packet), peer);
+  const PathId path = send(std::move(packet), peer);
   // No receiver is here to notice that its answers are being lost.
-  if (open_packet.attempt > 1) context_.steering.report_doubt(peer, spine, now);
+  if (open_packet.attempt > 1) context_.steering.report_doubt(peer, path, now);
 }
 
 std::optional<Packet> Transport::transmit(Instant now, Instant start) {

@@ -77,7 +77,7 @@ class Transport {
   void receive_ack(const Packet& packet, Instant now);
   void receive_open(const Packet& packet, Instant now);
   void answer(const Packet& open_packet, const Ack& ack, Instant now);
-  SpineId send(Packet packet, HostId destination);
+  PathId send(Packet packet, HostId destination);
 
   Status check(const Request& request) const;
   void start(Operation& operation, Instant now);

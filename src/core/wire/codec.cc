@@ -40,7 +40,7 @@ struct FixedFields {
   uint8_t kind_and_flag;
   uint8_t attempt;
   BigEndian<uint16_t> destination;
-  BigEndian<uint16_t> spine;
+  BigEndian<uint16_t> path;
   BigEndian<uint16_t> length;
   BigEndian<uint64_t> stream_id;
   BigEndian<uint64_t> offset;
@@ -97,7 +97,7 @@ Header header_of(const Packet& packet) {
                                             (packet.wants_ack ? kWantsAck : 0)),
       .attempt = packet.attempt,
       .destination = packet.destination.bits(),
-      .spine = packet.spine,
+      .path = packet.path,
       .length = packet.length,
       .stream_id = packet.stream_id,
       .offset = packet.offset,
@@ -118,7 +118,7 @@ void read_fields(const Header& header, Packet& packet) {
   packet.attempt = header.fixed.attempt;
   packet.source = NodeId::from_bits(header.source);
   packet.destination = NodeId::from_bits(header.fixed.destination);
-  packet.spine = header.fixed.spine;
+  packet.path = header.fixed.path;
   packet.length = header.fixed.length;
   packet.stream_id = header.fixed.stream_id;
   packet.offset = header.fixed.offset;

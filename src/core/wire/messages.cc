@@ -14,8 +14,8 @@ constexpr size_t kProgressBytes = 24;
 constexpr size_t kNoticeBytes = 29;
 constexpr size_t kLinkStateBytes = 14;
 
-// A receipt packs its spine, attempt and trim flag into 16 bits.
-constexpr uint16_t kSpineMask = 0x0fff;
+// A receipt packs its path, attempt and trim flag into 16 bits.
+constexpr uint16_t kPathMask = 0x0fff;
 constexpr uint16_t kAttemptMask = 7;
 constexpr int kAttemptShift = 12;
 constexpr int kTrimmedShift = 15;
@@ -106,7 +106,7 @@ Packet Ack::to_packet() const {
   writer.put(serial);
   writer.put(contenders);
   writer.put(number);
-  writer.put(previous_spine);
+  writer.put(previous_path);
   packet.offset = saved;
   writer.put(received);
   writer.put(static_cast<uint32_t>(limit - received));
@@ -117,7 +117,7 @@ Packet Ack::to_packet() const {
   writer.put_bytes(bitmap);
   for (const Receipt& receipt : receipts) {
     writer.put(static_cast<uint16_t>(receipt.slot - received));
-    writer.put<uint16_t>((receipt.spine & kSpineMask) |
+    writer.put<uint16_t>((receipt.path & kPathMask) |
                          (receipt.attempt & kAttemptMask) << kAttemptShift |
                          receipt.trimmed << kTrimmedShift);
     for (Stamp stamp : receipt.stamps) writer.put(stamp.bits);
@@ -134,7 +134,7 @@ std::optional<Ack> Ack::from(const Packet& packet, std::span<Receipt, kMostRecei
   ack.serial = reader.get<uint32_t>();
   ack.contenders = reader.get<uint16_t>();
   ack.number = reader.get<uint8_t>();
-  ack.previous_spine = reader.get<uint16_t>();
+  ack.previous_path = reader.get<uint16_t>();
   ack.saved = packet.offset;
   ack.received = reader.get<uint64_t>();
   ack.limit = ack.received + reader.get<uint32_t>();
@@ -153,7 +153,7 @@ std::optional<Ack> Ack::from(const Packet& packet, std::span<Receipt, kMostRecei
   for (Receipt& receipt : receipts.first(count)) {
     receipt.slot = ack.received + static_cast<int16_t>(reader.get<uint16_t>());
     const auto packed = reader.get<uint16_t>();
-    receipt.spine = (packed & kSpineMask) == kSpineMask ? kNoSpine : packed & kSpineMask;
+    receipt.path = (packed & kPathMask) == kPathMask ? kNoPath : packed & kPathMask;
     receipt.attempt = packed >> kAttemptShift & kAttemptMask;
     receipt.trimmed = (packed >> kTrimmedShift) != 0;
     for (Stamp& stamp : receipt.stamps) stamp.bits = reader.get<uint16_t>();

@@ -40,7 +40,7 @@ struct Receipt {
   static constexpr uint8_t kScout = 7;        // In place of an attempt.
 
   uint64_t slot = 0;
-  SpineId spine = kNoSpine;
+  PathId path = kNoPath;
   uint8_t attempt = 0;
   bool trimmed = false;
   std::array<Stamp, kHops> stamps;
@@ -59,14 +59,14 @@ struct Ack {
   };
 
   Standing standing = Standing::kOpen;
-  uint64_t stream_id = 0;   // The receiver's, for data to carry. A new one means a restart.
-  uint32_t serial = 0;      // Of the latest open.
-  uint16_t contenders = 0;  // How many streams want the receiver's link.
-  uint8_t number = 0;       // Counts the stream's acknowledgements.
-  SpineId previous_spine = kNoSpine;  // The path of the one before.
-  uint64_t saved = 0;                 // All below would survive a crash.
-  uint64_t received = 0;              // All below have arrived.
-  uint64_t limit = 0;                 // None at or above may be sent.
+  uint64_t stream_id = 0;          // The receiver's, for data to carry. A new one means a restart.
+  uint32_t serial = 0;             // Of the latest open.
+  uint16_t contenders = 0;         // How many streams want the receiver's link.
+  uint8_t number = 0;              // Counts the stream's acknowledgements.
+  PathId previous_path = kNoPath;  // The path of the one before.
+  uint64_t saved = 0;              // All below would survive a crash.
+  uint64_t received = 0;           // All below have arrived.
+  uint64_t limit = 0;              // None at or above may be sent.
 
   // These two take room on the wire only when they have something to say.
   uint64_t incarnation = 0;  // Of the receiver's ranks, until data shows that the sender knows it.

@@ -4,7 +4,7 @@
 #include <cstdint>
 #include <span>
 
-#include "core/topology/node_id.h"
+#include "core/topology/path.h"
 #include "core/wire/payload.h"
 #include "core/wire/segment_list.h"
 #include "core/wire/stamp.h"
@@ -26,11 +26,10 @@ enum class PacketKind : uint8_t {
 };
 inline constexpr int kPacketKinds = 11;
 
-inline constexpr int kHeaderBytes = 80;      // IPv6's 40, and 40 of ours with the header's tag.
-inline constexpr int kPayloadTagBytes = 8;   // Present when a payload is.
-inline constexpr int kEthernetBytes = 38;    // Preamble, addresses, checksum and gap.
-inline constexpr uint8_t kHopLimit = 8;      // The longest loop crosses five switches.
-inline constexpr SpineId kNoSpine = 0xffff;  // The path between two hosts of one leaf.
+inline constexpr int kHeaderBytes = 80;     // IPv6's 40, and 40 of ours with the header's tag.
+inline constexpr int kPayloadTagBytes = 8;  // Present when a payload is.
+inline constexpr int kEthernetBytes = 38;   // Preamble, addresses, checksum and gap.
+inline constexpr uint8_t kHopLimit = 8;     // The longest loop crosses five switches.
 
 // A packet as the state machines see it. The drivers turn it into bytes and back.
 struct Packet {
@@ -46,10 +45,10 @@ struct Packet {
   bool wants_ack = false;  // The sender cannot wait for a batch.
   NodeId source;
   NodeId destination;
-  SpineId spine = kNoSpine;  // The path, which forwarding erases from the address.
-  uint16_t length = 0;       // Of the payload as it was sent.
-  uint64_t stream_id = 0;    // Drawn by the destination: ties the packet to one of its streams.
-  uint64_t offset = 0;       // Where in the stream the payload belongs.
+  PathId path = kNoPath;   // The path, which forwarding erases from the address.
+  uint16_t length = 0;     // Of the payload as it was sent.
+  uint64_t stream_id = 0;  // Drawn by the destination: ties the packet to one of its streams.
+  uint64_t offset = 0;     // Where in the stream the payload belongs.
 
   // Set and checked by the codec alone. Switches carry them along.
   uint64_t header_tag = 0;

@@ -12,16 +12,16 @@ TEST(PathSet, LoadsALeafsUplinksEvenlyHoweverFewPathsAreInUse) {
     for (int position = 0; position < kShape.hosts_per_leaf; ++position) {
       const PathSet paths = plan_paths(kShape, kShape.host_at(0, position));
       const int destination = 1 + position % 5;
-      for (int index = 0; index < in_use; ++index) ++users[paths.spines_to[destination][index]];
+      for (int index = 0; index < in_use; ++index) ++users[paths.to_leaf[destination][index].id];
     }
     EXPECT_THAT(users, testing::Each(2 * in_use));
   }
 }
 
 TEST(PathSet, NamesEverySpineOnceForEachOtherLeaf) {
-  const PathSet paths = plan_paths({.leaves = 2, .spines = 5, .hosts_per_leaf = 3}, 4);
-  EXPECT_THAT(paths.spines_to[0], testing::UnorderedElementsAre(0, 1, 2, 3, 4));
-  EXPECT_THAT(paths.spines_to[1], testing::IsEmpty());
+  const auto spines_to = order_spines({.leaves = 2, .spines = 5, .hosts_per_leaf = 3}, 4);
+  EXPECT_THAT(spines_to[0], testing::UnorderedElementsAre(0, 1, 2, 3, 4));
+  EXPECT_THAT(spines_to[1], testing::IsEmpty());
 }
 
 }  // namespace

@@ -30,7 +30,7 @@ Packet data_packet(uint16_t length) {
   packet.wants_ack = true;
   packet.source = kSender;
   packet.destination = kReceiver;
-  packet.spine = 7;
+  packet.path = 7;
   packet.length = length;
   packet.stream_id = 0x0123456789abcdef;
   packet.offset = uint64_t{5} << 40;
@@ -66,7 +66,7 @@ TEST_F(CodecTest, KeepsEveryField) {
     const auto fields = [](const Packet& packet) {
       return std::tie(packet.segments, packet.stamps, packet.hop_limit, packet.trimmed, packet.kind,
                       packet.attempt, packet.wants_ack, packet.source, packet.destination,
-                      packet.spine, packet.length, packet.stream_id, packet.offset);
+                      packet.path, packet.length, packet.stream_id, packet.offset);
     };
     EXPECT_TRUE(fields(decoded_) == fields(sent));
     EXPECT_TRUE(std::ranges::equal(decoded_.body(), sent.body()));
@@ -141,7 +141,7 @@ TEST_F(CodecTest, APayloadCannotMoveUnderAHeaderWithTheSameTag) {
     Packet packet;
     packet.source = NodeId::host(0);
     packet.destination = NodeId::host(7);
-    packet.spine = 1;
+    packet.path = 1;
     packet.length = 4096;
     packet.stream_id = stream_id;
     packet.payload = Payload::copy_of(random_bytes(packet.length, stream_id));

@@ -29,7 +29,7 @@ Ack sample_ack(std::span<const Receipt> receipts) {
 TEST(Ack, CarriesReceiptsOnBothSidesOfTheFirstGap) {
   const uint64_t gap = sample_ack({}).received;
   const Receipt sent[] = {{gap - 100, 31, 6, true, {Stamp::of(1us), Stamp::of(-2us), {}}},
-                          {gap + 9, kNoSpine, 0, false, {}}};
+                          {gap + 9, kNoPath, 0, false, {}}};
   const Packet packet = sample_ack(sent).to_packet();
 
   std::array<Receipt, Ack::kMostReceipts> room;
@@ -42,7 +42,7 @@ TEST(Ack, CarriesReceiptsOnBothSidesOfTheFirstGap) {
   ASSERT_EQ(ack->receipts.size(), 2U);
   for (size_t index = 0; index < 2; ++index) {
     EXPECT_EQ(ack->receipts[index].slot, sent[index].slot);
-    EXPECT_EQ(ack->receipts[index].spine, sent[index].spine);
+    EXPECT_EQ(ack->receipts[index].path, sent[index].path);
     EXPECT_EQ(ack->receipts[index].attempt, sent[index].attempt);
     EXPECT_EQ(ack->receipts[index].trimmed, sent[index].trimmed);
     EXPECT_EQ(ack->receipts[index].stamps, sent[index].stamps);
