@@ -6,7 +6,6 @@
 #include "core/node/backlog_meter.h"
 #include "core/settings/timing.h"
 #include "core/wire/packet.h"
-#include "lab/network/idle_meter.h"
 #include "lab/network/packet_line.h"
 
 namespace weft {
@@ -24,31 +23,24 @@ struct PortCounters {
 // that vanishes without trace means a fault.
 class EgressQueue {
  public:
-  EgressQueue(const Settings& settings, Hop hop, PacketPool& pool)
+  EgressQueue(const Settings& settings, PacketPool& pool)
       : pool_(pool),
-        hop_(hop),
-        trim_above_(trim_threshold(settings)),
         drop_above_(settings.buffer_bytes),
         probe_reserve_(probe_reserve(settings)),
-        longest_wait_(settings.base_round_trip() + settings.stall_allowance),
-        idle_(settings, Timing(settings)) {}
+        longest_wait_(settings.base_round_trip() + settings.stall_allowance) {}
 
-  bool is_empty() const { return bytes_ == 0; }
+  bool is_empty() const { return bytes() == 0; }
   bool holds_notice() const { return !notices_.empty(); }
-  int64_t bytes() const { return bytes_; }
+  int64_t bytes() const { return data_bytes_ + urgent_bytes_; }
 
   void push(Packet&& packet, Instant now) {
-    if (!packet.is_urgent() && !is_empty() && bytes_ + packet.size() > trim_above_) {
-      packet.trim();
-      packet.stamps[hop_] = Stamp::of(data_.empty() ? Duration() : now - data_.first_arrival());
-      ++counters_.packets_trimmed;
-    }
-    if (!is_empty() && bytes_ + packet.size() > room_for(packet.kind)) {
+    int64_t& held = packet.is_urgent() ? urgent_bytes_ : data_bytes_;
+    if (held > 0 && held + packet.size() > room_for(packet)) {
       ++counters_.packets_dropped;
       return;
     }
     const bool warns = packet.kind == PacketKind::kProbe && warn_if_overloaded(packet, now);
-    bytes_ += packet.size();
+    held += packet.size();
     PacketLine& line = warns ? notices_ : line_for(packet);
     line.push(pool_, std::move(packet), now);
   }
@@ -61,9 +53,7 @@ class EgressQueue {
     PacketLine& line = first_line_by(std::max(now, waiting_since()));
     const Instant arrived_at = line.first_arrival();
     Packet packet = std::move(line.pop(pool_));
-    idle_.count(packet.link_bytes(), arrived_at, now);
-    if (&line == &data_) packet.stamps[hop_] = Stamp::of(now - arrived_at - idle_.credit());
-    bytes_ -= packet.size();
+    (packet.is_urgent() ? urgent_bytes_ : data_bytes_) -= packet.size();
     ++counters_.packets_sent;
     counters_.bytes_sent += packet.link_bytes();
     counters_.backlog.count_unless_stalled(packet.link_bytes(),
@@ -75,8 +65,9 @@ class EgressQueue {
 
  private:
   // Notices may fill the whole buffer, and probes all but a quarter of their reserve.
-  int64_t room_for(PacketKind kind) const {
-    if (kind == PacketKind::kNotice) return drop_above_;
+  int64_t room_for(const Packet& packet) const {
+    const PacketKind kind = packet.kind;
+    if (kind == PacketKind::kNotice || !packet.is_urgent()) return drop_above_;
     return drop_above_ - (kind == PacketKind::kProbe ? probe_reserve_ / 4 : probe_reserve_);
   }
 
@@ -95,7 +86,7 @@ class EgressQueue {
   // probes are marked, and now and then one is sent ahead with the news. Returns whether it is.
   bool warn_if_overloaded(Packet& probe, Instant now) {
     const bool is_stuck = urgent_.first_arrival() < now - longest_wait_;
-    if (!is_stuck && bytes_ <= drop_above_ - probe_reserve_) return false;
+    if (!is_stuck && urgent_bytes_ <= drop_above_ - probe_reserve_) return false;
     probe.trim();
     if (now < next_warning_) return false;
     next_warning_ = now + longest_wait_;
@@ -106,14 +97,12 @@ class EgressQueue {
   PacketLine notices_;  // Behind a flood of probes or headers, a switch would seem silent.
   PacketLine urgent_;
   PacketLine data_;
-  int64_t bytes_ = 0;
-  Hop hop_;
-  int64_t trim_above_;
+  int64_t data_bytes_ = 0;
+  int64_t urgent_bytes_ = 0;
   int64_t drop_above_;
   int64_t probe_reserve_;
   Duration longest_wait_;
   Instant next_warning_ = Instant::min();
-  IdleMeter idle_;
   PortCounters counters_;
 };
 

@@ -5,15 +5,6 @@
 #include "core/base/random.h"
 
 namespace weft {
-namespace {
-
-Hop hop_towards(NodeId next) {
-  if (next.is_host()) return kLastHop;
-  return next.is_leaf() ? kDownlink : kUplink;
-}
-
-}  // namespace
-
 Switch::Switch(const Settings& settings, NodeId self, uint64_t seed, Observer& observer,
                Instant now)
     : settings_(settings),
@@ -23,7 +14,7 @@ Switch::Switch(const Settings& settings, NodeId self, uint64_t seed, Observer& o
       follower_(settings_, self, mix(seed, 1), "", now),
       loads_(settings_, self, now) {
   for (Port port = 0; port < settings_.shape.ports(self); ++port) {
-    queues_.emplace_back(settings_, hop_towards(settings_.shape.neighbour(self, port)), pool_);
+    queues_.emplace_back(settings_, pool_);
   }
 }
 

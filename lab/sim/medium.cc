@@ -25,7 +25,7 @@ bool flip_without_bytes(Packet& packet, int bit) {
   // Only how many of the header's bits lie outside its tag matters here, not where they lie.
   const std::span<std::byte> unprotected[] = {
       std::as_writable_bytes(std::span(packet.segments.nodes)),
-      std::as_writable_bytes(std::span(packet.stamps)),
+      std::as_writable_bytes(std::span(&packet.sent_at, 1)),
       std::as_writable_bytes(std::span(&packet.hop_limit, 1))};
   for (const std::span<std::byte> field : unprotected) {
     const int bits = 8 * static_cast<int>(field.size());

@@ -229,7 +229,7 @@ void TinyFabric::change_hints(Crossing& crossing, Input& input) const {
   if (which & 2) packet.segments.nodes[0] = crossing.link.to;
   if (which & 4) packet.segments.nodes[input.below(6)] = kNodes[input.below(kNodes.size())];
   if (which & 8) packet.segments.nodes[input.below(6)] = input.number<NodeId>();
-  if (which & 16) packet.stamps[input.below(kHops)] = input.number<Stamp>();
+  if (which & 16) packet.sent_at = input.number<Timestamp>();
   if (which & 32) packet.hop_limit = static_cast<uint8_t>(input.below(kHopLimit + 1));
   if (which & 64 && packet.kind == PacketKind::kData) packet.trim();
 }

@@ -6,7 +6,7 @@ local weft = Proto("weft", "Weft")
 
 local HEADER_BYTES, TAG_BYTES, NO_SPINE = 40, 8, 0xffff
 local KINDS = { [0] = "data", "open", "ack", "abort", "message", "probe", "suspicion", "notice",
-                "warning", "progress query", "progress report" }
+                "warning", "progress query", "progress report", "scout", "reference" }
 local STANDINGS = { [0] = "open", "not submitted", "completed" }
 local TIERS = { "leaf", "spine", "controller" }
 local STAMPS = { "uplink", "downlink", "last_hop" }

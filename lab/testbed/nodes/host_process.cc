@@ -67,7 +67,8 @@ class HostProcess {
     Instant latest = loop_.now();
     ports_.expect(kCable);
     for (int reads = 0; reads < ports_.reads_per_wake() && ports_.receive(arrivals_); ++reads) {
-      for (const Arrival& arrival : arrivals_) host_.receive(arrival.packet, loop_.now());
+      for (const Arrival& arrival : arrivals_)
+        host_.receive(arrival.packet, loop_.now(), arrival.time);
       if (!arrivals_.empty()) latest = arrivals_.back().time;
       arrivals_.clear();
     }
@@ -89,7 +90,7 @@ class HostProcess {
         if (!packet->is_urgent()) sent_data_at_ = now;
         ports_.send(kCable, *packet, next_start());
       } else {
-        backlogged_since_ = host_.throttled_until();
+        backlogged_since_ = kNever;
       }
     }
     ports_.flush();

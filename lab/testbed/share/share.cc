@@ -304,7 +304,7 @@ Measures Share::measures() const {
   if (readings.peak_load_2ms) measures.set_peak_load_2ms(*readings.peak_load_2ms);
   measures.set_data_packets(readings.transport.data_packets);
   measures.set_retransmitted_packets(readings.transport.retransmitted_packets);
-  measures.set_trimmed_packets(readings.transport.trimmed_packets);
+  measures.set_trimmed_packets(readings.transport.dropped_packets);
   measures.set_resent_acked_bytes(readings.resent_acked_bytes);
   measures.set_socket_overflows(readings.socket_overflows);
   measures.set_node_cpu_seconds(readings.cpu_seconds);

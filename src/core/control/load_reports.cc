@@ -23,7 +23,7 @@ LoadReporter::LoadReporter(const Settings& settings, NodeId self, Instant now)
 
 void LoadReporter::report(std::span<const PortGauge> ports, Instant now) {
   const double capacity = settings_.link_rate.bytes_in(now - last_at_);
-  const auto full_queue = static_cast<double>(trim_threshold(settings_));
+  const auto full_queue = static_cast<double>(settings_.buffer_bytes);
   std::string percents;
   for (Port port = 0; port < std::ssize(ports); ++port) {
     if (settings_.shape.neighbour(self_, port).is_host()) continue;

@@ -23,7 +23,7 @@ Host::Host(const Settings& settings, HostId self, uint64_t seed, Observer& obser
       keeper_(settings_, self, mix(seed, 3), disk, now),
       log_(settings_) {}
 
-void Host::receive(const Packet& packet, Instant now) {
+void Host::receive(const Packet& packet, Instant now, Instant arrived_at) {
   if (packet.destination != NodeId::host(self_)) return;
   last_event_ = now;
   if (packet.kind == PacketKind::kNotice) {
@@ -38,7 +38,7 @@ void Host::receive(const Packet& packet, Instant now) {
     case PacketKind::kMessage:
       return files_.receive(packet.source.index(), packet.body(), now);
     default:
-      return transport_.receive(packet, now);
+      return transport_.receive(packet, now, arrived_at);
   }
 }
 

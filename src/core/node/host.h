@@ -34,13 +34,13 @@ class Host : private Reporter {
 
   // The link. A driver hands in all that has arrived before it asks for a packet, and asks only
   // when the link is free, so that each path is chosen at the last moment.
-  void receive(const Packet& packet, Instant now);
+  void receive(const Packet& packet, Instant now) { receive(packet, now, now); }
   std::optional<Packet> transmit(Instant now) { return transmit(now, now); }
 
-  // For a driver whose link lags behind the clock: the packet starts to leave at `start`. If none
-  // comes, throttled_until() is a later start at which one would, or kNever.
+  // For a driver whose link has a clock of its own, such as an adapter's timestamps: the packet
+  // crossed at `arrived_at`, or starts to leave at `start`. Delays are measured by these.
+  void receive(const Packet& packet, Instant now, Instant arrived_at);
   std::optional<Packet> transmit(Instant now, Instant start);
-  Instant throttled_until() const { return transport_.throttled_until(); }
 
   // The management network.
   void receive_control(const ControlMessage& message, Instant now);
@@ -94,7 +94,7 @@ class Host : private Reporter {
   void trace(LeafId leaf, pb::Trace& trace) const override;
 
   const Settings settings_;
-  const Timing timing_;
+  Timing timing_;  // The transport keeps its round trip up to date.
   const HostId self_;
   Steering steering_;
   Transport transport_;

@@ -22,7 +22,7 @@ void report_counters(const TransportCounters& counters, pb::Telemetry& telemetry
   pb::Telemetry::Transport& out = *telemetry.mutable_transport();
   out.set_data_packets(counters.data_packets);
   out.set_retransmitted_packets(counters.retransmitted_packets);
-  out.set_trimmed_packets(counters.trimmed_packets);
+  out.set_trimmed_packets(counters.dropped_packets);
   out.set_lost_packets(counters.lost_packets);
   out.set_bytes_sent(counters.bytes_sent);
   out.set_bytes_received(counters.bytes_received);

@@ -19,7 +19,9 @@ struct Tuning {
   double share_gain = 0.5;     // How much a path's present delay takes from its share.
   double weight_gain = 0.15;   // How much a round trip of it takes from its lasting weight.
   double weight_leak = 0.001;  // How far weights return to even in a round trip.
-  double idle_weight = 1.2;    // The delay that a wholly idle link takes off its stamps.
+  double uplink_part =
+      0.5;  // The part of a surprise that is laid to the uplink, which all destinations share.
+  double suspend_above = 1.5;  // The excess delay at which a path is taken out of use.
 
   // Spares.
   double scout_every = 16;  // Data packets for each scout.
@@ -31,21 +33,19 @@ struct Tuning {
   double target_rise = 0.9;     // How much more it bears when slowed to nothing...
   double target_slope = 0.03;   // ...and for each factor of e by which its window shrinks.
   double window_gain = 0.5;     // The part of the error that one round trip corrects.
-  double trim_cut = 0.25;       // Packets taken from a window for each one trimmed.
+  double drop_cut = 0.5;        // Packets taken from a window for each one that a full queue drops.
   double window_floor = 0.5;    // The least part of its fair share that a window keeps.
   double largest_window = 3;    // In round trips at full rate.
   double incast_allowance = 2;  // The same, shared by new senders to one receiver.
 
-  // Once paths are lost: the part of the idle capacity that a round trip takes up. 0 is no
-  // throttle.
-  double throttle_gain = 0.5;
-
   // Acknowledgements.
-  double ack_every = 8;          // Packets.
-  double reorder_allowance = 1;  // Round trips by which one path may trail another.
+  double ack_every = 8;         // Packets.
+  double reference_every = 32;  // Data packets for each reference, once a stream is under way.
+  double path_base_gain =
+      0.125;  // How much one reference corrects what is known of its path's length.
 
   // The rivals.
-  double deaf_target_delay = 2;  // See Settings::fabric_target_delay.
+  double deaf_target_delay = 2;  // See Settings::target_delay.
   double flowlet_gap = 1.01;     // The pause that ends a flowlet, in packets.
   double reps_mark = 0.6;        // The queue above which a path is not used again.
   double greedy_paths = 1;       // How many of the least loaded paths it uses.
@@ -89,8 +89,8 @@ struct Settings {
   int slot_bytes() const { return payload_bytes / 8 * 8; }
 
   // Tuning::target_delay, for the links between switches. A policy that cannot steer round a queue
-  // does better to overfill it, and have the excess trimmed, than to slow down on all its paths.
-  double fabric_target_delay() const;
+  // does better to overfill it, and have the excess dropped, than to slow down on all its paths.
+  double target_delay() const;
 
   // How long a full packet occupies a link.
   Duration packet_time() const;

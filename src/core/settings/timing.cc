@@ -5,16 +5,30 @@
 #include "core/wire/packet.h"
 
 namespace weft {
+namespace {
 
-Timing::Timing(const Settings& settings) : packet(settings.packet_time()) {
-  const Duration batch = scaled(packet, settings.tuning.ack_every);
-  round_trip = settings.base_round_trip() + batch;
+constexpr int kDeviationsOfReordering = 4;
+
+// The longest queue that a window aims at is a little over one unit, and must leave room above it.
+constexpr double kBufferPerUnit = 0.45;
+
+}  // namespace
+
+void Timing::set_round_trip(Duration measured, Duration deviation) {
+  round_trip = measured;
+  reordering = round_trip + kDeviationsOfReordering * deviation;
   ack_delay = std::max(round_trip / 4, batch * 5 / 4);
 
   // On slow links a round trip is only a few packets, fewer than meet in a queue by chance.
-  const Duration full_queue = settings.link_rate.time_for(trim_threshold(settings));
   feedback = std::max(round_trip, 32 * packet);
-  queue_unit = std::min(feedback, full_queue * 3 / 5);
+  queue_unit = std::min(feedback, scaled(full_queue, kBufferPerUnit));
+}
+
+Timing::Timing(const Settings& settings)
+    : packet(settings.packet_time()),
+      batch(scaled(packet, settings.tuning.ack_every)),
+      full_queue(settings.link_rate.time_for(settings.buffer_bytes)) {
+  set_round_trip(settings.base_round_trip() + batch, 0s);
 
   probe_return = 3 * round_trip;
   probe_patience = 10 * round_trip + settings.stall_allowance;

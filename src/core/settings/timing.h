@@ -10,11 +10,17 @@ namespace weft {
 struct Timing {
   explicit Timing(const Settings& settings);
 
+  // Works out again the intervals that follow from the round trip, which at first is only a guess.
+  void set_round_trip(Duration measured, Duration deviation);
+
   // How long a link that has failed is left alone before it is probed: longer with each relapse.
   Duration hold_down(int relapses) const;
 
   Duration packet;      // A full packet on one link. [85 ns, 135 us]
+  Duration batch;       // The packets that one acknowledgement covers.
   Duration round_trip;  // On an empty fabric, with an acknowledgement's batch. [10 us, 5 ms]
+  Duration reordering;  // By how much one path may trail another, queues aside.
+  Duration full_queue;  // The wait in a switch's buffer when it is full. [21 us, 34 ms]
   Duration ack_delay;   // The longest that a packet waits to be acknowledged.
   Duration feedback;    // The time scale of steering: a round trip, but no fewer than 32 packets.
   Duration queue_unit;  // The scale of queues: the same, if the buffers allow.
@@ -32,11 +38,6 @@ struct Timing {
   Duration keepalive;      // Between switches. [160 us, 100 ms]
   Duration silence;        // After which a switch is failed.
 };
-
-// The most data that a switch queues for one link. The rest of the buffer is kept for headers.
-inline int64_t trim_threshold(const Settings& settings) {
-  return settings.buffer_bytes / 4 * 3;
-}
 
 // The part of the buffer that only probes and notices may fill: losing those would blame the link.
 inline int64_t probe_reserve(const Settings& settings) {

@@ -3,7 +3,7 @@
 #include <cstdint>
 
 #include "core/base/time.h"
-#include "core/topology/node_id.h"
+#include "core/topology/path.h"
 
 namespace weft {
 
@@ -17,7 +17,7 @@ enum class PathStatus : uint8_t {
 
 // One path to one leaf, as its host sees it.
 struct PathReport {
-  SpineId spine = 0;
+  PathId spine = 0;
   PathStatus status = PathStatus::kInUse;
   double share = 0;  // Of the packets to that leaf.
   Duration queueing_delay{};

@@ -5,10 +5,12 @@ namespace weft {
 PathTable::PathTable(const Settings& settings, const Timing& timing, HostId self,
                      const LinkTable& links, Random& random)
     : settings_(settings),
+      timing_(timing),
       self_(self),
       own_leaf_(settings.shape.leaf_of(self)),
       links_(links),
       random_(random),
+      paths_(plan_paths(settings.shape, self)),
       policy_(make_policy({settings, timing, self, random})),
       groups_(settings.shape.leaves) {}
 
@@ -21,16 +23,15 @@ void PathTable::install(PathSet paths) {
     if (!groups_[leaf]) continue;
     // A new version that only adds a member must not undo the swaps that this host has learnt.
     if (paths.to_leaf[leaf] != paths_.to_leaf[leaf]) {
-      groups_[leaf]->set_order(paths_.to_leaf[leaf]);
+      groups_[leaf]->set_paths(paths_.to_leaf[leaf]);
     }
     groups_[leaf]->review(links_, paths_.drained);
   }
 }
 
 std::unique_ptr<PathGroup> PathTable::make_group(LeafId leaf, uint64_t phase) const {
-  auto group =
-      std::make_unique<PathGroup>(settings_, own_leaf_, leaf, policy_->chooser_for(leaf), phase);
-  group->set_order(has_path_set_ ? paths_.to_leaf[leaf] : std::vector<Path>());
+  auto group = std::make_unique<PathGroup>(settings_, timing_, policy_->chooser_for(leaf), phase);
+  group->set_paths(paths_.to_leaf[leaf]);
   group->review(links_, paths_.drained);
   return group;
 }
@@ -45,16 +46,16 @@ PathGroup* PathTable::to_host(HostId destination) {
   return leaf == own_leaf_ ? nullptr : &to_leaf(leaf);
 }
 
-void PathTable::address(Packet& packet, HostId destination, SpineId spine) const {
+void PathTable::address(Packet& packet, HostId destination, PathId path) const {
   packet.source = NodeId::host(self_);
   packet.destination = NodeId::host(destination);
-  packet.path = spine;
-  const NodeId leaf = NodeId::leaf(own_leaf_);
-  if (spine == kNoPath) {
-    packet.segments = {{leaf, packet.destination}};
+  packet.path = path;
+  if (path == kNoPath) {
+    packet.segments = {{NodeId::leaf(own_leaf_), packet.destination}};
   } else {
-    const NodeId far_leaf = NodeId::leaf(settings_.shape.leaf_of(destination));
-    packet.segments = {{leaf, NodeId::spine(spine), far_leaf, packet.destination}};
+    const Path& route = groups_[paths_.leaf_of[destination]]->path(path);
+    std::ranges::copy(route.switches, packet.segments.nodes.begin());
+    packet.segments.nodes[route.length()] = packet.destination;
   }
 }
 

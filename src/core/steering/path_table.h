@@ -35,7 +35,7 @@ class PathTable {
   PathGroup* to_host(HostId destination);
 
   // Writes the path into a packet.
-  void address(Packet& packet, HostId destination, SpineId spine) const;
+  void address(Packet& packet, HostId destination, PathId path) const;
   void address_control(Packet& packet, HostId destination);
 
   std::vector<PathReport> report(LeafId leaf) const;
@@ -44,6 +44,7 @@ class PathTable {
   std::unique_ptr<PathGroup> make_group(LeafId leaf, uint64_t phase) const;
 
   const Settings& settings_;
+  const Timing& timing_;
   HostId self_;
   LeafId own_leaf_;
   const LinkTable& links_;

@@ -12,8 +12,7 @@ namespace weft {
 // stream id and written only as it leaves, so it is never stale and never queued twice.
 class Outbox {
  public:
-  Outbox(const StreamTable& streams, Duration ack_delay)
-      : streams_(streams), ack_delay_(ack_delay) {}
+  Outbox(const StreamTable& streams, const Timing& timing) : streams_(streams), timing_(timing) {}
 
   // Drops the packet if the queue is full. Everything that matters is sent again.
   void push(Packet packet) {
@@ -24,7 +23,7 @@ class Outbox {
     if (need <= receiver.arranged || receiver.stream_id() == 0) return;
     receiver.arranged = need;
     if (need == AckNeed::kNow) return acks_.push(receiver.stream_id());
-    receiver.ack_due_at = now + ack_delay_;
+    receiver.ack_due_at = now + timing_.ack_delay;
     delayed_.push({receiver.stream_id(), receiver.ack_due_at});
   }
 
@@ -72,8 +71,8 @@ class Outbox {
   }
 
   const StreamTable& streams_;
-  Duration ack_delay_;
   Instant busy_since_ = kNever;
+  const Timing& timing_;
   Ring<Packet> packets_;
   Ring<uint64_t> acks_;
   Ring<Delayed> delayed_;

@@ -45,11 +45,11 @@ uint64_t Receiver::limit() {
 
 AckNeed Receiver::receive_data(const Packet& packet, Instant now) {
   sender_knows_id_ = true;
-  if (packet.is_scout()) {
-    if (receipts_.size() < Ack::kMostReceipts) {
-      receipts_.push_back({received_, packet.path, Receipt::kScout, false, packet.stamps});
-    }
-    return AckNeed::kNone;
+  if (packet.kind != PacketKind::kData) {
+    add_receipt(packet,
+                packet.kind == PacketKind::kScout ? Receipt::Of::kScout : Receipt::Of::kReference,
+                received_);
+    return AckNeed::kSoon;
   }
   const uint64_t slot = packet.offset / context_.slot_bytes;
   if (slot >= granted_ || slot * context_.slot_bytes != packet.offset ||
@@ -59,12 +59,10 @@ AckNeed Receiver::receive_data(const Packet& packet, Instant now) {
   }
 
   const bool is_duplicate = has_arrived(slot);
-  if (receipts_.size() < Ack::kMostReceipts && slot + kReorderSlots >= received_) {
-    receipts_.push_back({slot, packet.path, packet.attempt, packet.trimmed, packet.stamps});
-  }
+  add_receipt(packet, Receipt::Of::kData, slot);
   if (is_duplicate) {
     ++context_.counters.duplicate_packets;
-  } else if (!packet.trimmed) {
+  } else {
     const Piece piece = map_.piece(slot);
     request_.storage->write(piece.range, piece.at, piece.length, packet.payload);
     context_.counters.bytes_received += piece.length;
@@ -72,9 +70,20 @@ AckNeed Receiver::receive_data(const Packet& packet, Instant now) {
     accept(slot);
   }
 
-  const bool is_pressing = packet.wants_ack || packet.trimmed || received_ == map_.slots();
+  const bool is_pressing = packet.wants_ack || received_ == map_.slots();
   return is_pressing || std::ssize(receipts_) >= context_.ack_every ? AckNeed::kNow
                                                                     : AckNeed::kSoon;
+}
+
+void Receiver::add_receipt(const Packet& packet, Receipt::Of of, uint64_t slot) {
+  if (receipts_.size() == Ack::kMostReceipts) return;
+  // A copy from long ago still tells of its path's delay, though a receipt cannot name its slot.
+  if (slot + kReorderSlots < received_) slot = received_ - kReorderSlots;
+  const int links = 1 + std::clamp(kHopLimit - packet.hop_limit, 0, int{kHopLimit});
+  const Instant first_bit =
+      context_.arrived_at - links * context_.settings.link_rate.time_for(packet.link_bytes());
+  receipts_.push_back(
+      {of, slot, packet.path, packet.attempt, Timestamp::of(first_bit).minus(packet.sent_at)});
 }
 
 void Receiver::accept(uint64_t slot) {

@@ -65,6 +65,7 @@ class Receiver {
 
   uint64_t stored_slots() const;
   uint64_t limit();
+  void add_receipt(const Packet& packet, Receipt::Of of, uint64_t slot);
   void accept(uint64_t slot);
   void save();
   void set_contending(bool contending);

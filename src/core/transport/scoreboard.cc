@@ -27,14 +27,9 @@ uint8_t Scoreboard::record_send(uint64_t slot, PathId path, Instant now) {
 
 void Scoreboard::apply(const Ack& ack) {
   for (const Receipt& receipt : ack.receipts) {
-    if (!holds(receipt.slot)) continue;
+    if (receipt.of != Receipt::Of::kData || !holds(receipt.slot)) continue;
     const Entry& entry = entries_[receipt.slot - first_];
     if (entry.attempt != receipt.attempt || entry.path != receipt.path) {
-      continue;
-    }
-    // A trimmed header overtakes the queue, so it says nothing about the packets sent before it.
-    if (receipt.trimmed) {
-      if (entry.state == State::kInFlight) mark_for_repeat(receipt.slot);
       continue;
     }
     newest_arrived_ = std::max(newest_arrived_, entry.sent_at);

@@ -61,7 +61,11 @@ class Sender {
   bool is_fresh_answer(const Ack& ack) const;
   void adopt_receiver(const Ack& ack, Instant now);
   void finish();
-  void learn(const Ack& ack, Instant now);
+  bool take_measuring_packet(Packet& packet, Instant now);
+  void learn(const Receipt& receipt, Instant now);
+  void learn_reference(const Receipt& receipt, Duration extra_length, Instant now);
+  void learn_loss(PathId path, bool is_overdue, Instant now);
+  Duration queueing_delay() const { return destination_.delays.mean_delay(); }
   void find_losses(Instant now);
   void charge_windows(int packets);
   void release_windows() { charge_windows(0); }
@@ -75,7 +79,7 @@ class Sender {
   Scoreboard scoreboard_;
   AckWatch ack_watch_;
   PathGroup* paths_;
-  WindowSet windows_;
+  Destination& destination_;
   int charged_ = 0;  // Of the packets in flight, those that count against the windows.
 
   uint64_t stream_id_;
@@ -83,11 +87,11 @@ class Sender {
   uint64_t limit_ = 0;
   uint64_t received_ = 0;
   uint64_t acknowledged_ = 0;
-  Duration last_hop_delay_{};
   bool finished_ = false;
   bool unknown_there_ = false;
   bool is_sending_ = false;  // Whether the last-hop window has been set up for this stream.
-  uint16_t contenders_ = 0;
+  Instant timed_reference_at_ = kNever;  // When the first reference still unanswered was sent.
+  PathId timed_reference_path_ = kNoPath;
   float share_ = 1;  // Of the receiver's link. Less than the whole while heavier groups want it.
   Instant share_opens_at_;
 

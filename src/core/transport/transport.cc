@@ -12,7 +12,7 @@ constexpr int kAnnouncements = 4;
 
 }  // namespace
 
-Transport::Transport(const Settings& settings, const Timing& timing, HostId self, uint64_t seed,
+Transport::Transport(const Settings& settings, Timing& timing, HostId self, uint64_t seed,
                      Steering& steering, Observer& observer)
     : context_{.settings = settings,
                .timing = timing,
@@ -21,9 +21,9 @@ Transport::Transport(const Settings& settings, const Timing& timing, HostId self
                .ack_every = static_cast<int>(settings.tuning.ack_every),
                .steering = steering,
                .observer = observer,
-               .congestion = Congestion(settings, timing, self),
+               .congestion = Congestion(settings, timing),
                .random = Random(seed)},
-      outbox_(streams_, timing.ack_delay) {}
+      outbox_(streams_, timing) {}
 
 Status Transport::check(const Request& request) const {
   if (const Error* failure = outcomes_.failure_of(request.id.group)) return *failure;
@@ -183,10 +183,13 @@ void Transport::send_message(HostId destination, std::span<const std::byte> body
   if (is_repeat) context_.steering.report_doubt(destination, path, now);
 }
 
-void Transport::receive(const Packet& packet, Instant now) {
+void Transport::receive(const Packet& packet, Instant now, Instant arrived_at) {
+  context_.arrived_at = arrived_at;
   const HostId source = packet.source.index();
   switch (packet.kind) {
     case PacketKind::kData:
+    case PacketKind::kScout:
+    case PacketKind::kReference:
       return receive_data(packet, now);
     case PacketKind::kAck:
       return receive_ack(packet, now);
@@ -333,7 +336,6 @@ void Transport::answer(const Packet& open_packet, const Ack& ack, Instant now) {
 
 std::optional<Packet> Transport::transmit(Instant now, Instant start) {
   context_.start = start;
-  context_.throttled_until = kNever;
   std::optional<Packet> packet = outbox_.pop(now);
   if (packet || turns_.empty()) return packet;
 

@@ -18,7 +18,7 @@ namespace weft {
 // among the groups by weight, and answers for those that are not here yet, or any more.
 class Transport {
  public:
-  Transport(const Settings& settings, const Timing& timing, HostId self, uint64_t seed,
+  Transport(const Settings& settings, Timing& timing, HostId self, uint64_t seed,
             Steering& steering, Observer& observer);
 
   // Every request leads to exactly one completion, unless its group is forgotten first.
@@ -53,9 +53,8 @@ class Transport {
                     Instant now);
 
   // Everything that concerns a stream, an operation or a group.
-  void receive(const Packet& packet, Instant now);
+  void receive(const Packet& packet, Instant now, Instant arrived_at);
   std::optional<Packet> transmit(Instant now, Instant start);
-  Instant throttled_until() const { return context_.throttled_until; }
 
   Instant deadline() const { return std::min({deadline_, paced_until_, outbox_.deadline()}); }
   void expire(Instant now);

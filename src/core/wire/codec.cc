@@ -59,7 +59,8 @@ struct Header {
 
   uint8_t version = kFormatVersion;
   uint8_t trimmed = 0;
-  std::array<BigEndian<uint16_t>, kHops> stamps;
+  BigEndian<uint32_t> sent_at;
+  BigEndian<uint16_t> unused;
   FixedFields fixed;
   BigEndian<uint64_t> tag;
 };
@@ -91,7 +92,7 @@ Header header_of(const Packet& packet) {
   header.source = packet.source.bits();
   std::ranges::transform(packet.segments.nodes, header.segments.begin(), &NodeId::bits);
   header.trimmed = packet.trimmed ? 1 : 0;
-  std::ranges::transform(packet.stamps, header.stamps.begin(), &Stamp::bits);
+  header.sent_at = packet.sent_at.bits;
   header.fixed = {
       .kind_and_flag = static_cast<uint8_t>(static_cast<uint8_t>(packet.kind) |
                                             (packet.wants_ack ? kWantsAck : 0)),
@@ -110,7 +111,7 @@ void read_fields(const Header& header, Packet& packet) {
   for (size_t index = 0; index < header.segments.size(); ++index) {
     packet.segments.nodes[index] = NodeId::from_bits(header.segments[index]);
   }
-  for (int hop = 0; hop < kHops; ++hop) packet.stamps[hop] = Stamp{header.stamps[hop]};
+  packet.sent_at = {header.sent_at};
   packet.hop_limit = header.hop_limit;
   packet.trimmed = header.trimmed != 0;
   packet.kind = static_cast<PacketKind>(header.fixed.kind_and_flag & ~kWantsAck);

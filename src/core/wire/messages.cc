@@ -7,18 +7,18 @@ namespace {
 
 constexpr size_t kOpenBytes = 39;
 constexpr size_t kAckBytes = 34;
-constexpr size_t kReceiptBytes = 10;
+constexpr size_t kReceiptBytes = 8;
 constexpr size_t kAbortBytes = 11;
 constexpr size_t kWarningBytes = 10;
 constexpr size_t kProgressBytes = 24;
 constexpr size_t kNoticeBytes = 29;
 constexpr size_t kLinkStateBytes = 14;
 
-// A receipt packs its path, attempt and trim flag into 16 bits.
-constexpr uint16_t kPathMask = 0x0fff;
+// A receipt packs its kind, attempt and path into 16 bits.
+constexpr uint16_t kPathMask = 0x07ff;
 constexpr uint16_t kAttemptMask = 7;
-constexpr int kAttemptShift = 12;
-constexpr int kTrimmedShift = 15;
+constexpr int kAttemptShift = 11;
+constexpr int kKindShift = 14;
 
 // An acknowledgement's first byte has the standing, and says which optional fields follow.
 constexpr uint8_t kStandingMask = 0x0f;
@@ -119,8 +119,8 @@ Packet Ack::to_packet() const {
     writer.put(static_cast<uint16_t>(receipt.slot - received));
     writer.put<uint16_t>((receipt.path & kPathMask) |
                          (receipt.attempt & kAttemptMask) << kAttemptShift |
-                         receipt.trimmed << kTrimmedShift);
-    for (Stamp stamp : receipt.stamps) writer.put(stamp.bits);
+                         static_cast<int>(receipt.of) << kKindShift);
+    writer.put(receipt.one_way_delay.bits);
   }
   return packet;
 }
@@ -155,8 +155,9 @@ std::optional<Ack> Ack::from(const Packet& packet, std::span<Receipt, kMostRecei
     const auto packed = reader.get<uint16_t>();
     receipt.path = (packed & kPathMask) == kPathMask ? kNoPath : packed & kPathMask;
     receipt.attempt = packed >> kAttemptShift & kAttemptMask;
-    receipt.trimmed = (packed >> kTrimmedShift) != 0;
-    for (Stamp& stamp : receipt.stamps) stamp.bits = reader.get<uint16_t>();
+    receipt.of = static_cast<Receipt::Of>(packed >> kKindShift);
+    receipt.one_way_delay = {reader.get<uint32_t>()};
+    if (receipt.of > Receipt::Of::kReference) return std::nullopt;
   }
   ack.receipts = receipts.first(count);
   return ack;

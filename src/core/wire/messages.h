@@ -34,16 +34,19 @@ struct Open {
   static std::optional<Open> from(const Packet& packet);
 };
 
-// How one data packet fared.
+// How one packet fared.
 struct Receipt {
-  static constexpr uint8_t kLastAttempt = 6;  // After which they count from 1 again.
-  static constexpr uint8_t kScout = 7;        // In place of an attempt.
+  enum class Of : uint8_t { kData, kScout, kReference };
+  static constexpr uint8_t kLastAttempt = 7;  // After which they count from 1 again.
 
+  Of of = Of::kData;
   uint64_t slot = 0;
   PathId path = kNoPath;
   uint8_t attempt = 0;
-  bool trimmed = false;
-  std::array<Stamp, kHops> stamps;
+
+  // Its arrival on the receiver's clock less its sending on the sender's, and less the time that
+  // its bytes take at each hop, so that packets of all sizes can be compared.
+  Timestamp one_way_delay;
 };
 
 // Each acknowledgement is a whole picture of its stream, so losing one loses only delay samples.

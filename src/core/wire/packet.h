@@ -7,12 +7,12 @@
 #include "core/topology/path.h"
 #include "core/wire/payload.h"
 #include "core/wire/segment_list.h"
-#include "core/wire/stamp.h"
+#include "core/wire/timestamp.h"
 
 namespace weft {
 
 enum class PacketKind : uint8_t {
-  kData,       // Application bytes. The only kind that waits in a data queue and can be trimmed.
+  kData,       // Application bytes.
   kOpen,       // Sender to receiver: names a stream, and asks how far it has come.
   kAck,        // Receiver to sender: what has arrived, how it fared, and how much more may come.
   kAbort,      // A group has failed, and why.
@@ -23,8 +23,10 @@ enum class PacketKind : uint8_t {
   kWarning,    // A stalled host tells its group who holds it up.
   kProgressQuery,   // An idle host asks a peer that it waits for whether anything is advancing.
   kProgressReport,  // The answer.
+  kScout,           // Waits in the data class like data, to measure a path that carries none.
+  kReference,       // Skips the queues, to show how long a stream's packets take without them.
 };
-inline constexpr int kPacketKinds = 11;
+inline constexpr int kPacketKinds = 13;
 
 inline constexpr int kHeaderBytes = 80;     // IPv6's 40, and 40 of ours with the header's tag.
 inline constexpr int kPayloadTagBytes = 8;  // Present when a payload is.
@@ -35,7 +37,6 @@ inline constexpr uint8_t kHopLimit = 8;     // The longest loop crosses five swi
 struct Packet {
   // Changed on the way, so outside the tags, and never more than a hint.
   SegmentList segments;
-  std::array<Stamp, kHops> stamps;
   uint8_t hop_limit = kHopLimit;
   bool trimmed = false;  // A full queue has cut the payload off.
 
@@ -47,6 +48,7 @@ struct Packet {
   NodeId destination;
   PathId path = kNoPath;   // The path, which forwarding erases from the address.
   uint16_t length = 0;     // Of the payload as it was sent.
+  Timestamp sent_at;       // On the source's clock. For data, scouts and references.
   uint64_t stream_id = 0;  // Drawn by the destination: ties the packet to one of its streams.
   uint64_t offset = 0;     // Where in the stream the payload belongs.
 
@@ -67,11 +69,8 @@ struct Packet {
   // What it costs a link.
   int link_bytes() const { return size() + kEthernetBytes; }
 
-  bool is_urgent() const { return kind != PacketKind::kData || trimmed; }
-  bool carries_application_bytes() const { return !is_urgent() && !is_scout(); }
-
-  // Data without any: it only measures the queues of a path that is not in use.
-  bool is_scout() const { return kind == PacketKind::kData && length == 0; }
+  bool is_urgent() const { return kind != PacketKind::kData && kind != PacketKind::kScout; }
+  bool carries_application_bytes() const { return kind == PacketKind::kData; }
 
   void trim() {
     trimmed = true;

@@ -13,27 +13,27 @@ class Ecmp final : public PlainChooser {
   Ecmp(const PolicyContext& context, LeafId leaf)
       : PlainChooser(context, leaf), salt_(random_.next()) {}
 
-  void use(std::span<const SpineId> in_use, std::span<const SpineId> spares) override {
+  void use(std::span<const PathId> in_use, std::span<const PathId> spares) override {
     PlainChooser::use(in_use, spares);
     last_destination_.reset();
   }
 
-  SpineId choose(HostId destination, Instant) override {
+  PathId choose(HostId destination, Instant) override {
     if (destination != last_destination_) {
       last_destination_ = destination;
       last_choice_ = std::ranges::max(
-          spines_, {}, [&](SpineId spine) { return mix(salt_, destination << 16 | spine); });
+          paths_, {}, [&](PathId path) { return mix(salt_, destination << 16 | path); });
     }
     return last_choice_;
   }
 
-  double weight_of(SpineId spine) const override { return spine == last_choice_ ? 1 : 0; }
+  double weight_of(PathId path) const override { return path == last_choice_ ? 1 : 0; }
 
  private:
   uint64_t salt_;
 
   std::optional<HostId> last_destination_;
-  SpineId last_choice_ = 0;
+  PathId last_choice_ = 0;
 };
 
 }  // namespace

@@ -1,0 +1,30 @@
+#include "core/transport/delay_meter.h"
+
+#include <algorithm>
+
+namespace weft {
+
+Duration DelayMeter::add_reference(Timestamp one_way_delay, Duration extra_length) {
+  const Duration error = queueing_delay(one_way_delay, extra_length);
+
+  // Nothing makes a packet early, so one that seems so by far shows that the base was wrong.
+  if (references_ == 0 || error < -timing_->feedback) {
+    anchor_ = one_way_delay;
+    base_ = -extra_length;
+    mean_ = {};
+    references_ = 1;
+    return {};
+  }
+  // One that is late by far met a stalled host, and must not hide the queues for long after.
+  const Duration believed = std::min(error, timing_->feedback / 2);
+  references_ = std::min(references_ + 1, kSettled);
+  base_ += believed / references_;
+
+  // Drift would in the end carry the base further from the anchor than timestamps can tell.
+  const int64_t units = base_ / Timestamp::kUnit;
+  anchor_.bits += static_cast<uint32_t>(units);
+  base_ -= units * Timestamp::kUnit;
+  return believed;
+}
+
+}  // namespace weft

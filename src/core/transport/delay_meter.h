@@ -1,0 +1,47 @@
+#pragma once
+
+#include "core/settings/timing.h"
+#include "core/wire/timestamp.h"
+
+namespace weft {
+
+// Turns the one-way delays of packets to one host into the time that they spent in queues.
+//
+// A one-way delay also holds the offset between two clocks, which drifts, the length of the cables,
+// and however long the receiver takes to look at a packet, which grows with its load. References
+// have all of that and no queue, since they travel in the priority class. So the base is their
+// recent mean. Their minimum would not do: a busy receiver would then look like a standing queue.
+class DelayMeter {
+ public:
+  explicit DelayMeter(const Timing& timing) : timing_(&timing) {}
+
+  // The receiver's clock may have changed.
+  void reset() { references_ = 0; }
+
+  bool has_base() const { return references_ > 0; }
+
+  // A few references make a base. Until then, more are wanted and none says anything of its path.
+  bool is_settled() const { return references_ >= kSettled; }
+
+  // Both take the extra length of the packet's path. This one returns by how much it was off.
+  Duration add_reference(Timestamp one_way_delay, Duration extra_length);
+  Duration queueing_delay(Timestamp one_way_delay, Duration extra_length) const {
+    return one_way_delay.since(anchor_) - base_ - extra_length;
+  }
+
+  // The mean over the latest lap or so of the paths: what they have in common.
+  void add_delay(Duration delay) { mean_ += (delay - mean_) / kDelaysInMean; }
+  Duration mean_delay() const { return mean_; }
+
+ private:
+  static constexpr int kSettled = 8;
+  static constexpr int kDelaysInMean = 16;
+
+  const Timing* timing_;
+  Timestamp anchor_;
+  Duration base_{};  // From the anchor.
+  Duration mean_{};
+  int references_ = 0;
+};
+
+}  // namespace weft
