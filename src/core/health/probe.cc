@@ -71,8 +71,7 @@ Packet ProbeRoutes::probe(const SegmentList& route, uint64_t stream_id, uint64_t
 
 bool ProbeRoutes::is_intact(const Packet& probe) const {
   return probe.source == NodeId::host(self_) &&
-         probe.segments == SegmentList{{NodeId::host(self_)}} &&
-         probe.sent_at == Timestamp{};
+         probe.segments == SegmentList{{NodeId::host(self_)}} && probe.sent_at == Timestamp{};
 }
 
 }  // namespace weft

@@ -1,6 +1,7 @@
 #include "core/health/neighbour.h"
 
 #include <gtest/gtest.h>
+#include <algorithm>
 
 #include "core/base/random.h"
 #include "example_fabric.h"

@@ -18,8 +18,11 @@ class Paths : public testing::Test {
   void start(int paths_in_use) {
     settings_.paths_in_use = paths_in_use;
     policy_ = make_policy({settings_, timing_, 0, random_});
-    group_.emplace(settings_, 0, 1, policy_->chooser_for(1), 0);
-    group_->set_order({});
+    group_.emplace(settings_, timing_, policy_->chooser_for(1), 0);
+    std::vector<Path> paths;
+    for (PathId id = 0; id < 8; ++id)
+      paths.push_back({id, {NodeId::leaf(0), NodeId::spine(id), NodeId::leaf(1)}});
+    group_->set_paths(paths);
     group_->review(links_, {});
   }
 
@@ -91,7 +94,7 @@ TEST_F(Paths, SettleOnTheSharesThatTheLinksCanCarry) {
     const SpineId spine = group_->choose_for_data(8, now);
     const Instant start = std::max(free_at[spine], now);
     free_at[spine] = start + service * (spine == 0 ? 4 : 1);
-    returning.insert({start + timing_.round_trip, {spine, start - now, {}}});
+    returning.insert({start + timing_.round_trip, {spine, start - now, start - now}});
     on_the_slow_link += packet >= 31'000 && spine == 0 ? 1 : 0;
   }
   EXPECT_NEAR(on_the_slow_link, 1000, 20);

@@ -25,7 +25,7 @@ Bytes random_bytes(size_t size, uint64_t seed) {
 Packet data_packet(uint16_t length) {
   Packet packet;
   packet.segments = {{kLeaf, NodeId::spine(7), NodeId::leaf(2), kReceiver}};
-  packet.stamps = {Stamp::of(1us), Stamp::of(2ms), Stamp::of(3s)};
+  packet.sent_at = {0x1234'5678};
   packet.attempt = 3;
   packet.wants_ack = true;
   packet.source = kSender;
@@ -64,9 +64,10 @@ TEST_F(CodecTest, KeepsEveryField) {
     const Bytes bytes = encode(sent);
     ASSERT_EQ(decode(bytes), Decoded::kAccepted) << length;
     const auto fields = [](const Packet& packet) {
-      return std::tie(packet.segments, packet.stamps, packet.hop_limit, packet.trimmed, packet.kind,
-                      packet.attempt, packet.wants_ack, packet.source, packet.destination,
-                      packet.path, packet.length, packet.stream_id, packet.offset);
+      return std::tie(packet.segments, packet.sent_at, packet.hop_limit, packet.trimmed,
+                      packet.kind, packet.attempt, packet.wants_ack, packet.source,
+                      packet.destination, packet.path, packet.length, packet.stream_id,
+                      packet.offset);
     };
     EXPECT_TRUE(fields(decoded_) == fields(sent));
     EXPECT_TRUE(std::ranges::equal(decoded_.body(), sent.body()));
@@ -93,7 +94,7 @@ TEST_F(CodecTest, SurvivesForwardingAndTrimming) {
     ASSERT_EQ(decode(sent, kLeaf), Decoded::kAccepted);
     Packet packet = decoded_;
     packet.segments.shift();
-    packet.stamps[kUplink] = Stamp::of(9us);
+
     --packet.hop_limit;
     if (trim) packet.trim();
     ASSERT_EQ(decode(encode(packet, kLeaf)), Decoded::kAccepted);

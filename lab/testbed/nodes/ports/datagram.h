@@ -2,13 +2,12 @@
 
 #include <endian.h>
 
-#include <cstdint>
 #include <algorithm>
 #include <bit>
+#include <cstdint>
 #include <cstring>
 #include <span>
 
-#include "core/base/time.h"
 #include "core/base/time.h"
 
 // A datagram between neighbours is one or more IPv6 packets, a Marker for each, and a Footer.
