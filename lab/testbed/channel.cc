@@ -9,7 +9,7 @@
 #include <array>
 #include <cstring>
 
-namespace weft::run {
+namespace weft::testbed {
 namespace {
 
 constexpr size_t kChallengeBytes = 16;
@@ -140,4 +140,4 @@ Result<std::pair<Descriptor, Descriptor>> socket_pair() {
   return std::pair(Descriptor(ends[0]), Descriptor(ends[1]));
 }
 
-}  // namespace weft::run
+}  // namespace weft::testbed

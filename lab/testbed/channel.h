@@ -11,7 +11,7 @@
 #include "core/wire/fabric_key.h"
 #include "io/event_loop.h"
 
-namespace weft::run {
+namespace weft::testbed {
 
 // Authenticated messages over a stream socket.
 //
@@ -77,4 +77,4 @@ std::function<bool(const std::string&)> parsing(Handler handler) {
 // Two connected stream sockets.
 Result<std::pair<Descriptor, Descriptor>> socket_pair();
 
-}  // namespace weft::run
+}  // namespace weft::testbed

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-namespace weft::run {
+namespace weft::testbed {
 
 void ScenarioClock::run_from(Instant time) {
   const Duration reading = stretches_.empty() ? 0s : stretches_.back().last;
@@ -49,4 +49,4 @@ Duration RemoteClock::largest_error() const {
   return largest;
 }
 
-}  // namespace weft::run
+}  // namespace weft::testbed

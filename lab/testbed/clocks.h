@@ -4,7 +4,7 @@
 
 #include "core/base/time.h"
 
-namespace weft::run {
+namespace weft::testbed {
 
 // The scenario's clock, in terms of the coordinator's own. It stands at zero until it first runs.
 class ScenarioClock {
@@ -61,4 +61,4 @@ class RemoteClock {
   bool is_measuring_anew_ = true;
 };
 
-}  // namespace weft::run
+}  // namespace weft::testbed

@@ -6,25 +6,26 @@
 
 #include "config/units.h"
 
-namespace weft::run {
+namespace weft::testbed {
 
-Conductor::Conductor(const Scenario& scenario, Fleet& fleet, Duration notice, Progress progress)
-    : scenario_(scenario), fleet_(fleet), notice_(notice), progress_(std::move(progress)) {
+Conductor::Conductor(const Scenario& scenario, AgentClient& agents, Duration notice,
+                     Progress progress)
+    : scenario_(scenario), agents_(agents), notice_(notice), progress_(std::move(progress)) {
   for (int job = 0; job < std::ssize(scenario.jobs); ++job) {
     jobs_.push_back({.workload = Workload(scenario, job), .release = scenario.jobs[job].start});
   }
 }
 
 Result<std::vector<JobRecord>> Conductor::run() {
-  fleet_.listen([this](int machine, const Report& report) { hear(machine, report); });
+  agents_.listen([this](int machine, const AgentReply& report) { hear(machine, report); });
   for (int job = 0; job < std::ssize(jobs_); ++job) prepare(job);
   Status status;
   while (status &&
          (is_any(Phase::kPreparing) || is_any(Phase::kWaiting) || is_any(Phase::kPerforming))) {
     if (!clock_.is_running() && !is_any(Phase::kPreparing)) status = start_clock();
-    if (status) status = fleet_.wait(clock_.is_running() ? release_what_is_due() : kNever);
+    if (status) status = agents_.wait(clock_.is_running() ? release_what_is_due() : kNever);
   }
-  fleet_.listen({});
+  agents_.listen({});
   if (!status) return status.error();
   std::vector<JobRecord> records;
   for (const JobState& job : jobs_) records.push_back(job.record);
@@ -32,10 +33,10 @@ Result<std::vector<JobRecord>> Conductor::run() {
 }
 
 Duration Conductor::reading_at(int machine, int64_t ticks) const {
-  return clock_.reading_at(fleet_.clock(machine).to_ours(instant_of(ticks)));
+  return clock_.reading_at(agents_.clock(machine).to_ours(instant_of(ticks)));
 }
 
-void Conductor::hear(int machine, const Report& report) {
+void Conductor::hear(int machine, const AgentReply& report) {
   const int index = report.has_ended() ? report.ended().job() : report.prepared().job();
   if (index < 0 || index >= std::ssize(jobs_)) return;
   JobState& job = jobs_[index];
@@ -46,7 +47,7 @@ void Conductor::hear(int machine, const Report& report) {
     job.phase = is_over ? Phase::kDone : Phase::kWaiting;
   } else if (report.has_ended() && job.phase == Phase::kPerforming) {
     const auto to_ours = [&](int64_t ticks) {
-      return ticks_of(fleet_.clock(machine).to_ours(instant_of(ticks)));
+      return ticks_of(agents_.clock(machine).to_ours(instant_of(ticks)));
     };
     Ended ended = report.ended();
     if (ended.time() != 0) ended.set_time(to_ours(ended.time()));  // Zero where it has no ranks.
@@ -59,12 +60,12 @@ void Conductor::hear(int machine, const Report& report) {
 void Conductor::prepare(int index) {
   JobState& job = jobs_[index];
   job.phase = Phase::kPreparing;
-  job.answers_owed = fleet_.size();
-  Order order;
+  job.answers_owed = agents_.size();
+  AgentRequest order;
   order.mutable_prepare()->set_job(index);
   order.mutable_prepare()->set_step(job.step());
   order.mutable_prepare()->set_last_step_failed(job.has_failed());
-  fleet_.tell_all(order);
+  agents_.send_all(order);
 }
 
 // Returns when to look again.
@@ -82,17 +83,17 @@ Instant Conductor::release_what_is_due() {
 void Conductor::release(int index) {
   JobState& job = jobs_[index];
   job.phase = Phase::kPerforming;
-  job.answers_owed = fleet_.size();
+  job.answers_owed = agents_.size();
   job.ended.Clear();
   // Only a job whose check ran on while the clock did can be late.
   const Instant time = std::max(clock_.time_of(job.release), clock_now() + notice_);
   job.release = clock_.reading_at(time);
-  Order order;
+  AgentRequest order;
   order.mutable_release()->set_job(index);
   order.mutable_release()->set_step(job.step());
-  for (int machine = 0; machine < fleet_.size(); ++machine) {
-    order.mutable_release()->set_time(ticks_of(fleet_.clock(machine).to_theirs(time)));
-    fleet_.tell(machine, order);
+  for (int machine = 0; machine < agents_.size(); ++machine) {
+    order.mutable_release()->set_time(ticks_of(agents_.clock(machine).to_theirs(time)));
+    agents_.send(machine, order);
   }
 }
 
@@ -129,19 +130,19 @@ void Conductor::stop_clock() {
     }
   }
   clock_.stop_at(reading);
-  Order order;
+  AgentRequest order;
   order.mutable_clock()->set_stops_at(reading.count());
-  fleet_.tell_all(order);
+  agents_.send_all(order);
 }
 
 Status Conductor::start_clock() {
-  if (Status measured = fleet_.measure_clocks(); !measured) return measured;
+  if (Status measured = agents_.measure_clocks(); !measured) return measured;
   clock_.run_from(clock_now() + 2 * notice_);
-  Order order;
-  for (int machine = 0; machine < fleet_.size(); ++machine) {
-    const Instant origin = fleet_.clock(machine).to_theirs(clock_.time_of(0s));
+  AgentRequest order;
+  for (int machine = 0; machine < agents_.size(); ++machine) {
+    const Instant origin = agents_.clock(machine).to_theirs(clock_.time_of(0s));
     order.mutable_clock()->set_runs_from(ticks_of(origin));
-    fleet_.tell(machine, order);
+    agents_.send(machine, order);
   }
   return {};
 }
@@ -150,4 +151,4 @@ bool Conductor::is_any(Phase phase) const {
   return std::ranges::any_of(jobs_, [phase](const JobState& job) { return job.phase == phase; });
 }
 
-}  // namespace weft::run
+}  // namespace weft::testbed

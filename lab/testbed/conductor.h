@@ -6,15 +6,15 @@
 
 #include "lab/scenario/record.h"
 #include "lab/scenario/workload.h"
+#include "lab/testbed/agent_client.h"
 #include "lab/testbed/clocks.h"
-#include "lab/testbed/fleet.h"
 
-namespace weft::run {
+namespace weft::testbed {
 
 // Hears a line now and then about how a run is going.
 using Progress = std::function<void(const std::string& line)>;
 
-// Takes the jobs of a scenario through their steps, on a fleet whose ranks have been started.
+// Takes the jobs of a scenario through their steps, on a agents whose ranks have been started.
 //
 // Each job goes round: its ranks check the last step and make the next one's data, wait for the
 // release, and perform. The scenario's clock stands still while some job is checking and none is
@@ -22,7 +22,7 @@ using Progress = std::function<void(const std::string& line)>;
 class Conductor {
  public:
   // `notice` is how long an order may take to reach every rank and node.
-  Conductor(const Scenario& scenario, Fleet& fleet, Duration notice, Progress progress);
+  Conductor(const Scenario& scenario, AgentClient& agents, Duration notice, Progress progress);
 
   Result<std::vector<JobRecord>> run();
 
@@ -44,7 +44,7 @@ class Conductor {
     bool has_failed() const { return step() > 0 && !record.steps.back().status.ok(); }
   };
 
-  void hear(int machine, const Report& report);
+  void hear(int machine, const AgentReply& report);
   void prepare(int job);
   void release(int job);
   void end_step(int job);
@@ -54,7 +54,7 @@ class Conductor {
   bool is_any(Phase phase) const;
 
   const Scenario& scenario_;
-  Fleet& fleet_;
+  AgentClient& agents_;
   Duration notice_;
   Progress progress_;
   ScenarioClock clock_;
@@ -62,4 +62,4 @@ class Conductor {
   std::vector<JobState> jobs_;
 };
 
-}  // namespace weft::run
+}  // namespace weft::testbed

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-namespace weft::run {
+namespace weft::testbed {
 
 void merge_into(Ended& all, const Ended& part) {
   all.mutable_transfer_ends()->insert(part.transfer_ends().begin(), part.transfer_ends().end());
@@ -20,4 +20,4 @@ void merge_into(Ended& all, const Ended& part) {
   all.set_time(part.time());
 }
 
-}  // namespace weft::run
+}  // namespace weft::testbed

@@ -4,7 +4,7 @@
 #include "core/base/time.h"
 #include "lab/testbed/messages.pb.h"
 
-namespace weft::run {
+namespace weft::testbed {
 
 inline int64_t ticks_of(Instant time) {
   return time.time_since_epoch().count();
@@ -29,4 +29,4 @@ inline Error error_of(const Failure& failure) {
 // earliest failure.
 void merge_into(Ended& all, const Ended& part);
 
-}  // namespace weft::run
+}  // namespace weft::testbed

@@ -7,11 +7,11 @@
 
 #include "config/units.h"
 #include "lab/scenario/link_load.h"
+#include "lab/testbed/agent/machine_agent.h"
 #include "lab/testbed/nodes/planning.h"
 #include "lab/testbed/scratch_directory.h"
-#include "lab/testbed/share/share.h"
 
-namespace weft::run {
+namespace weft::testbed {
 namespace {
 
 constexpr Duration kLookAgainAfter = 20ms;
@@ -69,7 +69,8 @@ Status check_fit(const Scenario& scenario, const Cluster& cluster) {
 }
 
 // Waking each process of a machine takes some tens of microseconds.
-Duration notice_needed(const Scenario& scenario, const Cluster& cluster, const Fleet& fleet) {
+Duration notice_needed(const Scenario& scenario, const Cluster& cluster,
+                       const AgentClient& agents) {
   std::vector<int> processes;
   for (const Machine& machine : cluster.machines()) {
     processes.push_back(static_cast<int>(machine.nodes.size()));
@@ -79,12 +80,12 @@ Duration notice_needed(const Scenario& scenario, const Cluster& cluster, const F
       processes[cluster.machine_of(NodeId::host(host))] += job.ranks_per_host;
     }
   }
-  return 5ms + 50us * (std::ranges::max(processes) + fleet.size()) +
-         8 * fleet.largest_clock_error();
+  return 5ms + 50us * (std::ranges::max(processes) + agents.size()) +
+         8 * agents.largest_clock_error();
 }
 
-Status begin(const Scenario& scenario, Fleet& fleet) {
-  Order order;
+Status begin(const Scenario& scenario, AgentClient& agents) {
+  AgentRequest order;
   Begin& terms = *order.mutable_begin();
   terms.set_scenario(scenario.text);
   terms.set_seed(scenario.seed);
@@ -94,21 +95,22 @@ Status begin(const Scenario& scenario, Fleet& fleet) {
     id.resize(16);
     fill_with_entropy(std::as_writable_bytes(std::span(id)));
   }
-  const auto answers = fleet.ask_all(order);
+  const auto answers = agents.call_all(order);
   return answers ? Status() : answers.error();
 }
 
 // Gives up once no further node has come up for `patience`.
-Status wait_until_up(Fleet& fleet, Duration patience) {
-  Order order;
-  order.mutable_tell_laggards();
+Status wait_until_up(AgentClient& agents, Duration patience) {
+  AgentRequest order;
+  order.mutable_get_pending_nodes();
   size_t fewest = SIZE_MAX;
   for (Instant give_up = kNever;;) {
-    const auto answers = fleet.ask_all(order);
+    const auto answers = agents.call_all(order);
     if (!answers) return answers.error();
     std::vector<std::string> names;
-    for (const Report& answer : *answers) {
-      for (int node : answer.laggards().nodes()) names.push_back(NodeId::from_bits(node).name());
+    for (const AgentReply& answer : *answers) {
+      for (int node : answer.pending_nodes().nodes())
+        names.push_back(NodeId::from_bits(node).name());
     }
     if (names.empty()) return {};
     if (names.size() < fewest) give_up = clock_now() + patience;
@@ -122,14 +124,14 @@ Status wait_until_up(Fleet& fleet, Duration patience) {
                       fmt::join(std::span(names).first(std::min<size_t>(names.size(), 5)), ", "))};
     }
     for (const Instant again = clock_now() + kLookAgainAfter; clock_now() < again;) {
-      if (Status status = fleet.wait(again); !status) return status;
+      if (Status status = agents.wait(again); !status) return status;
     }
   }
 }
 
-void add_measures(Record& record, const Measures& measures, int machine,
-                  const Conductor& conductor) {
-  for (const auto& [id, measured] : measures.faults()) {
+void add_measurements(Record& record, const Measurements& measurements, int machine,
+                      const Conductor& conductor) {
+  for (const auto& [id, measured] : measurements.faults()) {
     if (id < 0 || id >= std::ssize(record.faults)) continue;
     FaultRecord& fault = record.faults[id];
     fault.packets_hit += measured.packets_hit();
@@ -137,7 +139,7 @@ void add_measures(Record& record, const Measures& measures, int machine,
     const std::optional last_packet = conductor.reading_at(machine, measured.last_packet());
     fault.last_packet = std::max(fault.last_packet, last_packet);
   }
-  for (const Measures::Verdict& verdict : measures.verdicts()) {
+  for (const Measurements::Verdict& verdict : measurements.verdicts()) {
     // Switches that start apart find each other silent at first, which is no part of the scenario.
     if (conductor.reading_at(machine, verdict.time()) < 0s) continue;
     const auto node = [](uint32_t bits) { return NodeId::from_bits(static_cast<int>(bits)); };
@@ -147,21 +149,21 @@ void add_measures(Record& record, const Measures& measures, int machine,
                                 .witness = node(verdict.witness())},
                                conductor.reading_at(machine, verdict.time())});
   }
-  if (measures.has_overload_ms()) {
-    record.overload_ms = std::max(record.overload_ms.value_or(0), measures.overload_ms());
-    record.peak_load_2ms = std::max(record.peak_load_2ms.value_or(0), measures.peak_load_2ms());
+  if (measurements.has_overload_ms()) {
+    record.overload_ms = std::max(record.overload_ms.value_or(0), measurements.overload_ms());
+    record.peak_load_2ms = std::max(record.peak_load_2ms.value_or(0), measurements.peak_load_2ms());
   }
-  record.data_packets += measures.data_packets();
-  record.retransmitted_packets += measures.retransmitted_packets();
-  record.trimmed_packets += measures.trimmed_packets();
-  record.resent_acked_bytes += measures.resent_acked_bytes();
-  record.cpu_seconds += measures.node_cpu_seconds() + measures.rank_cpu_seconds();
-  record.peak_rss_bytes += measures.peak_rss_bytes();
+  record.data_packets += measurements.data_packets();
+  record.retransmitted_packets += measurements.retransmitted_packets();
+  record.trimmed_packets += measurements.trimmed_packets();
+  record.resent_acked_bytes += measurements.resent_acked_bytes();
+  record.cpu_seconds += measurements.node_cpu_seconds() + measurements.rank_cpu_seconds();
+  record.peak_rss_bytes += measurements.peak_rss_bytes();
 }
 
-void add_link_loads(Record& record, const std::vector<Link>& links, const Measures& measures,
-                    int machine, const Conductor& conductor) {
-  for (const Measures::Load& load : measures.loads()) {
+void add_link_loads(Record& record, const std::vector<Link>& links,
+                    const Measurements& measurements, int machine, const Conductor& conductor) {
+  for (const Measurements::Load& load : measurements.loads()) {
     if (load.link() < 0 || load.link() >= std::ssize(links)) continue;
     record.link_loads[links[load.link()]].push_back(
         {conductor.reading_at(machine, load.start()),
@@ -169,39 +171,39 @@ void add_link_loads(Record& record, const std::vector<Link>& links, const Measur
   }
 }
 
-// On a fleet whose run has begun and whose nodes have been started.
-Result<Record> conduct(const Scenario& scenario, const Cluster& cluster, Fleet& fleet,
+// On a agents whose run has begun and whose nodes have been started.
+Result<Record> conduct(const Scenario& scenario, const Cluster& cluster, AgentClient& agents,
                        Duration patience, Instant began, const Progress& progress) {
-  if (Status up = wait_until_up(fleet, patience); !up) return up.error();
+  if (Status up = wait_until_up(agents, patience); !up) return up.error();
   progress(
       fmt::format("the fabric is up after {}", rounded_seconds(to_seconds(clock_now() - began))));
-  if (Status measured = fleet.measure_clocks(); !measured) return measured.error();
-  Order order;
+  if (Status measured = agents.measure_clocks(); !measured) return measured.error();
+  AgentRequest order;
   order.mutable_start_ranks();
-  if (const auto started = fleet.ask_all(order); !started) return started.error();
+  if (const auto started = agents.call_all(order); !started) return started.error();
 
-  Conductor conductor(scenario, fleet, notice_needed(scenario, cluster, fleet), progress);
+  Conductor conductor(scenario, agents, notice_needed(scenario, cluster, agents), progress);
   Result<std::vector<JobRecord>> jobs = conductor.run();
   if (!jobs) return jobs.error();
 
-  if (Status measured = fleet.measure_clocks(); !measured) return measured.error();
+  if (Status measured = agents.measure_clocks(); !measured) return measured.error();
   order.mutable_finish();
-  const auto answers = fleet.ask_all(order);
+  const auto answers = agents.call_all(order);
   if (!answers) return answers.error();
   Record record{.mode = "run", .jobs = std::move(*jobs)};
   record.faults.resize(scenario.faults.size());
-  for (int machine = 0; machine < fleet.size(); ++machine) {
-    const Measures& measures = (*answers)[machine].measures();
-    add_measures(record, measures, machine, conductor);
-    add_link_loads(record, pictured_links(scenario), measures, machine, conductor);
+  for (int machine = 0; machine < agents.size(); ++machine) {
+    const Measurements& measurements = (*answers)[machine].measurements();
+    add_measurements(record, measurements, machine, conductor);
+    add_link_loads(record, pictured_links(scenario), measurements, machine, conductor);
     record.machines.push_back({.address = cluster.launcher_address(machine).ip(),
-                               .cores = measures.cores(),
-                               .node_cpu_seconds = measures.node_cpu_seconds(),
-                               .rank_cpu_seconds = measures.rank_cpu_seconds(),
-                               .largest_daemon_bytes = measures.largest_daemon_bytes(),
-                               .socket_overflows = measures.socket_overflows(),
-                               .clock_offset = fleet.clock(machine).offset(),
-                               .clock_error = fleet.clock(machine).largest_error()});
+                               .cores = measurements.cores(),
+                               .node_cpu_seconds = measurements.node_cpu_seconds(),
+                               .rank_cpu_seconds = measurements.rank_cpu_seconds(),
+                               .largest_daemon_bytes = measurements.largest_daemon_bytes(),
+                               .socket_overflows = measurements.socket_overflows(),
+                               .clock_offset = agents.clock(machine).offset(),
+                               .clock_error = agents.clock(machine).largest_error()});
   }
   record.wall_seconds = to_seconds(clock_now() - began);
   return record;
@@ -221,9 +223,9 @@ Result<Record> run_on_new_fabric(const Scenario& scenario, const Progress& progr
   const Instant began = clock_now();
   raise_descriptor_limit();
   EventLoop loop;
-  std::optional<Fleet> fleet;
+  std::optional<AgentClient> agents;
   const SignalWatch interrupt =
-      fail_on_interrupt(loop, [&](const Error& error) { fleet->fail(error); });
+      fail_on_interrupt(loop, [&](const Error& error) { agents->fail(error); });
 
   const auto directory = ScratchDirectory::make();
   if (!directory) return directory.error();
@@ -237,22 +239,22 @@ Result<Record> run_on_new_fabric(const Scenario& scenario, const Progress& progr
 
   auto sockets = socket_pair();
   if (!sockets) return sockets.error();
-  Share share(loop, *cluster, 0, **launcher, FabricKey());
-  share.serve(std::move(sockets->first));
-  fleet.emplace(loop, *cluster, FabricKey());
-  fleet->adopt(std::move(sockets->second));
+  MachineAgent agent(loop, *cluster, 0, **launcher, FabricKey());
+  agent.serve(std::move(sockets->first));
+  agents.emplace(loop, *cluster, FabricKey());
+  agents->adopt(std::move(sockets->second));
   Timer roll_call(loop, [&] {
-    for (const Casualty& casualty : (*launcher)->take_casualties()) fleet->fail(casualty.error);
+    for (const Casualty& casualty : (*launcher)->take_casualties()) agents->fail(casualty.error);
     roll_call.set(clock_now() + 500ms);
   });
   roll_call.set(clock_now());
 
-  if (Status begun = begin(scenario, *fleet); !begun) return begun.error();
+  if (Status begun = begin(scenario, *agents); !begun) return begun.error();
   progress(fmt::format("starting {} nodes", (*launcher)->nodes().size()));
   if (Status started = (*launcher)->start_all(absent_hosts(scenario)); !started) {
     return started.error();
   }
-  return conduct(scenario, *cluster, *fleet, 30s, began, progress);
+  return conduct(scenario, *cluster, *agents, 30s, began, progress);
 }
 
 Result<Record> run_on_fabric(const Scenario& scenario, const Cluster& cluster, Duration patience,
@@ -262,14 +264,14 @@ Result<Record> run_on_fabric(const Scenario& scenario, const Cluster& cluster, D
   if (!token) return token.error();
   raise_descriptor_limit();
   EventLoop loop;
-  Fleet fleet(loop, cluster, *token);
+  AgentClient agents(loop, cluster, *token);
   const SignalWatch interrupt =
-      fail_on_interrupt(loop, [&](const Error& error) { fleet.fail(error); });
-  progress(fmt::format("calling {} machines", fleet.size()));
-  if (Status connected = fleet.connect(patience); !connected) return connected.error();
+      fail_on_interrupt(loop, [&](const Error& error) { agents.fail(error); });
+  progress(fmt::format("calling {} machines", agents.size()));
+  if (Status connected = agents.connect(patience); !connected) return connected.error();
   const Instant began = clock_now();
-  if (Status begun = begin(scenario, fleet); !begun) return begun.error();
-  return conduct(scenario, cluster, fleet, patience, began, progress);
+  if (Status begun = begin(scenario, agents); !begun) return begun.error();
+  return conduct(scenario, cluster, agents, patience, began, progress);
 }
 
-}  // namespace weft::run
+}  // namespace weft::testbed

@@ -6,7 +6,7 @@
 #include "lab/testbed/conductor.h"
 
 // Runs a scenario on real processes. docs/running.md describes how.
-namespace weft::run {
+namespace weft::testbed {
 
 // Starts a fabric on this machine, and leaves nothing of it behind unless given a directory in
 // which its files and logs are to be `kept`. Ctrl-C makes it fail.
@@ -17,4 +17,4 @@ Result<Record> run_on_new_fabric(const Scenario& scenario, const Progress& progr
 Result<Record> run_on_fabric(const Scenario& scenario, const Cluster& cluster, Duration patience,
                              const Progress& progress);
 
-}  // namespace weft::run
+}  // namespace weft::testbed

@@ -7,7 +7,7 @@
 #include <cstdlib>
 #include <string>
 
-namespace weft::run {
+namespace weft::testbed {
 namespace {
 
 constexpr std::string_view kPrefix = "weft-run.";
@@ -56,4 +56,4 @@ ScratchDirectory::~ScratchDirectory() {
   std::filesystem::remove_all(path_, ignored);
 }
 
-}  // namespace weft::run
+}  // namespace weft::testbed

@@ -6,7 +6,7 @@
 #include "core/base/result.h"
 #include "io/descriptor.h"
 
-namespace weft::run {
+namespace weft::testbed {
 
 // A private directory under $TMPDIR that goes away with this object. If the process is killed
 // first, the next one that makes such a directory removes it.
@@ -24,4 +24,4 @@ class ScratchDirectory {
   Descriptor lock_;
 };
 
-}  // namespace weft::run
+}  // namespace weft::testbed

@@ -7,7 +7,7 @@
 
 #include "core/base/random.h"
 
-namespace weft::run {
+namespace weft::testbed {
 namespace {
 
 constexpr uint32_t kLargestExactFloat = 1 << 24;
@@ -78,4 +78,4 @@ bool Tensors::is_sum(std::span<const float> tensor, int first, int end) const {
                 [&](std::span<float> part, size_t start) { fill_sum(part, start, first, end); });
 }
 
-}  // namespace weft::run
+}  // namespace weft::testbed

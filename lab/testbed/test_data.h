@@ -5,7 +5,7 @@
 #include <span>
 
 // The bytes that real runs send, and what they must turn into.
-namespace weft::run {
+namespace weft::testbed {
 
 // Bytes `offset` and on of the endless sequence that `seed` names. `offset` is a multiple of 8.
 void fill_bytes(std::span<std::byte> bytes, uint64_t seed, uint64_t offset = 0);
@@ -32,4 +32,4 @@ class Tensors {
   uint32_t noise_mask_;
 };
 
-}  // namespace weft::run
+}  // namespace weft::testbed

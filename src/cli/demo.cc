@@ -106,7 +106,7 @@ ExitStatus demonstrate(Scenario scenario) {
   int status = kSucceeded;
   for (const char* policy : {"ecmp", "weft"}) {
     scenario.settings.policy = policy;
-    const Result<Record> record = run::run_on_new_fabric(
+    const Result<Record> record = testbed::run_on_new_fabric(
         scenario, [&](const std::string& line) { fmt::print(stderr, "  {}: {}\n", policy, line); });
     if (!record) return report(record.error());
     results.push_back(make_result(scenario, *record));

@@ -6,14 +6,14 @@
 #include "cli/fabric_option.h"
 #include "config/units.h"
 #include "core/topology/names.h"
-#include "lab/testbed/fleet.h"
-#include "lab/testbed/share/share.h"
+#include "lab/testbed/agent/machine_agent.h"
+#include "lab/testbed/agent_client.h"
 
 namespace weft::cli {
 namespace {
 
-using run::Fleet;
-using Faults = std::map<int, run::FaultList::Entry>;
+using testbed::AgentClient;
+using Faults = std::map<int, testbed::FaultList::Entry>;
 
 constexpr Duration kPatience = 2s;
 
@@ -67,13 +67,13 @@ Result<std::string> check_fault(const Options& options, const Cluster& cluster) 
   return text;
 }
 
-Result<Faults> gather_faults(Fleet& fleet, int& free_id) {
-  run::Order order;
+Result<Faults> gather_faults(AgentClient& agents, int& free_id) {
+  testbed::AgentRequest order;
   order.mutable_list_faults();
-  const auto answers = fleet.ask_all(order);
+  const auto answers = agents.call_all(order);
   if (!answers) return answers.error();
   Faults faults;
-  for (const run::Report& answer : *answers) {
+  for (const testbed::AgentReply& answer : *answers) {
     free_id = std::max(free_id, answer.faults().first_free_id());
     for (const auto& entry : answer.faults().entries()) {
       const uint64_t elsewhere = faults[entry.id()].packets_hit();
@@ -95,13 +95,13 @@ void list(const Faults& faults) {
   }
 }
 
-Status heal(Fleet& fleet, const Faults& faults, const std::string& target) {
+Status heal(AgentClient& agents, const Faults& faults, const std::string& target) {
   bool has_healed = false;
   for (const auto& [id, fault] : faults) {
     if (!target.empty() && target != fault.where() && target != std::to_string(id)) continue;
-    run::Order order;
+    testbed::AgentRequest order;
     order.set_heal(id);
-    if (const auto answers = fleet.ask_all(order); !answers) return answers.error();
+    if (const auto answers = agents.call_all(order); !answers) return answers.error();
     fmt::print("healed fault {}: {} {}\n", id, fault.kind(), fault.where());
     has_healed = true;
   }
@@ -116,33 +116,33 @@ Status execute(const Options& options) {
   const bool injects = options.action != "list" && options.action != "heal";
   const Result<std::string> fault = injects ? check_fault(options, *cluster) : std::string();
   if (!fault) return fault.error();
-  const Result<FabricKey> token = run::read_channel_key(*cluster);
+  const Result<FabricKey> token = testbed::read_channel_key(*cluster);
   if (!token) return token.error();
 
   raise_descriptor_limit();
   EventLoop loop;
-  Fleet fleet(loop, *cluster, *token);
+  AgentClient agents(loop, *cluster, *token);
   // Faults must be healable while some machine is down.
-  if (Status connected = fleet.connect(kPatience, false); !connected) return connected;
+  if (Status connected = agents.connect(kPatience, false); !connected) return connected;
   int free_id = 0;
-  const Result<Faults> faults = gather_faults(fleet, free_id);
+  const Result<Faults> faults = gather_faults(agents, free_id);
   if (!faults) return faults.error();
 
   if (options.action == "list") list(*faults);
   if (options.action == "heal") {
-    if (Status healed = heal(fleet, *faults, options.target); !healed) return healed;
+    if (Status healed = heal(agents, *faults, options.target); !healed) return healed;
   }
   if (injects) {
-    run::Order order;
+    testbed::AgentRequest order;
     order.mutable_inject()->set_id(free_id);
     order.mutable_inject()->set_fault(*fault);
-    if (const auto answers = fleet.ask_all(order); !answers) return answers.error();
+    if (const auto answers = agents.call_all(order); !answers) return answers.error();
     fmt::print("fault {}: {} {}\n", free_id, options.action, options.target);
   }
-  if (fleet.missing().empty()) return {};
+  if (agents.missing().empty()) return {};
   return Error{ErrorCode::kUnavailable,
                fmt::format("this reached every machine but {}; do it again once they are back",
-                           fmt::join(fleet.missing(), ", "))};
+                           fmt::join(agents.missing(), ", "))};
 }
 
 Action declare(CLI::App& command) {

@@ -12,7 +12,7 @@ ExitStatus execute() {
   if (fstat(kInheritedDescriptor, &facts) != 0 || !S_ISSOCK(facts.st_mode)) {
     return report({ErrorCode::kInvalid, "ranks are started by `weft run`; use that instead"});
   }
-  run::run_rank(Descriptor(kInheritedDescriptor));
+  testbed::run_rank(Descriptor(kInheritedDescriptor));
   return kSucceeded;
 }
 

@@ -17,7 +17,7 @@ struct Options {
 
 Result<Record> run_where_asked(const Options& options, Scenario& scenario) {
   const auto show = [](const std::string& line) { fmt::print(stderr, "{}\n", line); };
-  if (options.fabric.empty()) return run::run_on_new_fabric(scenario, show, options.kept);
+  if (options.fabric.empty()) return testbed::run_on_new_fabric(scenario, show, options.kept);
   const Result<Duration> patience = parse_duration(options.patience);
   if (!patience) return patience.error();
   const Result<Cluster> cluster = Cluster::load(options.fabric);
@@ -27,7 +27,7 @@ Result<Record> run_where_asked(const Options& options, Scenario& scenario) {
     show(fmt::format("this fabric's packets hold only {} of data", format_size(fits)));
     scenario.settings.payload_bytes = fits;
   }
-  return run::run_on_fabric(scenario, *cluster, *patience, show);
+  return testbed::run_on_fabric(scenario, *cluster, *patience, show);
 }
 
 ExitStatus execute(const Options& options) {

@@ -4,9 +4,9 @@
 
 #include "cli/command.h"
 #include "cli/fabric_option.h"
+#include "lab/testbed/agent/machine_agent.h"
 #include "lab/testbed/nodes/child_process.h"
 #include "lab/testbed/nodes/supervisor.h"
-#include "lab/testbed/share/share.h"
 
 namespace weft::cli {
 namespace {
@@ -54,7 +54,7 @@ ExitStatus start(const Options& options) {
     return !options.reports_to_up || write(kInheritedDescriptor, &waiting, sizeof(waiting)) > 0;
   };
   const Status status =
-      supervise(*cluster, *machine, progress, run::share_server(*cluster, *machine));
+      supervise(*cluster, *machine, progress, testbed::agent_server(*cluster, *machine));
   return status ? kSucceeded : report(status.error());
 }
 

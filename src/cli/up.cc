@@ -11,9 +11,9 @@
 #include "cli/plan_options.h"
 #include "config/units.h"
 #include "io/event_loop.h"
+#include "lab/testbed/agent/machine_agent.h"
 #include "lab/testbed/nodes/launcher.h"
 #include "lab/testbed/nodes/supervisor.h"
-#include "lab/testbed/share/share.h"
 
 namespace weft::cli {
 namespace {
@@ -124,7 +124,7 @@ ExitStatus up(const Options& options) {
     return true;
   };
   const Status status = options.foreground
-                            ? supervise(*cluster, 0, progress, run::share_server(*cluster, 0))
+                            ? supervise(*cluster, 0, progress, testbed::agent_server(*cluster, 0))
                             : start_in_background(*cluster);
   return status ? kSucceeded : report(status.error());
 }

@@ -9,11 +9,11 @@ namespace weft {
 
 void fuzz(Input input) {
   EventLoop loop;
-  auto [ours, theirs] = std::move(*run::socket_pair());
-  run::Channel channel(
-      loop, std::move(ours), run::Channel::Side::kCalled, FabricKey{},
+  auto [ours, theirs] = std::move(*testbed::socket_pair());
+  testbed::Channel channel(
+      loop, std::move(ours), testbed::Channel::Side::kCalled, FabricKey{},
       {.received = [](const std::string&) { return true; }, .closed = [](const std::string&) {}});
-  channel.send(run::Order{});
+  channel.send(testbed::AgentRequest{});
   for (int moves = 0; moves < 20 && !input.empty(); ++moves) {
     std::string bytes(input.text(input.below(64)));
     if (bytes.empty()) {

@@ -6,24 +6,24 @@
 #include <cstring>
 
 #include "lab/testbed/channel.h"
-#include "lab/testbed/rank/part.h"
+#include "lab/testbed/rank/task.h"
 
-namespace weft::run {
+namespace weft::testbed {
 namespace {
 
 constexpr Duration kReconnectPeriod = 10ms;
 
-std::unique_ptr<Part> make_part(Rank& rank) {
-  if (rank.job().kind == JobKind::kAllReduce) return make_all_reduce_part(rank);
-  if (rank.job().kind == JobKind::kAllToAll) return make_all_to_all_part(rank);
-  return rank.job().durable ? make_file_part(rank) : make_message_part(rank);
+std::unique_ptr<RankTask> make_task(Rank& rank) {
+  if (rank.job().kind == JobKind::kAllReduce) return make_all_reduce_task(rank);
+  if (rank.job().kind == JobKind::kAllToAll) return make_all_to_all_task(rank);
+  return rank.job().durable ? make_file_task(rank) : make_message_task(rank);
 }
 
 class RankProcess {
  public:
   explicit RankProcess(Descriptor socket)
       : channel_(loop_, std::move(socket), Channel::Side::kCalled, FabricKey(),
-                 {parsing<RankOrder>([this](const RankOrder& order) { obey(order); }),
+                 {parsing<RankRequest>([this](const RankRequest& order) { obey(order); }),
                   [this](const std::string&) { loop_.stop(); }}),
         reconnect_(loop_, [this] { try_to_join(); }) {}
 
@@ -34,10 +34,10 @@ class RankProcess {
   void run() { loop_.run(); }
 
  private:
-  void obey(const RankOrder& order) {
+  void obey(const RankRequest& order) {
     if (order.has_role()) return assume(order.role());
-    if (!part_) return;
-    Report report;
+    if (!task_) return;
+    AgentReply report;
     if (order.has_prepare()) *report.mutable_prepared() = prepare(order.prepare());
     if (order.has_release()) *report.mutable_ended() = perform(order.release());
     channel_.send(report);
@@ -53,7 +53,7 @@ class RankProcess {
         joins_late_ = true;
       }
     }
-    part_ = make_part(*rank_);
+    task_ = make_task(*rank_);
     try_to_join();
   }
 
@@ -65,11 +65,11 @@ class RankProcess {
     if (rank_->job().durable) return;
     status_ = allocate();
     if (status_) status_ = form_group();
-    if (status_ && step_ >= 0) status_ = part_->prepare(step_);
+    if (status_ && step_ >= 0) status_ = task_->prepare(step_);
   }
 
   Status allocate() {
-    const size_t bytes = part_->memory_needed();
+    const size_t bytes = task_->memory_needed();
     if (bytes == 0) return {};
     void* memory = nullptr;
     if (Status status = status_of(weft_alloc(rank_->client, bytes, &memory)); !status) {
@@ -97,12 +97,12 @@ class RankProcess {
     const bool has_files = rank_->job().durable;
     Prepared prepared;
     if (order.step() > 0 && (has_files || has_performed_)) {
-      prepared = part_->check(order.step() - 1, order.last_step_failed());
+      prepared = task_->check(order.step() - 1, order.last_step_failed());
     }
     has_performed_ = false;
     if (order.last_step_failed() || order.step() == rank_->job().steps) return prepared;
     step_ = order.step();
-    if (has_files || (rank_->client != nullptr && status_)) preparation_ = part_->prepare(step_);
+    if (has_files || (rank_->client != nullptr && status_)) preparation_ = task_->prepare(step_);
     return prepared;
   }
 
@@ -117,7 +117,7 @@ class RankProcess {
     if (rank_->client == nullptr) return without_daemon(order.step());
     if (!status_) return ended_now(status_);
     has_performed_ = true;
-    return part_->perform(order.step());
+    return task_->perform(order.step());
   }
 
   Ended without_daemon(int step) const {
@@ -140,7 +140,7 @@ class RankProcess {
   Channel channel_;
   Timer reconnect_;
   std::optional<Rank> rank_;
-  std::unique_ptr<Part> part_;
+  std::unique_ptr<RankTask> task_;
   bool joins_late_ = false;
   Status status_;  // Of joining.
   Status preparation_;
@@ -154,4 +154,4 @@ void run_rank(Descriptor socket) {
   RankProcess(std::move(socket)).run();
 }
 
-}  // namespace weft::run
+}  // namespace weft::testbed

@@ -5,7 +5,7 @@
 
 #include "lab/testbed/messages.h"
 
-namespace weft::run {
+namespace weft::testbed {
 namespace {
 
 FabricKey key_named(const char* name) {
@@ -114,4 +114,4 @@ TEST(Channel, CarriesMoreThanItsSocketHolds) {
 }
 
 }  // namespace
-}  // namespace weft::run
+}  // namespace weft::testbed

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-namespace weft::run {
+namespace weft::testbed {
 namespace {
 
 TEST(ScenarioClock, StandsStillBetweenAStopAndTheNextStart) {
@@ -34,4 +34,4 @@ TEST(RemoteClock, TrustsTheQuickestRoundTripAndFollowsDrift) {
 }
 
 }  // namespace
-}  // namespace weft::run
+}  // namespace weft::testbed

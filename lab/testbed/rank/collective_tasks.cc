@@ -1,14 +1,14 @@
 #include "core/base/random.h"
-#include "lab/testbed/rank/part.h"
+#include "lab/testbed/rank/task.h"
 #include "lab/testbed/test_data.h"
 
-namespace weft::run {
+namespace weft::testbed {
 namespace {
 
 // One call, from the first half of the rank's memory into the second.
-class CollectivePart : public Part {
+class CollectiveTask : public RankTask {
  public:
-  explicit CollectivePart(Rank& rank) : rank_(rank) {}
+  explicit CollectiveTask(Rank& rank) : rank_(rank) {}
 
   Ended perform(int /*step*/) override {
     const Status status = status_of(call());
@@ -36,9 +36,9 @@ class CollectivePart : public Part {
   bool succeeded_ = false;
 };
 
-class AllReducePart : public CollectivePart {
+class AllReduceTask : public CollectiveTask {
  public:
-  using CollectivePart::CollectivePart;
+  using CollectiveTask::CollectiveTask;
 
   size_t memory_needed() const override { return 2 * rank_.job().size; }
 
@@ -67,9 +67,9 @@ class AllReducePart : public CollectivePart {
   }
 };
 
-class AllToAllPart : public CollectivePart {
+class AllToAllTask : public CollectiveTask {
  public:
-  using CollectivePart::CollectivePart;
+  using CollectiveTask::CollectiveTask;
 
   size_t memory_needed() const override { return 2 * part_bytes() * rank_.count(); }
 
@@ -115,12 +115,12 @@ class AllToAllPart : public CollectivePart {
 
 }  // namespace
 
-std::unique_ptr<Part> make_all_reduce_part(Rank& rank) {
-  return std::make_unique<AllReducePart>(rank);
+std::unique_ptr<RankTask> make_all_reduce_task(Rank& rank) {
+  return std::make_unique<AllReduceTask>(rank);
 }
 
-std::unique_ptr<Part> make_all_to_all_part(Rank& rank) {
-  return std::make_unique<AllToAllPart>(rank);
+std::unique_ptr<RankTask> make_all_to_all_task(Rank& rank) {
+  return std::make_unique<AllToAllTask>(rank);
 }
 
-}  // namespace weft::run
+}  // namespace weft::testbed

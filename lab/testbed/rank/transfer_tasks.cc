@@ -9,10 +9,10 @@
 #include "core/base/random.h"
 #include "io/clock.h"
 #include "io/descriptor.h"
-#include "lab/testbed/rank/part.h"
+#include "lab/testbed/rank/task.h"
 #include "lab/testbed/test_data.h"
 
-namespace weft::run {
+namespace weft::testbed {
 namespace {
 
 constexpr size_t kMostInFlight = 1024;  // The library's limit.
@@ -78,9 +78,9 @@ Ended perform_legs(std::vector<Leg>& legs, bool sender_keeps_time,
   return all;
 }
 
-class MessagePart : public Part {
+class MessageTask : public RankTask {
  public:
-  explicit MessagePart(Rank& rank) : rank_(rank) {
+  explicit MessageTask(Rank& rank) : rank_(rank) {
     for (int index = 0; index < rank.count(); ++index) {
       rank_of_[rank.workload.ranks()[index]] = index;
     }
@@ -134,9 +134,9 @@ class MessagePart : public Part {
 
 // Keeps nothing in memory between calls, so that after a power cut a new process can do any of them
 // again.
-class FilePart : public Part {
+class FileTask : public RankTask {
  public:
-  explicit FilePart(Rank& rank)
+  explicit FileTask(Rank& rank)
       : rank_(rank), sources_(rank.role.source_folder()), received_(rank.role.received_folder()) {}
 
   size_t memory_needed() const override { return 0; }
@@ -219,12 +219,12 @@ class FilePart : public Part {
 
 }  // namespace
 
-std::unique_ptr<Part> make_message_part(Rank& rank) {
-  return std::make_unique<MessagePart>(rank);
+std::unique_ptr<RankTask> make_message_task(Rank& rank) {
+  return std::make_unique<MessageTask>(rank);
 }
 
-std::unique_ptr<Part> make_file_part(Rank& rank) {
-  return std::make_unique<FilePart>(rank);
+std::unique_ptr<RankTask> make_file_task(Rank& rank) {
+  return std::make_unique<FileTask>(rank);
 }
 
-}  // namespace weft::run
+}  // namespace weft::testbed

@@ -10,16 +10,16 @@
 #include "lab/testbed/clocks.h"
 #include "lab/testbed/messages.h"
 
-namespace weft::run {
+namespace weft::testbed {
 
 // A command's connections to the shares of a fabric. Its calls run the loop while they wait, and
 // all fail from the moment that any share fails, falls silent or is lost.
-class Fleet {
+class AgentClient {
  public:
   // Hears the reports that answer no order at once.
-  using Listener = std::function<void(int machine, const Report&)>;
+  using Listener = std::function<void(int machine, const AgentReply&)>;
 
-  Fleet(EventLoop& loop, const Cluster& cluster, const FabricKey& token);
+  AgentClient(EventLoop& loop, const Cluster& cluster, const FabricKey& token);
 
   // Calls every machine until it answers, and gives up after `patience`. With `all_or_none` false,
   // those that did not are left out and named by missing().
@@ -34,9 +34,9 @@ class Fleet {
   Duration largest_clock_error() const;
 
   void listen(Listener listener) { listener_ = std::move(listener); }
-  void tell(int machine, const Order& order);
-  void tell_all(const Order& order);
-  Result<std::vector<Report>> ask_all(const Order& order);
+  void send(int machine, const AgentRequest& order);
+  void send_all(const AgentRequest& order);
+  Result<std::vector<AgentReply>> call_all(const AgentRequest& order);
 
   Status measure_clocks();
 
@@ -49,16 +49,16 @@ class Fleet {
   struct Remote {
     std::unique_ptr<Channel> channel;
     std::string trouble = "it does not answer";
-    std::optional<Report> answer;
+    std::optional<AgentReply> answer;
     int silent_seconds = 0;
     RemoteClock clock;
     Instant asked_time;
     int samples_wanted = 0;
   };
 
-  void call(int machine);
+  void dial(int machine);
   void open(int machine, Descriptor socket);
-  void hear(int machine, const Report& report);
+  void hear(int machine, const AgentReply& report);
   void lose(int machine, const std::string& reason);
   void ask_time(int machine);
   void beat();
@@ -74,4 +74,4 @@ class Fleet {
   Status status_;
 };
 
-}  // namespace weft::run
+}  // namespace weft::testbed

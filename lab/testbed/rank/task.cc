@@ -1,8 +1,8 @@
-#include "lab/testbed/rank/part.h"
+#include "lab/testbed/rank/task.h"
 
 #include "io/clock.h"
 
-namespace weft::run {
+namespace weft::testbed {
 
 Ended ended_now(const Status& status) {
   Ended ended;
@@ -11,4 +11,4 @@ Ended ended_now(const Status& status) {
   return ended;
 }
 
-}  // namespace weft::run
+}  // namespace weft::testbed

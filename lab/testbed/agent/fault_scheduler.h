@@ -7,11 +7,11 @@
 #include "io/event_loop.h"
 #include "lab/testbed/nodes/launcher.h"
 
-namespace weft::run {
+namespace weft::testbed {
 
 // Makes faults begin and end on one machine. The nodes' link layers keep the times of faults on
 // links themselves; this kills, pauses and starts processes.
-class FaultTimetable {
+class FaultScheduler {
  public:
   struct Entry {
     Fault fault;
@@ -25,7 +25,7 @@ class FaultTimetable {
     std::function<void(const Error&)> failed;
   };
 
-  FaultTimetable(EventLoop& loop, const Cluster& cluster, Launcher& launcher, Handlers handlers);
+  FaultScheduler(EventLoop& loop, const Cluster& cluster, Launcher& launcher, Handlers handlers);
 
   // Does what must come well before a fault: keeps the old disk, and has unsynced writes noted.
   Status arrange(const Fault& fault);
@@ -54,4 +54,4 @@ class FaultTimetable {
   std::set<NodeId> ready_for_power_cuts_;
 };
 
-}  // namespace weft::run
+}  // namespace weft::testbed

@@ -1,10 +1,10 @@
-#include "lab/testbed/share/fault_timetable.h"
+#include "lab/testbed/agent/fault_scheduler.h"
 
 #include <algorithm>
 
 #include "io/disk/power_cut.h"
 
-namespace weft::run {
+namespace weft::testbed {
 namespace {
 
 constexpr Duration kNotYet = 24h * 365;
@@ -15,14 +15,14 @@ bool is_power_cut(const Fault& fault) {
 
 }  // namespace
 
-FaultTimetable::FaultTimetable(EventLoop& loop, const Cluster& cluster, Launcher& launcher,
+FaultScheduler::FaultScheduler(EventLoop& loop, const Cluster& cluster, Launcher& launcher,
                                Handlers handlers)
     : cluster_(cluster),
       launcher_(launcher),
       handlers_(std::move(handlers)),
       timer_(loop, [this] { advance(); }) {}
 
-Status FaultTimetable::arrange(const Fault& fault) {
+Status FaultScheduler::arrange(const Fault& fault) {
   const NodeId node = fault.node;
   if (!is_here(node)) return {};
   const bool is_running = launcher_.is_running(node);
@@ -40,7 +40,7 @@ Status FaultTimetable::arrange(const Fault& fault) {
   return prepared ? started : prepared;
 }
 
-void FaultTimetable::set(int id, const Fault& fault, Instant at, Instant until) {
+void FaultScheduler::set(int id, const Fault& fault, Instant at, Instant until) {
   Entry& entry = entries_[id];
   if (entry.at == at && entry.until == until && at != kNever) return;
   const bool was_injected = entry.at != kNever;
@@ -53,17 +53,17 @@ void FaultTimetable::set(int id, const Fault& fault, Instant at, Instant until) 
   advance();
 }
 
-void FaultTimetable::heal(int id) {
+void FaultScheduler::heal(int id) {
   if (entries_.erase(id) == 0) return;
   launcher_.heal(id);
   advance();
 }
 
-void FaultTimetable::heal_all() {
+void FaultScheduler::heal_all() {
   while (!entries_.empty()) heal(entries_.begin()->first);
 }
 
-void FaultTimetable::advance() {
+void FaultScheduler::advance() {
   const Instant now = clock_now();
   const auto note = [this](const Status& status) {
     if (!status) handlers_.failed(status.error());
@@ -82,7 +82,7 @@ void FaultTimetable::advance() {
   timer_.set(next);
 }
 
-Status FaultTimetable::strike(const Fault& fault) {
+Status FaultScheduler::strike(const Fault& fault) {
   if (fault.kind == FaultKind::kPause) return {};
   const NodeId node = fault.node;
   if (launcher_.is_running(node)) launcher_.kill(node);
@@ -105,7 +105,7 @@ Status FaultTimetable::strike(const Fault& fault) {
 }
 
 // Faults on one node may overlap, so its state follows from all of them.
-Status FaultTimetable::settle(NodeId node, Instant now) {
+Status FaultScheduler::settle(NodeId node, Instant now) {
   bool stays_down = false;
   bool stays_paused = false;
   for (const auto& [id, entry] : entries_) {
@@ -121,8 +121,8 @@ Status FaultTimetable::settle(NodeId node, Instant now) {
   return {};
 }
 
-bool FaultTimetable::is_here(NodeId node) const {
+bool FaultScheduler::is_here(NodeId node) const {
   return std::ranges::find(launcher_.nodes(), node) != launcher_.nodes().end();
 }
 
-}  // namespace weft::run
+}  // namespace weft::testbed

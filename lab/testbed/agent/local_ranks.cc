@@ -1,4 +1,4 @@
-#include "lab/testbed/share/crew.h"
+#include "lab/testbed/agent/local_ranks.h"
 
 #include <fmt/core.h>
 
@@ -7,9 +7,9 @@
 #include "core/files/file_request.h"
 #include "lab/scenario/workload.h"
 
-namespace weft::run {
+namespace weft::testbed {
 
-Crew::~Crew() {
+LocalRanks::~LocalRanks() {
   // They die side by side, instead of each being waited for in turn.
   for (Member& member : members_) {
     if (member.process) member.process->signal(SIGKILL);
@@ -23,7 +23,7 @@ Crew::~Crew() {
   }
 }
 
-Status Crew::start(const Scenario& scenario, int machine) {
+Status LocalRanks::start(const Scenario& scenario, int machine) {
   const Workload workload(scenario, job_);
   is_durable_ = workload.job().durable;
   const int ranks_per_host = workload.job().ranks_per_host;
@@ -36,7 +36,7 @@ Status Crew::start(const Scenario& scenario, int machine) {
   return {};
 }
 
-Status Crew::start(Member& member) {
+Status LocalRanks::start(Member& member) {
   auto sockets = socket_pair();
   if (!sockets) return sockets.error();
   Result<ChildProcess> process =
@@ -44,7 +44,7 @@ Status Crew::start(Member& member) {
   if (!process) return process.error();
   member.process = std::move(*process);
 
-  const auto answered = [this, &member](const Report& answer) { take_answer(member, answer); };
+  const auto answered = [this, &member](const AgentReply& answer) { take_answer(member, answer); };
   const auto vanished = [this, &member](const std::string&) {
     report_failure({ErrorCode::kPeerLost,
                     fmt::format("the process of rank {} on {} ended unasked; if it left no message "
@@ -53,8 +53,8 @@ Status Crew::start(Member& member) {
   };
   member.channel = std::make_unique<Channel>(
       loop_, std::move(sockets->first), Channel::Side::kCaller, FabricKey(),
-      Channel::Handlers{parsing<Report>(answered), vanished});
-  RankOrder order;
+      Channel::Handlers{parsing<AgentReply>(answered), vanished});
+  RankRequest order;
   Role& role = *order.mutable_role();
   *role.mutable_run() = run_;
   role.set_job(job_);
@@ -66,7 +66,7 @@ Status Crew::start(Member& member) {
   return {};
 }
 
-void Crew::stop(Member& member) {
+void LocalRanks::stop(Member& member) {
   member.channel.reset();
   if (!member.process) return;
   member.process->kill();
@@ -74,7 +74,7 @@ void Crew::stop(Member& member) {
   member.process.reset();
 }
 
-void Crew::order(const RankOrder& order) {
+void LocalRanks::order(const RankRequest& order) {
   order_ = order;
   if (order.has_prepare()) {
     answers_.mutable_prepared()->set_job(job_);
@@ -91,7 +91,7 @@ void Crew::order(const RankOrder& order) {
   report_if_all_answered();
 }
 
-void Crew::host_killed(const Fault& fault) {
+void LocalRanks::host_killed(const Fault& fault) {
   for (Member& member : members_) {
     if (member.host != fault.node) continue;
     member.lost_disk |= fault.disk != DiskFate::kKept;
@@ -107,7 +107,7 @@ void Crew::host_killed(const Fault& fault) {
   }
 }
 
-void Crew::take_answer(Member& member, const Report& answer) {
+void LocalRanks::take_answer(Member& member, const AgentReply& answer) {
   if (!std::exchange(member.owes_answer, false)) return;
   if (answer.has_ended()) merge_into(*answers_.mutable_ended(), answer.ended());
   if (answer.has_prepared()) {
@@ -119,8 +119,8 @@ void Crew::take_answer(Member& member, const Report& answer) {
   report_if_all_answered();
 }
 
-void Crew::answer_for_the_dead(Member& member) {
-  Report answer;
+void LocalRanks::answer_for_the_dead(Member& member) {
+  AgentReply answer;
   if (order_.has_release()) {
     Ended& ended = *answer.mutable_ended();
     ended.set_time(std::max(ticks_of(clock_now()), order_.release().time()));
@@ -132,17 +132,17 @@ void Crew::answer_for_the_dead(Member& member) {
   take_answer(member, answer);
 }
 
-void Crew::report_if_all_answered() {
+void LocalRanks::report_if_all_answered() {
   if (--answers_owed_ == 0) report_(std::exchange(answers_, {}));
 }
 
-void Crew::report_failure(const Error& error) {
-  Report report;
+void LocalRanks::report_failure(const Error& error) {
+  AgentReply report;
   *report.mutable_failure() = failure_of(error);
   report_(report);
 }
 
-Usage Crew::usage() const {
+Usage LocalRanks::usage() const {
   Usage all = past_usage_;
   for (const Member& member : members_) {
     if (!member.process) continue;
@@ -153,12 +153,12 @@ Usage Crew::usage() const {
   return all;
 }
 
-std::filesystem::path Crew::source_folder(NodeId host) const {
+std::filesystem::path LocalRanks::source_folder(NodeId host) const {
   return cluster_.node_directory(host) / fmt::format("run-{:016x}", run_.run_id());
 }
 
-std::filesystem::path Crew::received_folder(NodeId host) const {
+std::filesystem::path LocalRanks::received_folder(NodeId host) const {
   return cluster_.state_directory(host) / kReceivedFolder / source_folder(host).filename();
 }
 
-}  // namespace weft::run
+}  // namespace weft::testbed

@@ -11,21 +11,21 @@
 #include "lab/testbed/messages.h"
 #include "lab/testbed/nodes/child_process.h"
 
-namespace weft::run {
+namespace weft::testbed {
 
 // The rank processes of one job on one machine. It passes each order to all of them, and reports
 // once when all have answered.
-class Crew {
+class LocalRanks {
  public:
-  using Reporter = std::function<void(const Report&)>;
+  using Reporter = std::function<void(const AgentReply&)>;
 
-  Crew(EventLoop& loop, const Cluster& cluster, const Begin& run, int job, Reporter report)
+  LocalRanks(EventLoop& loop, const Cluster& cluster, const Begin& run, int job, Reporter report)
       : loop_(loop), cluster_(cluster), run_(run), job_(job), report_(std::move(report)) {}
-  ~Crew();
+  ~LocalRanks();
 
   Status start(const Scenario& scenario, int machine);
 
-  void order(const RankOrder& order);
+  void order(const RankRequest& order);
 
   // A power cut takes the host's ranks along. Those that send files are started again.
   void host_killed(const Fault& fault);
@@ -44,7 +44,7 @@ class Crew {
 
   Status start(Member& member);
   void stop(Member& member);
-  void take_answer(Member& member, const Report& answer);
+  void take_answer(Member& member, const AgentReply& answer);
   void answer_for_the_dead(Member& member);
   void report_if_all_answered();
   void report_failure(const Error& error);
@@ -60,9 +60,9 @@ class Crew {
   std::list<Member> members_;
   Usage past_usage_;
 
-  RankOrder order_;
+  RankRequest order_;
   int answers_owed_ = 0;
-  Report answers_;
+  AgentReply answers_;
 };
 
-}  // namespace weft::run
+}  // namespace weft::testbed

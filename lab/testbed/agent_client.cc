@@ -1,25 +1,25 @@
-#include "lab/testbed/fleet.h"
+#include "lab/testbed/agent_client.h"
 
 #include <fmt/format.h>
 
 #include <algorithm>
 
-namespace weft::run {
+namespace weft::testbed {
 namespace {
 
 constexpr Duration kCallAgainAfter = 100ms;
 constexpr int kMostSilentSeconds = 30;
 constexpr int kClockSamples = 12;
 
-Order heartbeat() {
-  Order order;
+AgentRequest heartbeat() {
+  AgentRequest order;
   order.mutable_heartbeat();
   return order;
 }
 
 }  // namespace
 
-Fleet::Fleet(EventLoop& loop, const Cluster& cluster, const FabricKey& token)
+AgentClient::AgentClient(EventLoop& loop, const Cluster& cluster, const FabricKey& token)
     : loop_(loop),
       cluster_(cluster),
       token_(token),
@@ -28,12 +28,12 @@ Fleet::Fleet(EventLoop& loop, const Cluster& cluster, const FabricKey& token)
   heartbeat_.set(clock_now() + 1s);
 }
 
-Status Fleet::connect(Duration patience, bool all_or_none) {
+Status AgentClient::connect(Duration patience, bool all_or_none) {
   const Instant give_up = clock_now() + patience;
   Instant next_call = clock_now();
   while (!missing().empty() && clock_now() < give_up) {
     if (clock_now() >= next_call) {
-      for (int machine = 0; machine < size(); ++machine) call(machine);
+      for (int machine = 0; machine < size(); ++machine) dial(machine);
       next_call = clock_now() + kCallAgainAfter;
     }
     if (Status status = wait(next_call); !status) return status;
@@ -51,7 +51,7 @@ Status Fleet::connect(Duration patience, bool all_or_none) {
                            count, size(), cluster_.directory().string(), fmt::join(names, ", "))};
 }
 
-std::vector<std::string> Fleet::missing() const {
+std::vector<std::string> AgentClient::missing() const {
   std::vector<std::string> names;
   for (int machine = 0; machine < size(); ++machine) {
     const Remote& remote = machines_[machine];
@@ -61,12 +61,12 @@ std::vector<std::string> Fleet::missing() const {
   return names;
 }
 
-void Fleet::adopt(Descriptor socket) {
+void AgentClient::adopt(Descriptor socket) {
   shares_our_clock_ = true;
   open(0, std::move(socket));
 }
 
-void Fleet::call(int machine) {
+void AgentClient::dial(int machine) {
   if (machines_[machine].channel) return;
   const Address address = cluster_.launcher_address(machine);
   Descriptor socket(::socket(address.family(), SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
@@ -77,15 +77,16 @@ void Fleet::call(int machine) {
   open(machine, std::move(socket));
 }
 
-void Fleet::open(int machine, Descriptor socket) {
+void AgentClient::open(int machine, Descriptor socket) {
   machines_[machine].channel = std::make_unique<Channel>(
       loop_, std::move(socket), Channel::Side::kCaller, token_,
-      Channel::Handlers{parsing<Report>([this, machine](auto& report) { hear(machine, report); }),
-                        [this, machine](const std::string& reason) { lose(machine, reason); }});
-  tell(machine, heartbeat());
+      Channel::Handlers{
+          parsing<AgentReply>([this, machine](auto& report) { hear(machine, report); }),
+          [this, machine](const std::string& reason) { lose(machine, reason); }});
+  send(machine, heartbeat());
 }
 
-void Fleet::lose(int machine, const std::string& reason) {
+void AgentClient::lose(int machine, const std::string& reason) {
   Remote& remote = machines_[machine];
   if (remote.channel->is_trusted()) {
     fail(
@@ -97,7 +98,7 @@ void Fleet::lose(int machine, const std::string& reason) {
   remote.channel.reset();
 }
 
-void Fleet::hear(int machine, const Report& report) {
+void AgentClient::hear(int machine, const AgentReply& report) {
   Remote& remote = machines_[machine];
   remote.silent_seconds = 0;
   if (report.has_failure()) {
@@ -114,26 +115,26 @@ void Fleet::hear(int machine, const Report& report) {
   }
 }
 
-void Fleet::tell(int machine, const Order& order) {
+void AgentClient::send(int machine, const AgentRequest& order) {
   if (machines_[machine].channel) machines_[machine].channel->send(order);
 }
 
-void Fleet::tell_all(const Order& order) {
-  for (int machine = 0; machine < size(); ++machine) tell(machine, order);
+void AgentClient::send_all(const AgentRequest& order) {
+  for (int machine = 0; machine < size(); ++machine) send(machine, order);
 }
 
-Result<std::vector<Report>> Fleet::ask_all(const Order& order) {
-  tell_all(order);
-  std::vector<Report> answers;
+Result<std::vector<AgentReply>> AgentClient::call_all(const AgentRequest& order) {
+  send_all(order);
+  std::vector<AgentReply> answers;
   for (Remote& remote : machines_) {
     while (remote.channel && !remote.answer && status_) (void)wait();
-    answers.push_back(std::exchange(remote.answer, std::nullopt).value_or(Report()));
+    answers.push_back(std::exchange(remote.answer, std::nullopt).value_or(AgentReply()));
   }
   if (!status_) return status_.error();
   return answers;
 }
 
-Status Fleet::measure_clocks() {
+Status AgentClient::measure_clocks() {
   if (shares_our_clock_) return status_;
   for (int machine = 0; machine < size(); ++machine) {
     machines_[machine].clock.begin_measurement();
@@ -150,34 +151,34 @@ Status Fleet::measure_clocks() {
   return status_;
 }
 
-void Fleet::ask_time(int machine) {
-  Order order;
-  order.mutable_tell_time();
+void AgentClient::ask_time(int machine) {
+  AgentRequest order;
+  order.mutable_get_time();
   machines_[machine].asked_time = clock_now();
-  tell(machine, order);
+  send(machine, order);
 }
 
-Duration Fleet::largest_clock_error() const {
+Duration AgentClient::largest_clock_error() const {
   Duration largest{};
   for (const Remote& remote : machines_) largest = std::max(largest, remote.clock.largest_error());
   return largest;
 }
 
-Status Fleet::wait(Instant deadline) {
+Status AgentClient::wait(Instant deadline) {
   if (status_) loop_.run_once(deadline);
   return status_;
 }
 
-void Fleet::fail(Error error) {
+void AgentClient::fail(Error error) {
   if (status_) status_ = std::move(error);
 }
 
 // Beats are counted instead of time, so that a stall of our own is not held against a share.
-void Fleet::beat() {
+void AgentClient::beat() {
   for (int machine = 0; machine < size(); ++machine) {
     Remote& remote = machines_[machine];
     if (!remote.channel || !remote.channel->is_trusted()) continue;
-    tell(machine, heartbeat());
+    send(machine, heartbeat());
     if (++remote.silent_seconds > kMostSilentSeconds) {
       lose(machine, fmt::format("it has been silent for {} s", kMostSilentSeconds));
     }
@@ -185,8 +186,8 @@ void Fleet::beat() {
   heartbeat_.set(clock_now() + 1s);
 }
 
-std::string Fleet::name_of(int machine) const {
+std::string AgentClient::name_of(int machine) const {
   return fmt::format("machine {} at {}", machine, cluster_.launcher_address(machine).text());
 }
 
-}  // namespace weft::run
+}  // namespace weft::testbed

@@ -9,7 +9,7 @@
 #include "lab/scenario/workload.h"
 #include "lab/testbed/messages.h"
 
-namespace weft::run {
+namespace weft::testbed {
 
 // A rank as an application sees itself. It uses the public library and nothing else.
 struct Rank {
@@ -26,9 +26,9 @@ struct Rank {
 };
 
 // One rank's part in the steps of one kind of job.
-class Part {
+class RankTask {
  public:
-  virtual ~Part() = default;
+  virtual ~RankTask() = default;
 
   // Enough for any step, since the daemon may be away between two.
   virtual size_t memory_needed() const = 0;
@@ -42,14 +42,14 @@ class Part {
   virtual Prepared check(int step, bool step_failed) = 0;
 };
 
-std::unique_ptr<Part> make_all_reduce_part(Rank& rank);
-std::unique_ptr<Part> make_all_to_all_part(Rank& rank);
-std::unique_ptr<Part> make_message_part(Rank& rank);  // Permutations, incasts and transfers.
-std::unique_ptr<Part> make_file_part(Rank& rank);     // Durable transfers.
+std::unique_ptr<RankTask> make_all_reduce_task(Rank& rank);
+std::unique_ptr<RankTask> make_all_to_all_task(Rank& rank);
+std::unique_ptr<RankTask> make_message_task(Rank& rank);  // Permutations, incasts and transfers.
+std::unique_ptr<RankTask> make_file_task(Rank& rank);     // Durable transfers.
 
 using clients::status_of;
 
 // A step's end, at this moment.
 Ended ended_now(const Status& status);
 
-}  // namespace weft::run
+}  // namespace weft::testbed

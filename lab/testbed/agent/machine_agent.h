@@ -4,20 +4,20 @@
 #include <memory>
 #include <optional>
 
+#include "lab/testbed/agent/fault_scheduler.h"
+#include "lab/testbed/agent/local_ranks.h"
 #include "lab/testbed/channel.h"
 #include "lab/testbed/messages.h"
 #include "lab/testbed/nodes/supervisor.h"
-#include "lab/testbed/share/crew.h"
-#include "lab/testbed/share/fault_timetable.h"
 
-namespace weft::run {
+namespace weft::testbed {
 
 // Lets `weft run` and `weft fault` use one machine's share of a fabric. A caller must hold the
 // operator's token, and can ask only for what messages.proto lists.
-class Share {
+class MachineAgent {
  public:
-  Share(EventLoop& loop, const Cluster& cluster, int machine, Launcher& launcher,
-        const FabricKey& token);
+  MachineAgent(EventLoop& loop, const Cluster& cluster, int machine, Launcher& launcher,
+               const FabricKey& token);
 
   // Takes callers at the machine's launcher address.
   Status listen();
@@ -34,7 +34,7 @@ class Share {
     Caller* caller = nullptr;
     Begin terms;
     Scenario scenario;
-    std::vector<std::unique_ptr<Crew>> crews;
+    std::vector<std::unique_ptr<LocalRanks>> jobs;
     std::optional<Instant> origin;  // Of the scenario's clock, once it has started.
     Duration reading{};             // At which it last stopped.
   };
@@ -42,17 +42,17 @@ class Share {
   void accept();
   void drop(Caller& caller);
   void drop_the_silent();
-  void obey(Caller& caller, const Order& order);
-  Result<Report> answer(Caller& caller, const Order& order);
-  Result<Report> answer_in_run(const Order& order);
+  void obey(Caller& caller, const AgentRequest& order);
+  Result<AgentReply> answer(Caller& caller, const AgentRequest& order);
+  Result<AgentReply> answer_in_run(const AgentRequest& order);
 
   Status begin(Caller& caller, const Begin& terms);
   Status start_ranks();
   void set_clock(const Clock& clock);
-  Status order_crew(int job, int step, const RankOrder& order);
-  Laggards laggards() const;
-  Measures measures() const;
-  void add_link_loads(Measures& measures) const;
+  Status forward_to_ranks(int job, int step, const RankRequest& order);
+  PendingNodes pending_nodes() const;
+  Measurements measurements() const;
+  void add_link_loads(Measurements& measurements) const;
   void fail_run(const Error& error);
   void end_run();
 
@@ -64,7 +64,7 @@ class Share {
   int machine_;
   Launcher& launcher_;
   FabricKey token_;
-  FaultTimetable timetable_;
+  FaultScheduler faults_;
   Descriptor listener_;
   std::optional<Watch> listening_;
   std::list<Caller> callers_;
@@ -73,10 +73,10 @@ class Share {
   std::map<int, uint64_t> hits_before_;  // By earlier faults that had the same id.
 };
 
-// For supervise(): a Share that listens.
-Attachment share_server(const Cluster& cluster, int machine);
+// For supervise(): a MachineAgent that listens.
+Attachment agent_server(const Cluster& cluster, int machine);
 
 // The operator's token, as the key of a Channel.
 Result<FabricKey> read_channel_key(const Cluster& cluster);
 
-}  // namespace weft::run
+}  // namespace weft::testbed

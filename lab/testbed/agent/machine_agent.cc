@@ -1,4 +1,4 @@
-#include "lab/testbed/share/share.h"
+#include "lab/testbed/agent/machine_agent.h"
 
 #include <fmt/core.h>
 #include <spdlog/spdlog.h>
@@ -8,22 +8,22 @@
 #include "lab/scenario/link_load.h"
 #include "lab/testbed/nodes/planning.h"
 
-namespace weft::run {
+namespace weft::testbed {
 namespace {
 
 constexpr size_t kMostCallers = 64;
 constexpr int kPatienceWithStrangers = 5;  // Seconds.
 constexpr int kPatienceWithOperators = 60;
 
-Result<Report> done(const Status& status) {
+Result<AgentReply> done(const Status& status) {
   if (!status) return status.error();
-  Report report;
+  AgentReply report;
   report.mutable_done();
   return report;
 }
 
-Report report_of(const Error& error) {
-  Report report;
+AgentReply report_of(const Error& error) {
+  AgentReply report;
   *report.mutable_failure() = failure_of(error);
   return report;
 }
@@ -44,32 +44,32 @@ Result<FabricKey> read_channel_key(const Cluster& cluster) {
   return *FabricKey::parse(*token);
 }
 
-Attachment share_server(const Cluster& cluster, int machine) {
+Attachment agent_server(const Cluster& cluster, int machine) {
   return [&cluster, machine](EventLoop& loop, Launcher& launcher) -> Result<std::shared_ptr<void>> {
     const Result<FabricKey> token = read_channel_key(cluster);
     if (!token) return token.error();
-    const auto share = std::make_shared<Share>(loop, cluster, machine, launcher, *token);
-    if (Status listening = share->listen(); !listening) return listening.error();
-    return std::shared_ptr<void>(share);
+    const auto agent = std::make_shared<MachineAgent>(loop, cluster, machine, launcher, *token);
+    if (Status listening = agent->listen(); !listening) return listening.error();
+    return std::shared_ptr<void>(agent);
   };
 }
 
-Share::Share(EventLoop& loop, const Cluster& cluster, int machine, Launcher& launcher,
-             const FabricKey& token)
+MachineAgent::MachineAgent(EventLoop& loop, const Cluster& cluster, int machine, Launcher& launcher,
+                           const FabricKey& token)
     : loop_(loop),
       cluster_(cluster),
       machine_(machine),
       launcher_(launcher),
       token_(token),
-      timetable_(loop, cluster, launcher,
-                 {[this](const Fault& fault) {
-                    if (!run_) return;
-                    for (const auto& crew : run_->crews) crew->host_killed(fault);
-                  },
-                  [this](const Error& error) { fail_run(error); }}),
+      faults_(loop, cluster, launcher,
+              {[this](const Fault& fault) {
+                 if (!run_) return;
+                 for (const auto& ranks : run_->jobs) ranks->host_killed(fault);
+               },
+               [this](const Error& error) { fail_run(error); }}),
       second_(loop, [this] { drop_the_silent(); }) {}
 
-Status Share::listen() {
+Status MachineAgent::listen() {
   const Address address = cluster_.launcher_address(machine_);
   listener_ = Descriptor(socket(address.family(), SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   const int on = 1;
@@ -85,7 +85,7 @@ Status Share::listen() {
   return {};
 }
 
-void Share::accept() {
+void MachineAgent::accept() {
   Descriptor socket(accept4(listener_.get(), nullptr, nullptr, SOCK_CLOEXEC));
   if (!socket.is_open()) return;
   if (callers_.size() == kMostCallers) {
@@ -98,21 +98,22 @@ void Share::accept() {
   serve(std::move(socket));
 }
 
-void Share::serve(Descriptor socket) {
+void MachineAgent::serve(Descriptor socket) {
   if (callers_.empty()) second_.set(clock_now() + 1s);
   Caller& caller = callers_.emplace_back();
   caller.channel = std::make_unique<Channel>(
       loop_, std::move(socket), Channel::Side::kCalled, token_,
-      Channel::Handlers{parsing<Order>([this, &caller](auto& order) { obey(caller, order); }),
-                        [this, &caller](const std::string&) { drop(caller); }});
+      Channel::Handlers{
+          parsing<AgentRequest>([this, &caller](auto& order) { obey(caller, order); }),
+          [this, &caller](const std::string&) { drop(caller); }});
 }
 
-void Share::drop(Caller& caller) {
+void MachineAgent::drop(Caller& caller) {
   if (run_ && run_->caller == &caller) end_run();
   callers_.remove_if([&](const Caller& other) { return &other == &caller; });
 }
 
-void Share::drop_the_silent() {
+void MachineAgent::drop_the_silent() {
   for (auto next = callers_.begin(); next != callers_.end();) {
     Caller& caller = *next++;
     const bool is_trusted = caller.channel->is_trusted();
@@ -123,36 +124,36 @@ void Share::drop_the_silent() {
   if (!callers_.empty()) second_.set(clock_now() + 1s);
 }
 
-void Share::fail_run(const Error& error) {
+void MachineAgent::fail_run(const Error& error) {
   if (run_) return run_->caller->channel->send(report_of(error));
   spdlog::error("{}", error.message);
 }
 
-void Share::obey(Caller& caller, const Order& order) {
+void MachineAgent::obey(Caller& caller, const AgentRequest& order) {
   caller.silent_seconds = 0;
-  const Result<Report> report = answer(caller, order);
+  const Result<AgentReply> report = answer(caller, order);
   if (!report) return caller.channel->send(report_of(report.error()));
-  if (report->kind_case() != Report::KIND_NOT_SET) caller.channel->send(*report);
+  if (report->kind_case() != AgentReply::KIND_NOT_SET) caller.channel->send(*report);
 }
 
-Result<Report> Share::answer(Caller& caller, const Order& order) {
-  Report report;
+Result<AgentReply> MachineAgent::answer(Caller& caller, const AgentRequest& order) {
+  AgentReply report;
   switch (order.kind_case()) {
-    case Order::kHeartbeat:
+    case AgentRequest::kHeartbeat:
       report.mutable_heartbeat();
       return report;
-    case Order::kTellTime:
+    case AgentRequest::kGetTime:
       report.set_time(ticks_of(clock_now()));
       return report;
-    case Order::kInject:
+    case AgentRequest::kInject:
       return done(inject(order.inject()));
-    case Order::kHeal:
-      timetable_.heal(order.heal());
+    case AgentRequest::kHeal:
+      faults_.heal(order.heal());
       return done({});
-    case Order::kListFaults:
+    case AgentRequest::kListFaults:
       *report.mutable_faults() = list_faults();
       return report;
-    case Order::kBegin:
+    case AgentRequest::kBegin:
       return done(begin(caller, order.begin()));
     default:
       if (run_ && run_->caller == &caller) return answer_in_run(order);
@@ -160,29 +161,29 @@ Result<Report> Share::answer(Caller& caller, const Order& order) {
   }
 }
 
-Result<Report> Share::answer_in_run(const Order& order) {
-  Report report;
-  RankOrder passed_on;
+Result<AgentReply> MachineAgent::answer_in_run(const AgentRequest& order) {
+  AgentReply report;
+  RankRequest passed_on;
   Status status;
   switch (order.kind_case()) {
-    case Order::kTellLaggards:
-      *report.mutable_laggards() = laggards();
+    case AgentRequest::kGetPendingNodes:
+      *report.mutable_pending_nodes() = pending_nodes();
       break;
-    case Order::kStartRanks:
+    case AgentRequest::kStartRanks:
       return done(start_ranks());
-    case Order::kClock:
+    case AgentRequest::kClock:
       set_clock(order.clock());
       break;
-    case Order::kPrepare:
+    case AgentRequest::kPrepare:
       *passed_on.mutable_prepare() = order.prepare();
-      status = order_crew(order.prepare().job(), order.prepare().step(), passed_on);
+      status = forward_to_ranks(order.prepare().job(), order.prepare().step(), passed_on);
       break;
-    case Order::kRelease:
+    case AgentRequest::kRelease:
       *passed_on.mutable_release() = order.release();
-      status = order_crew(order.release().job(), order.release().step(), passed_on);
+      status = forward_to_ranks(order.release().job(), order.release().step(), passed_on);
       break;
-    case Order::kFinish:
-      *report.mutable_measures() = measures();
+    case AgentRequest::kFinish:
+      *report.mutable_measurements() = measurements();
       break;
     default:
       return Error{ErrorCode::kInvalid, "an order is unknown; use the same weft on every machine"};
@@ -191,7 +192,7 @@ Result<Report> Share::answer_in_run(const Order& order) {
   return report;
 }
 
-Status Share::begin(Caller& caller, const Begin& terms) {
+Status MachineAgent::begin(Caller& caller, const Begin& terms) {
   if (run_) {
     return Error{ErrorCode::kUnavailable, "another run is using this fabric; wait until it ends"};
   }
@@ -205,37 +206,37 @@ Status Share::begin(Caller& caller, const Begin& terms) {
                  "cluster.toml"};
   }
   scenario->seed = terms.seed();
-  timetable_.heal_all();
+  faults_.heal_all();
   launcher_.reset();
   hits_before_.clear();
   run_.emplace(Run{&caller, terms, std::move(*scenario)});
   for (int id = 0; id < std::ssize(run_->scenario.faults); ++id) {
     const Fault& fault = run_->scenario.faults[id];
-    timetable_.set(id, fault, fault.kind == FaultKind::kAbsent ? clock_now() : kNever, kNever);
+    faults_.set(id, fault, fault.kind == FaultKind::kAbsent ? clock_now() : kNever, kNever);
     if (!fault.application) continue;
-    if (Status arranged = timetable_.arrange(fault); !arranged) return arranged;
+    if (Status arranged = faults_.arrange(fault); !arranged) return arranged;
   }
   return {};
 }
 
-Laggards Share::laggards() const {
-  Laggards laggards;
+PendingNodes MachineAgent::pending_nodes() const {
+  PendingNodes pending_nodes;
   for (NodeId node : launcher_.not_up(members_at_first(run_->scenario))) {
-    laggards.add_nodes(node.bits());
+    pending_nodes.add_nodes(node.bits());
   }
-  return laggards;
+  return pending_nodes;
 }
 
-Status Share::start_ranks() {
-  if (!run_->crews.empty()) return {};
+Status MachineAgent::start_ranks() {
+  if (!run_->jobs.empty()) return {};
   for (const Fault& fault : run_->scenario.faults) {
-    if (Status arranged = timetable_.arrange(fault); !arranged) return arranged;
+    if (Status arranged = faults_.arrange(fault); !arranged) return arranged;
   }
   for (int job = 0; job < std::ssize(run_->scenario.jobs); ++job) {
-    run_->crews.push_back(std::make_unique<Crew>(
+    run_->jobs.push_back(std::make_unique<LocalRanks>(
         loop_, cluster_, run_->terms, job,
-        [this](const Report& report) { run_->caller->channel->send(report); }));
-    if (Status started = run_->crews.back()->start(run_->scenario, machine_); !started) {
+        [this](const AgentReply& report) { run_->caller->channel->send(report); }));
+    if (Status started = run_->jobs.back()->start(run_->scenario, machine_); !started) {
       return started;
     }
   }
@@ -244,7 +245,7 @@ Status Share::start_ranks() {
 
 // What lies at or before the reading where the clock stops keeps its real time. All that lies after
 // is put off while the clock stands, and given a new time when it runs again.
-void Share::set_clock(const Clock& clock) {
+void MachineAgent::set_clock(const Clock& clock) {
   const bool is_first = !run_->origin;
   if (clock.has_runs_from()) run_->origin = instant_of(clock.runs_from());
   if (clock.has_stops_at()) run_->reading = Duration(clock.stops_at());
@@ -253,28 +254,28 @@ void Share::set_clock(const Clock& clock) {
     return clock.has_stops_at() || time == kForever ? kNever : *run_->origin + time;
   };
   for (int id = 0; id < std::ssize(run_->scenario.faults); ++id) {
-    const auto found = timetable_.entries().find(id);
-    if (found == timetable_.entries().end() || !run_->origin) continue;
-    const FaultTimetable::Entry entry = found->second;
+    const auto found = faults_.entries().find(id);
+    if (found == faults_.entries().end() || !run_->origin) continue;
+    const FaultScheduler::Entry entry = found->second;
     const Instant at = entry.at <= clock_now() ? entry.at : place(entry.fault.at, entry.at);
-    timetable_.set(id, entry.fault, at, place(entry.fault.until, entry.until));
+    faults_.set(id, entry.fault, at, place(entry.fault.until, entry.until));
   }
 }
 
-Status Share::order_crew(int job, int step, const RankOrder& order) {
-  if (job < 0 || job >= std::ssize(run_->crews) || step < 0 ||
+Status MachineAgent::forward_to_ranks(int job, int step, const RankRequest& order) {
+  if (job < 0 || job >= std::ssize(run_->jobs) || step < 0 ||
       step > run_->scenario.jobs[job].steps) {
     return Error{ErrorCode::kInvalid, "there is no such step; use the same weft on every machine"};
   }
-  run_->crews[job]->order(order);
+  run_->jobs[job]->order(order);
   return {};
 }
 
-void Share::add_link_loads(Measures& measures) const {
+void MachineAgent::add_link_loads(Measurements& measurements) const {
   const std::vector<Link> links = pictured_links(run_->scenario);
   for (int link = 0; link < std::ssize(links); ++link) {
     for (const LoadSpan& span : launcher_.load_of(links[link])) {
-      Measures::Load& load = *measures.add_loads();
+      Measurements::Load& load = *measurements.add_loads();
       load.set_link(link);
       load.set_start(span.start.count());
       load.set_length((span.end - span.start).count());
@@ -283,16 +284,16 @@ void Share::add_link_loads(Measures& measures) const {
   }
 }
 
-Measures Share::measures() const {
+Measurements MachineAgent::measurements() const {
   const Readings readings = launcher_.read();
-  Measures measures;
+  Measurements measurements;
   for (const auto& [id, record] : readings.faults) {
-    Measures::Fault& fault = (*measures.mutable_faults())[id];
+    Measurements::Fault& fault = (*measurements.mutable_faults())[id];
     fault.set_packets_hit(record.packets_hit);
     if (record.last_packet) fault.set_last_packet(record.last_packet->count());
   }
   for (const auto& [state, time] : readings.verdicts) {
-    Measures::Verdict& verdict = *measures.add_verdicts();
+    Measurements::Verdict& verdict = *measurements.add_verdicts();
     verdict.set_from(state.link.from.bits());
     verdict.set_to(state.link.to.bits());
     verdict.set_version(state.version);
@@ -300,52 +301,52 @@ Measures Share::measures() const {
     verdict.set_witness(state.witness.bits());
     verdict.set_time(time.count());
   }
-  if (readings.overload_ms) measures.set_overload_ms(*readings.overload_ms);
-  if (readings.peak_load_2ms) measures.set_peak_load_2ms(*readings.peak_load_2ms);
-  measures.set_data_packets(readings.transport.data_packets);
-  measures.set_retransmitted_packets(readings.transport.retransmitted_packets);
-  measures.set_trimmed_packets(readings.transport.trimmed_packets);
-  measures.set_resent_acked_bytes(readings.resent_acked_bytes);
-  measures.set_socket_overflows(readings.socket_overflows);
-  measures.set_node_cpu_seconds(readings.cpu_seconds);
-  measures.set_peak_rss_bytes(readings.peak_rss_bytes);
-  measures.set_largest_daemon_bytes(readings.largest_daemon_bytes);
-  measures.set_cores(usable_cores());
-  add_link_loads(measures);
-  for (const auto& crew : run_->crews) {
-    const Usage usage = crew->usage();
-    measures.set_rank_cpu_seconds(measures.rank_cpu_seconds() + usage.cpu_seconds);
-    measures.set_peak_rss_bytes(measures.peak_rss_bytes() + usage.peak_rss_bytes);
+  if (readings.overload_ms) measurements.set_overload_ms(*readings.overload_ms);
+  if (readings.peak_load_2ms) measurements.set_peak_load_2ms(*readings.peak_load_2ms);
+  measurements.set_data_packets(readings.transport.data_packets);
+  measurements.set_retransmitted_packets(readings.transport.retransmitted_packets);
+  measurements.set_trimmed_packets(readings.transport.trimmed_packets);
+  measurements.set_resent_acked_bytes(readings.resent_acked_bytes);
+  measurements.set_socket_overflows(readings.socket_overflows);
+  measurements.set_node_cpu_seconds(readings.cpu_seconds);
+  measurements.set_peak_rss_bytes(readings.peak_rss_bytes);
+  measurements.set_largest_daemon_bytes(readings.largest_daemon_bytes);
+  measurements.set_cores(usable_cores());
+  add_link_loads(measurements);
+  for (const auto& ranks : run_->jobs) {
+    const Usage usage = ranks->usage();
+    measurements.set_rank_cpu_seconds(measurements.rank_cpu_seconds() + usage.cpu_seconds);
+    measurements.set_peak_rss_bytes(measurements.peak_rss_bytes() + usage.peak_rss_bytes);
   }
-  return measures;
+  return measurements;
 }
 
-void Share::end_run() {
+void MachineAgent::end_run() {
   run_.reset();
-  timetable_.heal_all();
+  faults_.heal_all();
 }
 
-Status Share::inject(const Inject& order) {
+Status MachineAgent::inject(const Inject& order) {
   const Result<Fault> fault = parse_fault(order.fault(), cluster_.settings().shape);
   if (!fault) return fault.error();
   const int first_free = run_ ? static_cast<int>(run_->scenario.faults.size()) : 0;
   if (order.id() < first_free || order.id() >= Launcher::kMostFaults ||
-      timetable_.entries().contains(order.id())) {
+      faults_.entries().contains(order.id())) {
     return Error{ErrorCode::kUnavailable,
                  fmt::format("there is no room for fault {}; heal some, or try again", order.id())};
   }
-  if (Status arranged = timetable_.arrange(*fault); !arranged) return arranged;
+  if (Status arranged = faults_.arrange(*fault); !arranged) return arranged;
   hits_before_[order.id()] = launcher_.read().faults[order.id()].packets_hit;
   const Instant now = clock_now();
-  timetable_.set(order.id(), *fault, now + fault->at,
-                 fault->until == kForever ? kNever : now + fault->until);
+  faults_.set(order.id(), *fault, now + fault->at,
+              fault->until == kForever ? kNever : now + fault->until);
   return {};
 }
 
-FaultList Share::list_faults() {
+FaultList MachineAgent::list_faults() {
   Readings readings = launcher_.read();
   FaultList list;
-  for (const auto& [id, entry] : timetable_.entries()) {
+  for (const auto& [id, entry] : faults_.entries()) {
     FaultList::Entry& listed = *list.add_entries();
     listed.set_id(id);
     listed.set_kind(std::string(name_of(entry.fault.kind)));
@@ -357,4 +358,4 @@ FaultList Share::list_faults() {
   return list;
 }
 
-}  // namespace weft::run
+}  // namespace weft::testbed
