@@ -20,13 +20,13 @@ int acting_rank(const Task& task, HostId host) {
 }  // namespace
 
 void Applications::add(std::shared_ptr<const Task> task) {
-  const int slot_bytes = world_.settings.slot_bytes();
+  const int slot_bytes = context_.settings.slot_bytes();
   Running& running = running_[task->id] = {};
   std::erase(unsubmitted_, task->id);  // A file may be sent again under its old identity.
   if (task->durable) {
     const std::string path = source_path(*task);
     if (!disk_.open_source(path)) disk_.put_source(path, file_contents(*task));
-  } else if (world_.payloads == Payloads::kReal) {
+  } else if (context_.payloads == Payloads::kReal) {
     running.memory = std::make_unique<RealMemory>(*task, self_, slot_bytes);
   } else {
     running.memory = std::make_unique<CheckingStorage>(*task, self_, slot_bytes);
@@ -43,7 +43,7 @@ std::shared_ptr<Applications::Member> Applications::join(const Task& task) {
 }
 
 void Applications::submit_to(Host& host, Instant now) {
-  if (std::exchange(must_recall_, false)) {
+  if (std::exchange(must_replay_successes_, false)) {
     for (const auto& [group, member] : members_) {
       for (const auto& [incarnation, sequences] : member->succeeded) {
         for (const auto& [first, last] : sequences.runs()) {
@@ -65,7 +65,7 @@ void Applications::submit_to(Host& host, Instant now) {
 void Applications::submit(Running& running, Host& host, Instant now) {
   const Task& task = *running.task;
   if (task.durable) return send_file(task, host, now);
-  Result<Schedule> schedule = plan(task.collective, *task.roster, self_, world_.settings);
+  Result<Schedule> schedule = plan(task.collective, *task.roster, self_, context_.settings);
   if (!schedule) {
     complete(Completion{task.id, schedule.error()}, now);
     return;
@@ -84,7 +84,7 @@ void Applications::submit(Running& running, Host& host, Instant now) {
                   .timeout = task.timeout,
                   .participants = running.participants.get()};
   request.storage = &running.memory->attach(request.schedule);
-  if (world_.watcher != nullptr) world_.watcher->submitted(self_, request, now);
+  if (context_.watcher != nullptr) context_.watcher->submitted(self_, request, now);
   host.submit(std::move(request), now);
 }
 
@@ -119,7 +119,7 @@ void Applications::complete(const FileCompletion& completion, Instant now) {
 }
 
 void Applications::complete(const Completion& completion, Instant now) {
-  if (world_.watcher != nullptr) world_.watcher->completed(self_, completion, now);
+  if (context_.watcher != nullptr) context_.watcher->completed(self_, completion, now);
   const auto found = running_.find(completion.id);
   WEFT_CHECK(found != running_.end());
   if (const Running& running = found->second; completion.status) {
@@ -139,7 +139,7 @@ void Applications::end(Running& running, Status status, Instant now) {
 }
 
 void Applications::daemon_died() {
-  must_recall_ = true;
+  must_replay_successes_ = true;
   unsubmitted_.clear();
   for (const auto& [id, running] : running_) unsubmitted_.push_back(id);
 }

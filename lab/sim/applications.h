@@ -6,8 +6,8 @@
 
 #include "core/base/sequence_set.h"
 #include "core/node/host.h"
-#include "lab/sim/cell.h"
 #include "lab/sim/memory_disk.h"
+#include "lab/sim/node_group.h"
 #include "lab/sim/task.h"
 
 namespace weft::sim {
@@ -16,12 +16,12 @@ namespace weft::sim {
 // requests while the daemon is away, and hand them in again when it is back.
 class Applications {
  public:
-  Applications(const World& world, HostId self, MemoryDisk& disk, std::vector<Ending>& endings)
-      : world_(world), self_(self), disk_(disk), endings_(endings) {}
+  Applications(const Context& context, HostId self, MemoryDisk& disk, std::vector<Ending>& endings)
+      : context_(context), self_(self), disk_(disk), endings_(endings) {}
 
   void add(std::shared_ptr<const Task> task);
 
-  // Hands in whatever this life of the daemon has not been given yet.
+  // Hands in the tasks that the daemon has not been given since it last started.
   void submit_to(Host& host, Instant now);
   void complete(const Completion& completion, Instant now);
   void complete(const FileCompletion& completion, Instant now);
@@ -29,7 +29,8 @@ class Applications {
   void daemon_died();
   void lose_memory(Instant now);
 
-  // A group's ranks exit. They may crash only while the daemon is dead, which so cannot report it.
+  // A group's ranks on this host exit, or crash. A crash is modelled only while the daemon is dead,
+  // so the daemon never reports one to the other hosts.
   void leave(GroupId group);
   void crash(GroupId group, Instant now);
 
@@ -60,7 +61,7 @@ class Applications {
   void send_file(const Task& task, Host& host, Instant now);
   void end(Running& running, Status status, Instant now);
 
-  const World& world_;
+  const Context& context_;
   HostId self_;
   MemoryDisk& disk_;
   std::vector<Ending>& endings_;
@@ -68,7 +69,7 @@ class Applications {
   std::vector<OperationId> unsubmitted_;
   std::map<GroupId, std::shared_ptr<Member>> members_;
   uint64_t members_made_ = 0;
-  bool must_recall_ = false;
+  bool must_replay_successes_ = false;
 };
 
 }  // namespace weft::sim

@@ -9,7 +9,7 @@
 namespace weft::sim {
 
 // Stands in for an operation's memory when payloads are left out. It follows the provenance of
-// every byte, and finds fault with:
+// every byte, and reports:
 //   - a slot that is written twice, or not at all;
 //   - a stream that is saved out of order, or past a gap;
 //   - bytes that are read before they have been saved;

@@ -8,40 +8,40 @@ constexpr uint64_t kEventsWorthSharing = 200;
 
 }  // namespace
 
-Fabric::Fabric(const World& world, int threads) : world_(world) {
-  const Shape& shape = world.settings.shape;
-  leaves_.cells = std::vector<Cell>(shape.leaves);
-  others_.cells = std::vector<Cell>(shape.leaves + shape.spines + 1);
+Fabric::Fabric(const Context& context, int threads) : context_(context) {
+  const Shape& shape = context.settings.shape;
+  leaves_.groups = std::vector<NodeGroup>(shape.leaves);
+  others_.groups = std::vector<NodeGroup>(shape.leaves + shape.spines + 1);
   for (int leaf = 0; leaf < shape.leaves; ++leaf) {
-    nodes_.push_back(&switches_.emplace_back(world, NodeId::leaf(leaf), leaves_.cells[leaf]));
+    nodes_.push_back(&switches_.emplace_back(context, NodeId::leaf(leaf), leaves_.groups[leaf]));
   }
   for (int spine = 0; spine < shape.spines; ++spine) {
-    Cell& cell = others_.cells[shape.leaves + spine];
-    nodes_.push_back(&switches_.emplace_back(world, NodeId::spine(spine), cell));
+    NodeGroup& group = others_.groups[shape.leaves + spine];
+    nodes_.push_back(&switches_.emplace_back(context, NodeId::spine(spine), group));
   }
   for (int host = 0; host < shape.hosts(); ++host) {
     nodes_.push_back(
-        &hosts_.emplace_back(world, NodeId::host(host), others_.cells[shape.leaf_of(host)]));
+        &hosts_.emplace_back(context, NodeId::host(host), others_.groups[shape.leaf_of(host)]));
   }
   connect_nodes();
   controller_ =
-      std::make_unique<SimulatedController>(world, NodeId::controller(), others_.cells.back());
+      std::make_unique<SimulatedController>(context, NodeId::controller(), others_.groups.back());
   nodes_.push_back(controller_.get());
 
-  if (world.payloads == Payloads::kReal) {
+  if (context.payloads == Payloads::kReal) {
     for (Side* side : {&leaves_, &others_}) {
-      for (Cell& cell : side->cells) cell.codec.emplace(FabricKey{});
+      for (NodeGroup& group : side->groups) group.codec.emplace(FabricKey{});
     }
   }
-  const int cells = static_cast<int>(others_.cells.size());
+  const int groups = static_cast<int>(others_.groups.size());
   if (threads > 1) {
-    crew_ = std::make_unique<Crew>(std::min(threads, cells - 1), cells,
-                                   [this](int cell) { running_->run_cell(cell); });
+    pool_ = std::make_unique<ThreadPool>(std::min(threads, groups - 1), groups,
+                                         [this](int group) { running_->run_group(group); });
   }
 }
 
 void Fabric::connect_nodes() {
-  const Shape& shape = world_.settings.shape;
+  const Shape& shape = context_.settings.shape;
   for (SimulatedNode* sender : nodes_) {
     for (Port port = 0; port < shape.ports(sender->id()); ++port) {
       sender->connect(port, node(shape.neighbour(sender->id(), port)));
@@ -50,7 +50,7 @@ void Fabric::connect_nodes() {
 }
 
 SimulatedSwitch& Fabric::switch_named(NodeId node) {
-  return switches_[node.index() + (node.is_spine() ? world_.settings.shape.leaves : 0)];
+  return switches_[node.index() + (node.is_spine() ? context_.settings.shape.leaves : 0)];
 }
 
 SimulatedNode& Fabric::node(NodeId node) {
@@ -72,17 +72,17 @@ void Fabric::inject(int id, const Fault& fault, Instant origin) {
 
 Instant Fabric::Side::next_event() const {
   Instant next = first_arrival;
-  for (const Cell& cell : cells) next = std::min(next, cell.wake);
+  for (const NodeGroup& group : groups) next = std::min(next, group.wake);
   return std::max(next, window.end);
 }
 
-void Fabric::Side::run_cell(size_t index) {
-  if (index >= cells.size()) return;
-  Cell& cell = cells[index];
-  if (cell.wake >= window.end && !cell.has_post.load(std::memory_order_relaxed)) return;
-  cell.has_post.store(false, std::memory_order_relaxed);
-  cell.wake = kNever;
-  for (SimulatedNode* node : cell.nodes) node->visit(window);
+void Fabric::Side::run_group(size_t index) {
+  if (index >= groups.size()) return;
+  NodeGroup& group = groups[index];
+  if (group.wake >= window.end && !group.has_arrivals.load(std::memory_order_relaxed)) return;
+  group.has_arrivals.store(false, std::memory_order_relaxed);
+  group.wake = kNever;
+  for (SimulatedNode* node : group.nodes) node->visit(window);
 }
 
 const std::vector<Ending>& Fabric::run_window() {
@@ -93,40 +93,41 @@ const std::vector<Ending>& Fabric::run_window() {
 
   // The opposite side can act no sooner than its own next event, or this side's first packet.
   const Instant opposite_acts =
-      std::min(std::max(leaves_next, others_next), start + world_.lookahead());
-  side.window = {start, opposite_acts + world_.lookahead()};
+      std::min(std::max(leaves_next, others_next), start + context_.lookahead());
+  side.window = {start, opposite_acts + context_.lookahead()};
   side.first_arrival = kNever;
 
   running_ = &side;
-  if (crew_ && side.events >= kEventsWorthSharing) {
-    crew_->run_round();
+  if (pool_ && side.events >= kEventsWorthSharing) {
+    pool_->run_round();
   } else {
-    for (size_t cell = 0; cell < side.cells.size(); ++cell) side.run_cell(cell);
+    for (size_t group = 0; group < side.groups.size(); ++group) side.run_group(group);
   }
-  pass_on(side, &side == &leaves_ ? others_ : leaves_);
+  collect_output(side, &side == &leaves_ ? others_ : leaves_);
   return endings_;
 }
 
-void Fabric::pass_on(Side& side, Side& opposite) {
+void Fabric::collect_output(Side& side, Side& opposite) {
   endings_.clear();
   side.events = 0;
-  for (Cell& cell : side.cells) {
-    if (cell.events == 0) continue;
-    side.events += std::exchange(cell.events, 0);
+  for (NodeGroup& group : side.groups) {
+    if (group.events == 0) continue;
+    side.events += std::exchange(group.events, 0);
     opposite.first_arrival =
-        std::min(opposite.first_arrival, std::exchange(cell.first_arrival_sent, kNever));
-    for (Cell::SentControl& sent : cell.sent_control) forward_control(sent);
-    cell.sent_control.clear();
-    std::ranges::move(cell.endings, std::back_inserter(endings_));
-    cell.endings.clear();
+        std::min(opposite.first_arrival, std::exchange(group.first_arrival_sent, kNever));
+    for (NodeGroup::SentControl& sent : group.sent_control) forward_control(sent);
+    group.sent_control.clear();
+    std::ranges::move(group.endings, std::back_inserter(endings_));
+    group.endings.clear();
   }
 }
 
-void Fabric::forward_control(Cell::SentControl& sent) {
+void Fabric::forward_control(NodeGroup::SentControl& sent) {
   const NodeId to = sent.message.to;
-  if (to != controller_->id() && !world_.settings.shape.contains(to)) return;
-  if (world_.watcher != nullptr && !world_.watcher->control_sent(sent.message, sent.time)) return;
-  Duration delay = world_.delays.control_delay;
+  if (to != controller_->id() && !context_.settings.shape.contains(to)) return;
+  if (context_.watcher != nullptr && !context_.watcher->control_sent(sent.message, sent.time))
+    return;
+  Duration delay = context_.delays.control_delay;
   for (const InjectedFault& stale : stale_) {
     if (stale.is_active(sent.time)) delay = std::max(delay, stale.fault.delay);
   }

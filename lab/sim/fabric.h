@@ -4,21 +4,21 @@
 #include <memory>
 #include <vector>
 
-#include "lab/sim/crew.h"
 #include "lab/sim/simulated_controller.h"
 #include "lab/sim/simulated_host.h"
 #include "lab/sim/simulated_switch.h"
+#include "lab/sim/thread_pool.h"
 
 namespace weft::sim {
 
 // All the nodes, and the clock.
 //
 // Every cable has a leaf at just one end, so the leaves and the other nodes take turns. Each side
-// starts one lookahead behind the other and runs until it is one ahead, with all its cells in
+// starts one lookahead behind the other and runs until it is one ahead, with all its groups in
 // parallel. Time leaps over any stretch in which nothing happens.
 class Fabric {
  public:
-  Fabric(const World& world, int threads);
+  Fabric(const Context& context, int threads);
 
   SimulatedHost& host(HostId host) { return hosts_[host]; }
   SimulatedController& controller() { return *controller_; }
@@ -40,19 +40,19 @@ class Fabric {
  private:
   struct Side {
     Instant next_event() const;
-    void run_cell(size_t index);
+    void run_group(size_t index);
 
-    std::vector<Cell> cells;
-    Window window;                   // Its last.
+    std::vector<NodeGroup> groups;
+    Window window;                   // The last that it ran.
     uint64_t events = 0;             // In that window.
-    Instant first_arrival = kNever;  // Of the post that it has not opened yet.
+    Instant first_arrival = kNever;  // Among the packets sent to it since it last ran.
   };
 
   void connect_nodes();
-  void pass_on(Side& side, Side& opposite);
-  void forward_control(Cell::SentControl& sent);
+  void collect_output(Side& side, Side& opposite);
+  void forward_control(NodeGroup::SentControl& sent);
 
-  const World& world_;
+  const Context& context_;
   Side leaves_;
   Side others_;  // The hosts of each leaf, then the spines, then the controller.
   Side* running_ = nullptr;
@@ -62,7 +62,7 @@ class Fabric {
   std::vector<SimulatedNode*> nodes_;
   InjectedFaults stale_;
   std::vector<Ending> endings_;
-  std::unique_ptr<Crew> crew_;  // Null with one thread.
+  std::unique_ptr<ThreadPool> pool_;  // Null with one thread.
 };
 
 }  // namespace weft::sim

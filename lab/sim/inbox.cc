@@ -9,20 +9,20 @@ namespace weft::sim {
 
 std::span<const ArrivalSorter::Entry> ArrivalSorter::sort(const Window& window) {
   if (std::ranges::is_sorted(added_, {}, &Entry::time)) return added_;
-  deal_into_buckets(window);
-  for (size_t next = 1; next < dealt_.size(); ++next) {
-    const Entry entry = dealt_[next];
+  bucket_sort(window);
+  for (size_t next = 1; next < sorted_.size(); ++next) {
+    const Entry entry = sorted_[next];
     size_t place = next;
-    for (; place > 0 && dealt_[place - 1].time > entry.time; --place) {
-      dealt_[place] = dealt_[place - 1];
+    for (; place > 0 && sorted_[place - 1].time > entry.time; --place) {
+      sorted_[place] = sorted_[place - 1];
     }
-    dealt_[place] = entry;
+    sorted_[place] = entry;
   }
-  return dealt_;
+  return sorted_;
 }
 
-// With a few buckets for each arrival, hardly any is then out of place.
-void ArrivalSorter::deal_into_buckets(const Window& window) {
+// With about four buckets for each arrival, the insertion sort that follows has little to move.
+void ArrivalSorter::bucket_sort(const Window& window) {
   const auto length = static_cast<uint64_t>((window.end - window.start).count());
   const int shift = std::bit_width(length / (4 * added_.size()));
   const auto bucket_of = [&](const Entry& entry) {
@@ -31,24 +31,24 @@ void ArrivalSorter::deal_into_buckets(const Window& window) {
   bucket_starts_.assign((length >> shift) + 2, 0);
   for (const Entry& entry : added_) ++bucket_starts_[bucket_of(entry) + 1];
   std::partial_sum(bucket_starts_.begin(), bucket_starts_.end(), bucket_starts_.begin());
-  dealt_.resize(added_.size());
-  for (const Entry& entry : added_) dealt_[bucket_starts_[bucket_of(entry)]++] = entry;
+  sorted_.resize(added_.size());
+  for (const Entry& entry : added_) sorted_[bucket_starts_[bucket_of(entry)]++] = entry;
 }
 
-Inbox::Inbox(int ports) : announced_(divide_up(ports, 64)), trays_(ports) {}
+Inbox::Inbox(int ports) : announced_(divide_up(ports, 64)), buffers_(ports) {}
 
 void Inbox::announce(Port ingress) {
   announced_[ingress / 64].fetch_or(uint64_t{1} << ingress % 64, std::memory_order_relaxed);
-  if (!has_post()) has_post_.store(true, std::memory_order_relaxed);
+  if (!has_arrivals()) has_arrivals_.store(true, std::memory_order_relaxed);
 }
 
 void Inbox::gather() {
-  if (!carried_.empty()) opened_.push_back(&carried_);
-  has_post_.store(false, std::memory_order_relaxed);
+  if (!deferred_.empty()) opened_.push_back(&deferred_);
+  has_arrivals_.store(false, std::memory_order_relaxed);
   int first_port = 0;
   for (std::atomic<uint64_t>& word : announced_) {
     for (uint64_t ports = word.load(std::memory_order_relaxed); ports != 0; ports &= ports - 1) {
-      opened_.push_back(trays_[first_port + std::countr_zero(ports)]);
+      opened_.push_back(buffers_[first_port + std::countr_zero(ports)]);
       __builtin_prefetch(opened_.back());
     }
     word.store(0, std::memory_order_relaxed);
@@ -56,15 +56,15 @@ void Inbox::gather() {
   }
 }
 
-void Inbox::sift(Tray& tray, Instant end, ArrivalSorter& sorter) {
-  for (Arrival& arrival : tray) {
+void Inbox::split(ArrivalBuffer& buffer, Instant end, ArrivalSorter& sorter) {
+  for (Arrival& arrival : buffer) {
     if (arrival.time < end) {
       sorter.add(arrival);
       continue;
     }
     next_arrival_ = std::min(next_arrival_, arrival.time);
-    if (carrying_.empty()) lend_memory(carrying_);
-    carrying_.push_back(std::move(arrival));
+    if (next_deferred_.empty()) borrow_memory(next_deferred_);
+    next_deferred_.push_back(std::move(arrival));
   }
 }
 
@@ -72,21 +72,22 @@ std::span<const ArrivalSorter::Entry> Inbox::open(const Window& window, ArrivalS
   sorter.clear();
   next_arrival_ = kNever;
   gather();
-  // Other threads filled these trays, or this one did long ago.
-  constexpr size_t kTraysFetchedAhead = 2;
-  for (size_t index = 0; index < opened_.size() + kTraysFetchedAhead; ++index) {
+  // Prefetch, because these buffers were filled by other threads or long ago, and are not cached.
+  constexpr size_t kBuffersFetchedAhead = 2;
+  for (size_t index = 0; index < opened_.size() + kBuffersFetchedAhead; ++index) {
     if (index < opened_.size()) {
       prefetch(opened_[index]->data(), opened_[index]->size() * sizeof(Arrival));
     }
-    if (index >= kTraysFetchedAhead) sift(*opened_[index - kTraysFetchedAhead], window.end, sorter);
+    if (index >= kBuffersFetchedAhead)
+      split(*opened_[index - kBuffersFetchedAhead], window.end, sorter);
   }
   return sorter.sort(window);
 }
 
 void Inbox::close() {
-  for (Tray* tray : opened_) empty_and_take_memory(*tray);
+  for (ArrivalBuffer* buffer : opened_) return_memory(*buffer);
   opened_.clear();
-  carried_.swap(carrying_);
+  deferred_.swap(next_deferred_);
 }
 
 }  // namespace weft::sim

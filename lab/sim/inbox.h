@@ -4,8 +4,8 @@
 #include <span>
 #include <vector>
 
-#include "lab/sim/tray.h"
-#include "lab/sim/world.h"
+#include "lab/sim/arrival_buffer.h"
+#include "lab/sim/context.h"
 
 namespace weft::sim {
 
@@ -22,10 +22,10 @@ class ArrivalSorter {
   std::span<const Entry> sort(const Window& window);
 
  private:
-  void deal_into_buckets(const Window& window);
+  void bucket_sort(const Window& window);
 
   std::vector<Entry> added_;
-  std::vector<Entry> dealt_;
+  std::vector<Entry> sorted_;
   std::vector<uint32_t> bucket_starts_;
 };
 
@@ -35,30 +35,30 @@ class Inbox {
  public:
   explicit Inbox(int ports);
 
-  void connect(Port ingress, Tray& tray) { trays_[ingress] = &tray; }
+  void connect(Port ingress, ArrivalBuffer& buffer) { buffers_[ingress] = &buffer; }
 
-  // Called by the sender, from its own thread, when it puts the first packet in a tray.
+  // Called by the sender, from its own thread, when it puts the first packet in a buffer.
   void announce(Port ingress);
 
-  bool has_post() const { return has_post_.load(std::memory_order_relaxed); }
+  bool has_arrivals() const { return has_arrivals_.load(std::memory_order_relaxed); }
 
   // The arrivals of this window, in order. They may be moved from, until close().
   std::span<const ArrivalSorter::Entry> open(const Window& window, ArrivalSorter& sorter);
   void close();
 
-  // Of those that open() has seen and left for a later window.
+  // The earliest arrival that open() has deferred to a later window.
   Instant next_arrival() const { return next_arrival_; }
 
  private:
   void gather();
-  void sift(Tray& tray, Instant end, ArrivalSorter& sorter);
+  void split(ArrivalBuffer& buffer, Instant end, ArrivalSorter& sorter);
 
-  std::atomic<bool> has_post_ = false;
+  std::atomic<bool> has_arrivals_ = false;
   std::vector<std::atomic<uint64_t>> announced_;  // A bit for each port.
-  std::vector<Tray*> trays_;
-  std::vector<Tray*> opened_;
-  Tray carried_;  // From earlier windows.
-  Tray carrying_;
+  std::vector<ArrivalBuffer*> buffers_;
+  std::vector<ArrivalBuffer*> opened_;
+  ArrivalBuffer deferred_;  // From earlier windows.
+  ArrivalBuffer next_deferred_;
   Instant next_arrival_ = kNever;
 };
 

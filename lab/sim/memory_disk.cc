@@ -50,7 +50,8 @@ class MemoryDisk::Task final : public DiskTask<std::monostate> {
   std::shared_ptr<Job> job_;
 };
 
-// Takes effect only when it is polled, so nothing is durable a moment before its owner may say so.
+// Takes effect only when it is polled, which exposes an owner that confirms data before the sync
+// ends.
 class MemoryDisk::Sync final : public DiskTask<std::monostate> {
  public:
   Sync(MemoryDisk& disk, Instant begins)
@@ -197,8 +198,8 @@ SyncTask MemoryDisk::start(std::function<void(Directory&)> job, uint64_t bytes, 
   const bool is_idle = jobs_.empty() && directory_busy_until_ <= now;
   directory_busy_until_ =
       std::max(now, directory_busy_until_) + timing_.access + timing_.transfer.time_for(bytes);
-  // A job takes effect as late as it may, or else as early. So one whose task is dropped, or whose
-  // node dies, has sometimes run and sometimes not.
+  // A job takes effect either as late or as early as it may, at random, so that tests meet both
+  // outcomes when a job's task is dropped or its node dies.
   if (is_idle && mix(++jobs_given_, 0) % 2 == 0) {
     job(*this);
     return enqueue({directory_busy_until_, nullptr});

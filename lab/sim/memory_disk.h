@@ -16,8 +16,9 @@
 
 namespace weft {
 
-// A disk for simulated time and for tests, as treacherous as the interface allows. Its owner keeps
-// it across the lives of a node. Tasks carry their own deadlines, so it needs no driving.
+// A disk for simulated time and for tests, which loses and reorders as much as the interface
+// allows. It survives restarts of its node. Each job holds its own deadline, so nothing has to
+// advance the disk's time.
 //
 // Tests may also use it as a Directory, at any time, as another process could.
 class MemoryDisk final : public Disk, public Directory, public Sources {

@@ -2,13 +2,13 @@
 
 namespace weft::sim {
 
-SimulatedHost::SimulatedHost(const World& world, NodeId self, Cell& cell)
-    : SimulatedNode(world, self, cell),
-      disk_(world.disks),
-      applications_(world, self.index(), disk_, cell.endings) {
-  if (world.watcher == nullptr) return;
+SimulatedHost::SimulatedHost(const Context& context, NodeId self, NodeGroup& group)
+    : SimulatedNode(context, self, group),
+      disk_(context.disks),
+      applications_(context, self.index(), disk_, group.endings) {
+  if (context.watcher == nullptr) return;
   disk_.watch_renames([this](const MemoryDisk::Renaming& renaming) {
-    world_.watcher->file_renamed(self_.index(), renaming, now_);
+    context_.watcher->file_renamed(self_.index(), renaming, now_);
   });
 }
 
@@ -58,7 +58,7 @@ void SimulatedHost::work() {
 }
 
 void SimulatedHost::receive(Arrival& arrival) {
-  if (world_.payloads == Payloads::kLeftOut && is_spoiled(arrival.packet)) return;
+  if (context_.payloads == Payloads::kLeftOut && has_corrupt_payload(arrival.packet)) return;
   host_->receive(arrival.packet, now_);
 }
 
@@ -93,14 +93,14 @@ void SimulatedHost::runs_again() {
 }
 
 void SimulatedHost::create_machine(uint64_t seed) {
-  host_ = std::make_unique<Host>(world_.settings, self_.index(), seed, *this, disk_, now_);
+  host_ = std::make_unique<Host>(context_.settings, self_.index(), seed, *this, disk_, now_);
   host_->keep_successes_in(SuccessLog(successes_));
 }
 
 void SimulatedHost::destroy_machine(const Fault& fault) {
   if (host_) {
-    past_lives_.data_packets += host_->counters().data_packets;
-    past_lives_.retransmitted_packets += host_->counters().retransmitted_packets;
+    earlier_counters_.data_packets += host_->counters().data_packets;
+    earlier_counters_.retransmitted_packets += host_->counters().retransmitted_packets;
   }
   host_.reset();
   applications_.daemon_died();
@@ -119,7 +119,7 @@ void SimulatedHost::replace_disk(DiskFate fate) {
 
 void SimulatedHost::add_counters(Record& record) const {
   for (const TransportCounters& counters :
-       {past_lives_, host_ ? host_->counters() : TransportCounters{}}) {
+       {earlier_counters_, host_ ? host_->counters() : TransportCounters{}}) {
     record.data_packets += counters.data_packets;
     record.retransmitted_packets += counters.retransmitted_packets;
   }
@@ -129,16 +129,16 @@ void SimulatedHost::add_counters(Record& record) const {
 void SimulatedHost::stream_acknowledged(const OperationId& operation, int stream, uint64_t offset) {
   const HostId self = self_.index();
   if (resends_) resends_->acknowledged({self, operation.group, operation.sequence, stream}, offset);
-  if (world_.watcher != nullptr) {
-    world_.watcher->stream_acknowledged(self, operation, stream, offset, now_);
+  if (context_.watcher != nullptr) {
+    context_.watcher->stream_acknowledged(self, operation, stream, offset, now_);
   }
 }
 
 void SimulatedHost::stream_started(const OperationId& operation, int stream, uint64_t offset) {
   const HostId self = self_.index();
   if (resends_) resends_->started({self, operation.group, operation.sequence, stream}, offset);
-  if (world_.watcher != nullptr) {
-    world_.watcher->stream_started(self, operation, stream, offset, now_);
+  if (context_.watcher != nullptr) {
+    context_.watcher->stream_started(self, operation, stream, offset, now_);
   }
 }
 

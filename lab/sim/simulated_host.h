@@ -13,7 +13,7 @@ namespace weft::sim {
 // Drives a Host, and holds what outlives it: the applications and the disk.
 class SimulatedHost final : public SimulatedNode {
  public:
-  SimulatedHost(const World& world, NodeId self, Cell& cell);
+  SimulatedHost(const Context& context, NodeId self, NodeGroup& group);
 
   // Null while it is dead.
   Host* machine() { return host_.get(); }
@@ -21,7 +21,7 @@ class SimulatedHost final : public SimulatedNode {
   MemoryDisk& disk() { return disk_; }
   uint64_t disks_replaced() const { return disks_replaced_; }
 
-  // From one of its own actions.
+  // Only from one of this host's own actions.
   void begin(std::shared_ptr<const Task> task);
   Applications& applications() { return applications_; }
 
@@ -53,14 +53,14 @@ class SimulatedHost final : public SimulatedNode {
   MemoryDisk disk_;
   MemoryDisk::Snapshot old_disk_;
   uint64_t disks_replaced_ = 0;
-  std::array<uint64_t, SuccessLog::words_for(64)> successes_{};  // Lost only with the power.
+  std::array<uint64_t, SuccessLog::words_for(64)> successes_{};  // Survives all but a power cut.
   std::unique_ptr<Host> host_;
   bool may_have_packet_ = false;
   Instant deadline_ = kNever;
   Applications applications_;
   Instant away_since_{};
   std::optional<ResendMeter> resends_;
-  TransportCounters past_lives_;
+  TransportCounters earlier_counters_;
 };
 
 }  // namespace weft::sim

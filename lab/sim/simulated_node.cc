@@ -3,53 +3,53 @@
 namespace weft::sim {
 namespace {
 
-// Like a socket's buffer, which is what holds them for a real process.
+// A paused process's socket buffer is bounded, so this backlog is too.
 constexpr size_t kMostHeldControlMessages = 4096;
 
 }  // namespace
 
-SimulatedNode::SimulatedNode(const World& world, NodeId self, Cell& cell)
-    : world_(world),
-      cell_(cell),
+SimulatedNode::SimulatedNode(const Context& context, NodeId self, NodeGroup& group)
+    : context_(context),
+      group_(group),
       self_(self),
-      links_(world.settings, self, world.seed),
-      is_plain_(world.watcher == nullptr && world.payloads == Payloads::kLeftOut),
-      wires_(world.settings.shape.ports(self)),
-      inbox_(world.settings.shape.ports(self)) {
-  cell.nodes.push_back(this);
+      links_(context.settings, self, context.seed),
+      may_use_fast_path_(context.watcher == nullptr && context.payloads == Payloads::kLeftOut),
+      wires_(context.settings.shape.ports(self)),
+      inbox_(context.settings.shape.ports(self)) {
+  group.nodes.push_back(this);
 }
 
 void SimulatedNode::connect(Port port, SimulatedNode& neighbour) {
   Wire& wire = wires_[port];
   wire.neighbour = &neighbour;
-  wire.ingress = world_.settings.shape.port_towards(neighbour.self_, self_);
+  wire.ingress = context_.settings.shape.port_towards(neighbour.self_, self_);
   // A host acts on a packet one host delay after its arrival, so that is when it is handed in.
-  wire.delay = world_.delays.link_delay;
-  if (neighbour.self_.is_host()) wire.delay += world_.delays.host_delay;
-  neighbour.inbox_.connect(wire.ingress, wire.tray);
+  wire.delay = context_.delays.link_delay;
+  if (neighbour.self_.is_host()) wire.delay += context_.delays.host_delay;
+  neighbour.inbox_.connect(wire.ingress, wire.buffer);
 }
 
 void SimulatedNode::at(Instant time, Action action) {
-  agenda_.emplace(time, std::move(action));
+  actions_.emplace(time, std::move(action));
   next_action_ = std::min(next_action_, time);
   wake_ = std::min(wake_, time);
-  cell_.wake = std::min(cell_.wake, time);
+  group_.wake = std::min(group_.wake, time);
 }
 
 void SimulatedNode::run_next_action() {
-  auto entry = agenda_.extract(agenda_.begin());
-  next_action_ = agenda_.empty() ? kNever : agenda_.begin()->first;
+  auto entry = actions_.extract(actions_.begin());
+  next_action_ = actions_.empty() ? kNever : actions_.begin()->first;
   now_ = std::max(now_, entry.key());
-  ++cell_.events;
+  ++group_.events;
   entry.mapped()();
 }
 
 void SimulatedNode::run(const Window& window) {
   window_ = window;
   now_ = std::max(now_, window.start);
-  const Arrivals arrivals = inbox_.open(window, cell_.sorter);
+  const Arrivals arrivals = inbox_.open(window, group_.sorter);
   WEFT_CHECK(arrivals.empty() || arrivals.front().time >= window.start);
-  cell_.events += arrivals.size() + 1;
+  group_.events += arrivals.size() + 1;
   const Instant next_work = advance(arrivals, window.end);
   inbox_.close();
   wake_ = std::min({next_work, next_action_, inbox_.next_arrival()});
@@ -59,7 +59,8 @@ void SimulatedNode::inject(int id, const Fault& fault, Instant origin) {
   if (!self_.is_controller()) links_.inject(id, fault, origin);
   const Instant from = origin + fault.at;
   const Instant until = InjectedFault::of(id, fault, origin).until;
-  if (fault.is_on_link() && self_.is_switch()) at(from, [] {});  // To look at its light.
+  if (fault.is_on_link() && self_.is_switch())
+    at(from, [] {});  // Wakes it to check for loss of light.
   if (fault.node != self_) return;
   if (fault.kind == FaultKind::kPause) {
     at(from, [this] { pause(); });
@@ -75,15 +76,15 @@ void SimulatedNode::inject(int id, const Fault& fault, Instant origin) {
 
 void SimulatedNode::start() {
   alive_ = true;
-  if (world_.watcher != nullptr) world_.watcher->node_started(self_, now_);
-  create_machine(mix(world_.seed, mix(self_.bits(), ++lives_ << 32)));
+  if (context_.watcher != nullptr) context_.watcher->node_started(self_, now_);
+  create_machine(mix(context_.seed, mix(self_.bits(), ++incarnations_ << 32)));
   if (is_running()) runs_again();
 }
 
 void SimulatedNode::kill(const Fault& fault) {
   ++outages_;
   if (is_running()) will_stop_running();
-  if (alive_ && world_.watcher != nullptr) world_.watcher->node_killed(self_, now_);
+  if (alive_ && context_.watcher != nullptr) context_.watcher->node_killed(self_, now_);
   alive_ = false;
   destroy_machine(fault);
   replace_disk(fault.disk);
@@ -107,14 +108,14 @@ void SimulatedNode::resume() {
 }
 
 void SimulatedNode::hold(Arrival& arrival) {
-  if (!alive_ || held_bytes_ >= world_.settings.buffer_bytes) return;
+  if (!alive_ || held_bytes_ >= context_.settings.buffer_bytes) return;
   held_bytes_ += arrival.packet.size();
   held_packets_.push_back(std::move(arrival));
 }
 
 void SimulatedNode::deliver(NodeId neighbour, Packet packet) {
-  if (cell_.codec && !cross_as_bytes(packet, {neighbour, self_}, {}, *cell_.codec)) return;
-  Arrival arrival(now_, world_.settings.shape.port_towards(self_, neighbour), std::move(packet));
+  if (group_.codec && !encode_and_decode(packet, {neighbour, self_}, {}, *group_.codec)) return;
+  Arrival arrival(now_, context_.settings.shape.port_towards(self_, neighbour), std::move(packet));
   is_running() ? receive(arrival) : hold(arrival);
 }
 
@@ -126,48 +127,50 @@ void SimulatedNode::deliver_control(ControlMessage message) {
   }
 }
 
-void SimulatedNode::start_tray(Wire& wire) {
-  lend_memory(wire.tray);
+void SimulatedNode::start_buffer(Wire& wire) {
+  borrow_memory(wire.buffer);
   wire.neighbour->inbox_.announce(wire.ingress);
-  std::atomic<bool>& has_post = wire.neighbour->cell_.has_post;
-  if (!has_post.load(std::memory_order_relaxed)) has_post.store(true, std::memory_order_relaxed);
+  std::atomic<bool>& has_arrivals = wire.neighbour->group_.has_arrivals;
+  if (!has_arrivals.load(std::memory_order_relaxed))
+    has_arrivals.store(true, std::memory_order_relaxed);
 }
 
-void SimulatedNode::send_with_care(Port port, Packet&& packet, const Passage& passage,
-                                   Instant start) {
+void SimulatedNode::send_on_slow_path(Port port, Packet&& packet, const Passage& passage,
+                                      Instant start) {
   Wire& wire = wires_[port];
   const Link link{self_, wire.neighbour->self_};
-  if (world_.watcher != nullptr && !world_.watcher->packet_sent(link, packet, passage, start)) {
+  if (context_.watcher != nullptr && !context_.watcher->packet_sent(link, packet, passage, start)) {
     return;
   }
   if (passage.copies == 0) return;
-  if (world_.payloads == Payloads::kReal) {
-    if (!cross_as_bytes(packet, link, passage.flipped_bit, *cell_.codec)) return;
-  } else if (passage.flipped_bit && !flip_without_bytes(packet, *passage.flipped_bit)) {
+  if (context_.payloads == Payloads::kReal) {
+    if (!encode_and_decode(packet, link, passage.flipped_bit, *group_.codec)) return;
+  } else if (passage.flipped_bit && !model_bit_flip(packet, *passage.flipped_bit)) {
     return;
   }
 
-  // One that is held back for long waits here, where it is not looked at in every window.
-  const Instant post_at = passage.arrival - world_.lookahead();
-  const auto post_copy = [this, &wire, packet, sent = passage.arrival] {
-    post(wire, Packet(packet), sent);
+  // A long-delayed packet waits as one of the sender's actions, because the receiver's inbox would
+  // scan it again in every window.
+  const Instant enqueue_at = passage.arrival - context_.lookahead();
+  const auto enqueue_copy = [this, &wire, packet, sent = passage.arrival] {
+    enqueue(wire, Packet(packet), sent);
   };
   for (int copy = 0; copy < passage.copies; ++copy) {
-    if (post_at < window_.end) {
-      post_copy();
+    if (enqueue_at < window_.end) {
+      enqueue_copy();
     } else {
-      at(post_at, post_copy);
+      at(enqueue_at, enqueue_copy);
     }
   }
 }
 
 void SimulatedNode::link_judged(const LinkState& state, Instant now) {
   verdicts_.emplace_back(state, now);
-  if (world_.watcher != nullptr) world_.watcher->link_judged(self_, state, now);
+  if (context_.watcher != nullptr) context_.watcher->link_judged(self_, state, now);
 }
 
 void SimulatedNode::link_changed(const LinkState& state, Instant now) {
-  if (world_.watcher != nullptr) world_.watcher->link_changed(self_, state, now);
+  if (context_.watcher != nullptr) context_.watcher->link_changed(self_, state, now);
 }
 
 }  // namespace weft::sim

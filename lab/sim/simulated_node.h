@@ -6,18 +6,18 @@
 
 #include "core/settings/observer.h"
 #include "lab/network/node_links.h"
-#include "lab/sim/cell.h"
-#include "lab/sim/medium.h"
+#include "lab/sim/bit_errors.h"
+#include "lab/sim/node_group.h"
 
 namespace weft::sim {
 
 // What surrounds a state machine in simulated time: a process that can be killed and paused, its
-// links, and an agenda of things to happen to it.
+// links, and a queue of timed actions.
 class SimulatedNode : public Observer {
  public:
   using Action = std::function<void()>;
 
-  SimulatedNode(const World& world, NodeId self, Cell& cell);
+  SimulatedNode(const Context& context, NodeId self, NodeGroup& group);
 
   NodeId id() const { return self_; }
   Instant now() const { return now_; }
@@ -28,24 +28,24 @@ class SimulatedNode : public Observer {
   void connect(Port port, SimulatedNode& neighbour);
   void inject(int id, const Fault& fault, Instant origin);
 
-  // From its own actions.
+  // Only from one of this node's own actions.
   void start();
   void deliver_control(ControlMessage message);
   void deliver(NodeId neighbour, Packet packet);  // As if it had come over their cable.
 
   // Does all that falls in the window, if anything does.
   void visit(const Window& window) {
-    if (wake_ < window.end || inbox_.has_post()) run(window);
-    cell_.wake = std::min(cell_.wake, wake_);
+    if (wake_ < window.end || inbox_.has_arrivals()) run(window);
+    group_.wake = std::min(group_.wake, wake_);
   }
 
   NodeLinks& links() { return links_; }
   const std::vector<std::pair<LinkState, Instant>>& verdicts() const { return verdicts_; }
 
-  // The scenario starts, so this is the state that an old disk goes back to.
+  // Takes the snapshot that a restart with an old disk restores. Called as the scenario starts.
   virtual void remember_disk() {}
 
-  // Adds the counters of all its lives.
+  // Adds its counters, including those from before any restart.
   virtual void add_counters(Record& /*record*/) const {}
 
   void link_judged(const LinkState& state, Instant now) override;
@@ -54,7 +54,7 @@ class SimulatedNode : public Observer {
  protected:
   using Arrivals = std::span<const ArrivalSorter::Entry>;
 
-  // Runs up to `end`, and returns when it next has work, leaving aside arrivals and the agenda.
+  // Runs up to `end`, and returns when it next has work, not counting arrivals and actions.
   virtual Instant advance(Arrivals arrivals, Instant end) = 0;
 
   virtual void create_machine(uint64_t seed) = 0;
@@ -74,18 +74,18 @@ class SimulatedNode : public Observer {
 
   void send(Port port, Packet&& packet, Instant start) {
     const Passage passage = links_.send(port, packet, start);
-    if (is_plain_ && passage.copies == 1 && !passage.flipped_bit &&
+    if (may_use_fast_path_ && passage.copies == 1 && !passage.flipped_bit &&
         passage.arrival == links_.port(port).free_at()) {
-      post(wires_[port], std::move(packet), passage.arrival);
+      enqueue(wires_[port], std::move(packet), passage.arrival);
     } else {
-      send_with_care(port, std::move(packet), passage, start);
+      send_on_slow_path(port, std::move(packet), passage, start);
     }
   }
 
   template <typename Machine>
   void send_control_from(Machine& machine) {
     while (auto message = machine.take_control()) {
-      cell_.sent_control.push_back({now_, std::move(*message)});
+      group_.sent_control.push_back({now_, std::move(*message)});
     }
   }
 
@@ -101,14 +101,14 @@ class SimulatedNode : public Observer {
   }
 
   Instant now_{};
-  const World& world_;
-  Cell& cell_;
+  const Context& context_;
+  NodeGroup& group_;
   const NodeId self_;
   NodeLinks links_;
 
  private:
   struct alignas(64) Wire {
-    Tray tray;
+    ArrivalBuffer buffer;
     Duration delay{};
     Port ingress = 0;  // At the neighbour.
     SimulatedNode* neighbour = nullptr;
@@ -118,29 +118,29 @@ class SimulatedNode : public Observer {
   void kill(const Fault& fault);
   void pause();
   void resume();
-  void send_with_care(Port port, Packet&& packet, const Passage& passage, Instant start);
-  void start_tray(Wire& wire);
+  void send_on_slow_path(Port port, Packet&& packet, const Passage& passage, Instant start);
+  void start_buffer(Wire& wire);
 
-  void post(Wire& wire, Packet&& packet, Instant sent) {
-    if (wire.tray.empty()) start_tray(wire);
+  void enqueue(Wire& wire, Packet&& packet, Instant sent) {
+    if (wire.buffer.empty()) start_buffer(wire);
     const Instant time = sent + wire.delay;
-    cell_.first_arrival_sent = std::min(cell_.first_arrival_sent, time);
-    wire.tray.emplace_back(time, wire.ingress, std::move(packet));
+    group_.first_arrival_sent = std::min(group_.first_arrival_sent, time);
+    wire.buffer.emplace_back(time, wire.ingress, std::move(packet));
   }
 
   Instant wake_ = kNever;
   Instant next_action_ = kNever;
   Instant expired_at_ = Instant{} - 1s;
   Window window_;
-  bool is_plain_;  // Nobody watches its packets, and they need no encoding.
+  bool may_use_fast_path_;  // Nobody watches its packets, and they need no encoding.
   bool alive_ = false;
   int pauses_ = 0;
   std::vector<Wire> wires_;
   Inbox inbox_;
 
   int outages_ = 0;  // Faults that keep it dead.
-  uint64_t lives_ = 0;
-  std::multimap<Instant, Action> agenda_;
+  uint64_t incarnations_ = 0;
+  std::multimap<Instant, Action> actions_;
   std::vector<Arrival> held_packets_;
   int64_t held_bytes_ = 0;
   std::vector<ControlMessage> held_control_;

@@ -2,8 +2,9 @@
 
 namespace weft::sim {
 
-SimulatedSwitch::SimulatedSwitch(const World& world, NodeId self, Cell& cell)
-    : SimulatedNode(world, self, cell), next_start_(world.settings.shape.ports(self), kNever) {}
+SimulatedSwitch::SimulatedSwitch(const Context& context, NodeId self, NodeGroup& group)
+    : SimulatedNode(context, self, group),
+      next_start_(context.settings.shape.ports(self), kNever) {}
 
 Instant SimulatedSwitch::advance(Arrivals arrivals, Instant end) {
   find_next_timer();
@@ -30,9 +31,9 @@ void SimulatedSwitch::receive(Arrival& arrival) {
   } else {
     if (next_start_[egress] <= now_) drain(egress, now_);
     links_.offer(egress, arrival.packet, now_);
-    if (world_.watcher != nullptr) {
-      const Link link = world_.settings.shape.link_from(self_, egress);
-      world_.watcher->packet_offered(link, arrival.packet, now_);
+    if (context_.watcher != nullptr) {
+      const Link link = context_.settings.shape.link_from(self_, egress);
+      context_.watcher->packet_offered(link, arrival.packet, now_);
     }
   }
   switch_->receive(arrival.ingress, std::move(arrival.packet), now_);
@@ -50,7 +51,7 @@ void SimulatedSwitch::find_next_timer() {
   send_control_from(*switch_);
   next_timer_ = std::min(next_timer_, deadline_of(*switch_));
   if (const Instant change = links_.next_light_change(); change != kNever) {
-    next_timer_ = std::min(next_timer_, change + world_.delays.down_notice);
+    next_timer_ = std::min(next_timer_, change + context_.delays.down_notice);
   }
 }
 
@@ -61,7 +62,7 @@ void SimulatedSwitch::run_timers(Instant until) {
     if (next_action() <= now_) {
       run_next_action();
     } else {
-      while (const auto change = links_.take_light_change(now_ - world_.delays.down_notice)) {
+      while (const auto change = links_.take_light_change(now_ - context_.delays.down_notice)) {
         switch_->set_light(change->link, change->lit, now_);
       }
       if (deadline_of(*switch_) <= now_) expire(*switch_);
@@ -102,17 +103,17 @@ void SimulatedSwitch::runs_again() {
 }
 
 void SimulatedSwitch::create_machine(uint64_t seed) {
-  switch_.emplace(world_.settings, self_, seed, *this, now_);
+  switch_.emplace(context_.settings, self_, seed, *this, now_);
   links_.forget_light();
 }
 
 void SimulatedSwitch::destroy_machine(const Fault& /*fault*/) {
-  trimmed_in_past_lives_ += trimmed_in_this_life();
+  trimmed_before_restart_ += trimmed_since_start();
   switch_.reset();
   std::ranges::fill(next_start_, kNever);
 }
 
-uint64_t SimulatedSwitch::trimmed_in_this_life() const {
+uint64_t SimulatedSwitch::trimmed_since_start() const {
   uint64_t trimmed = 0;
   for (Port port = 0; switch_ && port < std::ssize(next_start_); ++port) {
     trimmed += switch_->counters(port).packets_trimmed;
@@ -121,7 +122,7 @@ uint64_t SimulatedSwitch::trimmed_in_this_life() const {
 }
 
 void SimulatedSwitch::add_counters(Record& record) const {
-  record.trimmed_packets += trimmed_in_past_lives_ + trimmed_in_this_life();
+  record.trimmed_packets += trimmed_before_restart_ + trimmed_since_start();
 }
 
 }  // namespace weft::sim

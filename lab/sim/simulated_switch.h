@@ -12,7 +12,7 @@ namespace weft::sim {
 // packet's leaving.
 class SimulatedSwitch final : public SimulatedNode {
  public:
-  SimulatedSwitch(const World& world, NodeId self, Cell& cell);
+  SimulatedSwitch(const Context& context, NodeId self, NodeGroup& group);
 
   // Null while it is dead.
   Switch* machine() { return switch_ ? &*switch_ : nullptr; }
@@ -33,12 +33,12 @@ class SimulatedSwitch final : public SimulatedNode {
   void note_woken_ports();
   void drain(Port port, Instant until);
   Instant drain_all(Instant until);
-  uint64_t trimmed_in_this_life() const;
+  uint64_t trimmed_since_start() const;
 
   Instant next_timer_ = kNever;
   std::vector<Instant> next_start_;  // By port: kNever for one with nothing to send.
   std::optional<Switch> switch_;
-  uint64_t trimmed_in_past_lives_ = 0;
+  uint64_t trimmed_before_restart_ = 0;
 };
 
 }  // namespace weft::sim

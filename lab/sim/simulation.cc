@@ -44,13 +44,13 @@ Settings settings_in_simulation(const Scenario& scenario) {
 Simulation::Simulation(Scenario scenario, Options options)
     : scenario_(std::move(scenario)),
       options_(std::move(options)),
-      world_{settings_in_simulation(scenario_),
-             scenario_.delays,
-             scenario_.seed,
-             options_.payloads,
-             options_.watcher,
-             options_.disks},
-      fabric_(world_, options_.threads) {}
+      context_{settings_in_simulation(scenario_),
+               scenario_.delays,
+               scenario_.seed,
+               options_.payloads,
+               options_.watcher,
+               options_.disks},
+      fabric_(context_, options_.threads) {}
 
 Result<Record> Simulation::run() {
   const RealClock::time_point started = RealClock::now();
@@ -70,7 +70,7 @@ Status Simulation::bring_up() {
     if (node->id().is_host()) started.push_back(node->id().index());
   }
   const Duration patience =
-      100ms + 100 * (world_.delays.control_delay + world_.settings.base_round_trip());
+      100ms + 100 * (context_.delays.control_delay + context_.settings.base_round_trip());
   while (fabric_.next_event() < Instant(patience)) {
     fabric_.run_window();
     if (is_up(started)) return {};
@@ -91,7 +91,7 @@ void Simulation::start_scenario() {
   origin_ = fabric_.now();
   for (SimulatedNode* node : fabric_.nodes()) node->remember_disk();
   for (const auto [from, to] : pictured_links(scenario_)) {
-    fabric_.node(from).links().keep_history(world_.settings.shape.port_towards(from, to));
+    fabric_.node(from).links().keep_history(context_.settings.shape.port_towards(from, to));
   }
   for (int id = 0; id < std::ssize(scenario_.faults); ++id) {
     fabric_.inject(id, scenario_.faults[id], origin_);
@@ -134,7 +134,7 @@ void Simulation::run_window() {
 std::optional<std::string> Simulation::find_flaw_in_file(const Task& task) {
   SimulatedHost& receiver = fabric_.host(task.roster->host_of(1));
   const Contents* saved = receiver.disk().find_durable(received_name(task));
-  // A disk may be replaced while the word that the file is on it is still on its way.
+  // The file may rightly be missing if the disk was replaced while the confirmation was in flight.
   if (saved != nullptr ? *saved == file_contents(task) : receiver.disks_replaced() > 0) return {};
   return fmt::format("{} is not whole on the disk of {}", file_name(task), receiver.id().name());
 }
@@ -164,9 +164,9 @@ Record Simulation::make_record() {
       record.verdicts.push_back({state, time - origin_});
     }
   }
-  measures.add_to(record, world_.settings, origin_);
+  measures.add_to(record, context_.settings, origin_);
   for (const Link link : pictured_links(scenario_)) {
-    const Port port = world_.settings.shape.port_towards(link.from, link.to);
+    const Port port = context_.settings.shape.port_towards(link.from, link.to);
     record.link_loads[link] = fabric_.node(link.from).links().history(port)->spans(origin_);
   }
   return record;

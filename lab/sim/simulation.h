@@ -68,7 +68,7 @@ class Simulation {
 
   Scenario scenario_;
   Options options_;
-  World world_;
+  Context context_;
   Fabric fabric_;
   Instant origin_{};
   std::deque<JobRunner> jobs_;

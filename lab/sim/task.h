@@ -61,7 +61,7 @@ class TaskMemory {
  public:
   virtual ~TaskMemory() = default;
 
-  // For each life of the daemon. The storage is good until the next call.
+  // Called again after each restart of the daemon. The storage is valid until the next call.
   virtual Storage& attach(const Schedule& schedule) = 0;
 
   // What is wrong with a result that was reported as good.

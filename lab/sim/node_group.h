@@ -26,7 +26,7 @@ struct Ending {
 };
 
 // Nodes that one thread runs together: the hosts of one leaf, a switch, or the controller.
-struct alignas(64) Cell {
+struct alignas(64) NodeGroup {
   struct SentControl {
     Instant time;
     ControlMessage message;
@@ -34,19 +34,19 @@ struct alignas(64) Cell {
 
   std::vector<SimulatedNode*> nodes;
 
-  Instant wake = kNever;  // When one of them next has work, leaving aside post not yet opened.
+  Instant wake = kNever;  // When one of them next has work, not counting new arrivals.
 
-  // Passed on between windows.
+  // Output of the current window, which the Fabric collects when it ends.
   uint64_t events = 0;
   Instant first_arrival_sent = kNever;
   std::vector<SentControl> sent_control;
   std::vector<Ending> endings;
 
-  // Tools that the nodes take turns with.
+  // Scratch state, shared by the nodes since only one of them runs at a time.
   ArrivalSorter sorter;
   std::optional<Codec> codec;  // With real payloads.
 
-  alignas(64) std::atomic<bool> has_post = false;  // Set by other threads.
+  alignas(64) std::atomic<bool> has_arrivals = false;  // Set by other threads.
 };
 
 }  // namespace weft::sim

@@ -12,7 +12,7 @@ enum class Payloads {
 };
 
 // What all the nodes of a simulation share. None of it changes while they run.
-struct World {
+struct Context {
   Settings settings;
   SimulatedDelays delays;
   uint64_t seed = 0;

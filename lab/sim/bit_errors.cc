@@ -1,8 +1,8 @@
-#include "lab/sim/medium.h"
+#include "lab/sim/bit_errors.h"
 
 namespace weft::sim {
 
-bool cross_as_bytes(Packet& packet, Link link, std::optional<int> flipped_bit, Codec& codec) {
+bool encode_and_decode(Packet& packet, Link link, std::optional<int> flipped_bit, Codec& codec) {
   struct Frame final : Block {
     std::vector<std::byte> bytes;
     void recycle() override { delete this; }
@@ -17,7 +17,7 @@ bool cross_as_bytes(Packet& packet, Link link, std::optional<int> flipped_bit, C
   return codec.decode(datagram, frame, link.to, packet) == Decoded::kAccepted;
 }
 
-bool flip_without_bytes(Packet& packet, int bit) {
+bool model_bit_flip(Packet& packet, int bit) {
   if (bit >= 8 * kHeaderBytes) {
     packet.payload_tag = 1;
     return !packet.source.is_switch();

@@ -13,11 +13,11 @@ namespace weft::sim {
 // Each thread takes its own items first, which keeps their memory in its cache, and then any that
 // are left. A round ends when the items are done, not when the threads have all turned up, so a
 // thread that the system has descheduled holds nobody up unless it is in the middle of an item.
-class Crew {
+class ThreadPool {
  public:
   // `threads` includes the caller's.
-  Crew(int threads, int items, std::function<void(int)> work);
-  ~Crew();
+  ThreadPool(int threads, int items, std::function<void(int)> work);
+  ~ThreadPool();
 
   void run_round();
 
@@ -34,8 +34,8 @@ class Crew {
   std::vector<Claim> claims_;
   alignas(64) std::atomic<uint32_t> round_ = 0;
   alignas(64) std::atomic<uint32_t> items_left_ = 0;
-  std::atomic<bool> dismissed_ = false;
-  std::vector<std::thread> helpers_;
+  std::atomic<bool> stopping_ = false;
+  std::vector<std::thread> workers_;
 };
 
 }  // namespace weft::sim

@@ -18,12 +18,12 @@ struct Arrival {
 };
 
 // The packets that a link has been given since its receiver last ran.
-using Tray = std::vector<Arrival>;
+using ArrivalBuffer = std::vector<Arrival>;
 
-// A large fabric's trays fit in no cache. So an empty tray owns no memory: it is lent whichever
-// this thread has emptied last, which is still in the cache.
-void lend_memory(Tray& tray);
-void empty_and_take_memory(Tray& tray);
+// A large fabric's buffers are together far larger than the CPU's cache. So an empty buffer owns no
+// memory, and borrows the memory that this thread returned last, which is still cached.
+void borrow_memory(ArrivalBuffer& buffer);
+void return_memory(ArrivalBuffer& buffer);
 
 inline void prefetch(const void* memory, size_t bytes) {
   constexpr size_t kCacheLine = 64;

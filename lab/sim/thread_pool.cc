@@ -1,4 +1,4 @@
-#include "lab/sim/crew.h"
+#include "lab/sim/thread_pool.h"
 
 #include <chrono>
 
@@ -23,21 +23,21 @@ uint32_t await(const std::atomic<uint32_t>& word, Condition is_met) {
 
 }  // namespace
 
-Crew::Crew(int threads, int items, std::function<void(int)> work)
+ThreadPool::ThreadPool(int threads, int items, std::function<void(int)> work)
     : threads_(threads), work_(std::move(work)), claims_(items) {
   for (int thread = 1; thread < threads; ++thread) {
-    helpers_.emplace_back([this, thread] { serve(thread); });
+    workers_.emplace_back([this, thread] { serve(thread); });
   }
 }
 
-Crew::~Crew() {
-  dismissed_ = true;
+ThreadPool::~ThreadPool() {
+  stopping_ = true;
   ++round_;
   round_.notify_all();
-  for (std::thread& helper : helpers_) helper.join();
+  for (std::thread& worker : workers_) worker.join();
 }
 
-void Crew::run_round() {
+void ThreadPool::run_round() {
   items_left_ = claims_.size();
   const uint32_t round = ++round_;
   round_.notify_all();
@@ -45,19 +45,19 @@ void Crew::run_round() {
   await(items_left_, [](uint32_t left) { return left == 0; });
 }
 
-void Crew::serve(int thread) {
+void ThreadPool::serve(int thread) {
   uint32_t round = 0;
   while (true) {
     round = await(round_, [round](uint32_t current) { return current != round; });
-    if (dismissed_) return;
+    if (stopping_) return;
     take_items(thread, round);
   }
 }
 
-void Crew::take_items(int thread, uint32_t round) {
+void ThreadPool::take_items(int thread, uint32_t round) {
   uint32_t done = 0;
   const auto try_item = [&](int item) {
-    // Fails too for a thread that is so late that its round is over.
+    // The claim also fails for a thread that is so late that its round has ended.
     uint32_t previous = round - 1;
     std::atomic<uint32_t>& claim = claims_[item].round;
     if (claim.load(std::memory_order_relaxed) != previous) return;
