@@ -32,6 +32,9 @@ class Switch : private Reporter {
   }
   void receive(Port ingress, Packet&& packet, Instant now);
 
+  // Queues a packet that needs no forwarding, such as one of background traffic.
+  void enqueue(Port port, Packet&& packet, Instant now);
+
   // When the first of the packets now waiting at `port` arrived: kNever if there is none.
   Instant waiting_since(Port port) const { return queues_[port].waiting_since(); }
 
@@ -60,7 +63,6 @@ class Switch : private Reporter {
  private:
   void report(pb::Telemetry& telemetry, Instant now) const override;
   void report_loads(Instant now);
-  void enqueue(Port port, Packet&& packet, Instant now);
 
   const Settings settings_;
   const Timing timing_;

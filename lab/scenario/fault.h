@@ -21,6 +21,7 @@ enum class FaultKind : uint8_t {
   kDuplicate,
   kReorder,
   kDegrade,
+  kBackground,
   // On a node.
   kKill,
   kPause,
@@ -45,13 +46,17 @@ struct Fault {
   NodeId node;              // For a fault on a node.
   Duration at{};
   Duration until = kForever;
-  double share = 0;   // Of the packets harmed; for kDegrade, of the rate that is left.
+  double share =
+      0;  // Of the packets harmed; kDegrade leaves, and kBackground takes, this of the rate.
   Duration period{};  // kFlap: down for this long, then up for this long.
   Duration delay{};   // kReorder, kStale.
   DiskFate disk = DiskFate::kKept;
   bool application = false;  // kKill: a power cut.
+  int64_t over = 0;          // kBlackhole: IPv6 packets of up to this many bytes get through.
+  bool by_size = false;      // kLoss, kCorrupt: `share` is a full packet's chance.
+  Duration burst{};          // kLoss: if not zero, drops everything for this long at a time.
 
-  bool is_on_link() const { return kind <= FaultKind::kDegrade; }
+  bool is_on_link() const { return kind <= FaultKind::kBackground; }
   bool is_on_node() const { return !is_on_link() && kind != FaultKind::kStale; }
   bool is_active(Duration time) const { return at <= time && time < until; }
 

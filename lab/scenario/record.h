@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <utility>
 #include <vector>
@@ -37,6 +38,7 @@ struct Verdict {
 // From the link layer's meters, for one [[fault]].
 struct FaultRecord {
   uint64_t packets_hit = 0;
+  uint64_t data_packets_hit = 0;  // Those of them that carried application bytes.
   std::optional<Duration> last_packet;
 };
 
@@ -64,6 +66,7 @@ struct Record {
   std::vector<JobRecord> jobs;      // One for each of the scenario's.
   std::vector<FaultRecord> faults;  // Likewise.
   std::vector<Verdict> verdicts;    // In any order.
+  std::set<Link> named;  // Ever shown to operators as lossy or slow while it stayed in use.
 
   // Empty where a bin is too long for them to mean anything.
   std::optional<double> overload_ms;

@@ -123,6 +123,9 @@ std::string summarize(const ScenarioResult& result) {
   for (const Json& job : result["jobs"]) lines += summarize_job(job);
   lines += summarize_faults(result["faults"]);
   lines += fmt::format("\nblamed: {}\n", summarize_blame(result["blamed"]));
+  if (!result["named"].empty()) {
+    lines += fmt::format("named as lossy or slow: {}\n", summarize_blame(result["named"]));
+  }
   if (!result["overload_ms"].is_null()) {
     lines += fmt::format("overload: longest {}; peak load over 2 ms {}\n",
                          rounded_seconds(result["overload_ms"].get<double>() / 1e3),

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "core/base/random.h"
 #include "lab/scenario/scenario.h"
 #include "lab/sim/memory_disk.h"
 #include "lab/sim/watcher.h"
@@ -11,6 +12,9 @@ enum class Payloads {
   kReal,     // Real bytes, which go through the codec at every hop.
 };
 
+// Mixed into the seed, so that each kind of draw is independent of the others.
+enum RandomStream : uint64_t { kCableStream = 0xcab1e, kClockStream, kJitterStream };
+
 // What all the nodes of a simulation share. None of it changes while they run.
 struct Context {
   Settings settings;
@@ -20,8 +24,16 @@ struct Context {
   Watcher* watcher = nullptr;
   MemoryDisk::Timing disks;
 
-  // Nothing that a node does can reach another sooner than this: a cable's delay, and the length of
-  // the shortest packet.
+  // Drawn from the seed, and the same in both directions.
+  Duration delay_of_cable(NodeId one_end, NodeId other_end) const {
+    const uint64_t low = std::min(one_end.bits(), other_end.bits());
+    const uint64_t high = std::max(one_end.bits(), other_end.bits());
+    Random random(mix(mix(seed, kCableStream), mix(low, high)));
+    return delays.link_delay + scaled(delays.link_delay_spread, random.unit());
+  }
+
+  // Nothing that a node does can reach another sooner than this: the least delay of a cable, and
+  // the length of the shortest packet.
   Duration lookahead() const {
     return delays.link_delay + settings.link_rate.time_for(kHeaderBytes + kEthernetBytes);
   }

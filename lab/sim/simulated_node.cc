@@ -24,7 +24,7 @@ void SimulatedNode::connect(Port port, SimulatedNode& neighbour) {
   wire.neighbour = &neighbour;
   wire.ingress = context_.settings.shape.port_towards(neighbour.self_, self_);
   // A host acts on a packet one host delay after its arrival, so that is when it is handed in.
-  wire.delay = context_.delays.link_delay;
+  wire.delay = context_.delay_of_cable(self_, neighbour.self_);
   if (neighbour.self_.is_host()) wire.delay += context_.delays.host_delay;
   neighbour.inbox_.connect(wire.ingress, wire.buffer);
 }
@@ -60,7 +60,7 @@ void SimulatedNode::inject(int id, const Fault& fault, Instant origin) {
   const Instant from = origin + fault.at;
   const Instant until = InjectedFault::of(id, fault, origin).until;
   if (fault.is_on_link() && self_.is_switch())
-    at(from, [] {});  // Wakes it to check for loss of light.
+    at(from, [] {});  // Wakes it for loss of light, or for background traffic.
   if (fault.node != self_) return;
   if (fault.kind == FaultKind::kPause) {
     at(from, [this] { pause(); });
@@ -137,6 +137,7 @@ void SimulatedNode::start_buffer(Wire& wire) {
 
 void SimulatedNode::send_on_slow_path(Port port, Packet&& packet, const Passage& passage,
                                       Instant start) {
+  if (is_background(packet)) return;
   Wire& wire = wires_[port];
   const Link link{self_, wire.neighbour->self_};
   if (context_.watcher != nullptr && !context_.watcher->packet_sent(link, packet, passage, start)) {
@@ -164,13 +165,14 @@ void SimulatedNode::send_on_slow_path(Port port, Packet&& packet, const Passage&
   }
 }
 
-void SimulatedNode::link_judged(const LinkState& state, Instant now) {
-  verdicts_.emplace_back(state, now);
-  if (context_.watcher != nullptr) context_.watcher->link_judged(self_, state, now);
+// Machines report by their own clocks, and the meters want the true time.
+void SimulatedNode::link_judged(const LinkState& state, Instant /*now*/) {
+  verdicts_.emplace_back(state, now_);
+  if (context_.watcher != nullptr) context_.watcher->link_judged(self_, state, now_);
 }
 
-void SimulatedNode::link_changed(const LinkState& state, Instant now) {
-  if (context_.watcher != nullptr) context_.watcher->link_changed(self_, state, now);
+void SimulatedNode::link_changed(const LinkState& state, Instant /*now*/) {
+  if (context_.watcher != nullptr) context_.watcher->link_changed(self_, state, now_);
 }
 
 }  // namespace weft::sim

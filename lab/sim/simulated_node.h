@@ -7,6 +7,7 @@
 #include "core/settings/observer.h"
 #include "lab/network/node_links.h"
 #include "lab/sim/bit_errors.h"
+#include "lab/sim/node_clock.h"
 #include "lab/sim/node_group.h"
 
 namespace weft::sim {
@@ -21,6 +22,11 @@ class SimulatedNode : public Observer {
 
   NodeId id() const { return self_; }
   Instant now() const { return now_; }
+
+  // What its state machine takes the time to be. A host's clock has an offset and a drift.
+  const NodeClock& clock() const { return clock_; }
+  Instant own_now() const { return clock_.read(now_); }
+
   bool is_running() const { return alive_ && pauses_ == 0; }
 
   // Between windows, or from one of this node's own actions.
@@ -92,15 +98,16 @@ class SimulatedNode : public Observer {
   // A machine whose deadline stays in the past must not stop the clock.
   template <typename Machine>
   Instant deadline_of(const Machine& machine) const {
-    return std::max(machine.deadline(), expired_at_ + 10ns);
+    return std::max(clock_.true_time(machine.deadline()), expired_at_ + 10ns);
   }
   template <typename Machine>
   void expire(Machine& machine) {
     expired_at_ = now_;
-    machine.expire(now_);
+    machine.expire(own_now());
   }
 
   Instant now_{};
+  NodeClock clock_;
   const Context& context_;
   NodeGroup& group_;
   const NodeId self_;

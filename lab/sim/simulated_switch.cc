@@ -9,6 +9,7 @@ SimulatedSwitch::SimulatedSwitch(const Context& context, NodeId self, NodeGroup&
 Instant SimulatedSwitch::advance(Arrivals arrivals, Instant end) {
   find_next_timer();
   for (const auto& [time, arrival] : arrivals) {
+    if (links_.background().next_arrival() <= time) admit_background(time);
     if (next_timer_ <= time) run_timers(time);
     now_ = time;
     if (is_running()) {
@@ -19,9 +20,24 @@ Instant SimulatedSwitch::advance(Arrivals arrivals, Instant end) {
   }
   const Instant last = end - Duration(1);
   find_next_timer();
+  admit_background(last);
   run_timers(last);
   if (!is_running()) return kNever;
-  return std::min(drain_all(last), next_timer_);
+  return std::min({drain_all(last), next_timer_, links_.background().next_arrival()});
+}
+
+void SimulatedSwitch::admit_background(Instant until) {
+  BackgroundTraffic& background = links_.background();
+  for (Instant time; (time = background.next_arrival()) <= until;) {
+    const Port port = background.take();
+    if (next_timer_ <= time) run_timers(time);
+    if (!is_running()) continue;
+    now_ = std::max(now_, time);
+    drain(port, now_);
+    links_.offer(port, background.packet(), now_);
+    switch_->enqueue(port, Packet(background.packet()), now_);
+    note_woken_ports();
+  }
 }
 
 void SimulatedSwitch::receive(Arrival& arrival) {

@@ -28,6 +28,7 @@ class SimulatedSwitch final : public SimulatedNode {
   void will_stop_running() override { drain_all(now_); }
   void runs_again() override;
 
+  void admit_background(Instant until);
   void run_timers(Instant until);
   void find_next_timer();
   void note_woken_ports();

@@ -69,7 +69,8 @@ class NothingHangs final : public Checker {
       const FileProgress file = host->files().progress(task.id.group).value_or(FileProgress());
       return changes(wait.progress, file.bytes_saved + static_cast<uint64_t>(file.phase));
     }
-    for (const OperationReport& report : host->operations(now)) {
+    for (const OperationReport& report :
+         host->operations(scene_.fabric.host(id).clock().read(now))) {
       if (report.id != task.id) continue;
       // Bytes beyond a gap are progress too, and only the host's counter shows them. It counts for
       // all operations, so this one must also claim to have moved.
