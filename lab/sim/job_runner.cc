@@ -37,7 +37,7 @@ Collective collective_of(const Workload& workload) {
 JobRunner::JobRunner(const Scenario& scenario, int index, Fabric& fabric, Instant origin)
     : scenario_(scenario),
       index_(index),
-      workload_(scenario, index),
+      steps_(scenario, index),
       fabric_(fabric),
       origin_(origin),
       roster_(
@@ -46,7 +46,7 @@ JobRunner::JobRunner(const Scenario& scenario, int index, Fabric& fabric, Instan
   for (int rank = 0; rank < std::ssize(workload_.ranks()); ++rank) {
     rank_of_host_[workload_.ranks()[rank]] = rank;
   }
-  release(origin + workload_.job().start);
+  release();
 }
 
 Task JobRunner::common_task(int step) const {
@@ -77,13 +77,10 @@ std::vector<std::shared_ptr<const Task>> JobRunner::tasks_of(int step) const {
   return tasks;
 }
 
-void JobRunner::release(Instant time) {
-  const int step = steps_ended();
-  const Instant release = std::max(time, fabric_.now());
-  step_ = {.start = release - origin_ + workload_.largest_lateness(step)};
-  step_.end = step_.start;
+void JobRunner::release() {
+  const int step = steps_.step();
+  const Instant release = origin_ + steps_.release(fabric_.now() - origin_);
   for (const std::shared_ptr<const Task>& task : tasks_of(step)) {
-    if (workload_.job().kind == JobKind::kTransfers) step_.transfer_ends.emplace_back();
     for (const HostId id : task->roster->hosts()) {
       SimulatedHost& host = fabric_.host(id);
       host.at(release + workload_.lateness(step, rank_of_host_[id]),
@@ -95,30 +92,18 @@ void JobRunner::release(Instant time) {
 }
 
 void JobRunner::note(const Ending& ending) {
-  const Duration time = ending.time - origin_;
-  step_.end = std::max(step_.end, time);
-  if (!step_.transfer_ends.empty()) {
-    Duration& transfer_end = step_.transfer_ends[ending.task->transfer];
-    transfer_end = std::max(transfer_end, time);
-  }
-  if (ending.flaw) ++record_.wrong;
-  if (step_.status && !ending.status) step_.status = ending.status;
-  if (--endings_left_ == 0) end_step();
-}
-
-void JobRunner::end_step() {
-  record_.steps.push_back(step_);
-  if (step_.status && steps_ended() < workload_.job().steps) {
-    release(origin_ + step_.end + workload_.job().gap);
-  }
+  steps_.note_end(ending.time - origin_, ending.status);
+  steps_.note_transfer_end(ending.task->transfer, ending.time - origin_);
+  if (ending.flaw) steps_.note_wrong_results(1);
+  if (--endings_left_ > 0) return;
+  steps_.end_step();
+  if (!is_over()) release();
 }
 
 void JobRunner::abandon(const Error& error) {
   if (is_over()) return;
-  endings_left_ = 0;
-  step_.end = std::max(step_.start, fabric_.now() - origin_);
-  step_.status = error;
-  end_step();
+  steps_.note_end(fabric_.now() - origin_, error);
+  steps_.end_step();
 }
 
 }  // namespace weft::sim

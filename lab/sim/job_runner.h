@@ -4,14 +4,13 @@
 #include <string>
 #include <vector>
 
-#include "lab/scenario/record.h"
-#include "lab/scenario/workload.h"
+#include "lab/scenario/step_sequencer.h"
 #include "lab/sim/fabric.h"
 
 namespace weft::sim {
 
-// Releases one job's steps, and records how they end. It runs between windows, so a step is
-// released up to one window after its time. Its clock starts at the true release.
+// Turns one job's steps into tasks on simulated hosts, and reports their endings to the job's
+// StepSequencer. It runs between windows, so a step may be released up to one window late.
 class JobRunner {
  public:
   JobRunner(const Scenario& scenario, int index, Fabric& fabric, Instant origin);
@@ -21,26 +20,23 @@ class JobRunner {
   // Fails the step that is under way.
   void abandon(const Error& error);
 
-  bool is_over() const { return endings_left_ == 0; }
-  int steps_ended() const { return static_cast<int>(record_.steps.size()); }
-  const JobRecord& record() const { return record_; }
+  const StepSequencer& steps() const { return steps_; }
+  bool is_over() const { return steps_.is_over(); }
 
  private:
-  void release(Instant time);
+  void release();
   std::vector<std::shared_ptr<const Task>> tasks_of(int step) const;
   Task common_task(int step) const;
-  void end_step();
 
   const Scenario& scenario_;
   int index_;
-  Workload workload_;
+  StepSequencer steps_;
+  const Workload& workload_ = steps_.workload();
   Fabric& fabric_;
   Instant origin_;
   std::shared_ptr<const Roster> roster_;
   std::vector<int> rank_of_host_;
-  StepRecord step_;
   int64_t endings_left_ = 0;
-  JobRecord record_;
 };
 
 }  // namespace weft::sim

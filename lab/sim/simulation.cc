@@ -125,7 +125,7 @@ void Simulation::run_window() {
     if (ending.task->durable && ending.status) ending.flaw = find_flaw_in_file(*ending.task);
     if (ending.flaw && flaws_.size() < kMostFlawsKept) {
       flaws_.push_back(fmt::format("{}, step {}, {}", scenario_.jobs[ending.task->job].name,
-                                   jobs_[ending.task->job].steps_ended(), *ending.flaw));
+                                   jobs_[ending.task->job].steps().step(), *ending.flaw));
     }
     jobs_[ending.task->job].note(ending);
   }
@@ -147,14 +147,14 @@ void Simulation::report_progress() {
   Record counters;
   for (const SimulatedNode* node : fabric_.nodes()) node->add_counters(counters);
   Progress progress{.simulated = fabric_.now() - origin_, .data_packets = counters.data_packets};
-  for (const JobRunner& job : jobs_) progress.steps_ended += job.steps_ended();
+  for (const JobRunner& job : jobs_) progress.steps_ended += job.steps().step();
   for (const Job& job : scenario_.jobs) progress.steps += job.steps;
   options_.report_progress(progress);
 }
 
 Record Simulation::make_record() {
   Record record{.mode = "sim"};
-  for (const JobRunner& job : jobs_) record.jobs.push_back(job.record());
+  for (const JobRunner& job : jobs_) record.jobs.push_back(job.steps().record());
   record.faults.resize(scenario_.faults.size());
   LinkMeasures measures;
   for (SimulatedNode* node : fabric_.nodes()) {

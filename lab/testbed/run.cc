@@ -130,24 +130,24 @@ Status wait_until_up(AgentClient& agents, Duration patience) {
 }
 
 void add_measurements(Record& record, const Measurements& measurements, int machine,
-                      const Conductor& conductor) {
+                      const StepCoordinator& coordinator) {
   for (const auto& [id, measured] : measurements.faults()) {
     if (id < 0 || id >= std::ssize(record.faults)) continue;
     FaultRecord& fault = record.faults[id];
     fault.packets_hit += measured.packets_hit();
     if (!measured.has_last_packet()) continue;
-    const std::optional last_packet = conductor.reading_at(machine, measured.last_packet());
+    const std::optional last_packet = coordinator.reading_at(machine, measured.last_packet());
     fault.last_packet = std::max(fault.last_packet, last_packet);
   }
   for (const Measurements::Verdict& verdict : measurements.verdicts()) {
     // Switches that start apart find each other silent at first, which is no part of the scenario.
-    if (conductor.reading_at(machine, verdict.time()) < 0s) continue;
+    if (coordinator.reading_at(machine, verdict.time()) < 0s) continue;
     const auto node = [](uint32_t bits) { return NodeId::from_bits(static_cast<int>(bits)); };
     record.verdicts.push_back({{.link = {node(verdict.from()), node(verdict.to())},
                                 .version = verdict.version(),
                                 .condition = static_cast<Condition>(verdict.condition()),
                                 .witness = node(verdict.witness())},
-                               conductor.reading_at(machine, verdict.time())});
+                               coordinator.reading_at(machine, verdict.time())});
   }
   if (measurements.has_overload_ms()) {
     record.overload_ms = std::max(record.overload_ms.value_or(0), measurements.overload_ms());
@@ -162,12 +162,13 @@ void add_measurements(Record& record, const Measurements& measurements, int mach
 }
 
 void add_link_loads(Record& record, const std::vector<Link>& links,
-                    const Measurements& measurements, int machine, const Conductor& conductor) {
+                    const Measurements& measurements, int machine,
+                    const StepCoordinator& coordinator) {
   for (const Measurements::Load& load : measurements.loads()) {
     if (load.link() < 0 || load.link() >= std::ssize(links)) continue;
     record.link_loads[links[load.link()]].push_back(
-        {conductor.reading_at(machine, load.start()),
-         conductor.reading_at(machine, load.start() + load.length()), load.bytes()});
+        {coordinator.reading_at(machine, load.start()),
+         coordinator.reading_at(machine, load.start() + load.length()), load.bytes()});
   }
 }
 
@@ -182,8 +183,8 @@ Result<Record> conduct(const Scenario& scenario, const Cluster& cluster, AgentCl
   order.mutable_start_ranks();
   if (const auto started = agents.call_all(order); !started) return started.error();
 
-  Conductor conductor(scenario, agents, notice_needed(scenario, cluster, agents), progress);
-  Result<std::vector<JobRecord>> jobs = conductor.run();
+  StepCoordinator coordinator(scenario, agents, notice_needed(scenario, cluster, agents), progress);
+  Result<std::vector<JobRecord>> jobs = coordinator.run();
   if (!jobs) return jobs.error();
 
   if (Status measured = agents.measure_clocks(); !measured) return measured.error();
@@ -194,8 +195,8 @@ Result<Record> conduct(const Scenario& scenario, const Cluster& cluster, AgentCl
   record.faults.resize(scenario.faults.size());
   for (int machine = 0; machine < agents.size(); ++machine) {
     const Measurements& measurements = (*answers)[machine].measurements();
-    add_measurements(record, measurements, machine, conductor);
-    add_link_loads(record, pictured_links(scenario), measurements, machine, conductor);
+    add_measurements(record, measurements, machine, coordinator);
+    add_link_loads(record, pictured_links(scenario), measurements, machine, coordinator);
     record.machines.push_back({.address = cluster.launcher_address(machine).ip(),
                                .cores = measurements.cores(),
                                .node_cpu_seconds = measurements.node_cpu_seconds(),

@@ -3,7 +3,7 @@
 #include "config/cluster.h"
 #include "lab/scenario/record.h"
 #include "lab/scenario/scenario.h"
-#include "lab/testbed/conductor.h"
+#include "lab/testbed/step_coordinator.h"
 
 // Runs a scenario on real processes. docs/running.md describes how.
 namespace weft::testbed {
