@@ -84,7 +84,7 @@ def cores_used(pids, seconds=10):
 
 def measure_size(arguments):
     with running_fabric(arguments.weft, "--scenario", arguments.scenario) as fabric:
-        hosts = json.loads(fabric.get("api/census"))["members"]
+        hosts = json.loads(fabric.get("api/controller"))["members"]
         controller = [fabric.controller()]
         print(f"{hosts} hosts; bringing them in cost the controller {cpu_seconds(controller):.2f} CPU-s")
         print(f"controller cores: {cores_used(controller):.3f} gathering telemetry", end="")
@@ -97,7 +97,7 @@ def measure_size(arguments):
             fabric.run("fault", "kill", "controller", *disk)
             start = time.monotonic()
             fabric.run("fault", "heal")
-            while json.loads(fabric.get("api/census")).get("hosts_in_step") != hosts:
+            while json.loads(fabric.get("api/controller")).get("hosts_in_sync") != hosts:
                 time.sleep(0.01)
             print(f"restart with {'an empty' if disk else 'its'} disk: all back in "
                   f"{time.monotonic() - start:.2f} s, {cpu_seconds([fabric.controller()]):.2f} CPU-s")

@@ -38,7 +38,7 @@ each call is the defence against replays.
 
 | | messages | bytes |
 |---|---|---|
-| a new version for every join (the batch set to zero in `Tenure::publish`) | 85,622 | 14.1 MB |
+| a new version for every join (the batch set to zero in `LeaderTerm::publish`) | 85,622 | 14.1 MB |
 | joins in batches | 68,614 | 11.2 MB |
 | a restart of the controller with an empty disk | 8,576 | 1.4 MB |
 

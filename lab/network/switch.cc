@@ -20,7 +20,7 @@ Switch::Switch(const Settings& settings, NodeId self, uint64_t seed, Observer& o
       timing_(settings_),
       self_(self),
       watch_(settings_.shape, timing_, self, mix(seed) | 1, observer, now),
-      follower_(settings_, self, mix(seed, 1), "", now),
+      client_(settings_, self, mix(seed, 1), "", now),
       loads_(settings_, self, now) {
   for (Port port = 0; port < settings_.shape.ports(self); ++port) {
     queues_.emplace_back(settings_, hop_towards(settings_.shape.neighbour(self, port)), pool_);
@@ -49,20 +49,20 @@ void Switch::enqueue(Port port, Packet&& packet, Instant now) {
 }
 
 void Switch::receive_control(const ControlMessage& message, Instant now) {
-  follower_.receive(message, *this, now);
+  client_.receive(message, *this, now);
 }
 
 std::optional<ControlMessage> Switch::take_control() {
-  std::optional<ControlMessage> message = follower_.take_message();
+  std::optional<ControlMessage> message = client_.take_message();
   return message ? std::move(message) : loads_.take_message();
 }
 
 Instant Switch::deadline() const {
-  return std::min({watch_.deadline(), follower_.deadline(), loads_.deadline()});
+  return std::min({watch_.deadline(), client_.deadline(), loads_.deadline()});
 }
 
 void Switch::expire(Instant now) {
-  follower_.expire(now);
+  client_.expire(now);
   if (now >= loads_.deadline()) report_loads(now);
   watch_.expire(
       now, [&](Port port) { return queues_[port].holds_notice(); },

@@ -3,7 +3,7 @@
 #include <optional>
 #include <vector>
 
-#include "core/control/follower.h"
+#include "core/control/control_client.h"
 #include "core/control/load_reports.h"
 #include "core/health/link_watch.h"
 #include "core/settings/observer.h"
@@ -66,7 +66,7 @@ class Switch : private Reporter {
   const Timing timing_;
   const NodeId self_;
   LinkWatch watch_;
-  Follower follower_;
+  ControlClient client_;
   LoadReporter loads_;
   PacketPool pool_;
   std::vector<EgressQueue> queues_;  // By port.

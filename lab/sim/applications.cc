@@ -89,24 +89,27 @@ void Applications::submit(Running& running, Host& host, Instant now) {
 }
 
 void Applications::send_file(const Task& task, Host& host, Instant now) {
-  const bool is_question = task.id.sequence != kSendFile;
+  const FileAction action = task.id.sequence == kSendFile     ? FileAction::kSend
+                            : task.id.sequence == kCancelFile ? FileAction::kCancel
+                                                              : FileAction::kQuery;
   const FileRequest request{.id = task.id.group,
                             .receiver = task.roster->host_of(1),
-                            .source = is_question ? "" : source_path(task),
+                            .source = action == FileAction::kSend ? source_path(task) : "",
                             .name = file_name(task),
                             .timeout = task.timeout,
-                            .cancels = task.id.sequence == kCancelFile,
+                            .action = action,
                             .was_given_up = [this, id = task.id] {
                               const auto found = running_.find(id);
                               return found == running_.end() || found->second.has_ended;
                             }};
   const Status taken = host.files().send(request, now);
-  if (!taken) complete(FileCompletion{request.id, taken, is_question, {}, request.cancels}, now);
+  if (!taken) complete(FileCompletion{request.id, taken, action}, now);
 }
 
 void Applications::complete(const FileCompletion& completion, Instant now) {
-  const uint64_t question = completion.was_cancellation ? kCancelFile : kAskAboutFile;
-  const auto found = running_.find({completion.id, completion.was_question ? question : kSendFile});
+  const uint64_t question = completion.action == FileAction::kCancel ? kCancelFile : kAskAboutFile;
+  const auto found =
+      running_.find({completion.id, completion.action == FileAction::kSend ? kSendFile : question});
   if (found == running_.end()) return;  // The daemon resumed it, and nobody waits any more.
   if (!std::exchange(found->second.has_ended, true)) {
     endings_.push_back({.task = found->second.task,

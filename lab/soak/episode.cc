@@ -110,7 +110,7 @@ class Episode final : private sim::Watcher {
 
   bool has_controller_caught_up() {
     const Controller* controller = scene_.fabric.controller().machine();
-    return controller == nullptr || controller->census().is_up(plan_.shape().hosts());
+    return controller == nullptr || controller->state().is_up(plan_.shape().hosts());
   }
 
   const Plan& plan_;

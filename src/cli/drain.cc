@@ -12,7 +12,7 @@ namespace {
 using nlohmann::json;
 
 struct Options : OperatorOptions {
-  DrainOrder order;
+  DrainRequest request;
   std::string timeout = "10s";
 };
 
@@ -28,7 +28,7 @@ void print(const json& outcome) {
     const size_t count = hosts.size();
     hosts.resize(std::min<size_t>(count, 8));
     fmt::print(
-        "The order is saved, but {} of the nodes did not confirm it in time ({}{}).\n"
+        "The request is saved, but {} of the nodes did not confirm it in time ({}{}).\n"
         "They will get it when they next answer.{}\n",
         count, fmt::join(hosts, " "), count > hosts.size() ? " ..." : "",
         drained ? " Until then they may still use " + target + "." : "");
@@ -44,13 +44,13 @@ bool is_confirmed(const json& outcome) {
 template <bool drained>
 Action declare(CLI::App& command) {
   auto options = std::make_shared<Options>();
-  options->order.drained = drained;
+  options->request.drained = drained;
   command
-      .add_option("target", options->order.target,
+      .add_option("target", options->request.target,
                   "A spine (spine7), a link (leaf3-spine7) or one direction ('leaf3>spine7')")
       ->required();
   if (drained) {
-    command.add_flag("--force", options->order.force,
+    command.add_flag("--force", options->request.force,
                      "Even if it is the last path between two leaves");
   }
   command.add_option("--timeout", options->timeout, "How long to wait for every host to confirm")
@@ -64,8 +64,8 @@ Action declare(CLI::App& command) {
     const auto ask = [&](const Cluster& cluster) -> Result<json> {
       const Result<Duration> patience = parse_duration(options->timeout);
       if (!patience) return patience.error();
-      options->order.patience = *patience;
-      return send_drain(cluster, options->order);
+      options->request.timeout = *patience;
+      return send_drain(cluster, options->request);
     };
     return options->run(ask, print, is_confirmed);
   };

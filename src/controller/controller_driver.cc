@@ -5,14 +5,14 @@
 
 #include "controller/etcd_store.h"
 #include "controller/sqlite_store.h"
-#include "core/control/tenure.h"
+#include "core/control/leader_term.h"
 #include "core/wire/fabric_key.h"
 
 namespace weft {
 namespace {
 
 Result<std::unique_ptr<ControlStore>> open_store(const Cluster& cluster, NodeId self) {
-  if (self == kVisitor) {
+  if (self == kReadOnlyController) {
     return std::unique_ptr<ControlStore>(std::make_unique<MemoryControlStore>());
   }
   if (cluster.plan().etcd.empty()) {
@@ -45,7 +45,7 @@ Result<std::unique_ptr<ControllerDriver>> ControllerDriver::start(const Cluster&
   if (!store) return store.error();
   made.store_ = std::move(*store);
 
-  const Duration period = self == kVisitor ? 0s : cluster.plan().telemetry_period;
+  const Duration period = self == kReadOnlyController ? 0s : cluster.plan().telemetry_period;
   Settings settings = cluster.settings();
   settings.rate_is_nominal = !cluster.plan().carriage.shaped;
   made.controller_ =
@@ -81,17 +81,17 @@ void ControllerDriver::advance() {
   while (const std::optional<ControlMessage> message = controller_->take_control()) {
     socket_->send(*message);
   }
-  if (self_ != kVisitor) log_changes(clock_now());
+  if (self_ != kReadOnlyController) log_changes(clock_now());
   timer_.set(controller_->deadline());
 }
 
 void ControllerDriver::log_changes(Instant now) {
-  const Tenure* tenure = controller_->tenure(now);
-  std::string state = tenure == nullptr ? "state=standby" : "state=catching_up";
-  if (tenure != nullptr && tenure->is_serving()) {
-    const Bulletin& bulletin = tenure->bulletin();
-    state = fmt::format("state=serving epoch={} revision={} drains={}", bulletin.epoch(),
-                        bulletin.revision(), bulletin.drains.size());
+  const LeaderTerm* term = controller_->term(now);
+  std::string state = term == nullptr ? "state=standby" : "state=catching_up";
+  if (term != nullptr && term->is_serving()) {
+    const FabricConfig& config = term->config();
+    state = fmt::format("state=serving epoch={} revision={} drains={}", config.epoch(),
+                        config.revision(), config.drains.size());
   }
   const Status store = controller_->store_health();
   if (!store) state += fmt::format(" error={:?}", store.error().message);

@@ -14,11 +14,11 @@ namespace weft {
 // requests, which wait for the fabric, can come from other threads.
 class ControllerDriver {
  public:
-  // As kVisitor it needs no store and no port of its own, and changes nothing.
+  // As kReadOnlyController it needs no store and no port of its own, and changes nothing.
   static Result<std::unique_ptr<ControllerDriver>> start(const Cluster& cluster, NodeId self);
   ~ControllerDriver();
 
-  // Calls `visitor` while the controller stands still.
+  // Calls `visitor` while holding the controller's lock.
   void visit(const std::function<void(Controller&, Instant now)>& visitor);
 
   const Cluster& cluster() const { return cluster_; }

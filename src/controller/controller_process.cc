@@ -25,8 +25,8 @@ Status run_controller(const Cluster& cluster, NodeId self) {
   const auto driver = ControllerDriver::start(cluster, self);
   if (!driver) return driver.error();
 
-  Desk desk(**driver);
-  const http::Server server(loop, std::move(*listener), make_routes(desk, *token));
+  OperatorApi api(**driver);
+  const http::Server server(loop, std::move(*listener), make_routes(api, *token));
   loop.run();
   return {};
 }

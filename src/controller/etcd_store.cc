@@ -62,7 +62,7 @@ class EtcdStore : public ControlStore {
   EtcdStore(const std::vector<std::string>& endpoints, const std::string& prefix, NodeId self)
       : endpoints_(endpoints),
         leader_key_(to_base64(prefix + "/leader")),
-        record_key_(to_base64(prefix + "/bulletin")),
+        record_key_(to_base64(prefix + "/config")),
         name_(to_base64(self.name())) {}
 
   // Lets a standby take over at once. If it fails, the lease runs out by itself.

@@ -13,7 +13,8 @@ namespace weft {
 //
 // The leader is whoever holds PREFIX/leader under a lease. Every save is a transaction that first
 // compares that lease, so etcd itself refuses a leader who was paused and has been replaced.
-// The caller must already hold the port of `self`, which proves that its earlier life is over.
+// The caller must already hold the port of `self`, which proves that its earlier incarnation is
+// over.
 std::unique_ptr<ControlStore> make_etcd_store(const std::vector<std::string>& endpoints,
                                               const std::string& prefix, NodeId self);
 

@@ -49,41 +49,43 @@ struct Counter {
   uint64_t (Message::*read)() const;
 };
 
-void write_links(Exposition& out, const Tenure& tenure, const Shape& shape) {
+void write_links(Exposition& out, const LeaderTerm& term, const Shape& shape) {
   using Counters = pb::Telemetry::Port;
   const Counter<Counters> counters[] = {
       {"link_sent_bytes_total", "Bytes that a switch has sent on a link.", &Counters::bytes_sent},
       {"link_trimmed_packets_total", "Packets cut to their headers by a full queue.",
        &Counters::packets_trimmed}};
-  const Survey& survey = tenure.survey();
+  const TelemetryStore& telemetry = term.telemetry();
   for (const Counter<Counters>& counter : counters) {
     out.family(counter.name, counter.help);
-    for (const Link link : survey.measured_links()) {
+    for (const Link link : telemetry.measured_links()) {
       if (link.from.is_host()) continue;
       const Counters& port =
-          survey.node(link.from).telemetry.ports(shape.port_towards(link.from, link.to));
+          telemetry.node(link.from).telemetry.ports(shape.port_towards(link.from, link.to));
       out.sample(labels_of(link), static_cast<double>((port.*counter.read)()));
     }
   }
   out.family("link_speed_ratio", "True over nominal rate, for links that are slow.");
-  for (const Link link : survey.measured_links()) {
-    if (survey.port(link)->is_slow()) out.sample(labels_of(link), survey.port(link)->speed);
+  for (const Link link : telemetry.measured_links()) {
+    if (telemetry.port(link)->is_slow()) out.sample(labels_of(link), telemetry.port(link)->speed);
   }
   out.family("link_failed", "1 while hosts avoid a link. Only for links that have ever failed.");
-  for (const auto& [link, seen] : survey.links()) out.sample(labels_of(link), seen.state.failed());
+  for (const auto& [link, seen] : telemetry.links())
+    out.sample(labels_of(link), seen.state.failed());
   out.family("link_loss_ratio", "The share of probes that a failed link lost.");
-  for (const auto& [link, seen] : survey.links()) {
+  for (const auto& [link, seen] : telemetry.links()) {
     if (seen.state.failed()) out.sample(labels_of(link), seen.state.loss_in_ten_thousand / 1e4);
   }
   out.family("link_relapses", "How often a link has failed soon after coming back.");
-  for (const auto& [link, seen] : survey.links()) out.sample(labels_of(link), seen.state.relapses);
+  for (const auto& [link, seen] : telemetry.links())
+    out.sample(labels_of(link), seen.state.relapses);
   out.family("drained", "1 for each link or spine that an operator has drained.");
-  for (const Drain& drain : tenure.bulletin().drains) {
+  for (const Drain& drain : term.config().drains) {
     out.sample(fmt::format(R"({{target="{}"}})", drain.name()), 1);
   }
 }
 
-void write_nodes(Exposition& out, const Tenure& tenure, const Shape& shape, Instant now) {
+void write_nodes(Exposition& out, const LeaderTerm& term, const Shape& shape, Instant now) {
   using Counters = pb::Telemetry::Transport;
   const Counter<Counters> counters[] = {
       {"host_sent_bytes_total", "Application bytes sent.", &Counters::bytes_sent},
@@ -105,27 +107,27 @@ void write_nodes(Exposition& out, const Tenure& tenure, const Shape& shape, Inst
   for (const Counter<Counters>& counter : counters) {
     out.family(counter.name, counter.help);
     for (const NodeId node : nodes) {
-      const pb::Telemetry& telemetry = tenure.survey().node(node).telemetry;
+      const pb::Telemetry& telemetry = term.telemetry().node(node).telemetry;
       if (!telemetry.has_transport()) continue;
       out.sample(labels_of(node), static_cast<double>((telemetry.transport().*counter.read)()));
     }
   }
   out.family("node_up", "Whether a switch, or a host that has joined, answers the controller.");
   for (const NodeId node : nodes) {
-    if (node.is_host() && !tenure.bulletin().has_member(node.index())) continue;
-    out.sample(labels_of(node), !tenure.caller().contact(node).is_silent(now));
+    if (node.is_host() && !term.config().has_member(node.index())) continue;
+    out.sample(labels_of(node), !term.poller().state_of(node).is_silent(now));
   }
 }
 
-void write_operations(Exposition& out, const Tenure& tenure, const Shape& shape, Instant now) {
-  const std::vector<OpenOperation> open = open_operations(tenure, shape, now);
+void write_operations(Exposition& out, const LeaderTerm& term, const Shape& shape, Instant now) {
+  const std::vector<OpenOperation> open = open_operations(term, shape, now);
   out.single("unfinished_operations", "Operations in progress.", static_cast<double>(open.size()));
   out.single("longest_stall_seconds", "The longest that any of them has made no progress.",
              open.empty() ? 0 : open.front().idle_seconds);
 
   double seconds = 0;
   double ideal = 0;
-  for (const StepView* step : tenure.survey().steps_in_order()) {
+  for (const StepView* step : term.telemetry().steps_in_order()) {
     if (!step->error.empty() || step->ended < now - 60s) continue;
     seconds += step->shortest_seconds;
     ideal += step->ideal_seconds;
@@ -139,23 +141,22 @@ void write_operations(Exposition& out, const Tenure& tenure, const Shape& shape,
 }  // namespace
 
 std::string write_metrics(Controller& controller, const Settings& settings, Instant now) {
-  const Tenure* tenure = controller.tenure(now);
-  const Census census = controller.census();
+  const LeaderTerm* term = controller.term(now);
+  const ControllerState summary = controller.state();
   Exposition out;
   out.single("controller_serving", "Whether this controller leads and has caught up.",
-             census.serving);
+             summary.serving);
   out.single("controller_store_up", "Whether it can use SQLite or etcd.",
              controller.store_health().ok());
-  if (!census.serving) return out.take();
-  out.single("controller_epoch", "Rises with every restart or takeover.",
-             tenure->bulletin().epoch());
-  out.single("members", "Hosts that have joined.", census.members);
-  out.single("members_in_step", "Members that hold the newest path set.", census.hosts_in_step);
+  if (!summary.serving) return out.take();
+  out.single("controller_epoch", "Rises with every restart or takeover.", term->config().epoch());
+  out.single("members", "Hosts that have joined.", summary.members);
+  out.single("members_in_sync", "Members that hold the newest path set.", summary.hosts_in_sync);
   out.single("link_rate_bytes_per_second", "The nominal rate of every link.",
              settings.link_rate.bytes_per_second());
-  write_links(out, *tenure, settings.shape);
-  write_nodes(out, *tenure, settings.shape, now);
-  write_operations(out, *tenure, settings.shape, now);
+  write_links(out, *term, settings.shape);
+  write_nodes(out, *term, settings.shape, now);
+  write_operations(out, *term, settings.shape, now);
   return out.take();
 }
 

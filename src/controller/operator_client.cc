@@ -3,7 +3,7 @@
 #include <fmt/core.h>
 
 #include "controller/api.h"
-#include "core/control/bulletin.h"
+#include "core/control/fabric_config.h"
 #include "io/http/client.h"
 
 namespace weft {
@@ -13,10 +13,10 @@ using nlohmann::json;
 
 constexpr size_t kLongestReply = 32 << 20;
 
-Result<json> call(const Address& address, const http::Request& request, Duration patience) {
+Result<json> call(const Address& address, const http::Request& request, Duration timeout) {
   const Result<http::Response> response =
       http::fetch(address, request,
-                  {.time_to_connect = 1s, .time_in_all = patience, .reply_bytes = kLongestReply});
+                  {.time_to_connect = 1s, .time_in_all = timeout, .reply_bytes = kLongestReply});
   json body = response ? json::parse(response->body, nullptr, false) : json();
   if (!body.is_object()) {
     return Error{ErrorCode::kUnavailable,
@@ -36,29 +36,29 @@ Result<json> call(const Address& address, const http::Request& request, Duration
 std::optional<Address> find_leader(const Cluster& cluster, const http::Fields& headers = {}) {
   for (int index = 0; index < cluster.settings().controllers; ++index) {
     const Address address = cluster.api_address(NodeId::controller(index));
-    const Result<json> census = call(address, {.path = "/api/census", .headers = headers}, 2s);
-    if (census && census->value("serving", false)) return address;
+    const Result<json> summary = call(address, {.path = "/api/controller", .headers = headers}, 2s);
+    if (summary && summary->value("serving", false)) return address;
   }
   return std::nullopt;
 }
 
 Result<json> ask(const Cluster& cluster, const std::string& path, const http::Fields& query,
-                 const std::function<Result<json>(Desk&)>& ask_directly) {
+                 const std::function<Result<json>(OperatorApi&)>& ask_directly) {
   if (const std::optional<Address> leader = find_leader(cluster)) {
     Result<json> reply = call(*leader, {.path = path, .query = query}, 15s);
     if (reply || reply.error().code != ErrorCode::kUnavailable) return reply;
   }
-  const auto driver = ControllerDriver::start(cluster, kVisitor);
+  const auto driver = ControllerDriver::start(cluster, kReadOnlyController);
   if (!driver) return driver.error();
-  Desk desk(**driver);
-  return ask_directly(desk);
+  OperatorApi api(**driver);
+  return ask_directly(api);
 }
 
 }  // namespace
 
 Result<json> fetch_status(const Cluster& cluster) {
-  Result<json> status =
-      ask(cluster, "/api/status", {{"fresh", "1"}}, [](Desk& desk) { return desk.status(true); });
+  Result<json> status = ask(cluster, "/api/status", {{"fresh", "1"}},
+                            [](OperatorApi& api) { return api.status(true); });
   if (!status) return status;
   json& fabric = (*status)["fabric"];
   if (fabric["hosts_answering"] == 0 && fabric["switches_answering"] == 0) {
@@ -76,11 +76,11 @@ Result<json> fetch_status(const Cluster& cluster) {
 
 Result<json> fetch_trace(const Cluster& cluster, const std::string& from, const std::string& to) {
   return ask(cluster, "/api/trace", {{"from", from}, {"to", to}},
-             [&](Desk& desk) { return desk.trace(from, to); });
+             [&](OperatorApi& api) { return api.trace(from, to); });
 }
 
-Result<json> send_drain(const Cluster& cluster, const DrainOrder& order) {
-  const Result<std::vector<Drain>> drains = Drain::parse(order.target, cluster.settings().shape);
+Result<json> send_drain(const Cluster& cluster, const DrainRequest& request) {
+  const Result<std::vector<Drain>> drains = Drain::parse(request.target, cluster.settings().shape);
   if (!drains) return drains.error();
   const Result<std::string> token = cluster.read_token();
   if (!token) return token.error();
@@ -89,7 +89,7 @@ Result<json> send_drain(const Cluster& cluster, const DrainOrder& order) {
   http::Fields headers = {{"authorization", "Bearer " + *token}};
 
   // Long enough for a restart or a takeover that is under way.
-  const Instant limit = clock_now() + std::min<Duration>(order.patience, 5s);
+  const Instant limit = clock_now() + std::min<Duration>(request.timeout, 5s);
   std::optional<Address> leader;
   while (!(leader = find_leader(cluster, headers)) && clock_now() < limit) {
     sleep_until(clock_now() + 100ms);
@@ -100,11 +100,12 @@ Result<json> send_drain(const Cluster& cluster, const DrainOrder& order) {
                  "changed. Start it and try again"};
   }
   headers["content-type"] = "application/json";
-  const json body = {
-      {"target", order.target}, {"force", order.force}, {"timeout_s", to_seconds(order.patience)}};
-  const char* path = order.drained ? "/api/drain" : "/api/undrain";
+  const json body = {{"target", request.target},
+                     {"force", request.force},
+                     {"timeout_s", to_seconds(request.timeout)}};
+  const char* path = request.drained ? "/api/drain" : "/api/undrain";
   return call(*leader, {.method = "POST", .path = path, .headers = headers, .body = to_text(body)},
-              order.patience + 15s);
+              request.timeout + 15s);
 }
 
 }  // namespace weft

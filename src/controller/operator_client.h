@@ -4,7 +4,7 @@
 #include <string>
 
 #include "config/cluster.h"
-#include "controller/desk.h"
+#include "controller/operator_api.h"
 
 // The commands' end of the operators' API. Each finds the leading controller by itself.
 
@@ -15,6 +15,6 @@ Result<nlohmann::json> fetch_status(const Cluster& cluster);
 Result<nlohmann::json> fetch_trace(const Cluster& cluster, const std::string& from,
                                    const std::string& to);
 
-Result<nlohmann::json> send_drain(const Cluster& cluster, const DrainOrder& order);
+Result<nlohmann::json> send_drain(const Cluster& cluster, const DrainRequest& request);
 
 }  // namespace weft

@@ -35,37 +35,37 @@ bool is_authorized(const http::Request& request, const std::string& token) {
          CRYPTO_memcmp(given.data(), wanted.data(), wanted.size()) == 0;
 }
 
-Result<json> order_drain(Desk& desk, const std::string& body, bool drained) {
-  DrainOrder order{.drained = drained};
+Result<json> order_drain(OperatorApi& api, const std::string& body, bool drained) {
+  DrainRequest order{.drained = drained};
   try {
     const json fields = json::parse(body);
     order.target = fields.at("target").get<std::string>();
     order.force = fields.value("force", false);
-    order.patience = from_seconds(std::clamp(fields.value("timeout_s", 10.0), 0.0, 600.0));
+    order.timeout = from_seconds(std::clamp(fields.value("timeout_s", 10.0), 0.0, 600.0));
   } catch (const json::exception&) {
     return Error{ErrorCode::kInvalid,
                  R"(send JSON such as {"target": "spine7", "force": false, "timeout_s": 10})"};
   }
-  return desk.drain(order);
+  return api.drain(order);
 }
 
-http::Response answer(const http::Request& request, Desk& desk, const std::string& token) {
+http::Response answer(const http::Request& request, OperatorApi& api, const std::string& token) {
   const std::string route = request.method + " " + request.path;
   if (route == "GET /") return reply(kPageHtml, "text/html; charset=utf-8");
   if (route == "GET /page.css") return reply(kPageStyle, "text/css; charset=utf-8");
   if (route == "GET /page.js") return reply(kPageScript, "text/javascript; charset=utf-8");
-  if (route == "GET /metrics") return reply(desk.metrics(), "text/plain; version=0.0.4");
-  if (route == "GET /api/census") return reply(desk.census());
-  if (route == "GET /api/status") return reply(desk.status(request.query.contains("fresh")));
+  if (route == "GET /metrics") return reply(api.metrics(), "text/plain; version=0.0.4");
+  if (route == "GET /api/controller") return reply(api.state());
+  if (route == "GET /api/status") return reply(api.status(request.query.contains("fresh")));
   if (route == "GET /api/trace") {
     return reply(
-        desk.trace(http::value_of(request.query, "from"), http::value_of(request.query, "to")));
+        api.trace(http::value_of(request.query, "from"), http::value_of(request.query, "to")));
   }
   if (route != "POST /api/drain" && route != "POST /api/undrain") {
     return refusal(404, "there is no such page. docs/operations.md lists those that there are");
   }
   if (is_authorized(request, token)) {
-    return reply(order_drain(desk, request.body, request.path == "/api/drain"));
+    return reply(order_drain(api, request.body, request.path == "/api/drain"));
   }
   http::Response response =
       refusal(401,
@@ -83,11 +83,11 @@ http::Lane choose_lane(const http::Request& request, const std::string& token) {
 
 }  // namespace
 
-http::Server::Handlers make_routes(Desk& desk, const std::string& token) {
+http::Server::Handlers make_routes(OperatorApi& api, const std::string& token) {
   return {[token](const http::Request& request) { return choose_lane(request, token); },
-          [&desk, token](const http::Request& request) {
+          [&api, token](const http::Request& request) {
             try {
-              return answer(request, desk, token);
+              return answer(request, api, token);
             } catch (const json::exception& error) {
               return refusal(500, error.what());  // One bad view must not end the controller.
             }

@@ -2,12 +2,12 @@
 
 #include <string>
 
-#include "controller/desk.h"
+#include "controller/operator_api.h"
 #include "io/http/server.h"
 
 namespace weft {
 
 // The controller's page, metrics and API. docs/operations.md lists the routes.
-http::Server::Handlers make_routes(Desk& desk, const std::string& token);
+http::Server::Handlers make_routes(OperatorApi& api, const std::string& token);
 
 }  // namespace weft

@@ -36,7 +36,7 @@ class SqliteStore : public ControlStore {
   Result<Duration> claim() override { return kForGood; }
 
   Result<std::string> load() override {
-    const Statement query = prepare("SELECT record FROM state WHERE name = 'bulletin'");
+    const Statement query = prepare("SELECT record FROM state WHERE name = 'config'");
     const int outcome = sqlite3_step(query.get());
     if (outcome == SQLITE_DONE) return std::string();
     if (outcome != SQLITE_ROW) return failure("read");
@@ -45,7 +45,7 @@ class SqliteStore : public ControlStore {
   }
 
   Status save(const std::string& record) override {
-    const Statement update = prepare("REPLACE INTO state VALUES ('bulletin', ?)");
+    const Statement update = prepare("REPLACE INTO state VALUES ('config', ?)");
     if (!update) return failure("write");
     sqlite3_bind_blob64(update.get(), 1, record.data(), record.size(), SQLITE_STATIC);
     if (sqlite3_step(update.get()) != SQLITE_DONE) return failure("write");

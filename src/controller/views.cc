@@ -22,9 +22,9 @@ double unix_time(Instant time) {
   return wall.count() - to_seconds(clock_now() - time);
 }
 
-json problems_view(const Tenure& tenure, const Shape& shape, Instant now) {
+json problems_view(const LeaderTerm& term, const Shape& shape, Instant now) {
   json list = json::array();
-  for (const Problem& problem : diagnose(tenure, shape, now)) {
+  for (const Problem& problem : diagnose(term, shape, now)) {
     json entry = {
         {"kind", name_of(problem.kind)}, {"subject", problem.subject}, {"text", problem.text}};
     if (problem.since) {
@@ -38,9 +38,9 @@ json problems_view(const Tenure& tenure, const Shape& shape, Instant now) {
   return list;
 }
 
-json failed_links_view(const Survey& survey) {
+json failed_links_view(const TelemetryStore& telemetry) {
   json list = json::array();
-  for (const auto& [link, seen] : survey.links()) {
+  for (const auto& [link, seen] : telemetry.links()) {
     if (!seen.state.failed()) continue;
     list.push_back({{"link", link.name()},
                     {"condition", name_of(seen.state.condition)},
@@ -52,9 +52,9 @@ json failed_links_view(const Survey& survey) {
   return list;
 }
 
-json operations_view(const Tenure& tenure, const Shape& shape, Instant now) {
+json operations_view(const LeaderTerm& term, const Shape& shape, Instant now) {
   json list = json::array();
-  for (const OpenOperation& operation : open_operations(tenure, shape, now)) {
+  for (const OpenOperation& operation : open_operations(term, shape, now)) {
     json awaited = json::array();
     for (const Awaited& one : operation.waiting_for) {
       awaited.push_back({{"host", NodeId::host(one.host).name()},
@@ -74,9 +74,9 @@ json operations_view(const Tenure& tenure, const Shape& shape, Instant now) {
   return list;
 }
 
-json steps_view(const Survey& survey) {
+json steps_view(const TelemetryStore& telemetry) {
   json list = json::array();
-  for (const StepView* step : survey.steps_in_order()) {
+  for (const StepView* step : telemetry.steps_in_order()) {
     list.push_back({{"description", step->description},
                     {"ended", unix_time(step->ended)},
                     {"seconds", step->longest_seconds},
@@ -90,14 +90,14 @@ json steps_view(const Survey& survey) {
 }
 
 // By leaf and then spine. Null where the sending switch is not answering.
-json load_view(const Tenure& tenure, const Shape& shape, bool upwards, Instant now) {
+json load_view(const LeaderTerm& term, const Shape& shape, bool upwards, Instant now) {
   json rows = json::array();
   for (int leaf = 0; leaf < shape.leaves; ++leaf) {
     json row = json::array();
     for (int spine = 0; spine < shape.spines; ++spine) {
       const Link link = upwards ? Link::up(leaf, spine) : Link::down(spine, leaf);
-      const PortView* port = tenure.survey().port(link);
-      const bool known = port != nullptr && !tenure.caller().contact(link.from).is_silent(now);
+      const PortView* port = term.telemetry().port(link);
+      const bool known = port != nullptr && !term.poller().state_of(link.from).is_silent(now);
       row.push_back(known ? json(std::round(port->load * 1000) / 1000) : json());
     }
     rows.push_back(std::move(row));
@@ -105,12 +105,12 @@ json load_view(const Tenure& tenure, const Shape& shape, bool upwards, Instant n
   return rows;
 }
 
-json fabric_view(const Tenure& tenure, const Settings& settings, Instant now) {
+json fabric_view(const LeaderTerm& term, const Settings& settings, Instant now) {
   int hosts = 0;
   int switches = 0;
   for (const NodeId node : settings.shape.nodes()) {
-    const Contact& contact = tenure.caller().contact(node);
-    (node.is_host() ? hosts : switches) += contact.heard && !contact.is_silent(now);
+    const PollState& state = term.poller().state_of(node);
+    (node.is_host() ? hosts : switches) += state.heard && !state.is_silent(now);
   }
   return {{"leaves", settings.shape.leaves}, {"spines", settings.shape.spines},
           {"hosts", settings.shape.hosts()}, {"link_rate", format_rate(settings.link_rate)},
@@ -146,52 +146,52 @@ json path_view(const std::vector<NodeId>& nodes) {
 
 }  // namespace
 
-json census_view(Controller& controller, NodeId self, Instant now) {
-  const Tenure* tenure = controller.tenure(now);
-  const Census census = controller.census();
-  const char* state = tenure != nullptr ? "catching up" : "standby";
-  if (census.serving) state = "serving";
+json controller_view(Controller& controller, NodeId self, Instant now) {
+  const LeaderTerm* term = controller.term(now);
+  const ControllerState summary = controller.state();
+  const char* state = term != nullptr ? "catching up" : "standby";
+  if (summary.serving) state = "serving";
   const Status store = controller.store_health();
-  return {{"name", self == kVisitor ? "" : self.name()},
-          {"state", self == kVisitor ? "down" : state},
-          {"serving", census.serving},
-          {"epoch", tenure != nullptr ? tenure->bulletin().epoch() : 0},
-          {"revision", tenure != nullptr ? tenure->bulletin().revision() : 0},
-          {"members", census.members},
-          {"hosts_in_step", census.hosts_in_step},
-          {"switches_in_step", census.switches_in_step},
+  return {{"name", self == kReadOnlyController ? "" : self.name()},
+          {"state", self == kReadOnlyController ? "down" : state},
+          {"serving", summary.serving},
+          {"epoch", term != nullptr ? term->config().epoch() : 0},
+          {"revision", term != nullptr ? term->config().revision() : 0},
+          {"members", summary.members},
+          {"hosts_in_sync", summary.hosts_in_sync},
+          {"switches_in_sync", summary.switches_in_sync},
           {"store_error", store ? "" : store.error().message}};
 }
 
-json drains_view(const Bulletin& bulletin) {
+json drains_view(const FabricConfig& config) {
   json list = json::array();
-  for (const Drain& drain : bulletin.drains) list.push_back(drain.name());
+  for (const Drain& drain : config.drains) list.push_back(drain.name());
   return list;
 }
 
-json status_view(const Tenure& tenure, const Settings& settings, Instant now) {
+json status_view(const LeaderTerm& term, const Settings& settings, Instant now) {
   const Shape& shape = settings.shape;
   json events = json::array();
-  for (const Incident& event : tenure.survey().events()) {
+  for (const Incident& event : term.telemetry().events()) {
     events.push_back({{"time", unix_time(event.time)}, {"text", event.text}});
   }
-  return {{"time", unix_time(now)},
-          {"fabric", fabric_view(tenure, settings, now)},
-          {"problems", problems_view(tenure, shape, now)},
-          {"failed_links", failed_links_view(tenure.survey())},
-          {"drains", drains_view(tenure.bulletin())},
-          {"operations", operations_view(tenure, shape, now)},
-          {"steps", steps_view(tenure.survey())},
-          {"events", std::move(events)},
-          {"load",
-           {{"up", load_view(tenure, shape, true, now)},
-            {"down", load_view(tenure, shape, false, now)}}}};
+  return {
+      {"time", unix_time(now)},
+      {"fabric", fabric_view(term, settings, now)},
+      {"problems", problems_view(term, shape, now)},
+      {"failed_links", failed_links_view(term.telemetry())},
+      {"drains", drains_view(term.config())},
+      {"operations", operations_view(term, shape, now)},
+      {"steps", steps_view(term.telemetry())},
+      {"events", std::move(events)},
+      {"load",
+       {{"up", load_view(term, shape, true, now)}, {"down", load_view(term, shape, false, now)}}}};
 }
 
-json trace_view(const Tenure& tenure, const Shape& shape, HostId from, HostId to) {
+json trace_view(const LeaderTerm& term, const Shape& shape, HostId from, HostId to) {
   const NodeId first_leaf = NodeId::leaf(shape.leaf_of(from));
   const NodeId last_leaf = NodeId::leaf(shape.leaf_of(to));
-  const pb::Trace& trace = tenure.survey().node(NodeId::host(from)).trace;
+  const pb::Trace& trace = term.telemetry().node(NodeId::host(from)).trace;
   json paths = json::array();
   if (first_leaf == last_leaf) {
     paths.push_back(path_view({first_leaf, NodeId::host(to)}));
@@ -207,15 +207,15 @@ json trace_view(const Tenure& tenure, const Shape& shape, HostId from, HostId to
                   {"delay_s", path.delay_seconds()},
                   {"lost_packets", path.lost_packets()}});
     for (const Link link : {Link{first_leaf, spine}, Link{spine, last_leaf}}) {
-      const auto seen = tenure.survey().links().find(link);
-      if (seen == tenure.survey().links().end() || !seen->second.state.failed()) continue;
+      const auto seen = term.telemetry().links().find(link);
+      if (seen == term.telemetry().links().end() || !seen->second.state.failed()) continue;
       entry["reason"] = link.name() + " " + describe_failure(seen->second.state);
     }
     paths.push_back(std::move(entry));
   }
   return {{"from", NodeId::host(from).name()},
           {"to", NodeId::host(to).name()},
-          {"destination_is_member", tenure.bulletin().has_member(to)},
+          {"destination_is_member", term.config().has_member(to)},
           {"paths", std::move(paths)}};
 }
 

@@ -99,7 +99,7 @@ class Stage:
         status, hosts = self.ask("status"), hosts or len(self.hosts)
         return ("error" not in status
                 and all(each["relapses"] >= but_for_relapses for each in status["failed_links"])
-                and status["controller"]["hosts_in_step"] == hosts
+                and status["controller"]["hosts_in_sync"] == hosts
                 and status["fabric"]["hosts_answering"] == hosts
                 and status["fabric"]["switches_answering"] == self.leaves + self.spines)
 

@@ -27,7 +27,7 @@ void fuzz(Input input) {
   std::ignore = read_record(text, shape);
   pb::Record record;
   if (record.ParseFromString(std::string(text))) {
-    std::ignore = read_bulletin(record.bulletin(), shape);
+    std::ignore = read_config(record.config(), shape);
   }
 }
 

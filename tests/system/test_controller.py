@@ -15,7 +15,7 @@ from operating import (Job, free_address, page_of, path_states, request, status_
 def wait_for_leader(fabric, after_epoch, hosts=4):
     def leads(status):
         controller = status["controller"]
-        return controller["epoch"] > after_epoch and controller["hosts_in_step"] == hosts
+        return controller["epoch"] > after_epoch and controller["hosts_in_sync"] == hosts
 
     return wait_for_status(fabric, leads, "a new epoch on every host")
 
@@ -122,7 +122,7 @@ def test_a_standby_takes_over_and_the_paused_leader_is_fenced_off(etcd, make_fab
             job.advance()
             fabric.run("fault", "heal", old["name"])
             assert stale.result()[0] == 503
-        assert json.loads(request(old["page"] + "api/census")[1])["state"] == "standby"
+        assert json.loads(request(old["page"] + "api/controller")[1])["state"] == "standby"
         assert status_of(fabric)["drains"] == ["spine0", "spine1"]
 
         fabric.run("fault", "kill", new["name"])
@@ -146,10 +146,10 @@ def test_etcd_refuses_a_leader_who_does_not_know_that_it_was_replaced(etcd, make
     def entries():
         return call("kv/range", key=encode("weft/"), range_end=encode("weft0"))["kvs"]
 
-    bulletin, leader = entries()
+    config, leader = entries()
     call("kv/put", key=leader["key"], value=encode("controller9"), lease=call("lease/grant", TTL=600)["ID"])
     assert request(page + "api/drain", b'{"target": "spine0", "force": true}', token)[0] == 503
-    assert entries()[0] == bulletin
+    assert entries()[0] == config
     assert "drained" not in path_states(fabric, "host0", "host2").values()
 
 

@@ -61,7 +61,7 @@ def test_an_endless_request_is_not_stored(fabric, kind):
     page, (start, filler) = page_of(fabric), ENDLESS[kind]
     with staying_small(fabric):
         exchange(page, [start, *itertools.repeat(filler * (MIB // len(filler)), 128)])
-    assert request(page + "api/census")[0] == 200
+    assert request(page + "api/controller")[0] == 200
 
 
 def test_a_compressed_body_is_not_inflated(fabric):

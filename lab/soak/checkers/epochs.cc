@@ -6,8 +6,9 @@
 namespace weft::soak {
 namespace {
 
-// In one life, no node ever goes back to an older path set, whatever is replayed to it and whatever
-// disk the controller comes back with. Each answer on the management network shows the version.
+// In one incarnation, no node ever goes back to an older path set, whatever is replayed to it and
+// whatever disk the controller comes back with. Each answer on the management network shows the
+// version.
 class Epochs final : public Checker {
  public:
   explicit Epochs(Scene& scene) : Checker("epochs", scene) {}
@@ -16,7 +17,7 @@ class Epochs final : public Checker {
     const std::optional<pb::Envelope> envelope = unwrap(message);
     if (!envelope || !envelope->has_answer()) return true;
     const uint64_t version = envelope->answer().version();
-    const uint64_t before = std::exchange(versions_[envelope->answer().life()], version);
+    const uint64_t before = std::exchange(versions_[envelope->answer().incarnation()], version);
     if (version < before) {
       complain("{} went from version {:x} back to {:x}", message.from.name(), before, version);
     }
@@ -24,7 +25,7 @@ class Epochs final : public Checker {
   }
 
  private:
-  std::map<uint64_t, uint64_t> versions_;  // By life.
+  std::map<uint64_t, uint64_t> versions_;  // By incarnation.
 };
 
 }  // namespace

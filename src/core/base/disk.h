@@ -158,7 +158,7 @@ class Disk {
   template <typename Value>
   static Value value_of(const Result<Value>&);
 
-  // Carries a job's result past `launch`, which knows no types.
+  // Holds a job's typed result, since `launch` takes only untyped functions.
   template <typename Place, typename Job, typename Launch>
   static auto typed(Job job, Launch launch) {
     using Value = decltype(value_of(job(std::declval<Place&>())));

@@ -32,14 +32,14 @@ class DurableValue {
   // that died, so it too counts as saved only when is_saved() says so.
   void adopt(const Found& found, Instant now);
 
-  // Both of those at once, for a node that is starting.
+  // Reads and adopts the value in one blocking call, for a node that is starting.
   Result<std::optional<std::string>> load_at_start(Instant now);
 
   // Takes the place of any value that is still waiting for its turn.
   void store(std::string value);
 
-  // Has the disk write and sync. To be called after store(), and at the
-  // deadline. After an error the value is given up, and another may be stored.
+  // Starts or continues the write and the sync. Call it after store(), and at the deadline. After
+  // an error the value is given up, and another may be stored.
   Status advance(Instant now);
   Instant deadline() const { return writing_ ? writing_->deadline() : earliest_deadline(sync_); }
 

@@ -15,8 +15,8 @@ inline Place output_at(uint64_t offset, uint64_t rank = Place::kEveryRank) {
   return Place{.offset = offset, .rank = rank, .buffer = Buffer::kOutput};
 }
 
-// A stream that is being planned. It enters the schedule with its first byte, so an algorithm need
-// not care whether it has anything to move.
+// One end of a stream that is being planned: an outlet sends, and an inlet receives. It enters the
+// schedule with its first byte, so an algorithm need not care whether it has anything to move.
 struct Channel {
   HostId peer = 0;
   uint16_t lane = 0;

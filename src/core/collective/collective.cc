@@ -190,7 +190,8 @@ Result<Schedule> plan(const Collective& collective, const Roster& roster, HostId
       .spines = settings.shape.spines,
   };
   if (planning.bytes == 0 && collective.kind != CollectiveKind::kSend) {
-    // With nothing to move the hosts still meet, or one that disagreed would never be noticed.
+    // Even with no bytes to move the hosts exchange a token, so that one that asked for a different
+    // operation is noticed.
     plan_barrier(planning);
   } else {
     traits_of(collective).plan(planning);

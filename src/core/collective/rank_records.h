@@ -9,7 +9,7 @@
 
 namespace weft {
 
-// One local rank's identity, and its memory of the others'.
+// One local rank's incarnation, and the incarnations that it has seen of the other ranks.
 struct RankRecord {
   int rank = 0;
   Incarnation incarnation = 0;

@@ -9,7 +9,9 @@
 namespace weft {
 
 Team::Team(const Roster& roster, std::vector<int> members, HostId self)
-    : roster_(roster), members_(std::move(members)), own_seat_(seat_of(roster.member_at(self))) {}
+    : roster_(roster),
+      members_(std::move(members)),
+      own_position_(position_of(roster.member_at(self))) {}
 
 Team Team::in_rank_order(const Roster& roster, HostId self) {
   std::vector<int> members(roster.members());
@@ -25,7 +27,7 @@ Team Team::in_leaf_order(const Roster& roster, HostId self) {
   return {roster, std::move(members), self};
 }
 
-int Team::seat_of(int member) const {
+int Team::position_of(int member) const {
   const auto found = std::ranges::find(members_, member);
   WEFT_CHECK(found != members_.end());
   return static_cast<int>(found - members_.begin());
@@ -55,8 +57,8 @@ Partition in_whole_slots(Extent whole, int blocks, int slot_bytes) {
 Partition by_ranks(const Roster& roster, const Team& team, uint64_t part_bytes) {
   return [&roster, &team, part_bytes](int first, int count) {
     Extents extents;
-    for (int seat = first; seat < first + count; ++seat) {
-      for (const int rank : roster.ranks_of(team.member(seat))) {
+    for (int position = first; position < first + count; ++position) {
+      for (const int rank : roster.ranks_of(team.member(position))) {
         extents.push_back({rank * part_bytes, part_bytes});
       }
     }

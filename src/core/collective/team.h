@@ -17,7 +17,7 @@ struct Extent {
 };
 using Extents = std::vector<Extent>;
 
-// Hosts that run one algorithm together, seated in a circle.
+// Hosts that run one algorithm together, each with a position in a circle.
 class Team {
  public:
   Team(const Roster& roster, std::vector<int> members, HostId self);
@@ -28,22 +28,22 @@ class Team {
   static Team in_leaf_order(const Roster& roster, HostId self);
 
   int size() const { return static_cast<int>(members_.size()); }
-  int own_seat() const { return own_seat_; }
-  int seat_of(int member) const;
+  int own_position() const { return own_position_; }
+  int position_of(int member) const;
 
-  // Any number names a seat: they go round.
-  int wrap(int seat) const { return (seat % size() + size()) % size(); }
-  int member(int seat) const { return members_[wrap(seat)]; }
-  HostId host(int seat) const { return roster_.hosts()[member(seat)]; }
+  // Positions wrap around, so any number is valid.
+  int wrap(int position) const { return (position % size() + size()) % size(); }
+  int member(int position) const { return members_[wrap(position)]; }
+  HostId host(int position) const { return roster_.hosts()[member(position)]; }
 
  private:
   const Roster& roster_;
   std::vector<int> members_;
-  int own_seat_;
+  int own_position_;
 };
 
-// Deals a tensor out in blocks, one for each seat of a team. Returns the `count` blocks from
-// `first` on, going round.
+// Divides a tensor into blocks, one for each position of a team. Returns `count` blocks from
+// `first` on, wrapping around.
 using Partition = std::function<Extents(int first, int count)>;
 
 // Where block `block` of `blocks` starts. Blocks are whole slots, so that packets are full and the

@@ -14,9 +14,9 @@ constexpr size_t kMostAwaited = 16;
 constexpr size_t kAwaitedInText = 3;
 
 // A switch counts as failed when most of its cables to other switches are silent.
-std::map<NodeId, Instant> failed_switches(const Tenure& tenure, const Shape& shape, Instant now) {
+std::map<NodeId, Instant> failed_switches(const LeaderTerm& term, const Shape& shape, Instant now) {
   std::map<NodeId, std::map<NodeId, Instant>> silent_towards;
-  for (const auto& [link, seen] : tenure.survey().links()) {
+  for (const auto& [link, seen] : term.telemetry().links()) {
     if (seen.state.condition != Condition::kSilent || link.touches_host()) continue;
     const NodeId witness = seen.state.witness;
     silent_towards[witness == link.from ? link.to : link.from][witness] = seen.since;
@@ -24,28 +24,29 @@ std::map<NodeId, Instant> failed_switches(const Tenure& tenure, const Shape& sha
   std::map<NodeId, Instant> failed;
   for (const auto& [node, witnesses] : silent_towards) {
     const size_t cables = node.is_leaf() ? shape.spines : shape.leaves;
-    if (2 * witnesses.size() > cables || tenure.caller().contact(node).is_silent(now)) {
+    if (2 * witnesses.size() > cables || term.poller().state_of(node).is_silent(now)) {
       failed[node] = witnesses.begin()->second;
     }
   }
   return failed;
 }
 
-Problem failed_link(const Survey& survey, const LinkView& seen) {
+Problem failed_link(const TelemetryStore& telemetry, const LinkView& seen) {
   const LinkState& state = seen.state;
   std::string text = state.link.name() + " " + describe_failure(state);
-  const int hosts = survey.hosts_that_lost_on(state.link, seen.since);
+  const int hosts = telemetry.hosts_that_lost_on(state.link, seen.since);
   text +=
       hosts > 1 ? fmt::format(", seen by {} hosts", hosts) : ", seen by " + state.witness.name();
   if (state.relapses > 0) text += fmt::format(", has failed {} times running", state.relapses + 1);
   return {ProblemKind::kFailedLink, state.link.name(), text + ", out of use", seen.since};
 }
 
-void find_slow_links(const Survey& survey, std::vector<Problem>& problems) {
-  for (const Link link : survey.measured_links()) {
-    const PortView& port = *survey.port(link);
-    const auto seen = survey.links().find(link);
-    if (!port.is_slow() || (seen != survey.links().end() && seen->second.state.failed())) continue;
+void find_slow_links(const TelemetryStore& telemetry, std::vector<Problem>& problems) {
+  for (const Link link : telemetry.measured_links()) {
+    const PortView& port = *telemetry.port(link);
+    const auto seen = telemetry.links().find(link);
+    if (!port.is_slow() || (seen != telemetry.links().end() && seen->second.state.failed()))
+      continue;
     const NodeId host = link.from.is_host() ? link.from : link.to;
     std::string text = link.name() + " " + describe_speed(port);
     if (host.is_host()) text = host.name() + " is slow: " + text;
@@ -54,15 +55,16 @@ void find_slow_links(const Survey& survey, std::vector<Problem>& problems) {
   }
 }
 
-// Some host is always the last. It is named only if it keeps the others waiting again and again.
-void find_latecomers(const Survey& survey, Instant now, std::vector<Problem>& problems) {
+// Some host always enters an operation last. It is reported only if it repeatedly keeps the others
+// waiting.
+void find_latecomers(const TelemetryStore& telemetry, Instant now, std::vector<Problem>& problems) {
   struct Lateness {
     int steps = 0;
     double seconds = 0;
   };
   std::map<HostId, Lateness> late;
   int recent = 0;
-  for (const StepView* step : survey.steps_in_order()) {
+  for (const StepView* step : telemetry.steps_in_order()) {
     if (step->ended < now - 60s || step->hosts < 2 || !step->error.empty()) continue;
     ++recent;
     const double wait = step->longest_seconds - step->shortest_seconds;
@@ -98,18 +100,18 @@ struct Gathered {
     entered.insert(host);
     for (const pb::Telemetry::Awaited& other : report.waiting_for()) {
       if (other.host() >= static_cast<uint32_t>(shape.hosts())) continue;
-      auto& ranks = (other.host() == host ? own_ranks_missing : awaited)[other.host()];
-      ranks.insert(other.ranks().begin(), other.ranks().end());
+      awaited[other.host()].insert(other.ranks().begin(), other.ranks().end());
     }
+    for (const uint32_t rank : report.own_ranks_missing()) own_ranks_missing[host].insert(rank);
   }
 
   // That a host does not list the operation proves little: it may have finished it, have too many
   // to list, or have been asked before it began.
-  bool has_not_entered(HostId host, const Survey& survey) const {
-    const NodeView& view = survey.node(NodeId::host(host));
+  bool has_not_entered(HostId host, const TelemetryStore& telemetry) const {
+    const NodeView& view = telemetry.node(NodeId::host(host));
     const auto& finished = view.telemetry.finished();
     const auto is_this = [&](const pb::Telemetry::Finished& one) {
-      return Survey::StepKey{one.group(), one.sequence()} == operation.key;
+      return TelemetryStore::StepKey{one.group(), one.sequence()} == operation.key;
     };
     return !entered.contains(host) && operation.idle_seconds >= 0.1 &&
            view.reported >= first_report - from_seconds(operation.idle_seconds / 2) &&
@@ -117,16 +119,16 @@ struct Gathered {
            std::none_of(finished.begin(), finished.end(), is_this);
   }
 
-  std::vector<Awaited> culprits(const Tenure& tenure, Instant now) const {
+  std::vector<Awaited> culprits(const LeaderTerm& term, Instant now) const {
     std::vector<Awaited> list;
     for (const auto& [host, ranks] : own_ranks_missing) {
       list.push_back({host, WaitReason::kNotEntered, ranks});
     }
     for (const auto& [host, ranks] : awaited) {
       if (own_ranks_missing.contains(host)) continue;
-      const WaitReason reason = has_not_entered(host, tenure.survey()) ? WaitReason::kNotEntered
-                                                                       : WaitReason::kExchanging;
-      const bool silent = tenure.caller().contact(NodeId::host(host)).is_silent(now);
+      const WaitReason reason = has_not_entered(host, term.telemetry()) ? WaitReason::kNotEntered
+                                                                        : WaitReason::kExchanging;
+      const bool silent = term.poller().state_of(NodeId::host(host)).is_silent(now);
       list.push_back({host, silent ? WaitReason::kSilent : reason, ranks});
     }
     std::ranges::stable_sort(list, {}, &Awaited::reason);
@@ -152,44 +154,45 @@ std::string_view name_of(WaitReason reason) {
   return kNames[static_cast<int>(reason)];
 }
 
-std::vector<Problem> diagnose(const Tenure& tenure, const Shape& shape, Instant now) {
-  const Survey& survey = tenure.survey();
+std::vector<Problem> diagnose(const LeaderTerm& term, const Shape& shape, Instant now) {
+  const TelemetryStore& telemetry = term.telemetry();
   std::vector<Problem> problems;
-  const std::map<NodeId, Instant> switches = failed_switches(tenure, shape, now);
+  const std::map<NodeId, Instant> switches = failed_switches(term, shape, now);
   for (const auto& [node, since] : switches) {
     problems.push_back({ProblemKind::kFailedSwitch, node.name(),
                         node.name() + " has gone silent, seen by its neighbours, out of use",
                         since});
   }
   for (const NodeId node : shape.nodes()) {
-    const Contact& contact = tenure.caller().contact(node);
-    const bool expected = node.is_switch() || tenure.bulletin().has_member(node.index());
-    if (!expected || !contact.is_silent(now) || switches.contains(node)) continue;
+    const PollState& state = term.poller().state_of(node);
+    const bool expected = node.is_switch() || term.config().has_member(node.index());
+    if (!expected || !state.is_silent(now) || switches.contains(node)) continue;
     problems.push_back({ProblemKind::kSilentNode, node.name(), node.name() + " has not answered",
-                        contact.unanswered_since});
+                        state.unanswered_since});
   }
-  for (const auto& [link, seen] : survey.links()) {
+  for (const auto& [link, seen] : telemetry.links()) {
     if (!seen.state.failed() || switches.contains(link.from) || switches.contains(link.to)) {
       continue;
     }
-    problems.push_back(failed_link(survey, seen));
+    problems.push_back(failed_link(telemetry, seen));
   }
-  find_slow_links(survey, problems);
-  find_latecomers(survey, now, problems);
+  find_slow_links(telemetry, problems);
+  find_latecomers(telemetry, now, problems);
   std::ranges::stable_sort(problems, {}, &Problem::kind);
   return problems;
 }
 
-std::vector<OpenOperation> open_operations(const Tenure& tenure, const Shape& shape, Instant now) {
-  std::map<Survey::StepKey, Gathered> gathered;
+std::vector<OpenOperation> open_operations(const LeaderTerm& term, const Shape& shape,
+                                           Instant now) {
+  std::map<TelemetryStore::StepKey, Gathered> gathered;
   for (int index = 0; index < shape.hosts(); ++index) {
     const NodeId host = NodeId::host(index);
-    if (tenure.caller().contact(host).is_silent(now)) continue;
-    const NodeView& view = tenure.survey().node(host);
+    if (term.poller().state_of(host).is_silent(now)) continue;
+    const NodeView& view = term.telemetry().node(host);
     for (const auto& report : view.telemetry.unfinished()) {
       // Hosts are asked in turn, so another may have seen it end since.
-      const Survey::StepKey key{report.group(), report.sequence()};
-      const StepView* step = tenure.survey().step(key);
+      const TelemetryStore::StepKey key{report.group(), report.sequence()};
+      const StepView* step = term.telemetry().step(key);
       if (step != nullptr && step->ended > view.reported) continue;
       Gathered& one = gathered[key];
       one.first_report = std::min(one.first_report, *view.reported);
@@ -199,7 +202,7 @@ std::vector<OpenOperation> open_operations(const Tenure& tenure, const Shape& sh
   std::vector<OpenOperation> operations;
   for (auto& [key, one] : gathered) {
     one.operation.key = key;
-    one.operation.waiting_for = one.culprits(tenure, now);
+    one.operation.waiting_for = one.culprits(term, now);
     operations.push_back(std::move(one.operation));
   }
   std::ranges::stable_sort(operations, std::greater(), &OpenOperation::idle_seconds);

@@ -6,9 +6,9 @@
 #include <string_view>
 #include <vector>
 
-#include "core/control/tenure.h"
+#include "core/control/leader_term.h"
 
-// Turns the survey into answers to "which link, or which host, is slowing my job?".
+// Turns telemetry into answers to "which link, or which host, is slowing my job?".
 
 namespace weft {
 
@@ -23,7 +23,7 @@ struct Problem {
   std::optional<Instant> since;
 };
 
-std::vector<Problem> diagnose(const Tenure& tenure, const Shape& shape, Instant now);
+std::vector<Problem> diagnose(const LeaderTerm& term, const Shape& shape, Instant now);
 
 // The likeliest culprit first.
 enum class WaitReason : uint8_t { kSilent, kNotEntered, kExchanging };
@@ -36,7 +36,7 @@ struct Awaited {
 };
 
 struct OpenOperation {
-  Survey::StepKey key;
+  TelemetryStore::StepKey key;
   std::string description;
   int hosts = 0;
   uint64_t bytes_done = 0;
@@ -48,7 +48,7 @@ struct OpenOperation {
 };
 
 // The longest idle first.
-std::vector<OpenOperation> open_operations(const Tenure& tenure, const Shape& shape, Instant now);
+std::vector<OpenOperation> open_operations(const LeaderTerm& term, const Shape& shape, Instant now);
 
 // Such as "waits for rank 13 on host1 (has not entered it)".
 std::string describe_wait(const OpenOperation& operation);

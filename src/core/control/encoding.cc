@@ -38,32 +38,32 @@ std::optional<pb::Envelope> unwrap(const ControlMessage& message) {
   return envelope;
 }
 
-void write_bulletin(const Bulletin& bulletin, pb::Bulletin& out) {
-  out.set_version(bulletin.version);
-  out.set_drains_version(bulletin.drains_version);
-  std::string members(divide_up(bulletin.members.size(), 8), '\0');
-  for (size_t host = 0; host < bulletin.members.size(); ++host) {
-    members[host / 8] = static_cast<char>(members[host / 8] | bulletin.members[host] << host % 8);
+void write_config(const FabricConfig& config, pb::FabricConfig& out) {
+  out.set_version(config.version);
+  out.set_drains_version(config.drains_version);
+  std::string members(divide_up(config.members.size(), 8), '\0');
+  for (size_t host = 0; host < config.members.size(); ++host) {
+    members[host / 8] = static_cast<char>(members[host / 8] | config.members[host] << host % 8);
   }
   out.set_members(std::move(members));
-  for (const Drain& drain : bulletin.drains) out.add_drains(drain.bits());
+  for (const Drain& drain : config.drains) out.add_drains(drain.bits());
 }
 
-std::optional<Bulletin> read_bulletin(const pb::Bulletin& in, const Shape& shape) {
-  Bulletin bulletin{.version = in.version(), .drains_version = in.drains_version()};
+std::optional<FabricConfig> read_config(const pb::FabricConfig& in, const Shape& shape) {
+  FabricConfig config{.version = in.version(), .drains_version = in.drains_version()};
   // The last epoch would leave no room for another after it.
-  if (bulletin.epoch() == 0 || bulletin.epoch() == UINT32_MAX) return std::nullopt;
+  if (config.epoch() == 0 || config.epoch() == UINT32_MAX) return std::nullopt;
   if (in.drains_version() > in.version()) return std::nullopt;
   if (in.members().size() != bytes_of_members(shape)) return std::nullopt;
-  bulletin.members.resize(shape.hosts());
+  config.members.resize(shape.hosts());
   for (int host = 0; host < shape.hosts(); ++host) {
-    bulletin.members[host] = (in.members()[host / 8] >> host % 8 & 1) != 0;
+    config.members[host] = (in.members()[host / 8] >> host % 8 & 1) != 0;
   }
   for (const uint32_t bits : in.drains()) {
     if (!Drain::from_bits(bits).fits(shape)) return std::nullopt;
-    bulletin.drains.insert(Drain::from_bits(bits));
+    config.drains.insert(Drain::from_bits(bits));
   }
-  return bulletin;
+  return config;
 }
 
 size_t plan_size(const Shape& shape) {
@@ -101,9 +101,9 @@ std::optional<SpineOrders> read_plan(std::string_view plan, const Shape& shape, 
   return orders;
 }
 
-std::string write_record(const Bulletin& bulletin, const std::string& plan) {
+std::string write_record(const FabricConfig& config, const std::string& plan) {
   pb::Record record;
-  write_bulletin(bulletin, *record.mutable_bulletin());
+  write_config(config, *record.mutable_config());
   record.set_plan(plan);
   const std::string content = record.SerializeAsString();
   return checksum_of(content) + content;
@@ -115,9 +115,9 @@ std::optional<SavedRecord> read_record(std::string_view bytes, const Shape& shap
   if (bytes.substr(0, kChecksumBytes) != checksum_of(content)) return std::nullopt;
   pb::Record record;
   if (!record.ParseFromArray(content.data(), static_cast<int>(content.size()))) return std::nullopt;
-  std::optional<Bulletin> bulletin = read_bulletin(record.bulletin(), shape);
-  if (!bulletin) return std::nullopt;
-  return SavedRecord{std::move(*bulletin), record.plan()};
+  std::optional<FabricConfig> config = read_config(record.config(), shape);
+  if (!config) return std::nullopt;
+  return SavedRecord{std::move(*config), record.plan()};
 }
 
 }  // namespace weft

@@ -5,7 +5,7 @@
 #include <string_view>
 #include <vector>
 
-#include "core/control/bulletin.h"
+#include "core/control/fabric_config.h"
 #include "core/control/messages.pb.h"
 #include "core/wire/control_message.h"
 
@@ -16,8 +16,8 @@ namespace weft {
 ControlMessage wrap(const pb::Envelope& envelope, NodeId from, NodeId to);
 std::optional<pb::Envelope> unwrap(const ControlMessage& message);
 
-void write_bulletin(const Bulletin& bulletin, pb::Bulletin& out);
-std::optional<Bulletin> read_bulletin(const pb::Bulletin& in, const Shape& shape);
+void write_config(const FabricConfig& config, pb::FabricConfig& out);
+std::optional<FabricConfig> read_config(const pb::FabricConfig& in, const Shape& shape);
 
 // A host's order of spines for each destination leaf. All plans for one shape have one size.
 using SpineOrders = std::vector<std::vector<SpineId>>;
@@ -28,10 +28,10 @@ std::optional<SpineOrders> read_plan(std::string_view plan, const Shape& shape, 
 
 // What is kept on a disk. A controller's has no plan.
 struct SavedRecord {
-  Bulletin bulletin;
+  FabricConfig config;
   std::string plan;
 };
-std::string write_record(const Bulletin& bulletin, const std::string& plan);
+std::string write_record(const FabricConfig& config, const std::string& plan);
 std::optional<SavedRecord> read_record(std::string_view bytes, const Shape& shape);
 
 }  // namespace weft

@@ -18,7 +18,7 @@ namespace pb {
 class Loads;
 }
 
-// What one port has sent in its life, and what waits there now.
+// What one port has sent in its incarnation, and what waits there now.
 struct PortGauge {
   uint64_t bytes_sent = 0;
   int64_t bytes_queued = 0;

@@ -18,7 +18,8 @@ struct Gathering {
   std::vector<int> waiting_for;  // Ranks.
 };
 
-// A host knows only of hosts. With this, its reports to operators name ranks as well.
+// The core knows hosts but not ranks. The daemon supplies this, so that reports to operators can
+// name ranks as well.
 class RankDirectory {
  public:
   virtual ~RankDirectory() = default;

@@ -12,7 +12,7 @@ struct ControlTiming {
   explicit ControlTiming(const Settings& settings)
       : first_retry(std::max(std::min<Duration>(settings.stall_allowance, 200ms),
                              6 * settings.control_delay)),
-        call_spacing(std::min<Duration>(settings.stall_allowance / 1000, 50us)) {}
+        poll_spacing(std::min<Duration>(settings.stall_allowance / 1000, 50us)) {}
 
   Duration next_retry(Duration last) const {
     return std::max(first_retry, std::min(2 * last, kLongestRetry));
@@ -23,7 +23,7 @@ struct ControlTiming {
   Duration first_retry;
 
   // Where processes can stall, answers must come no faster than a socket's buffer can hold them.
-  Duration call_spacing;
+  Duration poll_spacing;
 };
 
 }  // namespace weft

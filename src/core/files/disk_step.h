@@ -8,7 +8,8 @@
 
 namespace weft {
 
-// What a state machine is waiting for from its disk, one thing at a time, and how it goes on then.
+// The one disk task that a state machine is waiting for, with the continuation to run when it
+// finishes.
 class DiskStep {
  public:
   DiskStep() = default;

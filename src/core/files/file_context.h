@@ -20,12 +20,13 @@ struct FileContext {
   Transport& transport;
   Disk& disk;
   Random random;
-  uint64_t cookie = random.next() | 1;  // Of this life.
+  uint64_t cookie = random.next() | 1;  // Identifies this incarnation.
 
   BufferBudget buffers;
 
-  // Work that nobody waits for, oldest first. A disk may skip a job whose task has been dropped.
-  Ring<DiskTaskOf<std::monostate>> chores;
+  // Disk jobs whose result nobody needs, oldest first. They are held here because a disk may skip a
+  // job whose task has been dropped.
+  Ring<DiskTaskOf<std::monostate>> background_jobs;
 
   // Set by a storage, which is called from inside the transport and so cannot act at once.
   bool needs_advancing = false;

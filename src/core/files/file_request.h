@@ -10,29 +10,31 @@
 
 namespace weft {
 
-// Chosen by the application, and its own to the sending host. It outlives both ends: however often
-// a file is sent under one identity, it is delivered once.
+// Chosen by the application, and unique among the transfers of one sending host. It survives
+// restarts of both ends: however often a file is sent under one id, it is delivered once.
 using TransferId = uint64_t;
 
 // Where files appear, inside the receiver's state directory.
 inline constexpr char kReceivedFolder[] = "received";
 inline constexpr size_t kLongestFileName = 255;
 
+enum class FileAction : uint8_t {
+  kSend,
+  kQuery,   // Asks the receiver what became of a transfer.
+  kCancel,  // Asks the receiver never to save a transfer, and then what became of it.
+};
+
 struct FileRequest {
   TransferId id = 0;
   HostId receiver = 0;
-
-  // For Disk::open_source. If empty, nothing is sent: the request asks what became of `id`.
-  std::string source;
-
+  std::string source;  // For Disk::open_source. Only a send has one.
   // FileFacts::version of the file that the application has shown it can read. 0 accepts any.
   uint64_t source_version = 0;
 
   std::string name;        // Inside kReceivedFolder. It may have folders of its own.
   Duration timeout = 10s;  // Without progress.
 
-  // With no source: asks the receiver never to save `id`, and then what became of it.
-  bool cancels = false;
+  FileAction action = FileAction::kSend;
 
   // Whether the application has been told that this request failed, as its library does when the
   // daemon stalls. Such a request must not take a turn, which would put it after later sends.
@@ -57,13 +59,12 @@ struct FileProgress {
 };
 
 // For a transfer, success means that the file is under its name at the receiver: whole, checked and
-// synced. For a question it means that the receiver has answered, and `progress` is the answer.
+// synced. For a query it means that the receiver has answered, and `progress` is the answer.
 struct FileCompletion {
   TransferId id = 0;
   Status status;
-  bool was_question = false;
+  FileAction action = FileAction::kSend;
   FileProgress progress;
-  bool was_cancellation = false;  // Which is a kind of question.
 };
 
 }  // namespace weft

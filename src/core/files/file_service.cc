@@ -5,9 +5,9 @@
 #include <algorithm>
 #include <cstdlib>
 
+#include "core/files/file_query.h"
 #include "core/files/incoming_file.h"
 #include "core/files/outgoing_file.h"
-#include "core/files/question.h"
 
 namespace weft {
 namespace {
@@ -15,8 +15,8 @@ namespace {
 constexpr uint64_t kLargestFile = uint64_t{1} << 47;  // Stream offsets have 48 bits.
 constexpr Duration kLongestTimeout = 24h * 365;
 
-// Each send that ends leaves two, so only a disk that has stopped lets this many pile up.
-constexpr size_t kMostChores = 16 * FileService::kMostTransfers;
+// Each finished send queues two jobs, so only a hung disk lets this many pile up.
+constexpr size_t kMostBackgroundJobs = 16 * FileService::kMostTransfers;
 
 bool is_valid_timeout(Duration timeout) {
   return timeout > 0s && timeout <= kLongestTimeout;
@@ -67,12 +67,12 @@ FileService::~FileService() = default;
 
 Status FileService::send(const FileRequest& request, Instant now) {
   if (Status valid = check(request); !valid) return valid;
-  if (request.source.empty()) {
-    const QuestionKey key{request.id, request.cancels};
-    std::unique_ptr<Question>& question = questions_[key];
-    if (!question) question = std::make_unique<Question>(context_, request, now);
-    if (question->receiver() != request.receiver) return identity_in_use();
-    if (advance_question(*question, now)) questions_.erase(key);
+  if (request.action != FileAction::kSend) {
+    const FileQueryKey key{request.id, request.action};
+    std::unique_ptr<FileQuery>& query = queries_[key];
+    if (!query) query = std::make_unique<FileQuery>(context_, request, now);
+    if (query->receiver() != request.receiver) return identity_in_use();
+    if (advance_query(*query, now)) queries_.erase(key);
   } else {
     std::unique_ptr<OutgoingFile>& file = outgoing_[request.id];
     if (!file) file = std::make_unique<OutgoingFile>(context_, request, now);
@@ -113,8 +113,7 @@ void FileService::advance(Instant now) {
   context_.needs_advancing = false;
   deadline_ = kNever;
   std::erase_if(outgoing_, [&](const auto& entry) { return advance_sender(*entry.second, now); });
-  std::erase_if(questions_,
-                [&](const auto& entry) { return advance_question(*entry.second, now); });
+  std::erase_if(queries_, [&](const auto& entry) { return advance_query(*entry.second, now); });
   std::erase_if(incoming_, [now](const auto& entry) { return entry.second->is_over(now); });
   for (const auto& [key, file] : incoming_) {
     file->advance(now);
@@ -122,17 +121,19 @@ void FileService::advance(Instant now) {
   }
   turns_.advance(now);
   collector_.advance(now);
-  while (!context_.chores.empty() && context_.chores.front()->poll(now)) context_.chores.pop();
+  while (!context_.background_jobs.empty() && context_.background_jobs.front()->poll(now))
+    context_.background_jobs.pop();
 }
 
 // A cancellation that gets no answer still stops the sending. One that comes too late leaves the
 // transfer to hear for itself that it has succeeded.
-bool FileService::advance_question(Question& question, Instant now) {
-  if (!advance_sender(question, now)) return false;
-  const FileCompletion& answer = *question.completion();
-  if (!answer.was_cancellation || answer.progress.phase == FilePhase::kSaved) return true;
+bool FileService::advance_query(FileQuery& query, Instant now) {
+  if (!advance_sender(query, now)) return false;
+  const FileCompletion& answer = *query.completion();
+  if (answer.action != FileAction::kCancel || answer.progress.phase == FilePhase::kSaved)
+    return true;
   const auto file = outgoing_.find(answer.id);
-  if (file == outgoing_.end() || file->second->receiver() != question.receiver()) return true;
+  if (file == outgoing_.end() || file->second->receiver() != query.receiver()) return true;
   file->second->abandon(now);
   completions_.push(*file->second->completion());
   outgoing_.erase(file);
@@ -161,21 +162,20 @@ Status FileService::check(const FileRequest& request) const {
   if (!is_valid_timeout(request.timeout)) {
     return Error{ErrorCode::kInvalid, "the timeout must be more than 0 and at most a year"};
   }
-  const bool is_question = request.source.empty();
-  const size_t others = is_question
-                            ? questions_.size() - questions_.count({request.id, request.cancels})
-                            : outgoing_.size() - outgoing_.count(request.id);
+  const bool is_query = request.action != FileAction::kSend;
+  const size_t others = is_query ? queries_.size() - queries_.count({request.id, request.action})
+                                 : outgoing_.size() - outgoing_.count(request.id);
   if (others >= kMostTransfers) {
     return Error{ErrorCode::kUnavailable,
                  fmt::format("host{} is busy with {} files already; wait for one to finish",
                              context_.self, others)};
   }
-  if (!is_question && context_.chores.size() >= kMostChores) {
+  if (!is_query && context_.background_jobs.size() >= kMostBackgroundJobs) {
     return Error{
         ErrorCode::kStorage,
         fmt::format("the disk of host{} does not respond; mend it, and send again", context_.self)};
   }
-  return is_question ? Status() : check_file_name(request.name);
+  return is_query ? Status() : check_file_name(request.name);
 }
 
 void FileService::receive_offer(HostId from, const files::Offer& offer, Instant now) {
@@ -183,7 +183,7 @@ void FileService::receive_offer(HostId from, const files::Offer& offer, Instant 
   if (offer.cookie() != context_.cookie) {
     return answer_offer(context_, from, offer, bare_answer(files::Answer::STALE_COOKIE), now);
   }
-  if (!offer.turn_wanted_for().empty()) return turns_.hear(from, offer, now);
+  if (!offer.turn_wanted_for().empty()) return turns_.receive(from, offer, now);
   if (incoming_.size() >= kMostTransfers && !incoming_.contains({from, offer.id()})) {
     return answer_offer(context_, from, offer, bare_answer(files::Answer::BUSY), now);
   }
@@ -191,7 +191,7 @@ void FileService::receive_offer(HostId from, const files::Offer& offer, Instant 
   if (!file || file->has_failed_other_than(offer)) {
     file = std::make_unique<IncomingFile>(context_, from, offer.id(), now);
   }
-  file->hear(offer, now);
+  file->receive(offer, now);
   file->advance(now);
   deadline_ = std::min(deadline_, file->deadline());
 }
@@ -199,14 +199,14 @@ void FileService::receive_offer(HostId from, const files::Offer& offer, Instant 
 // Only its own transfer is advanced: there may be a thousand, each hearing many answers a second.
 void FileService::receive_answer(HostId from, const files::Answer& answer, Instant now) {
   if (const auto file = outgoing_.find(answer.id()); file != outgoing_.end()) {
-    file->second->hear(from, answer, now);
+    file->second->receive(from, answer, now);
     if (advance_sender(*file->second, now)) outgoing_.erase(file);
   }
-  for (const bool cancels : {false, true}) {
-    const auto question = questions_.find({answer.id(), cancels});
-    if (question == questions_.end()) continue;
-    question->second->hear(from, answer, now);
-    if (advance_question(*question->second, now)) questions_.erase(question);
+  for (const FileAction action : {FileAction::kQuery, FileAction::kCancel}) {
+    const auto query = queries_.find({answer.id(), action});
+    if (query == queries_.end()) continue;
+    query->second->receive(from, answer, now);
+    if (advance_query(*query->second, now)) queries_.erase(query);
   }
 }
 

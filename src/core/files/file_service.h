@@ -18,7 +18,7 @@ namespace weft {
 
 class IncomingFile;
 class OutgoingFile;
-class Question;
+class FileQuery;
 
 namespace files {
 class Answer;
@@ -30,7 +30,8 @@ class FileService {
  public:
   static constexpr size_t kMostTransfers = 1024;  // At once, each way.
 
-  // Resumes the transfers that an earlier life was sending. `seed` must differ between lives.
+  // Resumes the transfers that an earlier incarnation was sending. `seed` must differ between
+  // incarnations.
   FileService(const Settings& settings, HostId self, uint64_t seed, Transport& transport,
               Disk& disk, Instant now);
   ~FileService();
@@ -50,25 +51,26 @@ class FileService {
   void advance(Instant now);
   Instant deadline() const {
     if (context_.needs_advancing) return now_;
-    const Instant chore = context_.chores.empty() ? kNever : context_.chores.front()->deadline();
-    return std::min({deadline_, chore, turns_.deadline(), collector_.deadline()});
+    const Instant background_job =
+        context_.background_jobs.empty() ? kNever : context_.background_jobs.front()->deadline();
+    return std::min({deadline_, background_job, turns_.deadline(), collector_.deadline()});
   }
 
  private:
-  using QuestionKey = std::pair<TransferId, bool>;  // And whether it cancels.
+  using FileQueryKey = std::pair<TransferId, FileAction>;
 
   Status check(const FileRequest& request) const;
   void receive_offer(HostId from, const files::Offer& offer, Instant now);
   void receive_answer(HostId from, const files::Answer& answer, Instant now);
 
-  bool advance_question(Question& question, Instant now);
+  bool advance_query(FileQuery& query, Instant now);
 
   template <typename End>
   bool advance_sender(End& end, Instant now);
 
   FileContext context_;
   std::map<TransferId, std::unique_ptr<OutgoingFile>> outgoing_;
-  std::map<QuestionKey, std::unique_ptr<Question>> questions_;
+  std::map<FileQueryKey, std::unique_ptr<FileQuery>> queries_;
   std::map<TransferKey, std::unique_ptr<IncomingFile>> incoming_;
   TurnIssuer turns_;
   GarbageCollector collector_;

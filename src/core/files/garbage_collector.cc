@@ -17,7 +17,7 @@ constexpr int kStepsInASweepPeriod = 16;  // At least.
 
 using Names = std::vector<std::string>;
 
-// So is a file that is not there.
+// A missing file counts as old too.
 bool is_old(Directory& directory, const std::string& path, CalendarTime old_before) {
   const Result<std::optional<FileFacts>> facts = directory.look_up(path);
   return facts && (!*facts || (*facts)->modified < old_before);
@@ -34,7 +34,7 @@ bool retire_record(Directory& directory, TransferKey key, CalendarTime old_befor
     const std::string path = DurableValue::file_name(record_path(key), slot);
     if (!is_old(directory, path, old_before)) return false;
   }
-  const Result<Recollection> found = recollect(directory, key);
+  const Result<StoredTransfer> found = load_transfer(directory, key);
   if (!found) return false;
   if (found->archived) return true;
 
@@ -43,8 +43,8 @@ bool retire_record(Directory& directory, TransferKey key, CalendarTime old_befor
   if (journal.outcome() != files::ReceiverJournal::NONE) {
     return add_to_archive(directory, key, journal).ok();
   }
-  // A checked file that is no longer apart may have been delivered. Its record stays until the
-  // sender asks, and so has that settled.
+  // If the journal says "checked" and the partial file is gone, the rename may have delivered it.
+  // The record stays until the sender asks, which settles the outcome.
   if (journal.is_checked()) {
     const Result<bool> is_apart = directory.exists(partial_path(key));
     if (!is_apart || !*is_apart) return false;

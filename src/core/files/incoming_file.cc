@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "core/files/conversation.h"
+#include "core/files/offer_exchange.h"
 
 namespace weft {
 namespace {
@@ -15,7 +15,7 @@ using Journal = files::ReceiverJournal;
 
 constexpr size_t kLongestErrorMessage = 600;
 
-// A send, a question and a cancellation may be asking at once. Any other asks again.
+// A send, a query and a cancellation may be asking at once. Any other asks again.
 constexpr size_t kMostOffersPutAside = 4;
 
 files::Answer failure(ErrorCode code, const std::string& message) {
@@ -65,8 +65,8 @@ IncomingFile::IncomingFile(FileContext& context, HostId sender, TransferId id, I
       last_offer_(now),
       stream_(context, FileStream::End::kReceiver, sender, file_) {}
 
-void IncomingFile::hear(const files::Offer& offer, Instant now) {
-  if (status_ && file_.stage() == Stage::kLoading) return put_aside(offer, now);
+void IncomingFile::receive(const files::Offer& offer, Instant now) {
+  if (status_ && file_.stage() == Stage::kLoading) return defer(offer, now);
   const bool is_same_session = offer.nonce().session() == offer_.nonce().session();
   if (is_same_session && offer.nonce().serial() <= offer_.nonce().serial()) return;
   if (offer.has_manifest() && file_.is_other_than(offer.manifest())) {
@@ -88,14 +88,14 @@ void IncomingFile::hear(const files::Offer& offer, Instant now) {
 }
 
 // Only the latest of each session is kept.
-void IncomingFile::put_aside(const files::Offer& offer, Instant now) {
+void IncomingFile::defer(const files::Offer& offer, Instant now) {
   last_offer_ = now;
-  for (files::Offer& earlier : put_aside_) {
+  for (files::Offer& earlier : deferred_) {
     if (earlier.nonce().session() != offer.nonce().session()) continue;
     if (earlier.nonce().serial() < offer.nonce().serial()) earlier = offer;
     return;
   }
-  if (put_aside_.size() < kMostOffersPutAside) put_aside_.push_back(offer);
+  if (deferred_.size() < kMostOffersPutAside) deferred_.push_back(offer);
 }
 
 // After a success the transport's completion record must stay, to repeat the last acknowledgement.
@@ -108,9 +108,9 @@ void IncomingFile::advance(Instant now) {
     status_ = serve(now);
     owes_answer_ |= !status_;
   }
-  if (!put_aside_.empty() && (!status_ || file_.stage() != Stage::kLoading)) {
-    for (const files::Offer& offer : std::exchange(put_aside_, {})) {
-      hear(offer, now);
+  if (!deferred_.empty() && (!status_ || file_.stage() != Stage::kLoading)) {
+    for (const files::Offer& offer : std::exchange(deferred_, {})) {
+      receive(offer, now);
       advance(now);
     }
   }
@@ -128,10 +128,10 @@ bool IncomingFile::has_failed_other_than(const files::Offer& offer) const {
   return !status_ && offer.nonce().session() != offer_.nonce().session();
 }
 
-// A question gets one answer, and that must not be "checking" for a file that was saved long ago.
+// A query gets one answer, and that must not be "checking" for a file that was saved long ago.
 bool IncomingFile::is_about_to_know() const {
   return status_ &&
-         (file_.stage() == Stage::kRecalling ||
+         (file_.stage() == Stage::kResuming ||
           (file_.is_settling() && (!offer_.has_manifest() || file_.has_ended_unsaved())));
 }
 

@@ -18,19 +18,19 @@ class IncomingFile {
  public:
   IncomingFile(FileContext& context, HostId sender, TransferId id, Instant now);
 
-  void hear(const files::Offer& offer, Instant now);
+  void receive(const files::Offer& offer, Instant now);
   void stream_ended(const Completion& completion);
   void advance(Instant now);
   Instant deadline() const;
 
-  // A failure holds for the session that met it. Any other session gets a fresh try.
+  // A failure is repeated to the sender's session that met it. Any other session gets a fresh try.
   bool has_failed_other_than(const files::Offer& offer) const;
 
   // Whether the sender has stopped asking.
   bool is_over(Instant now) const { return now >= over_at(); }
 
  private:
-  void put_aside(const files::Offer& offer, Instant now);
+  void defer(const files::Offer& offer, Instant now);
   bool is_about_to_know() const;
   Status serve(Instant now);
   files::Answer make_answer() const;
@@ -40,8 +40,8 @@ class IncomingFile {
   HostId sender_;
   PartialFile file_;
   Status status_;
-  files::Offer offer_;                   // The latest.
-  std::vector<files::Offer> put_aside_;  // Until the journal has been read.
+  files::Offer offer_;                  // The latest.
+  std::vector<files::Offer> deferred_;  // Until the journal has been read.
   Instant last_offer_;
   Duration timeout_{};
   bool owes_answer_ = false;

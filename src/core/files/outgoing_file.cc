@@ -34,7 +34,7 @@ files::SenderJournal journal_of(const FileRequest& request) {
 OutgoingFile::OutgoingFile(FileContext& context, const FileRequest& request, Instant now)
     : OutgoingFile(context, journal_of(request),
                    DurableValue(context.disk, journal_name(request.id)), now) {
-  conversation_.hurry(now);
+  exchange_.offer_now(now);
 }
 
 OutgoingFile::OutgoingFile(FileContext& context, files::SenderJournal journal, DurableValue record,
@@ -42,7 +42,7 @@ OutgoingFile::OutgoingFile(FileContext& context, files::SenderJournal journal, D
     : context_(context),
       journal_(std::move(journal)),
       record_(std::move(record)),
-      conversation_(context, journal_.id(), journal_.receiver(), timeout()),
+      exchange_(context, journal_.id(), journal_.receiver(), timeout()),
       last_progress_(now),
       last_answer_(now),
       stream_(context, FileStream::End::kSender, journal_.receiver(), *this) {
@@ -57,8 +57,8 @@ std::unique_ptr<OutgoingFile> OutgoingFile::resume(FileContext& context, Transfe
   files::SenderJournal journal;
   if (!*loaded || !journal.ParseFromString(**loaded) || journal.id() != id || !journal.has_turn() ||
       !context.settings.shape.contains(NodeId::host(journal.receiver()))) {
-    // If it stays, the next life finds it just as useless.
-    context.chores.push(record.erase(now));
+    // If it stays, the next incarnation finds it just as useless.
+    context.background_jobs.push(record.erase(now));
     return nullptr;
   }
   return std::unique_ptr<OutgoingFile>(new OutgoingFile(context, journal, std::move(record), now));
@@ -71,7 +71,7 @@ bool OutgoingFile::join(const FileRequest& request, Instant now) {
       (request.source_version == 0 || request.source_version == journal_.source_version());
   if (!is_same) return false;
   journal_.set_timeout_ticks(request.timeout.count());
-  conversation_.set_timeout(request.timeout);
+  exchange_.set_timeout(request.timeout);
   last_progress_ = last_answer_ = now;
   if (!journal_.has_turn()) were_given_up_.push_back(request.was_given_up);
   return true;
@@ -83,11 +83,12 @@ void OutgoingFile::abandon(Instant now) {
          now);
 }
 
-void OutgoingFile::hear(HostId from, const files::Answer& answer, Instant now) {
-  const uint64_t answered_before = conversation_.last_answered();
-  if (completion_ || !conversation_.accept(from, answer, now)) return;
-  // A further answer to one offer may be news, but may be a replay, so it shows no life.
-  if (conversation_.last_answered() > answered_before) last_answer_ = now;
+void OutgoingFile::receive(HostId from, const files::Answer& answer, Instant now) {
+  const uint64_t answered_before = exchange_.last_answered();
+  if (completion_ || !exchange_.accept(from, answer, now)) return;
+  // A second answer to the same offer may be a replay, so it does not prove that the receiver is
+  // still running.
+  if (exchange_.last_answered() > answered_before) last_answer_ = now;
   if (answer.state() == files::Answer::BUSY) {
     last_progress_ = last_answer_;
   } else if (answer.state() == files::Answer::TURN) {
@@ -104,13 +105,13 @@ void OutgoingFile::hear(HostId from, const files::Answer& answer, Instant now) {
   }
 }
 
-// Neither outcome decides anything. Only the receiver can say "saved", and after a failure its next
-// answer starts the stream again.
+// The end of the stream does not end the transfer. Only the receiver can say "saved", and after a
+// failure its next answer restarts the stream.
 void OutgoingFile::stream_ended(const Completion& completion, Instant now) {
   if (!stream_.is_running(completion.id.group)) return;
   stream_.stop();
   if (completion.status) {
-    conversation_.hurry(now);
+    exchange_.offer_now(now);
   } else {
     stream_error_ = completion.status.error();
   }
@@ -118,22 +119,23 @@ void OutgoingFile::stream_ended(const Completion& completion, Instant now) {
 
 void OutgoingFile::advance(Instant now) {
   if (completion_) return;
-  // A daemon that has been paused has not been waiting for anybody.
+  // Time during which this daemon was paused does not count towards the timeout.
   if (now > deadline() + timeout() / 2) last_progress_ = last_answer_ = now;
   if (Status stepped = step(now); !stepped) finish(stepped, now);
 }
 
 Instant OutgoingFile::deadline() const {
   return std::min({source_step_.deadline(), buffer_ ? buffer_->deadline() : kNever,
-                   record_.deadline(), conversation_.next_offer(), give_up_at()});
+                   record_.deadline(), exchange_.next_offer(), give_up_at()});
 }
 
 void OutgoingFile::finish(Status status, Instant now) {
   stream_.stop();
-  // Should the journal outlive this, the next life goes on in the same turn, and no harm is done.
-  context_.chores.push(record_.erase(now));
-  context_.chores.push(context_.disk.sync(now));
-  completion_ = FileCompletion{journal_.id(), std::move(status), false, progress_};
+  // Should the journal outlive this, the next incarnation goes on in the same turn, and no harm is
+  // done.
+  context_.background_jobs.push(record_.erase(now));
+  context_.background_jobs.push(context_.disk.sync(now));
+  completion_ = FileCompletion{journal_.id(), std::move(status), FileAction::kSend, progress_};
 }
 
 Payload OutgoingFile::read(const Range&, uint64_t at, int length) {
@@ -170,13 +172,14 @@ Status OutgoingFile::step(Instant now) {
 }
 
 Status OutgoingFile::offer_if_due(Instant now) {
-  // Whatever a receiver has begun to save is resumed after a power cut here.
+  // The journal is synced before the file is offered, so that this host resumes it after a power
+  // cut.
   if (journal_.has_turn() && !(journal_.is_hashed() && record_.is_saved())) {
-    conversation_.pause();
+    exchange_.pause();
     return {};
   }
-  if (conversation_.next_offer() == kNever) conversation_.hurry(now);
-  if (now < conversation_.next_offer()) return {};
+  if (exchange_.next_offer() == kNever) exchange_.offer_now(now);
+  if (now < exchange_.next_offer()) return {};
   files::Offer content;
   if (journal_.has_turn()) {
     *content.mutable_manifest() = journal_.manifest();
@@ -184,7 +187,7 @@ Status OutgoingFile::offer_if_due(Instant now) {
   } else {
     content.set_turn_wanted_for(journal_.manifest().name());
   }
-  return conversation_.offer(std::move(content), now);
+  return exchange_.offer(std::move(content), now);
 }
 
 // The turn was issued before this moment. So if an application still waits, the turn comes before
@@ -212,7 +215,7 @@ void OutgoingFile::open_source(Instant now) {
         source_ = std::move(source);
         // A resumed transfer opens its source only once bytes are wanted. The next answer starts
         // the stream.
-        if (progress_.phase == FilePhase::kSending) conversation_.hurry(then);
+        if (progress_.phase == FilePhase::kSending) exchange_.offer_now(then);
         return Status();
       });
 }
@@ -275,11 +278,12 @@ Error OutgoingFile::explain_timeout(Instant now) const {
       (!record_.is_saved() && now - last_answer_ > timeout() / 2)) {
     return local_trouble({ErrorCode::kTimedOut, "its disk does not respond"});
   }
-  // A stream cannot tell a receiver that grants no more from one that is waiting for others.
+  // The stream cannot see why the receiver grants no more bytes, so the receiver's answers say
+  // whether its disk is the cause.
   const bool is_silent = now - last_answer_ > timeout() / 2;
   const bool is_receivers_disk = !is_silent && receiver_waits_for_disk_since_ < now - timeout() / 2;
   if (stream_error_ && !is_receivers_disk) return *stream_error_;
-  if (is_silent) return conversation_.silence();
+  if (is_silent) return exchange_.silence();
   return {ErrorCode::kTimedOut,
           fmt::format("host{} answers, but has saved no more of {} for {:g} s; check its disk",
                       journal_.receiver(), journal_.manifest().name(), to_seconds(timeout())),

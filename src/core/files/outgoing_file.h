@@ -5,9 +5,9 @@
 #include <vector>
 
 #include "core/base/durable_value.h"
-#include "core/files/conversation.h"
 #include "core/files/disk_step.h"
 #include "core/files/file_stream.h"
+#include "core/files/offer_exchange.h"
 #include "core/files/read_ahead.h"
 
 namespace weft {
@@ -16,13 +16,13 @@ inline constexpr char kSendingFolder[] = "transfers/sending";
 
 // The sender's end of a transfer. It gets a turn while it hashes the source, journals both, and
 // from then on does as the receiver's latest answer says. It keeps no offset: the receiver's is the
-// only one. Nothing is journaled without a turn, so no later life takes one for a send that has
-// failed.
+// only one. Nothing is journaled without a turn, so no later incarnation takes one for a send that
+// has failed.
 class OutgoingFile final : private Storage {
  public:
   OutgoingFile(FileContext& context, const FileRequest& request, Instant now);
 
-  // From the journal of an earlier life. Null if that is torn: nothing was offered then.
+  // From the journal of an earlier incarnation. Null if that is torn: nothing was offered then.
   // It waits for the disk, and so is only for a host that is starting.
   static std::unique_ptr<OutgoingFile> resume(FileContext& context, TransferId id, Instant now);
 
@@ -32,7 +32,7 @@ class OutgoingFile final : private Storage {
   // Ends it with an error, whatever the receiver may yet do with the bytes that it has.
   void abandon(Instant now);
 
-  void hear(HostId from, const files::Answer& answer, Instant now);
+  void receive(HostId from, const files::Answer& answer, Instant now);
   void stream_ended(const Completion& completion, Instant now);
   void advance(Instant now);
   Instant deadline() const;
@@ -69,7 +69,7 @@ class OutgoingFile final : private Storage {
   FileContext& context_;
   files::SenderJournal journal_;
   DurableValue record_;
-  Conversation conversation_;
+  OfferExchange exchange_;
   std::vector<std::function<bool()>> were_given_up_;  // Of each request, until there is a turn.
   std::optional<SourceFile> source_;
   DiskStep source_step_;             // Opening or hashing it.

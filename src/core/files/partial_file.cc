@@ -29,12 +29,12 @@ Error lost_too_often() {
 PartialFile::PartialFile(FileContext& context, TransferKey key, Instant now)
     : context_(context), key_(key), record_(context.disk, record_path(key)) {
   std::ignore = take_step(
-      now, [key](Directory& directory) { return recollect(directory, key); },
-      [this](const Recollection& found, Instant then) { return recall(found, then); });
+      now, [key](Directory& directory) { return load_transfer(directory, key); },
+      [this](const StoredTransfer& found, Instant then) { return follow_stored(found, then); });
 }
 
 // A journal that is torn counts as none.
-Status PartialFile::recall(const Recollection& found, Instant now) {
+Status PartialFile::follow_stored(const StoredTransfer& found, Instant now) {
   if (found.archived) {
     journal_.set_outcome(found.archived->outcome);
     journal_.mutable_manifest()->set_size(found.archived->size);
@@ -50,7 +50,7 @@ Status PartialFile::recall(const Recollection& found, Instant now) {
     return {};
   }
   manifest_hash_ = hash_of(manifest());
-  stage_ = Stage::kRecalling;
+  stage_ = Stage::kResuming;
   return {};
 }
 
@@ -75,7 +75,7 @@ Status PartialFile::advance(Instant now) {
   if (stage_ == Stage::kVerifying) return verify(now);
   if (stage_ == Stage::kRenaming) return await_rename(now);
   if (!record_.is_saved()) return {};
-  if (stage_ == Stage::kRecalling) return failure_ ? resume(now) : failure_;
+  if (stage_ == Stage::kResuming) return failure_ ? resume(now) : failure_;
   if (stage_ == Stage::kSealing) return publish(now);
   if (stage_ == Stage::kConcluding) return resume(now);
   return {};
@@ -128,10 +128,11 @@ Status PartialFile::resume(Instant now) {
   if (journal_.is_checked()) return recover_checked_file(now);
   if (is_cancelled_) return conclude(Journal::CANCELLED, now);
 
-  // Only to spare the network: what counts is the same test at the rename.
-  const bool is_new = std::exchange(stage_, Stage::kRecalling) == Stage::kUnknown;
-  const auto test = [journal = journal_, life = context_.cookie](Directory& directory) {
-    return may_take_name(directory, journal.manifest().name(), journal.turn(), life);
+  // This early test only avoids sending a file that cannot be placed. The test at the rename is the
+  // one that counts.
+  const bool is_new = std::exchange(stage_, Stage::kResuming) == Stage::kUnknown;
+  const auto test = [journal = journal_, incarnation = context_.cookie](Directory& directory) {
+    return may_take_name(directory, journal.manifest().name(), journal.turn(), incarnation);
   };
   return take_step(now, test, [this, is_new](bool is_allowed, Instant then) {
     if (!is_allowed) return look_under_name(Journal::SUPERSEDED, then);
@@ -148,7 +149,8 @@ Status PartialFile::recover_checked_file(Instant now) {
   });
 }
 
-// The file that has the name may be this very one, put there by a life that left no record of it.
+// The file that has the name may be this very one, put there by an incarnation that left no record
+// of it.
 Status PartialFile::look_under_name(Outcome otherwise, Instant now) {
   const auto open = [manifest = manifest()](Directory& directory) {
     return open_under_name(directory, manifest);
@@ -178,7 +180,7 @@ Status PartialFile::start_over(Instant now) {
   buffer_.reset();
   sync_.reset();
   hashing_.reset();
-  stage_ = Stage::kRecalling;
+  stage_ = Stage::kResuming;
   journal_.set_group(context_.random.next());
   journal_.set_saved(0);
   saved_ = 0;
@@ -213,7 +215,7 @@ Status PartialFile::fill(Instant now) {
 // Writes to a file that has lost its name go on succeeding, but no restart would find them.
 Status PartialFile::note_progress(bool is_whole, Instant now) {
   const auto test = [key = key_, file = file_](Directory& directory) {
-    return is_still_apart(directory, key, *file);
+    return is_still_partial(directory, key, *file);
   };
   return take_step(now, test, [this, is_whole](bool is_apart, Instant then) -> Status {
     if (!is_apart) return ++losses_ <= kMostLosses ? start_over(then) : lost_too_often();
@@ -261,7 +263,8 @@ Status PartialFile::check(Instant now) {
   digest_is_right_ = **is_right;
   if (digest_is_right_) return {};
 
-  // Once, it may be damage to what an earlier life left behind.
+  // The first wrong digest may come from damage to bytes saved before a restart, so the file is
+  // sent once more.
   if (!std::exchange(was_redone_, true)) return start_over(now);
   const auto give_up = [key = key_](Directory& directory) -> Status {
     std::ignore = directory.remove(partial_path(key));  // If it stays, the next check finds it.
@@ -274,10 +277,12 @@ Status PartialFile::check(Instant now) {
 
 Status PartialFile::publish(Instant now) {
   const auto place = [key = key_, checked = checked_, journal = journal_,
-                      life = context_.cookie](Directory& directory) {
-    // Wrapped once more, because even a failure calls for further steps.
+                      incarnation = context_.cookie](Directory& directory) {
+    // The result is wrapped twice so that a failure reaches follow_placement(), which has more
+    // steps to take then.
     return Result<Result<PlaceResult>>(place_file(directory, partial_path(key), checked,
-                                                  journal.manifest().name(), journal.turn(), life));
+                                                  journal.manifest().name(), journal.turn(),
+                                                  incarnation));
   };
   return take_step(now, place, [this](const Result<PlaceResult>& placement, Instant then) {
     return follow_placement(placement, then);
@@ -313,11 +318,11 @@ Status PartialFile::await_rename(Instant now) {
   return synced->ok() ? conclude(Journal::SAVED, now) : *synced;
 }
 
-// The rename is known not to have happened. The journal must say so before the file apart can go.
+// The rename is known not to have happened. The journal must say so before the partial file can go.
 Status PartialFile::unseal(Status failure, Instant now) {
   failure_ = std::move(failure);
   journal_.set_is_checked(false);
-  stage_ = Stage::kRecalling;
+  stage_ = Stage::kResuming;
   return store_journal(now);
 }
 

@@ -17,15 +17,16 @@ namespace weft {
 
 // A file on its way onto the receiver's disk, with its journal. All of durability is here.
 //
-//   1. Bytes are written to a file apart, and synced.
+//   1. Bytes are written to a partial file, and synced.
 //   2. The journal notes their offset, and is synced. Only now are they acknowledged.
 //   3. Once all are synced and their digest is right, the journal notes "checked", and is synced.
 //   4. If it is still the file that was checked, it is renamed, and that is synced.
 //   5. The journal notes the outcome, and is synced. Only now is the file called saved.
 //
 // "Checked" means that the rename may have happened, so it stops a second delivery, but it proves
-// nothing. A life that finds it without an outcome goes by the bytes that it can hash: the file
-// apart if that is there, or else the file under the name. With neither, the outcome is in doubt.
+// nothing. An incarnation that finds it without an outcome goes by the bytes that it can hash: the
+// partial file if that is there, or else the file under the name. With neither, the outcome is in
+// doubt.
 //
 // While the disk works on one of its steps it decides nothing, not even to cancel: the step may be
 // the rename.
@@ -34,12 +35,13 @@ class PartialFile final : public Storage {
   using Outcome = files::ReceiverJournal::Outcome;
 
   enum class Stage {
-    kLoading,    // The journal, or the archive, is being read.
-    kUnknown,    // There is no journal.
-    kRecalling,  // Where to go on from is being settled: the journal synced, the file opened.
+    kLoading,   // The journal, or the archive, is being read.
+    kUnknown,   // There is no journal.
+    kResuming,  // Where to go on from is being settled: the journal synced, the file opened.
     kFilling,
     kSealing,
-    kVerifying,  // The file under the name is hashed, since an earlier life may have put it there.
+    kVerifying,  // The file under the name is hashed, since an earlier incarnation may have put it
+                 // there.
     kRenaming,
     kConcluding,
     kConcluded,
@@ -76,7 +78,7 @@ class PartialFile final : public Storage {
   uint64_t writable(int) const override { return buffer_ ? buffer_->writable() : 0; }
 
  private:
-  Status recall(const Recollection& found, Instant now);
+  Status follow_stored(const StoredTransfer& found, Instant now);
   Status resume(Instant now);
   Status recover_checked_file(Instant now);
   Status look_under_name(Outcome otherwise, Instant now);

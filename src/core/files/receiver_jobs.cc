@@ -12,14 +12,15 @@ Result<std::shared_ptr<File>> shared(Result<std::unique_ptr<File>> opened) {
 
 }  // namespace
 
-Result<Recollection> recollect(Directory& directory, TransferKey key) {
-  // The archive comes first: a record that was being removed may have only its older half left.
+Result<StoredTransfer> load_transfer(Directory& directory, TransferKey key) {
+  // The archive is read first, because a record that was being removed at a crash may have only its
+  // older copy left.
   const Result<std::optional<ArchivedTransfer>> archived = find_in_archive(directory, key);
   if (!archived) return archived.error();
-  if (*archived) return Recollection{.archived = *archived};
+  if (*archived) return StoredTransfer{.archived = *archived};
   const Result<DurableValue::Found> record = DurableValue::read(directory, record_path(key));
   if (!record) return record.error();
-  return Recollection{.record = *record};
+  return StoredTransfer{.record = *record};
 }
 
 Result<std::shared_ptr<File>> reopen_partial_file(Directory& directory, TransferKey key,
@@ -35,7 +36,7 @@ Result<std::shared_ptr<File>> make_partial_file(Directory& directory, TransferKe
   return shared(directory.open(partial_path(key)));
 }
 
-Result<bool> is_still_apart(Directory& directory, TransferKey key, File& file) {
+Result<bool> is_still_partial(Directory& directory, TransferKey key, File& file) {
   const Result<std::optional<FileFacts>> named = directory.look_up(partial_path(key));
   if (!named) return named.error();
   const Result<FileFacts> held = file.facts();

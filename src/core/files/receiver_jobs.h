@@ -9,11 +9,11 @@
 // The blocking parts of a PartialFile's steps. Each runs as one job on the disk's thread.
 namespace weft {
 
-struct Recollection {
+struct StoredTransfer {
   std::optional<ArchivedTransfer> archived;
   DurableValue::Found record;  // Only if it is not archived.
 };
-Result<Recollection> recollect(Directory& directory, TransferKey key);
+Result<StoredTransfer> load_transfer(Directory& directory, TransferKey key);
 
 // Both give the partial file, the first only if it is there and holds `least` bytes.
 Result<std::shared_ptr<File>> reopen_partial_file(Directory& directory, TransferKey key,
@@ -21,7 +21,7 @@ Result<std::shared_ptr<File>> reopen_partial_file(Directory& directory, Transfer
 Result<std::shared_ptr<File>> make_partial_file(Directory& directory, TransferKey key);
 
 // Whether `file` still has the partial file's name.
-Result<bool> is_still_apart(Directory& directory, TransferKey key, File& file);
+Result<bool> is_still_partial(Directory& directory, TransferKey key, File& file);
 
 // The file that has the manifest's name. Null unless there is one, of the manifest's size.
 Result<std::shared_ptr<File>> open_under_name(Directory& directory,

@@ -38,7 +38,8 @@ DiskTaskOf<std::vector<Chunk>> SourceFile::read(uint64_t offset, uint64_t chunks
       filled.push_back(make_chunk());
       read = source.file_->read(at, {filled.back()->data(), std::min(kChunkBytes, end - at)});
     }
-    // First, because it is the better explanation of a read that came up short.
+    // A changed file is checked for first, because it explains a short read better than the read's
+    // own error.
     if (Status unchanged = source.check_unchanged(); !unchanged) return unchanged.error();
     if (!read) return read.error();
     return filled;

@@ -8,7 +8,7 @@
 
 namespace weft {
 
-void TurnIssuer::hear(HostId sender, const files::Offer& offer, Instant now) {
+void TurnIssuer::receive(HostId sender, const files::Offer& offer, Instant now) {
   const TransferKey key{sender, offer.id()};
   if (waiting_.size() >= most_waiting_ && !waiting_.contains(key)) return;  // It will ask again.
   Waiting& waiting = waiting_[key];
@@ -20,9 +20,9 @@ void TurnIssuer::hear(HostId sender, const files::Offer& offer, Instant now) {
   waiting.offer = offer;
   waiting.turn =
       context_.disk.run(now,
-                        [name = offer.turn_wanted_for(), life = context_.cookie,
+                        [name = offer.turn_wanted_for(), incarnation = context_.cookie,
                          serial = ++turns_issued_](Directory& directory) -> Result<files::Turn> {
-                          return issue_turn(directory, name, life, serial);
+                          return issue_turn(directory, name, incarnation, serial);
                         });
   deadline_ = std::min(deadline_, waiting.turn->deadline());
 }

@@ -14,7 +14,7 @@ class TurnIssuer {
   TurnIssuer(FileContext& context, size_t most_waiting)
       : context_(context), most_waiting_(most_waiting) {}
 
-  void hear(HostId sender, const files::Offer& offer, Instant now);
+  void receive(HostId sender, const files::Offer& offer, Instant now);
   void advance(Instant now);
   Instant deadline() const { return deadline_; }
 

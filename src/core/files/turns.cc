@@ -15,13 +15,15 @@ constexpr uint64_t kNoFile = 0;
 
 // On disk: the latest turn that took a name.
 struct Note {
-  uint64_t life = 0;
+  uint64_t incarnation = 0;
   uint64_t serial = 0;
   uint64_t placed = kNoFile;
   uint64_t replaced = kNoFile;  // It has the name again if a power cut undoes the rename.
   uint64_t checksum = 0;
 
-  uint64_t expected_checksum() const { return mix(mix(mix(life, serial), placed), replaced) | 1; }
+  uint64_t expected_checksum() const {
+    return mix(mix(mix(incarnation, serial), placed), replaced) | 1;
+  }
 };
 
 // Unlike a file's version, this survives a rename and a change of mode.
@@ -52,29 +54,30 @@ void try_to_write_note(Directory& directory, const std::string& name, Note note)
   if (file) std::ignore = (*file)->write(0, std::as_bytes(std::span(&note, 1)));
 }
 
-// The present life comes after all others. Two past lives cannot be ordered without trusting the
-// disk, which may be an old one.
+// The present incarnation comes after all others. Two past incarnations cannot be ordered without
+// trusting the disk, which may be an old one.
 bool allows(Directory& directory, const std::string& name, uint64_t present,
-            const files::Turn& turn, uint64_t life) {
+            const files::Turn& turn, uint64_t incarnation) {
   if (present != kNoFile && present == turn.found()) return true;
   const std::optional<Note> note = read_note(directory, name);
   if (!note) return present == kNoFile;
-  const bool is_own = note->life == turn.life() && note->serial == turn.serial();
+  const bool is_own = note->incarnation == turn.incarnation() && note->serial == turn.serial();
   if (is_own && present == note->placed) return false;  // It has been delivered already.
-  const bool is_same_life = note->life == turn.life();
-  const bool is_earlier = is_same_life ? turn.serial() < note->serial : note->life == life;
-  const bool is_later = is_same_life ? !is_earlier : turn.life() == life;
-  // A later file that has been consumed should not be followed by a stale one either.
+  const bool is_same_incarnation = note->incarnation == turn.incarnation();
+  const bool is_earlier =
+      is_same_incarnation ? turn.serial() < note->serial : note->incarnation == incarnation;
+  const bool is_later = is_same_incarnation ? !is_earlier : turn.incarnation() == incarnation;
+  // Even if an application has moved the later file away, an earlier send must not take the name.
   if (present == kNoFile) return !is_earlier;
   return is_later && (present == note->placed || present == note->replaced);
 }
 
 }  // namespace
 
-files::Turn issue_turn(Directory& directory, const std::string& name, uint64_t life,
+files::Turn issue_turn(Directory& directory, const std::string& name, uint64_t incarnation,
                        uint64_t serial) {
   files::Turn turn;
-  turn.set_life(life);
+  turn.set_incarnation(incarnation);
   turn.set_serial(serial);
   // If the disk cannot tell, the offer that follows meets the same error and reports it.
   if (const Result<uint64_t> present = fingerprint_under(directory, name)) turn.set_found(*present);
@@ -82,20 +85,20 @@ files::Turn issue_turn(Directory& directory, const std::string& name, uint64_t l
 }
 
 Result<bool> may_take_name(Directory& directory, const std::string& name, const files::Turn& turn,
-                           uint64_t life) {
+                           uint64_t incarnation) {
   const Result<uint64_t> present = fingerprint_under(directory, name);
   if (!present) return present.error();
-  return allows(directory, name, *present, turn, life);
+  return allows(directory, name, *present, turn, incarnation);
 }
 
 Result<PlaceResult> place_file(Directory& directory, const std::string& from,
                                const FileFacts& checked, const std::string& name,
-                               const files::Turn& turn, uint64_t life) {
+                               const files::Turn& turn, uint64_t incarnation) {
   const Result<uint64_t> present = fingerprint_under(directory, name);
   if (!present) return present.error();
-  if (!allows(directory, name, *present, turn, life)) return PlaceResult::kSuperseded;
+  if (!allows(directory, name, *present, turn, incarnation)) return PlaceResult::kSuperseded;
   try_to_write_note(directory, name,
-                    {turn.life(), turn.serial(), fingerprint_of(checked), *present});
+                    {turn.incarnation(), turn.serial(), fingerprint_of(checked), *present});
 
   const Result<std::optional<FileFacts>> facts = directory.look_up(from);
   if (!facts) return facts.error();

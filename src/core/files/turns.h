@@ -6,7 +6,8 @@
 #include "core/base/disk.h"
 #include "core/files/messages.pb.h"
 
-// Orders the sends that share a name, so that an earlier one never replaces a later one's file.
+// A turn is a token that orders the sends to one file name, so that an earlier send never replaces
+// a later one's file.
 //
 // A send begins by asking the receiver for a turn, and keeps it for good. It may replace the file
 // that had the name at that moment, or one that an earlier turn is known to have put there, and
@@ -14,15 +15,15 @@
 // is lost, damaged or old can cost a refusal but never a file.
 //
 // These functions block, and are for jobs on the disk. `life` is the cookie of the receiver's
-// present life.
+// present incarnation.
 namespace weft {
 
-// `serial` must grow with each turn of this life.
-files::Turn issue_turn(Directory& directory, const std::string& name, uint64_t life,
+// `serial` must grow with each turn of this incarnation.
+files::Turn issue_turn(Directory& directory, const std::string& name, uint64_t incarnation,
                        uint64_t serial);
 
 Result<bool> may_take_name(Directory& directory, const std::string& name, const files::Turn& turn,
-                           uint64_t life);
+                           uint64_t incarnation);
 
 enum class PlaceResult {
   kPlaced,      // The checked file has the name. That is not synced yet.
@@ -35,6 +36,6 @@ enum class PlaceResult {
 // error nothing was renamed. Two calls for one name must not overlap.
 Result<PlaceResult> place_file(Directory& directory, const std::string& from,
                                const FileFacts& checked, const std::string& name,
-                               const files::Turn& turn, uint64_t life);
+                               const files::Turn& turn, uint64_t incarnation);
 
 }  // namespace weft

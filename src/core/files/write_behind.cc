@@ -8,7 +8,8 @@
 namespace weft {
 namespace {
 
-// Enough to make the hand-over cheap, and little enough for other files' journals to get a turn.
+// The size of a write: large enough to make the hand-over to the disk's thread cheap, and small
+// enough not to delay other files' journals.
 constexpr uint64_t kUsualWrite = 1 << 20;
 
 Status write_chunks(File& file, const std::vector<Chunk>& chunks, uint64_t offset, uint64_t end) {

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "core/control/tenure.h"
+#include "core/control/leader_term.h"
 
 namespace weft {
 namespace {
@@ -24,35 +24,35 @@ Controller::Controller(const Settings& settings, NodeId self, uint64_t seed, Con
 
 Controller::~Controller() = default;
 
-// A store that cannot be reached ends nothing early: the lead that it gave before still holds.
+// If the store cannot be reached, the lease that it granted last still holds until it runs out.
 void Controller::claim(Instant now) {
   next_claim_ = now + kClaimPeriod;
   const Result<Duration> lease = store_.claim();
   last_claim_ = lease ? Status() : lease.error();
   if (!lease) return;
   leads_until_ = *lease == ControlStore::kForGood ? kNever : now + *lease;
-  if (tenure(now) == nullptr && now < leads_until_) {
+  if (term(now) == nullptr && now < leads_until_) {
     const Result<std::string> saved = store_.load();
     if (!saved) {
       last_claim_ = saved.error();
       return;
     }
-    tenure_ = std::make_unique<Tenure>(settings_, self_, random_.next(), store_, *saved,
-                                       telemetry_period_, now);
+    term_ = std::make_unique<LeaderTerm>(settings_, self_, random_.next(), store_, *saved,
+                                         telemetry_period_, now);
   }
   if (leads_until_ == kNever) next_claim_ = kNever;
 }
 
-Tenure* Controller::tenure(Instant now) {
-  if (tenure_ && now >= leads_until_) {
-    tenure_.reset();
+LeaderTerm* Controller::term(Instant now) {
+  if (term_ && now >= leads_until_) {
+    term_.reset();
     outbox_.clear();
   }
-  return tenure_.get();
+  return term_.get();
 }
 
 void Controller::receive_control(const ControlMessage& message, Instant now) {
-  if (tenure(now) != nullptr && message.to == self_) tenure_->receive(message, now);
+  if (term(now) != nullptr && message.to == self_) term_->receive(message, now);
 }
 
 std::optional<ControlMessage> Controller::take_control() {
@@ -60,30 +60,31 @@ std::optional<ControlMessage> Controller::take_control() {
 }
 
 Instant Controller::deadline() const {
-  return tenure_ ? std::min({next_claim_, leads_until_, tenure_->deadline()}) : next_claim_;
+  return term_ ? std::min({next_claim_, leads_until_, term_->deadline()}) : next_claim_;
 }
 
 void Controller::expire(Instant now) {
-  // A lapsed tenure ends before a new claim, since another controller may have led meanwhile.
-  tenure(now);
+  // A term whose lease has run out ends before the next claim, since another controller may have
+  // led meanwhile.
+  term(now);
   if (now >= next_claim_) claim(now);
-  if (tenure_) tenure_->expire(now, outbox_);
+  if (term_) term_->expire(now, outbox_);
 }
 
 Status Controller::store_health() const {
-  return last_claim_ && tenure_ ? tenure_->last_save() : last_claim_;
+  return last_claim_ && term_ ? term_->last_save() : last_claim_;
 }
 
-Census Controller::census() const {
-  Census census;
-  if (!tenure_ || !tenure_->is_serving()) return census;
-  census.serving = true;
+ControllerState Controller::state() const {
+  ControllerState summary;
+  if (!term_ || !term_->is_serving()) return summary;
+  summary.serving = true;
   for (const NodeId node : settings_.shape.nodes()) {
-    census.members += node.is_host() && tenure_->bulletin().has_member(node.index());
-    (node.is_host() ? census.hosts_in_step : census.switches_in_step) +=
-        tenure_->caller().is_in_step(node);
+    summary.members += node.is_host() && term_->config().has_member(node.index());
+    (node.is_host() ? summary.hosts_in_sync : summary.switches_in_sync) +=
+        term_->poller().is_in_sync(node);
   }
-  return census;
+  return summary;
 }
 
 }  // namespace weft

@@ -12,18 +12,18 @@
 
 namespace weft {
 
-class Tenure;
+class LeaderTerm;
 
-// How far the controller has come with the fabric.
-struct Census {
+// Whether the controller leads, and how many nodes hold its latest config.
+struct ControllerState {
   bool serving = false;  // It leads, and has caught up.
   int members = 0;
-  int hosts_in_step = 0;  // Members that have confirmed the newest path set.
-  int switches_in_step = 0;
+  int hosts_in_sync = 0;  // Members that have confirmed the newest path set.
+  int switches_in_sync = 0;
 
   // The fabric is up once all the hosts that were started know of each other.
   bool is_up(int hosts_started) const {
-    return serving && hosts_in_step >= hosts_started && hosts_in_step > 0;
+    return serving && hosts_in_sync >= hosts_started && hosts_in_sync > 0;
   }
 };
 
@@ -33,8 +33,8 @@ struct Census {
 // After any call a driver should take all control messages and look at the deadline again.
 class Controller {
  public:
-  // `seed` must differ between lives. `store` must outlive it. With a `telemetry_period` of zero
-  // a settled fabric exchanges no control messages at all, and the deadline is kNever.
+  // `seed` must differ between incarnations. `store` must outlive it. With a `telemetry_period` of
+  // zero a settled fabric exchanges no control messages at all, and the deadline is kNever.
   Controller(const Settings& settings, NodeId self, uint64_t seed, ControlStore& store,
              Duration telemetry_period, Instant now);
   ~Controller();
@@ -47,10 +47,10 @@ class Controller {
   Instant deadline() const;
   void expire(Instant now);
 
-  Census census() const;
+  ControllerState state() const;
 
   // For operators' requests. Null unless this controller leads at `now`.
-  Tenure* tenure(Instant now);
+  LeaderTerm* term(Instant now);
 
   // Whether the store worked when it was last used.
   Status store_health() const;
@@ -64,7 +64,7 @@ class Controller {
   ControlStore& store_;
   Random random_;
 
-  std::unique_ptr<Tenure> tenure_;
+  std::unique_ptr<LeaderTerm> term_;
   Instant leads_until_;
   Instant next_claim_;
   Status last_claim_;

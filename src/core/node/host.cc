@@ -20,7 +20,7 @@ Host::Host(const Settings& settings, HostId self, uint64_t seed, Observer& obser
       steering_(settings_, timing_, self, mix(seed, 1), observer, now),
       transport_(settings_, timing_, self, mix(seed, 2), steering_, observer),
       files_(settings_, self, mix(seed, 4), transport_, disk, now),
-      keeper_(settings_, self, mix(seed, 3), disk, now),
+      control_(settings_, self, mix(seed, 3), disk, now),
       log_(settings_) {}
 
 void Host::receive(const Packet& packet, Instant now) {
@@ -55,22 +55,22 @@ void Host::receive_control(const ControlMessage& message, Instant now) {
     std::optional<FabricLoads> loads = read_loads(message, settings_.shape);
     if (loads) return steering_.paths().learn(std::move(*loads));
   }
-  if (auto paths = keeper_.receive(message, *this, now)) install(std::move(*paths), now);
+  if (auto paths = control_.receive(message, *this, now)) install(std::move(*paths), now);
 }
 
 std::optional<ControlMessage> Host::take_control() {
-  return keeper_.take_message();
+  return control_.take_message();
 }
 
 Instant Host::deadline() const {
   return std::min(
-      {steering_.deadline(), transport_.deadline(), files_.deadline(), keeper_.deadline()});
+      {steering_.deadline(), transport_.deadline(), files_.deadline(), control_.deadline()});
 }
 
 void Host::expire(Instant now) {
   last_event_ = now;
-  if (now >= keeper_.deadline()) {
-    if (auto paths = keeper_.expire(now)) install(std::move(*paths), now);
+  if (now >= control_.deadline()) {
+    if (auto paths = control_.expire(now)) install(std::move(*paths), now);
   }
   steering_.expire(now);
   transport_.expire(now);

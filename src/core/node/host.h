@@ -3,8 +3,8 @@
 #include <optional>
 #include <vector>
 
+#include "core/control/durable_control_client.h"
 #include "core/control/operation_log.h"
-#include "core/control/path_keeper.h"
 #include "core/control/rank_directory.h"
 #include "core/files/file_service.h"
 #include "core/node/backlog_meter.h"
@@ -26,7 +26,7 @@ namespace weft {
 // free, and look at the deadline again. `now` never goes back.
 class Host : private Reporter {
  public:
-  // `seed` must differ between the lives of one host: its incarnation is drawn from it.
+  // `seed` must differ between the incarnations of one host: its incarnation is drawn from it.
   Host(const Settings& settings, HostId self, uint64_t seed, Observer& observer, Disk& disk,
        Instant now);
   Host(const Host&) = delete;
@@ -99,14 +99,14 @@ class Host : private Reporter {
   Steering steering_;
   Transport transport_;
   FileService files_;
-  PathKeeper keeper_;
+  DurableControlClient control_;
   int members_ = 0;
 
   OperationLog log_;
   BacklogMeter backlog_;
   uint64_t packets_in_a_row_ = 0;
   LinkArbiter arbiter_{timing_.probe_burst};
-  Instant last_event_;  // Dates the next completion.
+  Instant last_event_;  // The time given to the next completion in the log.
   const RankDirectory* ranks_ = nullptr;
 };
 

@@ -96,7 +96,10 @@ void Host::report(pb::Telemetry& telemetry, Instant now) const {
     const OperationReport operation{.id = gathering.id,
                                     .description = gathering.description,
                                     .since_progress = gathering.since_progress};
-    add_awaited(self_, gathering.waiting_for, add_unfinished(operation, telemetry));
+    const auto missing = gathering.waiting_for.begin();
+    add_unfinished(operation, telemetry)
+        .mutable_own_ranks_missing()
+        ->Add(missing, missing + std::min<int64_t>(std::ssize(gathering.waiting_for), kMostRanks));
   }
 }
 

@@ -18,6 +18,6 @@ struct ControlMessage {
 
 // An operator's tool that asks nodes directly, as when the controller is down. It has no fixed
 // address: a driver sends what is meant for it to wherever it last spoke from.
-inline constexpr NodeId kVisitor = NodeId::controller(NodeId::kMostSwitchesPerTier - 1);
+inline constexpr NodeId kReadOnlyController = NodeId::controller(NodeId::kMostSwitchesPerTier - 1);
 
 }  // namespace weft

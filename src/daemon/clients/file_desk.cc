@@ -10,11 +10,12 @@ namespace weft::clients {
 namespace {
 
 FileRequest request_of(const FileOrder& order, std::string_view name, const Reply& reply) {
-  FileRequest request{.id = order.transfer,
-                      .receiver = static_cast<HostId>(std::min<uint32_t>(order.receiver, 0xffff)),
-                      .name = std::string(name),
-                      .timeout = std::chrono::milliseconds(order.timeout_ms),
-                      .cancels = order.kind == MessageKind::kCancelFile};
+  FileRequest request{
+      .id = order.transfer,
+      .receiver = static_cast<HostId>(std::min<uint32_t>(order.receiver, 0xffff)),
+      .name = std::string(name),
+      .timeout = std::chrono::milliseconds(order.timeout_ms),
+      .action = order.kind == MessageKind::kCancelFile ? FileAction::kCancel : FileAction::kQuery};
   // The library concludes the slot itself when it gives up on this daemon. A client that merely
   // leaves does not, so its memory is kept until the transfer has its turn.
   request.was_given_up = [memory = reply.account().memory, slot = &reply.slot()] {
@@ -34,9 +35,9 @@ Slot::FileState state_of(FilePhase phase) {
 void FileDesk::order(const FileOrder& order, std::string_view name, Descriptor& source, Reply reply,
                      Instant now) {
   FileRequest request = request_of(order, name, reply);
-  if (request.cancels) cancel_unproven(request);
+  if (request.action == FileAction::kCancel) cancel_unproven(request);
   // A timeout of 0 is refused by the file service, which says why.
-  if (request.cancels || !source.is_open() || request.timeout == 0s) {
+  if (request.action == FileAction::kCancel || !source.is_open() || request.timeout == 0s) {
     return submit(request, std::move(reply), true, now);
   }
   const std::shared_ptr<Descriptor> file = share_descriptor(std::move(source));
@@ -58,6 +59,7 @@ void FileDesk::follow_proofs(Instant now) {
 bool FileDesk::settle(Unproven& order, Instant now) {
   const std::optional<Result<ProvenSource>> proven = order.proof->poll(now);
   if (proven && proven->ok()) {
+    order.request.action = FileAction::kSend;
     order.request.source = (*proven)->path;
     order.request.source_version = (*proven)->version;
     submit(order.request, std::move(order.reply), order.is_awaited, now);
@@ -92,7 +94,7 @@ void FileDesk::submit(const FileRequest& request, Reply reply, bool is_awaited, 
     return reply.slot().conclude(taken);
   }
   if (!is_awaited) return;
-  waiters_.emplace(request.id, Waiter{std::move(reply), request.source.empty(), request.cancels});
+  waiters_.emplace(request.id, Waiter{std::move(reply), request.action});
 }
 
 void FileDesk::hand_out_completions() {
@@ -104,8 +106,7 @@ void FileDesk::hand_out_completions() {
 void FileDesk::complete(const FileCompletion& completion) {
   auto [waiter, end] = waiters_.equal_range(completion.id);
   while (waiter != end) {
-    if (waiter->second.is_question != completion.was_question ||
-        waiter->second.is_cancellation != completion.was_cancellation) {
+    if (waiter->second.action != completion.action) {
       ++waiter;
       continue;
     }

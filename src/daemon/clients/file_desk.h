@@ -29,8 +29,7 @@ class FileDesk {
  private:
   struct Waiter {
     Reply reply;
-    bool is_question = false;
-    bool is_cancellation = false;
+    FileAction action = FileAction::kSend;
   };
 
   // An order whose descriptor another thread is examining, since its file system may be hung.

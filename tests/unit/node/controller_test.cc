@@ -24,7 +24,7 @@ class ControllerTest : public testing::Test {
     network.start_nodes(absent);
     network.run_for(20ms);
     ASSERT_TRUE(
-        network.controller().census().is_up(kShape.hosts() - static_cast<int>(absent.size())));
+        network.controller().state().is_up(kShape.hosts() - static_cast<int>(absent.size())));
   }
 
   void drain_a_link() {
@@ -47,7 +47,7 @@ TEST_F(ControllerTest, HandsOutThePlannedPathsAndFallsSilent) {
   bring_up();
   for (HostId host = 0; host < kShape.hosts(); ++host) {
     PathSet expected = plan_paths(kShape, host);
-    expected.version = network.tenure().bulletin().version;
+    expected.version = network.term().config().version;
     EXPECT_EQ(network.paths(host), expected);
   }
   const size_t messages = network.messages;
@@ -64,7 +64,7 @@ TEST_F(ControllerTest, AnAbsentHostIsNoMemberUntilItJoins) {
   network.start(NodeId::host(5));
   network.run_for(5ms);
   EXPECT_TRUE(network.paths(0)->members[5]);
-  EXPECT_TRUE(network.controller().census().is_up(6));
+  EXPECT_TRUE(network.controller().state().is_up(6));
 }
 
 TEST_F(ControllerTest, AHostResumesFromItsDiskWithNobodyToAsk) {
@@ -118,19 +118,19 @@ TEST_F(ControllerTest, ComesBackWithAnOldOrEmptyDiskAndForgetsNothing) {
   drain_a_link();
   network.kill(NodeId::host(4));
   network.tap = [&](const ControlMessage& message) {
-    const pb::Call call = unwrap(message)->call();
-    if (!call.has_bulletin()) return;
-    EXPECT_THAT(call.bulletin().drains(), ElementsAre(Drain{kDrained.from, kDrained.to}.bits()));
-    EXPECT_EQ(call.bulletin().members(), "\x3f");
+    const pb::Poll poll = unwrap(message)->poll();
+    if (!poll.has_config()) return;
+    EXPECT_THAT(poll.config().drains(), ElementsAre(Drain{kDrained.from, kDrained.to}.bits()));
+    EXPECT_EQ(poll.config().members(), "\x3f");
   };
   for (const MemoryControlStore& disk : {old_disk, MemoryControlStore()}) {
-    const uint32_t epoch = network.tenure().bulletin().epoch();
+    const uint32_t epoch = network.term().config().epoch();
     store = disk;
     network.start_controller(store);
     EXPECT_EQ(network.drain("spine1").error().code, ErrorCode::kUnavailable);
     network.run_for(10ms);
-    EXPECT_TRUE(network.controller().census().is_up(5));
-    EXPECT_EQ(network.tenure().bulletin().epoch(), epoch + 1);
+    EXPECT_TRUE(network.controller().state().is_up(5));
+    EXPECT_EQ(network.term().config().epoch(), epoch + 1);
   }
 }
 
@@ -139,10 +139,10 @@ TEST_F(ControllerTest, SaysNothingWhileItIsCutOff) {
   network.cut_off = {kController};
   network.start_controller(store);
   network.run_for(1min);
-  EXPECT_FALSE(network.controller().census().serving);
+  EXPECT_FALSE(network.controller().state().serving);
   network.cut_off = {};
   network.run_for(2s);
-  EXPECT_TRUE(network.controller().census().is_up(6));
+  EXPECT_TRUE(network.controller().state().is_up(6));
 }
 
 TEST_F(ControllerTest, LearnsFromTheOnlyDiskLeftEvenIfItAnswersLate) {
@@ -173,7 +173,7 @@ TEST_F(ControllerTest, ReplaysChangeNothing) {
   for (const ControlMessage& message : recorded) network.inject(message);
   network.run_for(1s);
   EXPECT_FALSE(network.paths(0));
-  EXPECT_EQ(network.controller().census().hosts_in_step, 6) << "as it was last heard";
+  EXPECT_EQ(network.controller().state().hosts_in_sync, 6) << "as it was last heard";
 
   // and to a new fabric with the same key, in which that host has not joined.
   ManagementNetwork later(kShape, 2);
@@ -183,7 +183,7 @@ TEST_F(ControllerTest, ReplaysChangeNothing) {
   for (const ControlMessage& message : recorded) later.inject(message);
   later.run_for(1s);
   EXPECT_FALSE(later.paths(1)->members[0]);
-  EXPECT_TRUE(later.controller().census().is_up(5));
+  EXPECT_TRUE(later.controller().state().is_up(5));
 }
 
 TEST_F(ControllerTest, NeverCutsTheLastPathUnasked) {
@@ -191,7 +191,7 @@ TEST_F(ControllerTest, NeverCutsTheLastPathUnasked) {
   ASSERT_TRUE(network.drain("spine0"));
   ASSERT_TRUE(network.drain("leaf0>spine1"));
   EXPECT_THAT(network.drain("spine2>leaf2").error().message, HasSubstr("from leaf0 to leaf2"));
-  EXPECT_EQ(network.tenure().bulletin().drains.size(), 2);
+  EXPECT_EQ(network.term().config().drains.size(), 2);
   EXPECT_TRUE(network.drain("spine2>leaf2", true, true));
 }
 
@@ -245,8 +245,8 @@ class StandbyTest : public ControllerTest {
     network.start_controller(second, 1);
     network.start_nodes();
     network.run_for(1s);
-    ASSERT_TRUE(network.controller(0).census().is_up(6));
-    ASSERT_EQ(network.controller(1).tenure(network.now), nullptr);
+    ASSERT_TRUE(network.controller(0).state().is_up(6));
+    ASSERT_EQ(network.controller(1).term(network.now), nullptr);
   }
 
   Election election;
@@ -258,15 +258,15 @@ TEST_F(StandbyTest, TakesOverFromAPausedLeaderWhoThenStandsBy) {
   drain_a_link();
   network.paused = {kController};
   network.run_for(3s);
-  ASSERT_TRUE(network.controller(1).census().is_up(6));
+  ASSERT_TRUE(network.controller(1).state().is_up(6));
   expect_drained_everywhere({kDrained});
 
   network.paused = {};
   network.tap = [](const ControlMessage& message) { EXPECT_NE(message.from, kController); };
-  EXPECT_EQ(network.controller(0).tenure(network.now), nullptr);
+  EXPECT_EQ(network.controller(0).term(network.now), nullptr);
   network.settle(kController);
   network.run_for(5s);
-  EXPECT_TRUE(network.controller(1).census().is_up(6));
+  EXPECT_TRUE(network.controller(1).state().is_up(6));
 }
 
 TEST_F(StandbyTest, ALeaderWhoseClockStoodStillIsFencedByTheStore) {
@@ -304,7 +304,7 @@ TEST(ControllerChaosTest, ConfirmedOrdersOutliveAnyRestarts) {
     const std::vector<NodeId> nodes = kShape.nodes();
     for (int round = 0; round < 8; ++round) {
       network.run_for(30s);
-      ASSERT_TRUE(network.controller().census().is_up(6));
+      ASSERT_TRUE(network.controller().state().is_up(6));
       for (int host = 0; host < 6; ++host) {
         ASSERT_EQ(network.paths(host)->drained, links_of(expected, kShape));
       }
@@ -312,7 +312,7 @@ TEST(ControllerChaosTest, ConfirmedOrdersOutliveAnyRestarts) {
       const Drain drain{NodeId::spine(static_cast<int>(network.random.below(3)))};
       const bool drained = expected.erase(drain) == 0 && expected.insert(drain).second;
       ASSERT_TRUE(network.drain(drain.name(), drained, true));
-      while (!network.controller().census().is_up(6)) network.run_for(1ms);
+      while (!network.controller().state().is_up(6)) network.run_for(1ms);
       disks.push_back(store);
 
       store = disks[network.random.below(disks.size())];
@@ -337,7 +337,7 @@ TEST(ControllerScaleTest, ACrowdJoiningOneByOneCostsFewMessagesEach) {
     network.run_for(1ms);
   }
   network.run_for(1s);
-  EXPECT_TRUE(network.controller().census().is_up(2048));
+  EXPECT_TRUE(network.controller().state().is_up(2048));
   EXPECT_LT(network.messages, 40 * 2048);
   EXPECT_LT(network.largest, 1400);
   fmt::print("joining: {} messages, {} bytes\n", network.messages, network.bytes);
@@ -346,7 +346,7 @@ TEST(ControllerScaleTest, ACrowdJoiningOneByOneCostsFewMessagesEach) {
   store = {};
   network.start_controller(store);
   network.run_for(500ms);
-  EXPECT_TRUE(network.controller().census().is_up(2048));
+  EXPECT_TRUE(network.controller().state().is_up(2048));
   EXPECT_LT(network.messages, 5 * 2048);
   fmt::print("restart: {} messages, {} bytes\n", network.messages, network.bytes);
 }
@@ -357,7 +357,7 @@ TEST(ControllerScaleTest, EightThousandHostsFitOrdinaryPackets) {
   network.start_controller(store);
   network.start_nodes();
   network.run_for(3ms);
-  EXPECT_TRUE(network.controller().census().is_up(8192));
+  EXPECT_TRUE(network.controller().state().is_up(8192));
   EXPECT_LT(network.largest, 1400);
 }
 

@@ -24,20 +24,18 @@ class DiagnosisTest : public testing::Test {
   }
 
   void refresh() {
-    network.tenure().refresh(network.now);
+    network.term().refresh(network.now);
     network.settle(NodeId::controller());
     network.run_for(1100ms);
   }
 
   std::string what_it_waits_for() {
     refresh();
-    const auto operations = open_operations(network.tenure(), network.settings.shape, network.now);
+    const auto operations = open_operations(network.term(), network.settings.shape, network.now);
     return operations.empty() ? "" : describe_wait(operations.front());
   }
 
-  size_t problems() {
-    return diagnose(network.tenure(), network.settings.shape, network.now).size();
-  }
+  size_t problems() { return diagnose(network.term(), network.settings.shape, network.now).size(); }
 
   MemoryControlStore store;
   ManagementNetwork network{{.leaves = 2, .spines = 2, .hosts_per_leaf = 2}};
@@ -59,7 +57,7 @@ TEST_F(DiagnosisTest, DoesNotBlameAHostThatHasFinished) {
 }
 
 TEST_F(DiagnosisTest, BlamesNoNodeForTheControllersOwnStall) {
-  network.tenure().refresh(network.now);
+  network.term().refresh(network.now);
   network.settle(NodeId::controller());
   network.run_for(100us);
   network.paused = {NodeId::controller()};

@@ -16,9 +16,11 @@ class FileEnding : public FileTransfer {
   // The outcome of a send that ends meanwhile is left in `sent_`.
   FileCompletion cancel() {
     EXPECT_TRUE(sender().send(
-        {.id = request_.id, .receiver = kReceiver, .timeout = 20ms, .cancels = true}, now_));
+        {.id = request_.id, .receiver = kReceiver, .timeout = 20ms, .action = FileAction::kCancel},
+        now_));
     FileCompletion completion = finish();
-    for (; !completion.was_cancellation; completion = finish()) sent_ = completion.status;
+    for (; completion.action != FileAction::kCancel; completion = finish())
+      sent_ = completion.status;
     return completion;
   }
 

@@ -78,7 +78,10 @@ class FileTransfer : public testing::Test, private Observer {
     return taken ? finish() : FileCompletion{.status = taken};
   }
 
-  FilePhase ask() { return send({.id = request_.id, .receiver = kReceiver}).progress.phase; }
+  FilePhase ask() {
+    return send({.id = request_.id, .receiver = kReceiver, .action = FileAction::kQuery})
+        .progress.phase;
+  }
 
   void expect_delivery() {
     const Status status = finish().status;

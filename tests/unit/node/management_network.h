@@ -6,18 +6,18 @@
 #include <set>
 
 #include "core/base/random.h"
-#include "core/control/follower.h"
-#include "core/control/tenure.h"
+#include "core/control/control_client.h"
+#include "core/control/leader_term.h"
 #include "core/node/controller.h"
 
 namespace weft {
 
-// Controllers and followers in simulated time, with no data plane. It checks all along that no
-// host ever installs a version older than one that it has had in the same life.
+// Controllers and control clients in simulated time, with no data plane. It checks all along that
+// no host ever installs a version older than one that it has had in the same incarnation.
 class ManagementNetwork {
  public:
   struct Node : Reporter {
-    std::unique_ptr<Follower> follower;
+    std::unique_ptr<ControlClient> client;
     std::optional<PathSet> paths;
     std::string disk;
     pb::Telemetry telemetry;
@@ -32,7 +32,7 @@ class ManagementNetwork {
 
   void start(NodeId id) {
     Node& node = nodes[id];
-    node.follower = std::make_unique<Follower>(settings, id, random.next(), node.disk, now);
+    node.client = std::make_unique<ControlClient>(settings, id, random.next(), node.disk, now);
     node.paths.reset();
     while (node.telemetry.ports_size() < settings.shape.ports(id)) node.telemetry.add_ports();
     settle(id);
@@ -53,32 +53,32 @@ class ManagementNetwork {
 
   void kill(NodeId id) {
     controllers.erase(id);
-    if (!id.is_controller()) nodes[id].follower.reset();
+    if (!id.is_controller()) nodes[id].client.reset();
   }
 
   Controller& controller(int index = 0) { return *controllers.at(NodeId::controller(index)); }
-  Tenure& tenure(int index = 0) { return *controller(index).tenure(now); }
+  LeaderTerm& term(int index = 0) { return *controller(index).term(now); }
   const std::optional<PathSet>& paths(int host) { return nodes[NodeId::host(host)].paths; }
 
   Status drain(std::string_view name, bool drained = true, bool force = false, int index = 0) {
     const Status status =
-        tenure(index).set_drained(*Drain::parse(name, settings.shape), drained, force, now);
+        term(index).set_drained(*Drain::parse(name, settings.shape), drained, force, now);
     settle(NodeId::controller(index));
     return status;
   }
 
   void run_for(Duration duration) {
     const Instant end = now + duration;
-    while (!agenda_.empty() && agenda_.begin()->first <= end) {
-      auto entry = agenda_.extract(agenda_.begin());
+    while (!poll_queue_.empty() && poll_queue_.begin()->first <= end) {
+      auto entry = poll_queue_.extract(poll_queue_.begin());
       now = entry.key();
       deliver(entry.mapped());
     }
     now = end;
   }
 
-  void inject(const ControlMessage& message) { agenda_.emplace(now, message); }
-  bool is_quiet() const { return agenda_.empty(); }
+  void inject(const ControlMessage& message) { poll_queue_.emplace(now, message); }
+  bool is_quiet() const { return poll_queue_.empty(); }
 
   // Sends what a node has to send, and sets its alarm.
   void settle(NodeId id) {
@@ -88,13 +88,13 @@ class ManagementNetwork {
       deadline = controllers[id]->deadline();
     } else {
       install_paths(id);
-      while (auto message = nodes[id].follower->take_message()) send(*message);
-      deadline = nodes[id].follower->deadline();
+      while (auto message = nodes[id].client->take_message()) send(*message);
+      deadline = nodes[id].client->deadline();
     }
     Instant& alarm = alarms_.try_emplace(id, kNever).first->second;
     if (std::max(deadline, now) >= alarm) return;
     alarm = std::max(deadline, now);
-    agenda_.emplace(alarm, ControlMessage{.to = id});
+    poll_queue_.emplace(alarm, ControlMessage{.to = id});
   }
 
   Settings settings;
@@ -118,11 +118,11 @@ class ManagementNetwork {
  private:
   void install_paths(NodeId id) {
     Node& node = nodes[id];
-    std::optional<PathSet> paths = id.is_host() ? node.follower->take_paths() : std::nullopt;
+    std::optional<PathSet> paths = id.is_host() ? node.client->take_paths() : std::nullopt;
     if (!paths) return;
     WEFT_CHECK(!node.paths || node.paths->version <= paths->version);
     node.paths = std::move(paths);
-    node.disk = node.follower->record();
+    node.disk = node.client->record();
   }
 
   void send(const ControlMessage& message) {
@@ -133,7 +133,7 @@ class ManagementNetwork {
     if (cut_off.contains(message.from) || cut_off.contains(message.to)) return;
     if (random.chance(loss)) return;
     do {
-      agenda_.emplace(now + delay + scaled(jitter, random.unit()), message);
+      poll_queue_.emplace(now + delay + scaled(jitter, random.unit()), message);
     } while (random.chance(repeats));
   }
 
@@ -146,16 +146,16 @@ class ManagementNetwork {
     if (paused.contains(id)) return;
     if (controllers.contains(id)) {
       is_alarm ? controllers[id]->expire(now) : controllers[id]->receive_control(message, now);
-    } else if (nodes.contains(id) && nodes[id].follower) {
+    } else if (nodes.contains(id) && nodes[id].client) {
       Node& node = nodes[id];
-      is_alarm ? node.follower->expire(now) : node.follower->receive(message, node, now);
+      is_alarm ? node.client->expire(now) : node.client->receive(message, node, now);
     } else {
       return;
     }
     settle(id);
   }
 
-  std::multimap<Instant, ControlMessage> agenda_;
+  std::multimap<Instant, ControlMessage> poll_queue_;
   std::map<NodeId, Instant> alarms_;
 };
 

@@ -65,9 +65,11 @@ TEST_F(SlowDisk, ACancellationThatMeetsAHungDiskTellsTheTruth) {
     begin(kChunkBytes);
     run_for(after);
     disk(kReceiver).hang_directory(now_ + 300us);
-    ASSERT_TRUE(sender().send({.id = request_.id, .receiver = kReceiver, .cancels = true}, now_));
+    ASSERT_TRUE(sender().send(
+        {.id = request_.id, .receiver = kReceiver, .action = FileAction::kCancel}, now_));
     const std::array completions = {finish(), finish()};
-    const FilePhase phase = completions[completions[1].was_cancellation].progress.phase;
+    const FilePhase phase =
+        completions[completions[1].action == FileAction::kCancel].progress.phase;
     run_for(1ms);
     ASSERT_EQ(has_appeared(), phase == FilePhase::kSaved) << to_seconds(after);
     ++(has_appeared() ? saved : cancelled);

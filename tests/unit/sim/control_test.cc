@@ -16,24 +16,24 @@ class OperatedFabric : public Watcher {
   explicit OperatedFabric(const std::string& text)
       : scenario_(*parse_scenario(text, "test")), simulation_(scenario_, {.watcher = this}) {}
 
-  void at(Duration time, std::function<void(Tenure&, Instant)> action) {
+  void at(Duration time, std::function<void(LeaderTerm&, Instant)> action) {
     actions_.emplace_back(time, std::move(action));
   }
 
   void drain_at(Duration time, std::string_view name, bool drained) {
-    at(time, [=, this](Tenure& tenure, Instant now) {
+    at(time, [=, this](LeaderTerm& term, Instant now) {
       EXPECT_TRUE(
-          tenure.set_drained(*Drain::parse(name, scenario_.settings.shape), drained, false, now));
+          term.set_drained(*Drain::parse(name, scenario_.settings.shape), drained, false, now));
     });
   }
 
   // Gives the sentences of `weft status`, 2 ms after `time`.
   void diagnose_at(Duration time) {
     for (const Duration when : {time - 2ms, time}) {
-      at(when, [](Tenure& tenure, Instant now) { tenure.refresh(now); });
+      at(when, [](LeaderTerm& term, Instant now) { term.refresh(now); });
     }
-    at(time + 2ms, [this](Tenure& tenure, Instant now) {
-      for (const Problem& problem : diagnose(tenure, scenario_.settings.shape, now)) {
+    at(time + 2ms, [this](LeaderTerm& term, Instant now) {
+      for (const Problem& problem : diagnose(term, scenario_.settings.shape, now)) {
         problems.push_back(problem.text);
       }
     });
@@ -60,7 +60,7 @@ class OperatedFabric : public Watcher {
     SimulatedController& node = simulation_.fabric().controller();
     for (const auto& entry : actions_) {
       node.at(origin + entry.first,
-              [&node, &entry] { entry.second(*node.machine()->tenure(node.now()), node.now()); });
+              [&node, &entry] { entry.second(*node.machine()->term(node.now()), node.now()); });
     }
   }
 
@@ -78,7 +78,7 @@ class OperatedFabric : public Watcher {
   Scenario scenario_;
   Simulation simulation_;
   Instant origin_ = kNever;
-  std::vector<std::pair<Duration, std::function<void(Tenure&, Instant)>>> actions_;
+  std::vector<std::pair<Duration, std::function<void(LeaderTerm&, Instant)>>> actions_;
   std::vector<Duration> arrivals_;
 };
 
@@ -121,9 +121,9 @@ TEST(ControlPlane, ARestartedControllerLearnsWhatFailedWithoutIt) {
   OperatedFabric fabric(kSixteenHosts + ring_job(12) + R"(fault = [
       {kind = 'kill', node = 'controller', until = '3ms', disk = 'old'},
       {kind = 'blackhole', link = 'spine2>leaf0', at = '1ms'}])");
-  fabric.at(5ms, [](Tenure& tenure, Instant now) {
-    EXPECT_EQ(tenure.bulletin().epoch(), 2);
-    const LinkView& seen = tenure.survey().links().at(Link::down(2, 0));
+  fabric.at(5ms, [](LeaderTerm& term, Instant now) {
+    EXPECT_EQ(term.config().epoch(), 2);
+    const LinkView& seen = term.telemetry().links().at(Link::down(2, 0));
     EXPECT_EQ(seen.state.condition, Condition::kBlackholed);
     EXPECT_LT(seen.since, now - 2ms) << "it failed before the controller came back";
   });

@@ -18,17 +18,17 @@ namespace {
 using Rows = std::vector<std::vector<int>>;
 
 // Recursive doubling sends everything in every round, but needs half the rounds.
-bool doubling_is_quickest(const Planning& planning, int seats, uint64_t bytes) {
-  const auto count = static_cast<unsigned>(seats);
+bool doubling_is_quickest(const Planning& planning, int positions, uint64_t bytes) {
+  const auto count = static_cast<unsigned>(positions);
   const uint64_t halvings = std::bit_width(count - 1);
   const uint64_t doublings = std::has_single_bit(count) ? halvings : halvings + 1;
   const uint64_t latency = planning.latency_bytes;
-  return doublings * (bytes + latency) <= 2 * (bytes - bytes / seats + halvings * latency);
+  return doublings * (bytes + latency) <= 2 * (bytes - bytes / positions + halvings * latency);
 }
 
-Algorithm choose_for_one_level(const Planning& planning, int seats, uint64_t bytes) {
-  if (planning.ring_hides_latency(bytes, seats, seats)) return Algorithm::kRing;
-  if (doubling_is_quickest(planning, seats, bytes)) return Algorithm::kRecursiveDoubling;
+Algorithm choose_for_one_level(const Planning& planning, int positions, uint64_t bytes) {
+  if (planning.ring_hides_latency(bytes, positions, positions)) return Algorithm::kRing;
+  if (doubling_is_quickest(planning, positions, bytes)) return Algorithm::kRecursiveDoubling;
   return Algorithm::kCirculant;
 }
 
@@ -70,8 +70,8 @@ Rows rows_for(const Planning& planning) {
 
   const Team everyone = Team::in_leaf_order(roster, planning.self);
   Rows rows(roster.by_leaf().size());
-  for (int seat = 0; seat < everyone.size(); ++seat) {
-    rows[seat * rows.size() / everyone.size()].push_back(everyone.member(seat));
+  for (int position = 0; position < everyone.size(); ++position) {
+    rows[position * rows.size() / everyone.size()].push_back(everyone.member(position));
   }
   return rows;
 }
@@ -82,18 +82,18 @@ void all_reduce_across_rows(const Planning& planning, Dataflow& flow, const Rows
                             Extent block) {
   const Extent tensor{0, planning.bytes};
   const int slot_bytes = flow.builder().slot_bytes();
-  std::vector<int> seats(rows.size(), 0);
+  std::vector<int> positions(rows.size(), 0);
 
   for (uint64_t start = block.offset; start < block.end();) {
     std::vector<int> holders;
     uint64_t end = block.end();
     for (size_t row = 0; row < rows.size(); ++row) {
-      const auto end_of = [&](int seat) {
-        return block_start(tensor, seat + 1, static_cast<int>(rows[row].size()), slot_bytes);
+      const auto end_of = [&](int position) {
+        return block_start(tensor, position + 1, static_cast<int>(rows[row].size()), slot_bytes);
       };
-      while (end_of(seats[row]) <= start) ++seats[row];
-      holders.push_back(rows[row][seats[row]]);
-      end = std::min(end, end_of(seats[row]));
+      while (end_of(positions[row]) <= start) ++positions[row];
+      holders.push_back(rows[row][positions[row]]);
+      end = std::min(end, end_of(positions[row]));
     }
     const Team team(planning.roster, std::move(holders), planning.self);
     const Extent stretch{start, end - start};
@@ -117,7 +117,7 @@ void run_on_two_levels(const Planning& planning, Dataflow& flow, const Rows& row
   } else {
     circulant_reduce_scatter(flow, row, blocks, Outcome::kPartial);
   }
-  for (const Extent block : blocks(row.own_seat(), 1)) {
+  for (const Extent block : blocks(row.own_position(), 1)) {
     all_reduce_across_rows(planning, flow, rows, block);
   }
   if (use_ring) {
@@ -127,8 +127,8 @@ void run_on_two_levels(const Planning& planning, Dataflow& flow, const Rows& row
   }
 }
 
-// Two levels cross the spines in a phase of its own, which drags where a leaf has more hosts than
-// uplinks. A ring has no such phase, so there it wins even while it waits on its latency.
+// The two-level algorithm crosses the spines in a phase of its own, which is slow where a leaf has
+// more hosts than uplinks. A ring has no such phase, so there it wins even when latency limits it.
 bool ring_beats_thin_uplinks(const Planning& planning, int hosts, int leaves) {
   constexpr double kWorthHaving = 1.05;
   const double drag = 1 + 1.0 / planning.spines - static_cast<double>(leaves) / hosts;

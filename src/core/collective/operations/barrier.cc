@@ -1,5 +1,5 @@
 // Barrier, by dissemination: ceil(log2 N) rounds of one token. In round i a host tells the one 2^i
-// seats on that it, and all it has heard of so far, have come.
+// positions on that it, and all it has heard of so far, have come.
 
 #include "core/collective/dataflow.h"
 #include "core/collective/operations/operations.h"
@@ -10,14 +10,14 @@ void plan_barrier(const Planning& planning) {
   Builder& builder = planning.builder;
   const Team team = Team::in_leaf_order(planning.roster, planning.self);
 
-  // Its value means nothing. Reducing it is what makes each round wait for all before it.
+  // The token's value is not used. Reducing it makes each round wait for all earlier rounds.
   const Extent token{0, kTokenBytes};
   Dataflow flow(builder, {.landing_bytes = kTokenBytes});
   flow.hold(token, builder.allocate_scratch(kTokenBytes));
 
   for (int distance = 1; distance < team.size(); distance *= 2) {
-    Outlet outlet = builder.outlet_to(team.host(team.own_seat() + distance));
-    Inlet inlet = builder.inlet_from(team.host(team.own_seat() - distance));
+    Outlet outlet = builder.outlet_to(team.host(team.own_position() + distance));
+    Inlet inlet = builder.inlet_from(team.host(team.own_position() - distance));
     flow.send(outlet, {token});
     flow.receive_and_reduce(inlet, {token}, Outcome::kPartial);
   }

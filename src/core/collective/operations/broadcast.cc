@@ -35,10 +35,11 @@ void plan_broadcast(const Planning& planning) {
   Builder& builder = planning.builder;
   const Team team = Team::in_leaf_order(planning.roster, planning.self);
   const int root = planning.collective.root;
-  const int number = team.wrap(team.own_seat() - team.seat_of(planning.roster.member_of(root)));
+  const int number =
+      team.wrap(team.own_position() - team.position_of(planning.roster.member_of(root)));
   const int base = quickest_base(planning, team.size());
 
-  // The worth of the last digit that is not 0; for the root, of the first digit.
+  // The place value of the last digit that is not 0; for the root, of the first digit.
   int worth = 1;
   while (worth * base < team.size() && number % (worth * base) == 0) worth *= base;
 
@@ -48,7 +49,7 @@ void plan_broadcast(const Planning& planning) {
     Inlet local = builder.local_work();
     builder.add(local, Range{.length = planning.bytes, .from = onward.from, .to = output_at(0)});
   } else {
-    Inlet inlet = builder.inlet_from(team.host(team.own_seat() - worth));
+    Inlet inlet = builder.inlet_from(team.host(team.own_position() - worth));
     onward.from = output_at(0);
     onward.gates = {builder.add(inlet, Range{.length = planning.bytes, .to = output_at(0)})};
   }
@@ -56,7 +57,7 @@ void plan_broadcast(const Planning& planning) {
   for (; worth > 0; worth /= base) {
     const bool digit_is_full = number / worth % base == base - 1;
     if (digit_is_full || number + worth >= team.size()) continue;
-    Outlet outlet = builder.outlet_to(team.host(team.own_seat() + worth));
+    Outlet outlet = builder.outlet_to(team.host(team.own_position() + worth));
     builder.add(outlet, onward, 0);
   }
 }

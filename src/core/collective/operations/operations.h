@@ -30,14 +30,14 @@ struct Planning {
 
   // Whether a ring keeps its links busy, with some to spare: each block must take longer to send
   // than the average hop takes. A hop within a leaf crosses two links rather than four.
-  bool ring_hides_latency(uint64_t tensor_bytes, int seats, int leaves) const {
+  bool ring_hides_latency(uint64_t tensor_bytes, int positions, int leaves) const {
     constexpr double kMargin = 1.3;
-    return static_cast<double>(tensor_bytes) >= kMargin * lap_bytes(seats, leaves);
+    return static_cast<double>(tensor_bytes) >= kMargin * lap_bytes(positions, leaves);
   }
 
   // What a link carries while one packet goes round a ring.
-  double lap_bytes(int seats, int leaves) const {
-    return static_cast<double>(latency_bytes) * (seats + (leaves > 1 ? leaves : 0)) / 2;
+  double lap_bytes(int positions, int leaves) const {
+    return static_cast<double>(latency_bytes) * (positions + (leaves > 1 ? leaves : 0)) / 2;
   }
 
   // For Dataflow. A round follows the last when that is half done, and so hides a round trip only

@@ -40,12 +40,12 @@ void reduce_pair_by_pair(const Planning& planning, const Team& team) {
   }
 
   for (int shift = 1; shift < team.size(); ++shift) {
-    Outlet outlet = builder.outlet_to(team.host(team.own_seat() + shift));
-    for (const int rank : planning.roster.ranks_of(team.member(team.own_seat() + shift))) {
+    Outlet outlet = builder.outlet_to(team.host(team.own_position() + shift));
+    for (const int rank : planning.roster.ranks_of(team.member(team.own_position() + shift))) {
       builder.add(outlet, Range{.length = part, .from = input_at(rank * part)}, rank * part);
     }
 
-    Inlet inlet = builder.inlet_from(team.host(team.own_seat() - shift));
+    Inlet inlet = builder.inlet_from(team.host(team.own_position() - shift));
     const int steps_left = team.size() - 1 - shift;
     for (size_t local = 0; local < totals.size(); ++local) {
       Total& total = totals[local];

@@ -1,8 +1,8 @@
 // After Träff, "Optimal, non-pipelined reduce-scatter and allreduce algorithms" (2024).
 //
-// A seat answers for a window of blocks that ends with its own. In each round it hands the first
-// half of the window to the seat that owns the last of those blocks. The window shrinks from the
-// front, so plain address order already sends first what the next round needs first.
+// A position answers for a window of blocks that ends with its own. In each round it hands the
+// first half of the window to the position that owns the last of those blocks. The window shrinks
+// from the front, so plain address order already sends first what the next round needs first.
 
 #include <algorithm>
 #include <vector>
@@ -13,20 +13,20 @@ namespace weft {
 namespace {
 
 // The window before the first round, and after each: such as 11, 6, 3, 2, 1.
-std::vector<int> windows_for(int seats) {
-  std::vector<int> windows = {seats};
+std::vector<int> windows_for(int positions) {
+  std::vector<int> windows = {positions};
   while (windows.back() > 1) windows.push_back((windows.back() + 1) / 2);
   return windows;
 }
 
-// The `count` blocks that end with that of `seat`, in the order in which it gathers them.
-Extents longest_held_first(const Partition& blocks, const std::vector<int>& windows, int seat,
+// The `count` blocks that end with that of `position`, in the order in which it gathers them.
+Extents longest_held_first(const Partition& blocks, const std::vector<int>& windows, int position,
                            int count) {
   Extents extents;
   int listed = 0;
   for (auto window = windows.rbegin(); listed < count; ++window) {
     const int reach = std::min(*window, count);
-    const Extents more = blocks(seat - reach + 1, reach - listed);
+    const Extents more = blocks(position - reach + 1, reach - listed);
     extents.insert(extents.end(), more.begin(), more.end());
     listed = reach;
   }
@@ -38,28 +38,28 @@ Extents longest_held_first(const Partition& blocks, const std::vector<int>& wind
 void circulant_reduce_scatter(Dataflow& flow, const Team& team, const Partition& blocks,
                               Outcome outcome) {
   const std::vector<int> windows = windows_for(team.size());
-  const int seat = team.own_seat();
+  const int position = team.own_position();
   for (size_t round = 1; round < windows.size(); ++round) {
     const int kept = windows[round];
     const int moved = windows[round - 1] - kept;
-    Outlet outlet = flow.builder().outlet_to(team.host(seat - kept));
-    Inlet inlet = flow.builder().inlet_from(team.host(seat + kept));
-    flow.send(outlet, blocks(seat - kept - moved + 1, moved));
-    flow.receive_and_reduce(inlet, blocks(seat - moved + 1, moved),
+    Outlet outlet = flow.builder().outlet_to(team.host(position - kept));
+    Inlet inlet = flow.builder().inlet_from(team.host(position + kept));
+    flow.send(outlet, blocks(position - kept - moved + 1, moved));
+    flow.receive_and_reduce(inlet, blocks(position - moved + 1, moved),
                             kept == 1 ? outcome : Outcome::kPartial);
   }
 }
 
 void circulant_all_gather(Dataflow& flow, const Team& team, const Partition& blocks) {
   const std::vector<int> windows = windows_for(team.size());
-  const int seat = team.own_seat();
+  const int position = team.own_position();
   for (size_t round = windows.size() - 1; round > 0; --round) {
     const int held = windows[round];
     const int moved = windows[round - 1] - held;
-    Outlet outlet = flow.builder().outlet_to(team.host(seat + held));
-    Inlet inlet = flow.builder().inlet_from(team.host(seat - held));
-    flow.send(outlet, longest_held_first(blocks, windows, seat, moved));
-    flow.receive_result(inlet, longest_held_first(blocks, windows, seat - held, moved));
+    Outlet outlet = flow.builder().outlet_to(team.host(position + held));
+    Inlet inlet = flow.builder().inlet_from(team.host(position - held));
+    flow.send(outlet, longest_held_first(blocks, windows, position, moved));
+    flow.receive_result(inlet, longest_held_first(blocks, windows, position - held, moved));
   }
 }
 

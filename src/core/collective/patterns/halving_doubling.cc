@@ -1,6 +1,6 @@
-// Round i pairs seat r with r XOR 2^i and moves S/2^(i+1) bytes, to the nearest slot; the gather
-// runs the rounds backwards. Within a round the bytes are ordered so that the next round can start
-// when this one is half done.
+// Round i pairs position r with r XOR 2^i and moves S/2^(i+1) bytes, to the nearest slot; the
+// gather runs the rounds backwards. Within a round the bytes are ordered so that the next round can
+// start when this one is half done.
 
 #include <algorithm>
 #include <bit>
@@ -10,9 +10,9 @@
 namespace weft {
 namespace {
 
-// What `seat` gives away in each round from `first_round` on, and last the block that it keeps:
+// What `position` gives away in each round from `first_round` on, and last the block that it keeps:
 // together, all that it still holds when that round starts.
-Extents in_order_of_parting(const Partition& blocks, int seats, int seat, int first_round) {
+Extents in_order_of_parting(const Partition& blocks, int positions, int position, int first_round) {
   Extents extents;
   const auto list = [&](int first, int count) {
     for (const Extent extent : blocks(first, count)) extents.push_back(extent);
@@ -20,8 +20,8 @@ Extents in_order_of_parting(const Partition& blocks, int seats, int seat, int fi
 
   int first = 0;
   int round = 0;
-  for (int half = seats / 2; half > 0; half /= 2, ++round) {
-    const bool keeps_upper = (seat >> round) & 1;
+  for (int half = positions / 2; half > 0; half /= 2, ++round) {
+    const bool keeps_upper = (position >> round) & 1;
     if (round >= first_round) list(keeps_upper ? first : first + half, half);
     if (keeps_upper) first += half;
   }
@@ -35,7 +35,7 @@ void halving_doubling(Dataflow& flow, const Team& team, Extent tensor) {
   Builder& builder = flow.builder();
   const Partition blocks = in_whole_slots(tensor, team.size(), builder.slot_bytes());
   const int rounds = std::countr_zero(static_cast<unsigned>(team.size()));
-  const int seat = team.own_seat();
+  const int position = team.own_position();
 
   const auto soonest_needed_first = [&](int holder, int round) {
     return in_order_of_parting(blocks, team.size(), holder, round + 1);
@@ -47,18 +47,18 @@ void halving_doubling(Dataflow& flow, const Team& team, Extent tensor) {
   };
 
   for (int round = 0; round < rounds; ++round) {
-    const int partner = seat ^ (1 << round);
+    const int partner = position ^ (1 << round);
     Outlet outlet = builder.outlet_to(team.host(partner));
     Inlet inlet = builder.inlet_from(team.host(partner));
     flow.send(outlet, soonest_needed_first(partner, round));
-    flow.receive_and_reduce(inlet, soonest_needed_first(seat, round),
+    flow.receive_and_reduce(inlet, soonest_needed_first(position, round),
                             round == rounds - 1 ? Outcome::kResult : Outcome::kPartial);
   }
   for (int round = rounds - 1; round >= 0; --round) {
-    const int partner = seat ^ (1 << round);
+    const int partner = position ^ (1 << round);
     Outlet outlet = builder.outlet_to(team.host(partner));
     Inlet inlet = builder.inlet_from(team.host(partner));
-    flow.send(outlet, longest_held_first(seat, round));
+    flow.send(outlet, longest_held_first(position, round));
     flow.receive_result(inlet, longest_held_first(partner, round));
   }
 }

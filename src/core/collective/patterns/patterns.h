@@ -4,8 +4,8 @@
 #include "core/collective/team.h"
 
 // The ways in which a team can reduce and spread a tensor. Below, N is the size of the team and S
-// that of the tensor. A reduce-scatter leaves each seat with the reduction of its own block, and an
-// all-gather starts from there.
+// that of the tensor. A reduce-scatter leaves each position with the reduction of its own block,
+// and an all-gather starts from there.
 
 namespace weft {
 

@@ -1,4 +1,4 @@
-#include "core/control/tenure.h"
+#include "core/control/leader_term.h"
 
 #include <fmt/core.h>
 
@@ -35,95 +35,97 @@ std::vector<bool> connections(const Shape& shape, const std::set<Link>& out_of_u
 
 }  // namespace
 
-Tenure::Tenure(const Settings& settings, NodeId self, uint64_t seed, ControlStore& store,
-               std::string_view saved, Duration telemetry_period, Instant now)
+LeaderTerm::LeaderTerm(const Settings& settings, NodeId self, uint64_t seed, ControlStore& store,
+                       std::string_view saved, Duration telemetry_period, Instant now)
     : shape_(settings.shape),
       timing_(settings),
-      only_listens_(self == kVisitor),
+      is_read_only_(self == kReadOnlyController),
       telemetry_period_(telemetry_period),
       began_(now),
-      editor_(shape_, store),
-      caller_(settings, self, seed, editor_, now),
-      survey_(settings),
+      publisher_(shape_, store),
+      poller_(settings, self, seed, publisher_, now),
+      telemetry_(settings),
       loads_(settings, self, now),
       last_heard_(now),
       next_publication_(now),
       next_sweep_(telemetry_period > 0s ? now + telemetry_period : kNever) {
-  if (const auto record = read_record(saved, shape_)) editor_.learn(record->bulletin);
+  if (const auto record = read_record(saved, shape_)) publisher_.learn(record->config);
 }
 
-void Tenure::receive(const ControlMessage& message, Instant now) {
+void LeaderTerm::receive(const ControlMessage& message, Instant now) {
   std::optional<pb::Envelope> envelope = unwrap(message);
   if (!envelope || !shape_.contains(message.from)) return;
-  if (envelope->has_hello()) caller_.hear_hello(message.from, envelope->hello(), now);
+  if (envelope->has_hello()) poller_.receive_hello(message.from, envelope->hello(), now);
   if (envelope->has_loads()) loads_.hear(message.from, envelope->loads(), now);
-  if (envelope->has_answer() && caller_.hear_answer(message.from, envelope->answer(), now)) {
+  if (envelope->has_answer() && poller_.receive_answer(message.from, envelope->answer(), now)) {
     last_heard_ = now;
-    survey_.take(message.from, std::move(*envelope->mutable_answer()), now);
+    telemetry_.take(message.from, std::move(*envelope->mutable_answer()), now);
   }
 }
 
-// Every node holds the bulletin, and a drain is confirmed only once all that are running have it,
+// Every node holds the config, and a drain is confirmed only once all that are running have it,
 // so one answer would nearly always do. The wait is for slack, and never for a dead node. A node
 // that knows more and answers late is still learnt from.
-Instant Tenure::caught_up_at() const {
+Instant LeaderTerm::caught_up_at() const {
   const int switches = shape_.leaves + shape_.spines;
-  const int heard = caller_.switches_heard() + caller_.hosts_heard();
-  if (only_listens_ || heard == 0) return kNever;
+  const int heard = poller_.switches_heard() + poller_.hosts_heard();
+  if (is_read_only_ || heard == 0) return kNever;
   if (heard == switches + shape_.hosts()) return began_;
-  const Duration roll_call = (switches + shape_.hosts()) * timing_.call_spacing;
-  const bool most_switches = 2 * caller_.switches_heard() > switches;
-  return began_ + roll_call + (most_switches ? 2 : 20) * timing_.first_retry;
+  const Duration first_round = (switches + shape_.hosts()) * timing_.poll_spacing;
+  const bool most_switches = 2 * poller_.switches_heard() > switches;
+  return began_ + first_round + (most_switches ? 2 : 20) * timing_.first_retry;
 }
 
-Instant Tenure::publish_at() const {
-  if (!editor_.has_news()) return kNever;
+Instant LeaderTerm::publish_at() const {
+  if (!publisher_.has_changes()) return kNever;
   return std::max({next_publication_, last_heard_, is_serving() ? began_ : caught_up_at()});
 }
 
-// Joins are gathered into batches, so far apart that spreading them takes a fraction of the time.
-void Tenure::publish(Instant now) {
-  last_save_ = editor_.publish();
+// Joins are published in batches, spaced so that distributing one takes at most a third of the time
+// until the next.
+void LeaderTerm::publish(Instant now) {
+  last_save_ = publisher_.publish();
   const Duration batch =
-      std::max(timing_.first_retry / 2, 3 * caller_.hosts_heard() * timing_.call_spacing);
+      std::max(timing_.first_retry / 2, 3 * poller_.hosts_heard() * timing_.poll_spacing);
   next_publication_ = now + (last_save_ ? batch : ControlTiming::kLongestRetry);
-  if (last_save_) caller_.spread(now);
+  if (last_save_) poller_.distribute(now);
 }
 
-Instant Tenure::deadline() const {
-  return std::min({publish_at(), next_sweep_, caller_.deadline(), loads_.deadline()});
+Instant LeaderTerm::deadline() const {
+  return std::min({publish_at(), next_sweep_, poller_.deadline(), loads_.deadline()});
 }
 
-void Tenure::expire(Instant now, Ring<ControlMessage>& outbox) {
+void LeaderTerm::expire(Instant now, Ring<ControlMessage>& outbox) {
   if (now >= publish_at()) publish(now);
   if (now >= next_sweep_) sweep(now);
-  caller_.expire(now, outbox);
+  poller_.expire(now, outbox);
   loads_.expire(now, outbox);
 }
 
-void Tenure::sweep(Instant now) {
+void LeaderTerm::sweep(Instant now) {
   next_sweep_ = now + telemetry_period_;
   for (int leaf = 0; leaf < shape_.leaves; ++leaf) {
-    caller_.ask_for_telemetry(NodeId::leaf(leaf), now);
+    poller_.ask_for_telemetry(NodeId::leaf(leaf), now);
   }
   for (int spine = 0; spine < shape_.spines; ++spine) {
-    caller_.ask_for_telemetry(NodeId::spine(spine), now);
+    poller_.ask_for_telemetry(NodeId::spine(spine), now);
   }
   for (int count = 0; count < std::min(kHostsInSweep, shape_.hosts()); ++count) {
-    caller_.ask_for_telemetry(NodeId::host(next_host_to_sweep_), now);
+    poller_.ask_for_telemetry(NodeId::host(next_host_to_sweep_), now);
     next_host_to_sweep_ = (next_host_to_sweep_ + 1) % shape_.hosts();
   }
 }
 
-void Tenure::refresh(Instant now) {
-  for (const NodeId node : shape_.nodes()) caller_.ask_for_telemetry(node, now);
+void LeaderTerm::refresh(Instant now) {
+  for (const NodeId node : shape_.nodes()) poller_.ask_for_telemetry(node, now);
 }
 
-void Tenure::ask_for_trace(HostId host, LeafId leaf, Instant now) {
-  caller_.ask_for_trace(host, leaf, now);
+void LeaderTerm::ask_for_trace(HostId host, LeafId leaf, Instant now) {
+  poller_.ask_for_trace(host, leaf, now);
 }
 
-Status Tenure::set_drained(std::span<const Drain> drains, bool drained, bool force, Instant now) {
+Status LeaderTerm::set_drained(std::span<const Drain> drains, bool drained, bool force,
+                               Instant now) {
   if (!is_serving()) {
     return Error{ErrorCode::kUnavailable,
                  "the controller is still catching up with the fabric. Try again in a moment"};
@@ -132,23 +134,23 @@ Status Tenure::set_drained(std::span<const Drain> drains, bool drained, bool for
     const Status safe = check_paths_remain(drains);
     if (!safe) return safe;
   }
-  const Status status = editor_.set_drained(drains, drained);
+  const Status status = publisher_.set_drained(drains, drained);
   if (!status) return status;
   for (const Drain& drain : drains) {
-    survey_.note(fmt::format("an operator {} {}", drained ? "drained" : "undrained", drain.name()),
-                 now);
+    telemetry_.note(
+        fmt::format("an operator {} {}", drained ? "drained" : "undrained", drain.name()), now);
   }
-  caller_.spread(now);
+  poller_.distribute(now);
   return {};
 }
 
-// Checked twice: the last healthy path must stay and, where only lossy ones are left, the last one
-// of those.
-Status Tenure::check_paths_remain(std::span<const Drain> drains) const {
+// A drain may take away neither the last healthy path between two leaves nor, where only lossy
+// paths are left, the last of those.
+Status LeaderTerm::check_paths_remain(std::span<const Drain> drains) const {
   for (const Condition worst_usable : {Condition::kHealthy, Condition::kLossy}) {
-    const std::vector<Link> drained = links_of(bulletin().drains, shape_);
+    const std::vector<Link> drained = links_of(config().drains, shape_);
     std::set<Link> out_of_use(drained.begin(), drained.end());
-    for (const auto& [link, seen] : survey_.links()) {
+    for (const auto& [link, seen] : telemetry_.links()) {
       if (seen.state.condition > worst_usable) out_of_use.insert(link);
     }
     const std::vector<bool> before = connections(shape_, out_of_use);

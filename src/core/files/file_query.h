@@ -2,18 +2,18 @@
 
 #include <optional>
 
-#include "core/files/conversation.h"
+#include "core/files/offer_exchange.h"
 
 namespace weft {
 
 // Asks a receiver what became of a transfer, perhaps after cancelling it.
-class Question {
+class FileQuery {
  public:
-  Question(FileContext& context, const FileRequest& request, Instant now);
+  FileQuery(FileContext& context, const FileRequest& request, Instant now);
 
-  void hear(HostId from, const files::Answer& answer, Instant now);
+  void receive(HostId from, const files::Answer& answer, Instant now);
   void advance(Instant now);
-  Instant deadline() const { return std::min(conversation_.next_offer(), give_up_at_); }
+  Instant deadline() const { return std::min(exchange_.next_offer(), give_up_at_); }
 
   HostId receiver() const { return receiver_; }
   const std::optional<FileCompletion>& completion() const { return completion_; }
@@ -23,8 +23,8 @@ class Question {
 
   TransferId id_;
   HostId receiver_;
-  bool cancels_;
-  Conversation conversation_;
+  FileAction action_;
+  OfferExchange exchange_;
   Instant give_up_at_;
   std::optional<FileCompletion> completion_;
 };

@@ -1,4 +1,4 @@
-#include "core/files/conversation.h"
+#include "core/files/offer_exchange.h"
 
 #include <fmt/core.h>
 
@@ -10,7 +10,7 @@
 namespace weft {
 namespace {
 
-// So many losses in a row would be needed to take a living receiver for a silent one.
+// A running receiver is taken for a silent one only if this many offers are lost in a row.
 constexpr int kOffersInATimeout = 32;
 
 }  // namespace
@@ -38,20 +38,21 @@ Error error_in(const files::Answer& answer) {
   return {static_cast<ErrorCode>(code), answer.error_message()};
 }
 
-Conversation::Conversation(FileContext& context, TransferId id, HostId receiver, Duration timeout)
+OfferExchange::OfferExchange(FileContext& context, TransferId id, HostId receiver, Duration timeout)
     : context_(context),
       id_(id),
       receiver_(receiver),
       timeout_(timeout),
       session_(context.random.next()) {}
 
-void Conversation::hurry(Instant now) {
+void OfferExchange::offer_now(Instant now) {
   gap_ = shortest_gap();
   next_offer_ = now;
 }
 
-Status Conversation::offer(files::Offer content, Instant now) {
-  // A receiver that has answered is there, whatever an old disk says about the members.
+Status OfferExchange::offer(files::Offer content, Instant now) {
+  // A receiver that has answered is a member, even if this host's path set came from an old disk
+  // and lacks it.
   const Transport& transport = context_.transport;
   if (transport.is_ready() && !transport.is_member(receiver_) && last_answered_ == 0) {
     return transport.refusal_of(receiver_);
@@ -74,7 +75,7 @@ Status Conversation::offer(files::Offer content, Instant now) {
   return {};
 }
 
-bool Conversation::accept(HostId from, const files::Answer& answer, Instant now) {
+bool OfferExchange::accept(HostId from, const files::Answer& answer, Instant now) {
   const uint64_t serial = answer.nonce().serial();
   if (from != receiver_ || answer.nonce().session() != session_) return false;
   if (serial < last_answered_ || serial > last_offered_) return false;
@@ -82,12 +83,12 @@ bool Conversation::accept(HostId from, const files::Answer& answer, Instant now)
   if (answer.state() != files::Answer::STALE_COOKIE) return true;
   if (cookie_ != answer.cookie()) {
     cookie_ = answer.cookie();
-    hurry(now);
+    offer_now(now);
   }
   return false;
 }
 
-Error Conversation::silence() const {
+Error OfferExchange::silence() const {
   return {ErrorCode::kTimedOut,
           fmt::format("host{} has not answered host{} for {:g} s; see that it runs, that the "
                       "links of both are up and that its disk responds, then try again",

@@ -2,27 +2,27 @@
 
 #include <span>
 
-#include "core/control/caller.h"
-#include "core/control/editor.h"
+#include "core/control/config_publisher.h"
 #include "core/control/load_reports.h"
-#include "core/control/survey.h"
+#include "core/control/poller.h"
+#include "core/control/telemetry_store.h"
 
 namespace weft {
 
-// One unbroken spell of leading. It begins by catching up with the fabric, and says nothing of
-// its own until it has. Nothing is carried from one tenure to the next but through the store and
-// the fabric, so a restart, a takeover and a wake from a long pause are all the same thing.
-class Tenure {
+// One controller's state for one unbroken period as leader. A term begins by collecting the config
+// from the nodes, and publishes nothing until it has. No memory is carried from one term to the
+// next, so a restart, a takeover and a wake from a long pause all take the same path.
+class LeaderTerm {
  public:
-  // As kVisitor it only ever listens.
-  Tenure(const Settings& settings, NodeId self, uint64_t seed, ControlStore& store,
-         std::string_view saved, Duration telemetry_period, Instant now);
+  // As kReadOnlyController it collects telemetry and never publishes.
+  LeaderTerm(const Settings& settings, NodeId self, uint64_t seed, ControlStore& store,
+             std::string_view saved, Duration telemetry_period, Instant now);
 
   void receive(const ControlMessage& message, Instant now);
   Instant deadline() const;
   void expire(Instant now, Ring<ControlMessage>& outbox);
 
-  bool is_serving() const { return editor_.published().version != 0; }
+  bool is_serving() const { return publisher_.published().version != 0; }
 
   // Refuses to take away the last path between two leaves, unless forced.
   Status set_drained(std::span<const Drain> drains, bool drained, bool force, Instant now);
@@ -32,9 +32,11 @@ class Tenure {
   void ask_for_trace(HostId host, LeafId leaf, Instant now);
 
   // What is published or, before that, what has been learnt so far.
-  const Bulletin& bulletin() const { return is_serving() ? editor_.published() : editor_.draft(); }
-  const Caller& caller() const { return caller_; }
-  const Survey& survey() const { return survey_; }
+  const FabricConfig& config() const {
+    return is_serving() ? publisher_.published() : publisher_.draft();
+  }
+  const Poller& poller() const { return poller_; }
+  const TelemetryStore& telemetry() const { return telemetry_; }
   const Status& last_save() const { return last_save_; }
 
  private:
@@ -46,13 +48,13 @@ class Tenure {
 
   const Shape shape_;
   const ControlTiming timing_;
-  const bool only_listens_;
+  const bool is_read_only_;
   const Duration telemetry_period_;
   const Instant began_;
 
-  Editor editor_;
-  Caller caller_;
-  Survey survey_;
+  ConfigPublisher publisher_;
+  Poller poller_;
+  TelemetryStore telemetry_;
   LoadRelay loads_;
 
   Instant last_heard_;

@@ -1,4 +1,4 @@
-#include "core/control/editor.h"
+#include "core/control/config_publisher.h"
 
 #include <fmt/core.h>
 
@@ -8,11 +8,11 @@
 
 namespace weft {
 
-Editor::Editor(const Shape& shape, ControlStore& store) : store_(store) {
+ConfigPublisher::ConfigPublisher(const Shape& shape, ControlStore& store) : store_(store) {
   draft_.members.resize(shape.hosts());
 }
 
-void Editor::learn(const Bulletin& copy) {
+void ConfigPublisher::learn(const FabricConfig& copy) {
   if (copy == published_) return;
   if (copy.members != draft_.members) {
     for (size_t host = 0; host < copy.members.size(); ++host) {
@@ -22,31 +22,32 @@ void Editor::learn(const Bulletin& copy) {
   if (copy.drains_version > draft_.drains_version) {
     draft_.drains = copy.drains;
     draft_.drains_version = copy.drains_version;
-    apply_orders();
-    has_news_ = true;
+    apply_drain_requests();
+    has_changes_ = true;
   }
-  // Its holder would refuse all that we say, or take a different bulletin for the same one.
+  // The node that holds this copy would reject our version as old, or mistake it for its own. So
+  // the next version starts a new epoch above it.
   if (copy.version >= published_.version) {
     draft_.version = std::max(draft_.version, copy.version);
-    needs_epoch_ = has_news_ = true;
+    needs_epoch_ = has_changes_ = true;
   }
 }
 
-void Editor::admit(HostId host) {
+void ConfigPublisher::admit(HostId host) {
   if (draft_.members[host]) return;
   draft_.members[host] = true;
-  has_news_ = true;
+  has_changes_ = true;
 }
 
-void Editor::apply_orders() {
-  for (const auto& [drain, drained] : orders_) {
+void ConfigPublisher::apply_drain_requests() {
+  for (const auto& [drain, drained] : drain_requests_) {
     const bool changed =
         drained ? draft_.drains.insert(drain).second : draft_.drains.erase(drain) > 0;
     drains_changed_ = drains_changed_ || changed;
   }
 }
 
-Status Editor::publish() {
+Status ConfigPublisher::publish() {
   // A version is never tried twice, since a save that seems to fail may have happened.
   draft_.version = needs_epoch_ ? (uint64_t{draft_.epoch() + 1} << 32) + 1 : draft_.version + 1;
   needs_epoch_ = false;
@@ -54,30 +55,30 @@ Status Editor::publish() {
   const Status saved = store_.save(write_record(draft_, ""));
   if (!saved) return saved;
   published_ = draft_;
-  has_news_ = drains_changed_ = false;
+  has_changes_ = drains_changed_ = false;
   return {};
 }
 
-Status Editor::set_drained(std::span<const Drain> drains, bool drained) {
+Status ConfigPublisher::set_drained(std::span<const Drain> drains, bool drained) {
   const std::set<Drain> drains_before = draft_.drains;
-  const std::map<Drain, bool> orders_before = orders_;
-  for (const Drain& drain : drains) orders_[drain] = drained;
-  apply_orders();
-  if (!drains_changed_ && !has_news_) return {};
+  const std::map<Drain, bool> requests_before = drain_requests_;
+  for (const Drain& drain : drains) drain_requests_[drain] = drained;
+  apply_drain_requests();
+  if (!drains_changed_ && !has_changes_) return {};
 
   Status status;
-  if (drained && draft_.drains.size() > Bulletin::kMostDrains) {
+  if (drained && draft_.drains.size() > FabricConfig::kMostDrains) {
     status = Error{ErrorCode::kInvalid,
                    fmt::format("at most {} drains can be in force. Undrain some, or drain a whole "
                                "spine in place of its links",
-                               Bulletin::kMostDrains)};
+                               FabricConfig::kMostDrains)};
   } else {
     status = publish();
   }
   if (!status) {
     draft_.drains = drains_before;
-    orders_ = orders_before;
-    has_news_ = true;  // Overwrites the failed save, in case it did happen.
+    drain_requests_ = requests_before;
+    has_changes_ = true;  // Overwrites the failed save, in case it did happen.
   }
   return status;
 }

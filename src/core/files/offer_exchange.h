@@ -8,7 +8,7 @@
 
 namespace weft {
 
-// No sender is silent for longer, unless a round trip is.
+// The longest time between two offers of one sender.
 Duration longest_offer_gap(const Settings& settings);
 
 void send_datagram(FileContext& context, HostId peer, const files::Datagram& datagram,
@@ -19,19 +19,19 @@ Status check_file_name(const std::string& name);
 
 // The sender's side of the exchange: repeats an offer, ever more slowly, and tells the answers to
 // it from late and replayed ones.
-class Conversation {
+class OfferExchange {
  public:
-  Conversation(FileContext& context, TransferId id, HostId receiver, Duration timeout);
+  OfferExchange(FileContext& context, TransferId id, HostId receiver, Duration timeout);
 
   void set_timeout(Duration timeout) { timeout_ = timeout; }
 
-  // Offers now, and often for a while, because something is about to change.
-  void hurry(Instant now);
+  // Offers at once and resets the backoff, because the receiver's answer is about to change.
+  void offer_now(Instant now);
 
-  // Makes no offer until the next hurry().
+  // Makes no offer until the next offer_now().
   void pause() { next_offer_ = kNever; }
 
-  // `content` is empty for a mere question. Fails if the receiver is not a member of the fabric.
+  // `content` is empty for a query. Fails if the receiver is not a member of the fabric.
   Status offer(files::Offer content, Instant now);
   Instant next_offer() const { return next_offer_; }
 

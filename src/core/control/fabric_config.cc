@@ -1,4 +1,4 @@
-#include "core/control/bulletin.h"
+#include "core/control/fabric_config.h"
 
 #include <fmt/core.h>
 

@@ -37,9 +37,9 @@ struct Drain {
 // Every direction that these drains cover, in order.
 std::vector<Link> links_of(const std::set<Drain>& drains, const Shape& shape);
 
-// The part of a path set that is the same for all hosts. Every node holds a copy, switches too, so
-// the fabric as a whole remembers it whatever becomes of any disk.
-struct Bulletin {
+// The members and the drains: the part of a path set that is the same for all hosts. Every node
+// holds a copy, so it survives the loss of any disk, the controller's included.
+struct FabricConfig {
   static constexpr size_t kMostDrains = 256;  // Keeps it to one packet.
 
   uint64_t version = 0;  // Zero: there is none.
@@ -47,13 +47,13 @@ struct Bulletin {
   std::vector<bool> members;
   std::set<Drain> drains;
 
-  // Each tenure of a controller has a greater epoch than any before it.
+  // Each term of a controller has a greater epoch than any before it.
   uint32_t epoch() const { return static_cast<uint32_t>(version >> 32); }
   uint32_t revision() const { return static_cast<uint32_t>(version); }
 
   bool has_member(HostId host) const { return host < members.size() && members[host]; }
 
-  bool operator==(const Bulletin&) const = default;
+  bool operator==(const FabricConfig&) const = default;
 };
 
 }  // namespace weft

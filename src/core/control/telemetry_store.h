@@ -29,7 +29,7 @@ struct PortView {
 };
 
 struct NodeView {
-  uint64_t life = 0;
+  uint64_t incarnation = 0;
   std::optional<Instant> reported;
   pb::Telemetry telemetry;
   std::vector<PortView> ports;
@@ -66,12 +66,13 @@ struct Incident {
   std::string text;
 };
 
-// The evidence that operators are shown. No host or switch ever acts on it, so it may be late.
-class Survey {
+// The latest telemetry of every node, and what follows from it, for operators. No host or switch
+// acts on it, so it may be late.
+class TelemetryStore {
  public:
   using StepKey = std::pair<uint64_t, uint64_t>;  // The group and the sequence number.
 
-  explicit Survey(const Settings& settings);
+  explicit TelemetryStore(const Settings& settings);
 
   void take(NodeId node, pb::Answer&& answer, Instant now);
   void note(std::string text, Instant time);

@@ -1,4 +1,4 @@
-#include "core/control/survey.h"
+#include "core/control/telemetry_store.h"
 
 #include <fmt/core.h>
 
@@ -12,7 +12,8 @@ constexpr size_t kMostSteps = 240;
 constexpr size_t kMostLossyPaths = 256;
 constexpr int kPacketsToTellSpeed = 32;
 
-// Hosts lose packets before the verdict, and reports are dated when they arrive.
+// Losses this long before a link was marked failed are counted against it, since hosts lose packets
+// first and report them later.
 constexpr Duration kLossesBeforeVerdict = 5s;
 
 Instant time_of(float age_seconds, Instant now) {
@@ -58,18 +59,18 @@ std::string describe_speed(const PortView& port) {
   return fmt::format("runs at {:.0f}% of its rate", port.speed * 100);
 }
 
-Survey::Survey(const Settings& settings)
+TelemetryStore::TelemetryStore(const Settings& settings)
     : shape_(settings.shape),
       link_rate_(settings.link_rate),
       rate_is_known_(!settings.rate_is_nominal),
       bytes_to_tell_speed_(static_cast<uint64_t>(settings.payload_bytes) * kPacketsToTellSpeed),
       nodes_(shape_) {}
 
-void Survey::take(NodeId node, pb::Answer&& answer, Instant now) {
+void TelemetryStore::take(NodeId node, pb::Answer&& answer, Instant now) {
   NodeView& view = nodes_[node];
-  if (view.life != answer.life()) {
-    if (view.life != 0) note(node.name() + " has restarted", now);
-    view = {.life = answer.life()};
+  if (view.incarnation != answer.incarnation()) {
+    if (view.incarnation != 0) note(node.name() + " has restarted", now);
+    view = {.incarnation = answer.incarnation()};
   }
   if (answer.has_trace()) {
     view.trace = std::move(*answer.mutable_trace());
@@ -87,7 +88,7 @@ void Survey::take(NodeId node, pb::Answer&& answer, Instant now) {
   view.reported = now;
 }
 
-void Survey::take_ports(NodeId node, const pb::Telemetry& fresh, Instant now) {
+void TelemetryStore::take_ports(NodeId node, const pb::Telemetry& fresh, Instant now) {
   NodeView& view = nodes_[node];
   view.ports.resize(fresh.ports_size());
   const bool has_earlier = view.telemetry.ports_size() == fresh.ports_size();
@@ -110,8 +111,9 @@ void Survey::take_ports(NodeId node, const pb::Telemetry& fresh, Instant now) {
   }
 }
 
-// It takes two slow measurements running, since one stall of the sender spoils one.
-void Survey::measure_speed(const pb::Telemetry::Port& counters, PortView& port) const {
+// A link counts as slow only after two slow measurements in a row, since one stall of the sender
+// can spoil one.
+void TelemetryStore::measure_speed(const pb::Telemetry::Port& counters, PortView& port) const {
   const uint64_t bytes = counters.backlog_bytes() - port.backlog_bytes;
   const uint64_t microseconds = counters.backlog_microseconds() - port.backlog_microseconds;
   if (bytes < bytes_to_tell_speed_ || microseconds == 0) return;
@@ -124,7 +126,7 @@ void Survey::measure_speed(const pb::Telemetry::Port& counters, PortView& port) 
 
 // Both ends of a link report it. Versions start again if the whole fabric restarts, so a switch is
 // also believed when it takes back what it said itself.
-void Survey::take_links(NodeId node, const pb::Telemetry& fresh, Instant now) {
+void TelemetryStore::take_links(NodeId node, const pb::Telemetry& fresh, Instant now) {
   std::map<Link, LinkView> reported;
   for (const pb::Telemetry::LinkState& in : fresh.links()) {
     if (const std::optional<LinkState> state = read_link(in, shape_)) {
@@ -145,7 +147,7 @@ void Survey::take_links(NodeId node, const pb::Telemetry& fresh, Instant now) {
   }
 }
 
-void Survey::take_losses(NodeId node, const pb::Telemetry& fresh, Instant now) {
+void TelemetryStore::take_losses(NodeId node, const pb::Telemetry& fresh, Instant now) {
   NodeView& view = nodes_[node];
   std::map<std::pair<LeafId, SpineId>, uint64_t> earlier;
   for (const auto& loss : view.telemetry.losses()) {
@@ -161,7 +163,7 @@ void Survey::take_losses(NodeId node, const pb::Telemetry& fresh, Instant now) {
   }
 }
 
-void Survey::take_steps(NodeId node, const pb::Telemetry& fresh, Instant now) {
+void TelemetryStore::take_steps(NodeId node, const pb::Telemetry& fresh, Instant now) {
   const auto& earlier = nodes_[node].telemetry.finished();
   for (const pb::Telemetry::Finished& finished : fresh.finished()) {
     const bool counted = std::any_of(earlier.begin(), earlier.end(), [&](const auto& other) {
@@ -188,18 +190,18 @@ void Survey::take_steps(NodeId node, const pb::Telemetry& fresh, Instant now) {
   }
 }
 
-void Survey::note(std::string text, Instant time) {
+void TelemetryStore::note(std::string text, Instant time) {
   const auto place = std::ranges::upper_bound(events_, time, {}, &Incident::time);
   events_.insert(place, {time, std::move(text)});
   if (events_.size() > kMostEvents) events_.pop_front();
 }
 
-const PortView* Survey::port(Link link) const {
+const PortView* TelemetryStore::port(Link link) const {
   const std::vector<PortView>& ports = nodes_[link.from].ports;
   return ports.empty() ? nullptr : &ports[shape_.port_towards(link.from, link.to)];
 }
 
-std::vector<Link> Survey::measured_links() const {
+std::vector<Link> TelemetryStore::measured_links() const {
   std::vector<Link> links;
   for (const NodeId node : shape_.nodes()) {
     for (Port port = 0; port < std::ssize(nodes_[node].ports); ++port) {
@@ -209,19 +211,19 @@ std::vector<Link> Survey::measured_links() const {
   return links;
 }
 
-std::vector<const StepView*> Survey::steps_in_order() const {
+std::vector<const StepView*> TelemetryStore::steps_in_order() const {
   std::vector<const StepView*> steps;
   for (const auto& [key, step] : steps_) steps.push_back(&step);
   std::ranges::stable_sort(steps, {}, &StepView::ended);
   return steps;
 }
 
-const StepView* Survey::step(const StepKey& key) const {
+const StepView* TelemetryStore::step(const StepKey& key) const {
   const auto entry = steps_.find(key);
   return entry == steps_.end() ? nullptr : &entry->second;
 }
 
-int Survey::hosts_that_lost_on(Link link, Instant since) const {
+int TelemetryStore::hosts_that_lost_on(Link link, Instant since) const {
   int count = 0;
   for (int host = 0; host < shape_.hosts(); ++host) {
     const LeafId home = shape_.leaf_of(static_cast<HostId>(host));

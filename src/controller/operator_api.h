@@ -7,23 +7,23 @@
 
 namespace weft {
 
-class Tenure;
+class LeaderTerm;
 
-struct DrainOrder {
+struct DrainRequest {
   std::string target;
   bool drained = true;
   bool force = false;
-  Duration patience = 10s;
+  Duration timeout = 10s;
 };
 
-// Serves operators' requests, waiting for the fabric where it must. The HTTP API is a thin layer
-// over it, and so are the commands when they ask the nodes directly. docs/operations.md has the
-// form of the answers.
-class Desk {
+// Serves operators' requests, waiting for nodes to answer where it must. The HTTP routes are a thin
+// layer over it, and so are the commands when no controller runs and they poll the nodes
+// themselves. docs/operations.md has the form of the answers.
+class OperatorApi {
  public:
-  explicit Desk(ControllerDriver& driver) : driver_(driver) {}
+  explicit OperatorApi(ControllerDriver& driver) : driver_(driver) {}
 
-  nlohmann::json census();
+  nlohmann::json state();
   std::string metrics();
 
   // If `fresh`, every node is asked first.
@@ -31,14 +31,14 @@ class Desk {
   Result<nlohmann::json> trace(const std::string& from, const std::string& to);
 
   // Returns when every host has confirmed the change, or names those that have not.
-  Result<nlohmann::json> drain(const DrainOrder& order);
+  Result<nlohmann::json> drain(const DrainRequest& request);
 
  private:
-  using Task = std::function<Status(Tenure&, Instant now)>;
+  using Task = std::function<Status(LeaderTerm&, Instant now)>;
 
   // Fails on a standby, and on a controller that has not caught up.
-  Status with_tenure(const Task& task);
-  bool wait_until(Duration patience, const std::function<bool(const Tenure&, Instant)>& done);
+  Status with_term(const Task& task);
+  bool wait_until(Duration timeout, const std::function<bool(const LeaderTerm&, Instant)>& done);
   void refresh();
 
   const Settings& settings() const { return driver_.cluster().settings(); }

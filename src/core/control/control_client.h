@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "core/base/ring.h"
-#include "core/control/bulletin.h"
+#include "core/control/fabric_config.h"
 #include "core/control/timing.h"
 #include "core/topology/path_set.h"
 #include "core/wire/control_message.h"
@@ -14,8 +14,8 @@
 namespace weft {
 
 namespace pb {
-class Bulletin;
-class Call;
+class FabricConfig;
+class Poll;
 class Envelope;
 class PlanPage;
 class Telemetry;
@@ -30,15 +30,15 @@ class Reporter {
   virtual void trace(LeafId /*leaf*/, pb::Trace& /*trace*/) const {}
 };
 
-// The end of the control protocol that is in every host and switch.
+// A node's end of the control protocol.
 //
-// It says hello until a controller has taken it in, and from then on speaks only when spoken to.
-// It has no lease and no timeout, so nothing changes for a node when the controller goes away.
-class Follower {
+// It repeats a hello until a controller has admitted it, and from then on only answers polls. It
+// has no lease and no timeout, so nothing changes for a node when the controller goes away.
+class ControlClient {
  public:
-  // `saved` is what record() returned in an earlier life, or anything else: it is checked.
-  Follower(const Settings& settings, NodeId self, uint64_t seed, std::string_view saved,
-           Instant now);
+  // `saved` is what record() returned in an earlier incarnation, or anything else: it is checked.
+  ControlClient(const Settings& settings, NodeId self, uint64_t seed, std::string_view saved,
+                Instant now);
 
   void receive(const ControlMessage& message, const Reporter& reporter, Instant now);
   std::optional<ControlMessage> take_message();
@@ -53,13 +53,13 @@ class Follower {
   // For hosts: what to keep on the disk.
   std::string record() const;
 
-  const Bulletin& bulletin() const { return bulletin_; }
+  const FabricConfig& config() const { return config_; }
 
  private:
-  void answer(const pb::Call& call, NodeId caller, const Reporter& reporter, Instant now);
+  void answer(const pb::Poll& poll, NodeId controller, const Reporter& reporter, Instant now);
   void add_page(const pb::PlanPage& page);
-  void adopt(const pb::Bulletin& offered);
-  void send_copy(NodeId asker, uint64_t its_life);
+  void adopt(const pb::FabricConfig& offered);
+  void send_config(NodeId asker, uint64_t its_incarnation);
   NodeId next_neighbour();
   void send(const pb::Envelope& envelope, NodeId to);
 
@@ -67,12 +67,12 @@ class Follower {
   const int controllers_;
   const ControlTiming timing_;
   const NodeId self_;
-  const uint64_t life_;
-  const Instant born_;
+  const uint64_t incarnation_;
+  const Instant started_;
 
-  Bulletin bulletin_;
+  FabricConfig config_;
   std::string plan_;
-  bool has_news_ = false;
+  bool has_changes_ = false;
 
   // A saved path set may be old, so it is held back until another node has had a chance to say so.
   bool may_use_saved_ = false;
