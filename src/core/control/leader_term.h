@@ -1,0 +1,67 @@
+#pragma once
+
+#include <span>
+
+#include "core/control/config_publisher.h"
+#include "core/control/load_reports.h"
+#include "core/control/poller.h"
+#include "core/control/telemetry_store.h"
+
+namespace weft {
+
+// One controller's state for one unbroken period as leader. A term begins by collecting the config
+// from the nodes, and publishes nothing until it has. No memory is carried from one term to the
+// next, so a restart, a takeover and a wake from a long pause all take the same path.
+class LeaderTerm {
+ public:
+  // As kReadOnlyController it collects telemetry and never publishes.
+  LeaderTerm(const Settings& settings, NodeId self, uint64_t seed, ControlStore& store,
+             std::string_view saved, Duration telemetry_period, Instant now);
+
+  void receive(const ControlMessage& message, Instant now);
+  Instant deadline() const;
+  void expire(Instant now, Ring<ControlMessage>& outbox);
+
+  bool is_serving() const { return publisher_.published().version != 0; }
+
+  // Refuses to take away the last path between two leaves, unless forced.
+  Status set_drained(std::span<const Drain> drains, bool drained, bool force, Instant now);
+
+  // Asks every node for telemetry now.
+  void refresh(Instant now);
+  void ask_for_trace(HostId host, LeafId leaf, Instant now);
+
+  // What is published or, before that, what has been learnt so far.
+  const FabricConfig& config() const {
+    return is_serving() ? publisher_.published() : publisher_.draft();
+  }
+  const Poller& poller() const { return poller_; }
+  const TelemetryStore& telemetry() const { return telemetry_; }
+  const Status& last_save() const { return last_save_; }
+
+ private:
+  Instant caught_up_at() const;
+  Instant publish_at() const;
+  void publish(Instant now);
+  void sweep(Instant now);
+  Status check_paths_remain(std::span<const Drain> drains) const;
+
+  const Shape shape_;
+  const ControlTiming timing_;
+  const bool is_read_only_;
+  const Duration telemetry_period_;
+  const Instant began_;
+
+  ConfigPublisher publisher_;
+  Poller poller_;
+  TelemetryStore telemetry_;
+  LoadRelay loads_;
+
+  Instant last_heard_;
+  Instant next_publication_;
+  Status last_save_;
+  Instant next_sweep_;
+  int next_host_to_sweep_ = 0;
+};
+
+}  // namespace weft
