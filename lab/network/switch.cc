@@ -5,12 +5,10 @@
 #include "core/base/random.h"
 
 namespace weft {
-Switch::Switch(const Settings& settings, NodeId self, uint64_t seed, Observer& observer,
+Switch::Switch(const Settings& settings, NodeId self, uint64_t seed, Observer& /*observer*/,
                Instant now)
     : settings_(settings),
-      timing_(settings_),
       self_(self),
-      watch_(settings_.shape, timing_, self, mix(seed) | 1, observer, now),
       client_(settings_, self, mix(seed, 1), "", now),
       loads_(settings_, self, now) {
   for (Port port = 0; port < settings_.shape.ports(self); ++port) {
@@ -18,12 +16,7 @@ Switch::Switch(const Settings& settings, NodeId self, uint64_t seed, Observer& o
   }
 }
 
-void Switch::receive(Port ingress, Packet&& packet, Instant now) {
-  if (packet.kind == PacketKind::kNotice) {
-    // Notices cross one link only. The codec checks the tags of those addressed to this switch.
-    if (packet.destination == self_) watch_.receive(ingress, packet, now);
-    return;
-  }
+void Switch::receive(Port /*ingress*/, Packet&& packet, Instant now) {
   const Port egress = egress_of(packet);
   if (egress == kNoPort) {
     ++stray_packets_;
@@ -49,18 +42,15 @@ std::optional<ControlMessage> Switch::take_control() {
 }
 
 Instant Switch::deadline() const {
-  return std::min({watch_.deadline(), client_.deadline(), loads_.deadline()});
+  return std::min({client_.deadline(), loads_.deadline()});
 }
 
 void Switch::expire(Instant now) {
   client_.expire(now);
   if (now >= loads_.deadline()) report_loads(now);
-  watch_.expire(
-      now, [&](Port port) { return queues_[port].holds_notice(); },
-      [&](Port port, Packet notice) { enqueue(port, std::move(notice), now); });
 }
 
-void Switch::report(pb::Telemetry& telemetry, Instant now) const {
+void Switch::report(pb::Telemetry& telemetry, Instant /*now*/) const {
   for (const EgressQueue& queue : queues_) {
     const PortCounters& counters = queue.counters();
     pb::Telemetry::Port& out = *telemetry.add_ports();
@@ -69,19 +59,6 @@ void Switch::report(pb::Telemetry& telemetry, Instant now) const {
     out.set_packets_dropped(counters.packets_dropped);
     out.set_backlog_bytes(counters.backlog.bytes);
     out.set_backlog_microseconds(counters.backlog.time / 1us);
-  }
-  for (const LinkState& state : link_states()) {
-    if (state.link.from != self_ && state.link.to != self_) continue;
-    pb::Telemetry::LinkState& out = *telemetry.add_links();
-    out.set_from(state.link.from.bits());
-    out.set_to(state.link.to.bits());
-    out.set_version(state.version);
-    out.set_condition(static_cast<uint32_t>(state.condition));
-    out.set_relapses(state.relapses);
-    out.set_loss_in_ten_thousand(state.loss_in_ten_thousand);
-    out.set_witness(state.witness.bits());
-    out.set_age_seconds(
-        static_cast<float>(to_seconds(now - watch_.table().changed_at(state.link))));
   }
 }
 

@@ -5,7 +5,6 @@
 
 #include "core/control/control_client.h"
 #include "core/control/load_reports.h"
-#include "core/health/link_watch.h"
 #include "core/settings/observer.h"
 #include "core/settings/settings.h"
 #include "core/wire/control_message.h"
@@ -46,7 +45,7 @@ class Switch : private Reporter {
   std::vector<Port>& woken_ports() { return woken_ports_; }
 
   // One direction of one of its cables has lost or regained its light.
-  void set_light(Link link, bool lit, Instant now) { watch_.set_light(link, lit, now); }
+  void set_light(Link /*link*/, bool /*lit*/, Instant /*now*/) {}
 
   // The management network.
   void receive_control(const ControlMessage& message, Instant now);
@@ -58,16 +57,13 @@ class Switch : private Reporter {
 
   const PortCounters& counters(Port port) const { return queues_[port].counters(); }
   uint64_t stray_packets() const { return stray_packets_; }
-  std::vector<LinkState> link_states() const { return watch_.table().states(); }
 
  private:
   void report(pb::Telemetry& telemetry, Instant now) const override;
   void report_loads(Instant now);
 
   const Settings settings_;
-  const Timing timing_;
   const NodeId self_;
-  LinkWatch watch_;
   ControlClient client_;
   LoadReporter loads_;
   PacketPool pool_;

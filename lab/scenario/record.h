@@ -66,7 +66,6 @@ struct Record {
   std::vector<JobRecord> jobs;      // One for each of the scenario's.
   std::vector<FaultRecord> faults;  // Likewise.
   std::vector<Verdict> verdicts;    // In any order.
-  std::set<Link> named;  // Ever shown to operators as lossy or slow while it stayed in use.
 
   // Empty where a bin is too long for them to mean anything.
   std::optional<double> overload_ms;

@@ -159,8 +159,7 @@ ScenarioResult make_result(const Scenario& scenario, const Record& record) {
                                               detection_time(scenario, fault, record.verdicts)));
   }
   result["blamed"] = blamed(scenario.settings.shape, record.verdicts);
-  result["named"] = Json::array();
-  for (const Link link : record.named) result["named"].push_back(link.name());
+  result["named"] = named(record.verdicts);
   result["overload_ms"] = or_null(record.overload_ms);
   result["peak_load_2ms"] = or_null(record.peak_load_2ms);
   result["data_packets"] = record.data_packets;

@@ -42,7 +42,7 @@ class Blame final : public Checker {
   // That takes a loop which crosses this direction alone, and comes home by another leaf and
   // another spine. Faults on links that no such loop crosses are no excuse.
   bool can_tell_directions(NodeId witness, const LinkState& state, Duration time) const {
-    if (state.link.touches_host() || state.condition == Condition::kSilent) return false;
+    if (state.link.touches_host()) return false;
     const Shape& shape = scene_.plan.shape();
     const bool is_up = state.link.to.is_spine();
     const Link up = is_up ? state.link : state.link.reversed();

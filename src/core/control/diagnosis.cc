@@ -17,7 +17,7 @@ constexpr size_t kAwaitedInText = 3;
 std::map<NodeId, Instant> failed_switches(const LeaderTerm& term, const Shape& shape, Instant now) {
   std::map<NodeId, std::map<NodeId, Instant>> silent_towards;
   for (const auto& [link, seen] : term.telemetry().links()) {
-    if (seen.state.condition != Condition::kSilent || link.touches_host()) continue;
+    if (seen.state.condition != Condition::kBlackholed || link.touches_host()) continue;
     const NodeId witness = seen.state.witness;
     silent_towards[witness == link.from ? link.to : link.from][witness] = seen.since;
   }

@@ -26,7 +26,7 @@ std::optional<LinkState> read_link(const pb::Telemetry::LinkState& in, const Sha
     return NodeId::from_bits(static_cast<int>(bits & 0xffff));
   };
   const Link link{node(in.from()), node(in.to())};
-  if (!shape.contains(link) || in.condition() > static_cast<uint32_t>(Condition::kDark)) {
+  if (!shape.contains(link) || in.condition() > static_cast<uint32_t>(Condition::kBlackholed)) {
     return std::nullopt;
   }
   return LinkState{.link = link,
@@ -47,10 +47,11 @@ std::string describe_failure(const LinkState& state) {
       return fmt::format("loses {:.1f}%", state.loss_in_ten_thousand / 100.0);
     case Condition::kBlackholed:
       return "loses every packet";
-    case Condition::kSilent:
-      return "has a silent switch at one end";
-    case Condition::kDark:
-      return "has no light";
+    case Condition::kGray:
+      return fmt::format("loses {:.2f}%", state.loss_in_ten_thousand / 100.0);
+    case Condition::kSlow:
+    case Condition::kCrawling:
+      return fmt::format("runs at {}% of its rate", state.rate_in_percent);
   }
   return "";
 }

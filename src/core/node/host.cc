@@ -17,7 +17,7 @@ Host::Host(const Settings& settings, HostId self, uint64_t seed, Observer& obser
     : settings_(settings),
       timing_(settings_),
       self_(self),
-      steering_(settings_, timing_, self, mix(seed, 1), observer, now),
+      steering_(settings_, timing_, self, mix(seed, 1), observer),
       transport_(settings_, timing_, self, mix(seed, 2), steering_, observer),
       files_(settings_, self, mix(seed, 4), transport_, disk, now),
       control_(settings_, self, mix(seed, 3), disk, now),
@@ -26,15 +26,13 @@ Host::Host(const Settings& settings, HostId self, uint64_t seed, Observer& obser
 void Host::receive(const Packet& packet, Instant now, Instant arrived_at) {
   if (packet.destination != NodeId::host(self_)) return;
   last_event_ = now;
-  if (packet.kind == PacketKind::kNotice) {
-    steering_.receive(packet, now);
-    return transport_.start_waiting_operations(now);
-  }
   if (!packet.source.is_host() || packet.source.index() >= settings_.shape.hosts()) return;
   switch (packet.kind) {
     case PacketKind::kProbe:
     case PacketKind::kSuspicion:
-      return steering_.receive(packet, now);
+    case PacketKind::kNotice:
+    case PacketKind::kSurvey:
+      return steering_.receive(packet, now, arrived_at);
     case PacketKind::kMessage:
       return files_.receive(packet.source.index(), packet.body(), now);
     default:
@@ -73,6 +71,7 @@ void Host::expire(Instant now) {
     if (auto paths = control_.expire(now)) install(std::move(*paths), now);
   }
   steering_.expire(now);
+  transport_.start_waiting_operations(now);
   transport_.expire(now);
   if (now >= files_.deadline()) files_.advance(now);
 }
@@ -103,7 +102,7 @@ void Host::recall_completed(GroupId group, Incarnation incarnation, uint64_t fir
 
 void Host::install(PathSet paths, Instant now) {
   members_ = static_cast<int>(std::count(paths.members.begin(), paths.members.end(), true));
-  steering_.paths().install(std::move(paths));
+  steering_.install(std::move(paths), now);
   transport_.start_waiting_operations(now);
 }
 

@@ -105,7 +105,7 @@ class Host : private Reporter {
   OperationLog log_;
   BacklogMeter backlog_;
   uint64_t packets_in_a_row_ = 0;
-  LinkArbiter arbiter_{timing_.probe_burst};
+  LinkArbiter arbiter_{2 * timing_.probe_train};
   Instant last_event_;  // The time given to the next completion in the log.
   const RankDirectory* ranks_ = nullptr;
 };

@@ -35,6 +35,7 @@ void PathGroup::set_paths(std::span<const Path> paths) {
 }
 
 void PathGroup::review(const LinkTable& links, std::span<const Link> drained) {
+  bool has_changed = false;
   for (const PathId id : order_) {
     State& state = states_[id];
     const bool was_failed = is_failed(id);
@@ -46,12 +47,14 @@ void PathGroup::review(const LinkTable& links, std::span<const Link> drained) {
     }
     if (is_failed(id)) state.suspended = false;
     if (was_failed && !is_failed(id)) chooser_->welcome_back(id);
+    has_changed |= was_failed != is_failed(id);
   }
+  for (State& state : states_) state.proven &= !has_changed;
   select();
 }
 
-void PathGroup::set_resting(PathId path, bool resting) {
-  states_[path].resting = resting;
+void PathGroup::prove(std::span<const PathId> paths) {
+  for (const PathId id : order_) states_[id].proven = std::ranges::count(paths, id) > 0;
   select();
 }
 
@@ -113,24 +116,16 @@ void PathGroup::correct_length(PathId path, Duration error) {
 
 PathGroup::Tier PathGroup::tier_of(PathId path) const {
   const State& state = states_[path];
-  switch (state.condition) {
-    case Condition::kHealthy:
-      if (state.drained) return Tier::kDrained;
-      if (state.resting) return Tier::kResting;
-      return state.suspended ? Tier::kSuspended : Tier::kGood;
-    case Condition::kLossy:
-      return Tier::kLossy;
-    case Condition::kBlackholed:
-    case Condition::kSilent:
-      return Tier::kProbablyDead;
-    case Condition::kDark:
-      break;
+  if (!is_failed(path)) {
+    return state.drained ? Tier::kDrained : state.suspended ? Tier::kSuspended : Tier::kGood;
   }
-  return Tier::kDark;
+  if (state.proven) return Tier::kProven;
+  if (state.condition == Condition::kCrawling) return Tier::kCrawling;
+  return state.condition == Condition::kLossy ? Tier::kLossy : Tier::kBlackholed;
 }
 
 void PathGroup::select() {
-  Tier best = Tier::kDark;
+  Tier best = Tier::kBlackholed;
   sound_paths_ = 0;
   for (const PathId id : order_) {
     best = std::min(best, tier_of(id));
@@ -140,16 +135,17 @@ void PathGroup::select() {
   std::ranges::copy_if(order_, std::back_inserter(usable),
                        [&](PathId id) { return tier_of(id) == best; });
 
-  // When even the best are in doubt, the packets that could settle it try everything.
-  const bool in_doubt = std::ranges::all_of(usable, [&](PathId id) { return states_[id].resting; });
-  for_control_ = in_doubt ? order_ : usable;
-  if (best < Tier::kDrained) {
-    std::erase_if(for_control_, [&](PathId id) { return states_[id].drained; });
+  // The label of a usable path may be wrong too. If none of them was proven, control packets take
+  // those that were, and get the answers that put the labels right.
+  const auto is_proven = [this](PathId id) { return states_[id].proven; };
+  for_control_.clear();
+  if (std::ranges::none_of(usable, is_proven)) {
+    std::ranges::copy_if(order_, std::back_inserter(for_control_), is_proven);
   }
-  if (best == Tier::kDark) usable.clear();
+  if (for_control_.empty()) for_control_ = usable;
 
   // Among paths that are all thought dead, there is no telling which few to try.
-  const bool uses_all = best == Tier::kResting || best == Tier::kProbablyDead;
+  const bool uses_all = best == Tier::kBlackholed;
   const auto first_spare =
       usable.begin() + (uses_all ? usable.size() : std::min(usable.size(), most_in_use_));
   in_use_.assign(usable.begin(), first_spare);
@@ -161,7 +157,7 @@ PathStatus PathGroup::status_of(PathId path) const {
   const State& state = states_[path];
   if (is_failed(path)) return PathStatus::kFailed;
   if (state.drained) return PathStatus::kDrained;
-  if (state.resting || state.suspended) return PathStatus::kResting;
+  if (state.suspended) return PathStatus::kResting;
   return std::ranges::find(in_use_, path) != in_use_.end() ? PathStatus::kInUse
                                                            : PathStatus::kSpare;
 }

@@ -28,10 +28,13 @@ class PathGroup {
 
   // Reads the state of each path's links again.
   void review(const LinkTable& links, std::span<const Link> drained);
-  void set_resting(PathId path, bool resting);
-  bool is_failed(PathId path) const { return states_[path].condition != Condition::kHealthy; }
+  bool is_failed(PathId path) const { return is_failure(states_[path].condition); }
 
-  // False only when every path is dark.
+  // A survey has shown that these paths deliver. That outranks their labels while no sound path
+  // does, and until a label changes.
+  void prove(std::span<const PathId> paths);
+
+  // False only when the path set has no path.
   bool is_reachable() const { return !in_use_.empty(); }
 
   // How many paths have no failed or drained link.
@@ -79,15 +82,14 @@ class PathGroup {
     Condition condition = Condition::kHealthy;  // The worst of its links'.
     bool exists = false;
     bool drained = false;
-    bool resting = false;
+    bool proven = false;
     bool suspended = false;
     Instant suspended_at;
     Instant scout_at = kNever;
   };
 
-  // Only paths of the best tier that there is are used. So nothing but darkness ever takes away
-  // the last path: not a verdict, a rest or a drain.
-  enum class Tier : uint8_t { kGood, kSuspended, kResting, kDrained, kLossy, kProbablyDead, kDark };
+  // Only paths of the best tier that there is are used. So nothing ever takes away the last path.
+  enum class Tier : uint8_t { kGood, kSuspended, kDrained, kProven, kCrawling, kLossy, kBlackholed };
   Tier tier_of(PathId path) const;
 
   std::optional<PathId> scout_suspended_path(Instant now);

@@ -10,7 +10,7 @@ namespace weft {
 enum class PathStatus : uint8_t {
   kInUse,
   kSpare,
-  kResting,  // This host lost a packet on it, and waits for a probe to come back.
+  kResting,  // Suspended: a packet on it was long overdue, and no scout has come back.
   kFailed,   // A notice names one of its links.
   kDrained,
 };

@@ -78,7 +78,7 @@ std::optional<Warning> Operation::warning_due(Instant now) const {
 }
 
 std::string Operation::explain_cut(HostId peer) const {
-  return context_.steering.links().explain_cut(context_.self, peer,
+  return context_.steering.explain_cut(peer,
                                                warnings_.has_heard(progress_.anywhere()));
 }
 
@@ -98,10 +98,9 @@ Error Operation::explain_timeout(const std::vector<Suspect>& suspects, Instant n
                   to_seconds(now - progress_.anywhere()));
   if (!started_) {
     return {ErrorCode::kUnavailable,
-            context_.steering.has_caught_up()
-                ? stalled + ": it has no path set; start the controller"
-                : fmt::format("{}: it has not heard from leaf{}; check that switch and the link",
-                              stalled, context_.settings.shape.leaf_of(context_.self))};
+            stalled + (context_.steering.paths().has_path_set()
+                           ? ": it is still asking other hosts about the state of links"
+                           : ": it has no path set; start the controller")};
   }
   if (suspects.empty()) {
     const std::vector<HostId> peers = awaited_peers();

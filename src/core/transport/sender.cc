@@ -214,7 +214,9 @@ void Sender::learn(const Receipt& receipt, Instant now) {
   const Duration delay = delays.queueing_delay(receipt.one_way_delay, extra_length);
   const PathSample sample{receipt.path, delay, delay - delays.mean_delay(),
                           receipt.of == Receipt::Of::kScout};
-  if (paths_ != nullptr) paths_->learn(sample, now);
+  if (paths_ != nullptr && paths_->learn(sample, now)) {
+    context_.steering.report_suspension(peer(), sample.path, now);
+  }
 
   if (sample.is_scout) return;
 

@@ -150,7 +150,7 @@ Authenticator::Words signed_part(const Header& header) {
 
 // A switch signs afresh whatever names it as the source, so it may skip only what hosts have sent.
 bool only_forwards(NodeId receiver, const Packet& packet) {
-  return receiver.is_switch() && packet.source.is_host() && packet.kind != PacketKind::kNotice;
+  return receiver.is_switch() && packet.source.is_host();
 }
 
 Authenticator::Words context_of(const ControlHeader& header) {

@@ -11,8 +11,6 @@ constexpr size_t kReceiptBytes = 8;
 constexpr size_t kAbortBytes = 11;
 constexpr size_t kWarningBytes = 10;
 constexpr size_t kProgressBytes = 24;
-constexpr size_t kNoticeBytes = 29;
-constexpr size_t kLinkStateBytes = 14;
 
 // A receipt packs its kind, attempt and path into 16 bits.
 constexpr uint16_t kPathMask = 0x07ff;
@@ -236,57 +234,6 @@ std::optional<ProgressReport> ProgressReport::from(const Packet& packet) {
   if (!report || !reader.ok() || reader.left() != 0 || has_succeeded > 1) return std::nullopt;
   report->has_succeeded = has_succeeded == 1;
   return report;
-}
-
-Packet Notice::to_packet() const {
-  Packet packet;
-  ByteWriter writer =
-      start_body(packet, PacketKind::kNotice, kNoticeBytes + states.size() * kLinkStateBytes);
-  writer.put(incarnation);
-  writer.put(your_incarnation);
-  writer.put(after);
-  writer.put(up_to);
-  writer.put(acknowledged);
-  writer.put<uint8_t>(complete | wants_answer << 1);
-  for (const LinkState& state : states) {
-    writer.put(state.link.from.bits());
-    writer.put(state.link.to.bits());
-    writer.put(state.version);
-    writer.put(static_cast<uint8_t>(state.condition));
-    writer.put(state.relapses);
-    writer.put(state.loss_in_ten_thousand);
-    writer.put(state.witness.bits());
-  }
-  return packet;
-}
-
-std::optional<Notice> Notice::from(const Packet& packet) {
-  ByteReader reader(packet.body());
-  Notice notice;
-  notice.incarnation = reader.get<uint64_t>();
-  notice.your_incarnation = reader.get<uint64_t>();
-  notice.after = reader.get<uint32_t>();
-  notice.up_to = reader.get<uint32_t>();
-  notice.acknowledged = reader.get<uint32_t>();
-  const auto flags = reader.get<uint8_t>();
-  notice.complete = (flags & 1) != 0;
-  notice.wants_answer = (flags & 2) != 0;
-  const size_t count = reader.left() / kLinkStateBytes;
-  if (!reader.ok() || reader.left() % kLinkStateBytes != 0 || count > kMostStates) {
-    return std::nullopt;
-  }
-  notice.states.resize(count);
-  for (LinkState& state : notice.states) {
-    state.link.from = get_node(reader);
-    state.link.to = get_node(reader);
-    state.version = reader.get<uint32_t>();
-    state.condition = static_cast<Condition>(reader.get<uint8_t>());
-    state.relapses = reader.get<uint8_t>();
-    state.loss_in_ten_thousand = reader.get<uint16_t>();
-    state.witness = get_node(reader);
-    if (state.condition > Condition::kDark) return std::nullopt;
-  }
-  return notice;
 }
 
 }  // namespace weft

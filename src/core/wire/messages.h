@@ -9,7 +9,6 @@
 
 #include "core/base/result.h"
 #include "core/base/time.h"
-#include "core/topology/link_state.h"
 #include "core/wire/packet.h"
 
 // The bodies of the packets that have one, data apart. None is longer than 1,024 bytes.
@@ -123,34 +122,6 @@ struct ProgressReport {
 
   Packet to_packet() const;
   static std::optional<ProgressReport> from(const Packet& packet);
-};
-
-// Asks a prober to try a link. It has no body: the link is in the header's offset.
-struct Suspicion {
-  Link link;
-
-  Packet to_packet() const { return {.kind = PacketKind::kSuspicion, .offset = link.bits()}; }
-  static Suspicion from(const Packet& packet) {
-    return {Link::from_bits(static_cast<uint32_t>(packet.offset))};
-  }
-};
-
-// One side of the conversation by which two neighbours keep their link tables equal. Each numbers
-// the changes to its own table, and repeats them until the other has acknowledged.
-struct Notice {
-  static constexpr size_t kMostStates = 64;
-
-  uint64_t incarnation = 0;
-  uint64_t your_incarnation = 0;
-  uint32_t after = 0;         // `states` holds every change after this one...
-  uint32_t up_to = 0;         // ...up to this one.
-  uint32_t acknowledged = 0;  // Of the other's changes.
-  bool complete = false;      // There are no more, and the sender has itself caught up.
-  bool wants_answer = false;
-  std::vector<LinkState> states;
-
-  Packet to_packet() const;
-  static std::optional<Notice> from(const Packet& packet);
 };
 
 }  // namespace weft

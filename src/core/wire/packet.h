@@ -19,14 +19,15 @@ enum class PacketKind : uint8_t {
   kMessage,    // A datagram between the services above the transport, such as a file's offer.
   kProbe,      // Loops through chosen links and back to its sender.
   kSuspicion,  // Asks another host to probe one of its leaf's links.
-  kNotice,     // Between neighbours: the state of links. An empty one is a keepalive.
+  kNotice,     // The state of links, from host to host.
   kWarning,    // A stalled host tells its group who holds it up.
   kProgressQuery,   // An idle host asks a peer that it waits for whether anything is advancing.
   kProgressReport,  // The answer.
   kScout,           // Waits in the data class like data, to measure a path that carries none.
   kReference,       // Skips the queues, to show how long a stream's packets take without them.
+  kSurvey,          // Goes down every path to a silent host, to find those that deliver.
 };
-inline constexpr int kPacketKinds = 13;
+inline constexpr int kPacketKinds = 14;
 
 inline constexpr int kHeaderBytes = 80;     // IPv6's 40, and 40 of ours with the header's tag.
 inline constexpr int kPayloadTagBytes = 8;  // Present when a payload is.

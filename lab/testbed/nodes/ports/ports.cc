@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "core/wire/messages.h"
+#include "core/wire/health_messages.h"
 #include "lab/testbed/nodes/ports/datagram.h"
 
 namespace weft {

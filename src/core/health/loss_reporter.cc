@@ -1,0 +1,111 @@
+#include "core/health/loss_reporter.h"
+
+#include <algorithm>
+
+namespace weft {
+namespace {
+
+// One sign in this many is pursued even where there is a likelier explanation.
+constexpr int kSignsPerLongShot = 16;
+
+// Each time this many asks have gone by, the pause between them grows by its first length.
+constexpr int kAsksPerBackoff = 8;
+
+// A prober that answers but never decides is left after so many asks, and a silent one after two.
+constexpr int kAsksPerProber = 24;
+constexpr int kMostAsks = 4 * kAsksPerProber;
+
+}  // namespace
+
+void LossReporter::report(Sign sign, HostId peer, PathId path_id, bool outwards, Instant now) {
+  if (!map_.knows(peer)) return;
+  const HostId self = map_.self().index();
+  const std::span<const Path> paths = map_.paths_to(map_.leaf_of(peer));
+  const auto path = std::ranges::find(paths, path_id, &Path::id);
+
+  std::vector<Link> links = path == paths.end() ? std::vector<Link>() : path->links();
+  const size_t between_switches = links.size();
+  links.push_back(map_.cable_of(self));
+  links.push_back(map_.cable_of(peer).reversed());
+  for (Link& link : links) link = outwards ? link : link.reversed();
+  const bool is_explained = std::ranges::any_of(links, [&](Link link) {
+    const Condition condition = links_.condition_of(link);
+    return is_failure(condition) || (condition == Condition::kGray && sign == Sign::kLoss);
+  });
+  if (is_explained && !random_.chance(1.0 / kSignsPerLongShot)) return;
+  if (is_explained) sign = Sign::kDoubt;
+
+  const NodeId own_leaf = NodeId::leaf(map_.own_leaf());
+  const NodeId peers_leaf = NodeId::leaf(map_.leaf_of(peer));
+  if (!suspects_host_cables(sign, path_id)) links.resize(between_switches);
+  for (const Link link : links) {
+    const bool is_near = link.from == own_leaf || link.to == own_leaf;
+    inquire(link, sign, is_near ? self : peer, is_near ? peers_leaf : own_leaf, now);
+  }
+}
+
+// A host's cable loses packets on all paths alike.
+bool LossReporter::suspects_host_cables(Sign sign, PathId path) {
+  if (path == kNoPath || ++signs_ % kSignsPerLongShot == 0) return true;
+  if (sign == Sign::kDoubt || std::ranges::count(last_lossy_paths_, path) > 0) return false;
+  const bool is_third = last_lossy_paths_[0] != kNoPath;
+  last_lossy_paths_ = {last_lossy_paths_[1], path};
+  return is_third;
+}
+
+void LossReporter::inquire(Link link, Sign sign, HostId near_host, NodeId far_leaf, Instant now) {
+  if (links_.has_failed(link)) return;
+  const auto [entry, is_new] = inquiries_.try_emplace(link);
+  Inquiry& inquiry = entry->second;
+  if (is_new) deadline_ = inquiry.due_at = now;
+  if (!is_new && sign == Sign::kDoubt) return;
+  inquiry.trouble_at = now;
+  inquiry.has_new_loss = sign == Sign::kLoss;
+  inquiry.far_leaf = far_leaf;
+  inquiry.near_host = near_host;
+}
+
+bool LossReporter::ask(Link link, Inquiry& inquiry, Instant now) {
+  if (inquiry.unanswered >= 2 || inquiry.asks % kAsksPerProber == kAsksPerProber - 1) ++inquiry.turn;
+  const HostId prober = map_.prober_of(link, inquiry.turn);
+  // The prober's own cable would explain such a loss as well as the link does.
+  const bool is_witness = inquiry.near_host != prober;
+  const Suspicion suspicion{link, std::exchange(inquiry.has_new_loss, false),
+                            is_witness ? inquiry.far_leaf : NodeId(), now - inquiry.trouble_at};
+  inquiry.due_at = now + timing_.probe_return * (1 + inquiry.asks / kAsksPerBackoff);
+  if (prober == map_.self().index()) {
+    inquiry.unanswered = 0;
+    if (prober_.suspect(suspicion, now)) return false;
+  } else {
+    // After silence, labels are not trusted every time.
+    const LeafId leaf = map_.leaf_of(prober);
+    const bool tries_any = inquiry.unanswered++ % 4 == 3;
+    map_.send(suspicion.to_packet(), prober,
+              tries_any ? map_.any_path_to(leaf) : map_.sound_path_to(leaf));
+  }
+  return ++inquiry.asks < (link.touches_host() ? kAsksPerBackoff : kMostAsks);
+}
+
+void LossReporter::receive_answer(Link link, bool is_cleared) {
+  const auto found = inquiries_.find(link);
+  if (found == inquiries_.end()) return;
+  found->second.unanswered = 0;
+  if (is_cleared && !found->second.has_new_loss) inquiries_.erase(found);
+}
+
+void LossReporter::link_changed(const LinkState& state) {
+  if (state.failed()) inquiries_.erase(state.link);
+}
+
+void LossReporter::expire(Instant now) {
+  if (now < deadline_) return;
+  deadline_ = kNever;
+  for (auto next = inquiries_.begin(); next != inquiries_.end();) {
+    auto& [link, inquiry] = *next;
+    const bool goes_on = now < inquiry.due_at || ask(link, inquiry, now);
+    if (goes_on) deadline_ = std::min(deadline_, inquiry.due_at);
+    next = goes_on ? std::next(next) : inquiries_.erase(next);
+  }
+}
+
+}  // namespace weft

@@ -1,0 +1,152 @@
+#include "core/health/loss_test.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "core/wire/health_messages.h"
+
+namespace weft {
+namespace {
+
+constexpr size_t kMostGivenUp = 256;
+
+// If the prober's own cable is at fault, the control loses as often as the rest. So a cable must
+// lose this many more than a multiple of the control's losses. Small probes can afford more proof.
+constexpr int kMarginWhenFull = 10;
+constexpr int kMarginWhenSmall = 20;
+constexpr int kLossesPerControlLoss = 4;
+
+// A direction is spared once its detours have gone without loss for as long as the cable takes to
+// lose this many.
+constexpr double kLossesToSpare = 6;
+
+constexpr size_t kMostDetoursWhenFull = 8;
+constexpr int kLossesInABlackhole = 8;
+
+// Losses older than this many round trips convict nothing: the fault may have ended.
+constexpr int kFreshness = 100;
+
+}  // namespace
+
+LossTest::LossTest(const Loops& loops, const Timing& timing, int length, bool is_thrifty, uint64_t id, Instant now)
+    : loops_(loops), timing_(timing), length_(length), is_thrifty_(is_thrifty), id_(id) {
+  evidence_.fill(LossEvidence(now));
+  returned_sent_at_.fill(Instant::min());
+  for (const Direction direction : Loops::kDirections) restore_detours(direction);
+}
+
+void LossTest::restore_detours(Direction direction) {
+  std::vector<uint8_t>& unspoilt = detours_[direction].unspoilt;
+  const size_t routes = loops_.routes[direction].size();
+  unspoilt.resize(length_ > 0 ? std::min(routes, kMostDetoursWhenFull) : routes);
+  std::iota(unspoilt.begin(), unspoilt.end(), 0);
+}
+
+bool LossTest::is_in_use(Loops::Kind loop) const {
+  if (loops_.routes[loop].empty()) return false;
+  if (loop == Loops::kCable || !is_thrifty_) return true;
+  return lost_in_all_ > 0 && (loop == Loops::kControl || evidence_[Loops::kCable].is_alarming());
+}
+
+Packet LossTest::next_probe(NodeId self, Instant now) {
+  Probe probe{.sent_at = now};
+  do {
+    probe.loop = static_cast<Loops::Kind>(turn_ = (turn_ + 1) % Loops::kKinds);
+  } while (!is_in_use(probe.loop));
+  if (probe.loop < Loops::kCable) {
+    Detours& detours = detours_[probe.loop];
+    probe.route = detours.unspoilt[detours.turn++ % detours.unspoilt.size()];
+  }
+  probes_.push(probe);
+  ++in_flight_;
+  return make_probe(self, loops_.routes[probe.loop][probe.route], id_,
+                    counted_ + probes_.size() - 1, length_);
+}
+
+bool LossTest::probe_returned(uint64_t number, Instant now) {
+  if (number - counted_ >= probes_.size()) return !given_up_.contains(number);
+  in_flight_ -= !std::exchange(probes_[number - counted_].has_returned, true);
+  count(Instant::min(), now);
+  return true;
+}
+
+void LossTest::count(Instant overdue, Instant now) {
+  for (; !probes_.empty() && (probes_.front().has_returned || probes_.front().sent_at <= overdue);
+       ++counted_) {
+    const Probe probe = probes_.pop();
+    count(probe, now);
+    if (probe.has_returned) continue;
+    --in_flight_;
+    given_up_.insert(counted_);
+    if (given_up_.size() > kMostGivenUp) given_up_.erase(std::prev(given_up_.end(), 2));
+  }
+}
+
+void LossTest::count(const Probe& probe, Instant now) {
+  const bool is_lost = !probe.has_returned;
+  evidence_[probe.loop].count(is_lost, now);
+  if (!is_lost) returned_sent_at_[probe.loop] = probe.sent_at;
+  if (probe.loop < Loops::kCable) return count_detour(probe, now);
+  sent_in_all_ += probe.loop == Loops::kCable;
+  (probe.loop == Loops::kCable ? lost_in_all_ : lost_by_control_) += is_lost;
+}
+
+void LossTest::count_detour(const Probe& probe, Instant now) {
+  Detours& detours = detours_[probe.loop];
+  detours.returned_in_a_row = probe.has_returned ? detours.returned_in_a_row + 1 : 0;
+  if (probe.has_returned) return;
+  std::erase(detours.unspoilt, probe.route);
+  if (!detours.unspoilt.empty()) return;
+  detours.all_lost_at = now;
+  restore_detours(probe.loop);
+}
+
+bool LossTest::beats_control(int lost, int lost_by_control) const {
+  return lost >= (length_ > 0 ? kMarginWhenFull : kMarginWhenSmall) +
+                     kLossesPerControlLoss * lost_by_control;
+}
+
+bool LossTest::is_alarming(Direction direction) const {
+  return evidence_[Loops::kCable].is_alarming() && !evidence_[Loops::kControl].has_failed() &&
+         (!has_detours() || evidence_[direction].is_in_doubt());
+}
+
+bool LossTest::has_failed(Direction direction, Instant now) const {
+  const Instant fresh = now - kFreshness * timing_.round_trip;
+  const auto convicts = [&](const LossEvidence& evidence) {
+    return evidence.has_failed() && evidence.lost_at() > fresh;
+  };
+  const LossEvidence& cable = evidence_[Loops::kCable];
+  if (!convicts(cable) || !beats_control(cable.lost(), evidence_[Loops::kControl].lost())) {
+    return false;
+  }
+  if (!has_detours()) return true;
+  const Detours& reverse = detours_[direction == Loops::kUp ? Loops::kDown : Loops::kUp];
+  return convicts(evidence_[direction]) &&
+         (detours_[direction].all_lost_at > fresh ||
+          reverse.returned_in_a_row * cable.loss() >= kLossesToSpare);
+}
+
+bool LossTest::is_gray(bool has_witnesses) const {
+  if (evidence_[Loops::kCable].is_alarming()) return false;
+  return beats_control(lost_in_all_, lost_by_control_) ||
+         (has_witnesses && lost_in_all_ > 0 && lost_by_control_ == 0);
+}
+
+bool LossTest::is_troubled(Direction direction, bool reverse_is_sound) const {
+  return evidence_[Loops::kCable].is_troubled() &&
+         (reverse_is_sound || !has_detours() || detours_[direction].all_lost_at != Instant::min());
+}
+
+bool LossTest::is_sound_since(Direction direction, Instant time) const {
+  return evidence_[Loops::kCable].is_sound_since(time) || evidence_[direction].is_sound_since(time);
+}
+
+double LossTest::loss(Direction direction) const {
+  const LossEvidence& cable = evidence_[Loops::kCable];
+  const LossEvidence& own = has_detours() ? evidence_[direction] : cable;
+  if (std::min(cable.lost_in_a_row(), own.lost_in_a_row()) >= kLossesInABlackhole) return 1;
+  return std::min(cable.loss(), own.loss());
+}
+
+}  // namespace weft

@@ -1,0 +1,63 @@
+#include "core/steering/path_survey.h"
+
+#include <algorithm>
+
+namespace weft {
+namespace {
+
+// A single unanswered packet is usually answered when it is sent again.
+constexpr int kSignsPerSurvey = 4;
+
+}  // namespace
+
+void PathSurvey::report_trouble(HostId peer, Instant now) {
+  Trouble& trouble = troubles_[peer];
+  if (++trouble.signs < kSignsPerSurvey || now < trouble.next_survey_at) return;
+  trouble = {0, now + 4 * timing_.probe_return};
+
+  // Where no label keeps a path out of use, repeated packets try them all anyway.
+  bool has_labels = false;
+  bool has_sound_path = false;
+  for (const Path& path : map_.paths_to(map_.leaf_of(peer))) {
+    has_sound_path |= !links_.has_failed(path);
+    for (const Link link : path.links()) {
+      has_labels |= links_.has_failed(link) || links_.has_failed(link.reversed());
+    }
+  }
+  // Data will follow the result only if no path is sound, and then its size matters.
+  const auto length = static_cast<uint16_t>(has_sound_path ? 0 : settings_.slot_bytes());
+  if (has_labels) send({.length = length}, peer);
+}
+
+void PathSurvey::send(const Survey& survey, HostId peer) {
+  const Packet packet = survey.to_packet();
+  for (const Path& path : map_.paths_to(map_.leaf_of(peer))) map_.send(packet, peer, &path);
+}
+
+void PathSurvey::receive(const Survey& survey, HostId peer, PathId path, Instant now) {
+  PathGroup* group = paths_.to_host(peer);
+  if (group == nullptr || !group->contains(path)) return;
+  if (survey.step > 0) group->prove(survey.heard);
+  if (survey.step + 1 == Survey::kSteps) return;
+
+  // The answer waits for the copies on the other paths.
+  Answer& answer = answers_.try_emplace(peer, Survey(), now + timing_.round_trip).first->second;
+  const auto step = static_cast<uint8_t>(survey.step + 1);
+  answer.survey.step = answer.survey.heard.empty() ? step : std::min(answer.survey.step, step);
+  if (std::ranges::count(answer.survey.heard, path) == 0) answer.survey.heard.push_back(path);
+}
+
+Instant PathSurvey::deadline() const {
+  Instant deadline = kNever;
+  for (const auto& [peer, answer] : answers_) deadline = std::min(deadline, answer.due_at);
+  return deadline;
+}
+
+void PathSurvey::expire(Instant now) {
+  std::erase_if(answers_, [&](const auto& each) {
+    if (now >= each.second.due_at) send(each.second.survey, each.first);
+    return now >= each.second.due_at;
+  });
+}
+
+}  // namespace weft
