@@ -50,6 +50,7 @@ and commits, why one won, and what we guessed wrong. If you read three, read the
 | [across-machines](across-machines.md) | The whole topology on 96 VMs, and what gives way first. |
 | [measuring-real-runs](measuring-real-runs.md) | Measuring without flattering. |
 | [simulator-speed](simulator-speed.md), [checking-without-payloads](checking-without-payloads.md) | Three billion packets, each checked. |
+| [rough-world](rough-world.md) | Unequal cables, jitter, drifting clocks, background traffic, and faults that small packets hardly feel. |
 
 **Proof**
 

@@ -101,6 +101,10 @@ void draw_shared_names(Plan& plan);
 // It draws from a stream of its own, so that the other seeds stay what they were without it.
 void draw_group_conduct(Plan& plan);
 
+// Gives some plans unequal cables, jittery hosts, background traffic, and faults that spare small
+// packets or come in bursts. It too has a stream of its own.
+void draw_rough_world(Plan& plan);
+
 // A group, and one operation, that move about `packets` in all with each operation.
 Session draw_group(const Plan& plan, Random& random, int hosts, int operations, int packets);
 Collective draw_collective(const Plan& plan, Random& random, const Roster& roster, int packets);

@@ -135,6 +135,7 @@ void add_measurements(Record& record, const Measurements& measurements, int mach
     if (id < 0 || id >= std::ssize(record.faults)) continue;
     FaultRecord& fault = record.faults[id];
     fault.packets_hit += measured.packets_hit();
+    fault.data_packets_hit += measured.data_packets_hit();
     if (!measured.has_last_packet()) continue;
     const std::optional last_packet = coordinator.reading_at(machine, measured.last_packet());
     fault.last_packet = std::max(fault.last_packet, last_packet);

@@ -32,7 +32,7 @@ class Detection final : public Checker {
                     Link::down(packet.path, shape.leaf_of(packet.destination.index()))};
     const auto swallows = [&](const Fault& fault) {
       return fault.kind == FaultKind::kBlackhole && fault.until == kForever &&
-             (harms(fault, path.first) || harms(fault, path.second));
+             packet.size() > fault.over && (harms(fault, path.first) || harms(fault, path.second));
     };
     if (is_failed_[path.first] || is_failed_[path.second]) return true;
     if (std::ranges::any_of(scene_.plan.scenario.faults, swallows)) deadly_.insert(path);

@@ -290,6 +290,7 @@ Measurements MachineAgent::measurements() const {
   for (const auto& [id, record] : readings.faults) {
     Measurements::Fault& fault = (*measurements.mutable_faults())[id];
     fault.set_packets_hit(record.packets_hit);
+    fault.set_data_packets_hit(record.data_packets_hit);
     if (record.last_packet) fault.set_last_packet(record.last_packet->count());
   }
   for (const auto& [state, time] : readings.verdicts) {

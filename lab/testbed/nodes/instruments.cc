@@ -83,6 +83,7 @@ void Instruments::publish(int members, const TransportCounters& counters, Instan
   tally.longest_overload = measures.longest_overload;
   tally.peak_load = measures.peak_load;
   for (const auto& [id, packets] : measures.packets_hit) tally.packets_hit[id] = packets;
+  for (const auto& [id, packets] : measures.data_packets_hit) tally.data_packets_hit[id] = packets;
   for (const auto& [id, time] : measures.last_packet) {
     tally.last_packet[id] = time.time_since_epoch();
   }

@@ -68,7 +68,10 @@ void add(Readings& readings, const Tally& tally, const Cluster& cluster) {
     raise_to(readings.peak_load_2ms, tally.peak_load);
   }
   for (int id = 0; id < Launcher::kMostFaults; ++id) {
-    if (tally.packets_hit[id] > 0) readings.faults[id].packets_hit += tally.packets_hit[id];
+    if (tally.packets_hit[id] > 0) {
+      readings.faults[id].packets_hit += tally.packets_hit[id];
+      readings.faults[id].data_packets_hit += tally.data_packets_hit[id];
+    }
     if (tally.last_packet[id] == Duration::zero()) continue;
     std::optional<Duration>& last = readings.faults[id].last_packet;
     last = std::max(last.value_or(Duration::zero()), tally.last_packet[id]);

@@ -46,6 +46,7 @@ struct Tally {
   Duration longest_overload{};
   double peak_load = 0;
   std::array<uint64_t, Launcher::kMostFaults> packets_hit{};
+  std::array<uint64_t, Launcher::kMostFaults> data_packets_hit{};
   std::array<Duration, Launcher::kMostFaults> last_packet{};  // Zero if there was none.
 };
 

@@ -56,13 +56,16 @@ class SwitchProcess {
     std::ranges::sort(order_);
 
     level_ = limit_.level(chassis_.loop.now());
+    const Instant replay_until = std::min(level_, chassis_.loop.now());
     for (const auto& [time, arrival] : order_) {
+      admit_background(std::min(time, replay_until));
       if (time > level_ && goes_to_a_switch(arrival->packet)) {
         held_.push_back(std::move(*arrival));
       } else {
         admit(*arrival);
       }
     }
+    admit_background(replay_until);
     arrivals_.clear();
     std::swap(arrivals_, held_);
   }
@@ -84,6 +87,18 @@ class SwitchProcess {
       advance(egress, time);
     }
     switch_.receive(arrival.port, std::move(arrival.packet), time);
+  }
+
+  // Nobody waits for background traffic, so the process does not wake for it.
+  void admit_background(Instant until) {
+    BackgroundTraffic& background = ports_.links().background();
+    for (Instant time; (time = background.next_arrival()) <= until;) {
+      const Port egress = background.take();
+      ports_.offer(egress, background.packet(), time);
+      time = last_queued_[egress] = std::max(last_queued_[egress], time);
+      advance(egress, time);
+      switch_.enqueue(egress, Packet(background.packet()), time);
+    }
   }
 
   void advance(Port port, Instant until) {
