@@ -36,7 +36,7 @@ and commits, why one won, and what we guessed wrong. If you read three, read the
 | [saved-and-superseded](saved-and-superseded.md) | A missing file proves nothing, and a send takes its turn while its application still waits. |
 | [files-off-the-packet-thread](files-off-the-packet-thread.md) | Blocking code travels to the disk as jobs, and a slow disk holds its stream back. |
 | [controller-memory](controller-memory.md) | The fabric remembers, and the controller asks. |
-| [authentication](authentication.md) | Tags on every packet, with no nonce that a restart could repeat. |
+| [authentication](authentication.md) | One standard tag on every packet, under a key that is new at each start, so that no nonce repeats. |
 | [bounding-http](bounding-http.md) | A library's limits each leave something out, so we count the bytes on the wire. |
 | [releasing-client-memory](releasing-client-memory.md) | Another thread is not enough: `munmap` holds a lock that the packet thread needs. |
 | [finding-the-slow-one](finding-the-slow-one.md) | What `weft status` may conclude, and from what. |

@@ -87,7 +87,7 @@ class EgressQueue {
   bool warn_if_overloaded(Packet& probe, Instant now) {
     const bool is_stuck = urgent_.first_arrival() < now - longest_wait_;
     if (!is_stuck && urgent_bytes_ <= drop_above_ - probe_reserve_) return false;
-    probe.trim();
+    probe.mark_congested();
     if (now < next_warning_) return false;
     next_warning_ = now + longest_wait_;
     return true;

@@ -9,7 +9,7 @@ namespace weft::sim {
 
 enum class Payloads {
   kLeftOut,  // A word stands in for each payload, and no packet is encoded.
-  kReal,     // Real bytes, which go through the codec at every hop.
+  kReal,     // Real bytes, which go through the real codec at both ends.
 };
 
 // Mixed into the seed, so that each kind of draw is independent of the others.

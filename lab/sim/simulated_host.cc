@@ -69,7 +69,7 @@ void SimulatedHost::work() {
 }
 
 void SimulatedHost::receive(Arrival& arrival) {
-  if (context_.payloads == Payloads::kLeftOut && has_corrupt_payload(arrival.packet)) return;
+  if (!accept(arrival.packet)) return;
   host_->receive(arrival.packet, own_now());
 }
 

@@ -1,5 +1,7 @@
 #include "lab/sim/simulated_node.h"
 
+#include "lab/network/transit.h"
+
 namespace weft::sim {
 namespace {
 
@@ -77,7 +79,11 @@ void SimulatedNode::inject(int id, const Fault& fault, Instant origin) {
 void SimulatedNode::start() {
   alive_ = true;
   if (context_.watcher != nullptr) context_.watcher->node_started(self_, now_);
-  create_machine(mix(context_.seed, mix(self_.bits(), ++incarnations_ << 32)));
+  const uint64_t seed = mix(context_.seed, mix(self_.bits(), ++incarnations_ << 32));
+  if (context_.payloads == Payloads::kReal) {
+    codec_ = std::make_unique<Codec>(KeyRing::of({}), self_, mix(seed));
+  }
+  create_machine(seed);
   if (is_running()) runs_again();
 }
 
@@ -114,9 +120,19 @@ void SimulatedNode::hold(Arrival& arrival) {
 }
 
 void SimulatedNode::deliver(NodeId neighbour, Packet packet) {
-  if (group_.codec && !encode_and_decode(packet, {neighbour, self_}, {}, *group_.codec)) return;
   Arrival arrival(now_, context_.settings.shape.port_towards(self_, neighbour), std::move(packet));
   is_running() ? receive(arrival) : hold(arrival);
+}
+
+bool SimulatedNode::decode(Packet& packet) {
+  // Into a new packet, so that the host is given only what the bytes carried.
+  Packet decoded;
+  if (codec_->decode(header_in_transit(packet), packet.body(), decoded) != Decoded::kAccepted) {
+    return false;
+  }
+  decoded.payload = std::move(packet.payload);
+  packet = std::move(decoded);
+  return true;
 }
 
 void SimulatedNode::deliver_control(ControlMessage message) {
@@ -140,15 +156,15 @@ void SimulatedNode::send_on_slow_path(Port port, Packet&& packet, const Passage&
   if (is_background(packet)) return;
   Wire& wire = wires_[port];
   const Link link{self_, wire.neighbour->self_};
+  if (codec_ && packet.source == self_) {
+    packet.payload = join(codec_->encode_header(packet), packet.body());
+  }
   if (context_.watcher != nullptr && !context_.watcher->packet_sent(link, packet, passage, start)) {
     return;
   }
   if (passage.copies == 0) return;
-  if (context_.payloads == Payloads::kReal) {
-    if (!encode_and_decode(packet, link, passage.flipped_bit, *group_.codec)) return;
-  } else if (passage.flipped_bit && !model_bit_flip(packet, *passage.flipped_bit)) {
-    return;
-  }
+  const auto flip = context_.payloads == Payloads::kReal ? flip_real_bit : model_bit_flip;
+  if (passage.flipped_bit && !flip(packet, *passage.flipped_bit)) return;
 
   // A long-delayed packet waits as one of the sender's actions, because the receiver's inbox would
   // scan it again in every window.

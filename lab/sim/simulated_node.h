@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "core/settings/observer.h"
+#include "core/wire/codec.h"
 #include "lab/network/node_links.h"
 #include "lab/sim/bit_errors.h"
 #include "lab/sim/node_clock.h"
@@ -37,7 +38,7 @@ class SimulatedNode : public Observer {
   // Only from one of this node's own actions.
   void start();
   void deliver_control(ControlMessage message);
-  void deliver(NodeId neighbour, Packet packet);  // As if it had come over their cable.
+  void deliver(NodeId neighbour, Packet packet);  // As a Watcher saw it on their cable.
 
   // Does all that falls in the window, if anything does.
   void visit(const Window& window) {
@@ -74,6 +75,9 @@ class SimulatedNode : public Observer {
 
   Instant next_action() const { return next_action_; }
   void run_next_action();
+
+  // Decodes a packet that ends its journey here. Returns false if the codec rejects it.
+  bool accept(Packet& packet) { return codec_ ? decode(packet) : would_be_accepted(packet, self_); }
 
   // For a packet that finds the node paused or dead.
   void hold(Arrival& arrival);
@@ -126,6 +130,7 @@ class SimulatedNode : public Observer {
   void pause();
   void resume();
   void send_on_slow_path(Port port, Packet&& packet, const Passage& passage, Instant start);
+  bool decode(Packet& packet);
   void start_buffer(Wire& wire);
 
   void enqueue(Wire& wire, Packet&& packet, Instant sent) {
@@ -147,6 +152,7 @@ class SimulatedNode : public Observer {
 
   int outages_ = 0;  // Faults that keep it dead.
   uint64_t incarnations_ = 0;
+  std::unique_ptr<Codec> codec_;  // Only with real payloads.
   std::multimap<Instant, Action> actions_;
   std::vector<Arrival> held_packets_;
   int64_t held_bytes_ = 0;

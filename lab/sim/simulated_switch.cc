@@ -41,6 +41,7 @@ void SimulatedSwitch::admit_background(Instant until) {
 }
 
 void SimulatedSwitch::receive(Arrival& arrival) {
+  if (arrival.packet.kind == PacketKind::kNotice && !accept(arrival.packet)) return;
   const Port egress = switch_->egress_of(arrival.packet);
   if (egress == kNoPort) {
     drain_all(now_);  // It may answer on any port.

@@ -5,7 +5,7 @@
 #include <optional>
 
 #include "config/cluster.h"
-#include "core/wire/codec.h"
+#include "core/wire/control_codec.h"
 #include "io/event_loop.h"
 
 namespace weft {
@@ -34,7 +34,7 @@ class ManagementSocket {
 
   const Cluster& cluster_;
   NodeId self_;
-  Codec codec_;
+  ControlCodec codec_;
   Handler handler_;
   std::optional<Address> visitor_;
   Descriptor socket_;

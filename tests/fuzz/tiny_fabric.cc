@@ -159,7 +159,7 @@ void TinyFabric::serve_switch(NodeId node) {
 
 // A copy of exactly the right size, so that a sanitizer sees any read beyond it.
 void TinyFabric::send(NodeId node, Port port, Packet packet) {
-  if (packet.has_payload()) packet.payload = Payload::copy_of(packet.body());
+  if (packet.length > 0) packet.payload = Payload::copy_of(packet.body());
   packets.push_back({{node, kShape.neighbour(node, port)}, std::move(packet)});
 }
 
@@ -229,9 +229,8 @@ void TinyFabric::change_hints(Crossing& crossing, Input& input) const {
   if (which & 2) packet.segments.nodes[0] = crossing.link.to;
   if (which & 4) packet.segments.nodes[input.below(6)] = kNodes[input.below(kNodes.size())];
   if (which & 8) packet.segments.nodes[input.below(6)] = input.number<NodeId>();
-  if (which & 16) packet.sent_at = input.number<Timestamp>();
-  if (which & 32) packet.hop_limit = static_cast<uint8_t>(input.below(kHopLimit + 1));
-  if (which & 64 && packet.kind == PacketKind::kData) packet.trim();
+  if (which & 16) packet.traffic_class = input.number<uint8_t>();
+  if (which & 32) packet.hop_limit = input.number<uint8_t>();
 }
 
 void TinyFabric::note(const Status& status) {

@@ -127,7 +127,7 @@ int Prober::slow_down(const ProbeRun& trial, Instant now) {
 void Prober::probe_returned(const Packet& probe, Instant now) {
   // It has passed an overloaded switch. To go on would add to that flood, and then
   // convict the link for it.
-  if (probe.trimmed) {
+  if (probe.is_marked_congested()) {
     std::erase_if(runs_, [&](const auto& trial) {
       if (trial->stream_id() != probe.stream_id || !links_.is_healthy(trial->link())) return false;
       for (const Link link : {trial->link(), trial->link().reversed()}) {
@@ -139,7 +139,7 @@ void Prober::probe_returned(const Packet& probe, Instant now) {
   }
   for (const auto& trial : runs_) {
     if (trial->stream_id() != probe.stream_id) continue;
-    if (probe.trimmed) trial->note_overload();
+    if (probe.is_marked_congested()) trial->note_overload();
     trial->probe_returned(probe.offset, now);
   }
 }

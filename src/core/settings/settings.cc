@@ -67,7 +67,7 @@ double Settings::target_delay() const {
 }
 
 Duration Settings::packet_time() const {
-  return link_rate.time_for(slot_bytes() + kHeaderBytes + kPayloadTagBytes + kEthernetBytes);
+  return link_rate.time_for(slot_bytes() + kHeaderBytes + kEthernetBytes);
 }
 
 Duration Settings::base_round_trip() const {

@@ -54,7 +54,7 @@ class LeafLinks : public testing::Test {
 
 TEST_F(LeafLinks, APacketCostsItsBytesAndEthernets) {
   send();
-  EXPECT_NEAR(to_seconds(send().arrival - kStart), 2 * (4096 + 88 + 38) * 8 / 400e9, 2e-10);
+  EXPECT_NEAR(to_seconds(send().arrival - kStart), 2 * (4096 + 96 + 38) * 8 / 400e9, 2e-10);
 }
 
 TEST_F(LeafLinks, LossHarmsItsShareAndCountsIt) {

@@ -33,7 +33,7 @@ class Batch {
     std::byte* const framing = framing_.data() + framing_size_;
     size_t size = 0;
     for (const Frame& frame : frames) {
-      size += add_piece(frame.prefix.data(), frame.prefix_size);
+      size += add_piece(frame.header.data(), frame.header.size());
       size += add_piece(frame.body.data(), frame.body_size);
       add_framing(datagram::marker(frame.size(), now - frame.arrival));
     }
@@ -113,7 +113,7 @@ size_t frames_that_fit(std::span<const Frame> frames, size_t longest) {
 }  // namespace
 
 int payload_for_mtu(int mtu, int family) {
-  return (mtu - udp_overhead(family) - datagram::kLeastFraming - kLongestPrefix) / 8 * 8;
+  return (mtu - udp_overhead(family) - datagram::kLeastFraming - kHeaderBytes) / 8 * 8;
 }
 
 int mtu_towards(const Address& remote) {

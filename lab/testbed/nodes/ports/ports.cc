@@ -2,7 +2,9 @@
 
 #include <algorithm>
 
+#include "core/wire/bytes.h"
 #include "core/wire/messages.h"
+#include "lab/network/transit.h"
 #include "lab/testbed/nodes/ports/datagram.h"
 
 namespace weft {
@@ -12,7 +14,7 @@ constexpr size_t kMostCrossing = 8192;  // Only a `reorder` fault with a long de
 constexpr Duration kRetryFullSocket = 100us;
 
 bool is_news(const Packet& packet) {
-  if (packet.kind != PacketKind::kNotice) return false;
+  if (packet.kind != PacketKind::kNotice || packet.source.is_none()) return false;
   const std::optional<Notice> notice = Notice::from(packet);
   return notice && !notice->states.empty();
 }
@@ -45,7 +47,7 @@ Ports::Ports(EventLoop& loop, const Cluster& cluster, NodeId self, const FabricK
       is_shaped_(cluster.plan().carriage.shaped),
       meters_load_(is_shaped_ && LoadMeter::is_meaningful(cluster.settings())),
       longest_lag_(cluster.settings().stall_allowance / 4),
-      codec_(key),
+      codec_(KeyRing::of(key), self, fresh_seed()),
       links_(cluster.settings(), self, fresh_seed()),
       tap_(loop, cluster, self) {}
 
@@ -76,7 +78,7 @@ bool Ports::receive_from(Port port, std::vector<Arrival>& arrivals) {
     arrival.time = end.last_arrival;
     arrival.port = port;
     tap_.show(port, bytes, arrival.time);
-    if (codec_.decode(bytes, pool_.block(), self_, arrival.packet) == Decoded::kAccepted) return;
+    if (read(bytes, arrival.packet)) return;
     arrivals.pop_back();
     ++forged_packets_;
   };
@@ -86,6 +88,15 @@ bool Ports::receive_from(Port port, std::vector<Arrival>& arrivals) {
     rest = rest.subspan(size);
   }
   return true;
+}
+
+bool Ports::read(std::span<const std::byte> bytes, Packet& packet) {
+  if (self_.is_switch()) {
+    if (!parse_in_transit(bytes, pool_.block(), packet)) return false;
+    packet.kind = claimed_kind(bytes.first<kHeaderBytes>());  // For the faults' meters.
+    if (!packet.segments.has_arrived_at(self_)) return true;
+  }
+  return codec_.decode(bytes, pool_.block(), packet) == Decoded::kAccepted;
 }
 
 Instant Ports::next_start(Port port, Instant since) const {
@@ -108,17 +119,13 @@ Frame Ports::encode(const Packet& packet, const Passage& passage) {
   Frame frame;
   frame.arrival = passage.arrival;
   frame.is_news = is_news(packet);
-  if (passage.flipped_bit) {
-    std::byte* bytes = nullptr;
-    frame.body_size = static_cast<uint16_t>(packet.size());
-    frame.body = Payload::allocate(frame.body_size, bytes);
-    codec_.encode(packet, self_, {bytes, frame.body_size});
-    flip_bit({bytes, frame.body_size}, *passage.flipped_bit);
-    return frame;
-  }
-  frame.prefix_size = static_cast<uint16_t>(codec_.encode_prefix(packet, self_, frame.prefix));
-  frame.body_size = static_cast<uint16_t>(packet.body().size());
+  frame.header = packet.source == self_ ? codec_.encode_header(packet) : header_in_transit(packet);
+  frame.body_size = packet.length;
   frame.body = packet.payload;
+  if (passage.flipped_bit) {
+    frame.body = join(frame.header, packet.body(), passage.flipped_bit);
+    frame.header = load<HeaderBytes>(frame.body.data() - kHeaderBytes);
+  }
   return frame;
 }
 

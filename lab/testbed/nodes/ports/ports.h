@@ -83,6 +83,7 @@ class Ports {
   Ports(EventLoop& loop, const Cluster& cluster, NodeId self, const FabricKey& key);
 
   bool receive_from(Port port, std::vector<Arrival>& arrivals);
+  bool read(std::span<const std::byte> bytes, Packet& packet);
   Frame encode(const Packet& packet, const Passage& passage);
   void flush(Port port, Instant now);
   void meter_offers();
