@@ -79,7 +79,7 @@ void AgentClient::dial(int machine) {
 
 void AgentClient::open(int machine, Descriptor socket) {
   machines_[machine].channel = std::make_unique<Channel>(
-      loop_, std::move(socket), Channel::Side::kCaller, token_,
+      loop_, std::move(socket), std::make_unique<TlsSession>(TlsSession::Side::kClient, token_),
       Channel::Handlers{
           parsing<AgentReply>([this, machine](auto& report) { hear(machine, report); }),
           [this, machine](const std::string& reason) { lose(machine, reason); }});

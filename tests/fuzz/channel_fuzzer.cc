@@ -1,4 +1,5 @@
-// A stranger at a launcher's port, who may also echo what it is sent. Nothing may be believed.
+// A peer without the key, at either end of a machine agent's connection. It sends any bytes, echoes
+// what it is sent, and replays an earlier connection. No message of its may be believed.
 #include <sys/socket.h>
 
 #include "input.h"
@@ -6,19 +7,51 @@
 #include "lab/testbed/messages.pb.h"
 
 namespace weft {
+namespace {
+
+using testbed::TlsSession;
+using Side = TlsSession::Side;
+
+// All that was sent to `listener` on a genuine connection, up to and including an empty message.
+std::string record_connection(Side listener) {
+  TlsSession ours(listener, FabricKey{});
+  TlsSession theirs(listener == Side::kClient ? Side::kServer : Side::kClient, FabricKey{});
+  const std::string empty_message(4, '\0');
+  theirs.encrypt(empty_message);
+  std::string recording;
+  for (std::string heard; heard != empty_message;) {
+    std::string to_them;
+    std::string to_us;
+    ours.take_output(to_them);
+    WEFT_CHECK(theirs.decrypt(to_them, heard).ok());
+    theirs.take_output(to_us);
+    WEFT_CHECK(ours.decrypt(to_us, heard).ok());
+    recording += to_us;
+  }
+  return recording;
+}
+
+}  // namespace
 
 void fuzz(Input input) {
+  const Side side = input.below(2) == 0 ? Side::kServer : Side::kClient;
+  std::string recording = record_connection(side);
   EventLoop loop;
   auto [ours, theirs] = std::move(*testbed::socket_pair());
   testbed::Channel channel(
-      loop, std::move(ours), testbed::Channel::Side::kCalled, FabricKey{},
+      loop, std::move(ours), std::make_unique<TlsSession>(side, FabricKey{}),
       {.received = [](const std::string&) { return true; }, .closed = [](const std::string&) {}});
   channel.send(testbed::AgentRequest{});
   for (int moves = 0; moves < 20 && !input.empty(); ++moves) {
-    std::string bytes(input.text(input.below(64)));
-    if (bytes.empty()) {
-      bytes.resize(256);
-      bytes.resize(std::max<ssize_t>(recv(theirs.get(), bytes.data(), 256, MSG_DONTWAIT), 0));
+    std::string bytes;
+    if (const auto move = input.below(3); move == 0) {
+      bytes = input.text(input.below(64));
+    } else if (move == 1) {
+      bytes.resize(4096);
+      bytes.resize(std::max<ssize_t>(recv(theirs.get(), bytes.data(), 4096, MSG_DONTWAIT), 0));
+    } else {
+      bytes = recording.substr(0, input.below(256));
+      recording.erase(0, bytes.size());
     }
     send(theirs.get(), bytes.data(), bytes.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
     loop.run_once(loop.now());

@@ -51,9 +51,9 @@ Status LocalRanks::start(Member& member) {
                                 "above, the machine may be short of memory",
                                 member.rank, member.host.name())});
   };
-  member.channel = std::make_unique<Channel>(
-      loop_, std::move(sockets->first), Channel::Side::kCaller, FabricKey(),
-      Channel::Handlers{parsing<AgentReply>(answered), vanished});
+  member.channel =
+      std::make_unique<Channel>(loop_, std::move(sockets->first), /*tls=*/nullptr,
+                                Channel::Handlers{parsing<AgentReply>(answered), vanished});
   RankRequest order;
   Role& role = *order.mutable_role();
   *role.mutable_run() = run_;

@@ -102,7 +102,7 @@ void MachineAgent::serve(Descriptor socket) {
   if (callers_.empty()) second_.set(clock_now() + 1s);
   Caller& caller = callers_.emplace_back();
   caller.channel = std::make_unique<Channel>(
-      loop_, std::move(socket), Channel::Side::kCalled, token_,
+      loop_, std::move(socket), std::make_unique<TlsSession>(TlsSession::Side::kServer, token_),
       Channel::Handlers{
           parsing<AgentRequest>([this, &caller](auto& order) { obey(caller, order); }),
           [this, &caller](const std::string&) { drop(caller); }});

@@ -22,7 +22,7 @@ std::unique_ptr<RankTask> make_task(Rank& rank) {
 class RankProcess {
  public:
   explicit RankProcess(Descriptor socket)
-      : channel_(loop_, std::move(socket), Channel::Side::kCalled, FabricKey(),
+      : channel_(loop_, std::move(socket), /*tls=*/nullptr,
                  {parsing<RankRequest>([this](const RankRequest& order) { obey(order); }),
                   [this](const std::string&) { loop_.stop(); }}),
         reconnect_(loop_, [this] { try_to_join(); }) {}
