@@ -9,7 +9,7 @@ shift
 
 "$weft" init --fabric "$fabric" --scenario "$scenario" --state-root "/tmp/weft-$$" "$@"
 
-# A rank is a whole machine's share, so it must not be bound to one core.
+# Each MPI rank runs all the nodes of one machine, so it must not be bound to one core.
 # shellcheck disable=SC2016  # Each rank expands its own number.
 mpirun --host "$(IFS=,; echo "${*%:*}")" -np $# --oversubscribe --bind-to none \
   sh -c 'exec "$0" start --fabric "$1" --machine "$OMPI_COMM_WORLD_RANK"' "$weft" "$fabric" &

@@ -7,7 +7,7 @@
 namespace weft {
 namespace {
 
-// After this, a verdict on one of `directions` is another fault's doing.
+// When the next fault on one of `directions` begins. Later verdicts are credited to that fault.
 Duration next_failure(const Scenario& scenario, const Fault& fault,
                       const std::set<Link>& directions) {
   Duration next = kForever;

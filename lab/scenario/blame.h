@@ -9,7 +9,7 @@
 
 namespace weft {
 
-// When any node first held one of a fault's directions to be failed.
+// When any node first marked one of a fault's link directions as failed.
 std::optional<Duration> detection_time(const Scenario& scenario, const Fault& fault,
                                        const std::vector<Verdict>& verdicts);
 

@@ -45,11 +45,11 @@ struct Fault {
   NodeId node;              // For a fault on a node.
   Duration at{};
   Duration until = kForever;
-  double share = 0;   // Of the packets harmed; for kDegrade, of the rate that is left.
+  double share = 0;   // The fraction of packets affected. kDegrade: of the rate that remains.
   Duration period{};  // kFlap: down for this long, then up for this long.
   Duration delay{};   // kReorder, kStale.
   DiskFate disk = DiskFate::kKept;
-  bool application = false;  // kKill: a power cut.
+  bool application = false;  // kKill: a power cut, which also kills the ranks.
 
   bool is_on_link() const { return kind <= FaultKind::kDegrade; }
   bool is_on_node() const { return !is_on_link() && kind != FaultKind::kStale; }

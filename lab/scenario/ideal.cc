@@ -81,12 +81,12 @@ Ideal::Ideal(const Scenario& scenario)
     const double strict = fault.fails_links() ? 0 : fault.share;
     const double lenient = fault.is_lossy() ? 1 - fault.share : strict;
     for (Link link : fault.directions(shape_)) {
-      std::vector<Share>& shares = harmed_[link];
-      shares.resize(changes_.size() - 1);
-      for (size_t period = 0; period < shares.size(); ++period) {
+      std::vector<Capacity>& capacities = harmed_[link];
+      capacities.resize(changes_.size() - 1);
+      for (size_t period = 0; period < capacities.size(); ++period) {
         if (!fault.is_active(changes_[period])) continue;
-        shares[period].strict *= strict;
-        shares[period].lenient *= lenient;
+        capacities[period].strict *= strict;
+        capacities[period].lenient *= lenient;
       }
     }
   }
@@ -137,15 +137,15 @@ Ideal::Profile Ideal::profile_of(const std::vector<Route>& routes) const {
   const size_t periods = changes_.size() - 1;
   Profile strict(periods);
   Profile lenient(periods);
-  std::vector<Share> narrowest;
+  std::vector<Capacity> narrowest;
   for (const Route& route : routes) {
-    narrowest.assign(periods, Share{});
+    narrowest.assign(periods, Capacity{});
     for (Link link : route) {
       const auto found = harmed_.find(link);
       for (size_t period = 0; period < periods && found != harmed_.end(); ++period) {
-        const Share& share = found->second[period];
-        narrowest[period] = {std::min(narrowest[period].strict, share.strict),
-                             std::min(narrowest[period].lenient, share.lenient)};
+        const Capacity& left = found->second[period];
+        narrowest[period] = {std::min(narrowest[period].strict, left.strict),
+                             std::min(narrowest[period].lenient, left.lenient)};
       }
     }
     for (size_t period = 0; period < periods; ++period) {

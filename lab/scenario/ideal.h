@@ -15,20 +15,21 @@ class Ideal {
  public:
   explicit Ideal(const Scenario& scenario);
 
-  // A cut's capacity, in links, between each two times at which a fault starts or ends.
+  // A cut's capacity, in links, in each period. A new period begins when a fault starts or ends.
   using Profile = std::vector<double>;
 
-  // The most bytes on any cut of each profile.
+  // Of all cuts with the same profile only the most loaded matters, so only its bytes are kept.
   using Loads = std::map<Profile, double>;
 
-  // The same for every step, except in a `transfers` job.
+  // The result is the same for every step, except in a `transfers` job.
   Loads loads(const Workload& workload, int step) const;
 
   // Infinite if some cut never carries its bytes.
   double seconds(const Loads& loads, Duration start) const;
 
  private:
-  struct Share {
+  // The fraction of a link's capacity that is left.
+  struct Capacity {
     double strict = 1;   // A lossy link counts as nothing.
     double lenient = 1;  // It counts for what gets through.
   };
@@ -39,8 +40,8 @@ class Ideal {
 
   Shape shape_;
   Rate rate_;
-  std::vector<Duration> changes_;              // From zero to kForever.
-  std::map<Link, std::vector<Share>> harmed_;  // Between each two changes.
+  std::vector<Duration> changes_;                 // The periods' bounds, 0 to kForever.
+  std::map<Link, std::vector<Capacity>> harmed_;  // In each period.
 };
 
 }  // namespace weft

@@ -10,7 +10,7 @@ namespace {
 constexpr int kMostSpines = 64;
 constexpr int64_t kMostBins = 240;
 
-// In a shorter bin, whether one packet falls inside or outside would be all that showed.
+// In a shorter bin, one packet more or less would dominate the plot.
 constexpr int kFewestPacketsInBin = 64;
 
 LeafId pictured_leaf(const Scenario& scenario) {

@@ -6,8 +6,8 @@
 
 namespace weft {
 
-// The links whose load over time is kept: both directions of the uplinks of one leaf. It is that of
-// the first fault on such a link or, without one, that of the first job's first host.
+// The links whose load the --html page plots: both directions of the uplinks of one leaf. That is
+// the leaf of the first fault on an uplink or, without one, of the first job's first host.
 std::vector<Link> pictured_links(const Scenario& scenario);
 
 // Their loads in equal bins up to the end of the last step, as offered bytes over the nominal rate:

@@ -11,11 +11,11 @@
 #include "core/base/time.h"
 #include "core/topology/link_state.h"
 
-// What a driver saw during a run. All times are on the scenario's clock.
+// What the simulator or the testbed measured during a run. All times are on the scenario's clock.
 namespace weft {
 
 struct StepRecord {
-  Duration start{};  // The release, plus the largest lateness.
+  Duration start{};  // When the step was released, plus the largest skew of any host.
   Duration end{};    // When the last host held its whole result, or the failure was known.
   Status status;     // ErrorCode::kRefused makes the outcome "refused"; any other, "failed".
 
@@ -65,7 +65,7 @@ struct Record {
   std::vector<FaultRecord> faults;  // Likewise.
   std::vector<Verdict> verdicts;    // In any order.
 
-  // Empty where a bin is too long for them to mean anything.
+  // Empty if the links are so slow that load cannot be resolved within 2 ms.
   std::optional<double> overload_ms;
   std::optional<double> peak_load_2ms;
 
@@ -82,7 +82,7 @@ struct Record {
 
   std::vector<MachineRecord> machines;
 
-  // A driver's own figures, added to the result under these names.
+  // Further figures, added to the result under these names.
   std::vector<std::pair<std::string, double>> extras;
 };
 

@@ -13,7 +13,7 @@ using ScenarioResult = nlohmann::ordered_json;
 // The result that docs/scenarios.md describes: adds ideals, slowdowns, detection times and blame.
 ScenarioResult make_result(const Scenario& scenario, const Record& record);
 
-// The same for a person, in a screenful.
+// A summary of the result that fits on one screen.
 std::string summarize(const ScenarioResult& result);
 
 // The headings of that summary.

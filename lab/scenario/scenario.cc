@@ -3,6 +3,7 @@
 #include <bit>
 #include <limits>
 #include <numeric>
+#include <set>
 
 #include "config/fabric_table.h"
 #include "config/table_reader.h"
@@ -143,6 +144,14 @@ Fault read_fault(TableReader& table, const Shape& shape) {
 
 std::string_view name_of(JobKind kind) {
   return kJobKinds[static_cast<size_t>(kind)];
+}
+
+std::vector<NodeId> Scenario::absent_hosts() const {
+  std::set<NodeId> absent;
+  for (const Fault& fault : faults) {
+    if (fault.kind == FaultKind::kAbsent) absent.insert(fault.node);
+  }
+  return {absent.begin(), absent.end()};
 }
 
 Result<Scenario> parse_scenario(std::string_view text, std::string_view file_name) {

@@ -19,7 +19,7 @@ enum class Placement : uint8_t { kPacked, kStriped, kRandom };
 
 std::string_view name_of(JobKind kind);
 
-// A [[job]], as written. Workload draws what it leaves to the seed.
+// A [[job]], as written. Workload makes the random choices, from the seed.
 struct Job {
   std::string name;
   JobKind kind = JobKind::kAllReduce;
@@ -51,11 +51,11 @@ struct SimulatedDelays {
 
 // A fabric, the jobs on it, and what goes wrong. docs/scenarios.md describes the file.
 struct Scenario {
-  std::string text;  // That it was read from, for other processes to read again.
+  std::string text;  // The file's contents, which other processes parse again.
   uint64_t seed = 1;
 
-  // hop_delay is link_delay and stall_allowance is zero, which suits the simulator. The driver of
-  // real processes sets its own.
+  // hop_delay is link_delay and stall_allowance is zero, which suits the simulator. The testbed
+  // sets its own.
   Settings settings;
 
   SimulatedDelays delays;
@@ -64,9 +64,12 @@ struct Scenario {
 
   // The [tuning] table, already applied to `settings`.
   std::vector<std::pair<std::string, double>> tuning;
+
+  // The hosts that join only after the run has begun, each once.
+  std::vector<NodeId> absent_hosts() const;
 };
 
-// `file_name` is only for the errors, which are all kInvalid and name the line and the mend.
+// `file_name` is only for the errors, which are all kInvalid and name the line and its correction.
 Result<Scenario> parse_scenario(std::string_view text, std::string_view file_name);
 
 // The keys of one [[fault]] table, for a fabric that is already running.

@@ -71,7 +71,7 @@ std::string summarize_job(const Json& job) {
                              text(job["wrong"]));
 }
 
-// How long after `earlier` it came, or zero if it came before.
+// The time from `earlier` to `later`, or zero if that is negative.
 std::string delay(const Json& earlier, const Json& later) {
   if (earlier.is_null() || later.is_null()) return "-";
   return rounded_seconds(std::max(0.0, later.get<double>() - earlier.get<double>()));
@@ -81,7 +81,7 @@ std::string summarize_faults(const Json& faults) {
   if (faults.empty()) return "";
   constexpr const char* kRow = "  {:<10} {:<16} {:>9} {:>12} {:>15} {:>15}\n";
   std::string lines = "\n" + fmt::format(kRow, "fault", "on", "at", "packets hit", "detected after",
-                                         "then clear in");
+                                         "avoided after");
   for (const Json& fault : faults) {
     lines += fmt::format(kRow, text(fault["kind"]), fault.value("link", fault.value("node", "")),
                          time_or_dash(fault["at_s"]), text(fault["packets_hit"]),
@@ -122,7 +122,7 @@ std::string summarize(const ScenarioResult& result) {
                                   text(result["policy"]), text(result["seed"]));
   for (const Json& job : result["jobs"]) lines += summarize_job(job);
   lines += summarize_faults(result["faults"]);
-  lines += fmt::format("\nblamed: {}\n", summarize_blame(result["blamed"]));
+  lines += fmt::format("\nmarked failed: {}\n", summarize_blame(result["blamed"]));
   if (!result["overload_ms"].is_null()) {
     lines += fmt::format("overload: longest {}; peak load over 2 ms {}\n",
                          rounded_seconds(result["overload_ms"].get<double>() / 1e3),
@@ -133,10 +133,10 @@ std::string summarize(const ScenarioResult& result) {
                   text(result["data_packets"]), text(result["retransmitted_packets"]),
                   text(result["trimmed_packets"]), text(result["resent_acked_bytes"]));
   if (result.value("clock_error_s", 0.0) > 0) {
-    lines += fmt::format("clocks: those of {} machines, each measured to within {}\n",
+    lines += fmt::format("clocks: the offsets of {} machines are known to within {}\n",
                          result["machines"].size(), time_or_dash(result["clock_error_s"]));
   }
-  return lines + fmt::format("cost: {} by the clock, {} of CPU, {} of memory\n",
+  return lines + fmt::format("cost: {} of wall time, {} of CPU, {} of memory\n",
                              time_or_dash(result["wall_s"]), time_or_dash(result["cpu_s"]),
                              rounded_bytes(result["peak_rss_bytes"].get<double>()));
 }

@@ -15,8 +15,8 @@ struct Transfer {
   bool operator==(const Transfer&) const = default;
 };
 
-// What one job does, with everything drawn from the seed. Both drivers, and every process of a real
-// run, work it out for themselves and get the same. Any step can be asked for in any order.
+// What one job does, with everything drawn from the seed. The simulator and every process of a
+// real run compute it independently and agree. Any step can be asked for in any order.
 class Workload {
  public:
   Workload(const Scenario& scenario, int job_index);

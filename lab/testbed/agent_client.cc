@@ -7,14 +7,14 @@
 namespace weft::testbed {
 namespace {
 
-constexpr Duration kCallAgainAfter = 100ms;
+constexpr Duration kRedialAfter = 100ms;
 constexpr int kMostSilentSeconds = 30;
 constexpr int kClockSamples = 12;
 
 AgentRequest heartbeat() {
-  AgentRequest order;
-  order.mutable_heartbeat();
-  return order;
+  AgentRequest request;
+  request.mutable_heartbeat();
+  return request;
 }
 
 }  // namespace
@@ -24,19 +24,19 @@ AgentClient::AgentClient(EventLoop& loop, const Cluster& cluster, const FabricKe
       cluster_(cluster),
       token_(token),
       machines_(cluster.machines().size()),
-      heartbeat_(loop, [this] { beat(); }) {
+      heartbeat_(loop, [this] { send_heartbeats(); }) {
   heartbeat_.set(clock_now() + 1s);
 }
 
-Status AgentClient::connect(Duration patience, bool all_or_none) {
-  const Instant give_up = clock_now() + patience;
-  Instant next_call = clock_now();
+Status AgentClient::connect(Duration timeout, bool all_or_none) {
+  const Instant give_up = clock_now() + timeout;
+  Instant next_dial = clock_now();
   while (!missing().empty() && clock_now() < give_up) {
-    if (clock_now() >= next_call) {
+    if (clock_now() >= next_dial) {
       for (int machine = 0; machine < size(); ++machine) dial(machine);
-      next_call = clock_now() + kCallAgainAfter;
+      next_dial = clock_now() + kRedialAfter;
     }
-    if (Status status = wait(next_call); !status) return status;
+    if (Status status = wait(next_dial); !status) return status;
   }
   std::vector<std::string> names = missing();
   for (Remote& remote : machines_) {
@@ -56,7 +56,7 @@ std::vector<std::string> AgentClient::missing() const {
   for (int machine = 0; machine < size(); ++machine) {
     const Remote& remote = machines_[machine];
     if (remote.channel && remote.channel->is_trusted()) continue;
-    names.push_back(fmt::format("{} ({})", name_of(machine), remote.trouble));
+    names.push_back(fmt::format("{} ({})", name_of(machine), remote.why_missing));
   }
   return names;
 }
@@ -71,7 +71,7 @@ void AgentClient::dial(int machine) {
   const Address address = cluster_.launcher_address(machine);
   Descriptor socket(::socket(address.family(), SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   if (::connect(socket.get(), address.raw(), address.size()) != 0 && errno != EINPROGRESS) {
-    machines_[machine].trouble = std::strerror(errno);
+    machines_[machine].why_missing = std::strerror(errno);
     return;
   }
   open(machine, std::move(socket));
@@ -81,7 +81,7 @@ void AgentClient::open(int machine, Descriptor socket) {
   machines_[machine].channel = std::make_unique<Channel>(
       loop_, std::move(socket), std::make_unique<TlsSession>(TlsSession::Side::kClient, token_),
       Channel::Handlers{
-          parsing<AgentReply>([this, machine](auto& report) { hear(machine, report); }),
+          parsing<AgentReply>([this, machine](auto& reply) { receive(machine, reply); }),
           [this, machine](const std::string& reason) { lose(machine, reason); }});
   send(machine, heartbeat());
 }
@@ -93,38 +93,39 @@ void AgentClient::lose(int machine, const std::string& reason) {
         {ErrorCode::kPeerLost, fmt::format("lost {}: {}; see whether `weft start` still runs there",
                                            name_of(machine), reason)});
   }
-  remote.trouble = remote.channel->has_answered() ? "it refused the token; give it the same files"
-                                                  : "not running";
+  remote.why_missing = remote.channel->has_answered()
+                           ? "it refused the token; give it the same files"
+                           : "not running";
   remote.channel.reset();
 }
 
-void AgentClient::hear(int machine, const AgentReply& report) {
+void AgentClient::receive(int machine, const AgentReply& reply) {
   Remote& remote = machines_[machine];
   remote.silent_seconds = 0;
-  if (report.has_failure()) {
-    Error error = error_of(report.failure());
+  if (reply.has_failure()) {
+    Error error = error_of(reply.failure());
     if (size() > 1) error.message = name_of(machine) + ": " + error.message;
     fail(std::move(error));
-  } else if (report.has_time()) {
-    remote.clock.add_sample(remote.asked_time, instant_of(report.time()), clock_now());
+  } else if (reply.has_time()) {
+    remote.clock.add_sample(remote.asked_time, instant_of(reply.time()), clock_now());
     if (--remote.samples_wanted > 0) ask_time(machine);
-  } else if (report.has_prepared() || report.has_ended()) {
-    if (listener_) listener_(machine, report);
-  } else if (!report.has_heartbeat()) {
-    remote.answer = report;
+  } else if (reply.has_prepared() || reply.has_ended()) {
+    if (listener_) listener_(machine, reply);
+  } else if (!reply.has_heartbeat()) {
+    remote.answer = reply;
   }
 }
 
-void AgentClient::send(int machine, const AgentRequest& order) {
-  if (machines_[machine].channel) machines_[machine].channel->send(order);
+void AgentClient::send(int machine, const AgentRequest& request) {
+  if (machines_[machine].channel) machines_[machine].channel->send(request);
 }
 
-void AgentClient::send_all(const AgentRequest& order) {
-  for (int machine = 0; machine < size(); ++machine) send(machine, order);
+void AgentClient::send_all(const AgentRequest& request) {
+  for (int machine = 0; machine < size(); ++machine) send(machine, request);
 }
 
-Result<std::vector<AgentReply>> AgentClient::call_all(const AgentRequest& order) {
-  send_all(order);
+Result<std::vector<AgentReply>> AgentClient::call_all(const AgentRequest& request) {
+  send_all(request);
   std::vector<AgentReply> answers;
   for (Remote& remote : machines_) {
     while (remote.channel && !remote.answer && status_) (void)wait();
@@ -140,7 +141,7 @@ Status AgentClient::measure_clocks() {
     machines_[machine].clock.begin_measurement();
     machines_[machine].samples_wanted = kClockSamples;
   }
-  // A few at a time, lest the answers queue here and lengthen each other's round trips.
+  // Only a few machines at a time: replies that queued here would lengthen the round trips.
   constexpr int kAtOnce = 8;
   for (int machine = 0; machine < size() + kAtOnce && status_; ++machine) {
     while (machine >= kAtOnce && machines_[machine - kAtOnce].samples_wanted > 0 && status_) {
@@ -152,10 +153,10 @@ Status AgentClient::measure_clocks() {
 }
 
 void AgentClient::ask_time(int machine) {
-  AgentRequest order;
-  order.mutable_get_time();
+  AgentRequest request;
+  request.mutable_get_time();
   machines_[machine].asked_time = clock_now();
-  send(machine, order);
+  send(machine, request);
 }
 
 Duration AgentClient::largest_clock_error() const {
@@ -173,8 +174,9 @@ void AgentClient::fail(Error error) {
   if (status_) status_ = std::move(error);
 }
 
-// Beats are counted instead of time, so that a stall of our own is not held against a share.
-void AgentClient::beat() {
+// Silence is counted in heartbeats sent, not in elapsed time. Otherwise a pause of this process
+// would make every agent look dead.
+void AgentClient::send_heartbeats() {
   for (int machine = 0; machine < size(); ++machine) {
     Remote& remote = machines_[machine];
     if (!remote.channel || !remote.channel->is_trusted()) continue;

@@ -12,21 +12,22 @@
 
 namespace weft::testbed {
 
-// A command's connections to the shares of a fabric. Its calls run the loop while they wait, and
-// all fail from the moment that any share fails, falls silent or is lost.
+// A command's connections to the machine agents of a fabric. Its methods run the event loop while
+// they wait. Once any agent reports a failure, times out or disconnects, they all return that
+// error.
 class AgentClient {
  public:
-  // Hears the reports that answer no order at once.
+  // Receives the replies that arrive asynchronously: Prepared and Ended.
   using Listener = std::function<void(int machine, const AgentReply&)>;
 
   AgentClient(EventLoop& loop, const Cluster& cluster, const FabricKey& token);
 
-  // Calls every machine until it answers, and gives up after `patience`. With `all_or_none` false,
-  // those that did not are left out and named by missing().
-  Status connect(Duration patience, bool all_or_none = true);
+  // Connects to every machine, retrying until `timeout`. With `all_or_none` false,
+  // those not reached are left out and named by missing().
+  Status connect(Duration timeout, bool all_or_none = true);
   std::vector<std::string> missing() const;
 
-  // For a fabric of one share, in this very process.
+  // Uses a socket to an agent in this same process, for a fabric on one machine.
   void adopt(Descriptor socket);
 
   int size() const { return static_cast<int>(machines_.size()); }
@@ -34,9 +35,9 @@ class AgentClient {
   Duration largest_clock_error() const;
 
   void listen(Listener listener) { listener_ = std::move(listener); }
-  void send(int machine, const AgentRequest& order);
-  void send_all(const AgentRequest& order);
-  Result<std::vector<AgentReply>> call_all(const AgentRequest& order);
+  void send(int machine, const AgentRequest& request);
+  void send_all(const AgentRequest& request);
+  Result<std::vector<AgentReply>> call_all(const AgentRequest& request);
 
   Status measure_clocks();
 
@@ -48,7 +49,7 @@ class AgentClient {
  private:
   struct Remote {
     std::unique_ptr<Channel> channel;
-    std::string trouble = "it does not answer";
+    std::string why_missing = "it does not answer";
     std::optional<AgentReply> answer;
     int silent_seconds = 0;
     RemoteClock clock;
@@ -58,10 +59,10 @@ class AgentClient {
 
   void dial(int machine);
   void open(int machine, Descriptor socket);
-  void hear(int machine, const AgentReply& report);
+  void receive(int machine, const AgentReply& reply);
   void lose(int machine, const std::string& reason);
   void ask_time(int machine);
-  void beat();
+  void send_heartbeats();
   std::string name_of(int machine) const;
 
   EventLoop& loop_;

@@ -6,14 +6,15 @@
 
 namespace weft::testbed {
 
-// The scenario's clock, in terms of the coordinator's own. It stands at zero until it first runs.
+// Maps real time on the machine of `weft run` to scenario time, which stops between steps while
+// results are checked. It reads zero until it is first started.
 class ScenarioClock {
  public:
   bool is_running() const {
     return !stretches_.empty() && stretches_.back().last == Duration::max();
   }
 
-  // Goes on from its last reading at `time`.
+  // Resumes at `time`, from the reading at which it stopped.
   void run_from(Instant time);
   void stop_at(Duration reading);
 
@@ -33,18 +34,18 @@ class ScenarioClock {
   std::vector<Stretch> stretches_;
 };
 
-// Another machine's clock, from round trips: its reading was taken somewhere between a question and
-// the answer, so the error is at most half the quickest round trip. Without any it equals ours.
+// Estimates another machine's clock as NTP does. Its reading was taken between our request and its
+// reply, so the error is at most half the quickest round trip. With no samples the offset is zero.
 class RemoteClock {
  public:
-  // Of the samples since the last call of this, only the quickest counts.
+  // A measurement is a group of samples, of which only the one with the quickest round trip counts.
   void begin_measurement() { is_measuring_anew_ = true; }
   void add_sample(Instant asked, Instant theirs, Instant answered);
 
-  // By the latest measurement.
+  // Uses the offset of the latest measurement.
   Instant to_theirs(Instant ours) const { return ours + offset(); }
 
-  // Follows the drift between measurements.
+  // Interpolates between measurements, to allow for drift.
   Instant to_ours(Instant theirs) const;
 
   Duration offset() const { return measurements_.empty() ? 0s : measurements_.back().offset; }

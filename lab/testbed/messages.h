@@ -25,8 +25,14 @@ inline Error error_of(const Failure& failure) {
   return {static_cast<ErrorCode>(failure.code()), failure.message()};
 }
 
-// Adds the end of a step on some ranks to its end on others: the latest success, or else the
-// earliest failure.
+inline AgentReply reply_of(const Error& error) {
+  AgentReply reply;
+  *reply.mutable_failure() = failure_of(error);
+  return reply;
+}
+
+// Combines the outcomes of one step on different ranks. If all succeeded, the step ended with the
+// latest of them. Otherwise it ended with the earliest failure.
 void merge_into(Ended& all, const Ended& part);
 
 }  // namespace weft::testbed

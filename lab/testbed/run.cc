@@ -14,7 +14,7 @@
 namespace weft::testbed {
 namespace {
 
-constexpr Duration kLookAgainAfter = 20ms;
+constexpr Duration kPollPeriod = 20ms;
 
 Status check_limits(const Scenario& scenario) {
   for (const Job& job : scenario.jobs) {
@@ -29,14 +29,6 @@ Status check_limits(const Scenario& scenario) {
   return Error{ErrorCode::kInvalid,
                fmt::format("real processes take at most {} faults; remove some, or use `weft sim`",
                            Launcher::kMostFaults)};
-}
-
-std::vector<NodeId> absent_hosts(const Scenario& scenario) {
-  std::vector<NodeId> absent;
-  for (const Fault& fault : scenario.faults) {
-    if (fault.kind == FaultKind::kAbsent) absent.push_back(fault.node);
-  }
-  return absent;
 }
 
 std::string describe(const Settings& settings) {
@@ -60,7 +52,7 @@ Status check_fit(const Scenario& scenario, const Cluster& cluster) {
     return Error{ErrorCode::kInvalid,
                  "a running fabric keeps its own tuning; move [tuning] to its cluster.toml"};
   }
-  if (!absent_hosts(scenario).empty()) {
+  if (!scenario.absent_hosts().empty()) {
     return Error{ErrorCode::kInvalid,
                  "no host is absent from a fabric that is running; leave out --fabric, or use "
                  "kind = \"kill\""};
@@ -68,7 +60,8 @@ Status check_fit(const Scenario& scenario, const Cluster& cluster) {
   return check_limits(scenario);
 }
 
-// Waking each process of a machine takes some tens of microseconds.
+// How far ahead a step must be announced to reach every process in time. Waking each process of a
+// machine takes some tens of microseconds.
 Duration notice_needed(const Scenario& scenario, const Cluster& cluster,
                        const AgentClient& agents) {
   std::vector<int> processes;
@@ -85,27 +78,27 @@ Duration notice_needed(const Scenario& scenario, const Cluster& cluster,
 }
 
 Status begin(const Scenario& scenario, AgentClient& agents) {
-  AgentRequest order;
-  Begin& terms = *order.mutable_begin();
-  terms.set_scenario(scenario.text);
-  terms.set_seed(scenario.seed);
-  terms.set_run_id(fresh_seed());
+  AgentRequest request;
+  Begin& parameters = *request.mutable_begin();
+  parameters.set_scenario(scenario.text);
+  parameters.set_seed(scenario.seed);
+  parameters.set_run_id(fresh_seed());
   for (size_t job = 0; job < scenario.jobs.size(); ++job) {
-    std::string& id = *terms.add_group_ids();
+    std::string& id = *parameters.add_group_ids();
     id.resize(16);
     fill_with_entropy(std::as_writable_bytes(std::span(id)));
   }
-  const auto answers = agents.call_all(order);
+  const auto answers = agents.call_all(request);
   return answers ? Status() : answers.error();
 }
 
-// Gives up once no further node has come up for `patience`.
-Status wait_until_up(AgentClient& agents, Duration patience) {
-  AgentRequest order;
-  order.mutable_get_pending_nodes();
+// Gives up once no further node has come up for `timeout`.
+Status wait_until_up(AgentClient& agents, Duration timeout) {
+  AgentRequest request;
+  request.mutable_get_pending_nodes();
   size_t fewest = SIZE_MAX;
   for (Instant give_up = kNever;;) {
-    const auto answers = agents.call_all(order);
+    const auto answers = agents.call_all(request);
     if (!answers) return answers.error();
     std::vector<std::string> names;
     for (const AgentReply& answer : *answers) {
@@ -113,7 +106,7 @@ Status wait_until_up(AgentClient& agents, Duration patience) {
         names.push_back(NodeId::from_bits(node).name());
     }
     if (names.empty()) return {};
-    if (names.size() < fewest) give_up = clock_now() + patience;
+    if (names.size() < fewest) give_up = clock_now() + timeout;
     fewest = std::min(fewest, names.size());
     if (clock_now() > give_up) {
       return Error{
@@ -123,7 +116,7 @@ Status wait_until_up(AgentClient& agents, Duration patience) {
                       names.size(),
                       fmt::join(std::span(names).first(std::min<size_t>(names.size(), 5)), ", "))};
     }
-    for (const Instant again = clock_now() + kLookAgainAfter; clock_now() < again;) {
+    for (const Instant again = clock_now() + kPollPeriod; clock_now() < again;) {
       if (Status status = agents.wait(again); !status) return status;
     }
   }
@@ -172,24 +165,24 @@ void add_link_loads(Record& record, const std::vector<Link>& links,
   }
 }
 
-// On a agents whose run has begun and whose nodes have been started.
+// The agents must have been sent Begin, and their nodes must have been started.
 Result<Record> conduct(const Scenario& scenario, const Cluster& cluster, AgentClient& agents,
-                       Duration patience, Instant began, const Progress& progress) {
-  if (Status up = wait_until_up(agents, patience); !up) return up.error();
+                       Duration timeout, Instant began, const Progress& progress) {
+  if (Status up = wait_until_up(agents, timeout); !up) return up.error();
   progress(
       fmt::format("the fabric is up after {}", rounded_seconds(to_seconds(clock_now() - began))));
   if (Status measured = agents.measure_clocks(); !measured) return measured.error();
-  AgentRequest order;
-  order.mutable_start_ranks();
-  if (const auto started = agents.call_all(order); !started) return started.error();
+  AgentRequest request;
+  request.mutable_start_ranks();
+  if (const auto started = agents.call_all(request); !started) return started.error();
 
   StepCoordinator coordinator(scenario, agents, notice_needed(scenario, cluster, agents), progress);
   Result<std::vector<JobRecord>> jobs = coordinator.run();
   if (!jobs) return jobs.error();
 
   if (Status measured = agents.measure_clocks(); !measured) return measured.error();
-  order.mutable_finish();
-  const auto answers = agents.call_all(order);
+  request.mutable_finish();
+  const auto answers = agents.call_all(request);
   if (!answers) return answers.error();
   Record record{.mode = "run", .jobs = std::move(*jobs)};
   record.faults.resize(scenario.faults.size());
@@ -244,21 +237,21 @@ Result<Record> run_on_new_fabric(const Scenario& scenario, const Progress& progr
   agent.serve(std::move(sockets->first));
   agents.emplace(loop, *cluster, FabricKey());
   agents->adopt(std::move(sockets->second));
-  Timer roll_call(loop, [&] {
+  Timer crash_check(loop, [&] {
     for (const Casualty& casualty : (*launcher)->take_casualties()) agents->fail(casualty.error);
-    roll_call.set(clock_now() + 500ms);
+    crash_check.set(clock_now() + 500ms);
   });
-  roll_call.set(clock_now());
+  crash_check.set(clock_now());
 
   if (Status begun = begin(scenario, *agents); !begun) return begun.error();
   progress(fmt::format("starting {} nodes", (*launcher)->nodes().size()));
-  if (Status started = (*launcher)->start_all(absent_hosts(scenario)); !started) {
+  if (Status started = (*launcher)->start_all(scenario.absent_hosts()); !started) {
     return started.error();
   }
   return conduct(scenario, *cluster, *agents, 30s, began, progress);
 }
 
-Result<Record> run_on_fabric(const Scenario& scenario, const Cluster& cluster, Duration patience,
+Result<Record> run_on_fabric(const Scenario& scenario, const Cluster& cluster, Duration timeout,
                              const Progress& progress) {
   if (Status fits = check_fit(scenario, cluster); !fits) return fits.error();
   const Result<FabricKey> token = read_channel_key(cluster);
@@ -268,11 +261,11 @@ Result<Record> run_on_fabric(const Scenario& scenario, const Cluster& cluster, D
   AgentClient agents(loop, cluster, *token);
   const SignalWatch interrupt =
       fail_on_interrupt(loop, [&](const Error& error) { agents.fail(error); });
-  progress(fmt::format("calling {} machines", agents.size()));
-  if (Status connected = agents.connect(patience); !connected) return connected.error();
+  progress(fmt::format("connecting to {} machines", agents.size()));
+  if (Status connected = agents.connect(timeout); !connected) return connected.error();
   const Instant began = clock_now();
   if (Status begun = begin(scenario, agents); !begun) return begun.error();
-  return conduct(scenario, cluster, agents, patience, began, progress);
+  return conduct(scenario, cluster, agents, timeout, began, progress);
 }
 
 }  // namespace weft::testbed

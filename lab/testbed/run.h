@@ -13,8 +13,8 @@ namespace weft::testbed {
 Result<Record> run_on_new_fabric(const Scenario& scenario, const Progress& progress,
                                  const std::filesystem::path& kept = {});
 
-// Waits for at most `patience` until every machine has started its share.
-Result<Record> run_on_fabric(const Scenario& scenario, const Cluster& cluster, Duration patience,
+// Waits for at most `timeout` until every machine has started its nodes.
+Result<Record> run_on_fabric(const Scenario& scenario, const Cluster& cluster, Duration timeout,
                              const Progress& progress);
 
 }  // namespace weft::testbed

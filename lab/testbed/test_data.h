@@ -13,7 +13,7 @@ bool holds_bytes(std::span<const std::byte> bytes, uint64_t seed, uint64_t offse
 
 // The tensors of one all-reduce. Rank r holds noise(r) - noise(r + 1), so every element of every
 // rank is random, yet the sum is noise(0) - noise(ranks) and costs no more to check than one input.
-// The noise is whole and small enough for any order of summation to be exact.
+// The noise consists of integers small enough for any order of summation to be exact.
 class Tensors {
  public:
   Tensors(uint64_t seed, int ranks);

@@ -142,12 +142,15 @@ Action declare(CLI::App& bench) {
   declare_fabric_option(command, options->directory);
   command.add_option("--hosts", options->hosts, "Such as 0-63,128-255/2 (default all)");
   command.add_option("-g,--ranks-per-host", options->ranks_per_host)->check(CLI::Range(1, 64));
-  command.add_option("-b,--min-size", options->smallest, "Of the first tensor");
-  command.add_option("-e,--max-size", options->largest, "(default: follows the link rate)");
-  command.add_option("-f,--factor", options->factor, "Between sizes")->check(CLI::Range(2, 1024));
-  command.add_option("-n,--iterations", method.iterations, "Timed, for each size")
+  command.add_option("-b,--min-size", options->smallest, "The size of the first tensor");
+  command.add_option("-e,--max-size", options->largest,
+                     "The size of the last (default: about 0.1 s on one link)");
+  command.add_option("-f,--factor", options->factor, "Each size is this many times the last")
+      ->check(CLI::Range(2, 1024));
+  command.add_option("-n,--iterations", method.iterations, "Timed runs of each size")
       ->check(CLI::PositiveNumber);
-  command.add_option("-w,--warmups", method.warmups, "Untimed")->check(CLI::NonNegativeNumber);
+  command.add_option("-w,--warmups", method.warmups, "Untimed runs before those")
+      ->check(CLI::NonNegativeNumber);
   const std::map<std::string, int> algorithms{
       {"auto", WEFT_AUTO}, {"ring", WEFT_RING}, {"halving-doubling", WEFT_HALVING_DOUBLING}};
   command

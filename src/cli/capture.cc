@@ -98,9 +98,10 @@ Action declare(CLI::App& command) {
     const nlohmann::json json{
         {"file", options->output}, {"packets", summary->packets}, {"missed", summary->missed}};
     fmt::print(options->output == "-" ? stderr : stdout, "{}\n",
-               options->json ? json.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace)
-                             : fmt::format("{} packets in {}; {} more came too fast to be kept.",
-                                           summary->packets, options->output, summary->missed));
+               options->json
+                   ? json.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace)
+                   : fmt::format("{} packets in {}; {} more arrived too fast to be recorded.",
+                                 summary->packets, options->output, summary->missed));
     return kSucceeded;
   };
 }

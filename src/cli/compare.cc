@@ -42,9 +42,10 @@ ExitStatus compare(const CompareOptions& given) {
     if (!record) return report(record.error());
     status = std::max(status, exit_status_of(*record));
     ScenarioResult& result = results.emplace_back(files.describe(scenario, *record));
-    // These count from the start of the process, and the page pictures the first seed alone.
+    // CPU time and peak memory accumulate over all cases, so they say nothing about this one.
     result.erase("cpu_s");
     result.erase("peak_rss_bytes");
+    // The page plots only the first seed.
     if (scenario.seed != cases->front().seed) result.erase("link_load");
   }
   const Status written = files.publish(summarize_comparison(results), results, results);

@@ -94,7 +94,7 @@ ExitStatus demonstrate(Scenario scenario) {
   fmt::print(
       "{} hosts, {} leaves and {} spines, each a process, with links of {}.\n"
       "They sum {} on every host {} times. On the way {} starts to drop all\n"
-      "that hosts send on it, and nobody is told.\n",
+      "that hosts send on it, and no switch reports it.\n",
       shape.hosts(), shape.leaves, shape.spines, format_rate(scenario.settings.link_rate),
       rounded_bytes(static_cast<double>(scenario.jobs[0].size)), kSteps, kBrokenLink);
   if (double load = 0; getloadavg(&load, 1) == 1 && load > usable_cores() / 2.0 + 1) {
@@ -110,7 +110,7 @@ ExitStatus demonstrate(Scenario scenario) {
         scenario, [&](const std::string& line) { fmt::print(stderr, "  {}: {}\n", policy, line); });
     if (!record) return report(record.error());
     results.push_back(make_result(scenario, *record));
-    // ECMP may fail, but may no more be wrong than Weft.
+    // ECMP's steps are allowed to fail, but a wrong result under either policy is an error.
     if (status != kWrongAnswer) status = exit_status_of(*record);
   }
   print_side_by_side(results[0], results[1]);

@@ -11,7 +11,7 @@
 namespace weft::cli {
 namespace {
 
-constexpr Duration kPatience = 20s;
+constexpr Duration kTimeout = 20s;
 
 // The nodes die with their launcher, however it ends.
 Status stop(const Cluster& cluster, int machine, pid_t launcher) {
@@ -19,7 +19,7 @@ Status stop(const Cluster& cluster, int machine, pid_t launcher) {
     if (kill(launcher, signal) != 0 && errno != ESRCH) {
       return system_error(fmt::format("cannot stop the launcher, process {}", launcher));
     }
-    for (const Instant end = clock_now() + kPatience; clock_now() < end;) {
+    for (const Instant end = clock_now() + kTimeout; clock_now() < end;) {
       if (find_launcher(cluster, machine) != launcher) return {};
       sleep_until(clock_now() + 5ms);
     }

@@ -15,7 +15,7 @@ namespace {
 using testbed::AgentClient;
 using Faults = std::map<int, testbed::FaultList::Entry>;
 
-constexpr Duration kPatience = 2s;
+constexpr Duration kTimeout = 2s;
 
 struct Options {
   std::string fabric;
@@ -28,7 +28,8 @@ struct Options {
   bool application = false;
 };
 
-// The keys of a [[fault]], so that a fault means the same here as in a scenario.
+// Writes the options as the keys of a [[fault]], so that a fault means the same here as in a
+// scenario.
 Result<std::string> describe_fault(const Options& options) {
   const Result<Duration> after = parse_duration(options.after);
   if (!after) return after.error();
@@ -68,9 +69,9 @@ Result<std::string> check_fault(const Options& options, const Cluster& cluster) 
 }
 
 Result<Faults> gather_faults(AgentClient& agents, int& free_id) {
-  testbed::AgentRequest order;
-  order.mutable_list_faults();
-  const auto answers = agents.call_all(order);
+  testbed::AgentRequest request;
+  request.mutable_list_faults();
+  const auto answers = agents.call_all(request);
   if (!answers) return answers.error();
   Faults faults;
   for (const testbed::AgentReply& answer : *answers) {
@@ -90,7 +91,7 @@ void list(const Faults& faults) {
   constexpr const char* kRow = "{:>3}  {:<10} {:<16} {:<8} {:>11}\n";
   fmt::print(kRow, "id", "kind", "on", "state", "packets hit");
   for (const auto& [id, fault] : faults) {
-    fmt::print(kRow, id, fault.kind(), fault.where(), fault.has_begun() ? "active" : "to come",
+    fmt::print(kRow, id, fault.kind(), fault.where(), fault.has_begun() ? "active" : "pending",
                fault.packets_hit());
   }
 }
@@ -99,9 +100,9 @@ Status heal(AgentClient& agents, const Faults& faults, const std::string& target
   bool has_healed = false;
   for (const auto& [id, fault] : faults) {
     if (!target.empty() && target != fault.where() && target != std::to_string(id)) continue;
-    testbed::AgentRequest order;
-    order.set_heal(id);
-    if (const auto answers = agents.call_all(order); !answers) return answers.error();
+    testbed::AgentRequest request;
+    request.set_heal(id);
+    if (const auto answers = agents.call_all(request); !answers) return answers.error();
     fmt::print("healed fault {}: {} {}\n", id, fault.kind(), fault.where());
     has_healed = true;
   }
@@ -123,7 +124,7 @@ Status execute(const Options& options) {
   EventLoop loop;
   AgentClient agents(loop, *cluster, *token);
   // Faults must be healable while some machine is down.
-  if (Status connected = agents.connect(kPatience, false); !connected) return connected;
+  if (Status connected = agents.connect(kTimeout, false); !connected) return connected;
   int free_id = 0;
   const Result<Faults> faults = gather_faults(agents, free_id);
   if (!faults) return faults.error();
@@ -133,10 +134,10 @@ Status execute(const Options& options) {
     if (Status healed = heal(agents, *faults, options.target); !healed) return healed;
   }
   if (injects) {
-    testbed::AgentRequest order;
-    order.mutable_inject()->set_id(free_id);
-    order.mutable_inject()->set_fault(*fault);
-    if (const auto answers = agents.call_all(order); !answers) return answers.error();
+    testbed::AgentRequest request;
+    request.mutable_inject()->set_id(free_id);
+    request.mutable_inject()->set_fault(*fault);
+    if (const auto answers = agents.call_all(request); !answers) return answers.error();
     fmt::print("fault {}: {} {}\n", free_id, options.action, options.target);
   }
   if (agents.missing().empty()) return {};
@@ -151,14 +152,15 @@ Action declare(CLI::App& command) {
   command.add_option("kind", options->action,
                      fmt::format("list, heal, or one of {}", fmt::join(fault_kind_names(), ", ")));
   command.add_option("target", options->target,
-                     "A link (leaf0-spine1, or 'leaf0>spine1' for one direction) or a node. To "
-                     "heal: that, a fault's id, or nothing for all");
+                     "A link (leaf0-spine1, or 'leaf0>spine1' for one direction) or a node. heal "
+                     "also takes a fault's id, or no target to heal all");
   command.add_option("--after", options->after, "Begins this long from now");
   command.add_option("--for", options->length, "Heals by itself after this long");
   command.add_option("--share", options->share,
-                     "loss, corrupt, duplicate, reorder: of the packets. degrade: of the rate");
+                     "The fraction of packets affected (loss, corrupt, duplicate, reorder), or of "
+                     "the link's rate that remains (degrade)");
   command.add_option("--period", options->words["period"], "flap: down, then up, for this long");
-  command.add_option("--delay", options->words["delay"], "reorder, stale: how late");
+  command.add_option("--delay", options->words["delay"], "reorder, stale: the added delay");
   command.add_option("--disk", options->words["disk"],
                      "kill: comes back with an `empty` disk, or the `old` one that it has now");
   command.add_flag("--application", options->application,

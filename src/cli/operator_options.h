@@ -11,8 +11,8 @@
 
 namespace weft::cli {
 
-// What `status`, `trace`, `drain` and `undrain` share: each asks the fabric one question, and shows
-// the answer as JSON or in words.
+// What `status`, `trace`, `drain` and `undrain` have in common: each asks the fabric one question,
+// and shows the answer as JSON or in words.
 struct OperatorOptions {
   std::string fabric;
   bool as_json = false;

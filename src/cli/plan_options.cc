@@ -12,7 +12,7 @@ namespace {
 
 constexpr Shape kDefaultShape{.leaves = 2, .spines = 4, .hosts_per_leaf = 4};
 constexpr double kDefaultRate = 100e6;
-constexpr double kNominalRate = 20e9;  // Of unshaped links: about what one core can forward.
+constexpr double kNominalRate = 20e9;  // For unshaped links: about what one core can forward.
 
 template <typename Value, typename Parser>
 Status apply(const std::optional<std::string>& text, Parser parse, Value& target) {
@@ -45,21 +45,27 @@ void PlanOptions::declare(CLI::App& command) {
   group.add_option("--scenario", scenario_, "Take the [fabric] of this scenario file");
   group.add_option("--leaves", leaves_, "Leaf switches (default 2)")->check(count);
   group.add_option("--spines", spines_, "Spine switches (default 4)")->check(count);
-  group.add_option("--hosts-per-leaf", hosts_per_leaf_, "(default 4)")->check(count);
-  group.add_option("--link-rate", link_rate_, "Of every link, each way (default 100Mbps)");
+  group.add_option("--hosts-per-leaf", hosts_per_leaf_, "Hosts on each leaf (default 4)")
+      ->check(count);
+  group.add_option("--link-rate", link_rate_, "The rate of every link, each way (default 100Mbps)");
   group.add_option("--paths", paths_, "Paths in use for each destination (default all)");
   group.add_option("--payload", payload_, "Most data in a packet (default 4096B, or what fits)");
   group.add_option("--policy", policy_, "How hosts choose paths (default weft)");
-  group.add_option("--controllers", controllers_, "More than one needs --etcd")->check(count);
+  group
+      .add_option("--controllers", controllers_, "How many controllers; more than one needs --etcd")
+      ->check(count);
   group.add_option("--etcd", etcd_, "Endpoints, such as http://10.0.0.9:2379")->delimiter(',');
-  group.add_option("--telemetry", telemetry_, "How often it is gathered (default 1s; 0s is off)");
+  group.add_option("--telemetry", telemetry_, "The polling period (default 1s; 0s is off)");
   group.add_option("--state-root", state_root_, "Where nodes keep their state and logs");
   group.add_option("--port", port_, "The first port on each machine (default 17000)")
       ->check(CLI::Range(1, 65535));
-  group.add_option("--cores", cores_, "Of each machine (default: as this one)")->check(count);
+  group.add_option("--cores", cores_, "Cores on each machine (default: as on this one)")
+      ->check(count);
   group.add_option("--tick", tick_, "How often a busy node wakes (default: from --cores)");
-  group.add_option("--hop-delay", hop_delay_, "What one hop costs (default: from --tick)");
-  group.add_option("--mtu", carriage_.mtu, "Of the real network (default: ask the kernel)");
+  group.add_option("--hop-delay", hop_delay_,
+                   "The delay that one node adds (default: from --tick)");
+  group.add_option("--mtu", carriage_.mtu,
+                   "The MTU between the machines (default: ask the kernel)");
   group.add_flag("!--unshaped", carriage_.shaped, "Let links run as fast as the machine can");
   group.add_flag("!--no-offload", carriage_.offload, "Do without GSO and GRO");
   group.add_flag("!--no-bundling", carriage_.bundling, "Put one packet in each datagram");

@@ -12,14 +12,14 @@ struct Options {
   ScenarioOptions scenario;
   std::string fabric;
   std::string kept;
-  std::string patience = "60s";
+  std::string timeout = "60s";
 };
 
 Result<Record> run_where_asked(const Options& options, Scenario& scenario) {
   const auto show = [](const std::string& line) { fmt::print(stderr, "{}\n", line); };
   if (options.fabric.empty()) return testbed::run_on_new_fabric(scenario, show, options.kept);
-  const Result<Duration> patience = parse_duration(options.patience);
-  if (!patience) return patience.error();
+  const Result<Duration> timeout = parse_duration(options.timeout);
+  if (!timeout) return timeout.error();
   const Result<Cluster> cluster = Cluster::load(options.fabric);
   if (!cluster) return cluster.error();
   // A payload is an upper limit, and `weft init` lowers it to what the real network carries.
@@ -27,7 +27,7 @@ Result<Record> run_where_asked(const Options& options, Scenario& scenario) {
     show(fmt::format("this fabric's packets hold only {} of data", format_size(fits)));
     scenario.settings.payload_bytes = fits;
   }
-  return testbed::run_on_fabric(scenario, *cluster, *patience, show);
+  return testbed::run_on_fabric(scenario, *cluster, *timeout, show);
 }
 
 ExitStatus execute(const Options& options) {
@@ -44,7 +44,7 @@ Action declare(CLI::App& command) {
   command.add_option("--fabric", options->fabric,
                      "Uses the running fabric with this directory, on however many machines, "
                      "instead of starting one here");
-  command.add_option("--wait", options->patience, "How long to wait for that fabric to be up")
+  command.add_option("--wait", options->timeout, "How long to wait for that fabric to be up")
       ->capture_default_str();
   command
       .add_option("--keep", options->kept, "Keeps the nodes' logs and disks in this new directory")

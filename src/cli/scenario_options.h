@@ -20,7 +20,7 @@ struct ScenarioOptions {
 
   void declare(CLI::App& command);
 
-  // The file as it is written.
+  // The scenario file's text.
   Result<std::string> read() const;
 
   // Also makes sure that the result can be written, so that a long run is not wasted.
@@ -33,7 +33,7 @@ struct ScenarioOptions {
   Status publish(const std::string& summary, const ScenarioResult& whole,
                  std::span<const ScenarioResult> results) const;
 
-  // Both of those, for a single run.
+  // describe() and publish(), for a single run.
   ExitStatus conclude(const Scenario& scenario, const Record& record) const;
 };
 

@@ -32,8 +32,8 @@ struct SendOptions {
   bool cancel = false;
 };
 
-// The options, once they are known to make sense.
-struct Errand {
+// The options, parsed and checked.
+struct Transfer {
   Client client{nullptr, weft_disconnect};
   HostId to = 0;
   std::string identity;
@@ -41,7 +41,7 @@ struct Errand {
   std::filesystem::path folder;
 };
 
-Result<Errand> prepare(const SendOptions& options) {
+Result<Transfer> prepare(const SendOptions& options) {
   const Result<Cluster> cluster = Cluster::load(options.fabric);
   if (!cluster) return cluster.error();
   const Result<HostId> from = parse_host(options.from, cluster->settings().shape);
@@ -54,16 +54,16 @@ Result<Errand> prepare(const SendOptions& options) {
   weft_client* client = nullptr;
   const weft_status connected = weft_connect(cluster->client_socket(*from).c_str(), &client);
   if (connected != WEFT_OK) return status_of(connected).error();
-  return Errand{Client(client, weft_disconnect), *to,
-                options.identity.empty() ? fmt::format("{:016x}", fresh_seed()) : options.identity,
-                to_seconds(*timeout),
-                cluster->state_directory(NodeId::host(*to)) / kReceivedFolder};
+  return Transfer{
+      Client(client, weft_disconnect), *to,
+      options.identity.empty() ? fmt::format("{:016x}", fresh_seed()) : options.identity,
+      to_seconds(*timeout), cluster->state_directory(NodeId::host(*to)) / kReceivedFolder};
 }
 
-Result<weft_file_outcome> ask(const Errand& errand, double timeout_seconds) {
+Result<weft_file_outcome> ask(const Transfer& transfer, double timeout_seconds) {
   weft_file_outcome outcome{};
-  const weft_status status = weft_ask_file(errand.client.get(), errand.identity.c_str(), errand.to,
-                                           timeout_seconds, &outcome);
+  const weft_status status = weft_ask_file(transfer.client.get(), transfer.identity.c_str(),
+                                           transfer.to, timeout_seconds, &outcome);
   if (status != WEFT_OK) return status_of(status).error();
   return outcome;
 }
@@ -75,11 +75,11 @@ std::string describe(const weft_file_outcome& outcome) {
                      rounded_bytes(outcome.bytes_in_all));
 }
 
-ExitStatus report_outcome(const Errand& errand) {
-  const Result<weft_file_outcome> outcome = ask(errand, errand.timeout_seconds);
+ExitStatus report_outcome(const Transfer& transfer) {
+  const Result<weft_file_outcome> outcome = ask(transfer, transfer.timeout_seconds);
   if (!outcome) return report(outcome.error());
   if (outcome->state == WEFT_FILE_UNKNOWN) {
-    fmt::print("unknown: host{} has no record of it\n", errand.to);
+    fmt::print("unknown: host{} has no record of it\n", transfer.to);
     return kFailed;
   }
   if (outcome->state == WEFT_FILE_CANCELLED) {
@@ -91,31 +91,31 @@ ExitStatus report_outcome(const Errand& errand) {
   return is_saved ? kSucceeded : kFailed;
 }
 
-ExitStatus cancel(const Errand& errand) {
+ExitStatus cancel(const Transfer& transfer) {
   weft_file_outcome outcome{};
-  const weft_status status = weft_cancel_file(errand.client.get(), errand.identity.c_str(),
-                                              errand.to, errand.timeout_seconds, &outcome);
+  const weft_status status = weft_cancel_file(transfer.client.get(), transfer.identity.c_str(),
+                                              transfer.to, transfer.timeout_seconds, &outcome);
   if (status != WEFT_OK) return report(status_of(status).error());
   if (outcome.state == WEFT_FILE_SAVED) {
-    fmt::print("too late: host{} has saved it already\n", errand.to);
+    fmt::print("too late: host{} has saved it already\n", transfer.to);
     return kFailed;
   }
-  fmt::print("cancelled: host{} has not saved it, and never will\n", errand.to);
+  fmt::print("cancelled: host{} has not saved it, and never will\n", transfer.to);
   return kSucceeded;
 }
 
-weft_status wait_showing_progress(const Errand& errand, weft_request* request) {
+weft_status wait_showing_progress(const Transfer& transfer, weft_request* request) {
   const bool is_terminal = ::isatty(STDERR_FILENO) != 0;
   const double period = is_terminal ? 0.2 : 1;
   const char* const fresh_line = is_terminal ? "\r\033[K" : "";
   uint64_t saved_before = 0;
   weft_status status = WEFT_PENDING;
   while ((status = weft_wait(request, period)) == WEFT_PENDING) {
-    const Result<weft_file_outcome> outcome = ask(errand, period);
+    const Result<weft_file_outcome> outcome = ask(transfer, period);
     if (!outcome) continue;  // The transfer's own timeout decides whether that matters.
     if (outcome->bytes_saved < saved_before) {
       fmt::print(stderr, "{}host{} has lost bytes that it once held; sending them again\n",
-                 fresh_line, errand.to);
+                 fresh_line, transfer.to);
     }
     saved_before = outcome->bytes_saved;
     fmt::print(stderr, "{}{}{}", fresh_line, describe(*outcome), is_terminal ? "" : "\n");
@@ -129,27 +129,27 @@ ExitStatus send(const SendOptions& options) {
     return report(
         {ErrorCode::kInvalid, "name the file to send, or give --id with --ask or --cancel"});
   }
-  const Result<Errand> errand = prepare(options);
-  if (!errand) return report(errand.error());
-  if (options.ask) return report_outcome(*errand);
-  if (options.cancel) return cancel(*errand);
+  const Result<Transfer> transfer = prepare(options);
+  if (!transfer) return report(transfer.error());
+  if (options.ask) return report_outcome(*transfer);
+  if (options.cancel) return cancel(*transfer);
 
   const std::filesystem::path file = options.file;
   const std::string name = options.name.empty() ? file.filename().string() : options.name;
   const Instant start = clock_now();
   weft_request* request = nullptr;
   weft_status status =
-      weft_send_file(errand->client.get(), errand->identity.c_str(), errand->to, file.c_str(),
-                     name.c_str(), errand->timeout_seconds, &request);
+      weft_send_file(transfer->client.get(), transfer->identity.c_str(), transfer->to, file.c_str(),
+                     name.c_str(), transfer->timeout_seconds, &request);
   if (status != WEFT_OK) return report(status_of(status).error());
-  fmt::print(stderr, "sending {} with --id {}; the daemons go on if this command is stopped\n",
-             options.file, errand->identity);
-  status = wait_showing_progress(*errand, request);
+  fmt::print(stderr, "sending {} with --id {}; the transfer continues if this command is stopped\n",
+             options.file, transfer->identity);
+  status = wait_showing_progress(*transfer, request);
   if (status != WEFT_OK) return report(status_of(status).error());
 
   const double seconds = to_seconds(clock_now() - start);
-  fmt::print("saved on host{} in {}: {}\n", errand->to, rounded_seconds(seconds),
-             (errand->folder / name).string());
+  fmt::print("saved on host{} in {}: {}\n", transfer->to, rounded_seconds(seconds),
+             (transfer->folder / name).string());
   return kSucceeded;
 }
 

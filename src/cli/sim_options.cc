@@ -58,7 +58,7 @@ void SimOptions::declare(CLI::App& command) {
   command.add_flag("--real-payloads", real_payloads,
                    "Carry real bytes through the real codec, and check every one");
   command.add_option("--until", until, "Stop at this simulated time, such as 5ms");
-  command.add_option("--set", settings, "Change one of the protocol's gains")
+  command.add_option("--set", settings, "Override a key of the scenario's [tuning] table")
       ->type_name("NAME=NUMBER")
       ->allow_extra_args(false);
 }

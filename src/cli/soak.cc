@@ -34,7 +34,7 @@ soak::Plan plan_for(uint64_t seed, const SoakOptions& options) {
   return plan;
 }
 
-// Ready beforehand, since a signal handler may format nothing.
+// Formatted in advance, because formatting is not safe in a signal handler.
 thread_local std::string crash_note;
 
 void report_crash(int signal) {
@@ -126,16 +126,18 @@ ExitStatus replay(const soak::Plan& plan, soak::Detail detail) {
 
 Action declare(CLI::App& command) {
   auto options = std::make_shared<SoakOptions>();
-  command.add_option("--seeds", options->seeds, "How many to run")->capture_default_str();
+  command.add_option("--seeds", options->seeds, "How many seeds to run")->capture_default_str();
   command.add_option("--first", options->first, "The first seed")->capture_default_str();
-  command.add_option("--threads", options->threads, "Seeds at once")->check(CLI::Range(1, 4096));
+  command.add_option("--threads", options->threads, "How many seeds to run in parallel")
+      ->check(CLI::Range(1, 4096));
   command.add_option("--stop-after", options->most_failures, "Stop after so many have failed")
       ->check(CLI::PositiveNumber)
       ->capture_default_str();
   command.add_flag("--strict-directions", options->strict_directions,
                    "Demand the right direction of a fault wherever one sound loop can show it");
-  CLI::Option* one = command.add_option("--replay", options->replay, "Tell the story of one seed");
-  command.add_flag("--packets", options->packets, "With every packet")->needs(one);
+  CLI::Option* one =
+      command.add_option("--replay", options->replay, "Run one seed and print its events");
+  command.add_flag("--packets", options->packets, "Print every packet too")->needs(one);
   return [options] {
     if (!options->replay) return Soak(*options).run();
     return replay(plan_for(*options->replay, *options),

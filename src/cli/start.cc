@@ -50,7 +50,7 @@ ExitStatus start(const Options& options) {
       fmt::print(stderr, "machine {}: {} nodes started, waiting for the rest of the fabric\n",
                  *machine, nodes);
     }
-    // If `weft up` has died before the fabric came up, nobody wants it.
+    // If `weft up` was killed while it waited, stop: its user takes the start to have failed.
     return !options.reports_to_up || write(kInheritedDescriptor, &waiting, sizeof(waiting)) > 0;
   };
   const Status status =
@@ -61,13 +61,14 @@ ExitStatus start(const Options& options) {
 Action declare(CLI::App& command) {
   const auto options = std::make_shared<Options>();
   declare_fabric_option(command, options->directory);
-  command.add_option("--machine", options->machine,
-                     "Its place in the cluster file, from 0 (default: found by its address)");
+  command.add_option(
+      "--machine", options->machine,
+      "This machine's index in the cluster file, from 0 (default: found by its address)");
   command.add_flag("--report-to-up", options->reports_to_up)->group("");
   return [options] { return start(*options); };
 }
 
-const Command command("start", "Run this machine's share of a fabric, until it is stopped",
+const Command command("start", "Run this machine's nodes of a fabric, until it is stopped",
                       declare);
 
 }  // namespace

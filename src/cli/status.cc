@@ -12,7 +12,7 @@ namespace {
 
 using nlohmann::json;
 
-// So that it stays one screen. --json has everything.
+// These limits keep the output to one screen. --json has everything.
 constexpr size_t kMostProblems = 10;
 constexpr size_t kMostOperations = 4;
 

@@ -50,7 +50,7 @@ Action declare(CLI::App& command) {
   options->declare(command);
   command.footer(
       "Shows the paths as the sending host sees them now. Works with the controller down.\n"
-      "Exit status: 0 if a sound path exists; 1 if none does, or the sender does not answer;\n"
+      "Exit status: 0 if a usable path exists; 1 if none does, or the sender does not answer;\n"
       "2 for bad input.");
   return [options] {
     const auto ask = [&](const Cluster& cluster) {

@@ -18,7 +18,7 @@
 namespace weft::cli {
 namespace {
 
-constexpr Duration kPatience = 60s;  // Without one more node coming up.
+constexpr Duration kTimeout = 60s;  // Restarts whenever another node comes up.
 
 struct Options {
   std::string directory;
@@ -73,7 +73,7 @@ Status follow(const Cluster& cluster, const Descriptor& reports) {
     loop.stop();
   };
   const SignalWatch signals(loop, {SIGINT, SIGTERM, SIGHUP}, [&](int) { loop.stop(); });
-  Timer patience(loop, [&] {
+  Timer timeout(loop, [&] {
     finish(Error{ErrorCode::kTimedOut, fmt::format("the fabric did not come up; see {}/*/log",
                                                    cluster.state_root().string())});
   });
@@ -85,7 +85,7 @@ Status follow(const Cluster& cluster, const Descriptor& reports) {
     }
     if (waiting >= fewest) return;
     fewest = waiting;
-    patience.set(loop.now() + kPatience);
+    timeout.set(loop.now() + kTimeout);
     show_progress(cluster, waiting);
     if (waiting == 0) finish({});
   });
@@ -132,7 +132,8 @@ ExitStatus up(const Options& options) {
 Action declare(CLI::App& command) {
   const auto options = std::make_shared<Options>();
   declare_fabric_option(command, options->directory);
-  command.add_flag("--foreground", options->foreground, "Stay, until Ctrl-C stops the fabric");
+  command.add_flag("--foreground", options->foreground,
+                   "Stay in the foreground until Ctrl-C stops the fabric");
   options->plan.declare(command);
   return [options] { return up(*options); };
 }

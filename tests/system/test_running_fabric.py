@@ -128,7 +128,7 @@ def test_a_bad_fault_is_explained(planned):
     assert "weft up" in planned.run("fault", "down", "leaf0-spine0", status=1).stderr
 
 
-def test_only_the_token_opens_a_share(running, tmp_path):
+def test_only_the_token_opens_a_machine_agent(running, tmp_path):
     forged = tmp_path / "forged"
     forged.mkdir()
     for name in ("cluster.toml", "key", "token"):

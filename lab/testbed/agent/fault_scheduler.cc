@@ -7,7 +7,7 @@
 namespace weft::testbed {
 namespace {
 
-constexpr Duration kNotYet = 24h * 365;
+constexpr Duration kFarFuture = 24h * 365;
 
 bool is_power_cut(const Fault& fault) {
   return fault.application && fault.node.is_host();
@@ -22,7 +22,7 @@ FaultScheduler::FaultScheduler(EventLoop& loop, const Cluster& cluster, Launcher
       handlers_(std::move(handlers)),
       timer_(loop, [this] { advance(); }) {}
 
-Status FaultScheduler::arrange(const Fault& fault) {
+Status FaultScheduler::prepare(const Fault& fault) {
   const NodeId node = fault.node;
   if (!is_here(node)) return {};
   const bool is_running = launcher_.is_running(node);
@@ -33,7 +33,7 @@ Status FaultScheduler::arrange(const Fault& fault) {
     if (!kept) return kept;
   }
   if (!is_power_cut(fault) || !ready_for_power_cuts_.insert(node).second) return {};
-  // A daemon decides as it starts whether to note its unsynced writes.
+  // A daemon checks only at start-up whether to log its unsynced writes, so it must be restarted.
   if (is_running) launcher_.kill(node);
   const Status prepared = prepare_for_power_cuts(cluster_.state_directory(node));
   const Status started = is_running ? launcher_.start(node) : Status();
@@ -44,10 +44,10 @@ void FaultScheduler::set(int id, const Fault& fault, Instant at, Instant until) 
   Entry& entry = entries_[id];
   if (entry.at == at && entry.until == until && at != kNever) return;
   const bool was_injected = entry.at != kNever;
-  entry = {fault, at, until, entry.has_struck};
+  entry = {fault, at, until, entry.has_begun};
 
   Fault timed = fault;
-  timed.at = at == kNever ? kNotYet : 0s;
+  timed.at = at == kNever ? kFarFuture : 0s;
   timed.until = at == kNever || until == kNever ? kForever : until - at;
   if (at != kNever || was_injected) launcher_.inject(id, timed, at == kNever ? clock_now() : at);
   advance();
@@ -75,14 +75,14 @@ void FaultScheduler::advance() {
     if (entry.until > now) next = std::min(next, entry.at > now ? entry.at : entry.until);
     if (entry.at > now || !is_here(entry.fault.node)) continue;
     concerned.insert(entry.fault.node);
-    if (!std::exchange(entry.has_struck, true)) note(strike(entry.fault));
+    if (!std::exchange(entry.has_begun, true)) note(kill_node(entry.fault));
   }
   std::erase_if(entries_, [now](const auto& entry) { return entry.second.until <= now; });
-  for (NodeId node : concerned) note(settle(node, now));
+  for (NodeId node : concerned) note(update_node(node, now));
   timer_.set(next);
 }
 
-Status FaultScheduler::strike(const Fault& fault) {
+Status FaultScheduler::kill_node(const Fault& fault) {
   if (fault.kind == FaultKind::kPause) return {};
   const NodeId node = fault.node;
   if (launcher_.is_running(node)) launcher_.kill(node);
@@ -105,7 +105,7 @@ Status FaultScheduler::strike(const Fault& fault) {
 }
 
 // Faults on one node may overlap, so its state follows from all of them.
-Status FaultScheduler::settle(NodeId node, Instant now) {
+Status FaultScheduler::update_node(NodeId node, Instant now) {
   bool stays_down = false;
   bool stays_paused = false;
   for (const auto& [id, entry] : entries_) {

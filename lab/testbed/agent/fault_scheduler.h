@@ -9,15 +9,15 @@
 
 namespace weft::testbed {
 
-// Makes faults begin and end on one machine. The nodes' link layers keep the times of faults on
-// links themselves; this kills, pauses and starts processes.
+// Starts and ends faults on one machine. It kills, pauses and restarts processes itself. Faults on
+// links are handed to the nodes in advance, which apply them to each packet by its time.
 class FaultScheduler {
  public:
   struct Entry {
     Fault fault;
     Instant at = kNever;
     Instant until = kNever;
-    bool has_struck = false;
+    bool has_begun = false;
   };
 
   struct Handlers {
@@ -27,21 +27,23 @@ class FaultScheduler {
 
   FaultScheduler(EventLoop& loop, const Cluster& cluster, Launcher& launcher, Handlers handlers);
 
-  // Does what must come well before a fault: keeps the old disk, and has unsynced writes noted.
-  Status arrange(const Fault& fault);
+  // Call this well before the fault. It saves the disk that `disk = "old"` will restore, and makes
+  // the daemon log its unsynced writes, so that a power cut can undo them.
+  Status prepare(const Fault& fault);
 
-  // Adds a fault, or moves its times. The fault's own are ignored.
+  // Adds a fault or reschedules it, at these real times instead of those in `fault`. If `at` is
+  // kNever, the fault is known but has no time yet.
   void set(int id, const Fault& fault, Instant at, Instant until);
   void heal(int id);
   void heal_all();
 
-  // Those that are not over.
+  // The faults that have not yet ended.
   const std::map<int, Entry>& entries() const { return entries_; }
 
  private:
   void advance();
-  Status strike(const Fault& fault);
-  Status settle(NodeId node, Instant now);
+  Status kill_node(const Fault& fault);
+  Status update_node(NodeId node, Instant now);
   bool is_here(NodeId node) const;
 
   const Cluster& cluster_;

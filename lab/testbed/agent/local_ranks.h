@@ -13,7 +13,7 @@
 
 namespace weft::testbed {
 
-// The rank processes of one job on one machine. It passes each order to all of them, and reports
+// The rank processes of one job on one machine. It passes each request to all of them, and replies
 // once when all have answered.
 class LocalRanks {
  public:
@@ -25,29 +25,28 @@ class LocalRanks {
 
   Status start(const Scenario& scenario, int machine);
 
-  void order(const RankRequest& order);
+  void send_all(const RankRequest& request);
 
-  // A power cut takes the host's ranks along. Those that send files are started again.
+  // A power cut kills the host's ranks too. Those of a durable job are restarted, to resume.
   void host_killed(const Fault& fault);
 
   Usage usage() const;
 
  private:
-  struct Member {
+  struct Child {
     int rank = 0;
     NodeId host;
     std::optional<ChildProcess> process;
-    std::unique_ptr<Channel> channel;  // Null once it is gone for good.
+    std::unique_ptr<Channel> channel;  // Null if the rank was killed and not restarted.
     bool owes_answer = false;
     bool lost_disk = false;  // Since the last step was released.
   };
 
-  Status start(Member& member);
-  void stop(Member& member);
-  void take_answer(Member& member, const AgentReply& answer);
-  void answer_for_the_dead(Member& member);
+  Status start(Child& child);
+  void stop(Child& child);
+  void take_answer(Child& child, const AgentReply& answer);
+  void answer_for_killed(Child& child);
   void report_if_all_answered();
-  void report_failure(const Error& error);
   std::filesystem::path source_folder(NodeId host) const;
   std::filesystem::path received_folder(NodeId host) const;
 
@@ -57,10 +56,10 @@ class LocalRanks {
   int job_;
   Reporter report_;
   bool is_durable_ = false;
-  std::list<Member> members_;
+  std::list<Child> children_;
   Usage past_usage_;
 
-  RankRequest order_;
+  RankRequest request_;
   int answers_owed_ = 0;
   AgentReply answers_;
 };

@@ -11,29 +11,15 @@
 namespace weft::testbed {
 namespace {
 
-constexpr size_t kMostCallers = 64;
-constexpr int kPatienceWithStrangers = 5;  // Seconds.
-constexpr int kPatienceWithOperators = 60;
+constexpr size_t kMostConnections = 64;
+constexpr int kUnauthenticatedTimeoutSeconds = 5;
+constexpr int kIdleTimeoutSeconds = 60;
 
 Result<AgentReply> done(const Status& status) {
   if (!status) return status.error();
-  AgentReply report;
-  report.mutable_done();
-  return report;
-}
-
-AgentReply report_of(const Error& error) {
-  AgentReply report;
-  *report.mutable_failure() = failure_of(error);
-  return report;
-}
-
-int members_at_first(const Scenario& scenario) {
-  std::set<NodeId> absent;
-  for (const Fault& fault : scenario.faults) {
-    if (fault.kind == FaultKind::kAbsent) absent.insert(fault.node);
-  }
-  return scenario.settings.shape.hosts() - static_cast<int>(absent.size());
+  AgentReply reply;
+  reply.mutable_done();
+  return reply;
 }
 
 }  // namespace
@@ -67,7 +53,7 @@ MachineAgent::MachineAgent(EventLoop& loop, const Cluster& cluster, int machine,
                  for (const auto& ranks : run_->jobs) ranks->host_killed(fault);
                },
                [this](const Error& error) { fail_run(error); }}),
-      second_(loop, [this] { drop_the_silent(); }) {}
+      idle_timer_(loop, [this] { drop_idle_connections(); }) {}
 
 Status MachineAgent::listen() {
   const Address address = cluster_.launcher_address(machine_);
@@ -75,7 +61,7 @@ Status MachineAgent::listen() {
   const int on = 1;
   setsockopt(listener_.get(), SOL_SOCKET, SO_REUSEADDR, &on, sizeof(on));
   if (bind(listener_.get(), address.raw(), address.size()) != 0 ||
-      ::listen(listener_.get(), kMostCallers) != 0) {
+      ::listen(listener_.get(), kMostConnections) != 0) {
     return system_error(fmt::format(
         "cannot listen on {}; stop what uses that port, or give this machine another in "
         "cluster.toml",
@@ -88,140 +74,144 @@ Status MachineAgent::listen() {
 void MachineAgent::accept() {
   Descriptor socket(accept4(listener_.get(), nullptr, nullptr, SOCK_CLOEXEC));
   if (!socket.is_open()) return;
-  if (callers_.size() == kMostCallers) {
-    // The oldest stranger makes room, so that strangers cannot lock an operator out.
-    const auto stranger = std::ranges::find_if(
-        callers_, [](const Caller& caller) { return !caller.channel->is_trusted(); });
-    if (stranger == callers_.end()) return;
-    drop(*stranger);
+  if (connections_.size() == kMostConnections) {
+    // Drop the oldest unauthenticated one, so that idle connections cannot lock an operator out.
+    const auto unauthenticated = std::ranges::find_if(
+        connections_,
+        [](const Connection& connection) { return !connection.channel->is_trusted(); });
+    if (unauthenticated == connections_.end()) return;
+    drop(*unauthenticated);
   }
   serve(std::move(socket));
 }
 
 void MachineAgent::serve(Descriptor socket) {
-  if (callers_.empty()) second_.set(clock_now() + 1s);
-  Caller& caller = callers_.emplace_back();
-  caller.channel = std::make_unique<Channel>(
+  if (connections_.empty()) idle_timer_.set(clock_now() + 1s);
+  Connection& connection = connections_.emplace_back();
+  connection.channel = std::make_unique<Channel>(
       loop_, std::move(socket), std::make_unique<TlsSession>(TlsSession::Side::kServer, token_),
-      Channel::Handlers{
-          parsing<AgentRequest>([this, &caller](auto& order) { obey(caller, order); }),
-          [this, &caller](const std::string&) { drop(caller); }});
+      Channel::Handlers{parsing<AgentRequest>(
+                            [this, &connection](auto& request) { handle(connection, request); }),
+                        [this, &connection](const std::string&) { drop(connection); }});
 }
 
-void MachineAgent::drop(Caller& caller) {
-  if (run_ && run_->caller == &caller) end_run();
-  callers_.remove_if([&](const Caller& other) { return &other == &caller; });
+void MachineAgent::drop(Connection& connection) {
+  if (run_ && run_->connection == &connection) end_run();
+  connections_.remove_if([&](const Connection& other) { return &other == &connection; });
 }
 
-void MachineAgent::drop_the_silent() {
-  for (auto next = callers_.begin(); next != callers_.end();) {
-    Caller& caller = *next++;
-    const bool is_trusted = caller.channel->is_trusted();
-    if (++caller.silent_seconds > (is_trusted ? kPatienceWithOperators : kPatienceWithStrangers)) {
-      drop(caller);
+void MachineAgent::drop_idle_connections() {
+  for (auto next = connections_.begin(); next != connections_.end();) {
+    Connection& connection = *next++;
+    const bool is_trusted = connection.channel->is_trusted();
+    if (++connection.silent_seconds >
+        (is_trusted ? kIdleTimeoutSeconds : kUnauthenticatedTimeoutSeconds)) {
+      drop(connection);
     }
   }
-  if (!callers_.empty()) second_.set(clock_now() + 1s);
+  if (!connections_.empty()) idle_timer_.set(clock_now() + 1s);
 }
 
 void MachineAgent::fail_run(const Error& error) {
-  if (run_) return run_->caller->channel->send(report_of(error));
+  if (run_) return run_->connection->channel->send(reply_of(error));
   spdlog::error("{}", error.message);
 }
 
-void MachineAgent::obey(Caller& caller, const AgentRequest& order) {
-  caller.silent_seconds = 0;
-  const Result<AgentReply> report = answer(caller, order);
-  if (!report) return caller.channel->send(report_of(report.error()));
-  if (report->kind_case() != AgentReply::KIND_NOT_SET) caller.channel->send(*report);
+void MachineAgent::handle(Connection& connection, const AgentRequest& request) {
+  connection.silent_seconds = 0;
+  const Result<AgentReply> reply = answer(connection, request);
+  if (!reply) return connection.channel->send(reply_of(reply.error()));
+  if (reply->kind_case() != AgentReply::KIND_NOT_SET) connection.channel->send(*reply);
 }
 
-Result<AgentReply> MachineAgent::answer(Caller& caller, const AgentRequest& order) {
-  AgentReply report;
-  switch (order.kind_case()) {
+Result<AgentReply> MachineAgent::answer(Connection& connection, const AgentRequest& request) {
+  AgentReply reply;
+  switch (request.kind_case()) {
     case AgentRequest::kHeartbeat:
-      report.mutable_heartbeat();
-      return report;
+      reply.mutable_heartbeat();
+      return reply;
     case AgentRequest::kGetTime:
-      report.set_time(ticks_of(clock_now()));
-      return report;
+      reply.set_time(ticks_of(clock_now()));
+      return reply;
     case AgentRequest::kInject:
-      return done(inject(order.inject()));
+      return done(inject(request.inject()));
     case AgentRequest::kHeal:
-      faults_.heal(order.heal());
+      faults_.heal(request.heal());
       return done({});
     case AgentRequest::kListFaults:
-      *report.mutable_faults() = list_faults();
-      return report;
+      *reply.mutable_faults() = list_faults();
+      return reply;
     case AgentRequest::kBegin:
-      return done(begin(caller, order.begin()));
+      return done(begin(connection, request.begin()));
     default:
-      if (run_ && run_->caller == &caller) return answer_in_run(order);
+      if (run_ && run_->connection == &connection) return answer_in_run(request);
       return Error{ErrorCode::kInvalid, "no run has begun; use the same weft on every machine"};
   }
 }
 
-Result<AgentReply> MachineAgent::answer_in_run(const AgentRequest& order) {
-  AgentReply report;
-  RankRequest passed_on;
+Result<AgentReply> MachineAgent::answer_in_run(const AgentRequest& request) {
+  AgentReply reply;
+  RankRequest forwarded;
   Status status;
-  switch (order.kind_case()) {
+  switch (request.kind_case()) {
     case AgentRequest::kGetPendingNodes:
-      *report.mutable_pending_nodes() = pending_nodes();
+      *reply.mutable_pending_nodes() = pending_nodes();
       break;
     case AgentRequest::kStartRanks:
       return done(start_ranks());
     case AgentRequest::kClock:
-      set_clock(order.clock());
+      set_clock(request.clock());
       break;
     case AgentRequest::kPrepare:
-      *passed_on.mutable_prepare() = order.prepare();
-      status = forward_to_ranks(order.prepare().job(), order.prepare().step(), passed_on);
+      *forwarded.mutable_prepare() = request.prepare();
+      status = forward_to_ranks(request.prepare().job(), request.prepare().step(), forwarded);
       break;
     case AgentRequest::kRelease:
-      *passed_on.mutable_release() = order.release();
-      status = forward_to_ranks(order.release().job(), order.release().step(), passed_on);
+      *forwarded.mutable_release() = request.release();
+      status = forward_to_ranks(request.release().job(), request.release().step(), forwarded);
       break;
     case AgentRequest::kFinish:
-      *report.mutable_measurements() = measurements();
+      *reply.mutable_measurements() = measurements();
       break;
     default:
-      return Error{ErrorCode::kInvalid, "an order is unknown; use the same weft on every machine"};
+      return Error{ErrorCode::kInvalid,
+                   "received an unknown request; use the same weft on every machine"};
   }
   if (!status) return status.error();
-  return report;
+  return reply;
 }
 
-Status MachineAgent::begin(Caller& caller, const Begin& terms) {
+Status MachineAgent::begin(Connection& connection, const Begin& parameters) {
   if (run_) {
     return Error{ErrorCode::kUnavailable, "another run is using this fabric; wait until it ends"};
   }
-  Result<Scenario> scenario = parse_scenario(terms.scenario(), "the scenario");
+  Result<Scenario> scenario = parse_scenario(parameters.scenario(), "the scenario");
   if (!scenario) return scenario.error();
   if (scenario->settings.shape != cluster_.settings().shape ||
-      terms.group_ids_size() != std::ssize(scenario->jobs) ||
+      parameters.group_ids_size() != std::ssize(scenario->jobs) ||
       scenario->faults.size() > Launcher::kMostFaults) {
     return Error{ErrorCode::kInvalid,
                  "the scenario does not fit the fabric here; give every machine the same "
                  "cluster.toml"};
   }
-  scenario->seed = terms.seed();
+  scenario->seed = parameters.seed();
   faults_.heal_all();
   launcher_.reset();
   hits_before_.clear();
-  run_.emplace(Run{&caller, terms, std::move(*scenario)});
+  run_.emplace(Run{&connection, parameters, std::move(*scenario)});
   for (int id = 0; id < std::ssize(run_->scenario.faults); ++id) {
     const Fault& fault = run_->scenario.faults[id];
     faults_.set(id, fault, fault.kind == FaultKind::kAbsent ? clock_now() : kNever, kNever);
     if (!fault.application) continue;
-    if (Status arranged = faults_.arrange(fault); !arranged) return arranged;
+    if (Status prepared = faults_.prepare(fault); !prepared) return prepared;
   }
   return {};
 }
 
 PendingNodes MachineAgent::pending_nodes() const {
   PendingNodes pending_nodes;
-  for (NodeId node : launcher_.not_up(members_at_first(run_->scenario))) {
+  for (NodeId node : launcher_.not_up(run_->scenario.settings.shape.hosts() -
+                                      static_cast<int>(run_->scenario.absent_hosts().size()))) {
     pending_nodes.add_nodes(node.bits());
   }
   return pending_nodes;
@@ -230,12 +220,12 @@ PendingNodes MachineAgent::pending_nodes() const {
 Status MachineAgent::start_ranks() {
   if (!run_->jobs.empty()) return {};
   for (const Fault& fault : run_->scenario.faults) {
-    if (Status arranged = faults_.arrange(fault); !arranged) return arranged;
+    if (Status prepared = faults_.prepare(fault); !prepared) return prepared;
   }
   for (int job = 0; job < std::ssize(run_->scenario.jobs); ++job) {
     run_->jobs.push_back(std::make_unique<LocalRanks>(
-        loop_, cluster_, run_->terms, job,
-        [this](const AgentReply& report) { run_->caller->channel->send(report); }));
+        loop_, cluster_, run_->parameters, job,
+        [this](const AgentReply& reply) { run_->connection->channel->send(reply); }));
     if (Status started = run_->jobs.back()->start(run_->scenario, machine_); !started) {
       return started;
     }
@@ -243,8 +233,8 @@ Status MachineAgent::start_ranks() {
   return {};
 }
 
-// What lies at or before the reading where the clock stops keeps its real time. All that lies after
-// is put off while the clock stands, and given a new time when it runs again.
+// Faults are timed on the scenario's clock, which stops between steps. While it is stopped, every
+// start or end of a fault that is still ahead is suspended. Each gets a new real time on resuming.
 void MachineAgent::set_clock(const Clock& clock) {
   const bool is_first = !run_->origin;
   if (clock.has_runs_from()) run_->origin = instant_of(clock.runs_from());
@@ -262,12 +252,12 @@ void MachineAgent::set_clock(const Clock& clock) {
   }
 }
 
-Status MachineAgent::forward_to_ranks(int job, int step, const RankRequest& order) {
+Status MachineAgent::forward_to_ranks(int job, int step, const RankRequest& request) {
   if (job < 0 || job >= std::ssize(run_->jobs) || step < 0 ||
       step > run_->scenario.jobs[job].steps) {
     return Error{ErrorCode::kInvalid, "there is no such step; use the same weft on every machine"};
   }
-  run_->jobs[job]->order(order);
+  run_->jobs[job]->send_all(request);
   return {};
 }
 
@@ -326,19 +316,23 @@ void MachineAgent::end_run() {
   faults_.heal_all();
 }
 
-Status MachineAgent::inject(const Inject& order) {
-  const Result<Fault> fault = parse_fault(order.fault(), cluster_.settings().shape);
+int MachineAgent::first_free_fault_id() const {
+  return run_ ? static_cast<int>(run_->scenario.faults.size()) : 0;
+}
+
+Status MachineAgent::inject(const Inject& request) {
+  const Result<Fault> fault = parse_fault(request.fault(), cluster_.settings().shape);
   if (!fault) return fault.error();
-  const int first_free = run_ ? static_cast<int>(run_->scenario.faults.size()) : 0;
-  if (order.id() < first_free || order.id() >= Launcher::kMostFaults ||
-      faults_.entries().contains(order.id())) {
-    return Error{ErrorCode::kUnavailable,
-                 fmt::format("there is no room for fault {}; heal some, or try again", order.id())};
+  if (request.id() < first_free_fault_id() || request.id() >= Launcher::kMostFaults ||
+      faults_.entries().contains(request.id())) {
+    return Error{
+        ErrorCode::kUnavailable,
+        fmt::format("there is no room for fault {}; heal some, or try again", request.id())};
   }
-  if (Status arranged = faults_.arrange(*fault); !arranged) return arranged;
-  hits_before_[order.id()] = launcher_.read().faults[order.id()].packets_hit;
+  if (Status prepared = faults_.prepare(*fault); !prepared) return prepared;
+  hits_before_[request.id()] = launcher_.read().faults[request.id()].packets_hit;
   const Instant now = clock_now();
-  faults_.set(order.id(), *fault, now + fault->at,
+  faults_.set(request.id(), *fault, now + fault->at,
               fault->until == kForever ? kNever : now + fault->until);
   return {};
 }
@@ -354,7 +348,7 @@ FaultList MachineAgent::list_faults() {
     listed.set_has_begun(entry.at <= clock_now());
     listed.set_packets_hit(readings.faults[id].packets_hit - hits_before_[id]);
   }
-  list.set_first_free_id(run_ ? static_cast<int>(run_->scenario.faults.size()) : 0);
+  list.set_first_free_id(first_free_fault_id());
   return list;
 }
 

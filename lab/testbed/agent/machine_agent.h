@@ -12,51 +12,53 @@
 
 namespace weft::testbed {
 
-// Lets `weft run` and `weft fault` use one machine's share of a fabric. A caller must hold the
-// operator's token, and can ask only for what messages.proto lists.
+// The server on each machine of a testbed, through which `weft run` and `weft fault` start ranks,
+// inject faults and read meters there. A client must hold the operator's token, and can ask only
+// for what messages.proto lists.
 class MachineAgent {
  public:
   MachineAgent(EventLoop& loop, const Cluster& cluster, int machine, Launcher& launcher,
                const FabricKey& token);
 
-  // Takes callers at the machine's launcher address.
+  // Accepts connections at the machine's launcher address.
   Status listen();
 
   void serve(Descriptor socket);
 
  private:
-  struct Caller {
+  struct Connection {
     std::unique_ptr<Channel> channel;
     int silent_seconds = 0;
   };
 
   struct Run {
-    Caller* caller = nullptr;
-    Begin terms;
+    Connection* connection = nullptr;
+    Begin parameters;
     Scenario scenario;
     std::vector<std::unique_ptr<LocalRanks>> jobs;
-    std::optional<Instant> origin;  // Of the scenario's clock, once it has started.
-    Duration reading{};             // At which it last stopped.
+    std::optional<Instant> origin;  // The real time at which the scenario's clock read zero.
+    Duration reading{};             // What that clock read when it last stopped.
   };
 
   void accept();
-  void drop(Caller& caller);
-  void drop_the_silent();
-  void obey(Caller& caller, const AgentRequest& order);
-  Result<AgentReply> answer(Caller& caller, const AgentRequest& order);
-  Result<AgentReply> answer_in_run(const AgentRequest& order);
+  void drop(Connection& connection);
+  void drop_idle_connections();
+  void handle(Connection& connection, const AgentRequest& request);
+  Result<AgentReply> answer(Connection& connection, const AgentRequest& request);
+  Result<AgentReply> answer_in_run(const AgentRequest& request);
 
-  Status begin(Caller& caller, const Begin& terms);
+  Status begin(Connection& connection, const Begin& parameters);
   Status start_ranks();
   void set_clock(const Clock& clock);
-  Status forward_to_ranks(int job, int step, const RankRequest& order);
+  Status forward_to_ranks(int job, int step, const RankRequest& request);
   PendingNodes pending_nodes() const;
   Measurements measurements() const;
   void add_link_loads(Measurements& measurements) const;
   void fail_run(const Error& error);
   void end_run();
 
-  Status inject(const Inject& order);
+  int first_free_fault_id() const;
+  Status inject(const Inject& request);
   FaultList list_faults();
 
   EventLoop& loop_;
@@ -67,10 +69,10 @@ class MachineAgent {
   FaultScheduler faults_;
   Descriptor listener_;
   std::optional<Watch> listening_;
-  std::list<Caller> callers_;
-  Timer second_;
+  std::list<Connection> connections_;
+  Timer idle_timer_;
   std::optional<Run> run_;
-  std::map<int, uint64_t> hits_before_;  // By earlier faults that had the same id.
+  std::map<int, uint64_t> hits_before_;  // Packets hit by earlier faults with each id.
 };
 
 // For supervise(): a MachineAgent that listens.

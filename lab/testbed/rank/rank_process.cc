@@ -23,7 +23,7 @@ class RankProcess {
  public:
   explicit RankProcess(Descriptor socket)
       : channel_(loop_, std::move(socket), /*tls=*/nullptr,
-                 {parsing<RankRequest>([this](const RankRequest& order) { obey(order); }),
+                 {parsing<RankRequest>([this](const RankRequest& request) { handle(request); }),
                   [this](const std::string&) { loop_.stop(); }}),
         reconnect_(loop_, [this] { try_to_join(); }) {}
 
@@ -34,25 +34,21 @@ class RankProcess {
   void run() { loop_.run(); }
 
  private:
-  void obey(const RankRequest& order) {
-    if (order.has_role()) return assume(order.role());
+  void handle(const RankRequest& request) {
+    if (request.has_role()) return take_role(request.role());
     if (!task_) return;
-    AgentReply report;
-    if (order.has_prepare()) *report.mutable_prepared() = prepare(order.prepare());
-    if (order.has_release()) *report.mutable_ended() = perform(order.release());
-    channel_.send(report);
+    AgentReply reply;
+    if (request.has_prepare()) *reply.mutable_prepared() = prepare(request.prepare());
+    if (request.has_release()) *reply.mutable_ended() = perform(request.release());
+    channel_.send(reply);
   }
 
-  void assume(const Role& role) {
+  void take_role(const Role& role) {
     Result<Scenario> scenario = parse_scenario(role.run().scenario(), "the scenario");
-    WEFT_CHECK(scenario.ok());  // The share has read it already.
+    WEFT_CHECK(scenario.ok());  // The agent has parsed the same text.
     scenario->seed = role.run().seed();
     rank_.emplace(Rank{role, Workload(*scenario, role.job())});
-    for (const Fault& fault : scenario->faults) {
-      if (fault.kind == FaultKind::kAbsent && fault.node == NodeId::host(rank_->host())) {
-        joins_late_ = true;
-      }
-    }
+    joins_late_ = std::ranges::count(scenario->absent_hosts(), NodeId::host(rank_->host())) > 0;
     task_ = make_task(*rank_);
     try_to_join();
   }
@@ -60,12 +56,12 @@ class RankProcess {
   // The daemon is not there if its host is absent, or has just had its power cut.
   void try_to_join() {
     if (rank_->client != nullptr) return;
-    status_ = status_of(weft_connect(rank_->role.socket().c_str(), &rank_->client));
-    if (!status_) return reconnect_.set(clock_now() + kReconnectPeriod);
+    join_status_ = status_of(weft_connect(rank_->role.socket().c_str(), &rank_->client));
+    if (!join_status_) return reconnect_.set(clock_now() + kReconnectPeriod);
     if (rank_->job().durable) return;
-    status_ = allocate();
-    if (status_) status_ = form_group();
-    if (status_ && step_ >= 0) status_ = task_->prepare(step_);
+    join_status_ = allocate();
+    if (join_status_) join_status_ = form_group();
+    if (join_status_ && step_) join_status_ = task_->prepare(*step_);
   }
 
   Status allocate() {
@@ -76,7 +72,7 @@ class RankProcess {
       return status;
     }
     rank_->memory = {static_cast<std::byte*>(memory), bytes};
-    std::memset(memory, 0xff, bytes);  // No float, so that an output left alone is never right.
+    std::memset(memory, 0xff, bytes);  // NaN, so that an unwritten output fails the check.
     return {};
   }
 
@@ -93,31 +89,32 @@ class RankProcess {
                                        &rank_->group));
   }
 
-  Prepared prepare(const Prepare& order) {
+  Prepared prepare(const Prepare& request) {
     const bool has_files = rank_->job().durable;
     Prepared prepared;
-    if (order.step() > 0 && (has_files || has_performed_)) {
-      prepared = task_->check(order.step() - 1, order.last_step_failed());
+    if (request.step() > 0 && (has_files || has_performed_)) {
+      prepared = task_->check(request.step() - 1, request.last_step_failed());
     }
     has_performed_ = false;
-    if (order.last_step_failed() || order.step() == rank_->job().steps) return prepared;
-    step_ = order.step();
-    if (has_files || (rank_->client != nullptr && status_)) preparation_ = task_->prepare(step_);
+    if (request.last_step_failed() || request.step() == rank_->job().steps) return prepared;
+    step_ = request.step();
+    if (has_files || (rank_->client != nullptr && join_status_))
+      preparation_ = task_->prepare(*step_);
     return prepared;
   }
 
-  Ended perform(const Release& order) {
-    sleep_until(instant_of(order.time()) +
-                rank_->workload.lateness(order.step(), rank_->host_rank()));
+  Ended perform(const Release& request) {
+    sleep_until(instant_of(request.time()) +
+                rank_->workload.lateness(request.step(), rank_->host_rank()));
     if (!preparation_) return ended_now(preparation_);
     const Instant give_up = clock_now() + (joins_late_ ? 0s : rank_->job().timeout);
     for (try_to_join(); rank_->client == nullptr && clock_now() < give_up; try_to_join()) {
       sleep_until(clock_now() + kReconnectPeriod);
     }
-    if (rank_->client == nullptr) return without_daemon(order.step());
-    if (!status_) return ended_now(status_);
+    if (rank_->client == nullptr) return without_daemon(request.step());
+    if (!join_status_) return ended_now(join_status_);
     has_performed_ = true;
-    return task_->perform(order.step());
+    return task_->perform(request.step());
   }
 
   Ended without_daemon(int step) const {
@@ -131,7 +128,7 @@ class RankProcess {
     const std::string host = NodeId::host(rank_->host()).name();
     Ended ended = ended_now(
         joins_late_ ? Error{ErrorCode::kRefused, fmt::format("{} has not joined yet", host)}
-                    : Error{ErrorCode::kUnavailable, host + ": " + status_.error().message});
+                    : Error{ErrorCode::kUnavailable, host + ": " + join_status_.error().message});
     ended.set_failure_was_injected(true);
     return ended;
   }
@@ -142,9 +139,9 @@ class RankProcess {
   std::optional<Rank> rank_;
   std::unique_ptr<RankTask> task_;
   bool joins_late_ = false;
-  Status status_;  // Of joining.
+  Status join_status_;
   Status preparation_;
-  int step_ = -1;
+  std::optional<int> step_;  // The last that we were asked to prepare.
   bool has_performed_ = false;
 };
 

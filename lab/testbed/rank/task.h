@@ -11,7 +11,7 @@
 
 namespace weft::testbed {
 
-// A rank as an application sees itself. It uses the public library and nothing else.
+// The state of one rank. Like any application, it reaches Weft only through the public library.
 struct Rank {
   Role role;
   Workload workload;
@@ -25,12 +25,12 @@ struct Rank {
   HostId host() const { return workload.ranks()[host_rank()]; }
 };
 
-// One rank's part in the steps of one kind of job.
+// What one rank does in each step of a job. There is one implementation for each kind of job.
 class RankTask {
  public:
   virtual ~RankTask() = default;
 
-  // Enough for any step, since the daemon may be away between two.
+  // Enough for any step. It is allocated once, because the daemon may be down between steps.
   virtual size_t memory_needed() const = 0;
 
   virtual Status prepare(int step) = 0;
@@ -49,7 +49,7 @@ std::unique_ptr<RankTask> make_file_task(Rank& rank);     // Durable transfers.
 
 using clients::status_of;
 
-// A step's end, at this moment.
+// Says that the step has just ended, with this status.
 Ended ended_now(const Status& status);
 
 }  // namespace weft::testbed
