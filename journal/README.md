@@ -49,6 +49,7 @@ and commits, why one won, and what we guessed wrong. If you read three, read the
 | [virtual-time](virtual-time.md), [ticks](ticks.md) | Shaping links exactly with processes that wake late, and seldom. |
 | [across-machines](across-machines.md) | The whole topology on 96 VMs, and what gives way first. |
 | [measuring-real-runs](measuring-real-runs.md) | Measuring without flattering. |
+| [agent-tls](agent-tls.md) | TLS with a pre-shared key replaces a home-made authenticated channel. |
 | [simulator-speed](simulator-speed.md), [checking-without-payloads](checking-without-payloads.md) | Three billion packets, each checked. |
 
 **Proof**

@@ -27,7 +27,7 @@ next release, and `start_s` shows it.
 
 ## One path for one machine and for many
 
-Each machine's share answers once for all its ranks. A local run talks to its only share over the same authenticated channel, so
+Each machine's agent answers once for all its ranks. A local run talks to its only agent over the same authenticated channel, so
 the code for clusters is exercised by every test. The messages are typed and name no program or path: the token lets its holder
 harm the fabric, and not the machines.
 
