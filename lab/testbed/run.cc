@@ -102,8 +102,9 @@ Status wait_until_up(AgentClient& agents, Duration timeout) {
     if (!answers) return answers.error();
     std::vector<std::string> names;
     for (const AgentReply& answer : *answers) {
-      for (int node : answer.pending_nodes().nodes())
+      for (int node : answer.pending_nodes().nodes()) {
         names.push_back(NodeId::from_bits(node).name());
+      }
     }
     if (names.empty()) return {};
     if (names.size() < fewest) give_up = clock_now() + timeout;

@@ -59,7 +59,7 @@ def test_a_run_waits_for_its_machines_and_gathers_one_result(planned, tmp_path):
     run = start_run(planned, TRAIN, FILES, faults=[
         {"kind": "blackhole", "link": "leaf0>spine1", "at": "100ms"},
         {"kind": "kill", "node": "host2", "at": "300ms", "until": "500ms"}])
-    assert "calling" in run.stderr.readline()
+    assert "connecting" in run.stderr.readline()
     start_all(planned)
     assert run.wait(PATIENCE) == 0, run.stderr.read()
     result = json.loads((tmp_path / "scenario.json").read_text())

@@ -98,8 +98,9 @@ class RankProcess {
     has_performed_ = false;
     if (request.last_step_failed() || request.step() == rank_->job().steps) return prepared;
     step_ = request.step();
-    if (has_files || (rank_->client != nullptr && join_status_))
+    if (has_files || (rank_->client != nullptr && join_status_)) {
       preparation_ = task_->prepare(*step_);
+    }
     return prepared;
   }
 
