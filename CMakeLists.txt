@@ -26,6 +26,9 @@ endforeach()
 add_subdirectory(plugins/nccl)
 include(cmake/install.cmake)
 
+# What `./dev build` builds: all but the tests.
+add_custom_target(programs DEPENDS weft weftd weft-controller weft_shared nccl-net-weft)
+
 if(SKBUILD)
   add_subdirectory(python)
 endif()

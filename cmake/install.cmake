@@ -1,8 +1,8 @@
-# cmake --install build --prefix PREFIX: the program, the library and the NCCL plugin.
+# cmake --install build --prefix PREFIX: the programs, the library and the NCCL plugin.
 include(GNUInstallDirs)
 include(CMakePackageConfigHelpers)
 
-install(TARGETS weft nccl-net-weft LIBRARY DESTINATION ${CMAKE_INSTALL_LIBDIR})
+install(TARGETS weft weftd weft-controller nccl-net-weft LIBRARY DESTINATION ${CMAKE_INSTALL_LIBDIR})
 install(TARGETS weft_shared EXPORT weft)
 install(DIRECTORY include/weft TYPE INCLUDE)
 

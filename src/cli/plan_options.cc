@@ -4,6 +4,7 @@
 
 #include "cli/scenario_options.h"
 #include "config/units.h"
+#include "daemon/udp/link_socket.h"
 #include "lab/scenario/scenario.h"
 #include "lab/testbed/nodes/planning.h"
 
@@ -64,18 +65,17 @@ void PlanOptions::declare(CLI::App& command) {
   group.add_option("--tick", tick_, "How often a busy node wakes (default: from --cores)");
   group.add_option("--hop-delay", hop_delay_,
                    "The delay that one node adds (default: from --tick)");
-  group.add_option("--mtu", carriage_.mtu,
-                   "The MTU between the machines (default: ask the kernel)");
-  group.add_flag("!--unshaped", carriage_.shaped, "Let links run as fast as the machine can");
-  group.add_flag("!--no-offload", carriage_.offload, "Do without GSO and GRO");
-  group.add_flag("!--no-bundling", carriage_.bundling, "Put one packet in each datagram");
+  group.add_option("--mtu", network_.mtu, "The MTU between the machines (default: ask the kernel)");
+  group.add_flag("!--unshaped", network_.shaped, "Let links run as fast as the machine can");
+  group.add_flag("!--no-offload", network_.offload, "Do without GSO and GRO");
+  group.add_flag("!--no-bundling", network_.bundling, "Put one packet in each datagram");
 }
 
 Result<ClusterPlan> PlanOptions::plan(const std::vector<std::string>& machines) const {
   Scenario scenario;
   Settings& settings = scenario.settings;
   settings.shape = kDefaultShape;
-  settings.link_rate = Rate::from_bits_per_second(carriage_.shaped ? kDefaultRate : kNominalRate);
+  settings.link_rate = Rate::from_bits_per_second(network_.shaped ? kDefaultRate : kNominalRate);
   if (!scenario_.empty()) {
     Result<Scenario> loaded = ScenarioOptions{.path = scenario_}.load();
     if (!loaded) return loaded.error();
@@ -108,9 +108,9 @@ Result<ClusterPlan> PlanOptions::plan(const std::vector<std::string>& machines) 
 
   ClusterPlan plan = plan_cluster(settings, addresses, cores_.value_or(usable_cores()));
   plan.tuning = scenario.tuning;
-  Duration tick = plan.carriage.tick;
+  Duration tick = plan.network.tick;
   status = apply(tick_, parse_duration, tick);
-  plan.carriage = carriage_;
+  plan.network = network_;
   set_tick(plan, tick);
   plan.etcd = etcd_;
   plan.state_root = state_root_;
@@ -120,7 +120,7 @@ Result<ClusterPlan> PlanOptions::plan(const std::vector<std::string>& machines) 
   if (status) status = apply(hop_delay_, parse_duration, plan.settings.hop_delay);
   if (status) status = apply(telemetry_, parse_duration, plan.telemetry_period);
   if (!status) return status.error();
-  if (!carriage_.shaped) fit_window_to_sockets(plan);
+  if (!network_.shaped) fit_window_to_sockets(plan);
   return plan;
 }
 

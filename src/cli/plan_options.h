@@ -36,7 +36,7 @@ class PlanOptions {
   std::string state_root_;
   std::optional<int> port_;
   std::optional<int> cores_;
-  Carriage carriage_;
+  NetworkOptions network_;
 };
 
 }  // namespace weft::cli

@@ -59,7 +59,7 @@ void show_progress(const Cluster& cluster, size_t waiting) {
       "Watch it with `weft status` or at http://{}/, and stop it with `weft down`.\n",
       cluster.directory().string(), settings.shape.hosts(), settings.shape.leaves,
       settings.shape.spines,
-      cluster.plan().carriage.shaped ? "of " + format_rate(settings.link_rate) : "unshaped",
+      cluster.plan().network.shaped ? "of " + format_rate(settings.link_rate) : "unshaped",
       cluster.api_address(NodeId::controller()).text());
   std::fflush(stdout);
 }

@@ -15,7 +15,8 @@ namespace weft::clients {
 // An application's connection to its host's daemon, which outlasts the daemon's restarts.
 //
 // Callers talk to the daemon themselves and sleep on their slots, so an operation crosses no thread
-// of ours. The one thread, the keeper (keeper.cc), only watches the daemon's health and reconnects.
+// of ours. The one thread, the watchdog (watchdog.cc), only watches the daemon's health and
+// reconnects.
 class Client {
  public:
   static Result<std::unique_ptr<Client>> connect(const std::filesystem::path& socket);
@@ -69,9 +70,9 @@ class Client {
   void record_success(const Operation& operation);
   std::vector<Operation*> unfinished();
 
-  // The keeper.
+  // The watchdog.
   Status meet_daemon();
-  void keep();
+  void run_watchdog();
   void wake_keeper();
   void tend_link(Instant now);
   void reintroduce();
@@ -100,7 +101,7 @@ class Client {
   Duration retry_delay_{};
   std::optional<Instant> silent_since_;
   uint64_t heartbeat_ = 0;
-  std::thread keeper_;
+  std::thread watchdog_;
 };
 
 std::string encode_join(const Membership& membership, uint32_t slot);

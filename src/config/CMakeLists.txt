@@ -1,2 +1,3 @@
+find_package(CLI11 REQUIRED)
 find_package(tomlplusplus REQUIRED)
-weft_layer(config weft_io weft_steering tomlplusplus::tomlplusplus)
+weft_layer(config weft_io weft_steering CLI11::CLI11 tomlplusplus::tomlplusplus)

@@ -29,7 +29,7 @@ struct Machine {
 std::vector<NodeId> all_nodes(const Settings& settings);
 
 // How packets cross the real network. The state machines never see these.
-struct Carriage {
+struct NetworkOptions {
   bool shaped = true;     // If not, link_rate only sizes the windows.
   bool offload = true;    // Use GSO and GRO where the kernel has them.
   bool bundling = true;   // Put several packets in one datagram where they fit.
@@ -41,7 +41,7 @@ struct Carriage {
 struct ClusterPlan {
   Settings settings;
   std::vector<std::pair<std::string, double>> tuning;  // Applied to `settings` on loading.
-  Carriage carriage;
+  NetworkOptions network;
   std::vector<Machine> machines;
 
   std::vector<std::string> etcd;  // Endpoints. If there are none, the controller uses SQLite.

@@ -62,11 +62,11 @@ void read_fabric(TableReader& table, ClusterPlan& plan) {
 }
 
 void read_network(TableReader& table, ClusterPlan& plan) {
-  table.boolean("shaped", plan.carriage.shaped);
-  table.boolean("offload", plan.carriage.offload);
-  table.boolean("bundling", plan.carriage.bundling);
-  table.integer("mtu", plan.carriage.mtu, 0, 65536);
-  table.parsed("tick", plan.carriage.tick, parse_duration);
+  table.boolean("shaped", plan.network.shaped);
+  table.boolean("offload", plan.network.offload);
+  table.boolean("bundling", plan.network.bundling);
+  table.integer("mtu", plan.network.mtu, 0, 65536);
+  table.parsed("tick", plan.network.tick, parse_duration);
 }
 
 void read_control(TableReader& table, ClusterPlan& plan) {
@@ -165,9 +165,9 @@ std::string format_cluster_file(const ClusterPlan& plan) {
                       format_duration(settings.stall_allowance));
   if (!plan.tuning.empty()) text += "\n[tuning]\n";
   for (const auto& [name, value] : plan.tuning) text += fmt::format("{} = {}\n", name, value);
-  const Carriage& carriage = plan.carriage;
-  text += fmt::format(kServicesText, carriage.shaped, carriage.offload, carriage.bundling,
-                      carriage.mtu, format_duration(carriage.tick),
+  const NetworkOptions& network = plan.network;
+  text += fmt::format(kServicesText, network.shaped, network.offload, network.bundling, network.mtu,
+                      format_duration(network.tick),
                       quoted(fmt::format("{}", fmt::join(plan.etcd, " "))),
                       format_duration(plan.telemetry_period));
   for (const Machine& machine : plan.machines) {

@@ -50,7 +50,7 @@ void ManagementSocket::send(const ControlMessage& message) {
   sendto(socket_.get(), datagram.data(), datagram.size(), 0, to->raw(), to->size());
 }
 
-void ManagementSocket::ring(NodeId node) {
+void ManagementSocket::wake(NodeId node) {
   const Address to = cluster_.management_address(node);
   sendto(socket_.get(), nullptr, 0, 0, to.raw(), to.size());
 }

@@ -23,8 +23,8 @@ class ManagementSocket {
 
   void send(const ControlMessage& message);
 
-  // Sends an empty datagram, which says nothing but wakes a node that is resting between ticks.
-  void ring(NodeId node);
+  // Sends an empty datagram, which says nothing but wakes a node that is asleep.
+  void wake(NodeId node);
   int descriptor() const { return socket_.get(); }
 
  private:

@@ -1,6 +1,7 @@
 find_package(nlohmann_json REQUIRED)
 find_package(SQLite3 REQUIRED)
 weft_layer(controller weft_node weft_config SQLite::SQLite3 nlohmann_json::nlohmann_json)
+weft_program(weft-controller controller)
 
 weft_embed_page(page html css js)
 configure_file(web_page.cc.in web_page.cc @ONLY)

@@ -47,7 +47,7 @@ Result<std::unique_ptr<ControllerDriver>> ControllerDriver::start(const Cluster&
 
   const Duration period = self == kReadOnlyController ? 0s : cluster.plan().telemetry_period;
   Settings settings = cluster.settings();
-  settings.rate_is_nominal = !cluster.plan().carriage.shaped;
+  settings.rate_is_nominal = !cluster.plan().network.shaped;
   made.controller_ =
       std::make_unique<Controller>(settings, self, fresh_seed(), *made.store_, period, clock_now());
   made.timer_.set(clock_now());

@@ -124,7 +124,7 @@ void fuzz(Input input) {
   Reclaimer reclaimer;
   GroupTable groups(daemon);
   EventLoop loop;
-  FileDesk files(loop, daemon);
+  FileDispatcher files(loop, daemon);
   Instant next_expiry = kNever;
   const Session::Services services{daemon, groups, files, reclaimer, next_expiry};
   fabric.on_other_completion = [&](const Completion& done) { groups.complete(done, fabric.now()); };

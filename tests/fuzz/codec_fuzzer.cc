@@ -3,8 +3,8 @@
 
 #include "core/base/check.h"
 #include "core/wire/codec.h"
+#include "daemon/udp/datagram.h"
 #include "input.h"
-#include "lab/testbed/nodes/ports/datagram.h"
 
 namespace weft {
 namespace {

@@ -1,4 +1,5 @@
-"""The architecture's two rules: layers depend only downwards, and the protocol does no I/O."""
+"""The architecture's rules: layers depend only downwards, the protocol does no I/O, and what ships
+contains nothing of the lab."""
 import re
 import subprocess
 from pathlib import Path
@@ -54,6 +55,23 @@ def library_of(layer, program):
     return program.parent / layer / f"libweft_{Path(layer).name}.a"
 
 
+def functions_in(binary):
+    listing = subprocess.run(["nm", "--defined-only", "--demangle", binary],
+                             check=True, capture_output=True, text=True).stdout
+    return set(re.findall(r" [Tt] (weft::.*)", listing))
+
+
+def layers_linked_into(binary, program):
+    """The layers that have an exported function of theirs in a program or a shared library."""
+    def exported(layer):
+        listing = subprocess.run(["nm", "--extern-only", "--demangle", library_of(layer, program)],
+                                 check=True, capture_output=True, text=True).stdout
+        return set(re.findall(r" T (weft::.*)", listing))
+
+    linked = functions_in(program.with_name(binary))
+    return {layer for layer in LAYERS if layer != "src/cli" and exported(layer) & linked}
+
+
 def test_every_folder_is_a_layer():
     folders = {str(path.relative_to(ROOT)) for parent in ("src", "src/core", "lab")
                for path in (ROOT / parent).iterdir() if path.is_dir()}
@@ -75,6 +93,24 @@ def test_the_protocol_does_no_input_or_output(layer, program):
 
 def test_the_check_notices_input_and_output(program):
     assert any("socket" == symbol for _, symbol in outside_calls(library_of("src/io", program)))
+
+
+@pytest.mark.parametrize("binary, own", [("weftd", "src/daemon"), ("weft-controller", "src/controller")])
+def test_what_ships_links_nothing_from_the_lab(binary, own, program):
+    linked = layers_linked_into(binary, program)
+    assert own in linked
+    assert [layer for layer in linked if layer.startswith("lab/")] == []
+
+
+def test_the_check_notices_the_lab(program):
+    assert layers_linked_into("weft", program) >= set(listed("lab", "lab"))
+
+
+def test_the_client_library_links_neither_the_daemon_nor_the_transport(program):
+    # It checks a call's arguments and sizes its workspace by the collectives' own rules.
+    from_the_core = {"src/core/base", "src/core/collective", "src/core/settings"}
+    assert layers_linked_into("libweft.so", program) - from_the_core == {
+        "src/client", "src/client_protocol", "src/io"}
 
 
 def test_no_two_types_share_a_name():

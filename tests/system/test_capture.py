@@ -1,6 +1,8 @@
 """Outside decoders read what a running fabric sends."""
 import collections
 import os
+import select
+import signal
 import subprocess
 from pathlib import Path
 
@@ -80,3 +82,13 @@ def test_stops_by_itself_and_explains_mistakes(fabric, tmp_path):
     assert "leaf9" in fabric.run("capture", "leaf9", *output, status=2).stderr
     fabric.run("down")
     assert "weft up" in fabric.run("capture", *output, status=1).stderr
+
+
+def test_announces_itself_only_once_every_node_is_recording(fabric, tmp_path):
+    leaf = fabric.pid("leaf1")
+    os.kill(leaf, signal.SIGSTOP)
+    recorder = fabric.start("capture", "--write", tmp_path / "late.pcapng")
+    spoke_early = select.select([recorder.stderr], [], [], 1)[0]
+    os.kill(leaf, signal.SIGCONT)
+    assert not spoke_early
+    assert recorder.stderr.readline().startswith("Capturing")

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "io/disk/power_cut.h"
+#include "lab/testbed/nodes/power_cut/power_cut.h"
 
 namespace weft::testbed {
 namespace {

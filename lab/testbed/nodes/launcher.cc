@@ -6,11 +6,11 @@
 #include <algorithm>
 #include <fstream>
 
+#include "daemon/udp/link_socket.h"
 #include "io/clock.h"
 #include "io/udp_socket.h"
 #include "lab/network/load_meter.h"
-#include "lab/testbed/nodes/panel.h"
-#include "lab/testbed/nodes/planning.h"
+#include "lab/testbed/nodes/shared_tables.h"
 
 namespace weft {
 namespace {
@@ -39,17 +39,6 @@ Result<Descriptor> take_lock(const Cluster& cluster, int machine) {
   return already_running(cluster);
 }
 
-// IP would cut longer packets into fragments, and then lose them all whenever it lost one.
-Status check_mtu(const Cluster& cluster) {
-  const int most = largest_payload(cluster.plan());
-  if (cluster.settings().payload_bytes <= most) return {};
-  return Error{ErrorCode::kInvalid,
-               fmt::format("a payload of {}B does not fit the MTU of the network between the "
-                           "machines; write payload = \"{}B\" under [fabric] in every copy of {}",
-                           cluster.settings().payload_bytes, most,
-                           (cluster.directory() / "cluster.toml").string())};
-}
-
 std::string last_line_of(const fs::path& log) {
   std::ifstream file(log);
   std::string last;
@@ -61,25 +50,25 @@ void raise_to(std::optional<double>& highest, double value) {
   highest = std::max(highest.value_or(0), value);
 }
 
-void add(Readings& readings, const Tally& tally, const Cluster& cluster) {
-  readings.add(tally.counts);
-  if (cluster.plan().carriage.shaped && LoadMeter::is_meaningful(cluster.settings())) {
-    raise_to(readings.overload_ms, ratio(tally.longest_overload, 1ms));
-    raise_to(readings.peak_load_2ms, tally.peak_load);
+void add(Readings& readings, const Measurements& measured, const Cluster& cluster) {
+  readings.add(measured.counts);
+  if (cluster.plan().network.shaped && LoadMeter::is_meaningful(cluster.settings())) {
+    raise_to(readings.overload_ms, ratio(measured.longest_overload, 1ms));
+    raise_to(readings.peak_load_2ms, measured.peak_load);
   }
   for (int id = 0; id < Launcher::kMostFaults; ++id) {
-    if (tally.packets_hit[id] > 0) readings.faults[id].packets_hit += tally.packets_hit[id];
-    if (tally.last_packet[id] == Duration::zero()) continue;
+    if (measured.packets_hit[id] > 0) readings.faults[id].packets_hit += measured.packets_hit[id];
+    if (measured.last_packet[id] == Duration::zero()) continue;
     std::optional<Duration>& last = readings.faults[id].last_packet;
-    last = std::max(last.value_or(Duration::zero()), tally.last_packet[id]);
+    last = std::max(last.value_or(Duration::zero()), measured.last_packet[id]);
   }
 }
 
 template <typename Change>
-void amend(Orders& orders, Change change) {
-  ++orders.edition;
+void amend(FaultTable& table, Change change) {
+  ++table.version;
   change();
-  ++orders.edition;
+  ++table.version;
 }
 
 }  // namespace
@@ -118,9 +107,9 @@ Result<std::unique_ptr<Launcher>> Launcher::open(const Cluster& cluster, int mac
   const Status free = check_ports(share.address, share.ports_needed(cluster.settings().shape));
   if (!free) return free.error();
 
-  Result<std::unique_ptr<Panel>> panel = Panel::create(share.nodes.size());
-  if (!panel) return panel.error();
-  launcher->panel_ = std::move(*panel);
+  Result<std::unique_ptr<SharedTables>> tables = SharedTables::create(share.nodes.size());
+  if (!tables) return tables.error();
+  launcher->tables_ = std::move(*tables);
   return launcher;
 }
 
@@ -131,7 +120,7 @@ Launcher::~Launcher() {
   }
   for (auto& [node, child] : children_) {
     child.process.reset();
-    if (panel_ && node.is_host()) unlink(cluster_.client_socket(node.index()).c_str());
+    if (tables_ && node.is_host()) unlink(cluster_.client_socket(node.index()).c_str());
   }
 }
 
@@ -154,7 +143,7 @@ Status Launcher::start(NodeId node) {
   Result<ChildProcess> process = ChildProcess::start(
       {.arguments = {"node", node.name(), "--fabric", cluster_.directory().string()},
        .log = cluster_.log_file(node),
-       .inherited = panel_->descriptor()});
+       .inherited = tables_->descriptor()});
   if (!process) return process.error();
   child.process = std::move(*process);
   return {};
@@ -168,7 +157,7 @@ std::vector<NodeId> Launcher::not_up(int hosts) const {
   std::vector<NodeId> waiting;
   for (const auto& [node, child] : children_) {
     if (!child.process || node.is_controller()) continue;
-    const NodeSlot& slot = panel_->slot(child.slot);
+    const NodeStats& slot = tables_->stats(child.slot);
     if (slot.members_known < std::max(hosts, 1) || slot.links_failed > 0) waiting.push_back(node);
   }
   return waiting;
@@ -195,7 +184,7 @@ Status Launcher::wait_until_up(int hosts, Duration patience) {
 }
 
 void Launcher::kill(NodeId node) {
-  if (is_running(node)) bury(children_.at(node));
+  if (is_running(node)) reap(children_.at(node));
 }
 
 void Launcher::pause(NodeId node) {
@@ -210,7 +199,7 @@ void Launcher::resume(NodeId node) {
   children_.at(node).paused = false;
 }
 
-void Launcher::bury(Child& child) {
+void Launcher::reap(Child& child) {
   child.process->kill();
   const Usage usage = child.process->usage();
   settled_.cpu_seconds += usage.cpu_seconds;
@@ -218,9 +207,9 @@ void Launcher::bury(Child& child) {
   child.process.reset();
   child.paused = false;
 
-  NodeSlot& slot = panel_->slot(child.slot);
-  add(settled_, slot.tally, cluster_);
-  slot.tally = {};
+  NodeStats& slot = tables_->stats(child.slot);
+  add(settled_, slot.measured, cluster_);
+  slot.measured = {};
   slot.members_known = 0;
   slot.links_failed = 0;
 }
@@ -250,25 +239,25 @@ Status Launcher::change_disk(NodeId node, DiskFate fate) {
 
 void Launcher::inject(int id, const Fault& fault, Instant origin) {
   WEFT_CHECK(id >= 0 && id < kMostFaults);
-  Orders& orders = panel_->orders();
-  amend(orders, [&] {
-    orders.faults[id] = PostedFault::of(fault, origin);
-    orders.faults_used = std::max(orders.faults_used, id + 1);
+  FaultTable& table = tables_->fault_table();
+  amend(table, [&] {
+    table.faults[id] = FaultEntry::of(fault, origin);
+    table.faults_used = std::max(table.faults_used, id + 1);
   });
-  ring_all();
+  notify_nodes();
 }
 
 void Launcher::heal(int id) {
   WEFT_CHECK(id >= 0 && id < kMostFaults);
-  Duration& until = panel_->orders().faults[id].until;
-  amend(panel_->orders(), [&] { until = std::min(until, clock_now().time_since_epoch()); });
-  ring_all();
+  Duration& until = tables_->fault_table().faults[id].until;
+  amend(tables_->fault_table(), [&] { until = std::min(until, clock_now().time_since_epoch()); });
+  notify_nodes();
 }
 
-void Launcher::ring_all() {
-  // A node that is busy sees the new edition sooner, when it next wakes.
+void Launcher::notify_nodes() {
+  // A node that is busy sees the new version sooner, when it next wakes.
   for (const auto& [node, child] : children_) {
-    if (child.process && !node.is_controller()) child.process->signal(kPanelSignal);
+    if (child.process && !node.is_controller()) child.process->signal(kFaultTableSignal);
   }
 }
 
@@ -276,7 +265,7 @@ void Launcher::await_answers() {
   const Instant deadline = clock_now() + kPatienceForAnswers;
   for (auto& [node, child] : children_) {
     if (!child.process || child.paused || node.is_controller()) continue;
-    while (panel_->slot(child.slot).edition_obeyed != panel_->orders().edition &&
+    while (tables_->stats(child.slot).version_applied != tables_->fault_table().version &&
            !child.process->poll() && clock_now() < deadline) {
       sleep_until(clock_now() + 200us);
     }
@@ -284,7 +273,7 @@ void Launcher::await_answers() {
 }
 
 void Launcher::take_verdicts(Child& child) {
-  const NodeSlot& slot = panel_->slot(child.slot);
+  const NodeStats& slot = tables_->stats(child.slot);
   const uint64_t count = slot.verdict_count;
   if (count - child.verdicts_taken > slot.verdicts.size()) {
     child.verdicts_taken = count - slot.verdicts.size();
@@ -299,7 +288,7 @@ std::vector<Casualty> Launcher::take_casualties() {
   for (auto& [node, child] : children_) {
     const std::optional<int> status = child.process ? child.process->poll() : std::nullopt;
     if (!status) continue;
-    bury(child);
+    reap(child);
     const fs::path log = cluster_.log_file(node);
     casualties.push_back({node,
                           {ErrorCode::kUnavailable,
@@ -310,8 +299,8 @@ std::vector<Casualty> Launcher::take_casualties() {
 }
 
 Readings Launcher::read() {
-  amend(panel_->orders(), [] {});
-  ring_all();
+  amend(tables_->fault_table(), [] {});
+  notify_nodes();
   await_answers();
   for (auto& [node, child] : children_) take_verdicts(child);
 
@@ -319,7 +308,7 @@ Readings Launcher::read() {
   readings.cpu_seconds -= cpu_seconds_at_reset_;
   for (const auto& [node, child] : children_) {
     const Usage usage = child.process ? child.process->usage() : Usage{};
-    add(readings, panel_->slot(child.slot).tally, cluster_);
+    add(readings, tables_->stats(child.slot).measured, cluster_);
     readings.cpu_seconds += usage.cpu_seconds;
     readings.peak_rss_bytes += std::max(child.peak_rss_bytes, usage.peak_rss_bytes);
     if (!node.is_host()) continue;
@@ -331,17 +320,17 @@ Readings Launcher::read() {
 std::vector<LoadSpan> Launcher::load_of(Link link) {
   const auto child = children_.find(link.from);
   if (child == children_.end()) return {};
-  const auto& histories = panel_->slot(child->second.slot).histories;
+  const auto& histories = tables_->stats(child->second.slot).histories;
   const Port port = cluster_.settings().shape.port_towards(link.from, link.to);
   return port < std::ssize(histories) ? histories[port].spans(Instant{}) : std::vector<LoadSpan>();
 }
 
 void Launcher::reset() {
-  Orders& orders = panel_->orders();
-  amend(orders, [&] {
-    ++orders.run;
-    orders.faults_used = 0;
-    orders.faults.fill({});
+  FaultTable& table = tables_->fault_table();
+  amend(table, [&] {
+    ++table.run;
+    table.faults_used = 0;
+    table.faults.fill({});
   });
   const double cpu_seconds = read().cpu_seconds;
   cpu_seconds_at_reset_ += cpu_seconds;

@@ -14,7 +14,7 @@
 
 namespace weft {
 
-class Panel;
+class SharedTables;
 
 // Things that are only ever counted, all in 64 bits.
 struct Counts {
@@ -26,8 +26,8 @@ struct Counts {
   void add(const Counts& other, int sign = 1);
 };
 
-// What one machine's nodes have measured, over all their lives. Times are on this machine's clock:
-// a Duration here is clock_now().time_since_epoch().
+// What one machine's nodes have measured, across all their restarts. Times are on this machine's
+// clock: a Duration here is clock_now().time_since_epoch().
 struct Readings : Counts {
   std::map<int, FaultRecord> faults;  // By the id given to inject().
   std::vector<Verdict> verdicts;
@@ -95,7 +95,7 @@ class Launcher {
 
  private:
   struct Child {
-    int slot = 0;  // In the panel.
+    int slot = 0;  // Its index in the shared tables.
     std::optional<ChildProcess> process;
     bool paused = false;
     uint64_t verdicts_taken = 0;
@@ -104,17 +104,17 @@ class Launcher {
 
   Launcher(const Cluster& cluster, int machine);
 
-  void bury(Child& child);
+  void reap(Child& child);
   void take_verdicts(Child& child);
-  void ring_all();
+  void notify_nodes();
   void await_answers();
 
   Cluster cluster_;
   int machine_;
   Descriptor lock_;
-  std::unique_ptr<Panel> panel_;
+  std::unique_ptr<SharedTables> tables_;
   std::map<NodeId, Child> children_;
-  Readings settled_;  // From lives that are over, and all verdicts.
+  Readings settled_;  // From processes that have ended, and all verdicts.
   double cpu_seconds_at_reset_ = 0;
 };
 

@@ -5,10 +5,10 @@
 namespace weft {
 
 // Each runs one node until it is told to stop. Only a Launcher can start them.
-Status run_host(const Cluster& cluster, HostId self);
+Status run_host(const Cluster& cluster, NodeId self);
 Status run_switch(const Cluster& cluster, NodeId self);
 
-// Sets up the log, and calls whichever suits.
+// Runs a host, a switch or a controller, according to `self`.
 Status run_node(const Cluster& cluster, NodeId self);
 
 }  // namespace weft

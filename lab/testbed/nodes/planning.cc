@@ -9,7 +9,6 @@
 #include "core/settings/timing.h"
 #include "io/clock.h"
 #include "io/udp_socket.h"
-#include "lab/testbed/nodes/ports/link_socket.h"
 
 namespace weft {
 namespace {
@@ -84,7 +83,7 @@ ClusterPlan plan_cluster(const Settings& settings, const std::vector<Address>& a
 
 void set_tick(ClusterPlan& plan, Duration tick) {
   // A packet waits half a tick at each process, and a little more for the process to run.
-  plan.carriage.tick = tick;
+  plan.network.tick = tick;
   plan.settings.hop_delay = whole_microseconds(std::min<Duration>(tick, tick / 2 + 600us));
 }
 
@@ -107,15 +106,6 @@ Address draw_loopback_address(int port) {
 
 ClusterPlan plan_local_cluster(const Settings& settings) {
   return plan_cluster(settings, {draw_loopback_address(kDefaultPort)}, usable_cores());
-}
-
-int largest_payload(const ClusterPlan& plan) {
-  int least_mtu = plan.carriage.mtu > 0 ? plan.carriage.mtu : 65535;
-  for (const Machine& machine : plan.machines) {
-    const int mtu = plan.carriage.mtu > 0 ? 0 : mtu_towards(machine.address);
-    if (mtu > 0) least_mtu = std::min(least_mtu, mtu);
-  }
-  return payload_for_mtu(least_mtu, plan.machines.front().address.family());
 }
 
 int usable_cores() {

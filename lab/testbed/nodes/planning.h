@@ -25,9 +25,6 @@ Address draw_loopback_address(int port);
 // Everything on this machine, on such an address.
 ClusterPlan plan_local_cluster(const Settings& settings);
 
-// The most data in a packet that the network between the machines carries in one piece.
-int largest_payload(const ClusterPlan& plan);
-
 // How many cores this process may use.
 int usable_cores();
 

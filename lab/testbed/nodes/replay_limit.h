@@ -14,8 +14,8 @@ namespace weft {
 // On links fast enough for a burst to be an overload: how late a host may be and still catch up,
 // and so how long switches wait for it. A longer stall costs its time instead.
 inline std::optional<Duration> lateness_on_fast_links(const ClusterPlan& plan) {
-  const bool is_fast = plan.carriage.shaped && LoadMeter::is_meaningful(plan.settings);
-  return is_fast ? std::optional(3 * plan.carriage.tick) : std::nullopt;
+  const bool is_fast = plan.network.shaped && LoadMeter::is_meaningful(plan.settings);
+  return is_fast ? std::optional(3 * plan.network.tick) : std::nullopt;
 }
 
 // How far a switch may replay without overtaking a neighbour that has not woken yet.

@@ -3,9 +3,9 @@
 
 #include "lab/network/load_meter.h"
 #include "lab/network/switch.h"
-#include "lab/testbed/nodes/chassis.h"
 #include "lab/testbed/nodes/node_process.h"
 #include "lab/testbed/nodes/replay_limit.h"
+#include "lab/testbed/nodes/testbed_node.h"
 
 namespace weft {
 namespace {
@@ -16,31 +16,33 @@ constexpr Duration kControlLeeway = 8ms;  // On links fast enough for a stall to
 // queues that it would have had if it never slept.
 class SwitchProcess {
  public:
-  SwitchProcess(Chassis& chassis, const Settings& settings, NodeId self, Duration patience)
-      : chassis_(chassis),
-        ports_(*chassis.ports),
+  SwitchProcess(TestbedNode& node, const Settings& settings, NodeId self, Duration patience)
+      : node_(node),
+        ports_(node.ports()),
         shape_(settings.shape),
         self_(self),
         control_leeway_(LoadMeter::is_meaningful(settings) ? kControlLeeway : 0s),
-        switch_(settings, self, fresh_seed(), *chassis.instruments, chassis.loop.refresh_now()),
+        switch_(settings, self, fresh_seed(), node.recorder(), node.loop().refresh_now()),
         limit_(ports_.count(), settings.packet_time(), patience),
         last_queued_(ports_.count()) {}
 
   void run() {
+    Instant next_flush;
     do {
-      if (chassis_.instruments->obey()) restore_light();
+      if (node_.update_faults()) restore_light();
       forward();
-      const Instant now = chassis_.loop.refresh_now();
+      const Instant now = node_.loop().refresh_now();
       while (const auto change = ports_.links().take_light_change(now)) {
         switch_.set_light(change->link, change->lit, now);
       }
       if (switch_.deadline() <= now) switch_.expire(now);
-      chassis_.exchange_control(switch_);
+      while (const auto message = node_.take_control()) switch_.receive_control(*message, now);
+      while (const auto message = switch_.take_control()) node_.send_control(*message);
       for (Port port = 0; port < ports_.count(); ++port) advance(port, now);
       switch_.woken_ports().clear();
-      ports_.flush();
-      chassis_.instruments->publish(std::numeric_limits<int>::max(), {}, now);
-    } while (chassis_.wait(deadline()));
+      next_flush = ports_.flush();
+      node_.publish(std::numeric_limits<int>::max(), {});
+    } while (node_.wait(std::min(deadline(), next_flush)));
   }
 
  private:
@@ -55,7 +57,7 @@ class SwitchProcess {
     for (Arrival& arrival : arrivals_) order_.emplace_back(arrival.time, &arrival);
     std::ranges::sort(order_);
 
-    level_ = limit_.level(chassis_.loop.now());
+    level_ = limit_.level(node_.loop().now());
     for (const auto& [time, arrival] : order_) {
       if (time > level_ && goes_to_a_switch(arrival->packet)) {
         held_.push_back(std::move(*arrival));
@@ -74,7 +76,7 @@ class SwitchProcess {
 
   void admit(Arrival& arrival) {
     const Port egress = switch_.egress_of(arrival.packet);
-    Instant time = chassis_.loop.now();
+    Instant time = node_.loop().now();
     if (egress != kNoPort) {
       ports_.offer(egress, arrival.packet, arrival.time);
       // A neighbour that woke late may bring a packet from before those already queued.
@@ -113,12 +115,12 @@ class SwitchProcess {
   void restore_light() {
     for (Port port = 0; port < ports_.count(); ++port) {
       const Link link = shape_.link_from(self_, port);
-      switch_.set_light(link, true, chassis_.loop.now());
-      switch_.set_light(link.reversed(), true, chassis_.loop.now());
+      switch_.set_light(link, true, node_.loop().now());
+      switch_.set_light(link.reversed(), true, node_.loop().now());
     }
   }
 
-  Chassis& chassis_;
+  TestbedNode& node_;
   Ports& ports_;
   Shape shape_;
   NodeId self_;
@@ -135,9 +137,9 @@ class SwitchProcess {
 }  // namespace
 
 Status run_switch(const Cluster& cluster, NodeId self) {
-  const Result<std::unique_ptr<Chassis>> chassis = Chassis::open(cluster, self);
-  if (!chassis) return chassis.error();
-  SwitchProcess(**chassis, cluster.settings(), self,
+  const Result<std::unique_ptr<TestbedNode>> node = TestbedNode::open(cluster, self);
+  if (!node) return node.error();
+  SwitchProcess(**node, cluster.settings(), self,
                 lateness_on_fast_links(cluster.plan()).value_or(0s))
       .run();
   return {};

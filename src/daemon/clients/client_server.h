@@ -53,7 +53,7 @@ class ClientServer {
   Timer resumption_;
   Reclaimer reclaimer_;  // Before all that holds a client's memory.
   GroupTable groups_;
-  FileDesk files_;
+  FileDispatcher files_;
   Instant last_served_{};
   Instant next_expiry_ = kNever;
   Timer expiry_;

@@ -4,7 +4,7 @@
 #include <memory>
 #include <string_view>
 
-#include "daemon/clients/file_desk.h"
+#include "daemon/clients/file_dispatcher.h"
 #include "daemon/clients/group_table.h"
 #include "daemon/clients/reclaimer.h"
 #include "io/local_socket.h"
@@ -17,7 +17,7 @@ class Session {
   struct Services {
     const Daemon& daemon;
     GroupTable& groups;
-    FileDesk& files;
+    FileDispatcher& files;
     Reclaimer& reclaimer;
     Instant& next_expiry;  // Brought forward for each operation that may have to wait for ranks.
   };

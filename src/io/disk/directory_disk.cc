@@ -11,7 +11,6 @@
 #include "core/base/random.h"
 #include "io/disk/file_threads.h"
 #include "io/disk/syncer.h"
-#include "io/disk/undo_log.h"
 #include "io/disk/whole_io.h"
 #include "io/disk/worker_task.h"
 
@@ -84,29 +83,23 @@ class Hashing {
   std::promise<Result<Digest>> promise_;
 };
 
-// What a state directory shares with its open files.
-struct Machinery {
-  UndoLog undo_log;
-  Syncer syncer;
-};
-
 class RealFile final : public File {
  public:
-  // A source, which cannot be written to, has no `machinery`.
-  RealFile(Machinery* machinery, SharedDescriptor file, std::string name)
-      : machinery_(machinery), file_(std::move(file)), name_(std::move(name)) {}
+  // A source, which cannot be written to, has no `syncer`.
+  RealFile(Syncer* syncer, SharedDescriptor file, std::string name)
+      : syncer_(syncer), file_(std::move(file)), name_(std::move(name)) {}
 
   Status read(uint64_t offset, std::span<std::byte> bytes) override {
     return read_whole(file_->get(), name_, offset, bytes);
   }
 
   Status write(uint64_t offset, std::span<const std::byte> bytes) override {
-    const Status noted = note_change(offset, bytes.size());
-    return noted ? write_whole(file_->get(), name_, offset, bytes) : noted;
+    note_change();
+    return write_whole(file_->get(), name_, offset, bytes);
   }
 
   Status resize(uint64_t size) override {
-    if (Status noted = note_change(size, UINT64_MAX); !noted) return noted;
+    note_change();
     return ::ftruncate(file_->get(), size) == 0 ? Status() : disk_error("resize", name_);
   }
 
@@ -123,13 +116,12 @@ class RealFile final : public File {
   }
 
  private:
-  Status note_change(uint64_t offset, uint64_t length) {
-    WEFT_CHECK(machinery_ != nullptr);
-    machinery_->syncer.note_file(file_);
-    return machinery_->undo_log.before_changing(name_, file_->get(), offset, length);
+  void note_change() {
+    WEFT_CHECK(syncer_ != nullptr);
+    syncer_->note_file(file_);
   }
 
-  Machinery* machinery_;
+  Syncer* syncer_;
   SharedDescriptor file_;
   std::string name_;
 };
@@ -152,7 +144,7 @@ class RealDirectory final : public Directory {
   RealDirectory(const fs::path& directory, Descriptor root)
       : directory_(directory),
         root_(std::make_shared<Descriptor>(std::move(root))),
-        machinery_{UndoLog(directory), Syncer(directory)} {}
+        syncer_(directory) {}
 
   Result<std::unique_ptr<File>> open(const std::string& name) override {
     const Result<Entry> entry = find(name, Intent::kMake);
@@ -160,14 +152,13 @@ class RealDirectory final : public Directory {
     constexpr int kFlags = O_RDWR | O_NOFOLLOW | O_CLOEXEC;
     int number = ::openat(entry->at(), entry->name.c_str(), kFlags);
     if (number < 0 && errno == ENOENT) {
-      if (Status noted = machinery_.undo_log.before_creating(name); !noted) return noted.error();
       note_folder(*entry);
       number = ::openat(entry->at(), entry->name.c_str(), kFlags | O_CREAT, 0666);
     }
     if (number < 0) return disk_error("open", name);
     auto file = share_descriptor(Descriptor(number));
-    machinery_.syncer.note_file(file);
-    return std::unique_ptr<File>(std::make_unique<RealFile>(&machinery_, std::move(file), name));
+    syncer_.note_file(file);
+    return std::unique_ptr<File>(std::make_unique<RealFile>(&syncer_, std::move(file), name));
   }
 
   Result<std::unique_ptr<File>> open_to_read(const std::string& name) override {
@@ -179,8 +170,8 @@ class RealDirectory final : public Directory {
     if (number < 0) return disk_error("open", name);
     auto file = share_descriptor(Descriptor(number));
     if (Result<FileFacts> facts = facts_of(number, name); !facts) return facts.error();
-    machinery_.syncer.note_file(file);
-    return std::unique_ptr<File>(std::make_unique<RealFile>(&machinery_, std::move(file), name));
+    syncer_.note_file(file);
+    return std::unique_ptr<File>(std::make_unique<RealFile>(&syncer_, std::move(file), name));
   }
 
   Result<bool> exists(const std::string& name) override {
@@ -209,7 +200,6 @@ class RealDirectory final : public Directory {
     if (!source) return source.error();
     const Result<Entry> target = find(to, Intent::kMake);
     if (!target) return target.error();
-    if (Status noted = machinery_.undo_log.before_renaming(from, to); !noted) return noted;
     note_folder(*source);
     note_folder(*target);
     if (::renameat(source->at(), source->name.c_str(), target->at(), target->name.c_str()) == 0) {
@@ -222,7 +212,6 @@ class RealDirectory final : public Directory {
     const Result<Entry> entry = find(name, Intent::kLook);
     if (!entry) return entry.error();
     if (!entry->folder) return {};
-    if (Status noted = machinery_.undo_log.before_removing(name); !noted) return noted;
     note_folder(*entry);
     if (::unlinkat(entry->at(), entry->name.c_str(), 0) == 0 || errno == ENOENT) return {};
     return disk_error("remove", name);
@@ -244,7 +233,7 @@ class RealDirectory final : public Directory {
   }
 
   void start_sync(std::shared_ptr<std::promise<Status>> outcome) {
-    machinery_.syncer.start(machinery_.undo_log.close_generation(), std::move(outcome));
+    syncer_.start(std::move(outcome));
   }
 
  private:
@@ -285,13 +274,11 @@ class RealDirectory final : public Directory {
     return entry;
   }
 
-  void note_folder(const Entry& entry) {
-    machinery_.syncer.note_folder(entry.folder_name, entry.folder);
-  }
+  void note_folder(const Entry& entry) { syncer_.note_folder(entry.folder_name, entry.folder); }
 
   fs::path directory_;
   SharedDescriptor root_;
-  Machinery machinery_;
+  Syncer syncer_;
 };
 
 // One thread has the directory to itself, and passes syncs on to another so that writes go on.

@@ -2,15 +2,13 @@
 
 #include <fcntl.h>
 
-#include "io/disk/undo_log.h"
 #include "io/disk/whole_io.h"
 
 namespace weft {
 
 namespace fs = std::filesystem;
 
-void Syncer::start(std::vector<fs::path> generations,
-                   std::shared_ptr<std::promise<Status>> outcome) {
+void Syncer::start(std::shared_ptr<std::promise<Status>> outcome) {
   const std::lock_guard lock(mutex_);
   if (!next_) {
     next_ = std::make_unique<Batch>();
@@ -21,7 +19,6 @@ void Syncer::start(std::vector<fs::path> generations,
   }
   next_->descriptors.insert(files_.begin(), files_.end());
   for (const auto& [name, folder] : folders_) next_->descriptors.try_emplace(folder->get(), folder);
-  next_->generations.insert(next_->generations.end(), generations.begin(), generations.end());
   files_.clear();
   folders_.clear();
   next_->outcomes.push_back(std::move(outcome));
@@ -32,7 +29,6 @@ void Syncer::run_next() {
   const std::unique_ptr<Batch> batch = std::move(next_);
   lock.unlock();
   if (health_) health_ = sync(*batch);
-  if (health_) UndoLog::discard(batch->generations);
   for (const auto& outcome : batch->outcomes) outcome->set_value(health_);
 }
 

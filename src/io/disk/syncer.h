@@ -25,14 +25,11 @@ class Syncer {
     folders_.insert_or_assign(name, folder);
   }
 
-  // The `generations` of the undo log are discarded before `outcome` is set.
-  void start(std::vector<std::filesystem::path> generations,
-             std::shared_ptr<std::promise<Status>> outcome);
+  void start(std::shared_ptr<std::promise<Status>> outcome);
 
  private:
   struct Batch {
     std::map<int, std::shared_ptr<Descriptor>> descriptors;
-    std::vector<std::filesystem::path> generations;
     std::vector<std::shared_ptr<std::promise<Status>>> outcomes;
   };
 

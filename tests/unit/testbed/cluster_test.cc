@@ -3,6 +3,7 @@
 #include <set>
 
 #include "config/cluster_file.h"
+#include "daemon/udp/link_socket.h"
 #include "io/clock.h"
 #include "lab/testbed/nodes/planning.h"
 
@@ -58,7 +59,7 @@ TEST_F(ClusterTest, NinetySixMachinesHoldALeafWithItsHostsOrASpine) {
 
 TEST_F(ClusterTest, TheFileReadsBackAsItWasWritten) {
   ClusterPlan plan = plan_of({3, 4, 5}, 2);
-  plan.carriage = {.shaped = false, .offload = false, .mtu = 1500};
+  plan.network = {.shaped = false, .offload = false, .mtu = 1500};
   plan.etcd = {"http://127.0.0.1:2379", "http://127.0.0.2:2379"};
   plan.state_root = "/var/lib/a \"quoted\" name";
   const std::string text = format_cluster_file(plan);
@@ -83,7 +84,7 @@ TEST_F(ClusterTest, AKeyThatOthersCanReadIsRefused) {
 
 TEST_F(ClusterTest, AnOrdinaryNetworkGetsASmallerPayload) {
   ClusterPlan plan = plan_of({1, 1, 2}, 1);
-  plan.carriage.mtu = 1500;
+  plan.network.mtu = 1500;
   EXPECT_EQ(largest_payload(plan), 1368);
 }
 

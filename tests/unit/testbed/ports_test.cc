@@ -1,10 +1,10 @@
-#include "lab/testbed/nodes/ports/ports.h"
+#include "lab/testbed/nodes/ports.h"
 
 #include <gtest/gtest.h>
 
+#include "daemon/udp/datagram.h"
 #include "io/udp_socket.h"
 #include "lab/testbed/nodes/planning.h"
-#include "lab/testbed/nodes/ports/datagram.h"
 
 namespace weft {
 namespace {
@@ -22,12 +22,12 @@ Packet numbered_packet(int number, int length) {
 }
 
 // A host's and its leaf's ends of one cable, over real sockets.
-class PortsTest : public testing::TestWithParam<Carriage> {
+class PortsTest : public testing::TestWithParam<NetworkOptions> {
  protected:
   PortsTest() {
     ClusterPlan plan = plan_local_cluster({.shape = {1, 1, 2}, .link_rate = kRate});
     plan.settings.stall_allowance = 100s;  // However slow this test runs, nothing is clamped.
-    plan.carriage = GetParam();
+    plan.network = GetParam();
     cluster_ = *Cluster::create(
         std::filesystem::temp_directory_path() / ("weft-" + std::to_string(fresh_seed())), plan);
     host_ = std::move(*Ports::open(loop_, cluster_, kHost));
@@ -38,8 +38,7 @@ class PortsTest : public testing::TestWithParam<Carriage> {
   void deliver(size_t packets) {
     const Instant patience = clock_now() + 10s;
     while (arrivals_.size() + leaf_->forged_packets() < packets && clock_now() < patience) {
-      host_->flush();
-      loop_.run_once(std::min(host_->deadline(), patience));
+      loop_.run_once(std::min(host_->flush(), patience));
       while (leaf_->receive(arrivals_)) {
       }
     }
@@ -101,10 +100,10 @@ TEST_P(PortsTest, AStrangerWithTheKeyIsNotHeard) {
   EXPECT_EQ(arrivals_.front().packet.offset, 2);
 }
 
-INSTANTIATE_TEST_SUITE_P(Carriages, PortsTest,
-                         testing::Values(Carriage{}, Carriage{.bundling = false},
-                                         Carriage{.mtu = 1500},
-                                         Carriage{.offload = false, .mtu = 1500}),
+INSTANTIATE_TEST_SUITE_P(Networks, PortsTest,
+                         testing::Values(NetworkOptions{}, NetworkOptions{.bundling = false},
+                                         NetworkOptions{.mtu = 1500},
+                                         NetworkOptions{.offload = false, .mtu = 1500}),
                          [](const auto& test) {
                            return std::string(test.param.offload ? "Offload" : "Plain") +
                                   (test.param.bundling ? "Bundled" : "") +

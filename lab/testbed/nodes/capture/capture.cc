@@ -1,5 +1,6 @@
 #include "lab/testbed/nodes/capture/capture.h"
 
+#include <algorithm>
 #include <csignal>
 #include <map>
 
@@ -15,6 +16,7 @@ namespace {
 constexpr Duration kSortingDelay = 200ms;
 constexpr size_t kMostSorting = 1 << 14;
 constexpr int kMostAtOnce = 64;
+constexpr Duration kTimeToAccept = 5s;  // A node that takes longer is taken to be paused.
 
 class Recorder {
  public:
@@ -32,8 +34,21 @@ class Recorder {
     return {};
   }
 
+  // Waits until every tap has accepted its request, and drops those that have not in time.
+  void await_taps() {
+    const auto is_pending = [](const auto& source) { return !source.second.has_accepted; };
+    const Instant deadline = clock_now() + kTimeToAccept;
+    while (!loop_.is_stopped() && std::ranges::any_of(sources_, is_pending) &&
+           clock_now() < deadline) {
+      loop_.run_once(deadline);
+      write_until(clock_now() - kSortingDelay);
+    }
+    std::erase_if(sources_, is_pending);
+  }
+
+  bool is_recording(NodeId node) const { return sources_.contains(node); }
+
   CaptureSummary run() {
-    const SignalWatch signals(loop_, {SIGINT, SIGTERM, SIGPIPE}, [this](int) { loop_.stop(); });
     const Instant start = clock_now();
     while (!loop_.is_stopped() && !sources_.empty() && wants_more() && !std::ferror(file_) &&
            clock_now() - start < request_.longest) {
@@ -48,6 +63,7 @@ class Recorder {
   struct Source {
     Descriptor socket;
     std::unique_ptr<Watch> watch;
+    bool has_accepted = false;
     uint64_t missed = 0;
   };
 
@@ -61,9 +77,13 @@ class Recorder {
 
   void read(NodeId node) {
     Source& source = sources_.at(node);
-    for (int count = 0; count < kMostAtOnce && wants_more(); ++count) {
+    for (int count = 0; count < kMostAtOnce && (wants_more() || !source.has_accepted); ++count) {
       clients::Received received = clients::receive_message(source.socket.get(), buffer_);
       if (received.transfer == clients::Transfer::kLater) return;
+      if (!source.has_accepted && clients::take<TapRequest>(received.message)) {
+        source.has_accepted = true;
+        continue;
+      }
       const std::optional record = clients::take<TapRecord>(received.message);
       if (!record) {
         sources_.erase(node);
@@ -95,6 +115,7 @@ class Recorder {
       std::chrono::system_clock::now().time_since_epoch() -
       clock_now().time_since_epoch() / 1ns * 1ns;
   EventLoop loop_;
+  SignalWatch signals_{loop_, {SIGINT, SIGTERM, SIGPIPE}, [this](int) { loop_.stop(); }};
   std::map<NodeId, Source> sources_;
   std::vector<char> buffer_ = std::vector<char>(sizeof(TapRecord) + (1 << 16));
   std::multimap<Instant, Sighting> sorting_;
@@ -116,14 +137,19 @@ Result<CaptureSummary> capture(const Cluster& cluster, const CaptureRequest& req
 
   raise_descriptor_limit();
   Recorder recorder(cluster, request, file);
+  std::string reason = "no node answers";
+  for (const auto& [node, ports] : ports_of) {
+    if (const Status status = recorder.connect(node, ports); !status)
+      reason = status.error().message;
+  }
+  recorder.await_taps();
   std::vector<NodeId> absent;
   for (const auto& [node, ports] : ports_of) {
-    const Status status = recorder.connect(node, ports);
-    if (status) continue;
-    absent.push_back(node);
-    if (absent.size() < ports_of.size()) continue;
+    if (!recorder.is_recording(node)) absent.push_back(node);
+  }
+  if (absent.size() == ports_of.size()) {
     return Error{ErrorCode::kUnavailable,
-                 "nothing to capture from (" + status.error().message +
+                 "nothing to capture from (" + reason +
                      "). A link is captured at the node that it leads to, so that node must be "
                      "running on this machine; start the fabric with `weft up`"};
   }

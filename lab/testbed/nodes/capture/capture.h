@@ -22,7 +22,8 @@ struct CaptureSummary {
 };
 
 // Writes what crosses the links to `file` as pcapng, until a limit is reached, a signal comes or
-// the nodes have all stopped. It first tells `on_start` of the nodes that were not running.
+// the nodes have all stopped. It calls `on_start` once every node is recording, with those
+// that are left out because they are not running or do not answer.
 Result<CaptureSummary> capture(const Cluster& cluster, const CaptureRequest& request,
                                std::FILE* file,
                                const std::function<void(const std::vector<NodeId>&)>& on_start);

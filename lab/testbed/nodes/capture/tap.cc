@@ -55,6 +55,7 @@ void Tap::hear(std::list<Watcher>::iterator watcher) {
   }
   watcher->request = *request;
   watcher->ports = received.message;
+  clients::send_message(watcher->socket.get(), clients::encode(*request));
 }
 
 void Tap::Watcher::show(Port port, std::span<const std::byte> packet, Instant time) {

@@ -13,6 +13,7 @@
 namespace weft {
 
 // What a watcher says once it has connected. The tail has a byte for each port: 1 to watch it.
+// The tap sends the request back, and shows every packet that it reads after that.
 struct TapRequest {
   uint32_t most_bytes = 0;  // Of each packet.
 };

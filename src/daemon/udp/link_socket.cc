@@ -1,12 +1,12 @@
-#include "lab/testbed/nodes/ports/link_socket.h"
+#include "daemon/udp/link_socket.h"
 
 #include <netinet/udp.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
 
+#include "daemon/udp/datagram.h"
 #include "io/udp_socket.h"
-#include "lab/testbed/nodes/ports/datagram.h"
 
 namespace weft {
 namespace {
@@ -110,12 +110,7 @@ size_t frames_that_fit(std::span<const Frame> frames, size_t longest) {
   return count;
 }
 
-}  // namespace
-
-int payload_for_mtu(int mtu, int family) {
-  return (mtu - udp_overhead(family) - datagram::kLeastFraming - kLongestPrefix) / 8 * 8;
-}
-
+// The MTU of the route to `remote`, as far as the kernel knows. 0 if there is no route.
 int mtu_towards(const Address& remote) {
   const Descriptor socket(::socket(remote.family(), SOCK_DGRAM | SOCK_CLOEXEC, 0));
   if (connect(socket.get(), remote.raw(), remote.size()) != 0) return 0;
@@ -126,8 +121,39 @@ int mtu_towards(const Address& remote) {
   return mtu;
 }
 
+}  // namespace
+
+int largest_payload(const ClusterPlan& plan) {
+  int least_mtu = plan.network.mtu > 0 ? plan.network.mtu : 65535;
+  for (const Machine& machine : plan.machines) {
+    const int mtu = plan.network.mtu > 0 ? 0 : mtu_towards(machine.address);
+    if (mtu > 0) least_mtu = std::min(least_mtu, mtu);
+  }
+  const int family = plan.machines.front().address.family();
+  return (least_mtu - udp_overhead(family) - datagram::kLeastFraming - kLongestPrefix) / 8 * 8;
+}
+
+Status check_mtu(const Cluster& cluster) {
+  const int most = largest_payload(cluster.plan());
+  if (cluster.settings().payload_bytes <= most) return {};
+  return Error{ErrorCode::kInvalid,
+               fmt::format("a payload of {}B does not fit the MTU of the network between the "
+                           "machines; write payload = \"{}B\" under [fabric] in every copy of {}",
+                           cluster.settings().payload_bytes, most,
+                           (cluster.directory() / "cluster.toml").string())};
+}
+
+Frame Frame::of(const Packet& packet, Codec& codec, NodeId sender, Instant arrival) {
+  Frame frame;
+  frame.arrival = arrival;
+  frame.prefix_size = static_cast<uint16_t>(codec.encode_prefix(packet, sender, frame.prefix));
+  frame.body_size = static_cast<uint16_t>(packet.body().size());
+  frame.body = packet.payload;
+  return frame;
+}
+
 Result<LinkSocket> LinkSocket::open(const Address& local, const Address& remote,
-                                    const Carriage& carriage) {
+                                    const NetworkOptions& network) {
   Result<Descriptor> socket = open_udp_socket(local, kLinkBufferBytes);
   if (!socket) return socket.error();
   if (connect(socket->get(), remote.raw(), remote.size()) != 0) {
@@ -136,11 +162,11 @@ Result<LinkSocket> LinkSocket::open(const Address& local, const Address& remote,
   set_option(*socket, SOL_SOCKET, SO_RXQ_OVFL, 1);
 
   LinkSocket link;
-  const int mtu = carriage.mtu > 0 ? carriage.mtu : std::max(mtu_towards(remote), kLeastMtu);
+  const int mtu = network.mtu > 0 ? network.mtu : std::max(mtu_towards(remote), kLeastMtu);
   link.longest_datagram_ = std::min(mtu - udp_overhead(local.family()), datagram::kLongest);
-  link.bundles_ = carriage.bundling;
-  link.offloads_ = carriage.offload && set_option(*socket, SOL_UDP, UDP_SEGMENT, 0);
-  if (carriage.offload) set_option(*socket, SOL_UDP, UDP_GRO, 1);
+  link.bundles_ = network.bundling;
+  link.offloads_ = network.offload && set_option(*socket, SOL_UDP, UDP_SEGMENT, 0);
+  if (network.offload) set_option(*socket, SOL_UDP, UDP_GRO, 1);
   link.socket_ = std::move(*socket);
   return link;
 }

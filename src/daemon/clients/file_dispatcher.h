@@ -13,9 +13,9 @@
 namespace weft::clients {
 
 // Hands clients' orders to the host's file service, and its completions to whoever still waits.
-class FileDesk {
+class FileDispatcher {
  public:
-  FileDesk(EventLoop& loop, const Daemon& daemon)
+  FileDispatcher(EventLoop& loop, const Daemon& daemon)
       : daemon_(daemon), proof_timer_(loop, [this, &loop] { follow_proofs(loop.now()); }) {}
 
   // Without a `source`, it is a question. If the file is to be sent, the descriptor is taken.

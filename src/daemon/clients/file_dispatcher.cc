@@ -1,4 +1,4 @@
-#include "daemon/clients/file_desk.h"
+#include "daemon/clients/file_dispatcher.h"
 
 #include <fmt/core.h>
 
@@ -32,8 +32,8 @@ Slot::FileState state_of(FilePhase phase) {
 
 }  // namespace
 
-void FileDesk::order(const FileOrder& order, std::string_view name, Descriptor& source, Reply reply,
-                     Instant now) {
+void FileDispatcher::order(const FileOrder& order, std::string_view name, Descriptor& source,
+                           Reply reply, Instant now) {
   FileRequest request = request_of(order, name, reply);
   if (request.action == FileAction::kCancel) cancel_unproven(request);
   // A timeout of 0 is refused by the file service, which says why.
@@ -48,7 +48,7 @@ void FileDesk::order(const FileOrder& order, std::string_view name, Descriptor& 
   unproven_.push_back({std::move(request), std::move(reply), std::move(proof), give_up_at});
 }
 
-void FileDesk::follow_proofs(Instant now) {
+void FileDispatcher::follow_proofs(Instant now) {
   unproven_.remove_if([&](Unproven& order) { return settle(order, now); });
   Instant next = kNever;
   for (const Unproven& order : unproven_) next = std::min(next, order.proof->deadline());
@@ -56,7 +56,7 @@ void FileDesk::follow_proofs(Instant now) {
 }
 
 // Returns whether the order has been passed on or has failed.
-bool FileDesk::settle(Unproven& order, Instant now) {
+bool FileDispatcher::settle(Unproven& order, Instant now) {
   const std::optional<Result<ProvenSource>> proven = order.proof->poll(now);
   if (proven && proven->ok()) {
     order.request.action = FileAction::kSend;
@@ -76,7 +76,7 @@ bool FileDesk::settle(Unproven& order, Instant now) {
   return true;
 }
 
-void FileDesk::cancel_unproven(const FileRequest& cancellation) {
+void FileDispatcher::cancel_unproven(const FileRequest& cancellation) {
   unproven_.remove_if([&](const Unproven& order) {
     const FileRequest& request = order.request;
     if (request.id != cancellation.id || request.receiver != cancellation.receiver) return false;
@@ -87,7 +87,7 @@ void FileDesk::cancel_unproven(const FileRequest& cancellation) {
   });
 }
 
-void FileDesk::submit(const FileRequest& request, Reply reply, bool is_awaited, Instant now) {
+void FileDispatcher::submit(const FileRequest& request, Reply reply, bool is_awaited, Instant now) {
   // An earlier order's outcome, still in the queue, must not be taken for this one's.
   hand_out_completions();
   if (Status taken = daemon_.host.files().send(request, now); !taken) {
@@ -97,13 +97,13 @@ void FileDesk::submit(const FileRequest& request, Reply reply, bool is_awaited, 
   waiters_.emplace(request.id, Waiter{std::move(reply), request.action});
 }
 
-void FileDesk::hand_out_completions() {
+void FileDispatcher::hand_out_completions() {
   while (const std::optional<FileCompletion> completion = daemon_.host.files().take_completion()) {
     complete(*completion);
   }
 }
 
-void FileDesk::complete(const FileCompletion& completion) {
+void FileDispatcher::complete(const FileCompletion& completion) {
   auto [waiter, end] = waiters_.equal_range(completion.id);
   while (waiter != end) {
     if (waiter->second.action != completion.action) {
@@ -119,7 +119,7 @@ void FileDesk::complete(const FileCompletion& completion) {
   }
 }
 
-void FileDesk::forget(const Account& account) {
+void FileDispatcher::forget(const Account& account) {
   for (Unproven& order : unproven_) order.is_awaited &= &order.reply.account() != &account;
   std::erase_if(waiters_,
                 [&](const auto& entry) { return &entry.second.reply.account() == &account; });

@@ -12,10 +12,11 @@ namespace weft {
 
 // An encoded packet: its prefix, and then its body.
 struct Frame {
+  static Frame of(const Packet& packet, Codec& codec, NodeId sender, Instant arrival);
+
   Instant arrival;  // When its last bit reaches the far end.
   uint16_t prefix_size = 0;
   uint16_t body_size = 0;
-  bool is_news = false;  // A notice about a link, not a mere keepalive.
   Payload body;
   std::array<std::byte, kLongestPrefix> prefix;
 
@@ -33,7 +34,7 @@ struct Datagrams {
 class LinkSocket {
  public:
   static Result<LinkSocket> open(const Address& local, const Address& remote,
-                                 const Carriage& carriage);
+                                 const NetworkOptions& network);
 
   int descriptor() const { return socket_.get(); }
 
@@ -55,10 +56,10 @@ class LinkSocket {
   uint64_t overflows_ = 0;
 };
 
-// The most data in a packet that crosses a network of this MTU in one piece.
-int payload_for_mtu(int mtu, int family);
+// The most data in a packet that the network between the machines carries in one piece.
+int largest_payload(const ClusterPlan& plan);
 
-// The MTU of the route to `remote`, as far as the kernel knows. 0 if there is no route.
-int mtu_towards(const Address& remote);
+// Refuses a larger payload: IP would fragment its packets, and lose each with any of its fragments.
+Status check_mtu(const Cluster& cluster);
 
 }  // namespace weft

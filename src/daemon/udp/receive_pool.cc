@@ -1,4 +1,4 @@
-#include "lab/testbed/nodes/ports/receive_pool.h"
+#include "daemon/udp/receive_pool.h"
 
 namespace weft {
 namespace {

@@ -12,15 +12,15 @@
 
 namespace weft {
 
-// Tells a node to look at the panel.
-inline constexpr int kPanelSignal = SIGUSR1;
+// Tells a node to read the fault table again.
+inline constexpr int kFaultTableSignal = SIGUSR1;
 
 // A Fault without pointers, its times on the machine's clock.
-struct PostedFault {
-  static PostedFault of(const Fault& fault, Instant origin);
+struct FaultEntry {
+  static FaultEntry of(const Fault& fault, Instant origin);
   Fault to_fault() const;
 
-  bool is_posted = false;
+  bool is_used = false;
   FaultKind kind = FaultKind::kDown;
   int link_count = 0;
   std::array<Link, 2> links;
@@ -33,15 +33,15 @@ struct PostedFault {
 };
 
 // Written by the launcher alone.
-struct Orders {
-  std::atomic<uint64_t> edition;  // Odd while it is being changed.
+struct FaultTable {
+  std::atomic<uint64_t> version;  // A sequence lock: odd while the table is being changed.
   uint64_t run;                   // A new number makes nodes start their measures afresh.
   int faults_used;
-  std::array<PostedFault, Launcher::kMostFaults> faults;
+  std::array<FaultEntry, Launcher::kMostFaults> faults;
 };
 
-// What one life of a node has measured.
-struct Tally {
+// What a node has measured since its process started.
+struct Measurements {
   Counts counts;
   Duration longest_overload{};
   double peak_load = 0;
@@ -50,37 +50,37 @@ struct Tally {
 };
 
 // The highest offset that was ever acknowledged on one stream.
-struct Watermark {
+struct AckedOffset {
   uint64_t stream;
   uint64_t offset;
 };
 
 // Written by one node alone, while it lives. Pages that are never touched cost nothing.
-struct NodeSlot {
-  std::atomic<uint64_t> edition_obeyed;
+struct NodeStats {
+  std::atomic<uint64_t> version_applied;
   std::atomic<int> members_known;    // 0 until it is ready.
   std::atomic<size_t> links_failed;  // In its view.
   std::atomic<uint64_t> verdict_count;
-  Tally tally;
-  std::array<Watermark, 4096> watermarks;
+  Measurements measured;
+  std::array<AckedOffset, 4096> acked_offsets;
   std::array<Verdict, 4096> verdicts;      // A ring.
-  std::array<LoadHistory, 256> histories;  // Of a switch's first ports, as of its last orders.
+  std::array<LoadHistory, 256> histories;  // Of a switch's first ports, as of version_applied.
 };
 
-// The memory that a launcher shares with its nodes: the test bench, which no state machine can see.
-// It has no name, so nobody else can reach it and no crash can leave it behind.
-class Panel {
+// The memory that a launcher shares with its nodes: the fault table, and then each node's
+// statistics. It has no name, so no other process can reach it and no crash can leave it behind.
+class SharedTables {
  public:
-  static Result<std::unique_ptr<Panel>> create(size_t nodes);
-  static Result<std::unique_ptr<Panel>> attach(Descriptor memory, size_t nodes);
-  ~Panel();
+  static Result<std::unique_ptr<SharedTables>> create(size_t nodes);
+  static Result<std::unique_ptr<SharedTables>> attach(Descriptor memory, size_t nodes);
+  ~SharedTables();
 
   int descriptor() const { return memory_.get(); }
-  Orders& orders() { return *reinterpret_cast<Orders*>(bytes_.data()); }
-  NodeSlot& slot(int index) { return reinterpret_cast<NodeSlot*>(&orders() + 1)[index]; }
+  FaultTable& fault_table() { return *reinterpret_cast<FaultTable*>(bytes_.data()); }
+  NodeStats& stats(int index) { return reinterpret_cast<NodeStats*>(&fault_table() + 1)[index]; }
 
  private:
-  Panel(Descriptor memory, std::span<std::byte> bytes)
+  SharedTables(Descriptor memory, std::span<std::byte> bytes)
       : memory_(std::move(memory)), bytes_(bytes) {}
 
   Descriptor memory_;

@@ -4,12 +4,9 @@
 #include <queue>
 #include <vector>
 
-#include "io/event_loop.h"
+#include "daemon/udp/udp_link.h"
 #include "lab/network/node_links.h"
 #include "lab/testbed/nodes/capture/tap.h"
-#include "lab/testbed/nodes/ports/far_clock.h"
-#include "lab/testbed/nodes/ports/link_socket.h"
-#include "lab/testbed/nodes/ports/receive_pool.h"
 
 namespace weft {
 
@@ -19,8 +16,8 @@ struct Arrival {
   Packet packet;
 };
 
-// All the cables of one host or switch: sockets beneath, and the link layer's shaping, faults and
-// meters above. Links run in virtual time, which trails the clock and never leads it.
+// All the cables of one host or switch: UDP links beneath, and shaping, faults, meters and capture
+// above. Links run in virtual time, which trails the clock and never leads it.
 class Ports {
  public:
   static Result<std::unique_ptr<Ports>> open(EventLoop& loop, const Cluster& cluster, NodeId self);
@@ -30,8 +27,8 @@ class Ports {
   // Reads once from each socket that has something, and returns whether any had.
   bool receive(std::vector<Arrival>& arrivals);
 
-  // How often to call it before sending anything. Shaped links are read dry. Unshaped ones never
-  // run dry, and are passed on in pieces that stay in the cache.
+  // How often to call receive() before sending anything. Shaped links are read until they are
+  // empty. Unshaped ones may never be, so their packets go on in batches that fit in the cache.
   int reads_per_wake() const { return is_shaped_ ? 1024 : 4; }
 
   // Makes receive() try a socket although the event loop has not seen it ready.
@@ -43,33 +40,26 @@ class Ports {
 
   void send(Port port, const Packet& packet, Instant start);
 
-  // Hands the kernel the packets that have crossed their links by now. Borrowed payloads must last
-  // until this call.
-  void flush();
+  // Hands the kernel the packets that have crossed their links by now, and returns when to call it
+  // again. Borrowed payloads must last until this call.
+  Instant flush();
 
-  // Ports on which flush() has sent news of a link. The caller clears the list.
-  std::vector<Port>& ports_with_news() { return ports_with_news_; }
-
-  // When flush() will next have something to do.
-  Instant deadline() const { return deadline_; }
+  // The ports on which flush() has sent news of a link since the last call.
+  std::vector<Port> take_ports_with_news();
 
   // For the load meter: a switch is about to be given this packet for `egress`.
   void offer(Port egress, const Packet& packet, Instant time);
 
   NodeLinks& links() { return links_; }
   LinkMeasures measures();
-  uint64_t forged_packets() const { return forged_packets_; }
+  uint64_t forged_packets() const;
   uint64_t socket_overflows() const;
 
  private:
   struct End {
-    LinkSocket socket;
+    UdpLink link;
     std::unique_ptr<Watch> watch;
-    std::optional<FarClock> far_clock;  // Only for a neighbour on another machine.
-    std::vector<Frame> crossing;        // In order of arrival.
-    Instant last_arrival{};
     bool is_readable = false;
-    bool is_full = false;
   };
 
   struct Offer {
@@ -84,25 +74,26 @@ class Ports {
 
   bool receive_from(Port port, std::vector<Arrival>& arrivals);
   Frame encode(const Packet& packet, const Passage& passage);
-  void flush(Port port, Instant now);
   void meter_offers();
-  Instant horizon() const { return loop_.now() - longest_lag_; }
+
+  // No packet can be dated earlier than this any more.
+  Instant horizon() const { return loop_.now() - oldest_age_; }
 
   EventLoop& loop_;
   NodeId self_;
   bool is_shaped_;
   bool meters_load_;
-  Duration longest_lag_;
+  Duration oldest_age_;
   Codec codec_;
   NodeLinks links_;
   ReceivePool pool_;
   Tap tap_;
   std::vector<End> ends_;
   std::vector<Port> readable_;
-  std::vector<Port> ports_with_news_;
-  std::priority_queue<Offer> offers_;  // Since the horizon: an earlier one may yet come.
-  Instant deadline_ = kNever;
-  uint64_t forged_packets_ = 0;
+  std::vector<std::pair<Port, Instant>> news_;  // Each notice's port and time of arrival.
+  std::priority_queue<Offer> offers_;           // Since the horizon: an earlier one may yet come.
+  Instant flushed_at_{};
+  uint64_t rejected_packets_ = 0;
 };
 
 }  // namespace weft

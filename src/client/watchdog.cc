@@ -35,7 +35,7 @@ Result<std::unique_ptr<Client>> Client::connect(const std::filesystem::path& soc
   std::unique_ptr<Client> client(new Client(std::move(*arena), std::filesystem::absolute(socket)));
   if (!client->doorbell_.is_open()) return system_error("cannot make an eventfd");
   if (Status met = client->meet_daemon(); !met) return met.error();
-  client->keeper_ = start_without_signals([kept = client.get()] { kept->keep(); });
+  client->watchdog_ = start_without_signals([self = client.get()] { self->run_watchdog(); });
   return client;
 }
 
@@ -50,7 +50,7 @@ Client::~Client() {
   is_stopping_ = true;
   wake_keeper();
   lock.unlock();
-  if (keeper_.joinable()) keeper_.join();
+  if (watchdog_.joinable()) watchdog_.join();
   drain_backlog();
 }
 
@@ -86,7 +86,7 @@ void Client::wake_keeper() {
   eventfd_write(doorbell_.get(), 1);
 }
 
-void Client::keep() {
+void Client::run_watchdog() {
   std::unique_lock lock(mutex_);
   while (!is_stopping_ && !broken_) {
     std::array awaited{link_.awaited(), pollfd{doorbell_.get(), POLLIN, 0}};

@@ -1,4 +1,4 @@
-#include "io/disk/undo_log.h"
+#include "lab/testbed/nodes/power_cut/undo_log.h"
 
 #include <fcntl.h>
 #include <fmt/core.h>
@@ -10,7 +10,6 @@
 #include <nlohmann/json.hpp>
 #include <utility>
 
-#include "io/disk/power_cut.h"
 #include "io/disk/whole_io.h"
 
 namespace weft {
@@ -33,36 +32,31 @@ struct UndoLog::Entry {
 UndoLog::UndoLog(fs::path state_directory) : directory_(std::move(state_directory)) {
   std::error_code error;
   for (const auto& entry : fs::directory_iterator(directory_ / kFolder, error)) {
-    generations_.push_back(entry.path());
+    generations_[std::strtoull(entry.path().filename().c_str(), nullptr, 10)] = entry.path();
   }
-  is_active_ = !error;
-  std::ranges::sort(generations_);
-  if (generations_.empty()) return;
-  next_generation_ = std::strtoull(generations_.back().filename().c_str(), nullptr, 10) + 1;
+  if (!generations_.empty()) next_generation_ = generations_.rbegin()->first + 1;
 }
 
 Status UndoLog::before_creating(const std::string& name) {
-  return is_active_ ? append({Entry::kRemove, name}) : Status();
+  return append({Entry::kRemove, name});
 }
 
-Status UndoLog::before_changing(const std::string& name, int file, uint64_t offset,
+Status UndoLog::before_changing(const std::string& name, File& file, uint64_t offset,
                                 uint64_t length) {
-  if (!is_active_) return {};
-  struct stat facts {};
-  if (::fstat(file, &facts) != 0) return disk_error("examine", name);
-  const uint64_t size = facts.st_size;
+  const Result<FileFacts> facts = file.facts();
+  if (!facts) return facts.error();
+  const uint64_t size = facts->size;
   length = offset < size ? std::min(length, size - offset) : 0;
   std::vector<uint8_t> bytes(length);
-  const Status read = read_whole(file, name, offset, std::as_writable_bytes(std::span(bytes)));
+  const Status read = file.read(offset, std::as_writable_bytes(std::span(bytes)));
   if (!read) return read;
   if (std::ranges::all_of(bytes, [](uint8_t byte) { return byte == 0; })) bytes.clear();
   return append({Entry::kRestoreBytes, name, "", size, offset, length, std::move(bytes)});
 }
 
 Status UndoLog::before_removing(const std::string& name) {
-  if (!is_active_) return {};
   if (Status opened = open_generation(); !opened) return opened;
-  const fs::path kept = generations_.back() / std::to_string(log_size_);
+  const fs::path kept = generations_.rbegin()->second / std::to_string(log_size_);
   if (::link((directory_ / name).c_str(), kept.c_str()) != 0) {
     return errno == ENOENT ? Status() : disk_error("keep a link to", name);
   }
@@ -70,28 +64,27 @@ Status UndoLog::before_removing(const std::string& name) {
 }
 
 Status UndoLog::before_renaming(const std::string& from, const std::string& to) {
-  if (!is_active_) return {};
-  const Status kept = before_removing(to);
-  return kept ? append({Entry::kRenameBack, from, to}) : kept;
+  return append({Entry::kRenameBack, from, to});
 }
 
-std::vector<fs::path> UndoLog::close_generation() {
+uint64_t UndoLog::close_generation() {
   log_ = Descriptor();
-  return std::exchange(generations_, {});
+  return next_generation_;
 }
 
-void UndoLog::discard(const std::vector<fs::path>& generations) {
-  for (const fs::path& generation : generations) {
+void UndoLog::discard_before(uint64_t generation) {
+  while (!generations_.empty() && generations_.begin()->first < generation) {
+    const fs::path folder = generations_.extract(generations_.begin()).mapped();
     std::error_code ignored;
-    fs::remove(generation / "log", ignored);  // First, since the rest means nothing without it.
-    fs::remove_all(generation, ignored);
+    fs::remove(folder / "log", ignored);  // First, since the rest means nothing without it.
+    fs::remove_all(folder, ignored);
   }
 }
 
 Result<uint64_t> UndoLog::undo_all() {
   std::vector<Entry> entries;
-  for (const fs::path& generation : generations_) {
-    std::ifstream log(generation / "log", std::ios::binary);
+  for (const auto& [number, folder] : generations_) {
+    std::ifstream log(folder / "log", std::ios::binary);
     // A last entry that is cut short describes a change that was never made.
     for (uint32_t length = 0; log.read(reinterpret_cast<char*>(&length), sizeof(length));) {
       std::string encoded(length, '\0');
@@ -102,15 +95,15 @@ Result<uint64_t> UndoLog::undo_all() {
   for (auto entry = entries.rbegin(); entry != entries.rend(); ++entry) {
     if (Status undone = undo(*entry); !undone) return undone.error();
   }
-  discard(close_generation());
+  discard_before(close_generation());
   return entries.size();
 }
 
 Status UndoLog::open_generation() {
   if (log_.is_open()) return {};
-  const fs::path generation = directory_ / kFolder / fmt::format("{:020}", next_generation_++);
+  const fs::path generation = directory_ / kFolder / fmt::format("{:020}", next_generation_);
   if (::mkdir(generation.c_str(), 0700) != 0) return disk_error("make", generation);
-  generations_.push_back(generation);
+  generations_[next_generation_++] = generation;
   log_ = Descriptor(::open((generation / "log").c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
   log_size_ = 0;
   return log_.is_open() ? Status() : disk_error("write in", generation);
@@ -147,18 +140,6 @@ Status UndoLog::undo(const Entry& entry) const {
   std::vector<uint8_t> bytes = entry.bytes;
   bytes.resize(entry.length);
   return write_whole(file.get(), path, entry.offset, std::as_bytes(std::span(bytes)));
-}
-
-Status prepare_for_power_cuts(const fs::path& state_directory) {
-  std::error_code error;
-  fs::create_directories(state_directory / UndoLog::kFolder, error);
-  if (!error) return {};
-  return system_error("cannot write in " + state_directory.string(), ErrorCode::kStorage,
-                      error.value());
-}
-
-Result<uint64_t> drop_unsynced_changes(const fs::path& state_directory) {
-  return UndoLog(state_directory).undo_all();
 }
 
 }  // namespace weft

@@ -1,4 +1,4 @@
-#include "lab/testbed/nodes/panel.h"
+#include "lab/testbed/nodes/shared_tables.h"
 
 #include <sys/mman.h>
 #include <sys/stat.h>
@@ -10,28 +10,28 @@ namespace weft {
 namespace {
 
 off_t size_for(size_t nodes) {
-  return static_cast<off_t>(sizeof(Orders) + nodes * sizeof(NodeSlot));
+  return static_cast<off_t>(sizeof(FaultTable) + nodes * sizeof(NodeStats));
 }
 
 }  // namespace
 
-PostedFault PostedFault::of(const Fault& fault, Instant origin) {
+FaultEntry FaultEntry::of(const Fault& fault, Instant origin) {
   const Duration shift = origin.time_since_epoch();
-  PostedFault posted{.is_posted = true,
-                     .kind = fault.kind,
-                     .link_count = static_cast<int>(fault.links.size()),
-                     .node = fault.node,
-                     .at = fault.at + shift,
-                     .until = fault.until == kForever ? kForever : fault.until + shift,
-                     .share = fault.share,
-                     .period = fault.period,
-                     .delay = fault.delay};
-  WEFT_CHECK(fault.links.size() <= posted.links.size());
-  std::ranges::copy(fault.links, posted.links.begin());
-  return posted;
+  FaultEntry entry{.is_used = true,
+                   .kind = fault.kind,
+                   .link_count = static_cast<int>(fault.links.size()),
+                   .node = fault.node,
+                   .at = fault.at + shift,
+                   .until = fault.until == kForever ? kForever : fault.until + shift,
+                   .share = fault.share,
+                   .period = fault.period,
+                   .delay = fault.delay};
+  WEFT_CHECK(fault.links.size() <= entry.links.size());
+  std::ranges::copy(fault.links, entry.links.begin());
+  return entry;
 }
 
-Fault PostedFault::to_fault() const {
+Fault FaultEntry::to_fault() const {
   return {.kind = kind,
           .links = {links.begin(), links.begin() + link_count},
           .node = node,
@@ -50,15 +50,15 @@ void Counts::add(const Counts& other, int sign) {
   *this = std::bit_cast<Counts>(words);
 }
 
-Result<std::unique_ptr<Panel>> Panel::create(size_t nodes) {
-  Descriptor memory(memfd_create("weft-panel", MFD_CLOEXEC));
+Result<std::unique_ptr<SharedTables>> SharedTables::create(size_t nodes) {
+  Descriptor memory(memfd_create("weft-testbed", MFD_CLOEXEC));
   if (!memory.is_open() || ftruncate(memory.get(), size_for(nodes)) != 0) {
     return system_error("cannot make memory to share with the nodes");
   }
   return attach(std::move(memory), nodes);
 }
 
-Result<std::unique_ptr<Panel>> Panel::attach(Descriptor memory, size_t nodes) {
+Result<std::unique_ptr<SharedTables>> SharedTables::attach(Descriptor memory, size_t nodes) {
   struct stat file {};
   if (fstat(memory.get(), &file) != 0 || file.st_size != size_for(nodes)) {
     return Error{ErrorCode::kInvalid,
@@ -68,11 +68,11 @@ Result<std::unique_ptr<Panel>> Panel::attach(Descriptor memory, size_t nodes) {
   const auto size = static_cast<size_t>(file.st_size);
   void* bytes = mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED, memory.get(), 0);
   if (bytes == MAP_FAILED) return system_error("cannot map the launcher's memory");
-  return std::unique_ptr<Panel>(
-      new Panel(std::move(memory), {static_cast<std::byte*>(bytes), size}));
+  return std::unique_ptr<SharedTables>(
+      new SharedTables(std::move(memory), {static_cast<std::byte*>(bytes), size}));
 }
 
-Panel::~Panel() {
+SharedTables::~SharedTables() {
   munmap(bytes_.data(), bytes_.size());
 }
 

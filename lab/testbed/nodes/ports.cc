@@ -1,0 +1,139 @@
+#include "lab/testbed/nodes/ports.h"
+
+#include <algorithm>
+
+#include "core/wire/messages.h"
+
+namespace weft {
+namespace {
+
+// A notice about a link, as opposed to a mere keepalive.
+bool is_news(const Packet& packet) {
+  if (packet.kind != PacketKind::kNotice) return false;
+  const std::optional<Notice> notice = Notice::from(packet);
+  return notice && !notice->states.empty();
+}
+
+}  // namespace
+
+Result<std::unique_ptr<Ports>> Ports::open(EventLoop& loop, const Cluster& cluster, NodeId self) {
+  const Result<FabricKey> key = cluster.read_key();
+  if (!key) return key.error();
+  std::unique_ptr<Ports> ports(new Ports(loop, cluster, self, *key));
+  for (Port port = 0; port < cluster.settings().shape.ports(self); ++port) {
+    Result<UdpLink> link = UdpLink::open(cluster, self, port);
+    if (!link) return link.error();
+    End& end = ports->ends_.emplace_back(End{std::move(*link)});
+    end.watch = std::make_unique<Watch>(loop, end.link.descriptor(),
+                                        [all = ports.get(), port](uint32_t) { all->expect(port); });
+  }
+  return ports;
+}
+
+Ports::Ports(EventLoop& loop, const Cluster& cluster, NodeId self, const FabricKey& key)
+    : loop_(loop),
+      self_(self),
+      is_shaped_(cluster.plan().network.shaped),
+      meters_load_(is_shaped_ && LoadMeter::is_meaningful(cluster.settings())),
+      oldest_age_(UdpLink::oldest_age(cluster.settings())),
+      codec_(key),
+      links_(cluster.settings(), self, fresh_seed()),
+      tap_(loop, cluster, self) {}
+
+void Ports::expect(Port port) {
+  if (!std::exchange(ends_[port].is_readable, true)) readable_.push_back(port);
+}
+
+bool Ports::receive(std::vector<Arrival>& arrivals) {
+  std::erase_if(readable_, [&](Port port) {
+    ends_[port].is_readable = receive_from(port, arrivals);
+    return !ends_[port].is_readable;
+  });
+  return !readable_.empty();
+}
+
+bool Ports::receive_from(Port port, std::vector<Arrival>& arrivals) {
+  return ends_[port].link.receive(
+      loop_, pool_, [&](std::span<const std::byte> bytes, Instant time) {
+        tap_.show(port, bytes, time);
+        Arrival& arrival = arrivals.emplace_back();
+        arrival.time = time;
+        arrival.port = port;
+        if (codec_.decode(bytes, pool_.block(), self_, arrival.packet) == Decoded::kAccepted)
+          return;
+        arrivals.pop_back();
+        ++rejected_packets_;
+      });
+}
+
+Instant Ports::next_start(Port port, Instant since) const {
+  if (ends_[port].link.is_blocked()) return kNever;
+  return std::max({since, horizon(), is_shaped_ ? links_.port(port).free_at() : since});
+}
+
+void Ports::send(Port port, const Packet& packet, Instant start) {
+  Passage passage = links_.send(port, packet, start, std::max(start, loop_.now()));
+  if (!is_shaped_) passage.arrival -= links_.port(port).free_at() - start;
+  for (int copy = 0; copy < passage.copies; ++copy)
+    ends_[port].link.enqueue(encode(packet, passage));
+  if (passage.copies > 0 && is_news(packet)) news_.emplace_back(port, passage.arrival);
+}
+
+Frame Ports::encode(const Packet& packet, const Passage& passage) {
+  if (!passage.flipped_bit) return Frame::of(packet, codec_, self_, passage.arrival);
+  Frame frame{.arrival = passage.arrival, .body_size = static_cast<uint16_t>(packet.size())};
+  std::byte* bytes = nullptr;
+  frame.body = Payload::allocate(frame.body_size, bytes);
+  codec_.encode(packet, self_, {bytes, frame.body_size});
+  flip_bit({bytes, frame.body_size}, *passage.flipped_bit);
+  return frame;
+}
+
+Instant Ports::flush() {
+  flushed_at_ = loop_.refresh_now();
+  Instant next = kNever;
+  for (End& end : ends_) next = std::min(next, end.link.flush(flushed_at_));
+  meter_offers();
+  return next;
+}
+
+std::vector<Port> Ports::take_ports_with_news() {
+  std::vector<Port> ports;
+  std::erase_if(news_, [&](const auto& notice) {
+    const auto [port, arrival] = notice;
+    if (arrival <= flushed_at_ && std::ranges::count(ports, port) == 0) ports.push_back(port);
+    return arrival <= flushed_at_;
+  });
+  return ports;
+}
+
+void Ports::offer(Port egress, const Packet& packet, Instant time) {
+  // Where only the link's history matters, the order of offers does not.
+  if (!meters_load_) return links_.offer(egress, packet, time);
+  offers_.push({time, egress, packet.link_bytes()});
+}
+
+void Ports::meter_offers() {
+  for (; !offers_.empty() && offers_.top().time <= horizon(); offers_.pop()) {
+    links_.offer(offers_.top().port, offers_.top().link_bytes, offers_.top().time);
+  }
+}
+
+LinkMeasures Ports::measures() {
+  meter_offers();
+  return links_.measures(horizon());
+}
+
+uint64_t Ports::forged_packets() const {
+  uint64_t forged = rejected_packets_;
+  for (const End& end : ends_) forged += end.link.malformed_datagrams();
+  return forged;
+}
+
+uint64_t Ports::socket_overflows() const {
+  uint64_t overflows = 0;
+  for (const End& end : ends_) overflows += end.link.overflows();
+  return overflows;
+}
+
+}  // namespace weft

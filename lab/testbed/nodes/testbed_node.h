@@ -1,0 +1,63 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "config/management_socket.h"
+#include "core/base/ring.h"
+#include "lab/testbed/nodes/fault_injector.h"
+#include "lab/testbed/nodes/stats_recorder.h"
+#include "lab/testbed/nodes/wake_limiter.h"
+
+namespace weft {
+
+// What the testbed gives the process of a host or a switch: an event loop, cables and a management
+// network that suffer the launcher's faults, and a place for its measurements.
+class TestbedNode {
+ public:
+  static Result<std::unique_ptr<TestbedNode>> open(const Cluster& cluster, NodeId self);
+
+  EventLoop& loop() { return loop_; }
+  Ports& ports() { return *ports_; }
+  Observer& recorder() { return *recorder_; }
+
+  // Call at every wake. Returns whether a new run has begun.
+  bool update_faults();
+
+  std::optional<ControlMessage> take_control();
+  void send_control(const ControlMessage& message) { delay(outbox_, message); }
+
+  // `members` is how many hosts the node can reach; 0 until it is ready.
+  void publish(int members, const TransportCounters& counters);
+
+  // Waits for packets, messages, clients or `deadline`. Returns false when it is time to stop.
+  bool wait(Instant deadline);
+
+ private:
+  // Only a `stale` fault makes a message due later than at once.
+  struct Delayed {
+    Instant due;
+    ControlMessage message;
+  };
+  using Mailbox = Ring<Delayed>;
+
+  TestbedNode(const Cluster& cluster, NodeId self, std::unique_ptr<SharedTables> tables);
+
+  void delay(Mailbox& box, const ControlMessage& message) const;
+  static Instant due_at(const Mailbox& box) { return box.empty() ? kNever : box.front().due; }
+
+  const Settings& settings_;
+  NodeId self_;
+  std::unique_ptr<SharedTables> tables_;
+  EventLoop loop_;
+  SignalWatch signals_;
+  WakeLimiter wake_limiter_;
+  std::unique_ptr<Ports> ports_;
+  std::optional<FaultInjector> injector_;
+  std::optional<StatsRecorder> recorder_;
+  std::unique_ptr<ManagementSocket> management_;
+  Mailbox inbox_;
+  Mailbox outbox_;
+};
+
+}  // namespace weft

@@ -1,0 +1,86 @@
+#include "config/node_main.h"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include <CLI/CLI.hpp>
+#include <csignal>
+
+#include "io/descriptor.h"
+#include "io/node_log.h"
+
+namespace weft {
+namespace {
+
+// The node called `name`, or without a name the only one that the cluster file puts here.
+Result<NodeId> choose_node(const Cluster& cluster, const std::string& name, const char* role) {
+  const std::string file = (cluster.directory() / "cluster.toml").string();
+  if (!name.empty()) {
+    const std::optional<NodeId> node = NodeId::parse(name);
+    if (node && cluster.contains(*node) && name.starts_with(role)) return *node;
+    return Error{ErrorCode::kInvalid, fmt::format("{} has no {} called {}", file, role, name)};
+  }
+  std::vector<NodeId> here;
+  for (const int machine : cluster.machines_here()) {
+    for (const NodeId node : cluster.machines()[machine].nodes) {
+      if (node.name().starts_with(role)) here.push_back(node);
+    }
+  }
+  if (here.size() == 1) return here.front();
+  if (here.empty()) {
+    return Error{ErrorCode::kInvalid,
+                 fmt::format("{} puts no {} at an address of this machine", file, role)};
+  }
+  return Error{ErrorCode::kInvalid,
+               fmt::format("{} puts {} {}s on this machine; name the one to run, such as {}", file,
+                           here.size(), role, here.front().name())};
+}
+
+Status load_and_run(const std::string& directory, const std::string& name,
+                    const NodeProgram& program) {
+  const Result<Cluster> cluster = Cluster::load(directory);
+  if (!cluster) return cluster.error();
+  const Result<NodeId> self = choose_node(*cluster, name, program.role);
+  if (!self) return self.error();
+  return run_as_node(*cluster, *self, program.run);
+}
+
+}  // namespace
+
+Status run_as_node(const Cluster& cluster, NodeId self, NodeBody body) {
+  std::signal(SIGPIPE, SIG_IGN);
+  raise_descriptor_limit();
+  std::error_code error;
+  std::filesystem::create_directories(cluster.state_directory(self), error);
+  if (error) {
+    return system_error("cannot make " + cluster.state_directory(self).string(),
+                        ErrorCode::kStorage, error.value());
+  }
+  const NodeLog log(self.name());
+  spdlog::info("event=started pid={} address={}", getpid(),
+               cluster.management_address(self).text());
+  return body(cluster, self);
+}
+
+int node_main(int argc, char** argv, const NodeProgram& program) {
+  constexpr int kFailed = 1;
+  constexpr int kBadInput = 2;
+
+  std::string directory = Cluster::default_directory().string();
+  std::string name;
+  CLI::App options(program.summary, program.name);
+  options.add_option("--fabric", directory, "The directory with cluster.toml and the secrets")
+      ->capture_default_str();
+  options.add_option("node", name, "Its name in cluster.toml (default: found by its address)");
+  try {
+    options.parse(argc, argv);
+  } catch (const CLI::ParseError& error) {
+    return options.exit(error) == 0 ? 0 : kBadInput;
+  }
+  const Status status = load_and_run(directory, name, program);
+  if (status) return 0;
+  fmt::print(stderr, "{}: {}\n", program.name, status.error().message);
+  return status.error().code == ErrorCode::kInvalid ? kBadInput : kFailed;
+}
+
+}  // namespace weft

@@ -1,0 +1,48 @@
+#include <csignal>
+
+#include "config/management_socket.h"
+#include "config/node_main.h"
+#include "daemon/host_daemon.h"
+#include "daemon/udp/udp_nic.h"
+#include "daemon/verdict_logger.h"
+#include "io/disk/directory_disk.h"
+
+namespace weft {
+namespace {
+
+Status run_daemon(const Cluster& cluster, NodeId self) {
+  EventLoop loop;
+  const SignalWatch signals(loop, {SIGTERM, SIGINT}, [&](int) { loop.stop(); });
+
+  // The ports come first: a second daemon for this host fails here, before it touches any file.
+  const Result<std::unique_ptr<Nic>> nic = open_udp_nic(loop, cluster, self);
+  if (!nic) return nic.error();
+  HostDaemon* receiver = nullptr;
+  const auto management = ManagementSocket::open(
+      loop, cluster, self,
+      [&](const ControlMessage& message) { receiver->receive_control(message); });
+  if (!management) return management.error();
+  const Result<std::unique_ptr<Disk>> disk = open_directory_disk(cluster.state_directory(self));
+  if (!disk) return disk.error();
+
+  VerdictLogger logger;
+  const auto send_control = [&](const ControlMessage& message) { (*management)->send(message); };
+  const auto daemon =
+      HostDaemon::start(loop, cluster, self.index(), {**nic, **disk, logger, send_control});
+  if (!daemon) return daemon.error();
+  receiver = daemon->get();
+
+  while (!loop.is_stopped()) loop.run_once((*daemon)->poll());
+  return {};
+}
+
+}  // namespace
+}  // namespace weft
+
+int main(int argc, char** argv) {
+  return weft::node_main(argc, argv,
+                         {.name = "weftd",
+                          .summary = "The daemon of one host of a Weft fabric.",
+                          .role = "host",
+                          .run = weft::run_daemon});
+}

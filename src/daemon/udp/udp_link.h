@@ -1,0 +1,73 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "daemon/udp/datagram.h"
+#include "daemon/udp/far_clock.h"
+#include "daemon/udp/link_socket.h"
+#include "daemon/udp/receive_pool.h"
+#include "io/event_loop.h"
+
+namespace weft {
+
+// One end of a cable that is carried in UDP. It holds outgoing frames until they are due, and gives
+// each incoming packet the time, on this machine's clock, at which it crossed the cable.
+class UdpLink {
+ public:
+  static Result<UdpLink> open(const Cluster& cluster, NodeId self, Port port);
+
+  int descriptor() const { return socket_.descriptor(); }
+
+  // Reads the socket once, into `pool`, and calls visit(bytes, arrived_at) for each packet.
+  // Returns false if there was nothing to read.
+  template <typename Visitor>
+  bool receive(EventLoop& loop, ReceivePool& pool, Visitor visit);
+
+  // The frame is sent once its time of arrival has come.
+  void enqueue(Frame frame);
+
+  // Sends the frames that are due, and returns when the next will be.
+  Instant flush(Instant now);
+
+  // Whether the last flush() found the socket full.
+  bool is_blocked() const { return is_blocked_; }
+
+  // No packet is dated further back than this: a longer stall costs link time, as an outage would.
+  static Duration oldest_age(const Settings& settings) { return settings.stall_allowance / 4; }
+
+  uint64_t malformed_datagrams() const { return malformed_datagrams_; }
+  uint64_t overflows() const { return socket_.overflows(); }
+
+ private:
+  LinkSocket socket_;
+  std::optional<FarClock> far_clock_;  // Only for a neighbour on another machine.
+  Duration oldest_age_{};
+  Instant last_arrival_{};
+  std::vector<Frame> outgoing_;  // In order of arrival.
+  bool is_blocked_ = false;
+  uint64_t malformed_datagrams_ = 0;
+};
+
+template <typename Visitor>
+bool UdpLink::receive(EventLoop& loop, ReceivePool& pool, Visitor visit) {
+  const std::optional<Datagrams> datagrams = socket_.receive(pool.room());
+  if (!datagrams) return false;
+  pool.fill(datagrams->bytes.size());
+  const Instant now = loop.refresh_now();
+
+  const auto take_packet = [&](std::span<const std::byte> bytes, Instant sent, Duration age) {
+    if (far_clock_) sent = far_clock_->translate(sent, now);
+    // Ages are rounded, and a cable must keep its packets in order all the same.
+    last_arrival_ = std::clamp(sent - age, std::max(last_arrival_, now - oldest_age_), now);
+    visit(bytes, last_arrival_);
+  };
+  for (std::span rest = datagrams->bytes; !rest.empty();) {
+    const size_t size = std::min(datagrams->each, rest.size());
+    if (!datagram::for_each_packet(rest.first(size), take_packet)) ++malformed_datagrams_;
+    rest = rest.subspan(size);
+  }
+  return true;
+}
+
+}  // namespace weft

@@ -1,0 +1,60 @@
+#include "daemon/udp/udp_nic.h"
+
+#include "daemon/udp/udp_link.h"
+
+namespace weft {
+namespace {
+
+// A fast sender can keep the socket from ever running dry, and acknowledgements must still leave.
+constexpr int kMostReadsAtOnce = 4;
+
+class UdpNic final : public Nic {
+ public:
+  UdpNic(EventLoop& loop, NodeId self, const FabricKey& key, UdpLink link)
+      : loop_(loop),
+        self_(self),
+        codec_(key),
+        link_(std::move(link)),
+        wake_on_arrival_(loop, link_.descriptor(), [](uint32_t) {}) {}
+
+  void receive(const Receiver& receiver) override {
+    const auto decode = [&](std::span<const std::byte> bytes, Instant arrived_at) {
+      Packet packet;
+      if (codec_.decode(bytes, pool_.block(), self_, packet) != Decoded::kAccepted) return;
+      receiver(packet, arrived_at);
+    };
+    for (int reads = 0; reads < kMostReadsAtOnce && link_.receive(loop_, pool_, decode); ++reads) {
+    }
+  }
+
+  Instant next_start(Instant ready_at) const override {
+    return link_.is_blocked() ? kNever : std::max(ready_at, loop_.now());
+  }
+
+  void send(const Packet& packet, Instant start) override {
+    link_.enqueue(Frame::of(packet, codec_, self_, start));
+  }
+
+  Instant flush() override { return link_.flush(loop_.refresh_now()); }
+
+ private:
+  EventLoop& loop_;
+  NodeId self_;
+  Codec codec_;
+  ReceivePool pool_;
+  UdpLink link_;
+  Watch wake_on_arrival_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Nic>> open_udp_nic(EventLoop& loop, const Cluster& cluster, NodeId self) {
+  const Result<FabricKey> key = cluster.read_key();
+  if (!key) return key.error();
+  if (const Status fits = check_mtu(cluster); !fits) return fits.error();
+  Result<UdpLink> link = UdpLink::open(cluster, self, 0);
+  if (!link) return link.error();
+  return std::unique_ptr<Nic>(std::make_unique<UdpNic>(loop, self, *key, std::move(*link)));
+}
+
+}  // namespace weft
