@@ -12,7 +12,6 @@ and commits, why one won, and what we guessed wrong. If you read three, read the
 | [rival-policies](rival-policies.md) | Rotation was losing to our windows, not to our weights. Tuning it cut a claimed gain from 23% to 5%. |
 | [finding-silent-faults](finding-silent-faults.md) | Guilt is decided on the shortest loop; long ones would condemn 63 innocent links. |
 | [streams-and-tickets](streams-and-tickets.md) | No connections and no retransmission timer. One packet is handshake, tail probe and recovery. |
-| [rival-policies](rival-policies.md) | Tuning the rivals honestly cut our gain on slow links from 23% to 5%. |
 | [overload-on-real-processes](overload-on-real-processes.md) | Holding 2 ms when a round trip takes 4. |
 | [prior-work](prior-work.md) | What Weft takes from MRC, Ultra Ethernet, REPS and the rest, and how well we know each. |
 
@@ -45,9 +44,9 @@ and commits, why one won, and what we guessed wrong. If you read three, read the
 
 | | |
 |---|---|
-| [baseline](baseline.md) | The first commit that did the main job, and its figures. |
+| [baseline](baseline.md) | Commit `6773153`, the first that did the main job, and its figures. |
 | [virtual-time](virtual-time.md), [ticks](ticks.md) | Shaping links exactly with processes that wake late, and seldom. |
-| [across-machines](across-machines.md) | The whole topology on 96 VMs, and what gives way first. |
+| [across-machines](across-machines.md) | The whole topology on 96 VMs: no cost grows with the fabric, and the VMs' own network gives way first. |
 | [measuring-real-runs](measuring-real-runs.md) | Measuring without flattering. |
 | [agent-tls](agent-tls.md) | TLS with a pre-shared key replaces a home-made authenticated channel. |
 | [simulator-speed](simulator-speed.md), [checking-without-payloads](checking-without-payloads.md) | Three billion packets, each checked. |
@@ -59,5 +58,4 @@ and commits, why one won, and what we guessed wrong. If you read three, read the
 | [soak](soak.md) | What random faults in simulated time found, and what it took to make groups misbehave. |
 | [soak-of-files](soak-of-files.md) | Operators who tamper with files, and senders who share a name. One seed in 18 breaks the old code. |
 | [black-box-audit](black-box-audit.md) | What real clients' records showed. |
-| [across-machines](across-machines.md) | Nothing grows from 12 machines to 96. A witness shows whose fault the wrong blame was. |
 | [fuzzing](fuzzing.md) | Fuzzing a protocol whose packets are signed. |

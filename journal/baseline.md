@@ -1,9 +1,9 @@
 # The baseline
 
-The tag `baseline` is commit `6773153`: the first that took `run-healthy` from start to finish on real processes with every
+The baseline is commit `6773153`: the first that took `run-healthy` from start to finish on real processes with every
 byte right. Later versions are measured against it.
 
-    git worktree add ../baseline baseline && cd ../baseline && ./dev build
+    git worktree add ../baseline 6773153 && cd ../baseline && ./dev build
     bench/real_runs.py build/weft scenarios/run-healthy.toml
 
 Measured on an otherwise idle VM of 32 cores (AMD EPYC), three runs each, with authentication on.

@@ -10,7 +10,7 @@ packet comes, which helps a lone small all-reduce. A busy one sleeps through a t
 [virtual time](virtual-time.md) keeps that from costing link time. The tick is chosen so that wake-ups and datagrams take about
 a quarter of the machine, between 400 us and 1.5 ms plus one and a half packets.
 
-All figures are from an otherwise idle VM of 32 cores; [bench/results/ticks.txt](../bench/results/ticks.txt) has every run.
+All figures are from an otherwise idle VM of 32 cores; [docs/data/ticks.txt](../docs/data/ticks.txt) has every run.
 
 | run-healthy, tick (1a7f13b) | worst step of three runs | CPU-s/GB | needless resends |
 |---|---|---|---|

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """Makes the figures of docs/findings.md again: runs the cases, keeps their results in
-bench/results/findings/, and rewrites the document's tables and pictures. Its prose is by hand.
+docs/data/findings/, and rewrites the document's tables and pictures. Its prose is by hand.
 
 On many machines, give each `--shard I/N > shard-I.jsonl`, and then one `--merge shard-*.jsonl`.
 """
@@ -74,7 +74,7 @@ def main():
     from pictures import draw_pictures
     from tables import Results, fill_tables
 
-    results, document = ROOT / "bench/results/findings", ROOT / "docs/findings.md"
+    results, document = ROOT / "docs/data/findings", ROOT / "docs/findings.md"
     if arguments.quick:
         results = ROOT / "build/findings"
         results.mkdir(parents=True, exist_ok=True)

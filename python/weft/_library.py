@@ -31,6 +31,7 @@ _SIGNATURES: dict[str, list] = {
     "weft_draw_group_id": [c_int, _HANDLE, _OUT],
     "weft_group_create": [c_int, _HANDLE, c_char_p, c_int, c_int, _ARRAY, c_double, _OUT],
     "weft_group_subset": [c_int, _HANDLE, _ARRAY, c_int, _OUT],
+    "weft_find_caller": [c_int, _HANDLE, c_char_p, c_double, _OUT],
     "weft_group_rank": [c_int, _HANDLE],
     "weft_group_size": [c_int, _HANDLE],
     "weft_group_set_weight": [c_int, _HANDLE, c_int],
@@ -51,15 +52,20 @@ _SIGNATURES: dict[str, list] = {
 }
 
 
-@functools.cache
-def library() -> ctypes.CDLL:
-    """Loaded on first use, since every `import torch` imports this package."""
-    loaded = ctypes.CDLL(str(Path(__file__).with_name("libweft.so")))
+def load(path: Path | str) -> ctypes.CDLL:
+    """The bare functions, which check nothing but the types of their arguments."""
+    loaded = ctypes.CDLL(str(path))
     for name, (result, *arguments) in _SIGNATURES.items():
         function = getattr(loaded, name)
         function.restype = result
         function.argtypes = arguments
     return loaded
+
+
+@functools.cache
+def library() -> ctypes.CDLL:
+    """Loaded on first use, since every `import torch` imports this package."""
+    return load(Path(__file__).with_name("libweft.so"))
 
 
 def last_error(status: int) -> Error:

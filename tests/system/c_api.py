@@ -1,14 +1,21 @@
-"""The C API, bare: nothing here checks an argument, so that tests can pass wrong ones."""
+"""Drives the C API through the Python package's binding, but without the package's checks of
+arguments, so that tests can pass wrong ones."""
 import ctypes
+import sys
 from concurrent.futures import ThreadPoolExecutor
-from ctypes import byref, c_double, c_size_t, c_void_p
+from pathlib import Path
 
 import numpy as np
+
+# Last on the path: nothing need be installed, yet tests/python still gets the installed package.
+sys.path.append(str(Path(__file__).resolve().parents[2] / "python"))
+from weft._library import GROUP_ID_BYTES, RawFileOutcome, load, numbers  # noqa: E402
 
 OK, PENDING, INVALID, REFUSED, MISMATCH, TIMED_OUT, PEER_LOST, ABORTED, UNAVAILABLE = range(9)
 FLOAT32, FLOAT64, BFLOAT16, FLOAT16, INT32, INT64, BYTES = range(7)
 SUM, AVERAGE, PRODUCT, MIN, MAX = range(5)
 AUTO, RING, HALVING_DOUBLING = range(3)
+FILE_UNKNOWN, FILE_PARTIAL, FILE_SAVED, FILE_CANCELLED = range(4)
 TYPES = {"float32": FLOAT32, "float64": FLOAT64, "uint16": BFLOAT16, "float16": FLOAT16,
          "int32": INT32, "int64": INT64, "uint8": BYTES}
 
@@ -23,19 +30,12 @@ class Failure(Exception):
 
 
 def as_argument(value):
-    if isinstance(value, np.ndarray):
-        return c_void_p(value.ctypes.data)
-    return c_double(value) if isinstance(value, float) else value
-
-
-def integers(values):
-    return (ctypes.c_int * len(values))(*values)
+    return value.ctypes.data if isinstance(value, np.ndarray) else value
 
 
 class Library:
     def __init__(self, path):
-        self.raw = ctypes.CDLL(str(path))
-        self.raw.weft_last_error.restype = ctypes.c_char_p
+        self.raw = load(path)
         self.clients = []
 
     def call(self, name, *arguments):
@@ -45,8 +45,8 @@ class Library:
         return status
 
     def make(self, name, *arguments):
-        handle = c_void_p()
-        self.call(name, *arguments, byref(handle))
+        handle = ctypes.c_void_p()
+        self.call(name, *arguments, ctypes.byref(handle))
         return handle
 
     def connect(self, socket):
@@ -75,7 +75,7 @@ class Client:
 
     def share(self, array):
         """A copy of an array in the allocator's memory."""
-        buffer = self.library.make("alloc", self.handle, c_size_t(array.nbytes))
+        buffer = self.library.make("alloc", self.handle, array.nbytes)
         memory = (ctypes.c_byte * array.nbytes).from_address(buffer.value)
         shared = np.frombuffer(memory, array.dtype).reshape(array.shape)
         shared[...] = array
@@ -85,13 +85,29 @@ class Client:
         self.library.call("free", self.handle, array)
 
     def draw_id(self):
-        group_id = ctypes.create_string_buffer(16)
+        group_id = ctypes.create_string_buffer(GROUP_ID_BYTES)
         self.library.call("draw_group_id", self.handle, group_id)
         return group_id.raw
 
     def join(self, group_id, rank, hosts, timeout=LONG):
         return Rank(self, self.library.make("group_create", self.handle, group_id, rank, len(hosts),
-                                            integers(hosts), float(timeout)))
+                                            numbers(hosts), timeout))
+
+    def send_file(self, identity, to_host, path, name, timeout=LONG):
+        return Request(self.library, "send_file", self.handle, identity.encode(), to_host,
+                       bytes(path), name.encode(), timeout)
+
+    def ask_file(self, identity, to_host, timeout=LONG):
+        return self._outcome_of("ask_file", identity, to_host, timeout)
+
+    def cancel_file(self, identity, to_host, timeout=LONG):
+        return self._outcome_of("cancel_file", identity, to_host, timeout)
+
+    def _outcome_of(self, function, identity, to_host, timeout):
+        outcome = RawFileOutcome()
+        self.library.call(function, self.handle, identity.encode(), to_host, timeout,
+                          ctypes.byref(outcome))
+        return outcome
 
 
 class Request:
@@ -101,11 +117,11 @@ class Request:
         self.handle = library.make(name, *arguments)
 
     def wait(self, seconds=-1.0):
-        return self.library.call("wait", self.handle, float(seconds))
+        return self.library.call("wait", self.handle, seconds)
 
 
 def elements(array, parts=1):
-    return c_size_t(array.size // parts), TYPES[array.dtype.name]
+    return array.size // parts, TYPES[array.dtype.name]
 
 
 class Rank:
@@ -145,7 +161,7 @@ class Rank:
 
     def subset(self, ranks):
         return Rank(self.client,
-                    self.library.make("group_subset", self.handle, integers(ranks), len(ranks)))
+                    self.library.make("group_subset", self.handle, numbers(ranks), len(ranks)))
 
     def abort(self, reason):
         self.library.raw.weft_group_abort(self.handle, reason.encode())

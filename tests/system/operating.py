@@ -1,5 +1,4 @@
 """What the tests of the controller and of the operators' tools share."""
-import ctypes
 import json
 import random
 import threading
@@ -9,50 +8,31 @@ import urllib.request
 
 import numpy as np
 
+from c_api import OK, RING, SUM, Library
 from fabrics import PATIENCE, wait_for
-
-FLOAT32, SUM, RING = 0, 0, 1
 
 
 class Job:
     """Ranks that repeat a checked all-reduce through the C API. Rank r is on hosts[r]."""
 
     def __init__(self, fabric, hosts, count=1 << 18):
-        self.library = ctypes.CDLL(str(fabric.program.with_name("libweft.so")))
-        self.library.weft_last_error.restype = ctypes.c_char_p
+        self.library = Library(fabric.program.with_name("libweft.so"))
         self.count = count
         self.steps = 0
         self.lateness = {}  # By rank: how long it dawdles before each step.
         self._stopping = False
         self._error = None
-        self._clients, self._groups = [], []
-        identity = ctypes.create_string_buffer(16)
-        for rank, host in enumerate(hosts):
-            client, group = ctypes.c_void_p(), ctypes.c_void_p()
-            self._call("weft_connect", bytes(fabric.socket(host)), ctypes.byref(client))
-            if rank == 0:
-                self._call("weft_draw_group_id", client, identity)
-            self._call("weft_group_create", client, identity, rank, len(hosts),
-                       (ctypes.c_int * len(hosts))(*hosts), ctypes.c_double(PATIENCE),
-                       ctypes.byref(group))
-            self._clients.append(client)
-            self._groups.append(group)
+        self._groups = self.library.form(fabric, hosts, PATIENCE)
         self._thread = threading.Thread(target=self._repeat, daemon=True)
-
-    def _call(self, name, *arguments):
-        if getattr(self.library, name)(*arguments) != 0:
-            raise RuntimeError(self.library.weft_last_error().decode())
 
     def enter(self, rank):
         """Starts one rank's next step, and returns a function that finishes and checks it."""
         ranks, step = len(self._groups), self.steps
         tensor = np.full(self.count, step + rank, np.float32)
-        request, address = ctypes.c_void_p(), ctypes.c_void_p(tensor.ctypes.data)
-        self._call("weft_allreduce", self._groups[rank], address, address,
-                   ctypes.c_size_t(self.count), FLOAT32, SUM, RING, ctypes.byref(request))
+        reduction = self._groups[rank].allreduce(tensor, tensor, SUM, RING)
 
         def finish():
-            self._call("weft_wait", request, ctypes.c_double(PATIENCE))
+            assert reduction.wait(PATIENCE) == OK
             assert (tensor == step * ranks + sum(range(ranks))).all()
 
         return finish
@@ -81,8 +61,7 @@ class Job:
             raise self._error
 
     def close(self):
-        for client in self._clients:
-            self.library.weft_disconnect(client)
+        self.library.close()
 
     def __enter__(self):
         self._thread.start()

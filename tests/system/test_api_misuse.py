@@ -1,6 +1,4 @@
 """A wrong call gets an error that says what is wrong, and harms no other job."""
-from ctypes import c_size_t, c_void_p
-
 import numpy as np
 import pytest
 
@@ -32,13 +30,12 @@ def test_wrong_arguments_leave_the_group_usable(fabric, library):
     client.free(freed)
 
     def allreduce(source=array, count=100, element=FLOAT32, reduction=SUM, algorithm=AUTO):
-        return lambda: rank.start("allreduce", source, array, c_size_t(count), element, reduction,
-                                  algorithm)
+        return lambda: rank.start("allreduce", source, array, count, element, reduction, algorithm)
 
     expect(INVALID, "freed", allreduce(freed))
     expect(INVALID, "was given one of 200", allreduce(short))
     expect(INVALID, "null", allreduce(None))
-    expect(INVALID, "usable host memory", allreduce(c_void_p(4096)))
+    expect(INVALID, "usable host memory", allreduce(4096))
     expect(INVALID, "too large", allreduce(count=2**62))
     expect(INVALID, "element type", allreduce(element=256))
     expect(INVALID, "reduction", allreduce(reduction=-1))

@@ -57,13 +57,9 @@ def test_other_traffic_does_not_hide_a_rank_that_never_comes(fabric, library):
     assert failure.status == TIMED_OUT and "host3 has not started it" in str(failure)
 
 
-def progress_of_files(library, clients, to_hosts):
-    outcome = np.zeros(3, np.uint64)
-    saved = 0
-    for number, (client, to_host) in enumerate(zip(clients, to_hosts)):
-        library.call("ask_file", client.handle, b"%d" % number, to_host, 60.0, outcome)
-        saved += int(outcome[1])
-    return saved
+def progress_of_files(clients, to_hosts):
+    return sum(client.ask_file(str(number), to_host, 60).bytes_saved
+               for number, (client, to_host) in enumerate(zip(clients, to_hosts)))
 
 
 @pytest.mark.parametrize("from_hosts, to_hosts", [([0] * 4, [1, 2, 4, 5]), ([1, 2, 4, 5], [3] * 4)],
@@ -74,14 +70,13 @@ def test_files_yield_to_a_group_and_still_advance(fabric, library, tmp_path, fro
     source.write_bytes(os.urandom(int(RATE * 20)))
     clients = [library.connect(fabric.socket(host)) for host in from_hosts]
     for number, (client, to_host) in enumerate(zip(clients, to_hosts)):
-        library.make("send_file", client.handle, b"%d" % number, to_host, bytes(source),
-                     b"%d" % number, 60.0)
-    before = wait_for(lambda: progress_of_files(library, clients, to_hosts), "the files to start")
+        client.send_file(str(number), to_host, source, str(number), 60)
+    before = wait_for(lambda: progress_of_files(clients, to_hosts), "the files to start")
 
     sender, receiver = library.form(fabric, [0, 3])
     message = np.ones(int(RATE * 6), np.uint8)
     wait_all([sender.send(message, 1), receiver.receive(np.zeros_like(message), 0)])
-    moved = progress_of_files(library, clients, to_hosts) - before
+    moved = progress_of_files(clients, to_hosts) - before
     assert 0.02 < moved / message.size < 0.5
 
 
