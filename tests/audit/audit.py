@@ -5,37 +5,33 @@ import io
 import shutil
 import sys
 import tempfile
-import threading
 import traceback
 from collections import Counter
 from pathlib import Path
 
 from c_api import OK
 from checkers import CHECKERS
-from doctor import LIES, unnoticed_lies
-from history import History
+from cluster import Cluster, Stuck
+from history import EXTERNAL, History
+from mutations import MUTATIONS, shortened, try_mutations
 from nemesis import Nemesis
-from stage import Stage, Stuck
 
 
 def run(program, directory, seed, seconds):
-    stage = Stage(program, directory, seed)
-    threading.excepthook = lambda failure: stage.record(
-        "crash", text="".join(traceback.format_exception(failure.exc_value)))
+    cluster = Cluster(program, directory, seed)
+    cluster.record.crashes_of_threads()
     try:
-        Nemesis(stage).play(seconds)
+        Nemesis(cluster).play(seconds)
     except Stuck:
         pass
     except Exception:
-        stage.record("crash", text=traceback.format_exc())
+        cluster.record("crash", text=traceback.format_exc())
     finally:
-        stage.record_logs()
-        # Read now: taking the fabric down makes errors that are nobody's fault.
-        history = History.read(stage.history)
-        stage.record("closed")
+        cluster.record_logs()
+        cluster.record("closing")
         with contextlib.redirect_stdout(io.StringIO()):
-            stage.fabric.close()
-    return history
+            cluster.fabric.close()
+    return History.read(cluster.history)
 
 
 def summarize(history):
@@ -43,29 +39,32 @@ def summarize(history):
     faults = Counter(" ".join(filter(None, [
         each["kind"], each["target"].rstrip("0123456789") * (each["kind"] in ("kill", "pause")),
         each.get("disk"), each.get("application") and "power"])) for each in history.all("fault"))
+    faults.update(each["kind"] for each in history.all("machine fault"))
     faults["kill rank"] = len(history.all("signal", signal="SIGKILL"))
     faults["pause rank"] = len(history.all("signal", signal="SIGSTOP"))
     print(f"seed {history.setup['seed']}: {len(history.all('episode'))} episodes, "
           f"{len(results)} calls ({sum(each['status'] != OK for each in results)} failed), "
-          f"{len(history.all('parcel'))} files in {len(sends)} sends "
+          f"{len(history.all('transfer'))} files in {len(sends)} sends "
           f"({sum(each['status'] != OK for each in sends)} failed), {faults.total()} faults")
-    print("  " + ", ".join(f"{count} {name}" for name, count in sorted(faults.items())))
+    print("  " + ", ".join(f"{count} {name}" for name, count in sorted((+faults).items())))
 
 
 def judge(history):
     summarize(history)
-    broken = 0
-    for check in CHECKERS:
-        violations = list(check(history))
-        broken += len(violations)
-        print(f"  {check.__name__:42} {f'{len(violations)} VIOLATIONS' if violations else 'ok'}")
-        for reason, event in violations[:4]:
+    violations = {check: list(check(history)) for check in CHECKERS[history.mode]}
+    sample, verdicts = shortened(history), set()
+    for check, found in violations.items():
+        verdict = f"{len(found)} VIOLATIONS" if found else "ok"
+        if not any(violations.values()):
+            verdict = try_mutations(check, sample)
+        verdicts.add(verdict)
+        print(f"  {check.__name__:42} {verdict}")
+        for reason, event in found[:4]:
             print(f"    {reason}: {event}")
-    if broken:
-        return False
-    unnoticed = list(unnoticed_lies(history))
-    print("\n".join(unnoticed) or f"  all {sum(map(len, LIES.values()))} planted lies were caught")
-    return not unnoticed
+    if verdicts == {"ok"}:
+        print(f"  all {sum(map(len, MUTATIONS[history.mode].values()))} mutations of the history were caught")
+    # Injected faults are meant to try every promise. Whoever breaks real machines may leave some out.
+    return verdicts <= ({"ok", "untried"} if history.mode == EXTERNAL else {"ok"})
 
 
 def main():
@@ -74,18 +73,16 @@ def main():
     parser.add_argument("seconds", type=float, nargs="?", default=90)
     parser.add_argument("--weft", type=Path, default=Path("build/weft"), help="the program to audit")
     parser.add_argument("--keep", action="store_true", help="keep the history even if it is clean")
-    parser.add_argument("--judge", type=Path, metavar="DIR", help="run nothing; judge a kept run")
+    parser.add_argument("--judge", type=Path, metavar="DIR", help="run nothing; judge a folder of records")
     options = parser.parse_args()
     if options.judge:
-        history = History.read(options.judge / "history")
-        closed = history.all("closed")[0]["time"]
-        return judge(History(each for each in history.events if each["time"] < closed))
+        return judge(History.read(options.judge))
     directory = Path(tempfile.mkdtemp(prefix=f"weft-audit-{options.seed}-"))
     clean = judge(run(options.weft.resolve(), directory, options.seed, options.seconds))
     if clean and not options.keep:
         shutil.rmtree(directory)
     else:
-        print(f"The history, the logs and the disks are in {directory}")
+        print(f"The logs and the disks are in {directory}, and the records in its history/")
     return clean
 
 

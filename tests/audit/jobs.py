@@ -11,13 +11,13 @@ import c_api
 
 
 class Job(threading.Thread):
-    def __init__(self, stage, name, hosts, timeout, length):
+    def __init__(self, cluster, name, hosts, timeout, length):
         super().__init__(name=name, daemon=True)
-        self.stage, self.hosts, self.timeout = stage, hosts, timeout
+        self.cluster, self.hosts, self.timeout = cluster, hosts, timeout
         self.length = length  # The rounds for which one group lasts.
         self.ranks = [None] * len(hosts)
         self.generation = 0
-        self.bereaved = None  # The last generation in which a rank died.
+        self.last_death = None  # The last generation in which a rank died.
         self.rounds = 0
         self.stopping = False
 
@@ -44,29 +44,29 @@ class Job(threading.Thread):
         while (line := process.stdout.readline()) == b"round\n":
             self.rounds += rank == 0
         if not line:
-            self.bereaved = self.generation
-            self.stage.record("exit", job=self.name, generation=self.generation, rank=rank,
+            self.last_death = self.generation
+            self.cluster.record("exit", job=self.name, generation=self.generation, rank=rank,
                               code=process.wait())
 
     def spawn(self, rank):
-        stage = self.stage
-        settings = {"seed": stage.seed, "job": self.name, "rank": rank, "hosts": self.hosts,
-                    "timeout": self.timeout, "rounds": self.length, "history": str(stage.history),
-                    "library": str(stage.library_path),
-                    "socket": str(stage.fabric.socket(self.hosts[rank]))}
-        return stage.fabric.spawn(sys.executable, Path(__file__).with_name("rank.py"),
+        cluster = self.cluster
+        settings = {"seed": cluster.seed, "job": self.name, "rank": rank, "hosts": self.hosts,
+                    "timeout": self.timeout, "rounds": self.length, "history": str(cluster.history),
+                    "library": str(cluster.library_path),
+                    "socket": str(cluster.fabric.socket(self.hosts[rank]))}
+        return cluster.fabric.spawn(sys.executable, Path(__file__).with_name("rank.py"),
                                   json.dumps(settings), stdin=subprocess.PIPE, stderr=None,
                                   text=False, bufsize=0)
 
     def draw_id(self):
-        # The latecomer first, since no outage strikes it.
-        for host in itertools.cycle([self.stage.latecomer, *self.hosts]):
+        # The late host first, since no outage strikes it.
+        for host in itertools.cycle([self.cluster.late_host, *self.hosts]):
             try:
-                with self.stage.client(host) as client:
+                with self.cluster.client(host) as client:
                     return client.draw_id()
             except c_api.Failure:
                 time.sleep(0.05)
 
     def signal(self, rank, number):
-        self.stage.record("signal", job=self.name, rank=rank, signal=number.name)
+        self.cluster.record("signal", job=self.name, rank=rank, signal=number.name)
         self.ranks[rank].send_signal(number)

@@ -1,4 +1,5 @@
 """One rank, as a process. It forms a group for each line that it reads, and records every call."""
+import itertools
 import json
 import random
 import sys
@@ -9,7 +10,7 @@ import numpy as np
 
 import c_api
 from history import Recorder
-from work import digest, steps_of_round
+from workload import digest, steps_of_round
 
 UNTOUCHED = 0x5A
 
@@ -80,11 +81,11 @@ class Call:
             self.group.client.free(buffer)
 
 
-def run_rounds(group, settings, label, record):
-    """Returns the statuses of the last round."""
+def run_rounds(group, seed, label, record, goes_on):
+    """Stops when a round fails or goes_on(rounds done) is false. Returns the last round's statuses."""
     earlier = []
-    for number in range(settings["rounds"]):
-        steps = steps_of_round(settings["seed"], label["job"], group.size, label["generation"], number)
+    for number in itertools.count():
+        steps = steps_of_round(seed, label["job"], group.size, label["generation"], number)
         calls = []
         for index, step in enumerate(steps):
             # A late rank shows whether a barrier or a send ends before it may.
@@ -96,9 +97,8 @@ def run_rounds(group, settings, label, record):
         for call in earlier:
             call.release()
         earlier = calls
-        if statuses != {c_api.OK}:
+        if statuses != {c_api.OK} or not goes_on(number + 1):
             break
-        print("round", flush=True)
     for call in earlier:
         call.release()
     return statuses
@@ -109,6 +109,10 @@ def main(settings):
     record = Recorder(Path(settings["history"]), f"{job}-{rank}")
     library = c_api.Library(settings["library"])
     client = None
+
+    def goes_on(rounds):
+        print("round", flush=True)
+        return rounds < settings["rounds"]
     for line in sys.stdin:
         generation, group_id = line.split()
         label = {"job": job, "generation": int(generation), "rank": rank}
@@ -119,7 +123,7 @@ def main(settings):
             record("join failed", **label, status=failure.status, error=str(failure))
             statuses = {failure.status}
         else:
-            statuses = run_rounds(group, settings, label, record)
+            statuses = run_rounds(group, settings["seed"], label, record, goes_on)
             group.leave()
         if c_api.UNAVAILABLE in statuses:
             client.close()

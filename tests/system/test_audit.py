@@ -1,6 +1,6 @@
-"""The audit of tests/audit/machines, in small: it passes on a real fabric, and fails on a forged record."""
+"""The audit's mode for several machines, on one: a real history passes, and its mutations do not."""
 import json
-import shutil
+import os
 import subprocess
 import sys
 import time
@@ -8,50 +8,35 @@ from pathlib import Path
 
 from fabrics import PATIENCE
 
-AUDIT = Path(__file__).resolve().parent.parent / "audit/machines"
-
-# The promise that must be found broken, when every event of a kind gets these fields.
-FORGERIES = [
-    ("files arrive whole", "delivered", {"digest": "0"}),
-    ("files arrive once", "holds", {"copy": [0, 0]}),
-    ("confirmed files are kept", "holds", {"event": "ignored"}),
-    ("sums are right", "reduced", {"output": "0"}),
-    ("failures leave inputs intact", "reduced", {"error": "5", "input": "0"}),
-    ("nothing hangs", "send", {"time": 0}),
-    ("work fails only without a path", "sent", {"error": "5"}),
-    ("blame is true", "finish", {"event": "verdict", "link": "leaf0>spine0", "condition": "lossy",
-                                 "when": "2020-01-01T00:00:00Z"}),
-]
+AUDIT = Path(__file__).resolve().parent.parent / "audit"
+ENVIRONMENT = {"PYTHONPATH": str(Path(__file__).resolve().parent), "OPENBLAS_NUM_THREADS": "1"}
 
 
-def check(folder):
-    return subprocess.run([sys.executable, AUDIT / "check.py", folder], capture_output=True,
-                          text=True, check=False)
+def judge(records):
+    return subprocess.run([sys.executable, AUDIT / "audit.py", "--judge", records], text=True,
+                          capture_output=True, env=os.environ | ENVIRONMENT, check=False)
 
 
-def forge(records, folder, kind, fields):
-    shutil.copytree(records, folder, dirs_exist_ok=True)
-    for path in folder.glob("*.jsonl"):
-        events = map(json.loads, path.read_text().splitlines())
-        path.write_text("".join(json.dumps(each | fields if each["event"] == kind else each) + "\n"
-                                for each in events))
-    return folder
-
-
-def test_a_healthy_fabric_passes_and_forged_records_do_not(make_fabric, program, tmp_path):
+def test_a_healthy_fabric_passes_and_mutated_histories_do_not(make_fabric, program, tmp_path):
     fabric = make_fabric("--link-rate", "20Mbps", hosts_per_leaf=1)
     records = tmp_path / "records"
     records.mkdir()
-    shutil.copy(fabric.directory / "cluster.toml", records)
-    (records / "faults.json").write_text("[]")
-    client = fabric.spawn(sys.executable, AUDIT / "client.py", "--weft", program, "--library",
-                          program.with_name("libweft.so"), "--fabric", fabric.directory,
-                          "--machine", 0, "--records", records, "--until", time.time() + 7,
-                          "--grace", 0, "--largest", 1_000_000)
-    assert client.communicate(timeout=PATIENCE) == ("", "")
+    machine = fabric.spawn(sys.executable, AUDIT / "machine.py", "--weft", program, "--fabric",
+                           fabric.directory, "--machine", 0, "--records", records, "--until",
+                           time.time() + 12, "--grace", 0, "--largest", 1_000_000,
+                           env=os.environ | ENVIRONMENT)
+    assert machine.communicate(timeout=PATIENCE) == ("", "")
 
-    genuine = check(records)
-    assert genuine.returncode == 0, genuine.stdout + genuine.stderr
-    for promise, kind, fields in FORGERIES:
-        forged = check(forge(records, tmp_path / "forged", kind, fields))
-        assert forged.returncode == 1 and f"BROKEN  {promise}:" in forged.stdout, forged.stderr
+    # The judge itself mutates the history, and fails unless the right checker objects each time.
+    verdict = judge(records)
+    assert verdict.returncode == 0, verdict.stdout + verdict.stderr
+    for checker in ("results_are_exact", "memory_is_left_alone", "saved_means_on_disk",
+                    "no_partial_file_has_a_name", "each_disk_gets_one_copy",
+                    "calls_end_within_their_timeout", "work_fails_only_without_a_path",
+                    "only_broken_machines_are_blamed"):
+        assert [checker, "ok"] in map(str.split, verdict.stdout.splitlines()), verdict.stdout
+
+    blame = {"event": "verdict", "time": 0, "link": "leaf0>spine0", "condition": "lossy"}
+    (records / "false.jsonl").write_text(json.dumps(blame) + "\n")
+    verdict = judge(records)
+    assert verdict.returncode == 1 and "1 VIOLATIONS" in verdict.stdout, verdict.stderr

@@ -1,4 +1,4 @@
-"""The fabric under audit, and the ways to hurt it and to look at it that an operator has."""
+"""The fabric under audit, on one machine, and an operator's commands to break it and inspect it."""
 import contextlib
 import json
 import math
@@ -8,13 +8,12 @@ import re
 import signal
 import struct
 import time
-from datetime import datetime
 
 from scapy.utils import RawPcapNgReader
 
 import c_api
 from fabrics import PATIENCE, Fabric
-from history import Recorder
+from history import Recorder, log_events
 
 DATA, ACK = 0, 2
 PAYLOAD = 4096
@@ -24,10 +23,10 @@ class Stuck(Exception):
     """Something that is promised has not happened. The history says what."""
 
 
-class Stage:
+class Cluster:
     def __init__(self, program, directory, seed):
         self.seed = seed
-        self.dice = random.Random(seed)
+        self.rng = random.Random(seed)
         self.history, self.sources = directory / "history", directory / "sources"
         self.history.mkdir()
         self.sources.mkdir()
@@ -36,31 +35,34 @@ class Stage:
         self.library = c_api.Library(self.library_path)
         self.fabric = Fabric(program, directory / "fabric")
         self.cores = len(os.sched_getaffinity(0))
-        self.leaves = self.dice.choice([3, 4]) if self.cores >= 8 else 3
-        self.spines = self.dice.choice([3, 4])
+        self.leaves = self.rng.choice([3, 4]) if self.cores >= 8 else 3
+        self.spines = self.rng.choice([3, 4])
         self.hosts_per_leaf = 3
         self.hosts = list(range(self.leaves * self.hosts_per_leaf))
         # The last host joins late and has no steady work, so its packets are easy to pick out.
-        *self.busy_hosts, self.latecomer = self.hosts
+        *self.busy_hosts, self.late_host = self.hosts
         # Only these ever lose a disk, so that the others have no excuse for losing a file.
-        self.forgetful_hosts = self.dice.sample(self.busy_hosts, 3)
+        self.disk_loss_hosts = self.rng.sample(self.busy_hosts, 3)
 
     def leaf_of(self, host):
         return f"leaf{host // self.hosts_per_leaf}"
 
+    def received(self, host):
+        return self.fabric.received(host, "")
+
     def create(self):
-        """Two machines on loopback, the second of which holds nothing but the latecomer."""
+        """Two machines on loopback, the second of which holds nothing but the late host."""
         network = "127.%d.%d." % (random.randrange(1, 255), random.randrange(256))
         self.fabric.run("init", "--leaves", self.leaves, "--spines", self.spines,
                         "--hosts-per-leaf", self.hosts_per_leaf, "--cores", min(self.cores, 4),
-                        "--paths", self.dice.choice([2, self.spines]), "--payload", f"{PAYLOAD}B",
+                        "--paths", self.rng.choice([2, self.spines]), "--payload", f"{PAYLOAD}B",
                         "--link-rate", "100Mbps" if self.cores >= 8 else "40Mbps",
                         network + "1", network + "2")
-        shares = iter([f"leaf0-{self.leaves - 1} spine0-{self.spines - 1} controller "
-                       f"host0-{self.latecomer - 1}", f"host{self.latecomer}"])
-        cluster = self.fabric.directory / "cluster.toml"
-        cluster.write_text(re.sub(r"(?m)^nodes = .*", lambda _: f'nodes = "{next(shares)}"',
-                                  cluster.read_text()))
+        node_lists = iter([f"leaf0-{self.leaves - 1} spine0-{self.spines - 1} controller "
+                           f"host0-{self.late_host - 1}", f"host{self.late_host}"])
+        path = self.fabric.directory / "cluster.toml"
+        path.write_text(re.sub(r"(?m)^nodes = .*", lambda _: f'nodes = "{next(node_lists)}"',
+                               path.read_text()))
 
     def start_machine(self, number):
         with open(self.fabric.directory / f"machine{number}.log", "w") as log:
@@ -133,8 +135,5 @@ class Stage:
 
     def record_logs(self):
         for log in self.fabric.directory.glob("*/log"):
-            for line in log.read_text(errors="replace").splitlines():
-                fields = dict(re.findall(r"(\w+)=(\S+)", line))
-                if fields.get("event") in ("verdict", "started"):
-                    fields["time"] = datetime.fromisoformat(fields["time"]).timestamp()
-                    self.record(**fields)
+            for fields in log_events(log.read_text(errors="replace")):
+                self.record(**fields)

@@ -1,5 +1,6 @@
-"""What ranks and couriers send, and what must come out: both follow from names alone."""
+"""What clients send, and what must come out. Both follow from names, so checkers derive them again."""
 import functools
+import hashlib
 import random
 import zlib
 from dataclasses import dataclass
@@ -8,6 +9,10 @@ import numpy as np
 
 import c_api
 
+# In seconds. The long timeout outlasts every injected fault; the short one shows what errors say.
+LONG_TIMEOUT, SHORT_TIMEOUT = 60, 3
+# Across machines a new group forms this often by the clock, so that ranks meet without a scheduler.
+GROUP_SECONDS = 5
 LONGEST = 1 << 18
 COLLECTIVES = ["allreduce", "allreduce", "inexact", "reduce_scatter", "allgather", "alltoall",
                "broadcast", "barrier"]
@@ -55,16 +60,16 @@ class Step:
 def steps_of_round(seed, job, size, generation, number):
     """The operations that are in flight together."""
     name = f"{seed} {job} {generation} {number}"
-    dice = random.Random(name)
-    peer = dice.randrange(1, size)
+    rng = random.Random(name)
+    peer = rng.randrange(1, size)
     steps = []
     # The messages share a length and a peer, so nothing but their order tells them apart.
-    for kind, repeats in (dice.choice(COLLECTIVES), 1), ("message", 3), (dice.choice(COLLECTIVES), 1):
+    for kind, repeats in (rng.choice(COLLECTIVES), 1), ("message", 3), (rng.choice(COLLECTIVES), 1):
         most = LONGEST if kind in ("allreduce", "broadcast") else LONGEST // size
-        count = int(most ** dice.random() ** 0.4)
-        details = (dice.choice(["float32", "float64", "int32", "int64"]),
-                   dice.choice([c_api.SUM, c_api.SUM, c_api.MIN, c_api.MAX]),
-                   dice.choice([c_api.AUTO, c_api.RING]), peer)
+        count = int(most ** rng.random() ** 0.4)
+        details = (rng.choice(["float32", "float64", "int32", "int64"]),
+                   rng.choice([c_api.SUM, c_api.SUM, c_api.MIN, c_api.MAX]),
+                   rng.choice([c_api.AUTO, c_api.RING]), peer)
         for _ in range(repeats):
             steps.append(Step(job, kind, 70_001, "float32", c_api.SUM, c_api.AUTO, 0)
                          if kind == "inexact" else Step(f"{name} {len(steps)}", kind, count, *details))
@@ -77,4 +82,4 @@ def file_contents(name, size):
 
 def digest(data):
     view = memoryview(data)
-    return f"{view.nbytes}:{zlib.crc32(view):08x}"
+    return f"{view.nbytes}:{hashlib.sha256(view).hexdigest()[:24]}"
