@@ -46,12 +46,12 @@ struct Fault {
   NodeId node;              // For a fault on a node.
   Duration at{};
   Duration until = kForever;
-  double share =
-      0;  // Of the packets harmed; kDegrade leaves, and kBackground takes, this of the rate.
+  // The fraction of packets affected; or of the rate, which kDegrade leaves and kBackground takes.
+  double share = 0;
   Duration period{};  // kFlap: down for this long, then up for this long.
   Duration delay{};   // kReorder, kStale.
   DiskFate disk = DiskFate::kKept;
-  bool application = false;  // kKill: a power cut.
+  bool application = false;  // kKill: a power cut, which also kills the ranks.
   int64_t over = 0;          // kBlackhole: IPv6 packets of up to this many bytes get through.
   bool by_size = false;      // kLoss, kCorrupt: `share` is a full packet's chance.
   Duration burst{};          // kLoss: if not zero, drops everything for this long at a time.

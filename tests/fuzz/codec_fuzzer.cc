@@ -4,9 +4,9 @@
 #include "core/base/check.h"
 #include "core/wire/codec.h"
 #include "core/wire/control_codec.h"
+#include "daemon/udp/datagram.h"
 #include "input.h"
 #include "lab/network/transit.h"
-#include "lab/testbed/nodes/ports/datagram.h"
 
 namespace weft {
 namespace {

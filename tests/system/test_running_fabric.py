@@ -59,7 +59,7 @@ def test_a_run_waits_for_its_machines_and_gathers_one_result(planned, tmp_path):
     run = start_run(planned, TRAIN, FILES, faults=[
         {"kind": "blackhole", "link": "leaf0>spine1", "at": "100ms"},
         {"kind": "kill", "node": "host2", "at": "300ms", "until": "500ms"}])
-    assert "calling" in run.stderr.readline()
+    assert "connecting" in run.stderr.readline()
     start_all(planned)
     assert run.wait(PATIENCE) == 0, run.stderr.read()
     result = json.loads((tmp_path / "scenario.json").read_text())
@@ -128,7 +128,7 @@ def test_a_bad_fault_is_explained(planned):
     assert "weft up" in planned.run("fault", "down", "leaf0-spine0", status=1).stderr
 
 
-def test_only_the_token_opens_a_share(running, tmp_path):
+def test_only_the_token_opens_a_machine_agent(running, tmp_path):
     forged = tmp_path / "forged"
     forged.mkdir()
     for name in ("cluster.toml", "key", "token"):
