@@ -1,20 +1,22 @@
-#include "lab/testbed/nodes/ports/ports.h"
+#include "lab/testbed/nodes/ports.h"
 
 #include <gtest/gtest.h>
 
+#include "daemon/udp/datagram.h"
 #include "io/udp_socket.h"
+#include "lab/network/transit.h"
 #include "lab/testbed/nodes/planning.h"
-#include "lab/testbed/nodes/ports/datagram.h"
 
 namespace weft {
 namespace {
 
 constexpr NodeId kHost = NodeId::host(0);
+constexpr NodeId kReceiver = NodeId::host(1);
 constexpr NodeId kLeaf = NodeId::leaf(0);
 constexpr Rate kRate = Rate::from_bits_per_second(100e6);
 
 Packet numbered_packet(int number, int length) {
-  Packet packet{.source = kHost, .destination = NodeId::host(1)};
+  Packet packet{.segments = {{kLeaf, kReceiver}}, .source = kHost, .destination = kReceiver};
   packet.offset = number;
   packet.length = static_cast<uint16_t>(length);
   packet.payload = Payload::copy_of(std::vector(length, static_cast<std::byte>(number)));
@@ -22,12 +24,12 @@ Packet numbered_packet(int number, int length) {
 }
 
 // A host's and its leaf's ends of one cable, over real sockets.
-class PortsTest : public testing::TestWithParam<Carriage> {
+class PortsTest : public testing::TestWithParam<NetworkOptions> {
  protected:
   PortsTest() {
     ClusterPlan plan = plan_local_cluster({.shape = {1, 1, 2}, .link_rate = kRate});
     plan.settings.stall_allowance = 100s;  // However slow this test runs, nothing is clamped.
-    plan.carriage = GetParam();
+    plan.network = GetParam();
     cluster_ = *Cluster::create(
         std::filesystem::temp_directory_path() / ("weft-" + std::to_string(fresh_seed())), plan);
     host_ = std::move(*Ports::open(loop_, cluster_, kHost));
@@ -38,9 +40,17 @@ class PortsTest : public testing::TestWithParam<Carriage> {
   void deliver(size_t packets) {
     const Instant patience = clock_now() + 10s;
     while (arrivals_.size() + leaf_->forged_packets() < packets && clock_now() < patience) {
-      host_->flush();
-      loop_.run_once(std::min(host_->deadline(), patience));
+      loop_.run_once(std::min(host_->flush(), patience));
       while (leaf_->receive(arrivals_)) {
+      }
+    }
+    // The leaf passes damage on, so go on to do what the receiving host would.
+    Codec codec(KeyRing::of(*cluster_.read_key()), kReceiver, fresh_seed());
+    for (Arrival& arrival : std::exchange(arrivals_, {})) {
+      Packet& packet = arrival.packet;
+      packet.segments.shift();
+      if (codec.decode(header_in_transit(packet), packet.body(), packet) == Decoded::kAccepted) {
+        arrivals_.push_back(std::move(arrival));
       }
     }
   }
@@ -54,7 +64,7 @@ class PortsTest : public testing::TestWithParam<Carriage> {
 
 TEST_P(PortsTest, ALateSenderLosesNoLinkTimeAndNeverBeatsTheRate) {
   constexpr int kPackets = 100;
-  const auto length_of = [](int number) { return number % 7 == 6 ? number : 1368; };
+  const auto length_of = [](int number) { return number % 7 == 6 ? number : 1360; };
   const Instant since = loop_.refresh_now() - 5ms;
   for (int number = 0; number < kPackets; ++number) {
     host_->send(0, numbered_packet(number, length_of(number)), host_->next_start(0, since));
@@ -85,15 +95,15 @@ TEST_P(PortsTest, ACorruptedPacketCostsNoneOfThoseBundledWithIt) {
   deliver(200);
   const auto was_spared = [](const Arrival& arrival) { return arrival.packet.offset % 2 == 1; };
   EXPECT_EQ(std::ranges::count_if(arrivals_, was_spared), 100);
-  EXPECT_GT(leaf_->forged_packets(), 50);
+  EXPECT_LT(arrivals_.size(), 150);
 }
 
 TEST_P(PortsTest, AStrangerWithTheKeyIsNotHeard) {
   const Address target = cluster_.link_address(kLeaf, 0);
   Result<LinkSocket> stranger = LinkSocket::open(target.with_port(0), target, GetParam());
   Frame frame{.arrival = clock_now()};
-  frame.prefix_size = static_cast<uint16_t>(
-      Codec(*cluster_.read_key()).encode_prefix(numbered_packet(1, 0), kHost, frame.prefix));
+  frame.header = Codec(KeyRing::of(*cluster_.read_key()), kHost, fresh_seed())
+                     .encode_header(numbered_packet(1, 0));
   ASSERT_EQ(stranger->send({&frame, 1}, frame.arrival), 1);
   host_->send(0, numbered_packet(2, 0), loop_.now());
   deliver(1);
@@ -101,10 +111,10 @@ TEST_P(PortsTest, AStrangerWithTheKeyIsNotHeard) {
   EXPECT_EQ(arrivals_.front().packet.offset, 2);
 }
 
-INSTANTIATE_TEST_SUITE_P(Carriages, PortsTest,
-                         testing::Values(Carriage{}, Carriage{.bundling = false},
-                                         Carriage{.mtu = 1500},
-                                         Carriage{.offload = false, .mtu = 1500}),
+INSTANTIATE_TEST_SUITE_P(Networks, PortsTest,
+                         testing::Values(NetworkOptions{}, NetworkOptions{.bundling = false},
+                                         NetworkOptions{.mtu = 1500},
+                                         NetworkOptions{.offload = false, .mtu = 1500}),
                          [](const auto& test) {
                            return std::string(test.param.offload ? "Offload" : "Plain") +
                                   (test.param.bundling ? "Bundled" : "") +
