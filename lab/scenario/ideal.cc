@@ -99,7 +99,9 @@ Ideal::Ideal(const Scenario& scenario)
 Ideal::Loads Ideal::loads(const Workload& workload, int step) const {
   const Job& job = workload.job();
   const auto size = static_cast<double>(job.size);
-  if (job.kind == JobKind::kAllReduce && job.algorithm == Algorithm::kAuto) {
+  const bool has_fixed_pairs =
+      job.algorithm == Algorithm::kRing || job.algorithm == Algorithm::kHalvingDoubling;
+  if (job.kind == JobKind::kAllReduce && !has_fixed_pairs) {
     return loads_of_any_all_reduce(workload.ranks(), size);
   }
   Traffic traffic(shape_);
