@@ -120,6 +120,19 @@ def test_faults_are_injected_listed_and_healed(running):
     all_reduce()
 
 
+def test_faults_that_spare_some_packets_are_injected_by_hand(running):
+    for words in (["loss", "leaf0>spine0", "--share", 0.005, "--by-size"],
+                  ["loss", "leaf0>spine1", "--share", 0.005, "--burst", "1ms"],
+                  ["blackhole", "leaf1>spine0", "--over", "9000B"],
+                  ["background", "leaf1>spine1", "--share", 0.5]):
+        running.run("fault", *words)
+    running.run("bench", "allreduce", "-b", "1MiB", "-e", "1MiB", "-n", 2)
+    hits = {row.split()[1]: int(row.split()[-1])
+            for row in running.run("fault").stdout.splitlines()[1:]}
+    assert hits["blackhole"] == 0 and hits["background"] > 0
+    running.run("fault", "heal")
+
+
 def test_a_bad_fault_is_explained(planned):
     for words, mend in [(["melt", "leaf0-spine0"], "blackhole"), (["down", "leaf9-spine0"], "leaf1"),
                         (["loss", "leaf0-spine0"], "share"), (["kill", "controller3"], "another"),
