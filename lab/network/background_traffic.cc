@@ -20,24 +20,18 @@ BackgroundTraffic::BackgroundTraffic(const Settings& settings, NodeId self, uint
       packet_time_(settings.link_rate.time_for(packet_.link_bytes())) {}
 
 void BackgroundTraffic::set_faults(const InjectedFaults& faults) {
-  const std::vector<Source> known = std::exchange(sources_, {});
+  sources_.clear();
   for (const auto& [id, fault, at, until] : faults) {
     if (fault.kind != FaultKind::kBackground) continue;
     for (const Link link : fault.links) {
       if (link.from != self_) continue;
-      Source source{.id = id,
-                    .port = shape_.port_towards(self_, link.to),
-                    .at = at,
+      const Instant from = std::max(at, last_taken_);
+      Source source{.port = shape_.port_towards(self_, link.to),
                     .until = until,
                     .mean_gap = scaled(packet_time_, 1 / fault.share),
-                    .random = Random(mix(seed_, id)),
-                    .next = at};
+                    .random = Random(mix(mix(seed_, id), from.time_since_epoch().count())),
+                    .next = from};
       source.step();
-      const auto same = std::ranges::find(known, id, &Source::id);
-      if (same != known.end() && same->at == at) {
-        source.random = same->random;
-        source.next = same->next;
-      }
       sources_.push_back(source);
     }
   }
@@ -46,6 +40,7 @@ void BackgroundTraffic::set_faults(const InjectedFaults& faults) {
 
 Port BackgroundTraffic::take() {
   Source& source = *std::ranges::min_element(sources_, {}, &Source::due);
+  last_taken_ = source.next;
   source.step();
   find_next_arrival();
   return source.port;

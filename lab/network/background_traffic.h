@@ -23,7 +23,8 @@ class BackgroundTraffic {
  public:
   BackgroundTraffic(const Settings& settings, NodeId self, uint64_t seed);
 
-  // Sources that were already known carry on where they were.
+  // A real run moves its faults whenever its clock stands still. Time that has already been
+  // played is never played again.
   void set_faults(const InjectedFaults& faults);
 
   Instant next_arrival() const { return next_arrival_; }
@@ -35,9 +36,7 @@ class BackgroundTraffic {
 
  private:
   struct Source {
-    int id = 0;
     Port port = 0;
-    Instant at;
     Instant until;
     Duration mean_gap;
     Random random;
@@ -50,6 +49,7 @@ class BackgroundTraffic {
   void find_next_arrival();
 
   Instant next_arrival_ = kNever;
+  Instant last_taken_;
   std::vector<Source> sources_;
   Shape shape_;
   NodeId self_;

@@ -56,6 +56,8 @@ struct Fault {
   bool by_size = false;      // kLoss, kCorrupt: `share` is a full packet's chance.
   Duration burst{};          // kLoss: if not zero, drops everything for this long at a time.
 
+  bool operator==(const Fault&) const = default;
+
   bool is_on_link() const { return kind <= FaultKind::kBackground; }
   bool is_on_node() const { return !is_on_link() && kind != FaultKind::kStale; }
   bool is_active(Duration time) const { return at <= time && time < until; }

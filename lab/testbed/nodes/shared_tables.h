@@ -30,6 +30,9 @@ struct FaultEntry {
   double share = 0;
   Duration period{};
   Duration delay{};
+  int64_t over = 0;
+  bool by_size = false;
+  Duration burst{};
 };
 
 // Written by the launcher alone.

@@ -149,6 +149,14 @@ TEST_F(LeafLinks, BackgroundTrafficComesAtPoissonTimesWhileItLasts) {
   EXPECT_EQ(measures().packets_hit[0], 0);
 }
 
+TEST_F(LeafLinks, BackgroundTrafficIsNotReplayedWhenItsFaultIsMoved) {
+  const Fault fault = fault_of("kind = 'background'\nlink = 'leaf0>spine0'\nshare = 0.5");
+  links_.inject(0, fault, kStart);
+  while (links_.background().next_arrival() < kStart + 2ms) links_.background().take();
+  links_.inject(0, fault, kStart + 1ms);
+  EXPECT_NEAR(to_seconds(links_.background().next_arrival() - kStart), 2e-3, 5e-6);
+}
+
 TEST_F(LeafLinks, FaultsCombine) {
   inject("kind = 'duplicate'\nshare = 1.0");
   inject("kind = 'reorder'\nshare = 1.0\ndelay = '1ms'");
