@@ -21,7 +21,7 @@ struct Tuning {
   double weight_leak = 0.001;  // How far weights return to even in a round trip.
   double uplink_part =
       0.5;  // The part of a surprise that is laid to the uplink, which all destinations share.
-  double suspend_above = 1.5;  // The excess delay at which a path is taken out of use.
+  double suspend_above = 2;  // The excess delay at which a path is taken out of use.
 
   // Spares.
   double scout_every = 16;  // Data packets for each scout.
@@ -29,7 +29,7 @@ struct Tuning {
   double swap_cost = 1.5;   // The saving needed to move a whole sender's load.
 
   // Windows. Delays are in Timing::queue_unit, which is the same unless buffers are shallow.
-  double target_delay = 0.1;    // The queue that a sender at full rate settles for.
+  double target_delay = 0.3;    // The queue that a sender at full rate settles for.
   double target_rise = 0.9;     // How much more it bears when slowed to nothing...
   double target_slope = 0.03;   // ...and for each factor of e by which its window shrinks.
   double window_gain = 0.5;     // The part of the error that one round trip corrects.

@@ -5,7 +5,7 @@
 namespace weft {
 namespace {
 
-constexpr int kRoundTripsRemembered = 2;
+constexpr int kDelaysInMean = 16;
 
 // The uplinks serve all destinations at once, so their window may be this many times one's.
 constexpr float kFabricWindows = 2;
@@ -25,21 +25,18 @@ Destination& Congestion::destination(HostId host, bool crosses_spines) {
   return destinations_.try_emplace(host, fresh).first->second;
 }
 
-void Congestion::learn_delay(Destination& to, Duration delay, Instant now) {
+void Congestion::start_measuring(Destination& to) const {
+  to.delays.reset(to.crosses_spines ? fabric_delay_ : Duration());
+  to.packets_until_reference = 0;
+}
+
+void Congestion::learn_delay(Destination& to, Duration delay) {
   to.delays.add_delay(delay);
   to.window.learn(delay, delay);
   if (!to.crosses_spines) return;
-
-  if (quickest_ == nullptr || quickest_ == &to ||
-      to.delays.mean_delay() < quickest_->delays.mean_delay() ||
-      now - quickest_heard_at_ > kRoundTripsRemembered * timing_.feedback) {
-    quickest_ = &to;
-    quickest_heard_at_ = now;
-  }
-  // The more senders a host has, the likelier it is that the queue is on its own link.
-  const Duration in_fabric = delay / to.contenders;
-  fabric_.learn(quickest_ == &to ? in_fabric : std::min(in_fabric, quickest_->delays.mean_delay()),
-                delay);
+  const Duration in_fabric = to.is_crowded ? Duration() : delay;
+  fabric_delay_ += (in_fabric - fabric_delay_) / kDelaysInMean;
+  fabric_.learn(in_fabric, delay);
 }
 
 void Congestion::learn_round_trip(const Destination& to, Duration sample) {
@@ -52,7 +49,7 @@ bool Congestion::is_congested(const Destination& to) const {
 
 void Congestion::learn_drop(Destination& to) {
   to.window.shrink_for_drop();
-  if (to.crosses_spines && to.contenders == 1) fabric_.shrink_for_drop();
+  if (to.crosses_spines && !to.is_crowded) fabric_.shrink_for_drop();
 }
 
 }  // namespace weft

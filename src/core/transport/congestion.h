@@ -15,14 +15,16 @@ struct Destination {
   Window window;
   DelayMeter delays;
   int contenders = 1;  // The hosts that are sending there, as it last said.
+  bool is_crowded =
+      false;  // Several are, and its link is full: a queue on the way may be that link's.
   int packets_until_reference = 0;
   Instant reference_sent_at = Instant::min();
 };
 
 // A host's windows. A packet counts against its destination's, and against one more for all that
-// leave the leaf. The second learns from what all destinations have in common. So an incast slows
-// only the packets that are part of it, and an all-to-all, whose streams end before they have heard
-// anything, still finds out that the uplinks are full.
+// leave the leaf. The second learns from the delays that cannot be the last hop's. So an incast
+// slows only the packets that are part of it, and an all-to-all, whose streams end before they have
+// heard anything, still finds out that the uplinks are full.
 class Congestion {
  public:
   Congestion(const Settings& settings, Timing& timing);
@@ -46,7 +48,9 @@ class Congestion {
     if (to.crosses_spines) fabric_.add_in_flight(packets);
   }
 
-  void learn_delay(Destination& to, Duration delay, Instant now);
+  // A stream starts where no packets are in flight, so what was known of delays there is old.
+  void start_measuring(Destination& to) const;
+  void learn_delay(Destination& to, Duration delay);
   void learn_round_trip(const Destination& to, Duration sample);
 
   // Whether the queues on the way to it are long enough for a buffer to have overflowed.
@@ -63,9 +67,7 @@ class Congestion {
   Window fabric_;
   std::unordered_map<HostId, Destination> destinations_;
 
-  // The destination beyond the leaf that has lately had the shortest queues.
-  const Destination* quickest_ = nullptr;
-  Instant quickest_heard_at_;
+  Duration fabric_delay_{};  // The recent mean of what that window has learnt.
 };
 
 }  // namespace weft

@@ -11,7 +11,6 @@ Duration DelayMeter::add_reference(Timestamp one_way_delay, Duration extra_lengt
   if (references_ == 0 || error < -timing_->feedback) {
     anchor_ = one_way_delay;
     base_ = -extra_length;
-    mean_ = {};
     references_ = 1;
     return {};
   }

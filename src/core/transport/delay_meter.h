@@ -15,8 +15,11 @@ class DelayMeter {
  public:
   explicit DelayMeter(const Timing& timing) : timing_(&timing) {}
 
-  // The receiver's clock may have changed.
-  void reset() { references_ = 0; }
+  // The receiver's clock may have changed. `expected` is the mean delay until some are measured.
+  void reset(Duration expected) {
+    references_ = 0;
+    mean_ = expected;
+  }
 
   bool has_base() const { return references_ > 0; }
 

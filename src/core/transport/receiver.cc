@@ -46,6 +46,7 @@ uint64_t Receiver::limit() {
 AckNeed Receiver::receive_data(const Packet& packet, Instant now) {
   sender_knows_id_ = true;
   if (packet.kind != PacketKind::kData) {
+    if (packet.kind == PacketKind::kReference) echo_ = packet.sent_at;
     add_receipt(packet,
                 packet.kind == PacketKind::kScout ? Receipt::Of::kScout : Receipt::Of::kReference,
                 received_);
@@ -146,6 +147,7 @@ Packet Receiver::make_ack(Instant now) {
   const Ack ack{.stream_id = stream_id_,
                 .serial = serial_,
                 .contenders = static_cast<uint16_t>(std::min(contenders, UINT16_MAX)),
+                .is_busy = context_.contenders.is_busy(now),
                 .number = ++acks_sent_,
                 .previous_path = ack_path_,
                 .saved = saved_[index_] / context_.slot_bytes,
@@ -153,6 +155,7 @@ Packet Receiver::make_ack(Instant now) {
                 .limit = granted_,
                 .incarnation = sender_knows_id_ ? 0 : request_.own_incarnation(),
                 .share = context_.contenders.share(request_.weight, now),
+                .echo = std::exchange(echo_, std::nullopt),
                 .bitmap = std::span(bitmap).first(bytes),
                 .receipts = receipts_};
   Packet packet = ack.to_packet();

@@ -81,6 +81,7 @@ class Receiver {
   uint32_t serial_ = 0;
   uint8_t acks_sent_ = 0;
   PathId ack_path_ = kNoPath;
+  std::optional<Timestamp> echo_;
   bool contending_ = false;
   bool sender_knows_id_ = false;
 

@@ -15,6 +15,8 @@ class RoundTripMeter {
 
   // Returns whether the timing has changed. Small changes are not passed on.
   bool add(Duration sample, bool crosses_spines) {
+    if (sample <= 0s) return false;
+
     // One figure serves all destinations, so it must be that of the further ones.
     if (!crosses_spines && (has_crossed_spines_ || sample < mean_)) return false;
     has_crossed_spines_ |= crosses_spines;

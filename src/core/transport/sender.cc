@@ -87,10 +87,6 @@ bool Sender::take_measuring_packet(Packet& packet, Instant now) {
         destination_.delays.is_settled() ? spacing : spacing / kExtraReferencesAtFirst;
     destination_.reference_sent_at = now;
     if (paths_ != nullptr) path = paths_->choose_for_reference();
-    if (timed_reference_at_ == kNever) {
-      timed_reference_at_ = context_.start;
-      timed_reference_path_ = path;
-    }
     packet.kind = PacketKind::kReference;
   } else if (const auto scouted = paths_ != nullptr ? paths_->take_scout(now) : std::nullopt) {
     path = *scouted;
@@ -151,6 +147,7 @@ Result<bool> Sender::receive(const Ack& ack, Instant now) {
   unanswered_opens_ = 0;
   unknown_there_ = false;
   destination_.contenders = std::max<int>(ack.contenders, 1);
+  destination_.is_crowded = ack.is_busy && ack.contenders > 1;
   share_ = ack.share;
   if (is_sending_ && !ack.receipts.empty())
     destination_.window.follow_contenders(destination_.contenders);
@@ -165,6 +162,8 @@ Result<bool> Sender::receive(const Ack& ack, Instant now) {
     context_.steering.report_lost_ack(peer(), *path, now);
   }
   for (const Receipt& receipt : ack.receipts) learn(receipt, now);
+  if (ack.echo)
+    context_.congestion.learn_round_trip(destination_, Timestamp::of(now).since(*ack.echo));
   find_losses(now);
   charge_windows(scoreboard_.in_flight());
 
@@ -194,8 +193,7 @@ void Sender::adopt_receiver(const Ack& ack, Instant now) {
   scoreboard_.restart_at(ack.received);
   ack_watch_.restart_at(ack);
   if (destination_.window.is_idle()) {
-    destination_.delays.reset();
-    destination_.packets_until_reference = 0;
+    context_.congestion.start_measuring(destination_);
   }
   limit_ = received_ = ack.received;
   acknowledged_ = std::min(acknowledged_, ack.saved);
@@ -207,7 +205,7 @@ void Sender::adopt_receiver(const Ack& ack, Instant now) {
 void Sender::learn(const Receipt& receipt, Instant now) {
   if (paths_ != nullptr && !paths_->contains(receipt.path)) return;
   const Duration extra_length = paths_ != nullptr ? paths_->extra_length(receipt.path) : Duration();
-  if (receipt.of == Receipt::Of::kReference) return learn_reference(receipt, extra_length, now);
+  if (receipt.of == Receipt::Of::kReference) return learn_reference(receipt, extra_length);
   DelayMeter& delays = destination_.delays;
   if (!delays.has_base()) return;
 
@@ -221,18 +219,13 @@ void Sender::learn(const Receipt& receipt, Instant now) {
   // One crawling path is for steering to deal with, and must not close the window on the others.
   context_.congestion.learn_delay(
       destination_,
-      std::clamp(delay, Duration(), delays.mean_delay() + 2 * context_.timing.queue_unit), now);
+      std::clamp(delay, Duration(), delays.mean_delay() + 2 * context_.timing.queue_unit));
 }
 
-void Sender::learn_reference(const Receipt& receipt, Duration extra_length, Instant now) {
+void Sender::learn_reference(const Receipt& receipt, Duration extra_length) {
   const bool was_settled = destination_.delays.is_settled();
   const Duration error = destination_.delays.add_reference(receipt.one_way_delay, extra_length);
   if (paths_ != nullptr && was_settled) paths_->correct_length(receipt.path, error);
-
-  if (timed_reference_at_ == kNever) return;
-  if (receipt.path == timed_reference_path_)
-    context_.congestion.learn_round_trip(destination_, now - timed_reference_at_);
-  timed_reference_at_ = kNever;
 }
 
 void Sender::find_losses(Instant now) {

@@ -63,7 +63,7 @@ class Sender {
   void finish();
   bool take_measuring_packet(Packet& packet, Instant now);
   void learn(const Receipt& receipt, Instant now);
-  void learn_reference(const Receipt& receipt, Duration extra_length, Instant now);
+  void learn_reference(const Receipt& receipt, Duration extra_length);
   void learn_loss(PathId path, bool is_overdue, Instant now);
   Duration queueing_delay() const { return destination_.delays.mean_delay(); }
   void find_losses(Instant now);
@@ -90,8 +90,6 @@ class Sender {
   bool finished_ = false;
   bool unknown_there_ = false;
   bool is_sending_ = false;  // Whether the last-hop window has been set up for this stream.
-  Instant timed_reference_at_ = kNever;  // When the first reference still unanswered was sent.
-  PathId timed_reference_path_ = kNoPath;
   float share_ = 1;  // Of the receiver's link. Less than the whole while heavier groups want it.
   Instant share_opens_at_;
 

@@ -24,6 +24,8 @@ constexpr int kKindShift = 14;
 constexpr uint8_t kStandingMask = 0x0f;
 constexpr uint8_t kHasIncarnation = 0x80;
 constexpr uint8_t kHasShare = 0x40;
+constexpr uint8_t kHasEcho = 0x20;
+constexpr uint8_t kIsBusy = 0x10;
 constexpr float kWholeLink = 65536;
 
 // No stream has this many slots, and sums below it cannot overflow.
@@ -95,13 +97,14 @@ Packet Ack::to_packet() const {
   Packet packet;
   const bool has_incarnation = incarnation != 0;
   const bool has_share = share < 1;
-  const size_t optional_bytes =
-      (has_incarnation ? sizeof incarnation : 0) + (has_share ? sizeof(uint16_t) : 0);
+  const size_t optional_bytes = (has_incarnation ? sizeof incarnation : 0) +
+                                (has_share ? sizeof(uint16_t) : 0) + (echo ? sizeof echo->bits : 0);
   ByteWriter writer =
       start_body(packet, PacketKind::kAck,
                  kAckBytes + optional_bytes + bitmap.size() + receipts.size() * kReceiptBytes);
   writer.put<uint8_t>(static_cast<uint8_t>(standing) | (has_incarnation ? kHasIncarnation : 0) |
-                      (has_share ? kHasShare : 0));
+                      (has_share ? kHasShare : 0) | (echo ? kHasEcho : 0) |
+                      (is_busy ? kIsBusy : 0));
   writer.put(stream_id);
   writer.put(serial);
   writer.put(contenders);
@@ -114,6 +117,7 @@ Packet Ack::to_packet() const {
   writer.put(static_cast<uint16_t>(receipts.size()));
   if (has_incarnation) writer.put(incarnation);
   if (has_share) writer.put(static_cast<uint16_t>(share * kWholeLink));
+  if (echo) writer.put(echo->bits);
   writer.put_bytes(bitmap);
   for (const Receipt& receipt : receipts) {
     writer.put(static_cast<uint16_t>(receipt.slot - received));
@@ -130,6 +134,7 @@ std::optional<Ack> Ack::from(const Packet& packet, std::span<Receipt, kMostRecei
   Ack ack;
   const auto flags = reader.get<uint8_t>();
   ack.standing = static_cast<Standing>(flags & kStandingMask);
+  ack.is_busy = (flags & kIsBusy) != 0;
   ack.stream_id = reader.get<uint64_t>();
   ack.serial = reader.get<uint32_t>();
   ack.contenders = reader.get<uint16_t>();
@@ -144,6 +149,7 @@ std::optional<Ack> Ack::from(const Packet& packet, std::span<Receipt, kMostRecei
   if ((flags & kHasShare) != 0) {
     ack.share = std::max<float>(reader.get<uint16_t>(), 1) / kWholeLink;
   }
+  if ((flags & kHasEcho) != 0) ack.echo = Timestamp{reader.get<uint32_t>()};
   ack.bitmap = reader.get_bytes(bitmap_bytes);
   if (!reader.ok() || ack.standing > Standing::kCompleted || ack.saved > ack.received ||
       ack.received >= kSlotBound || bitmap_bytes > kMostBitmapBytes || count > kMostReceipts ||

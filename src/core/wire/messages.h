@@ -65,15 +65,17 @@ struct Ack {
   uint64_t stream_id = 0;          // The receiver's, for data to carry. A new one means a restart.
   uint32_t serial = 0;             // Of the latest open.
   uint16_t contenders = 0;         // How many streams want the receiver's link.
+  bool is_busy = false;            // Whether that link has lately been full.
   uint8_t number = 0;              // Counts the stream's acknowledgements.
   PathId previous_path = kNoPath;  // The path of the one before.
   uint64_t saved = 0;              // All below would survive a crash.
   uint64_t received = 0;           // All below have arrived.
   uint64_t limit = 0;              // None at or above may be sent.
 
-  // These two take room on the wire only when they have something to say.
+  // These take room on the wire only when they have something to say.
   uint64_t incarnation = 0;  // Of the receiver's ranks, until data shows that the sender knows it.
   float share = 1;           // The most of the receiver's link that this stream may use.
+  std::optional<Timestamp> echo;  // When a reference that has just arrived was sent.
 
   // Bit n tells of slot n, counted from `received` rounded down to a multiple of 8.
   std::span<const std::byte> bitmap;
