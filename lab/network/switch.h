@@ -3,7 +3,7 @@
 #include <optional>
 #include <vector>
 
-#include "core/control/follower.h"
+#include "core/control/control_client.h"
 #include "core/control/load_reports.h"
 #include "core/health/link_watch.h"
 #include "core/settings/observer.h"
@@ -31,6 +31,9 @@ class Switch : private Reporter {
     return settings_.shape.port_towards(self_, packet.segments.next());
   }
   void receive(Port ingress, Packet&& packet, Instant now);
+
+  // Queues a packet that needs no forwarding, such as one of background traffic.
+  void enqueue(Port port, Packet&& packet, Instant now);
 
   // When the first of the packets now waiting at `port` arrived: kNever if there is none.
   Instant waiting_since(Port port) const { return queues_[port].waiting_since(); }
@@ -60,13 +63,12 @@ class Switch : private Reporter {
  private:
   void report(pb::Telemetry& telemetry, Instant now) const override;
   void report_loads(Instant now);
-  void enqueue(Port port, Packet&& packet, Instant now);
 
   const Settings settings_;
   const Timing timing_;
   const NodeId self_;
   LinkWatch watch_;
-  Follower follower_;
+  ControlClient client_;
   LoadReporter loads_;
   PacketPool pool_;
   std::vector<EgressQueue> queues_;  // By port.

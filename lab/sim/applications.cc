@@ -20,13 +20,13 @@ int acting_rank(const Task& task, HostId host) {
 }  // namespace
 
 void Applications::add(std::shared_ptr<const Task> task) {
-  const int slot_bytes = world_.settings.slot_bytes();
+  const int slot_bytes = context_.settings.slot_bytes();
   Running& running = running_[task->id] = {};
   std::erase(unsubmitted_, task->id);  // A file may be sent again under its old identity.
   if (task->durable) {
     const std::string path = source_path(*task);
     if (!disk_.open_source(path)) disk_.put_source(path, file_contents(*task));
-  } else if (world_.payloads == Payloads::kReal) {
+  } else if (context_.payloads == Payloads::kReal) {
     running.memory = std::make_unique<RealMemory>(*task, self_, slot_bytes);
   } else {
     running.memory = std::make_unique<CheckingStorage>(*task, self_, slot_bytes);
@@ -43,7 +43,7 @@ std::shared_ptr<Applications::Member> Applications::join(const Task& task) {
 }
 
 void Applications::submit_to(Host& host, Instant now) {
-  if (std::exchange(must_recall_, false)) {
+  if (std::exchange(must_replay_successes_, false)) {
     for (const auto& [group, member] : members_) {
       for (const auto& [incarnation, sequences] : member->succeeded) {
         for (const auto& [first, last] : sequences.runs()) {
@@ -65,7 +65,7 @@ void Applications::submit_to(Host& host, Instant now) {
 void Applications::submit(Running& running, Host& host, Instant now) {
   const Task& task = *running.task;
   if (task.durable) return send_file(task, host, now);
-  Result<Schedule> schedule = plan(task.collective, *task.roster, self_, world_.settings);
+  Result<Schedule> schedule = plan(task.collective, *task.roster, self_, context_.settings);
   if (!schedule) {
     complete(Completion{task.id, schedule.error()}, now);
     return;
@@ -84,29 +84,32 @@ void Applications::submit(Running& running, Host& host, Instant now) {
                   .timeout = task.timeout,
                   .participants = running.participants.get()};
   request.storage = &running.memory->attach(request.schedule);
-  if (world_.watcher != nullptr) world_.watcher->submitted(self_, request, now);
-  host.submit(std::move(request), now);
+  if (context_.watcher != nullptr) context_.watcher->submitted(self_, request, now);
+  host.submit(std::move(request), clock_.read(now));
 }
 
 void Applications::send_file(const Task& task, Host& host, Instant now) {
-  const bool is_question = task.id.sequence != kSendFile;
+  const FileAction action = task.id.sequence == kSendFile     ? FileAction::kSend
+                            : task.id.sequence == kCancelFile ? FileAction::kCancel
+                                                              : FileAction::kQuery;
   const FileRequest request{.id = task.id.group,
                             .receiver = task.roster->host_of(1),
-                            .source = is_question ? "" : source_path(task),
+                            .source = action == FileAction::kSend ? source_path(task) : "",
                             .name = file_name(task),
                             .timeout = task.timeout,
-                            .cancels = task.id.sequence == kCancelFile,
+                            .action = action,
                             .was_given_up = [this, id = task.id] {
                               const auto found = running_.find(id);
                               return found == running_.end() || found->second.has_ended;
                             }};
-  const Status taken = host.files().send(request, now);
-  if (!taken) complete(FileCompletion{request.id, taken, is_question, {}, request.cancels}, now);
+  const Status taken = host.files().send(request, clock_.read(now));
+  if (!taken) complete(FileCompletion{request.id, taken, action}, now);
 }
 
 void Applications::complete(const FileCompletion& completion, Instant now) {
-  const uint64_t question = completion.was_cancellation ? kCancelFile : kAskAboutFile;
-  const auto found = running_.find({completion.id, completion.was_question ? question : kSendFile});
+  const uint64_t question = completion.action == FileAction::kCancel ? kCancelFile : kAskAboutFile;
+  const auto found =
+      running_.find({completion.id, completion.action == FileAction::kSend ? kSendFile : question});
   if (found == running_.end()) return;  // The daemon resumed it, and nobody waits any more.
   if (!std::exchange(found->second.has_ended, true)) {
     endings_.push_back({.task = found->second.task,
@@ -119,7 +122,7 @@ void Applications::complete(const FileCompletion& completion, Instant now) {
 }
 
 void Applications::complete(const Completion& completion, Instant now) {
-  if (world_.watcher != nullptr) world_.watcher->completed(self_, completion, now);
+  if (context_.watcher != nullptr) context_.watcher->completed(self_, completion, now);
   const auto found = running_.find(completion.id);
   WEFT_CHECK(found != running_.end());
   if (const Running& running = found->second; completion.status) {
@@ -139,7 +142,7 @@ void Applications::end(Running& running, Status status, Instant now) {
 }
 
 void Applications::daemon_died() {
-  must_recall_ = true;
+  must_replay_successes_ = true;
   unsubmitted_.clear();
   for (const auto& [id, running] : running_) unsubmitted_.push_back(id);
 }

@@ -44,13 +44,13 @@ Settings settings_in_simulation(const Scenario& scenario) {
 Simulation::Simulation(Scenario scenario, Options options)
     : scenario_(std::move(scenario)),
       options_(std::move(options)),
-      world_{settings_in_simulation(scenario_),
-             scenario_.delays,
-             scenario_.seed,
-             options_.payloads,
-             options_.watcher,
-             options_.disks},
-      fabric_(world_, options_.threads) {}
+      context_{settings_in_simulation(scenario_),
+               scenario_.delays,
+               scenario_.seed,
+               options_.payloads,
+               options_.watcher,
+               options_.disks},
+      fabric_(context_, options_.threads) {}
 
 Result<Record> Simulation::run() {
   const RealClock::time_point started = RealClock::now();
@@ -69,8 +69,10 @@ Status Simulation::bring_up() {
     node->at(Instant{}, [node] { node->start(); });
     if (node->id().is_host()) started.push_back(node->id().index());
   }
-  const Duration patience =
-      100ms + 100 * (world_.delays.control_delay + world_.settings.base_round_trip());
+  const SimulatedDelays& delays = context_.delays;
+  const Duration longest_round_trip =
+      context_.settings.base_round_trip() + 8 * delays.link_delay_spread + 2 * delays.host_jitter;
+  const Duration patience = 100ms + 100 * (delays.control_delay + longest_round_trip);
   while (fabric_.next_event() < Instant(patience)) {
     fabric_.run_window();
     if (is_up(started)) return {};
@@ -91,7 +93,7 @@ void Simulation::start_scenario() {
   origin_ = fabric_.now();
   for (SimulatedNode* node : fabric_.nodes()) node->remember_disk();
   for (const auto [from, to] : pictured_links(scenario_)) {
-    fabric_.node(from).links().keep_history(world_.settings.shape.port_towards(from, to));
+    fabric_.node(from).links().keep_history(context_.settings.shape.port_towards(from, to));
   }
   for (int id = 0; id < std::ssize(scenario_.faults); ++id) {
     fabric_.inject(id, scenario_.faults[id], origin_);
@@ -125,7 +127,7 @@ void Simulation::run_window() {
     if (ending.task->durable && ending.status) ending.flaw = find_flaw_in_file(*ending.task);
     if (ending.flaw && flaws_.size() < kMostFlawsKept) {
       flaws_.push_back(fmt::format("{}, step {}, {}", scenario_.jobs[ending.task->job].name,
-                                   jobs_[ending.task->job].steps_ended(), *ending.flaw));
+                                   jobs_[ending.task->job].steps().step(), *ending.flaw));
     }
     jobs_[ending.task->job].note(ending);
   }
@@ -134,7 +136,7 @@ void Simulation::run_window() {
 std::optional<std::string> Simulation::find_flaw_in_file(const Task& task) {
   SimulatedHost& receiver = fabric_.host(task.roster->host_of(1));
   const Contents* saved = receiver.disk().find_durable(received_name(task));
-  // A disk may be replaced while the word that the file is on it is still on its way.
+  // The file may rightly be missing if the disk was replaced while the confirmation was in flight.
   if (saved != nullptr ? *saved == file_contents(task) : receiver.disks_replaced() > 0) return {};
   return fmt::format("{} is not whole on the disk of {}", file_name(task), receiver.id().name());
 }
@@ -147,14 +149,14 @@ void Simulation::report_progress() {
   Record counters;
   for (const SimulatedNode* node : fabric_.nodes()) node->add_counters(counters);
   Progress progress{.simulated = fabric_.now() - origin_, .data_packets = counters.data_packets};
-  for (const JobRunner& job : jobs_) progress.steps_ended += job.steps_ended();
+  for (const JobRunner& job : jobs_) progress.steps_ended += job.steps().step();
   for (const Job& job : scenario_.jobs) progress.steps += job.steps;
   options_.report_progress(progress);
 }
 
 Record Simulation::make_record() {
   Record record{.mode = "sim"};
-  for (const JobRunner& job : jobs_) record.jobs.push_back(job.record());
+  for (const JobRunner& job : jobs_) record.jobs.push_back(job.steps().record());
   record.faults.resize(scenario_.faults.size());
   LinkMeasures measures;
   for (SimulatedNode* node : fabric_.nodes()) {
@@ -164,9 +166,9 @@ Record Simulation::make_record() {
       record.verdicts.push_back({state, time - origin_});
     }
   }
-  measures.add_to(record, world_.settings, origin_);
+  measures.add_to(record, context_.settings, origin_);
   for (const Link link : pictured_links(scenario_)) {
-    const Port port = world_.settings.shape.port_towards(link.from, link.to);
+    const Port port = context_.settings.shape.port_towards(link.from, link.to);
     record.link_loads[link] = fabric_.node(link.from).links().history(port)->spans(origin_);
   }
   return record;

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <vector>
+
+#include "core/base/time.h"
+#include "core/topology/shape.h"
+#include "core/wire/packet.h"
+
+namespace weft::sim {
+
+struct Arrival {
+  Arrival(Instant time, Port ingress, Packet&& packet)
+      : time(time), ingress(ingress), packet(std::move(packet)) {}
+
+  Instant time;
+  Port ingress;
+  Packet packet;
+};
+
+// The packets that a link has been given since its receiver last ran.
+using ArrivalBuffer = std::vector<Arrival>;
+
+// A large fabric's buffers are together far larger than the CPU's cache. So an empty buffer owns no
+// memory, and borrows the memory that this thread returned last, which is still cached.
+void borrow_memory(ArrivalBuffer& buffer);
+void return_memory(ArrivalBuffer& buffer);
+
+inline void prefetch(const void* memory, size_t bytes) {
+  constexpr size_t kCacheLine = 64;
+  for (size_t at = 0; at < bytes; at += kCacheLine) {
+    __builtin_prefetch(static_cast<const char*>(memory) + at);
+  }
+}
+
+}  // namespace weft::sim

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <nlohmann/json.hpp>
+#include <string>
+
+#include "controller/controller_driver.h"
+
+namespace weft {
+
+class LeaderTerm;
+
+struct DrainRequest {
+  std::string target;
+  bool drained = true;
+  bool force = false;
+  Duration timeout = 10s;
+};
+
+// Serves operators' requests, waiting for nodes to answer where it must. The HTTP routes are a thin
+// layer over it, and so are the commands when no controller runs and they poll the nodes
+// themselves. docs/operations.md has the form of the answers.
+class OperatorApi {
+ public:
+  explicit OperatorApi(ControllerDriver& driver) : driver_(driver) {}
+
+  nlohmann::json state();
+  std::string metrics();
+
+  // If `fresh`, every node is asked first.
+  Result<nlohmann::json> status(bool fresh);
+  Result<nlohmann::json> trace(const std::string& from, const std::string& to);
+
+  // Returns when every host has confirmed the change, or names those that have not.
+  Result<nlohmann::json> drain(const DrainRequest& request);
+
+ private:
+  using Task = std::function<Status(LeaderTerm&, Instant now)>;
+
+  // Fails on a standby, and on a controller that has not caught up.
+  Status with_term(const Task& task);
+  bool wait_until(Duration timeout, const std::function<bool(const LeaderTerm&, Instant)>& done);
+  void refresh();
+
+  const Settings& settings() const { return driver_.cluster().settings(); }
+
+  ControllerDriver& driver_;
+};
+
+}  // namespace weft
