@@ -27,6 +27,7 @@ constexpr Knob kKnobs[] = {
     {"target_delay", &Tuning::target_delay, 0.01, 10},
     {"target_rise", &Tuning::target_rise, 0, 10},
     {"target_slope", &Tuning::target_slope, 0, 10},
+    {"buffer_part", &Tuning::buffer_part, 0.01, 1},
     {"window_gain", &Tuning::window_gain, 0, 10},
     {"drop_cut", &Tuning::drop_cut, 0, 0.9},
     {"window_floor", &Tuning::window_floor, 0.001, 1},

@@ -32,6 +32,7 @@ struct Tuning {
   double target_delay = 0.3;    // The queue that a sender at full rate settles for.
   double target_rise = 0.9;     // How much more it bears when slowed to nothing...
   double target_slope = 0.03;   // ...and for each factor of e by which its window shrinks.
+  double buffer_part = 0.45;    // The unit is no more than this part of a switch's buffer.
   double window_gain = 0.5;     // The part of the error that one round trip corrects.
   double drop_cut = 0.5;        // Packets taken from a window for each one that a full queue drops.
   double window_floor = 0.5;    // The least part of its fair share that a window keeps.

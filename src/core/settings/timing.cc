@@ -9,9 +9,6 @@ namespace {
 
 constexpr int kDeviationsOfReordering = 4;
 
-// The longest queue that a window aims at is a little over one unit, and must leave room above it.
-constexpr double kBufferPerUnit = 0.45;
-
 }  // namespace
 
 void Timing::set_round_trip(Duration measured, Duration deviation) {
@@ -21,13 +18,14 @@ void Timing::set_round_trip(Duration measured, Duration deviation) {
 
   // On slow links a round trip is only a few packets, fewer than meet in a queue by chance.
   feedback = std::max(round_trip, 32 * packet);
-  queue_unit = std::min(feedback, scaled(full_queue, kBufferPerUnit));
+  queue_unit = std::min(feedback, longest_unit);
 }
 
 Timing::Timing(const Settings& settings)
     : packet(settings.packet_time()),
       batch(scaled(packet, settings.tuning.ack_every)),
-      full_queue(settings.link_rate.time_for(settings.buffer_bytes)) {
+      full_queue(settings.link_rate.time_for(settings.buffer_bytes)),
+      longest_unit(scaled(full_queue, settings.tuning.buffer_part)) {
   set_round_trip(settings.base_round_trip() + batch, 0s);
 
   probe_return = 3 * round_trip;

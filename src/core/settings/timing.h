@@ -16,14 +16,15 @@ struct Timing {
   // How long a link that has failed is left alone before it is probed: longer with each relapse.
   Duration hold_down(int relapses) const;
 
-  Duration packet;      // A full packet on one link. [85 ns, 135 us]
-  Duration batch;       // The packets that one acknowledgement covers.
-  Duration round_trip;  // On an empty fabric, with an acknowledgement's batch. [10 us, 5 ms]
-  Duration reordering;  // By how much one path may trail another, queues aside.
-  Duration full_queue;  // The wait in a switch's buffer when it is full. [21 us, 34 ms]
-  Duration ack_delay;   // The longest that a packet waits to be acknowledged.
-  Duration feedback;    // The time scale of steering: a round trip, but no fewer than 32 packets.
-  Duration queue_unit;  // The scale of queues: the same, if the buffers allow.
+  Duration packet;        // A full packet on one link. [85 ns, 135 us]
+  Duration batch;         // The packets that one acknowledgement covers.
+  Duration round_trip;    // On an empty fabric, with an acknowledgement's batch. [10 us, 5 ms]
+  Duration reordering;    // By how much one path may trail another, queues aside.
+  Duration full_queue;    // The wait in a switch's buffer when it is full. [21 us, 34 ms]
+  Duration longest_unit;  // The most that queue_unit may be, to leave room in that buffer.
+  Duration ack_delay;     // The longest that a packet waits to be acknowledged.
+  Duration feedback;      // The time scale of steering: a round trip, but no fewer than 32 packets.
+  Duration queue_unit;    // The scale of queues: the same, if the buffers allow.
 
   Duration probe_return;    // After this a probe is probably lost...
   Duration probe_patience;  // ...and after this, surely enough to blame a link. [100 us, 150 ms]

@@ -31,7 +31,7 @@ void Congestion::start_measuring(Destination& to) const {
 }
 
 void Congestion::learn_delay(Destination& to, Duration delay) {
-  to.delays.add_delay(delay);
+  to.delays.add_delay(delay, to.window.in_flight());
   to.window.learn(delay, delay);
   if (!to.crosses_spines) return;
   const Duration in_fabric = to.is_crowded ? Duration() : delay;
@@ -44,7 +44,7 @@ void Congestion::learn_round_trip(const Destination& to, Duration sample) {
 }
 
 bool Congestion::is_congested(const Destination& to) const {
-  return to.delays.mean_delay() > timing_.full_queue / 2;
+  return to.delays.mean_delay() > timing_.full_queue / (to.is_crowded ? 4 : 2);
 }
 
 void Congestion::learn_drop(Destination& to) {

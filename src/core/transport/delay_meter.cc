@@ -7,8 +7,11 @@ namespace weft {
 Duration DelayMeter::add_reference(Timestamp one_way_delay, Duration extra_length) {
   const Duration error = queueing_delay(one_way_delay, extra_length);
 
-  // Nothing makes a packet early, so one that seems so by far shows that the base was wrong.
-  if (references_ == 0 || error < -timing_->feedback) {
+  // Nothing makes a packet early, and nothing holds the priority class up for long. So the base is
+  // wrong if one seems early by far, or if many in a row seem late.
+  late_in_a_row_ = error > timing_->feedback ? late_in_a_row_ + 1 : 0;
+  if (references_ == 0 || error < -timing_->feedback || late_in_a_row_ == kSettled) {
+    late_in_a_row_ = 0;
     anchor_ = one_way_delay;
     base_ = -extra_length;
     references_ = 1;

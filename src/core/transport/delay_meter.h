@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+
 #include "core/settings/timing.h"
 #include "core/wire/timestamp.h"
 
@@ -33,7 +35,10 @@ class DelayMeter {
   }
 
   // The mean over the latest lap or so of the paths: what they have in common.
-  void add_delay(Duration delay) { mean_ += (delay - mean_) / kDelaysInMean; }
+  // A sender with few packets in flight hears seldom, and its older samples say little.
+  void add_delay(Duration delay, int in_flight) {
+    mean_ += (delay - mean_) / std::clamp(in_flight, 2, kDelaysInMean);
+  }
   Duration mean_delay() const { return mean_; }
 
  private:
@@ -45,6 +50,7 @@ class DelayMeter {
   Duration base_{};  // From the anchor.
   Duration mean_{};
   int references_ = 0;
+  int late_in_a_row_ = 0;
 };
 
 }  // namespace weft

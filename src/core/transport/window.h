@@ -56,6 +56,7 @@ class Window {
     has_sent_since_cut_ = size_ < 1;
   }
   void add_in_flight(int packets) { in_flight_ += packets; }
+  int in_flight() const { return in_flight_; }
   bool is_idle() const { return in_flight_ == 0; }
 
   // What one packet met in this queue, and in all three.
