@@ -88,7 +88,7 @@ Action declare(CLI::App& command) {
   command.add_option("--duration", options->duration, "Stop after this long, such as 2s");
   command
       .add_option("-s,--snap", options->request.most_bytes,
-                  "Keep only this many bytes of each packet; 88 leaves out the payload")
+                  "Keep only this many bytes of each packet; 96 leaves out the payload")
       ->check(CLI::Range(40, 65535));
   command.add_flag("--json", options->json, "Print the summary as JSON");
   command.footer("Read it with: tshark -X lua_script:tools/wireshark/weft.lua -r weft.pcapng");
@@ -98,9 +98,10 @@ Action declare(CLI::App& command) {
     const nlohmann::json json{
         {"file", options->output}, {"packets", summary->packets}, {"missed", summary->missed}};
     fmt::print(options->output == "-" ? stderr : stdout, "{}\n",
-               options->json ? json.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace)
-                             : fmt::format("{} packets in {}; {} more came too fast to be kept.",
-                                           summary->packets, options->output, summary->missed));
+               options->json
+                   ? json.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace)
+                   : fmt::format("{} packets in {}; {} more arrived too fast to be recorded.",
+                                 summary->packets, options->output, summary->missed));
     return kSucceeded;
   };
 }

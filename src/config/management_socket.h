@@ -5,7 +5,7 @@
 #include <optional>
 
 #include "config/cluster.h"
-#include "core/wire/codec.h"
+#include "core/wire/control_codec.h"
 #include "io/event_loop.h"
 
 namespace weft {
@@ -23,8 +23,8 @@ class ManagementSocket {
 
   void send(const ControlMessage& message);
 
-  // Sends an empty datagram, which says nothing but wakes a node that is resting between ticks.
-  void ring(NodeId node);
+  // Sends an empty datagram, which says nothing but wakes a node that is asleep.
+  void wake(NodeId node);
   int descriptor() const { return socket_.get(); }
 
  private:
@@ -34,7 +34,7 @@ class ManagementSocket {
 
   const Cluster& cluster_;
   NodeId self_;
-  Codec codec_;
+  ControlCodec codec_;
   Handler handler_;
   std::optional<Address> visitor_;
   Descriptor socket_;

@@ -1,0 +1,100 @@
+#pragma once
+
+#include <memory>
+#include <queue>
+#include <vector>
+
+#include "daemon/udp/udp_link.h"
+#include "lab/network/node_links.h"
+#include "lab/testbed/nodes/capture/tap.h"
+
+namespace weft {
+
+struct Arrival {
+  Instant time;  // On the link: earlier than the clock, by as much as processes woke late.
+  Port port = 0;
+  Packet packet;
+};
+
+// All the cables of one host or switch: UDP links beneath, and shaping, faults, meters and capture
+// above. Links run in virtual time, which trails the clock and never leads it.
+class Ports {
+ public:
+  static Result<std::unique_ptr<Ports>> open(EventLoop& loop, const Cluster& cluster, NodeId self);
+
+  Port count() const { return static_cast<Port>(ends_.size()); }
+
+  // Reads once from each socket that has something, and returns whether any had.
+  bool receive(std::vector<Arrival>& arrivals);
+
+  // How often to call receive() before sending anything. Shaped links are read until they are
+  // empty. Unshaped ones may never be, so their packets go on in batches that fit in the cache.
+  int reads_per_wake() const { return is_shaped_ ? 1024 : 4; }
+
+  // Makes receive() try a socket although the event loop has not seen it ready.
+  void expect(Port port);
+
+  // When a packet that has waited since `since` can start to leave. kNever while the socket is
+  // full.
+  Instant next_start(Port port, Instant since) const;
+
+  void send(Port port, const Packet& packet, Instant start);
+
+  // Hands the kernel the packets that have crossed their links by now, and returns when to call it
+  // again. Borrowed payloads must last until this call.
+  Instant flush();
+
+  // The ports on which flush() has sent news of a link since the last call.
+  std::vector<Port> take_ports_with_news();
+
+  // For the load meter: a switch is about to be given this packet for `egress`.
+  void offer(Port egress, const Packet& packet, Instant time);
+
+  NodeLinks& links() { return links_; }
+  LinkMeasures measures();
+  uint64_t forged_packets() const;
+  uint64_t socket_overflows() const;
+
+ private:
+  struct End {
+    UdpLink link;
+    std::unique_ptr<Watch> watch;
+    bool is_readable = false;
+  };
+
+  struct Offer {
+    Instant time;
+    Port port;
+    int link_bytes;
+
+    bool operator<(const Offer& other) const { return time > other.time; }
+  };
+
+  Ports(EventLoop& loop, const Cluster& cluster, NodeId self, const FabricKey& key);
+
+  bool receive_from(Port port, std::vector<Arrival>& arrivals);
+  bool read(std::span<const std::byte> bytes, Packet& packet);
+  Frame encode(const Packet& packet, const Passage& passage);
+  void meter_offers();
+
+  // No packet can be dated earlier than this any more.
+  Instant horizon() const { return loop_.now() - oldest_age_; }
+
+  EventLoop& loop_;
+  NodeId self_;
+  bool is_shaped_;
+  bool meters_load_;
+  Duration oldest_age_;
+  Codec codec_;
+  NodeLinks links_;
+  ReceivePool pool_;
+  Tap tap_;
+  std::vector<End> ends_;
+  std::vector<Port> readable_;
+  std::vector<std::pair<Port, Instant>> news_;  // Each notice's port and time of arrival.
+  std::priority_queue<Offer> offers_;           // Since the horizon: an earlier one may yet come.
+  Instant flushed_at_{};
+  uint64_t rejected_packets_ = 0;
+};
+
+}  // namespace weft
