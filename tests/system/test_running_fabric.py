@@ -59,7 +59,7 @@ def test_a_run_waits_for_its_machines_and_gathers_one_result(planned, tmp_path):
     run = start_run(planned, TRAIN, FILES, faults=[
         {"kind": "blackhole", "link": "leaf0>spine1", "at": "100ms"},
         {"kind": "kill", "node": "host2", "at": "300ms", "until": "500ms"}])
-    assert "calling" in run.stderr.readline()
+    assert "connecting" in run.stderr.readline()
     start_all(planned)
     assert run.wait(PATIENCE) == 0, run.stderr.read()
     result = json.loads((tmp_path / "scenario.json").read_text())
@@ -120,6 +120,19 @@ def test_faults_are_injected_listed_and_healed(running):
     all_reduce()
 
 
+def test_faults_that_spare_some_packets_are_injected_by_hand(running):
+    for words in (["loss", "leaf0>spine0", "--share", 0.005, "--by-size"],
+                  ["loss", "leaf0>spine1", "--share", 0.005, "--burst", "1ms"],
+                  ["blackhole", "leaf1>spine0", "--over", "9000B"],
+                  ["background", "leaf1>spine1", "--share", 0.5]):
+        running.run("fault", *words)
+    running.run("bench", "allreduce", "-b", "1MiB", "-e", "1MiB", "-n", 2)
+    hits = {row.split()[1]: int(row.split()[-1])
+            for row in running.run("fault").stdout.splitlines()[1:]}
+    assert hits["blackhole"] == 0 and hits["background"] > 0
+    running.run("fault", "heal")
+
+
 def test_a_bad_fault_is_explained(planned):
     for words, mend in [(["melt", "leaf0-spine0"], "blackhole"), (["down", "leaf9-spine0"], "leaf1"),
                         (["loss", "leaf0-spine0"], "share"), (["kill", "controller3"], "another"),
@@ -128,7 +141,7 @@ def test_a_bad_fault_is_explained(planned):
     assert "weft up" in planned.run("fault", "down", "leaf0-spine0", status=1).stderr
 
 
-def test_only_the_token_opens_a_share(running, tmp_path):
+def test_only_the_token_opens_a_machine_agent(running, tmp_path):
     forged = tmp_path / "forged"
     forged.mkdir()
     for name in ("cluster.toml", "key", "token"):

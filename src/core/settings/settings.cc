@@ -27,6 +27,7 @@ constexpr Knob kKnobs[] = {
     {"target_delay", &Tuning::target_delay, 0.01, 10},
     {"target_rise", &Tuning::target_rise, 0, 10},
     {"target_slope", &Tuning::target_slope, 0, 10},
+    {"buffer_part", &Tuning::buffer_part, 0.01, 1},
     {"window_gain", &Tuning::window_gain, 0, 10},
     {"drop_cut", &Tuning::drop_cut, 0, 0.9},
     {"window_floor", &Tuning::window_floor, 0.001, 1},
@@ -67,7 +68,7 @@ double Settings::target_delay() const {
 }
 
 Duration Settings::packet_time() const {
-  return link_rate.time_for(slot_bytes() + kHeaderBytes + kPayloadTagBytes + kEthernetBytes);
+  return link_rate.time_for(slot_bytes() + kHeaderBytes + kEthernetBytes);
 }
 
 Duration Settings::base_round_trip() const {
