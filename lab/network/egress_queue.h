@@ -39,9 +39,7 @@ class EgressQueue {
     line.push(pool_, std::move(packet), now);
   }
 
-  Instant waiting_since() const {
-    return std::min(urgent_.first_arrival(), data_.first_arrival());
-  }
+  Instant waiting_since() const { return std::min(urgent_.first_arrival(), data_.first_arrival()); }
 
   Packet pop(Instant now) {
     PacketLine& line = urgent_.first_arrival() <= std::max(now, waiting_since()) ? urgent_ : data_;

@@ -42,9 +42,7 @@ void SimulatedSwitch::admit_background(Instant until) {
 
 void SimulatedSwitch::receive(Arrival& arrival) {
   const Port egress = switch_->egress_of(arrival.packet);
-  if (egress == kNoPort) {
-    drain_all(now_);  // It may answer on any port.
-  } else {
+  if (egress != kNoPort) {
     if (next_start_[egress] <= now_) drain(egress, now_);
     links_.offer(egress, arrival.packet, now_);
     if (context_.watcher != nullptr) {
@@ -54,7 +52,6 @@ void SimulatedSwitch::receive(Arrival& arrival) {
   }
   switch_->receive(arrival.ingress, std::move(arrival.packet), now_);
   note_woken_ports();
-  if (egress == kNoPort) find_next_timer();
 }
 
 void SimulatedSwitch::receive_control(const ControlMessage& message) {

@@ -121,7 +121,8 @@ Packet CableTest::next_probe(Instant now) {
   active_at_ = now;
   const Haste small = haste_of(kSmall);
   const Haste full = haste_of(kFull);
-  if (is_mid_train() || (rate_ && rate_->has_probe(now) && std::max(small, full) < Haste::kUrgent)) {
+  if (is_mid_train() ||
+      (rate_ && rate_->has_probe(now) && std::max(small, full) < Haste::kUrgent)) {
     return rate_->next_probe(self_, now);
   }
   // Where small probes can settle it, they do so at a fraction of the cost.
@@ -157,7 +158,8 @@ int64_t CableTest::in_flight() const {
 }
 
 Instant CableTest::deadline(Instant now) const {
-  const Instant oldest = std::min(losses_[kSmall].oldest_sent_at(), losses_[kFull].oldest_sent_at());
+  const Instant oldest =
+      std::min(losses_[kSmall].oldest_sent_at(), losses_[kFull].oldest_sent_at());
   const Instant train = rate_ && !rate_->has_probe(now) ? rate_->deadline() : kNever;
   return std::min({losses_stand_at_, train, oldest == kNever ? kNever : oldest + overdue_after()});
 }
@@ -237,8 +239,8 @@ std::optional<LinkState> CableTest::find_recovery(Direction direction, Instant n
   return LinkState{.link = state.link};
 }
 
-// Probes are given up early, to keep the test moving. So probing stops at a verdict, and the verdict
-// waits for any that were only late.
+// Probes are given up early, to keep the test moving. So probing stops at a verdict, and the
+// verdict waits for any that were only late.
 bool CableTest::have_losses_stood(Instant now) {
   if (losses_stand_at_ == kNever) {
     const bool is_flowing = std::ranges::all_of(losses_, &LossTest::is_flowing);

@@ -23,8 +23,8 @@ void Gossip::start(Instant now) {
 
 void Gossip::announce(std::vector<LinkState> verdicts, Instant now) {
   for (size_t first = 0; first < verdicts.size(); first += Notice::kMostStates) {
-    const auto part = std::span(verdicts).subspan(
-        first, std::min(Notice::kMostStates, verdicts.size() - first));
+    const auto part =
+        std::span(verdicts).subspan(first, std::min(Notice::kMostStates, verdicts.size() - first));
     Announcement& announcement = announcements_.emplace_back();
     announcement.notice = {.purpose = Purpose::kAnnouncement,
                            .subject = static_cast<uint32_t>(random_.next()),

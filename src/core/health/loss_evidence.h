@@ -35,7 +35,9 @@ class LossEvidence {
   bool has_failed() const { return score_ > kFailure; }
 
   // Whether it has had no trouble since `time`, and enough probes to be sure.
-  bool is_sound_since(Instant time) const { return troubled_at_ <= time && since_trouble_ < kSound; }
+  bool is_sound_since(Instant time) const {
+    return troubled_at_ <= time && since_trouble_ < kSound;
+  }
 
   // These count from when the sum last left zero.
   int lost() const { return lost_; }

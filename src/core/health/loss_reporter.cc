@@ -66,7 +66,8 @@ void LossReporter::inquire(Link link, Sign sign, HostId near_host, NodeId far_le
 }
 
 bool LossReporter::ask(Link link, Inquiry& inquiry, Instant now) {
-  if (inquiry.unanswered >= 2 || inquiry.asks % kAsksPerProber == kAsksPerProber - 1) ++inquiry.turn;
+  if (inquiry.unanswered >= 2 || inquiry.asks % kAsksPerProber == kAsksPerProber - 1)
+    ++inquiry.turn;
   const HostId prober = map_.prober_of(link, inquiry.turn);
   // The prober's own cable would explain such a loss as well as the link does.
   const bool is_witness = inquiry.near_host != prober;

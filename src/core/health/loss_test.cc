@@ -28,7 +28,8 @@ constexpr int kFreshness = 100;
 
 }  // namespace
 
-LossTest::LossTest(const Loops& loops, const Timing& timing, int length, bool is_thrifty, uint64_t id, Instant now)
+LossTest::LossTest(const Loops& loops, const Timing& timing, int length, bool is_thrifty,
+                   uint64_t id, Instant now)
     : loops_(loops), timing_(timing), length_(length), is_thrifty_(is_thrifty), id_(id) {
   evidence_.fill(LossEvidence(now));
   returned_sent_at_.fill(Instant::min());

@@ -17,7 +17,8 @@ class LossTest {
   using Direction = Loops::Kind;
 
   // A thrifty test sends probes round the control and the detours only after a loss.
-  LossTest(const Loops& loops, const Timing& timing, int length, bool is_thrifty, uint64_t id, Instant now);
+  LossTest(const Loops& loops, const Timing& timing, int length, bool is_thrifty, uint64_t id,
+           Instant now);
 
   uint64_t id() const { return id_; }
   int length() const { return length_; }

@@ -38,8 +38,8 @@ Timing::Timing(const Settings& settings)
   probe_burst = std::max<Duration>(200us, 8 * packet);
   // Several hosts' probes must fit in one queue together.
   probe_window = std::min<int64_t>(settings.buffer_bytes / 6, int64_t{64} * settings.slot_bytes());
-  probe_train = static_cast<int>(
-      std::clamp<int64_t>(std::min(probe_burst / packet, probe_window / settings.slot_bytes()), 4, 24));
+  probe_train = static_cast<int>(std::clamp<int64_t>(
+      std::min(probe_burst / packet, probe_window / settings.slot_bytes()), 4, 24));
   idle_patrol = std::max<Duration>(1s, 100 * round_trip);
 }
 

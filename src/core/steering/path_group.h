@@ -89,7 +89,15 @@ class PathGroup {
   };
 
   // Only paths of the best tier that there is are used. So nothing ever takes away the last path.
-  enum class Tier : uint8_t { kGood, kSuspended, kDrained, kProven, kCrawling, kLossy, kBlackholed };
+  enum class Tier : uint8_t {
+    kGood,
+    kSuspended,
+    kDrained,
+    kProven,
+    kCrawling,
+    kLossy,
+    kBlackholed
+  };
   Tier tier_of(PathId path) const;
 
   std::optional<PathId> scout_suspended_path(Instant now);

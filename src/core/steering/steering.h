@@ -68,7 +68,8 @@ class Steering {
   std::optional<Packet> next_packet(Instant now);
   void follow_changes(Instant now);
 
-  // All timed work waits for expire(), by when the driver has handed in everything that has arrived.
+  // All timed work waits for expire(), by when the driver has handed in everything that has
+  // arrived.
   void wake(Instant now) { deadline_ = std::min(deadline_, now); }
 
   const Timing& timing_;

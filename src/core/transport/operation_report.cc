@@ -78,8 +78,7 @@ std::optional<Warning> Operation::warning_due(Instant now) const {
 }
 
 std::string Operation::explain_cut(HostId peer) const {
-  return context_.steering.explain_cut(peer,
-                                               warnings_.has_heard(progress_.anywhere()));
+  return context_.steering.explain_cut(peer, warnings_.has_heard(progress_.anywhere()));
 }
 
 // Blames `awaited`, unless its own warning says that another host holds it up.

@@ -86,7 +86,7 @@ TEST_F(DiagnosisTest, ForgetsAFailureThatARestartedFabricNoLongerKnowsOf) {
   state.set_from(NodeId::leaf(0).bits());
   state.set_to(NodeId::spine(1).bits());
   state.set_version(7);
-  state.set_condition(static_cast<uint32_t>(Condition::kDark));
+  state.set_condition(static_cast<uint32_t>(Condition::kBlackholed));
   refresh();
   EXPECT_EQ(problems(), 1);
   telemetry(NodeId::leaf(0)).clear_links();

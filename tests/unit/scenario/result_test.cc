@@ -70,12 +70,15 @@ Verdict verdict(Link link, Condition condition, NodeId witness, Duration time = 
   return {{.link = link, .version = 1, .condition = condition, .witness = witness}, time};
 }
 
-TEST(Blame, NamesASwitchOnlyWhenAllItsNeighboursFoundItSilent) {
+TEST(Blame, ListsASpineInPlaceOfAllItsLinksAndKeepsNamedLinksApart) {
   const Shape shape{2, 1, 2};
-  std::vector verdicts = {verdict(Link::down(0, 0), Condition::kSilent, NodeId::leaf(0))};
-  verdicts.push_back(verdict(Link::up(1, 0), Condition::kHealthy, NodeId::leaf(1)));
+  std::vector verdicts = {verdict(Link::down(0, 0), Condition::kBlackholed, NodeId::host(0)),
+                          verdict(Link::up(1, 0), Condition::kGray, NodeId::host(2))};
   EXPECT_THAT(blamed(shape, verdicts), ElementsAre("spine0>leaf0"));
-  verdicts.push_back(verdict(Link::down(0, 1), Condition::kSilent, NodeId::leaf(1)));
+  EXPECT_THAT(named(verdicts), ElementsAre("leaf1>spine0"));
+  for (const Link link : shape.links_at(NodeId::spine(0))) {
+    verdicts.push_back(verdict(link, Condition::kBlackholed, NodeId::host(0)));
+  }
   EXPECT_THAT(blamed(shape, verdicts), ElementsAre("spine0"));
 }
 

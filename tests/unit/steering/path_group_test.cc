@@ -27,7 +27,7 @@ class Paths : public testing::Test {
   }
 
   void judge(Link link, Condition condition) {
-    links_.judge(link, condition, 0, {});
+    links_.judge({.link = link, .condition = condition}, {});
     group_->review(links_, {});
   }
 
@@ -41,7 +41,7 @@ class Paths : public testing::Test {
   Timing timing_{settings_};
   Random random_{1};
   Observer observer_;
-  LinkTable links_{settings_.shape, timing_, NodeId::host(0), observer_};
+  LinkTable links_{timing_, NodeId::host(0), observer_};
   std::unique_ptr<PathPolicy> policy_;
   std::optional<PathGroup> group_;
 };
@@ -53,29 +53,40 @@ TEST_F(Paths, AreUsedExactlyInTurnWhileNothingIsKnown) {
   EXPECT_THAT(packets, testing::Each(100));
 }
 
-TEST_F(Paths, GiveWayToSparesWhenTheyFailOrRest) {
+TEST_F(Paths, GiveWayToSparesWhenTheyFailOrAreSuspended) {
   start(2);
   judge(Link::down(0, 1), Condition::kLossy);
-  group_->set_resting(1, true);
+  group_->suspend(1, {});
   EXPECT_THAT(spines_used(), ElementsAre(2, 3));
 }
 
 TEST_F(Paths, IgnoreAFailureInTheOtherDirection) {
   start(2);
-  judge(Link::down(0, 0), Condition::kDark);
+  judge(Link::down(0, 0), Condition::kBlackholed);
   EXPECT_THAT(spines_used(), ElementsAre(0, 1));
 }
 
-TEST_F(Paths, FallBackOnTheLeastBadAndEndOnlyInDarkness) {
+TEST_F(Paths, FallBackOnTheLeastBadAndNeverRunOut) {
   start(0);
-  for (int spine = 2; spine < 8; ++spine) judge(Link::up(0, spine), Condition::kDark);
-  judge(Link::up(0, 0), Condition::kBlackholed);
+  for (int spine = 2; spine < 8; ++spine) judge(Link::up(0, spine), Condition::kBlackholed);
+  judge(Link::up(0, 0), Condition::kCrawling);
   judge(Link::up(0, 1), Condition::kLossy);
-  EXPECT_THAT(spines_used(), ElementsAre(1));
-  judge(Link::up(0, 1), Condition::kDark);
   EXPECT_THAT(spines_used(), ElementsAre(0));
-  judge(Link::up(0, 0), Condition::kDark);
-  EXPECT_FALSE(group_->is_reachable());
+  judge(Link::up(0, 0), Condition::kBlackholed);
+  EXPECT_THAT(spines_used(), ElementsAre(1));
+  judge(Link::up(0, 1), Condition::kBlackholed);
+  EXPECT_THAT(spines_used(), testing::SizeIs(8));
+}
+
+TEST_F(Paths, ThatAreProvenCarryDataOnlyWhenNoneIsSound) {
+  start(0);
+  for (int spine = 1; spine < 8; ++spine) judge(Link::up(0, spine), Condition::kBlackholed);
+  group_->prove(std::array<PathId, 1>{5});
+  EXPECT_THAT(spines_used(), ElementsAre(0));
+  EXPECT_EQ(group_->choose_for_control(), 5);
+  judge(Link::up(0, 0), Condition::kLossy);
+  group_->prove(std::array<PathId, 1>{5});
+  EXPECT_THAT(spines_used(), ElementsAre(5));
 }
 
 // Spine 0 runs at a quarter of the others' rate, and together they can just carry the load.

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "core/wire/health_messages.h"
+
 namespace weft {
 namespace {
 
