@@ -3,14 +3,13 @@
 #include <optional>
 #include <vector>
 
-#include "core/control/control_client.h"
-#include "core/control/load_reports.h"
 #include "core/health/link_watch.h"
 #include "core/settings/observer.h"
 #include "core/settings/settings.h"
 #include "core/wire/control_message.h"
 #include "core/wire/packet.h"
 #include "lab/network/egress_queue.h"
+#include "lab/network/port_telemetry.h"
 
 namespace weft {
 
@@ -18,7 +17,7 @@ namespace weft {
 //
 // It does not know how fast its links really are: the driver takes a packet from a port whenever
 // that port's link is free.
-class Switch : private Reporter {
+class Switch {
  public:
   Switch(const Settings& settings, NodeId self, uint64_t seed, Observer& observer, Instant now);
   Switch(const Switch&) = delete;
@@ -46,11 +45,16 @@ class Switch : private Reporter {
   std::vector<Port>& woken_ports() { return woken_ports_; }
 
   // One direction of one of its cables has lost or regained its light.
-  void set_light(Link link, bool lit, Instant now) { watch_.set_light(link, lit, now); }
+  void set_light(Link link, bool lit, Instant now) {
+    telemetry_.set_light(link, lit);
+    watch_.set_light(link, lit, now);
+  }
 
-  // The management network.
-  void receive_control(const ControlMessage& message, Instant now);
-  std::optional<ControlMessage> take_control();
+  // The management network, on which it only answers requests for its counters.
+  void receive_control(const ControlMessage& message, Instant now) {
+    telemetry_.answer(message, queues_, now);
+  }
+  std::optional<ControlMessage> take_control() { return telemetry_.take_answer(); }
 
   // Time. Calling expire() early is harmless.
   Instant deadline() const;
@@ -61,15 +65,11 @@ class Switch : private Reporter {
   std::vector<LinkState> link_states() const { return watch_.table().states(); }
 
  private:
-  void report(pb::Telemetry& telemetry, Instant now) const override;
-  void report_loads(Instant now);
-
   const Settings settings_;
   const Timing timing_;
   const NodeId self_;
   LinkWatch watch_;
-  ControlClient client_;
-  LoadReporter loads_;
+  PortTelemetry telemetry_;
   PacketPool pool_;
   std::vector<EgressQueue> queues_;  // By port.
   std::vector<Port> woken_ports_;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "core/base/random.h"
+#include "core/topology/topology.h"
 #include "lab/scenario/scenario.h"
 #include "lab/sim/memory_disk.h"
 #include "lab/sim/watcher.h"
@@ -23,6 +24,7 @@ struct Context {
   Payloads payloads = Payloads::kLeftOut;
   Watcher* watcher = nullptr;
   MemoryDisk::Timing disks;
+  Topology topology;  // What the controller is told.
 
   // Drawn from the seed, and the same in both directions.
   Duration delay_of_cable(NodeId one_end, NodeId other_end) const {

@@ -49,7 +49,8 @@ Simulation::Simulation(Scenario scenario, Options options)
                scenario_.seed,
                options_.payloads,
                options_.watcher,
-               options_.disks},
+               options_.disks,
+               options_.topology.value_or(Topology::fully_cabled(scenario_.settings.shape))},
       fabric_(context_, options_.threads) {}
 
 Result<Record> Simulation::run() {

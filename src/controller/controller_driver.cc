@@ -49,7 +49,8 @@ Result<std::unique_ptr<ControllerDriver>> ControllerDriver::start(const Cluster&
   Settings settings = cluster.settings();
   settings.rate_is_nominal = !cluster.plan().network.shaped;
   made.controller_ =
-      std::make_unique<Controller>(settings, self, fresh_seed(), *made.store_, period, clock_now());
+      std::make_unique<Controller>(settings, Topology::fully_cabled(settings.shape), self,
+                                   fresh_seed(), *made.store_, period, clock_now());
   made.timer_.set(clock_now());
   made.thread_ = std::thread([&made] { made.loop_.run(); });
   return driver;

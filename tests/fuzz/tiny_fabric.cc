@@ -47,7 +47,8 @@ TinyFabric::TinyFabric()
 void TinyFabric::start(NodeId node) {
   Observer& observer = *this;
   if (node.is_controller()) {
-    controller_ = std::make_unique<Controller>(settings_, node, ++lives_, store_, 200us, now_);
+    controller_ = std::make_unique<Controller>(settings_, Topology::fully_cabled(kShape), node,
+                                               ++lives_, store_, 200us, now_);
     return;
   }
   if (node.is_switch()) {

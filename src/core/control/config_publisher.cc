@@ -4,11 +4,14 @@
 
 #include <algorithm>
 
+#include "core/base/hash.h"
 #include "core/control/encoding.h"
 
 namespace weft {
 
-ConfigPublisher::ConfigPublisher(const Shape& shape, ControlStore& store) : store_(store) {
+ConfigPublisher::ConfigPublisher(const Shape& shape, std::string plan, ControlStore& store)
+    : plan_(std::move(plan)), store_(store) {
+  draft_.plan_digest = hash_of(plan_);
   draft_.members.resize(shape.hosts());
 }
 

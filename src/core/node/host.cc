@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "core/control/load_reports.h"
+#include "core/control/load_relay.h"
 
 namespace weft {
 namespace {
@@ -31,6 +31,7 @@ void Host::receive(const Packet& packet, Instant now, Instant arrived_at) {
     return transport_.start_waiting_operations(now);
   }
   if (!packet.source.is_host() || packet.source.index() >= settings_.shape.hosts()) return;
+  control_.suggest_peer(packet.source.index());
   switch (packet.kind) {
     case PacketKind::kProbe:
     case PacketKind::kSuspicion:
@@ -44,10 +45,18 @@ void Host::receive(const Packet& packet, Instant now, Instant arrived_at) {
 
 std::optional<Packet> Host::transmit(Instant now, Instant start) {
   std::optional<Packet> packet = arbiter_.next([&] { return steering_.transmit(now); },
-                                               [&] { return transport_.transmit(now, start); });
+                                               [&] { return next_from_transport(now, start); });
   packets_in_a_row_ = packet ? packets_in_a_row_ + 1 : 0;
   if (packet) backlog_.count(packet->link_bytes(), packets_in_a_row_ > kLongestBurst, now);
   return packet;
+}
+
+// A packet for which there is no path, or none yet, is dropped here as a router would drop it.
+std::optional<Packet> Host::next_from_transport(Instant now, Instant start) {
+  while (true) {
+    std::optional<Packet> packet = transport_.transmit(now, start);
+    if (!packet || !packet->segments.current().is_none()) return packet;
+  }
 }
 
 void Host::receive_control(const ControlMessage& message, Instant now) {
@@ -70,6 +79,7 @@ Instant Host::deadline() const {
 void Host::expire(Instant now) {
   last_event_ = now;
   if (now >= control_.deadline()) {
+    if (const std::optional<HostId> peer = files_.any_receiver()) control_.suggest_peer(*peer);
     if (auto paths = control_.expire(now)) install(std::move(*paths), now);
   }
   steering_.expire(now);
@@ -79,6 +89,7 @@ void Host::expire(Instant now) {
 
 void Host::submit(Request request, Instant now) {
   last_event_ = now;
+  for (const Stream& stream : request.schedule.outgoing) control_.suggest_peer(stream.peer);
   log_.begin(request, self_, now);
   transport_.submit(std::move(request), now);
 }

@@ -90,6 +90,7 @@ class Host : private Reporter {
   std::vector<LinkState> link_states() const { return steering_.links().states(); }
 
  private:
+  std::optional<Packet> next_from_transport(Instant now, Instant start);
   void report(pb::Telemetry& telemetry, Instant now) const override;
   void trace(LeafId leaf, pb::Trace& trace) const override;
 

@@ -7,16 +7,16 @@ PathTable::PathTable(const Settings& settings, const Timing& timing, HostId self
     : settings_(settings),
       timing_(timing),
       self_(self),
-      own_leaf_(settings.shape.leaf_of(self)),
       links_(links),
       random_(random),
-      paths_(plan_paths(settings.shape, self)),
+      paths_{.to_leaf = std::vector<std::vector<Path>>(settings.shape.leaves),
+             .leaf_of = std::vector<LeafId>(settings.shape.hosts(), kNoLeaf)},
       policy_(make_policy({settings, timing, self, random})),
       groups_(settings.shape.leaves) {}
 
 void PathTable::install(PathSet paths) {
-  paths.to_leaf.resize(settings_.shape.leaves);
-  paths_.to_leaf.resize(settings_.shape.leaves);
+  WEFT_CHECK(paths.to_leaf.size() == groups_.size() && paths.leaf_of[self_] != kNoLeaf);
+  own_leaf_ = paths.leaf_of[self_];
   std::swap(paths_, paths);
   has_path_set_ = true;
   for (size_t leaf = 0; leaf < groups_.size(); ++leaf) {
@@ -42,7 +42,8 @@ PathGroup& PathTable::to_leaf(LeafId leaf) {
 }
 
 PathGroup* PathTable::to_host(HostId destination) {
-  const LeafId leaf = settings_.shape.leaf_of(destination);
+  const LeafId leaf = paths_.leaf_of[destination];
+  if (leaf == kNoLeaf) return &to_leaf(own_leaf_);  // That group has no paths.
   return leaf == own_leaf_ ? nullptr : &to_leaf(leaf);
 }
 
@@ -50,18 +51,21 @@ void PathTable::address(Packet& packet, HostId destination, PathId path) const {
   packet.source = NodeId::host(self_);
   packet.destination = NodeId::host(destination);
   packet.path = path;
-  if (path == kNoPath) {
-    packet.segments = {{NodeId::leaf(own_leaf_), packet.destination}};
-  } else {
-    const Path& route = groups_[paths_.leaf_of[destination]]->path(path);
+  packet.segments = {};
+  const LeafId leaf = paths_.leaf_of[destination];
+  if (leaf == own_leaf_) {
+    packet.segments = {{own_leaf(), packet.destination}};
+  } else if (leaf != kNoLeaf && groups_[leaf] && groups_[leaf]->contains(path)) {
+    const Path& route = groups_[leaf]->path(path);
     std::ranges::copy(route.switches, packet.segments.nodes.begin());
     packet.segments.nodes[route.length()] = packet.destination;
   }
 }
 
 void PathTable::address_control(Packet& packet, HostId destination) {
-  PathGroup* paths = to_host(destination);
-  address(packet, destination, paths != nullptr ? paths->choose_for_control() : kNoPath);
+  const LeafId leaf = paths_.leaf_of[destination];
+  const bool has_choice = leaf != kNoLeaf && !paths_.to_leaf[leaf].empty();
+  address(packet, destination, has_choice ? to_leaf(leaf).choose_for_control() : kNoPath);
 }
 
 void PathTable::follow(std::span<const LinkState> changes) {

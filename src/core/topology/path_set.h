@@ -8,38 +8,33 @@
 
 namespace weft {
 
+inline constexpr LeafId kNoLeaf = 0xffff;
+
 // What the controller hands to one host: all that it knows of the fabric's topology.
 //
-// It says nothing about failures: those are known from notices, which always beat a path set.
+// It says nothing about failures: hosts find those themselves, so no path set, however stale,
+// can put a dead link back in use.
 struct PathSet {
   uint64_t version = 0;
 
   // By host: whether it has joined. Requests to reach any other are refused.
   std::vector<bool> members;
 
-  // By destination leaf: the paths to use first, then the spares. Empty for the host's own leaf.
+  // By destination leaf: the paths to use first, then the spares. Empty for the host's own leaf,
+  // and for one that no cables lead to.
   std::vector<std::vector<Path>> to_leaf;
 
-  // By host: the leaf that it hangs on.
+  // By host: the leaf that it hangs on, or kNoLeaf if the fabric has no such host.
   std::vector<LeafId> leaf_of;
 
   // Directions that an operator has taken out of use.
   std::vector<Link> drained;
 
-  // It comes from a disk, and no other node has said whether it is the newest. A host may then have
-  // joined since, so none is refused.
+  // It comes from a disk or from another host, and no controller has said whether it is the newest.
+  // A host may have joined since, so none is refused.
   bool may_be_old = false;
 
   bool operator==(const PathSet&) const = default;
 };
-
-// The paths from a host through these spines, which are listed by destination leaf.
-PathSet paths_through(const Shape& shape, HostId host,
-                      const std::vector<std::vector<SpineId>>& spines_to);
-
-std::vector<std::vector<SpineId>> order_spines(const Shape& shape, HostId host);
-
-// Orders all the spines for each destination, with every host a member.
-PathSet plan_paths(const Shape& shape, HostId host);
 
 }  // namespace weft

@@ -6,6 +6,7 @@
 #include <functional>
 
 #include "core/node/host.h"
+#include "core/topology/planner.h"
 #include "lab/sim/memory_disk.h"
 
 namespace weft {

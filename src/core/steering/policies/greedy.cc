@@ -1,5 +1,5 @@
-// The least loaded path by the switches' reports, which all hosts share. This is the obvious way to
-// use telemetry, and it herds: everyone sees the same quiet link, and by the time that the next
+// The least loaded path by the switches' counters, which all hosts share. This is the obvious way
+// to use telemetry, and it herds: everyone sees the same quiet link, and by the time that the next
 // report arrives they have all filled it.
 //
 // It has every advantage that leaves it greedy. Hosts break ties each in its own way, and failed
