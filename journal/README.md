@@ -50,6 +50,7 @@ and commits, why one won, and what we guessed wrong. If you read three, read the
 | [measuring-real-runs](measuring-real-runs.md) | Measuring without flattering. |
 | [agent-tls](agent-tls.md) | TLS with a pre-shared key replaces a home-made authenticated channel. |
 | [simulator-speed](simulator-speed.md), [checking-without-payloads](checking-without-payloads.md) | Three billion packets, each checked. |
+| [rough-world](rough-world.md) | Unequal cables, jitter, drifting clocks, background traffic, and faults that small packets hardly feel. |
 
 **Proof**
 

@@ -57,7 +57,10 @@ void add(Readings& readings, const Measurements& measured, const Cluster& cluste
     raise_to(readings.peak_load_2ms, measured.peak_load);
   }
   for (int id = 0; id < Launcher::kMostFaults; ++id) {
-    if (measured.packets_hit[id] > 0) readings.faults[id].packets_hit += measured.packets_hit[id];
+    if (measured.packets_hit[id] > 0) {
+      readings.faults[id].packets_hit += measured.packets_hit[id];
+      readings.faults[id].data_packets_hit += measured.data_packets_hit[id];
+    }
     if (measured.last_packet[id] == Duration::zero()) continue;
     std::optional<Duration>& last = readings.faults[id].last_packet;
     last = std::max(last.value_or(Duration::zero()), measured.last_packet[id]);
