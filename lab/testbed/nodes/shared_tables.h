@@ -36,6 +36,7 @@ struct FaultEntry {
 struct FaultTable {
   std::atomic<uint64_t> version;  // A sequence lock: odd while the table is being changed.
   uint64_t run;                   // A new number makes nodes start their measures afresh.
+  FabricKey switch_secret;        // Switches get this, and never read the fabric's key.
   int faults_used;
   std::array<FaultEntry, Launcher::kMostFaults> faults;
 };

@@ -31,8 +31,9 @@ struct Path {
   // The directions of cables that it crosses, apart from the hosts' own.
   std::vector<Link> links() const {
     std::vector<Link> links;
-    for (size_t next = 1; next < length(); ++next)
+    for (size_t next = 1; next < length(); ++next) {
       links.push_back({switches[next - 1], switches[next]});
+    }
     return links;
   }
 

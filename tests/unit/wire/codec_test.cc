@@ -256,6 +256,24 @@ TEST(ControlCodecTest, EveryBitIsAuthenticated) {
   }
 }
 
+TEST(ControlCodecTest, TheSwitchesSecretIsGoodOnlyBetweenASwitchAndAController) {
+  const FabricKey secret = ControlCodec::secret_for_switches({});
+  ControlCodec of_switch = ControlCodec::for_switch(secret);
+  ControlCodec of_others(FabricKey{});
+  EXPECT_TRUE(of_others.open(of_switch.seal({NodeId::leaf(0), NodeId::controller()})));
+  EXPECT_TRUE(of_switch.open(of_others.seal({NodeId::controller(), NodeId::leaf(0)})));
+
+  Cmac stolen(secret.bytes);
+  for (const auto& [from, to] : {std::pair{NodeId::leaf(0), NodeId::controller()},
+                                 {NodeId::controller(), kReceiver},
+                                 {NodeId::leaf(0), kReceiver},
+                                 {kSender, NodeId::controller()}}) {
+    Bytes datagram = of_others.seal({from, to});
+    std::copy_n(stolen.of(std::span(datagram).first(4)).begin(), sizeof(Tag), &datagram[4]);
+    EXPECT_EQ(of_others.open(datagram).has_value(), from.is_switch() && to.is_controller());
+  }
+}
+
 TEST(FabricKeyTest, ReadsWhatItWritesAndNothingElse) {
   const FabricKey key = FabricKey{}.derive("test");
   EXPECT_EQ(FabricKey::parse(key.to_text() + "\n"), key);
