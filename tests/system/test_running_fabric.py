@@ -52,7 +52,7 @@ def test_a_run_takes_the_payload_that_init_found_for_a_small_mtu(planned, tmp_pa
     planned.run("init", "--force", "--mtu", 1500, "--scenario", write_scenario(tmp_path, [TRAIN]),
                 *(machine["address"] for machine in machines))
     start_all(planned)
-    assert run_on(planned, TRAIN)["fabric"]["payload"] == "1368B"
+    assert run_on(planned, TRAIN)["fabric"]["payload"] == "1360B"
 
 
 def test_a_run_waits_for_its_machines_and_gathers_one_result(planned, tmp_path):

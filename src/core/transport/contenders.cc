@@ -1,7 +1,6 @@
 #include "core/transport/contenders.h"
 
 #include <algorithm>
-#include <ranges>
 #include <utility>
 
 namespace weft {
@@ -59,7 +58,9 @@ float Contenders::load(const Level& level, Instant now) const {
 }
 
 int Contenders::hosts(Weight weight, HostId sender) const {
-  for (const auto& [heaviest, level] : std::views::reverse(levels_)) {
+  // Not std::views::reverse, which clang 14 cannot compile with this library.
+  for (auto entry = levels_.rbegin(); entry != levels_.rend(); ++entry) {  // NOLINT(*-loop-convert)
+    const auto& [heaviest, level] = *entry;
     if (heaviest < weight) break;
     if (level.streams == 0) continue;
     const bool is_newcomer = heaviest == weight && !level.streams_by_host.contains(sender);
