@@ -22,7 +22,7 @@ class SwitchProcess {
         shape_(settings.shape),
         self_(self),
         control_leeway_(LoadMeter::is_meaningful(settings) ? kControlLeeway : 0s),
-        switch_(settings, self, fresh_seed(), node.recorder(), node.loop().refresh_now()),
+        switch_(settings, self, node.loop().refresh_now()),
         limit_(ports_.count(), settings.packet_time(), patience),
         last_queued_(ports_.count()) {}
 
@@ -33,9 +33,8 @@ class SwitchProcess {
       forward();
       const Instant now = node_.loop().refresh_now();
       while (const auto change = ports_.links().take_light_change(now)) {
-        switch_.set_light(change->link, change->lit, now);
+        switch_.set_light(change->link, change->lit);
       }
-      if (switch_.deadline() <= now) switch_.expire(now);
       while (const auto message = node_.take_control()) switch_.receive_control(*message, now);
       while (const auto message = switch_.take_control()) node_.send_control(*message);
       for (Port port = 0; port < ports_.count(); ++port) advance(port, now);
@@ -88,7 +87,7 @@ class SwitchProcess {
       time = last_queued_[egress] = std::max(last_queued_[egress], arrival.time - leeway);
       advance(egress, time);
     }
-    switch_.receive(arrival.port, std::move(arrival.packet), time);
+    switch_.receive(std::move(arrival.packet), time);
   }
 
   // Nobody waits for background traffic, so the process does not wake for it.
@@ -112,13 +111,14 @@ class SwitchProcess {
   Instant next_start(Port port) const {
     const Instant since = switch_.waiting_since(port);
     if (since == kNever) return kNever;
-    // A keepalive sent at the present would close the link to the data that is being held back.
+    // A control packet sent at the present would close the link to the data that is being held
+    // back.
     return ports_.next_start(
         port, shape_.neighbour(self_, port).is_host() ? since : std::min(since, level_));
   }
 
   Instant deadline() const {
-    Instant earliest = std::min(switch_.deadline(), ports_.links().next_light_change());
+    Instant earliest = ports_.links().next_light_change();
     if (!arrivals_.empty()) earliest = std::min(earliest, limit_.releases(arrivals_.front().time));
     for (Port port = 0; port < ports_.count(); ++port) {
       earliest = std::min(earliest, next_start(port));
@@ -130,8 +130,8 @@ class SwitchProcess {
   void restore_light() {
     for (Port port = 0; port < ports_.count(); ++port) {
       const Link link = shape_.link_from(self_, port);
-      switch_.set_light(link, true, node_.loop().now());
-      switch_.set_light(link.reversed(), true, node_.loop().now());
+      switch_.set_light(link, true);
+      switch_.set_light(link.reversed(), true);
     }
   }
 

@@ -19,7 +19,8 @@ void FabricMap::install(const PathSet& paths) {
   paths_ = &paths;
   hosts_.assign(paths.to_leaf.size(), {});
   for (size_t host = 0; host < paths.leaf_of.size(); ++host) {
-    if (paths.members[host] || host == self_) hosts_[paths.leaf_of[host]].push_back(host);
+    if (knows(host) && (paths.members[host] || host == self_))
+      hosts_[paths.leaf_of[host]].push_back(host);
   }
   uplinks_.clear();
   for (const std::vector<Path>& to_leaf : paths.to_leaf) {
@@ -103,7 +104,7 @@ const Path* FabricMap::sound_path_to(LeafId leaf, const Path* other_than) const 
 }
 
 void FabricMap::send(Packet packet, HostId to, const Path* path) {
-  if (outbox_.size() == kLongestOutbox) return;
+  if (outbox_.size() == kLongestOutbox || (path == nullptr && leaf_of(to) != own_leaf())) return;
   packet.source = self();
   packet.destination = NodeId::host(to);
   packet.segments = {{NodeId::leaf(own_leaf()), packet.destination}};

@@ -39,7 +39,9 @@ class FabricMap {
 
   // `paths` must live until the next call.
   void install(const PathSet& paths);
-  bool knows(HostId host) const { return paths_ != nullptr && host < paths_->leaf_of.size(); }
+  bool knows(HostId host) const {
+    return paths_ != nullptr && host < paths_->leaf_of.size() && leaf_of(host) != kNoLeaf;
+  }
   bool knows(Link link) const;
 
   NodeId self() const { return NodeId::host(self_); }

@@ -51,6 +51,7 @@ void LinkTable::merge(const LinkState& state, Instant now) {
   digest_ ^= hash_of(entry.state) ^ hash_of(state);
   if (entry.state.failed() && !state.failed()) entry.returned_at = now;
   entry.state = state;
+  entry.changed_at = now;
   changes_.push_back(state);
   observer_.link_changed(state, now);
 }

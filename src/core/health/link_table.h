@@ -23,6 +23,9 @@ class LinkTable {
   bool has_failed(Link link) const { return state_of(link).failed(); }
   bool has_failed(const Path& path) const;
 
+  // When the link's state last changed here. It must have.
+  Instant changed_at(Link link) const { return entries_.at(link).changed_at; }
+
   // Records this host's own finding, and returns it with its version, relapses and witness.
   LinkState judge(LinkState finding, Instant now);
 
@@ -40,6 +43,7 @@ class LinkTable {
  private:
   struct Entry {
     LinkState state;
+    Instant changed_at;
     Instant returned_at = Instant::min();  // When it last came back into use.
   };
 

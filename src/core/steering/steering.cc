@@ -29,7 +29,7 @@ void Steering::install(PathSet paths, Instant now) {
 
 void Steering::report_loss(HostId destination, PathId path, Instant now) {
   reporter_.report(Sign::kLoss, destination, path, /*outwards=*/true, now);
-  if (PathGroup* group = paths_.to_host(destination)) {
+  if (PathGroup* group = paths_.to_host(destination); group != nullptr && group->contains(path)) {
     group->count_loss(path);
     if (group->is_failed(path)) survey_.report_trouble(destination, now);
   }
@@ -53,6 +53,7 @@ void Steering::report_suspension(HostId destination, PathId path, Instant now) {
 }
 
 void Steering::run_routine_checks(Instant now) {
+  if (!paths_.has_path_set()) return;
   gossip_.compare_tables();
   if (packets_ % kPacketsPerPatrol == 0) prober_.patrol(now);
   wake(now);
