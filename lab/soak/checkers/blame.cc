@@ -1,24 +1,18 @@
 #include <algorithm>
-#include <map>
 
 #include "lab/soak/checker.h"
 
 namespace weft::soak {
 namespace {
 
-// A link is declared failed only if it has lately lost packets: never for congestion, for a sick
+// A link is declared failed only if it has lately lost packets or crawled: never for congestion, for a sick
 // host, or for a fault elsewhere.
 class Blame final : public Checker {
  public:
   explicit Blame(Scene& scene) : Checker("just blame", scene) {}
 
   void link_judged(NodeId node, const LinkState& state, Instant now) override {
-    Condition& worst = worst_[{state.link, state.version}];
-    worst = std::max(worst, state.condition);
-    // To say that a dead link is now only lossy is no new charge.
-    const bool is_milder = state.condition == Condition::kLossy &&
-                           worst_[{state.link, state.version - 1}] > Condition::kLossy;
-    if (!state.failed() || is_milder) return;
+    if (state.condition == Condition::kHealthy) return;
     if (scene_.origin != kNever && is_just(node, state, now - scene_.origin)) return;
     complain("{} called {} {}", node.name(), state.link.name(), name_of(state.condition));
   }
@@ -27,8 +21,25 @@ class Blame final : public Checker {
   static constexpr int kMemory = 300;  // Round trips for which evidence may be gathered.
 
   bool is_just(NodeId witness, const LinkState& state, Duration time) const {
-    return was_harmed(state.link, time) ||
-           (was_harmed(state.link.reversed(), time) && !can_tell_directions(witness, state, time));
+    // A name keeps a link in use, and rests on all that its test has seen. It must fit the cable.
+    if (state.is_named()) {
+      return std::ranges::any_of(scene_.plan.scenario.faults, [&](const Fault& fault) {
+        return fault.at <= time && (explains(fault, state.link, state.condition) || explains(fault, state.link.reversed(), state.condition));
+      });
+    }
+    const auto is_guilty = [&](Link link) {
+      return state.condition == Condition::kCrawling ? has_crawled(link, time) : was_harmed(link, time);
+    };
+    return is_guilty(state.link) ||
+           (is_guilty(state.link.reversed()) && !can_tell_directions(witness, state, time));
+  }
+
+  static bool explains(const Fault& fault, Link link, Condition name) {
+    return name == Condition::kGray ? harms(fault, link) : slows(fault, link);
+  }
+
+  bool has_crawled(Link link, Duration time) const {
+    return least_rate(scene_.plan, link, time - kMemory * scene_.plan.round_trip, time) <= kCrawling;
   }
 
   bool was_harmed(Link link, Duration time) const {
@@ -47,7 +58,8 @@ class Blame final : public Checker {
     const bool is_up = state.link.to.is_spine();
     const Link up = is_up ? state.link : state.link.reversed();
     const auto is_sound = [&](Link link) {
-      return !was_harmed(is_up ? link : link.reversed(), time);
+      const Link crossed = is_up ? link : link.reversed();
+      return !was_harmed(crossed, time) && (state.condition != Condition::kCrawling || !has_crawled(crossed, time));
     };
     const Link own{witness, up.from};
     if (witness.is_host() && !(is_sound(own) && is_sound(own.reversed()))) return false;
@@ -63,8 +75,6 @@ class Blame final : public Checker {
     }
     return sound > 0 && (sound == loops || scene_.plan.one_sound_loop_is_enough);
   }
-
-  std::map<std::pair<Link, uint32_t>, Condition> worst_;  // By link and version.
 };
 
 }  // namespace

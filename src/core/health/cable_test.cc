@@ -26,6 +26,10 @@ constexpr double kCrawlingBelow = 0.108;
 constexpr int kRoundTripsBetweenRateTests = 50;
 constexpr int kRoundTripsRemembered = 4000;
 
+bool was_slow(const LinkState& state) {
+  return state.condition == Condition::kSlow || state.condition == Condition::kCrawling;
+}
+
 }  // namespace
 
 CableTest::CableTest(const Settings& settings, const Timing& timing, const FabricMap& map,
@@ -47,7 +51,7 @@ void CableTest::restart(Instant now) {
     losses_.emplace_back(loops_, timing_, length, is_thrifty, random_.next(), now);
   }
   losses_stand_at_ = kNever;
-  screening_ = kScreeningProbes;
+  screening_ = probation_since_ == kNever ? kScreeningProbes : 0;
   credit_[kFull] = std::max(credit_[kFull], kLeastFullProbes);
   active_at_ = now;
 }
@@ -86,7 +90,7 @@ void CableTest::start_probation(Instant now) {
   if (probation_since_ != kNever || losses_stand_at_ != kNever) return;
   probation_since_ = now;
   restart(now);
-  start_rate_test(now);
+  if (was_slow(states_[0]) || was_slow(states_[1])) start_rate_test(now);
 }
 
 bool CableTest::has_cleared(Link link, Instant time) const {
@@ -100,7 +104,7 @@ bool CableTest::is_control_alarming() const {
 
 bool CableTest::is_alarming(Size size) const {
   return std::ranges::any_of(Loops::kDirections, [&](Direction direction) {
-    return !states_[direction].failed() && losses_[size].is_alarming(direction);
+    return !states_[direction].failed() && losses_[size].is_alarming(direction, is_reverse_sound(direction));
   });
 }
 
@@ -151,10 +155,9 @@ void CableTest::probe_returned(const Packet& probe, Instant arrived_at, Instant 
   restart(now);
 }
 
-int64_t CableTest::in_flight() const {
-  const int small = std::max(kHeaderBytes, settings_.slot_bytes() / 4);
-  return losses_[kSmall].in_flight() * small +
-         losses_[kFull].in_flight() * (settings_.slot_bytes() + kHeaderBytes);
+double CableTest::in_flight() const {
+  const double small = std::max(0.125, static_cast<double>(kHeaderBytes) / (kHeaderBytes + settings_.slot_bytes()));
+  return static_cast<double>(losses_[kSmall].in_flight()) * small + static_cast<double>(losses_[kFull].in_flight());
 }
 
 Instant CableTest::deadline(Instant now) const {
@@ -215,15 +218,13 @@ std::optional<LinkState> CableTest::find_rate(Direction direction) const {
 bool CableTest::is_still_harmed(Direction direction) const {
   const Condition condition = states_[direction].condition;
   if (condition == Condition::kHealthy) return false;
-  const bool was_slow = condition == Condition::kSlow || condition == Condition::kCrawling;
-  if (was_slow && rate_ && rate_->is_over() &&
+  if (was_slow(states_[direction]) && rate_ && rate_->is_over() &&
       rate_->share(direction).value_or(0) < (is_failure(condition) ? kCrawlingBelow : 1)) {
     return true;
   }
-  const bool reverse_is_sound = !states_[direction == Loops::kUp ? 1 : 0].failed();
   return std::ranges::any_of(losses_, [&](const LossTest& test) {
     return condition == Condition::kGray ? test.lost_in_all() > 0
-                                         : test.is_troubled(direction, reverse_is_sound);
+                                         : test.is_troubled(direction, is_reverse_sound(direction));
   });
 }
 

@@ -50,8 +50,8 @@ class CableTest {
   Packet next_probe(Instant now);
   void probe_returned(const Packet& probe, Instant arrived_at, Instant now);
 
-  // In bytes, a small probe counting for a part of a full one.
-  int64_t in_flight() const;
+  // In full-size probes.
+  double in_flight() const;
 
   Instant deadline(Instant now) const;
   void expire(Instant now);
@@ -67,6 +67,7 @@ class CableTest {
   enum Size : uint8_t { kSmall, kFull };
 
   Link link_of(Direction direction) const { return direction == Loops::kUp ? up_ : up_.reversed(); }
+  bool is_reverse_sound(Direction direction) const { return !states_[Loops::reverse_of(direction)].failed(); }
   Duration overdue_after() const { return timing_.probe_return + 2 * lateness_; }
   Haste haste_of(Size size) const;
   bool is_alarming(Size size) const;

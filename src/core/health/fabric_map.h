@@ -25,6 +25,7 @@ struct Loops {
   };
   static constexpr int kKinds = 4;
   static constexpr std::array<Kind, 2> kDirections = {kUp, kDown};
+  static constexpr Kind reverse_of(Kind direction) { return direction == kUp ? kDown : kUp; }
 
   // By kind. There may be no detours, and a host's own cable has no control either.
   std::array<std::vector<SegmentList>, kKinds> routes;

@@ -21,6 +21,7 @@ class LossEvidence {
     sent_ = score_ > 0 ? sent_ + 1 : 0;
     lost_ = score_ > 0 ? lost_ + is_lost : 0;
     lost_in_a_row_ = is_lost ? lost_in_a_row_ + 1 : 0;
+    returned_in_a_row_ = is_lost ? 0 : returned_in_a_row_ + 1;
     if (!is_lost) return;
     lost_at_ = now;
     if (!is_troubled()) return;
@@ -30,7 +31,7 @@ class LossEvidence {
 
   // Rising degrees of suspicion. A route starts between the first two.
   bool is_in_doubt() const { return score_ > kAlarm / 2; }
-  bool is_alarming() const { return score_ > kAlarm; }
+  bool is_alarming() const { return score_ > kAlarm && returned_in_a_row_ < kReturnsThatCalm; }
   bool is_troubled() const { return score_ > kTrouble; }
   bool has_failed() const { return score_ > kFailure; }
 
@@ -43,6 +44,7 @@ class LossEvidence {
   int lost() const { return lost_; }
   double loss() const { return static_cast<double>(lost_) / std::max(sent_, 1); }
 
+  int returned_in_a_row() const { return returned_in_a_row_; }
   int lost_in_a_row() const { return lost_in_a_row_; }
   Instant lost_at() const { return lost_at_; }
 
@@ -55,11 +57,15 @@ class LossEvidence {
   static constexpr double kHighest = 14;
   static constexpr double kSound = -12;
 
+  // The sum takes 1,700 probes to fall from its highest, long after a passing fault is plainly over.
+  static constexpr int kReturnsThatCalm = 256;
+
   double score_ = kAlarm;
   double since_trouble_ = 0;
   int sent_ = 0;
   int lost_ = 0;
   int lost_in_a_row_ = 0;
+  int returned_in_a_row_ = 0;
   Instant troubled_at_;
   Instant lost_at_ = Instant::min();
 };

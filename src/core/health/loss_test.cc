@@ -94,7 +94,6 @@ void LossTest::count(const Probe& probe, Instant now) {
 
 void LossTest::count_detour(const Probe& probe, Instant now) {
   Detours& detours = detours_[probe.loop];
-  detours.returned_in_a_row = probe.has_returned ? detours.returned_in_a_row + 1 : 0;
   if (probe.has_returned) return;
   std::erase(detours.unspoilt, probe.route);
   if (!detours.unspoilt.empty()) return;
@@ -107,9 +106,11 @@ bool LossTest::beats_control(int lost, int lost_by_control) const {
                      kLossesPerControlLoss * lost_by_control;
 }
 
-bool LossTest::is_alarming(Direction direction) const {
+// A cable whose other direction has failed always loses, so then only the detours can raise alarm.
+bool LossTest::is_alarming(Direction direction, bool reverse_is_sound) const {
+  const LossEvidence& detours = evidence_[direction];
   return evidence_[Loops::kCable].is_alarming() && !evidence_[Loops::kControl].has_failed() &&
-         (!has_detours() || evidence_[direction].is_in_doubt());
+         (!has_detours() || detours.is_alarming() || (reverse_is_sound && detours.is_in_doubt()));
 }
 
 bool LossTest::has_failed(Direction direction, Instant now) const {
@@ -122,10 +123,10 @@ bool LossTest::has_failed(Direction direction, Instant now) const {
     return false;
   }
   if (!has_detours()) return true;
-  const Detours& reverse = detours_[direction == Loops::kUp ? Loops::kDown : Loops::kUp];
+  const LossEvidence& reverse = evidence_[Loops::reverse_of(direction)];
   return convicts(evidence_[direction]) &&
          (detours_[direction].all_lost_at > fresh ||
-          reverse.returned_in_a_row * cable.loss() >= kLossesToSpare);
+          reverse.returned_in_a_row() * cable.loss() >= kLossesToSpare);
 }
 
 bool LossTest::is_gray(bool has_witnesses) const {

@@ -34,7 +34,7 @@ class LossTest {
   Instant oldest_sent_at() const { return probes_.empty() ? kNever : probes_.front().sent_at; }
 
   // Worth probing in haste.
-  bool is_alarming(Direction direction) const;
+  bool is_alarming(Direction direction, bool reverse_is_sound) const;
 
   bool has_failed(Direction direction, Instant now) const;
 
@@ -70,7 +70,6 @@ class LossTest {
   struct Detours {
     std::vector<uint8_t> unspoilt;
     size_t turn = 0;
-    int returned_in_a_row = 0;
     Instant all_lost_at = Instant::min();
   };
 

@@ -11,6 +11,9 @@ constexpr int kCost = 10;
 constexpr int kRoutineCost = 40;
 constexpr int kRoutineBurstsPerUrgent = 4;
 
+// Of the host's link. A probe that seems to take longer to leave has met a stall.
+constexpr int kMostSlowdown = 16;
+
 // Hosts start their probations of a link this many times as often as one lasts.
 constexpr int kTurnsPerProbation = 4;
 
@@ -108,9 +111,9 @@ Instant Prober::may_send_at(Haste haste) const {
 
 // Probes are clocked by their returns, so that they cannot overflow a slow link's queue.
 bool Prober::is_window_full() const {
-  int64_t bytes = 0;
-  for (const auto& [up, test] : tests_) bytes += test.in_flight();
-  return bytes >= timing_.probe_window;
+  double probes = 0;
+  for (const auto& [up, test] : tests_) probes += test.in_flight();
+  return probes >= timing_.probe_window;
 }
 
 std::optional<Packet> Prober::transmit(Instant now) {
@@ -131,9 +134,15 @@ std::optional<Packet> Prober::transmit(Instant now) {
   last_served_ = chosen->first;
   Packet probe = chosen->second.next_probe(now);
   const bool yields = haste == Haste::kRoutine && traffic_at_ > now - timing_.probe_return;
-  paid_until_ = std::max(paid_until_, now) +
-                settings_.link_rate.time_for(probe.link_bytes()) * (yields ? kRoutineCost : kCost);
+  leaving_ = {settings_.link_rate.time_for(probe.link_bytes()), yields ? kRoutineCost : kCost};
+  paid_until_ = std::max(paid_until_, now) + leaving_->nominal_time * leaving_->cost;
   return probe;
+}
+
+// The budget is a share of the link as it really is, or probes would fill a slow cable.
+void Prober::pay_for_slowness(Instant left_at) {
+  const auto [nominal, cost] = *std::exchange(leaving_, std::nullopt);
+  paid_until_ += cost * std::clamp(left_at - link_free_at_ - nominal, Duration(), kMostSlowdown * nominal);
 }
 
 Instant Prober::deadline(Instant now) const {

@@ -27,6 +27,12 @@ class Prober {
   // Routine probes take less of a link that has data to carry.
   void note_traffic(Instant now) { traffic_at_ = now; }
 
+  // The host's link is free for a packet that would start at this time.
+  void note_link_free(Instant start) {
+    if (leaving_) pay_for_slowness(start);
+    link_free_at_ = start;
+  }
+
   std::optional<Packet> transmit(Instant now);
   Instant deadline(Instant now) const;
 
@@ -41,6 +47,7 @@ class Prober {
 
   CableTest& test_of(Link up, Instant now);
   Instant may_send_at(Haste haste) const;
+  void pay_for_slowness(Instant left_at);
   bool is_window_full() const;
   Duration probation_turn(Link up) const;
   void schedule_probation(Link up, Instant now);
@@ -58,6 +65,12 @@ class Prober {
   uint32_t patrols_ = 0;
 
   Instant paid_until_;  // When the probes sent so far will have been paid for.
+  struct Leaving {
+    Duration nominal_time;
+    int cost;
+  };
+  std::optional<Leaving> leaving_;  // The probe that is on the host's link.
+  Instant link_free_at_;
   Instant traffic_at_ = Instant::min();
 };
 

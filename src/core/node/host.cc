@@ -42,6 +42,7 @@ void Host::receive(const Packet& packet, Instant now, Instant arrived_at) {
 }
 
 std::optional<Packet> Host::transmit(Instant now, Instant start) {
+  steering_.note_link_free(start);
   std::optional<Packet> packet = arbiter_.next([&] { return steering_.transmit(now); },
                                                [&] { return next_from_transport(now, start); });
   packets_in_a_row_ = packet ? packets_in_a_row_ + 1 : 0;

@@ -34,12 +34,13 @@ Timing::Timing(const Settings& settings)
       configured_round_trip_(settings.base_round_trip() + batch) {
   set_round_trip(configured_round_trip_, 0s);
 
-  // A tenth of the 2 ms for which a link may be overloaded, or the least that a load meter can see.
-  probe_burst = std::max<Duration>(200us, 8 * packet);
-  // Several hosts' probes must fit in one queue together.
-  probe_window = std::min<int64_t>(settings.buffer_bytes / 6, int64_t{64} * settings.slot_bytes());
-  probe_train = static_cast<int>(std::clamp<int64_t>(
-      std::min(probe_burst / packet, probe_window / settings.slot_bytes()), 4, 24));
+  // At most a tenth of the 2 ms for which a link may be overloaded, but some packets' worth.
+  probe_burst = std::max(std::min<Duration>(20 * round_trip, 200us), 8 * packet);
+  // Several hosts' probes must fit in one queue, and a link at a tenth of its rate must pass them on
+  // long before they are given up.
+  const int64_t window = std::min(settings.buffer_bytes / 6 / settings.slot_bytes(), round_trip / packet / 3);
+  probe_window = static_cast<int>(std::clamp<int64_t>(window, 4, 64));
+  probe_train = static_cast<int>(std::min<int64_t>({probe_window, probe_burst / packet, 24}));
   idle_patrol = std::max<Duration>(1s, 100 * round_trip);
 }
 

@@ -51,6 +51,7 @@ class Steering {
 
   // Probes, suspicions, notices and surveys.
   void receive(const Packet& packet, Instant now, Instant arrived_at);
+  void note_link_free(Instant start) { prober_.note_link_free(start); }
   std::optional<Packet> transmit(Instant now) {
     return may_have_packet_ ? next_packet(now) : std::nullopt;
   }
