@@ -80,7 +80,7 @@ void SimulatedNode::start() {
   alive_ = true;
   if (context_.watcher != nullptr) context_.watcher->node_started(self_, now_);
   const uint64_t seed = mix(context_.seed, mix(self_.bits(), ++incarnations_ << 32));
-  if (context_.payloads == Payloads::kReal) {
+  if (context_.payloads == Payloads::kReal && self_.is_host()) {
     codec_ = std::make_unique<Codec>(KeyRing::of({}), self_, mix(seed));
   }
   create_machine(seed);
@@ -156,7 +156,7 @@ void SimulatedNode::send_on_slow_path(Port port, Packet&& packet, const Passage&
   if (is_background(packet)) return;
   Wire& wire = wires_[port];
   const Link link{self_, wire.neighbour->self_};
-  if (codec_ && packet.source == self_) {
+  if (codec_) {
     packet.payload = join(codec_->encode_header(packet), packet.body());
   }
   if (context_.watcher != nullptr && !context_.watcher->packet_sent(link, packet, passage, start)) {

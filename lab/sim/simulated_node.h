@@ -152,7 +152,7 @@ class SimulatedNode : public Observer {
 
   int outages_ = 0;  // Faults that keep it dead.
   uint64_t incarnations_ = 0;
-  std::unique_ptr<Codec> codec_;  // Only with real payloads.
+  std::unique_ptr<Codec> codec_;  // Only at a host, and with real payloads.
   std::multimap<Instant, Action> actions_;
   std::vector<Arrival> held_packets_;
   int64_t held_bytes_ = 0;

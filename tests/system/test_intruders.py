@@ -135,3 +135,16 @@ def test_a_replayed_transfer_is_not_delivered_again(fabric, tmp_path):
     sender = fabric.start("send", source, "--from", "host0", "--to", "host3")
     wait_for(lambda: replay() or sender.poll() is not None, "the new transfer")
     assert sender.returncode == 0 and copy.read_bytes() == source.read_bytes()
+
+
+def test_a_switch_starts_and_forwards_without_the_fabrics_key(fabric, tmp_path):
+    key, hidden = fabric.directory / "key", tmp_path / "key"
+    first = fabric.pid("leaf0")
+    key.rename(hidden)
+    try:
+        fabric.run("fault", "kill", "leaf0", "--for", "100ms")
+        wait_for(lambda: fabric.pid("leaf0") not in (None, first), "leaf0 to start again")
+        (tmp_path / "file").write_bytes(os.urandom(30_000))
+        fabric.send_file(tmp_path / "file", 0, 3)
+    finally:
+        hidden.rename(key)

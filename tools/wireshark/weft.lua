@@ -6,7 +6,7 @@ local weft = Proto("weft", "Weft")
 
 local UDP_PORT, VERSION, HEADER_BYTES, NO_PATH = 22342, 2, 48, 0xffff
 local KINDS = { [0] = "data", "open", "ack", "abort", "message", "probe", "suspicion", "notice",
-                "warning", "progress query", "progress report", "scout", "reference" }
+                "warning", "progress query", "progress report", "scout", "reference", "survey" }
 local STANDINGS = { [0] = "open", "not submitted", "completed" }
 local TIERS = { "leaf", "spine", "controller" }
 

@@ -19,9 +19,12 @@ bool is_news(const Packet& packet) {
 }  // namespace
 
 Result<std::unique_ptr<Ports>> Ports::open(EventLoop& loop, const Cluster& cluster, NodeId self) {
-  const Result<FabricKey> key = cluster.read_key();
-  if (!key) return key.error();
-  std::unique_ptr<Ports> ports(new Ports(loop, cluster, self, *key));
+  std::unique_ptr<Ports> ports(new Ports(loop, cluster, self));
+  if (self.is_host()) {
+    const Result<FabricKey> key = cluster.read_key();
+    if (!key) return key.error();
+    ports->codec_.emplace(KeyRing::of(*key), self, fresh_seed());
+  }
   for (Port port = 0; port < cluster.settings().shape.ports(self); ++port) {
     Result<UdpLink> link = UdpLink::open(cluster, self, port);
     if (!link) return link.error();
@@ -32,13 +35,12 @@ Result<std::unique_ptr<Ports>> Ports::open(EventLoop& loop, const Cluster& clust
   return ports;
 }
 
-Ports::Ports(EventLoop& loop, const Cluster& cluster, NodeId self, const FabricKey& key)
+Ports::Ports(EventLoop& loop, const Cluster& cluster, NodeId self)
     : loop_(loop),
       self_(self),
       is_shaped_(cluster.plan().network.shaped),
       meters_load_(is_shaped_ && LoadMeter::is_meaningful(cluster.settings())),
       oldest_age_(UdpLink::oldest_age(cluster.settings())),
-      codec_(KeyRing::of(key), self, fresh_seed()),
       links_(cluster.settings(), self, fresh_seed()),
       tap_(loop, cluster, self) {}
 
@@ -68,12 +70,11 @@ bool Ports::receive_from(Port port, std::vector<Arrival>& arrivals) {
 }
 
 bool Ports::read(std::span<const std::byte> bytes, Packet& packet) {
-  if (self_.is_switch()) {
-    if (!parse_in_transit(bytes, pool_.block(), packet)) return false;
-    packet.kind = claimed_kind(bytes.first<kHeaderBytes>());  // For the faults' meters.
-    if (!packet.segments.has_arrived_at(self_)) return true;
-  }
-  return codec_.decode(bytes, pool_.block(), packet) == Decoded::kAccepted;
+  if (codec_) return codec_->decode(bytes, pool_.block(), packet) == Decoded::kAccepted;
+  if (!parse_in_transit(bytes, pool_.block(), packet)) return false;
+  // For the faults' meters, which count data apart. The Switch never looks at it.
+  packet.kind = claimed_kind(bytes.first<kHeaderBytes>());
+  return true;
 }
 
 Instant Ports::next_start(Port port, Instant since) const {
@@ -92,9 +93,8 @@ void Ports::send(Port port, const Packet& packet, Instant start) {
 }
 
 Frame Ports::encode(const Packet& packet, const Passage& passage) {
-  Frame frame =
-      Frame::of(packet.source == self_ ? codec_.encode_header(packet) : header_in_transit(packet),
-                packet, passage.arrival);
+  Frame frame = Frame::of(codec_ ? codec_->encode_header(packet) : header_in_transit(packet),
+                          packet, passage.arrival);
   if (passage.flipped_bit) {
     frame.body = join(frame.header, packet.body(), passage.flipped_bit);
     frame.header = load<HeaderBytes>(frame.body.data() - kHeaderBytes);

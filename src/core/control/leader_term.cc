@@ -82,7 +82,8 @@ Instant LeaderTerm::caught_up_at() const {
   if (is_read_only_ || heard == 0) return kNever;
   if (heard == hosts) return began_;
   const FabricConfig& draft = publisher_.draft();
-  const bool has_heard_enough = draft.version == 0 || 2 * heard > std::ranges::count(draft.members, true);
+  const bool has_heard_enough =
+      draft.version == 0 || 2 * heard > std::ranges::count(draft.members, true);
   const int retries = has_heard_enough ? 2 : 20;
   return began_ + hosts * timing_.poll_spacing + retries * timing_.first_retry;
 }

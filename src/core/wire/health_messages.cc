@@ -25,15 +25,13 @@ ByteWriter start_zeroed_body(Packet& packet, PacketKind kind, size_t size) {
 
 Packet make_probe(NodeId self, const SegmentList& loop, uint64_t test_id, uint64_t number,
                   int length) {
-  static std::array<std::byte, UINT16_MAX> padding;  // Never written; const would store it on disk.
   Packet packet;
   packet.kind = PacketKind::kProbe;
   packet.source = packet.destination = self;
   packet.segments = loop;
   packet.stream_id = test_id;
   packet.offset = number;
-  packet.length = static_cast<uint16_t>(length);
-  if (length > 0) packet.payload = Payload::borrow(padding.data());
+  packet.pad_to(static_cast<uint16_t>(length));
   return packet;
 }
 

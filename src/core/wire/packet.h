@@ -78,10 +78,6 @@ struct Packet {
   // Lengthens the payload with zeros. They are under the tag, so a padded probe that is accepted
   // has crossed its links without a single wrong bit.
   void pad_to(uint16_t payload_bytes);
-
-  // ECN's "congestion experienced".
-  void mark_congested() { traffic_class = traffic_class_on_wire() | 3; }
-  bool is_marked_congested() const { return (traffic_class_on_wire() & 3) == 3; }
 };
 
 }  // namespace weft
