@@ -28,7 +28,7 @@ class Blame final : public Checker {
       });
     }
     const auto is_guilty = [&](Link link) {
-      return state.condition == Condition::kCrawling ? has_crawled(link, time) : was_harmed(link, time);
+      return has_crawled(link, time) || (state.condition != Condition::kCrawling && was_harmed(link, time));
     };
     return is_guilty(state.link) ||
            (is_guilty(state.link.reversed()) && !can_tell_directions(witness, state, time));
@@ -59,7 +59,7 @@ class Blame final : public Checker {
     const Link up = is_up ? state.link : state.link.reversed();
     const auto is_sound = [&](Link link) {
       const Link crossed = is_up ? link : link.reversed();
-      return !was_harmed(crossed, time) && (state.condition != Condition::kCrawling || !has_crawled(crossed, time));
+      return !was_harmed(crossed, time) && !has_crawled(crossed, time);
     };
     const Link own{witness, up.from};
     if (witness.is_host() && !(is_sound(own) && is_sound(own.reversed()))) return false;

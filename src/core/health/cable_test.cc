@@ -68,6 +68,7 @@ void CableTest::suspect(const Suspicion& suspicion, Instant now) {
   if (rate_tested_at_ < now - kRoundTripsBetweenRateTests * timing_.round_trip) {
     start_rate_test(now);
   }
+  if (!suspicion.is_new_loss && suspicion.age > timing_.probe_return) pursued_at_ = now;
   int full = kLeastFullProbes;
   if (suspicion.is_new_loss) {
     const Direction direction = suspicion.link == up_ ? Loops::kUp : Loops::kDown;
@@ -87,7 +88,9 @@ void CableTest::drop_credit() {
 }
 
 void CableTest::start_probation(Instant now) {
-  if (probation_since_ != kNever || losses_stand_at_ != kNever) return;
+  // It would wipe out the evidence against the other direction, which a host is still asking about.
+  const bool is_pursued = pursued_at_ > now - 2 * timing_.probe_patience;
+  if (probation_since_ != kNever || losses_stand_at_ != kNever || is_pursued) return;
   probation_since_ = now;
   restart(now);
   if (was_slow(states_[0]) || was_slow(states_[1])) start_rate_test(now);
@@ -215,29 +218,24 @@ std::optional<LinkState> CableTest::find_rate(Direction direction) const {
                    .rate_in_percent = static_cast<uint8_t>(std::lround(100 * share))};
 }
 
-bool CableTest::is_still_harmed(Direction direction) const {
+bool CableTest::may_recover(Direction direction) const {
   const Condition condition = states_[direction].condition;
   if (condition == Condition::kHealthy) return false;
   if (was_slow(states_[direction]) && rate_ && rate_->is_over() &&
       rate_->share(direction).value_or(0) < (is_failure(condition) ? kCrawlingBelow : 1)) {
-    return true;
+    return false;
   }
-  return std::ranges::any_of(losses_, [&](const LossTest& test) {
+  return std::ranges::none_of(losses_, [&](const LossTest& test) {
     return condition == Condition::kGray ? test.lost_in_all() > 0
                                          : test.is_troubled(direction, is_reverse_sound(direction));
   });
 }
 
-std::optional<LinkState> CableTest::find_recovery(Direction direction, Instant now) const {
+bool CableTest::has_recovered(Direction direction, Instant now) const {
   const LinkState& state = states_[direction];
-  if (probation_since_ == kNever || state.condition == Condition::kHealthy) return std::nullopt;
-  const Instant since = now - timing_.probation(state);
-  if (is_still_harmed(direction) || (rate_ && !rate_->is_over()) ||
-      !losses_[state.spares_small_packets ? kFull : kSmall].is_sound_since(direction, since) ||
-      losses_[kFull].crossed_at(direction) < since) {
-    return std::nullopt;
-  }
-  return LinkState{.link = state.link};
+  const LossTest& decisive = losses_[state.spares_small_packets ? kFull : kSmall];
+  return decisive.is_sound_since(direction, now - timing_.probation(state)) &&
+         losses_[kFull].crossed_at(direction) >= probation_since_ && (!rate_ || rate_->is_over());
 }
 
 // Probes are given up early, to keep the test moving. So probing stops at a verdict, and the
@@ -263,17 +261,17 @@ std::vector<LinkState> CableTest::take_findings(Instant now) {
   if (!findings.empty()) return have_losses_stood(now) ? findings : std::vector<LinkState>();
   losses_stand_at_ = kNever;
 
-  bool may_recover = false;
+  // Any finding ends the test, so a link that has passed its probation waits for the other.
+  std::vector<LinkState> recovered;
+  size_t on_probation = 0;
   for (const Direction direction : Loops::kDirections) {
-    std::optional<LinkState> found = find_recovery(direction, now);
-    if (!found) found = find_rate(direction);
-    if (found) findings.push_back(*found);
-    may_recover |= probation_since_ != kNever &&
-                   states_[direction].condition != Condition::kHealthy &&
-                   !is_still_harmed(direction);
+    if (const auto found = find_rate(direction)) findings.push_back(*found);
+    if (probation_since_ == kNever || !may_recover(direction)) continue;
+    ++on_probation;
+    if (has_recovered(direction, now)) recovered.push_back({.link = link_of(direction)});
   }
-  if (!may_recover) probation_since_ = kNever;
-  return findings;
+  if (on_probation == 0) probation_since_ = kNever;
+  return findings.empty() && recovered.size() == on_probation ? recovered : findings;
 }
 
 }  // namespace weft

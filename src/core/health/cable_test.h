@@ -75,8 +75,8 @@ class CableTest {
 
   std::optional<LinkState> find_loss(Direction direction, Instant now) const;
   std::optional<LinkState> find_rate(Direction direction) const;
-  std::optional<LinkState> find_recovery(Direction direction, Instant now) const;
-  bool is_still_harmed(Direction direction) const;
+  bool may_recover(Direction direction) const;
+  bool has_recovered(Direction direction, Instant now) const;
   bool have_losses_stood(Instant now);
 
   const Settings& settings_;
@@ -99,6 +99,7 @@ class CableTest {
   std::array<int, 2> reported_losses_{};
   std::array<std::set<NodeId>, 2> far_leaves_;
 
+  Instant pursued_at_ = Instant::min();
   Instant probation_since_ = kNever;
   Instant losses_stand_at_ = kNever;
   bool is_second_opinion_ = false;

@@ -17,8 +17,8 @@ constexpr int kMostSlowdown = 16;
 // Hosts start their probations of a link this many times as often as one lasts.
 constexpr int kTurnsPerProbation = 4;
 
-// About how long a probation by full-size probes takes at the routine cost, in packets.
-constexpr int kPacketsPerFullProbation = 70'000;
+// A probation by full-size probes lasts at least about this many packets' time.
+constexpr int kPacketsPerFullProbation = 40'000;
 
 // A link that is only named stays in use, so there is no hurry to clear it.
 constexpr int kTurnsWhenNamed = 64;

@@ -17,6 +17,10 @@ constexpr int kRoundsWhenObvious = 3;
 // Of the cable's trains. A link that loses them is for the loss tests to judge.
 constexpr int kMostSpoiltTrains = 2;
 
+// Two hosts that test one cable in step would each see half its rate. So trains are a random time
+// apart: up to this many times their length, which is more than the budget makes them wait.
+constexpr int kLongestPause = 16;
+
 }  // namespace
 
 RateTest::RateTest(const Loops& loops, const Timing& timing, int length, uint64_t seed, Instant now)
@@ -40,10 +44,15 @@ Packet RateTest::next_probe(NodeId self, Instant now) {
 void RateTest::probe_returned(uint64_t number, Instant arrived_at, Instant now) {
   if (is_over_ || std::cmp_not_equal(number, trains_ * timing_.probe_train + returned_)) return;
   deadline_ = now + timing_.probe_patience;
-  if (returned_++ == 0) first_arrival_ = arrived_at;
+  if (returned_++ == 0) first_arrival_ = last_arrival_ = arrived_at;
+  longest_gap_ = std::max(longest_gap_, arrived_at - std::exchange(last_arrival_, arrived_at));
   if (returned_ < timing_.probe_train) return;
 
-  const Duration spread = arrived_at - first_arrival_;
+  // A slow link spreads a train evenly. One long gap is a stall, or a probe that was held back.
+  Duration spread = arrived_at - first_arrival_;
+  if (loop_ != Loops::kControl && 2 * longest_gap_ > spread) {
+    spread = (spread - longest_gap_) * (returned_ - 1) / (returned_ - 2);
+  }
   quickest_[loop_] = std::min(quickest_[loop_], spread);
   if (loop_ == Loops::kControl) slowest_control_ = std::max(slowest_control_, spread);
   end_train(now);
@@ -58,8 +67,8 @@ void RateTest::expire(Instant now) {
 void RateTest::end_train(Instant now) {
   ++trains_;
   sent_ = returned_ = 0;
-  // Two hosts that test one cable in step would each see half its rate.
-  deadline_ = now + scaled(2 * nominal(), random_.unit());
+  longest_gap_ = {};
+  deadline_ = now + scaled(kLongestPause * nominal(), random_.unit());
   if (quickest_[Loops::kCable] != Duration::max()) {
     do {
       loop_ = static_cast<Loops::Kind>((loop_ + 1) % Loops::kKinds);

@@ -48,6 +48,8 @@ class RateTest {
   int sent_ = 0;
   int returned_ = 0;
   Instant first_arrival_;
+  Instant last_arrival_;
+  Duration longest_gap_{};
 
   std::array<Duration, Loops::kKinds> quickest_;
   Duration slowest_control_{};

@@ -46,7 +46,7 @@ Timing::Timing(const Settings& settings)
 
 Duration Timing::probation(const LinkState& state) const {
   // Long enough to meet the next flap. Hosts take turns by it, so it follows no measurement.
-  const Duration first = std::min<Duration>(480 * configured_round_trip_, 500ms);
+  const Duration first = std::clamp<Duration>(500ms, 100 * configured_round_trip_, 480 * configured_round_trip_);
   // Bursts of loss come at random times, so it takes longer to be sure that they have ended.
   const Duration least = state.condition == Condition::kLossy ? first * 5 / 2 : 0s;
   return std::clamp<Duration>(first * (1 << std::min<int>(state.relapses, 16)), least, 60s);

@@ -96,10 +96,12 @@ Error Operation::explain_timeout(const std::vector<Suspect>& suspects, Instant n
       fmt::format("{} made no progress on host{} for {:.3g} s", request_.description, context_.self,
                   to_seconds(now - progress_.anywhere()));
   if (!started_) {
+    const PathTable& paths = context_.steering.paths();
+    if (!paths.has_path_set()) {
+      return {ErrorCode::kUnavailable, stalled + ": it has no path set; start the controller"};
+    }
     return {ErrorCode::kUnavailable,
-            stalled + (context_.steering.paths().has_path_set()
-                           ? ": it is still asking other hosts about the state of links"
-                           : ": it has no path set; start the controller")};
+            fmt::format("{}: host{} has not yet heard from any other; check its link to {}", stalled, context_.self, paths.own_leaf().name())};
   }
   if (suspects.empty()) {
     const std::vector<HostId> peers = awaited_peers();
