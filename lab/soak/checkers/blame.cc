@@ -5,8 +5,8 @@
 namespace weft::soak {
 namespace {
 
-// A link is declared failed only if it has lately lost packets or crawled: never for congestion, for a sick
-// host, or for a fault elsewhere.
+// A link is declared failed only if it has lately lost packets or crawled: never for congestion,
+// for a sick host, or for a fault elsewhere.
 class Blame final : public Checker {
  public:
   explicit Blame(Scene& scene) : Checker("just blame", scene) {}
@@ -24,11 +24,13 @@ class Blame final : public Checker {
     // A name keeps a link in use, and rests on all that its test has seen. It must fit the cable.
     if (state.is_named()) {
       return std::ranges::any_of(scene_.plan.scenario.faults, [&](const Fault& fault) {
-        return fault.at <= time && (explains(fault, state.link, state.condition) || explains(fault, state.link.reversed(), state.condition));
+        return fault.at <= time && (explains(fault, state.link, state.condition) ||
+                                    explains(fault, state.link.reversed(), state.condition));
       });
     }
     const auto is_guilty = [&](Link link) {
-      return has_crawled(link, time) || (state.condition != Condition::kCrawling && was_harmed(link, time));
+      return has_crawled(link, time) ||
+             (state.condition != Condition::kCrawling && was_harmed(link, time));
     };
     return is_guilty(state.link) ||
            (is_guilty(state.link.reversed()) && !can_tell_directions(witness, state, time));
@@ -39,7 +41,8 @@ class Blame final : public Checker {
   }
 
   bool has_crawled(Link link, Duration time) const {
-    return least_rate(scene_.plan, link, time - kMemory * scene_.plan.round_trip, time) <= kCrawling;
+    return least_rate(scene_.plan, link, time - kMemory * scene_.plan.round_trip, time) <=
+           kCrawling;
   }
 
   bool was_harmed(Link link, Duration time) const {

@@ -15,7 +15,9 @@ class Healing final : public Checker {
     for (int host = 0; host < scene_.plan.shape().hosts(); ++host) {
       const std::vector<LinkState> states = scene_.fabric.host(host).machine()->link_states();
       for (const LinkState& state : states) {
-        if (!state.failed() || !is_sound(state.link) || still_crawls(state) || is_held_out(state.link, states)) continue;
+        if (!state.failed() || !is_sound(state.link) || still_crawls(state) ||
+            is_held_out(state.link, states))
+          continue;
         return fmt::format("host{} still holds {} to be {}", host, state.link.name(),
                            name_of(state.condition));
       }
@@ -33,7 +35,9 @@ class Healing final : public Checker {
   }
 
   bool still_crawls(const LinkState& state) const {
-    const auto crawls = [this](Link link) { return least_rate(scene_.plan, link, kForever, kForever) <= kCrawling; };
+    const auto crawls = [this](Link link) {
+      return least_rate(scene_.plan, link, kForever, kForever) <= kCrawling;
+    };
     return crawls(state.link) || crawls(state.link.reversed());
   }
 

@@ -107,7 +107,8 @@ bool CableTest::is_control_alarming() const {
 
 bool CableTest::is_alarming(Size size) const {
   return std::ranges::any_of(Loops::kDirections, [&](Direction direction) {
-    return !states_[direction].failed() && losses_[size].is_alarming(direction, is_reverse_sound(direction));
+    return !states_[direction].failed() &&
+           losses_[size].is_alarming(direction, is_reverse_sound(direction));
   });
 }
 
@@ -159,8 +160,10 @@ void CableTest::probe_returned(const Packet& probe, Instant arrived_at, Instant 
 }
 
 double CableTest::in_flight() const {
-  const double small = std::max(0.125, static_cast<double>(kHeaderBytes) / (kHeaderBytes + settings_.slot_bytes()));
-  return static_cast<double>(losses_[kSmall].in_flight()) * small + static_cast<double>(losses_[kFull].in_flight());
+  const double small =
+      std::max(0.125, static_cast<double>(kHeaderBytes) / (kHeaderBytes + settings_.slot_bytes()));
+  return static_cast<double>(losses_[kSmall].in_flight()) * small +
+         static_cast<double>(losses_[kFull].in_flight());
 }
 
 Instant CableTest::deadline(Instant now) const {

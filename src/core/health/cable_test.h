@@ -67,7 +67,9 @@ class CableTest {
   enum Size : uint8_t { kSmall, kFull };
 
   Link link_of(Direction direction) const { return direction == Loops::kUp ? up_ : up_.reversed(); }
-  bool is_reverse_sound(Direction direction) const { return !states_[Loops::reverse_of(direction)].failed(); }
+  bool is_reverse_sound(Direction direction) const {
+    return !states_[Loops::reverse_of(direction)].failed();
+  }
   Duration overdue_after() const { return timing_.probe_return + 2 * lateness_; }
   Haste haste_of(Size size) const;
   bool is_alarming(Size size) const;

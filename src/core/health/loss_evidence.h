@@ -57,7 +57,8 @@ class LossEvidence {
   static constexpr double kHighest = 14;
   static constexpr double kSound = -12;
 
-  // The sum takes 1,700 probes to fall from its highest, long after a passing fault is plainly over.
+  // The sum takes 1,700 probes to fall from its highest, long after a passing fault is plainly
+  // over.
   static constexpr int kReturnsThatCalm = 256;
 
   double score_ = kAlarm;

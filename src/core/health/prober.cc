@@ -142,7 +142,8 @@ std::optional<Packet> Prober::transmit(Instant now) {
 // The budget is a share of the link as it really is, or probes would fill a slow cable.
 void Prober::pay_for_slowness(Instant left_at) {
   const auto [nominal, cost] = *std::exchange(leaving_, std::nullopt);
-  paid_until_ += cost * std::clamp(left_at - link_free_at_ - nominal, Duration(), kMostSlowdown * nominal);
+  paid_until_ +=
+      cost * std::clamp(left_at - link_free_at_ - nominal, Duration(), kMostSlowdown * nominal);
 }
 
 Instant Prober::deadline(Instant now) const {

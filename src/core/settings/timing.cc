@@ -36,9 +36,10 @@ Timing::Timing(const Settings& settings)
 
   // At most a tenth of the 2 ms for which a link may be overloaded, but some packets' worth.
   probe_burst = std::max(std::min<Duration>(20 * round_trip, 200us), 8 * packet);
-  // Several hosts' probes must fit in one queue, and a link at a tenth of its rate must pass them on
-  // long before they are given up.
-  const int64_t window = std::min(settings.buffer_bytes / 6 / settings.slot_bytes(), round_trip / packet / 3);
+  // Several hosts' probes must fit in one queue, and a link at a tenth of its rate must pass them
+  // on long before they are given up.
+  const int64_t window =
+      std::min(settings.buffer_bytes / 6 / settings.slot_bytes(), round_trip / packet / 3);
   probe_window = static_cast<int>(std::clamp<int64_t>(window, 4, 64));
   probe_train = static_cast<int>(std::min<int64_t>({probe_window, probe_burst / packet, 24}));
   idle_patrol = std::max<Duration>(1s, 100 * round_trip);
@@ -46,7 +47,8 @@ Timing::Timing(const Settings& settings)
 
 Duration Timing::probation(const LinkState& state) const {
   // Long enough to meet the next flap. Hosts take turns by it, so it follows no measurement.
-  const Duration first = std::clamp<Duration>(500ms, 100 * configured_round_trip_, 480 * configured_round_trip_);
+  const Duration first =
+      std::clamp<Duration>(500ms, 100 * configured_round_trip_, 480 * configured_round_trip_);
   // Bursts of loss come at random times, so it takes longer to be sure that they have ended.
   const Duration least = state.condition == Condition::kLossy ? first * 5 / 2 : 0s;
   return std::clamp<Duration>(first * (1 << std::min<int>(state.relapses, 16)), least, 60s);

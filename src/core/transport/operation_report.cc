@@ -101,7 +101,8 @@ Error Operation::explain_timeout(const std::vector<Suspect>& suspects, Instant n
       return {ErrorCode::kUnavailable, stalled + ": it has no path set; start the controller"};
     }
     return {ErrorCode::kUnavailable,
-            fmt::format("{}: host{} has not yet heard from any other; check its link to {}", stalled, context_.self, paths.own_leaf().name())};
+            fmt::format("{}: host{} has not yet heard from any other; check its link to {}",
+                        stalled, context_.self, paths.own_leaf().name())};
   }
   if (suspects.empty()) {
     const std::vector<HostId> peers = awaited_peers();
