@@ -32,9 +32,11 @@ void Congestion::start_measuring(Destination& to) const {
 
 void Congestion::learn_delay(Destination& to, Duration delay) {
   to.delays.add_delay(delay, to.window.in_flight());
-  to.window.learn(delay, delay);
+  const Duration least = std::min(delay, to.delays.least_delay());
+  const Duration common = least + scaled(delay - least, settings_.tuning.excess_part);
+  to.window.learn(common, delay);
   if (!to.crosses_spines) return;
-  const Duration in_fabric = to.is_crowded ? Duration() : delay;
+  const Duration in_fabric = to.is_crowded ? Duration() : common;
   fabric_delay_ += (in_fabric - fabric_delay_) / kDelaysInMean;
   fabric_.learn(in_fabric, delay);
 }

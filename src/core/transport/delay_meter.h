@@ -20,7 +20,7 @@ class DelayMeter {
   // The receiver's clock may have changed. `expected` is the mean delay until some are measured.
   void reset(Duration expected) {
     references_ = 0;
-    mean_ = expected;
+    least_ = mean_ = expected;
   }
 
   bool has_base() const { return references_ > 0; }
@@ -37,8 +37,11 @@ class DelayMeter {
   // The mean over the latest lap or so of the paths: what they have in common.
   // A sender with few packets in flight hears seldom, and its older samples say little.
   void add_delay(Duration delay, int in_flight) {
-    mean_ += (delay - mean_) / std::clamp(in_flight, 2, kDelaysInMean);
+    const int samples = std::clamp(in_flight, 2, kDelaysInMean);
+    mean_ += (delay - mean_) / samples;
+    least_ += (delay - least_) / (delay < least_ ? 2 : samples);
   }
+  Duration least_delay() const { return least_; }
   Duration mean_delay() const { return mean_; }
 
  private:
@@ -49,6 +52,7 @@ class DelayMeter {
   Timestamp anchor_;
   Duration base_{};  // From the anchor.
   Duration mean_{};
+  Duration least_{};
   int references_ = 0;
   int late_in_a_row_ = 0;
 };

@@ -211,7 +211,8 @@ void Sender::learn(const Receipt& receipt, Instant now) {
 
   const Duration delay = delays.queueing_delay(receipt.one_way_delay, extra_length);
   const PathSample sample{receipt.path, delay, delay - delays.mean_delay(),
-                          receipt.of == Receipt::Of::kScout};
+                          receipt.of == Receipt::Of::kScout,
+                          context_.timing.round_trip + delays.mean_delay()};
   if (paths_ != nullptr) paths_->learn(sample, now);
 
   if (sample.is_scout) return;

@@ -87,7 +87,8 @@ class WeightedRotation final : public PathChooser {
     // One sample cannot say which link it waited at. But what is laid to the uplink adds up over
     // destinations if it belongs there, and cancels if it does not.
     Gauges& gauges = gauges_[sample.path];
-    const auto excess = static_cast<float>(ratio(sample.excess, timing_.feedback));
+    loop_ = std::max(timing_.feedback, sample.age);
+    const auto excess = static_cast<float>(ratio(sample.excess, loop_));
     const float surprise =
         std::clamp(excess, -kLongestDelay, kLongestDelay) - delay_at(sample.path);
     gauges.uplink->delay += static_cast<float>(tuning_.uplink_part) * surprise;
@@ -142,7 +143,7 @@ class WeightedRotation final : public PathChooser {
     if (samples_ == 0) return;
     // Gains count in round trips' worth of samples, so a slow sender, who matters less, moves less.
     const auto round_trips = static_cast<float>(
-        std::min(ratio(std::exchange(samples_, 0) * timing_.packet, timing_.feedback), 1.0));
+        std::min(ratio(std::exchange(samples_, 0) * timing_.packet, loop_), 1.0));
     integrate([&](PathId path) -> Gauge& { return *gauges_[path].uplink; }, round_trips);
     integrate([&](PathId path) -> Gauge& { return gauges_[path].onward; }, round_trips);
     set_shares();
@@ -199,6 +200,8 @@ class WeightedRotation final : public PathChooser {
 
   std::vector<Turn> turns_;
   size_t next_ = 0;
+  Duration
+      loop_{};  // The unit of delays and of time, so that later feedback is acted on more gently.
   int samples_ = 0;  // Since the lap began.
 
   std::vector<PathId> spares_;
