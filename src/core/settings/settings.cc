@@ -38,6 +38,7 @@ constexpr Knob kKnobs[] = {
     {"reference_every", &Tuning::reference_every, 4, 1024},
     {"path_base_gain", &Tuning::path_base_gain, 0, 1},
     {"deaf_target_delay", &Tuning::deaf_target_delay, 0.01, 10},
+    {"ecmp_flows", &Tuning::ecmp_flows, 1, 1024},
     {"flowlet_gap", &Tuning::flowlet_gap, 1, 1e6},
     {"reps_mark", &Tuning::reps_mark, 0, 100},
     {"greedy_paths", &Tuning::greedy_paths, 1, 4096},

@@ -48,6 +48,7 @@ struct Tuning {
 
   // The rivals.
   double deaf_target_delay = 2;  // See Settings::target_delay.
+  double ecmp_flows = 8;         // For each pair of hosts: one for each accelerator.
   double flowlet_gap = 1.01;     // The pause that ends a flowlet, in packets.
   double reps_mark = 0.6;        // The queue above which a path is not used again.
   double greedy_paths = 1;       // How many of the least loaded paths it uses.

@@ -66,7 +66,8 @@ bool PathGroup::learn(const PathSample& sample, Instant now) {
       state.suspended = false;
       select();
     }
-  } else if (sample.excess > too_long && !sample.is_scout && !is_failed(sample.path)) {
+  } else if (sample.excess > too_long && !sample.is_scout && !is_failed(sample.path) &&
+             chooser_->avoids_queues()) {
     chooser_->back_off(sample.path);
     suspend(sample.path, now);
     return true;
@@ -81,6 +82,7 @@ bool PathGroup::learn(const PathSample& sample, Instant now) {
 void PathGroup::suspend(PathId path, Instant now) {
   State& state = states_[path];
   if (state.suspended || is_failed(path)) return;
+  if (!chooser_->avoids_queues() && state.delay > timing_.queue_unit) return;
   state.suspended = true;
   state.suspended_at = state.scout_at = next_scout_at_ = now;
   select();

@@ -39,6 +39,10 @@ class PathChooser {
   // What the ids stand for. Called before use(), and again whenever the controller changes them.
   virtual void describe(std::span<const Path> /*paths*/) {}
 
+  // Whether a path is suspended for having a long queue. A rival that ignores delays must not be
+  // helped in that way.
+  virtual bool avoids_queues() const { return false; }
+
   // A path has been suspended for its long queue, and should be given less when it is back.
   virtual void back_off(PathId /*path*/) {}
 

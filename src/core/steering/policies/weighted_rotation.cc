@@ -61,6 +61,8 @@ class WeightedRotation final : public PathChooser {
     set_shares();
   }
 
+  bool avoids_queues() const override { return true; }
+
   void back_off(PathId path) override {
     set_weight(path, std::max(weight_at(path) - kBackOff, kLeastWeight));
   }
@@ -188,7 +190,8 @@ class WeightedRotation final : public PathChooser {
     for (const Turn& turn : turns_) total += turn.share;
     const Turn least = std::ranges::min(turns_, {}, &Turn::share);
     const double cost = kLeastSaving + tuning_.swap_cost * least.share / total;
-    const double saving = delay_at(least.path) - delay_at(spare) - cost;
+    const double saving =
+        (delay_at(least.path) - delay_at(spare)) * ratio(loop_, timing_.feedback) - cost;
     if (random_.chance(saving * tuning_.swap_rate)) swap_ = Swap{least.path, spare};
   }
 
