@@ -41,11 +41,8 @@ void SimulatedSwitch::admit_background(Instant until) {
 }
 
 void SimulatedSwitch::receive(Arrival& arrival) {
-  if (arrival.packet.kind == PacketKind::kNotice && !accept(arrival.packet)) return;
   const Port egress = switch_->egress_of(arrival.packet);
-  if (egress == kNoPort) {
-    drain_all(now_);  // It may answer on any port.
-  } else {
+  if (egress != kNoPort) {
     if (next_start_[egress] <= now_) drain(egress, now_);
     links_.offer(egress, arrival.packet, now_);
     if (context_.watcher != nullptr) {
@@ -53,9 +50,8 @@ void SimulatedSwitch::receive(Arrival& arrival) {
       context_.watcher->packet_offered(link, arrival.packet, now_);
     }
   }
-  switch_->receive(arrival.ingress, std::move(arrival.packet), now_);
+  switch_->receive(std::move(arrival.packet), now_);
   note_woken_ports();
-  if (egress == kNoPort) find_next_timer();
 }
 
 void SimulatedSwitch::receive_control(const ControlMessage& message) {
@@ -66,7 +62,6 @@ void SimulatedSwitch::find_next_timer() {
   next_timer_ = next_action();
   if (!is_running()) return;
   send_control_from(*switch_);
-  next_timer_ = std::min(next_timer_, deadline_of(*switch_));
   if (const Instant change = links_.next_light_change(); change != kNever) {
     next_timer_ = std::min(next_timer_, change + context_.delays.down_notice);
   }
@@ -80,9 +75,8 @@ void SimulatedSwitch::run_timers(Instant until) {
       run_next_action();
     } else {
       while (const auto change = links_.take_light_change(now_ - context_.delays.down_notice)) {
-        switch_->set_light(change->link, change->lit, now_);
+        switch_->set_light(change->link, change->lit);
       }
-      if (deadline_of(*switch_) <= now_) expire(*switch_);
     }
     if (is_running()) note_woken_ports();
     find_next_timer();
@@ -119,8 +113,8 @@ void SimulatedSwitch::runs_again() {
   note_woken_ports();
 }
 
-void SimulatedSwitch::create_machine(uint64_t seed) {
-  switch_.emplace(context_.settings, self_, seed, *this, now_);
+void SimulatedSwitch::create_machine(uint64_t /*seed*/) {
+  switch_.emplace(context_.settings, self_, now_);
   links_.forget_light();
 }
 

@@ -52,7 +52,7 @@ void TinyFabric::start(NodeId node) {
     return;
   }
   if (node.is_switch()) {
-    switches_[node] = std::make_unique<Switch>(settings_, node, ++lives_, observer, now_);
+    switches_[node] = std::make_unique<Switch>(settings_, node, now_);
     return;
   }
   Machine& machine = machines_[node.index()];
@@ -124,7 +124,9 @@ void TinyFabric::step() {
 
 template <typename Node>
 void TinyFabric::attend(Node& node) {
-  if (node.deadline() <= now_) node.expire(now_);
+  if constexpr (!std::is_same_v<Node, Switch>) {
+    if (node.deadline() <= now_) node.expire(now_);
+  }
   while (std::optional message = node.take_control()) messages.push_back(std::move(*message));
 }
 
@@ -167,7 +169,7 @@ void TinyFabric::send(NodeId node, Port port, Packet packet) {
 void TinyFabric::deliver(Crossing crossing) {
   const auto [from, to] = crossing.link;
   if (to.is_host()) return machines_[to.index()].daemon->receive(crossing.packet, now_);
-  switches_[to]->receive(kShape.port_towards(to, from), std::move(crossing.packet), now_);
+  switches_[to]->receive(std::move(crossing.packet), now_);
 }
 
 void TinyFabric::deliver(const ControlMessage& message) {
@@ -179,7 +181,6 @@ void TinyFabric::deliver(const ControlMessage& message) {
 
 Instant TinyFabric::next_deadline() const {
   Instant deadline = controller_->deadline();
-  for (const auto& [node, machine] : switches_) deadline = std::min(deadline, machine->deadline());
   for (const Machine& machine : machines_) {
     deadline = std::min(deadline, machine.daemon->deadline());
   }

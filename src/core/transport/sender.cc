@@ -213,7 +213,9 @@ void Sender::learn(const Receipt& receipt, Instant now) {
   const PathSample sample{receipt.path, delay, delay - delays.mean_delay(),
                           receipt.of == Receipt::Of::kScout,
                           context_.timing.round_trip + delays.mean_delay()};
-  if (paths_ != nullptr) paths_->learn(sample, now);
+  if (paths_ != nullptr && paths_->learn(sample, now)) {
+    context_.steering.report_suspension(peer(), sample.path, now);
+  }
 
   if (sample.is_scout) return;
 

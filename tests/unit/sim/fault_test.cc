@@ -65,7 +65,7 @@ INSTANTIATE_TEST_SUITE_P(, FailedLink,
                                          Case{"Corrupt", "kind = 'corrupt', share = 0.02"}),
                          testing::PrintToStringParamName());
 
-TEST(Faults, SwitchesAreToldOfLostLightAfterTheNoticeTime) {
+TEST(Faults, HostsFindADarkLinkThemselves) {
   const ScenarioResult result =
       simulate_ring("kind = 'down', link = 'leaf1-spine2', at = '50us'", 1);
   EXPECT_LE(result["faults"][0]["detected_s"], 150e-6);
