@@ -11,6 +11,10 @@ namespace {
 constexpr int kScreeningProbes = 160;
 constexpr int kLeastFullProbes = 8;
 
+// The first few reports of loss each buy enough small ones, in haste, to meet a loss of 2%.
+constexpr int kReportsScreened = 3;
+constexpr int kScreeningProbesAfterLoss = 1024;
+
 // Each reported loss buys more than the last, so a link that keeps losing data is soon watched
 // without a break, which is what it takes to meet a burst or a rare loss.
 constexpr int kFullProbesPerReport = 64;
@@ -23,6 +27,7 @@ constexpr size_t kWitnessesOfGray = 4;
 // A tenth, with room for the error of measuring.
 constexpr double kCrawlingBelow = 0.108;
 
+constexpr int kRoundTripsOfCredit = 400;
 constexpr int kRoundTripsBetweenRateTests = 50;
 constexpr int kRoundTripsRemembered = 4000;
 
@@ -64,7 +69,7 @@ void CableTest::start_rate_test(Instant now) {
 }
 
 void CableTest::suspect(const Suspicion& suspicion, Instant now) {
-  active_at_ = now;
+  active_at_ = suspected_at_ = now;
   if (rate_tested_at_ < now - kRoundTripsBetweenRateTests * timing_.round_trip) {
     start_rate_test(now);
   }
@@ -75,6 +80,7 @@ void CableTest::suspect(const Suspicion& suspicion, Instant now) {
     reported_losses_[direction] = std::min(reported_losses_[direction] + 1, kMostReportsPaid);
     std::set<NodeId>& leaves = far_leaves_[direction];
     if (suspicion.far_leaf.is_leaf()) leaves.insert(suspicion.far_leaf);
+    if (reported_losses_[direction] <= kReportsScreened) screening_ = kScreeningProbesAfterLoss;
     // A link that is known to lose a little is watched only for getting worse.
     full = kFullProbesPerReport * (states_[direction].is_named() ? 1 : reported_losses_[direction]);
   }
@@ -84,6 +90,7 @@ void CableTest::suspect(const Suspicion& suspicion, Instant now) {
 
 void CableTest::drop_credit() {
   credit_ = {0, std::min(credit_[kFull], kLeastFullProbes)};
+  screening_ = std::min(screening_, kScreeningProbes);
   reported_losses_ = {};
 }
 
@@ -113,7 +120,9 @@ bool CableTest::is_alarming(Size size) const {
 }
 
 CableTest::Haste CableTest::haste_of(Size size) const {
-  if (losses_stand_at_ != kNever || (rate_ && rate_->is_in_doubt())) return Haste::kNone;
+  if (rate_ && rate_->is_in_doubt()) return Haste::kNone;
+  // While a verdict waits, the control has more chances to show that the fault is this host's.
+  if (losses_stand_at_ != kNever) return size == kSmall ? Haste::kRoutine : Haste::kNone;
   if (size == kSmall && screening_ > 0) return Haste::kUrgent;
   if (is_alarming(size)) return Haste::kUrgent;
   return credit_[size] > 0 || probation_since_ != kNever ? Haste::kRoutine : Haste::kNone;
@@ -176,6 +185,9 @@ Instant CableTest::deadline(Instant now) const {
 void CableTest::expire(Instant now) {
   for (LossTest& test : losses_) test.count(now - overdue_after(), now);
   if (rate_) rate_->expire(now);
+  if (suspected_at_ < now - kRoundTripsOfCredit * timing_.round_trip) {
+    credit_ = {0, std::min(credit_[kFull], kLeastFullProbes)};
+  }
 }
 
 bool CableTest::is_over(Instant now) const {

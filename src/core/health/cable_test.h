@@ -101,6 +101,7 @@ class CableTest {
   std::array<int, 2> reported_losses_{};
   std::array<std::set<NodeId>, 2> far_leaves_;
 
+  Instant suspected_at_ = Instant::min();
   Instant pursued_at_ = Instant::min();
   Instant probation_since_ = kNever;
   Instant losses_stand_at_ = kNever;

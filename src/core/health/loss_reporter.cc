@@ -15,6 +15,9 @@ constexpr int kAsksPerBackoff = 8;
 constexpr int kAsksPerProber = 24;
 constexpr int kMostAsks = 4 * kAsksPerProber;
 
+// A silent peer raises doubts without end, so after an answer the next waits this many asks' time.
+constexpr int kPausesBetweenDoubts = 10;
+
 }  // namespace
 
 void LossReporter::report(Sign sign, HostId peer, PathId path_id, bool outwards, Instant now) {
@@ -57,15 +60,21 @@ void LossReporter::inquire(Link link, Sign sign, HostId near_host, NodeId far_le
   if (links_.has_failed(link)) return;
   const auto [entry, is_new] = inquiries_.try_emplace(link);
   Inquiry& inquiry = entry->second;
-  if (is_new) deadline_ = inquiry.due_at = now;
-  if (!is_new && sign == Sign::kDoubt) return;
+  const bool was_cleared = std::exchange(inquiry.is_cleared, false);
+  if (is_new || (was_cleared && sign == Sign::kLoss)) deadline_ = inquiry.due_at = now;
+  if (!is_new && !was_cleared && sign == Sign::kDoubt) return;
   inquiry.trouble_at = now;
   inquiry.has_new_loss = sign == Sign::kLoss;
   inquiry.far_leaf = far_leaf;
   inquiry.near_host = near_host;
 }
 
+void LossReporter::clear(Inquiry& inquiry, Instant now) const {
+  inquiry = {.is_cleared = true, .due_at = now + kPausesBetweenDoubts * timing_.probe_return, .turn = inquiry.turn};
+}
+
 bool LossReporter::ask(Link link, Inquiry& inquiry, Instant now) {
+  if (inquiry.is_cleared) return false;
   if (inquiry.unanswered >= 2 || inquiry.asks % kAsksPerProber == kAsksPerProber - 1)
     ++inquiry.turn;
   const HostId prober = map_.prober_of(link, inquiry.turn);
@@ -76,7 +85,7 @@ bool LossReporter::ask(Link link, Inquiry& inquiry, Instant now) {
   inquiry.due_at = now + timing_.probe_return * (1 + inquiry.asks / kAsksPerBackoff);
   if (prober == map_.self().index()) {
     inquiry.unanswered = 0;
-    if (prober_.suspect(suspicion, now)) return false;
+    if (prober_.suspect(suspicion, now)) clear(inquiry, now);
   } else {
     // After silence, labels are not trusted every time.
     const LeafId leaf = map_.leaf_of(prober);
@@ -87,11 +96,11 @@ bool LossReporter::ask(Link link, Inquiry& inquiry, Instant now) {
   return ++inquiry.asks < (link.touches_host() ? kAsksPerBackoff : kMostAsks);
 }
 
-void LossReporter::receive_answer(Link link, bool is_cleared) {
+void LossReporter::receive_answer(Link link, bool is_cleared, Instant now) {
   const auto found = inquiries_.find(link);
   if (found == inquiries_.end()) return;
   found->second.unanswered = 0;
-  if (is_cleared && !found->second.has_new_loss) inquiries_.erase(found);
+  if (is_cleared && !found->second.has_new_loss) clear(found->second, now);
 }
 
 void LossReporter::link_changed(const LinkState& state) {

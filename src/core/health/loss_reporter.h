@@ -23,7 +23,8 @@ class LossReporter {
   // The packet went to `peer` if `outwards`, and otherwise came from it.
   void report(Sign sign, HostId peer, PathId path, bool outwards, Instant now);
 
-  void receive_answer(Link link, bool is_cleared);
+  void receive_answer(Link link, bool is_cleared, Instant now);
+
   void link_changed(const LinkState& state);
 
   Instant deadline() const { return deadline_; }
@@ -36,6 +37,7 @@ class LossReporter {
     NodeId far_leaf;
     HostId near_host = 0;  // The end of the troubled path that hangs on the link's leaf.
 
+    bool is_cleared = false;  // It is then kept until it is due, to hold further doubts back.
     Instant due_at;
     int asks = 0;
     int unanswered = 0;
@@ -44,6 +46,8 @@ class LossReporter {
 
   bool suspects_host_cables(Sign sign, PathId path);
   void inquire(Link link, Sign sign, HostId near_host, NodeId far_leaf, Instant now);
+
+  void clear(Inquiry& inquiry, Instant now) const;
 
   // Returns whether the inquiry goes on.
   bool ask(Link link, Inquiry& inquiry, Instant now);

@@ -121,9 +121,9 @@ std::optional<Packet> Prober::transmit(Instant now) {
   Haste haste = Haste::kUrgent;
   if (chosen == tests_.end() || !chosen->second.is_mid_train()) {
     if (now < may_send_at(Haste::kUrgent) || is_window_full()) return std::nullopt;
-    // The most urgent go first, and equals take turns.
+    // The most urgent go first, and equals take turns of a full packet's bytes.
     haste = Haste::kNone;
-    auto next = tests_.upper_bound(last_served_);
+    auto next = bytes_this_turn_ < settings_.slot_bytes() ? tests_.lower_bound(last_served_) : tests_.upper_bound(last_served_);
     for (size_t left = tests_.size(); left > 0; --left, ++next) {
       if (next == tests_.end()) next = tests_.begin();
       if (const Haste its = next->second.haste(now); its > haste)
@@ -131,8 +131,9 @@ std::optional<Packet> Prober::transmit(Instant now) {
     }
     if (now < may_send_at(haste)) return std::nullopt;
   }
-  last_served_ = chosen->first;
+  if (std::exchange(last_served_, chosen->first) != chosen->first) bytes_this_turn_ = 0;
   Packet probe = chosen->second.next_probe(now);
+  bytes_this_turn_ += probe.size();
   const bool yields = haste == Haste::kRoutine && traffic_at_ > now - timing_.probe_return;
   leaving_ = {settings_.link_rate.time_for(probe.link_bytes()), yields ? kRoutineCost : kCost};
   paid_until_ = std::max(paid_until_, now) + leaving_->nominal_time * leaving_->cost;

@@ -62,6 +62,7 @@ class Prober {
   std::map<Link, CableTest> tests_;
   std::map<Link, Instant> next_probation_;
   Link last_served_;
+  int64_t bytes_this_turn_ = 0;
   uint32_t patrols_ = 0;
 
   Instant paid_until_;  // When the probes sent so far will have been paid for.

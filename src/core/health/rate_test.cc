@@ -7,7 +7,10 @@
 namespace weft {
 namespace {
 
-constexpr double kSlowAbove = 1.4;  // Times the control's spread.
+// A slow train is spread this many times as far as the control, and by some packets more: at each
+// hop a data packet may slip into it.
+constexpr double kSlowAbove = 1.25;
+constexpr int kPacketsOfSlack = 6;
 constexpr int kRounds = 12;
 
 // No jitter explains this much, and every round on such a link takes long.
@@ -82,7 +85,7 @@ void RateTest::end_train(Instant now) {
 }
 
 bool RateTest::is_slow(Duration spread) const {
-  return spread > scaled(std::max(nominal(), slowest_control_), kSlowAbove);
+  return spread > scaled(std::max(nominal(), slowest_control_), kSlowAbove) + kPacketsOfSlack * timing_.packet;
 }
 
 std::optional<double> RateTest::share(Loops::Kind direction) const {

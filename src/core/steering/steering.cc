@@ -94,7 +94,7 @@ void Steering::receive_notice(const Notice& notice, HostId from, Instant now) {
   gossip_.receive(notice, from, now);
   if (notice.purpose >= Notice::Purpose::kUnderTest) {
     reporter_.receive_answer(Link::from_bits(notice.subject),
-                             notice.purpose == Notice::Purpose::kCleared);
+                             notice.purpose == Notice::Purpose::kCleared, now);
   }
 }
 
