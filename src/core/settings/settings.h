@@ -16,8 +16,8 @@ namespace weft {
 // set by name only so that they can be swept; journal/ has the sweeps.
 struct Tuning {
   // Path weights. Delays are in round trips (Timing::feedback).
-  double share_gain = 0.5;     // How much a path's present delay takes from its share.
-  double weight_gain = 0.12;   // How much a round trip of it takes from its lasting weight.
+  double share_gain = 0.6;     // How much a path's present delay takes from its share.
+  double weight_gain = 0.15;   // How much a round trip of it takes from its lasting weight.
   double weight_leak = 0.001;  // How far weights return to even in a round trip.
   double uplink_part =
       0.5;  // The part of a surprise that is laid to the uplink, which all destinations share.
@@ -25,12 +25,13 @@ struct Tuning {
 
   // Spares.
   double scout_every = 16;  // Data packets for each scout.
-  double swap_rate = 0.03;  // The chance of a swap, for each unit of delay that it would save.
-  double swap_cost = 1.5;   // The saving needed to move a whole sender's load.
+  double swap_rate =
+      0.06;  // The chance of a swap, for each unit of delay saved, were one path in use.
+  double swap_cost = 0.35;  // The least saving that is worth one.
 
   // Windows. Delays are in Timing::queue_unit, which is the same unless buffers are shallow.
-  double target_delay = 0.4;    // The queue that a sender at full rate settles for.
-  double target_rise = 0.9;     // How much more it bears when slowed to nothing...
+  double target_delay = 0.3;    // The queue that a sender at full rate settles for.
+  double target_rise = 1.1;     // How much more it bears when slowed to nothing...
   double target_slope = 0.03;   // ...and for each factor of e by which its window shrinks.
   double buffer_part = 0.45;    // The unit is no more than this part of a switch's buffer.
   double excess_part = 0.3;     // How much a window heeds delay that only some of its paths have.

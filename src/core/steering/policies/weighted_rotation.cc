@@ -24,8 +24,6 @@ constexpr float kReturningWeight = -1.0F;  // The foot of the ramp for a path th
 constexpr float kBackOff = 1.0F;
 constexpr float kLongestDelay = 4.0F;  // In round trips. A longer one says nothing more.
 
-constexpr double kLeastSaving = 0.1;  // For a swap, in round trips.
-
 // What a host has learnt of one link. Delays are in round trips.
 struct Gauge {
   float delay = 0;
@@ -186,13 +184,15 @@ class WeightedRotation final : public PathChooser {
   // seen an idle link take it at once.
   void consider_swap(PathId spare) {
     if (std::ranges::find(spares_, spare) == spares_.end()) return;
-    float total = 0;
-    for (const Turn& turn : turns_) total += turn.share;
     const Turn least = std::ranges::min(turns_, {}, &Turn::share);
-    const double cost = kLeastSaving + tuning_.swap_cost * least.share / total;
     const double saving =
-        (delay_at(least.path) - delay_at(spare)) * ratio(loop_, timing_.feedback) - cost;
-    if (random_.chance(saving * tuning_.swap_rate)) swap_ = Swap{least.path, spare};
+        (delay_at(least.path) - delay_at(spare)) * ratio(loop_, timing_.feedback) -
+        tuning_.swap_cost;
+
+    // With more paths, the weights alone can do more of the work.
+    const auto paths = static_cast<double>(turns_.size());
+    if (random_.chance(saving * tuning_.swap_rate / (paths * paths)))
+      swap_ = Swap{least.path, spare};
   }
 
   const Tuning& tuning_;
