@@ -34,6 +34,7 @@ and commits, why one won, and what we guessed wrong. If you read three, read the
 | [durable-files](durable-files.md) | One exchange, one offset, and a power cut that really drops bytes. |
 | [saved-and-superseded](saved-and-superseded.md) | A missing file proves nothing, and a send takes its turn while its application still waits. |
 | [files-off-the-packet-thread](files-off-the-packet-thread.md) | Blocking code travels to the disk as jobs, and a slow disk holds its stream back. |
+| [paths-as-data](paths-as-data.md) | Paths are data, and switches remember nothing. |
 | [controller-memory](controller-memory.md) | The fabric remembers, and the controller asks. |
 | [authentication](authentication.md) | One standard tag on every packet, under a key that is new at each start, so that no nonce repeats. |
 | [bounding-http](bounding-http.md) | A library's limits each leave something out, so we count the bytes on the wire. |

@@ -19,6 +19,9 @@ class ConfigPublisher {
   // drains that changed last win. It may come at any time: a node may have been cut off.
   void learn(const FabricConfig& copy);
 
+  // Says that no host has ever joined, so that all who will are known.
+  void start_new_fabric() { draft_.may_lack_members = false; }
+
   void admit(HostId host);
 
   // Whether there is something to publish.

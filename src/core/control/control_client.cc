@@ -1,5 +1,6 @@
 #include "core/control/control_client.h"
 
+#include <algorithm>
 #include <numeric>
 
 #include "core/base/hash.h"
@@ -183,7 +184,8 @@ std::optional<PathSet> ControlClient::take_paths() {
   paths.version = config_.version;
   paths.members = config_.members;
   paths.drained = links_of(config_.drains, shape_);
-  paths.may_be_old = !is_admitted_;
+  paths.may_be_old =
+      !is_admitted_ || (config_.may_lack_members && std::ranges::count(config_.members, false) > 0);
   return paths;
 }
 

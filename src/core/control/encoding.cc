@@ -74,6 +74,7 @@ std::optional<pb::Envelope> unwrap(const ControlMessage& message) {
 void write_config(const FabricConfig& config, pb::FabricConfig& out) {
   out.set_version(config.version);
   out.set_drains_version(config.drains_version);
+  out.set_may_lack_members(config.may_lack_members);
   out.set_plan_digest(config.plan_digest);
   out.set_members(write_bitmap(config.members));
   for (const Drain& drain : config.drains) out.add_drains(drain.bits());
@@ -82,7 +83,8 @@ void write_config(const FabricConfig& config, pb::FabricConfig& out) {
 std::optional<FabricConfig> read_config(const pb::FabricConfig& in, const Shape& shape) {
   FabricConfig config{.version = in.version(),
                       .drains_version = in.drains_version(),
-                      .plan_digest = in.plan_digest()};
+                      .plan_digest = in.plan_digest(),
+                      .may_lack_members = in.may_lack_members()};
   // The last epoch would leave no room for another after it.
   if (config.epoch() == 0 || config.epoch() == UINT32_MAX) return std::nullopt;
   if (in.drains_version() > in.version()) return std::nullopt;

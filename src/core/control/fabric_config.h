@@ -48,6 +48,10 @@ struct FabricConfig {
   std::set<Drain> drains;
   uint64_t plan_digest = 0;  // Of the serialized PathPlan that goes with it.
 
+  // The controller had lost its record, and has heard from no host that still has one. Hosts that
+  // are down may then be members without its knowing.
+  bool may_lack_members = false;
+
   // Each term of a controller has a greater epoch than any before it.
   uint32_t epoch() const { return static_cast<uint32_t>(version >> 32); }
   uint32_t revision() const { return static_cast<uint32_t>(version); }

@@ -52,6 +52,7 @@ LeaderTerm::LeaderTerm(const Settings& settings, const Topology& topology, NodeI
       last_heard_(now),
       next_publication_(now),
       next_sweep_(telemetry_period > 0s ? now + telemetry_period : kNever) {
+  if (saved == ControlStore::kNewFabric) publisher_.start_new_fabric();
   if (const auto record = read_record(saved, shape_)) publisher_.learn(record->config);
 }
 
@@ -74,16 +75,15 @@ void LeaderTerm::receive(const ControlMessage& message, Instant now) {
 
 // A drain is confirmed only once every member holds it, so one member's answer would nearly always
 // do. The wait is for slack, and never for a dead host. A host that knows more and answers late is
-// still learnt from. If nobody has shown a config the fabric is probably new, and any host may be
-// absent.
+// still learnt from.
 Instant LeaderTerm::caught_up_at() const {
   const int64_t hosts = std::ssize(poller_.hosts());
   const int64_t heard = poller_.hosts_heard();
   if (is_read_only_ || heard == 0) return kNever;
   if (heard == hosts) return began_;
   const FabricConfig& draft = publisher_.draft();
-  const bool has_heard_enough = draft.version == 0 || 2 * heard > std::ranges::count(draft.members, true);
-  const int retries = has_heard_enough ? 2 : 20;
+  const int64_t expected = draft.may_lack_members ? hosts : std::ranges::count(draft.members, true);
+  const int retries = 2 * heard > expected ? 2 : 20;
   return began_ + hosts * timing_.poll_spacing + retries * timing_.first_retry;
 }
 

@@ -30,8 +30,8 @@ struct PathSet {
   // Directions that an operator has taken out of use.
   std::vector<Link> drained;
 
-  // It comes from a disk or from another host, and no controller has said whether it is the newest.
-  // A host may have joined since, so none is refused.
+  // It may lack members: it comes from a disk or from another host, or from a controller that has
+  // lost its record. No host is refused then.
   bool may_be_old = false;
 
   bool operator==(const PathSet&) const = default;

@@ -41,7 +41,7 @@ class ControllerTest : public testing::Test {
     }
   }
 
-  MemoryControlStore store;
+  MemoryControlStore store{ControlStore::kNewFabric};
   ManagementNetwork network{kShape};
 };
 
@@ -64,7 +64,7 @@ TEST_F(ControllerTest, AnAbsentHostIsNoMemberUntilItJoins) {
   network.messages = 0;
   network.run_for(1min);
   EXPECT_EQ(network.messages, 60) << "it is polled once a second, and nothing else is said";
-  EXPECT_FALSE(network.paths(0)->members[5]);
+  EXPECT_FALSE(network.paths(0)->members[5] || network.paths(0)->may_be_old);
   network.start(NodeId::host(5));
   network.run_for(5ms);
   EXPECT_TRUE(network.paths(0)->members[5]);
@@ -243,6 +243,23 @@ TEST_F(ControllerTest, FindsTheMembersAfterItWasCutOffWithAnEmptyDisk) {
   network.run_for(2s);
   EXPECT_TRUE(network.controller().state().is_up(6));
   expect_drained_everywhere({kDrained});
+}
+
+TEST_F(ControllerTest, RefusesNobodyWhileEveryRecordOfTheMembersIsOutOfReach) {
+  bring_up({NodeId::host(5)});
+  for (int host = 1; host < 5; ++host) network.kill(NodeId::host(host));
+  store = {};
+  network.start_controller(store);
+  network.nodes[kHost0].disk.clear();
+  network.start(kHost0);
+  network.run_for(1s);
+  ASSERT_TRUE(network.controller().state().is_up(1));
+  EXPECT_TRUE(network.paths(0)->may_be_old);
+
+  network.start(NodeId::host(1));
+  network.run_for(1s);
+  EXPECT_THAT(network.paths(0)->members, ElementsAre(true, true, true, true, true, false));
+  EXPECT_FALSE(network.paths(0)->may_be_old);
 }
 
 TEST_F(ControllerTest, LearnsFromTheOnlyDiskLeftEvenIfItAnswersLate) {
@@ -459,6 +476,9 @@ TEST(ControllerScaleTest, AHostWithAnEmptyDiskFindsTheOnlyOtherOneThatRuns) {
   network.start(NodeId::host(1234));
   network.run_for(1s);
   const PathSet before = *network.paths(0);
+  const size_t plan_bytes = write_plan(make_plan(network.topology, network.settings.shape)).size();
+  fmt::print("plan: {} bytes\n", plan_bytes);
+  EXPECT_LT(plan_bytes, 6000);
   network.kill(kController);
   network.loss = 0.1;
   for (const bool knows_its_partner : {true, false}) {
