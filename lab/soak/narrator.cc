@@ -67,7 +67,7 @@ class Narrator final : public Checker {
     constexpr const char* kKinds[kPacketKinds] = {
         "data",      "open",   "ack",     "abort",          "message",         "probe",
         "suspicion", "notice", "warning", "progress query", "progress report", "scout",
-        "reference"};
+        "reference", "survey"};
     std::string route;
     for (const NodeId node : packet.segments.nodes) {
       if (!node.is_none()) route += " " + node.name();

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "core/wire/bytes.h"
-#include "core/wire/messages.h"
+#include "core/wire/health_messages.h"
 #include "lab/network/transit.h"
 
 namespace weft {

@@ -25,7 +25,7 @@ Instant time_of(float age_seconds, Instant now) {
 
 std::optional<LinkState> read_link(const pb::Telemetry::LinkState& in, const Shape& shape) {
   const Link link{read_node(in.from()), read_node(in.to())};
-  if (!shape.contains(link) || in.condition() > static_cast<uint32_t>(Condition::kDark)) {
+  if (!shape.contains(link) || in.condition() > static_cast<uint32_t>(Condition::kBlackholed)) {
     return std::nullopt;
   }
   return LinkState{.link = link,
@@ -33,13 +33,15 @@ std::optional<LinkState> read_link(const pb::Telemetry::LinkState& in, const Sha
                    .condition = static_cast<Condition>(in.condition()),
                    .relapses = static_cast<uint8_t>(in.relapses()),
                    .loss_in_ten_thousand = static_cast<uint16_t>(in.loss_in_ten_thousand()),
-                   .witness = read_node(in.witness())};
+                   .witness = read_node(in.witness()),
+                   .rate_in_percent = static_cast<uint8_t>(in.rate_in_percent()),
+                   .spares_small_packets = in.spares_small_packets()};
 }
 
 }  // namespace
 
 bool carries_nothing(const LinkState& state) {
-  return state.failed() && state.condition != Condition::kLossy;
+  return state.condition == Condition::kBlackholed;
 }
 
 std::string describe_failure(const LinkState& state) {
@@ -49,11 +51,12 @@ std::string describe_failure(const LinkState& state) {
     case Condition::kLossy:
       return fmt::format("loses {:.1f}%", state.loss_in_ten_thousand / 100.0);
     case Condition::kBlackholed:
-      return "loses every packet";
-    case Condition::kSilent:
-      return "has a silent switch at one end";
-    case Condition::kDark:
-      return "has no light";
+      return state.spares_small_packets ? "loses every full-size packet" : "loses every packet";
+    case Condition::kGray:
+      return fmt::format("loses {:.2f}%", state.loss_in_ten_thousand / 100.0);
+    case Condition::kSlow:
+    case Condition::kCrawling:
+      return fmt::format("runs at {}% of its rate", state.rate_in_percent);
   }
   return "";
 }
