@@ -28,7 +28,7 @@ The controller plans once for each term, where it used to plan once for each hos
 | | messages | bytes |
 |---|---|---|
 | before: a host's own order, 2 KB | 68,614 | 11.2 MB |
-| now, with the copies that other hosts send | 71,493 | 20.1 MB |
+| now, with the copies that other hosts send | 76,993 | 20.2 MB |
 
 ## Whom it asks
 
