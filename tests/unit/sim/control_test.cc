@@ -122,6 +122,15 @@ TEST(ControlPlane, NamesFailedAndSlowLinksAndNothingElse) {
                   "host9 is slow: host9>leaf2 runs at 60% of its rate"));
 }
 
+TEST(ControlPlane, NamesALinkThatLosesTooLittleToBeGivenUp) {
+  OperatedFabric fabric(kSixteenHosts + ring_job(30) +
+                        "fault = [{kind = 'loss', link = 'leaf1>spine0', share = 0.002}]");
+  fabric.diagnose_at(16ms);
+  fabric.run();
+  EXPECT_THAT(fabric.problems,
+              ElementsAre(MatchesRegex("leaf1>spine0 loses 0\\.[0-9]+%, .*, still in use")));
+}
+
 TEST(ControlPlane, ARestartedControllerLearnsWhatFailedWithoutIt) {
   OperatedFabric fabric(kSixteenHosts + ring_job(12) + R"(fault = [
       {kind = 'kill', node = 'controller', until = '3ms', disk = 'old'},
@@ -147,8 +156,7 @@ class MissingCables : public Watcher {
  private:
   bool packet_sent(Link link, const Packet& packet, const Passage&, Instant) override {
     if (packet.kind == PacketKind::kData) carried_data.insert(link);
-    const bool is_traffic = packet.kind == PacketKind::kData || packet.kind == PacketKind::kAck;
-    trespasses += is_traffic && !topology_.has_cable(link.from, link.to);
+    trespasses += !topology_.has_cable(link.from, link.to);
     return true;
   }
 
@@ -197,6 +205,20 @@ TEST(ControlPlane, AHostWithAnEmptyDiskGetsItsPathsFromAnotherWhileTheController
                                        kSixteenHosts, kAbsentHosts);
   expect_every_step_ok(simulate(text, {.watcher = &watcher, .topology = topology}));
   EXPECT_EQ(watcher.trespasses, 0);
+}
+
+TEST(ControlPlane, HostsOfAnUnevenFabricFindAFailedLinkAndProbeNoMissingOne) {
+  const Topology topology = uneven_topology();
+  MissingCables watcher(topology);
+  const std::string text = fmt::format(R"({}
+      job = [{{name = 'all', kind = 'alltoall', size = '3MiB', steps = 8, hosts = '0-4,8,10-15'}}]
+      fault = [{}, {{kind = 'blackhole', link = 'spine0>leaf2', at = '200us'}}])",
+                                       kSixteenHosts, kAbsentHosts);
+  const ScenarioResult result = simulate(text, {.watcher = &watcher, .topology = topology});
+  expect_every_step_ok(result);
+  EXPECT_EQ(watcher.trespasses, 0);
+  ASSERT_EQ(result["blamed"].size(), 1) << result["blamed"];
+  EXPECT_THAT(result["blamed"].dump(), HasSubstr("spine0>leaf2"));
 }
 
 TEST(ControlPlane, LeavesWithNoSpineInCommonFailTheirTransferAndSendNothing) {
