@@ -50,8 +50,8 @@ class CableTest {
   Packet next_probe(Instant now);
   void probe_returned(const Packet& probe, Instant arrived_at, Instant now);
 
-  // In bytes, a small probe counting for a part of a full one.
-  int64_t in_flight() const;
+  // In full-size probes.
+  double in_flight() const;
 
   Instant deadline(Instant now) const;
   void expire(Instant now);
@@ -67,6 +67,9 @@ class CableTest {
   enum Size : uint8_t { kSmall, kFull };
 
   Link link_of(Direction direction) const { return direction == Loops::kUp ? up_ : up_.reversed(); }
+  bool is_reverse_sound(Direction direction) const {
+    return !states_[Loops::reverse_of(direction)].failed();
+  }
   Duration overdue_after() const { return timing_.probe_return + 2 * lateness_; }
   Haste haste_of(Size size) const;
   bool is_alarming(Size size) const;
@@ -74,8 +77,8 @@ class CableTest {
 
   std::optional<LinkState> find_loss(Direction direction, Instant now) const;
   std::optional<LinkState> find_rate(Direction direction) const;
-  std::optional<LinkState> find_recovery(Direction direction, Instant now) const;
-  bool is_still_harmed(Direction direction) const;
+  bool may_recover(Direction direction) const;
+  bool has_recovered(Direction direction, Instant now) const;
   bool have_losses_stood(Instant now);
 
   const Settings& settings_;
@@ -98,6 +101,7 @@ class CableTest {
   std::array<int, 2> reported_losses_{};
   std::array<std::set<NodeId>, 2> far_leaves_;
 
+  Instant pursued_at_ = Instant::min();
   Instant probation_since_ = kNever;
   Instant losses_stand_at_ = kNever;
   bool is_second_opinion_ = false;
