@@ -68,6 +68,14 @@ void write_links(Exposition& out, const LeaderTerm& term) {
   for (const Link link : telemetry.measured_links()) {
     if (telemetry.port(link)->is_slow()) out.sample(labels_of(link), telemetry.port(link)->speed);
   }
+  for (const auto& [link, seen] : telemetry.links()) {
+    const Condition condition = seen.state.condition;
+    const bool is_slow = condition == Condition::kSlow || condition == Condition::kCrawling;
+    const PortView* port = telemetry.port(link);
+    if (is_slow && (port == nullptr || !port->is_slow())) {
+      out.sample(labels_of(link), seen.state.rate_in_percent / 100.0);
+    }
+  }
   out.family("link_failed", "1 while hosts avoid a link. Only for links that have ever failed.");
   for (const auto& [link, seen] : telemetry.links())
     out.sample(labels_of(link), seen.state.failed());

@@ -26,6 +26,10 @@ constexpr double kCrawlingBelow = 0.108;
 constexpr int kRoundTripsBetweenRateTests = 50;
 constexpr int kRoundTripsRemembered = 4000;
 
+bool was_slow(const LinkState& state) {
+  return state.condition == Condition::kSlow || state.condition == Condition::kCrawling;
+}
+
 }  // namespace
 
 CableTest::CableTest(const Settings& settings, const Timing& timing, const FabricMap& map,
@@ -47,7 +51,7 @@ void CableTest::restart(Instant now) {
     losses_.emplace_back(loops_, timing_, length, is_thrifty, random_.next(), now);
   }
   losses_stand_at_ = kNever;
-  screening_ = kScreeningProbes;
+  screening_ = probation_since_ == kNever ? kScreeningProbes : 0;
   credit_[kFull] = std::max(credit_[kFull], kLeastFullProbes);
   active_at_ = now;
 }
@@ -64,6 +68,7 @@ void CableTest::suspect(const Suspicion& suspicion, Instant now) {
   if (rate_tested_at_ < now - kRoundTripsBetweenRateTests * timing_.round_trip) {
     start_rate_test(now);
   }
+  if (!suspicion.is_new_loss && suspicion.age > timing_.probe_return) pursued_at_ = now;
   int full = kLeastFullProbes;
   if (suspicion.is_new_loss) {
     const Direction direction = suspicion.link == up_ ? Loops::kUp : Loops::kDown;
@@ -83,10 +88,12 @@ void CableTest::drop_credit() {
 }
 
 void CableTest::start_probation(Instant now) {
-  if (probation_since_ != kNever || losses_stand_at_ != kNever) return;
+  // It would wipe out the evidence against the other direction, which a host is still asking about.
+  const bool is_pursued = pursued_at_ > now - 2 * timing_.probe_patience;
+  if (probation_since_ != kNever || losses_stand_at_ != kNever || is_pursued) return;
   probation_since_ = now;
   restart(now);
-  start_rate_test(now);
+  if (was_slow(states_[0]) || was_slow(states_[1])) start_rate_test(now);
 }
 
 bool CableTest::has_cleared(Link link, Instant time) const {
@@ -100,7 +107,8 @@ bool CableTest::is_control_alarming() const {
 
 bool CableTest::is_alarming(Size size) const {
   return std::ranges::any_of(Loops::kDirections, [&](Direction direction) {
-    return !states_[direction].failed() && losses_[size].is_alarming(direction);
+    return !states_[direction].failed() &&
+           losses_[size].is_alarming(direction, is_reverse_sound(direction));
   });
 }
 
@@ -151,10 +159,11 @@ void CableTest::probe_returned(const Packet& probe, Instant arrived_at, Instant 
   restart(now);
 }
 
-int64_t CableTest::in_flight() const {
-  const int small = std::max(kHeaderBytes, settings_.slot_bytes() / 4);
-  return losses_[kSmall].in_flight() * small +
-         losses_[kFull].in_flight() * (settings_.slot_bytes() + kHeaderBytes);
+double CableTest::in_flight() const {
+  const double small =
+      std::max(0.125, static_cast<double>(kHeaderBytes) / (kHeaderBytes + settings_.slot_bytes()));
+  return static_cast<double>(losses_[kSmall].in_flight()) * small +
+         static_cast<double>(losses_[kFull].in_flight());
 }
 
 Instant CableTest::deadline(Instant now) const {
@@ -212,31 +221,24 @@ std::optional<LinkState> CableTest::find_rate(Direction direction) const {
                    .rate_in_percent = static_cast<uint8_t>(std::lround(100 * share))};
 }
 
-bool CableTest::is_still_harmed(Direction direction) const {
+bool CableTest::may_recover(Direction direction) const {
   const Condition condition = states_[direction].condition;
   if (condition == Condition::kHealthy) return false;
-  const bool was_slow = condition == Condition::kSlow || condition == Condition::kCrawling;
-  if (was_slow && rate_ && rate_->is_over() &&
+  if (was_slow(states_[direction]) && rate_ && rate_->is_over() &&
       rate_->share(direction).value_or(0) < (is_failure(condition) ? kCrawlingBelow : 1)) {
-    return true;
+    return false;
   }
-  const bool reverse_is_sound = !states_[direction == Loops::kUp ? 1 : 0].failed();
-  return std::ranges::any_of(losses_, [&](const LossTest& test) {
+  return std::ranges::none_of(losses_, [&](const LossTest& test) {
     return condition == Condition::kGray ? test.lost_in_all() > 0
-                                         : test.is_troubled(direction, reverse_is_sound);
+                                         : test.is_troubled(direction, is_reverse_sound(direction));
   });
 }
 
-std::optional<LinkState> CableTest::find_recovery(Direction direction, Instant now) const {
+bool CableTest::has_recovered(Direction direction, Instant now) const {
   const LinkState& state = states_[direction];
-  if (probation_since_ == kNever || state.condition == Condition::kHealthy) return std::nullopt;
-  const Instant since = now - timing_.probation(state);
-  if (is_still_harmed(direction) || (rate_ && !rate_->is_over()) ||
-      !losses_[state.spares_small_packets ? kFull : kSmall].is_sound_since(direction, since) ||
-      losses_[kFull].crossed_at(direction) < since) {
-    return std::nullopt;
-  }
-  return LinkState{.link = state.link};
+  const LossTest& decisive = losses_[state.spares_small_packets ? kFull : kSmall];
+  return decisive.is_sound_since(direction, now - timing_.probation(state)) &&
+         losses_[kFull].crossed_at(direction) >= probation_since_ && (!rate_ || rate_->is_over());
 }
 
 // Probes are given up early, to keep the test moving. So probing stops at a verdict, and the
@@ -262,17 +264,17 @@ std::vector<LinkState> CableTest::take_findings(Instant now) {
   if (!findings.empty()) return have_losses_stood(now) ? findings : std::vector<LinkState>();
   losses_stand_at_ = kNever;
 
-  bool may_recover = false;
+  // Any finding ends the test, so a link that has passed its probation waits for the other.
+  std::vector<LinkState> recovered;
+  size_t on_probation = 0;
   for (const Direction direction : Loops::kDirections) {
-    std::optional<LinkState> found = find_recovery(direction, now);
-    if (!found) found = find_rate(direction);
-    if (found) findings.push_back(*found);
-    may_recover |= probation_since_ != kNever &&
-                   states_[direction].condition != Condition::kHealthy &&
-                   !is_still_harmed(direction);
+    if (const auto found = find_rate(direction)) findings.push_back(*found);
+    if (probation_since_ == kNever || !may_recover(direction)) continue;
+    ++on_probation;
+    if (has_recovered(direction, now)) recovered.push_back({.link = link_of(direction)});
   }
-  if (!may_recover) probation_since_ = kNever;
-  return findings;
+  if (on_probation == 0) probation_since_ = kNever;
+  return findings.empty() && recovered.size() == on_probation ? recovered : findings;
 }
 
 }  // namespace weft
