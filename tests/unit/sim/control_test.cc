@@ -123,9 +123,9 @@ TEST(ControlPlane, NamesFailedAndSlowLinksAndNothingElse) {
 }
 
 TEST(ControlPlane, NamesALinkThatLosesTooLittleToBeGivenUp) {
-  OperatedFabric fabric(kSixteenHosts + ring_job(30) +
+  OperatedFabric fabric(kSixteenHosts + ring_job(60) +
                         "fault = [{kind = 'loss', link = 'leaf1>spine0', share = 0.002}]");
-  fabric.diagnose_at(16ms);
+  fabric.diagnose_at(36ms);
   fabric.run();
   EXPECT_THAT(fabric.problems,
               ElementsAre(MatchesRegex("leaf1>spine0 loses 0\\.[0-9]+%, .*, still in use")));
