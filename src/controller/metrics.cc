@@ -77,8 +77,9 @@ void write_links(Exposition& out, const LeaderTerm& term) {
     }
   }
   out.family("link_failed", "1 while hosts avoid a link. Only for links that have ever failed.");
-  for (const auto& [link, seen] : telemetry.links())
+  for (const auto& [link, seen] : telemetry.links()) {
     out.sample(labels_of(link), seen.state.failed());
+  }
   out.family("link_loss_ratio",
              "The share of packets that a link loses, whether failed or in use.");
   for (const auto& [link, seen] : telemetry.links()) {
@@ -88,8 +89,9 @@ void write_links(Exposition& out, const LeaderTerm& term) {
   out.family("link_dark", "1 for each link that a switch reports as having no light.");
   for (const Link link : telemetry.dark_links()) out.sample(labels_of(link), 1);
   out.family("link_relapses", "How often a link has failed soon after coming back.");
-  for (const auto& [link, seen] : telemetry.links())
+  for (const auto& [link, seen] : telemetry.links()) {
     out.sample(labels_of(link), seen.state.relapses);
+  }
   out.family("drained", "1 for each link or spine that an operator has drained.");
   for (const Drain& drain : term.config().drains) {
     out.sample(fmt::format(R"({{target="{}"}})", drain.name()), 1);

@@ -139,8 +139,9 @@ bool ControlClient::may_use_config() const {
 void ControlClient::answer_hello(NodeId asker, const pb::Hello& hello) {
   if (!may_use_config()) return;
   if (hello.plan_digest() != plan_.digest) {
-    for (const auto& page : plan_pages(plan_.bytes, config_, hello.incarnation()))
+    for (const auto& page : plan_pages(plan_.bytes, config_, hello.incarnation())) {
       send(page, asker);
+    }
   }
   pb::Envelope envelope;
   envelope.mutable_peer_config()->set_incarnation(hello.incarnation());

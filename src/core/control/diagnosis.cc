@@ -79,8 +79,9 @@ void find_slow_links(const TelemetryStore& telemetry, std::vector<Problem>& prob
   for (const Link link : telemetry.measured_links()) {
     const PortView& port = *telemetry.port(link);
     const auto seen = telemetry.links().find(link);
-    if (!port.is_slow() || (seen != telemetry.links().end() && seen->second.state.failed()))
+    if (!port.is_slow() || (seen != telemetry.links().end() && seen->second.state.failed())) {
       continue;
+    }
     std::erase_if(problems, [&](const Problem& other) {
       return other.kind == ProblemKind::kSlowLink && other.subject == link.name();
     });

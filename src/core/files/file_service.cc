@@ -136,8 +136,9 @@ void FileService::advance(Instant now) {
 bool FileService::advance_query(FileQuery& query, Instant now) {
   if (!advance_sender(query, now)) return false;
   const FileCompletion& answer = *query.completion();
-  if (answer.action != FileAction::kCancel || answer.progress.phase == FilePhase::kSaved)
+  if (answer.action != FileAction::kCancel || answer.progress.phase == FilePhase::kSaved) {
     return true;
+  }
   const auto file = outgoing_.find(answer.id);
   if (file == outgoing_.end() || file->second->receiver() != query.receiver()) return true;
   file->second->abandon(now);

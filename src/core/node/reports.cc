@@ -42,8 +42,9 @@ void report_losses(const PathTable& table, pb::Telemetry& telemetry) {
   for (size_t leaf = 0; leaf < to_leaf.size(); ++leaf) {
     for (const PathReport& path : table.report(static_cast<LeafId>(leaf))) {
       if (path.lost_packets == 0) continue;
-      for (const Link link : path_of(path, to_leaf[leaf]).links())
+      for (const Link link : path_of(path, to_leaf[leaf]).links()) {
         by_link[link] += path.lost_packets;
+      }
     }
   }
   std::vector<std::pair<Link, uint64_t>> losses(by_link.begin(), by_link.end());

@@ -111,6 +111,19 @@ TEST_F(DiagnosisTest, ForgetsAFailureThatARestartedFabricNoLongerKnowsOf) {
   EXPECT_EQ(problems(), 0);
 }
 
+TEST_F(DiagnosisTest, NamesLinksThatAreUnwellButStillInUse) {
+  report_dead(Link::up(0, 0));
+  report_dead(Link::up(0, 1));
+  auto& links = *telemetry(NodeId::host(0)).mutable_links();
+  links[0].set_condition(static_cast<uint32_t>(Condition::kSlow));
+  links[0].set_rate_in_percent(40);
+  links[1].set_condition(static_cast<uint32_t>(Condition::kGray));
+  links[1].set_loss_in_ten_thousand(20);
+  EXPECT_THAT(sentences(),
+              ElementsAre("leaf0>spine1 loses 0.20%, seen by host0, still in use",
+                          "leaf0>spine0 runs at 40% of its rate, seen by host0, still in use"));
+}
+
 TEST_F(DiagnosisTest, KeepsAFailureThatALongReportHadNoRoomFor) {
   report_dead(Link::up(0, 1));
   refresh();

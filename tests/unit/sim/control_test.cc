@@ -122,15 +122,6 @@ TEST(ControlPlane, NamesFailedAndSlowLinksAndNothingElse) {
                   "host9 is slow: host9>leaf2 runs at 60% of its rate"));
 }
 
-TEST(ControlPlane, NamesALinkThatLosesTooLittleToBeGivenUp) {
-  OperatedFabric fabric(kSixteenHosts + ring_job(60) +
-                        "fault = [{kind = 'loss', link = 'leaf1>spine0', share = 0.002}]");
-  fabric.diagnose_at(36ms);
-  fabric.run();
-  EXPECT_THAT(fabric.problems,
-              ElementsAre(MatchesRegex("leaf1>spine0 loses 0\\.[0-9]+%, .*, still in use")));
-}
-
 TEST(ControlPlane, ARestartedControllerLearnsWhatFailedWithoutIt) {
   OperatedFabric fabric(kSixteenHosts + ring_job(12) + R"(fault = [
       {kind = 'kill', node = 'controller', until = '3ms', disk = 'old'},
