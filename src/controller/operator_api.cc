@@ -150,11 +150,10 @@ Result<json> OperatorApi::drain(const DrainRequest& request) {
   const Shape& shape = settings().shape;
   const Result<std::vector<Drain>> drains = Drain::parse(request.target, shape);
   if (!drains) return drains.error();
-  if (request.drained && !request.force) {
-    refresh();  // Which paths remain depends on what has failed.
+  // Which paths remain depends on what has failed.
+  if (request.drained && !request.force) refresh();
 
-    uint64_t version = 0;
-  }
+  uint64_t version = 0;
   json view = {{"target", request.target}, {"drained", request.drained}};
   const Status ordered = with_term([&](LeaderTerm& term, Instant now) {
     const Status status = term.set_drained(*drains, request.drained, request.force, now);

@@ -127,8 +127,9 @@ void FileService::advance(Instant now) {
   }
   turns_.advance(now);
   collector_.advance(now);
-  while (!context_.background_jobs.empty() && context_.background_jobs.front()->poll(now))
+  while (!context_.background_jobs.empty() && context_.background_jobs.front()->poll(now)) {
     context_.background_jobs.pop();
+  }
 }
 
 // A cancellation that gets no answer still stops the sending. One that comes too late leaves the
