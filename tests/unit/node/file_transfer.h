@@ -73,9 +73,19 @@ class FileTransfer : public testing::Test, private Observer {
     return completion.value_or(FileCompletion{.status = Error{}});
   }
 
+  // A restarted sender may also finish, once more, a transfer whose journal it had not removed.
+  FileCompletion finish(const FileRequest& request) {
+    FileCompletion completion = finish();
+    while (completion.status &&
+           (completion.id != request.id || completion.action != request.action)) {
+      completion = finish();
+    }
+    return completion;
+  }
+
   FileCompletion send(const FileRequest& request) {
     const Status taken = sender().send(request, now_);
-    return taken ? finish() : FileCompletion{.status = taken};
+    return taken ? finish(request) : FileCompletion{.status = taken};
   }
 
   FilePhase ask() {
@@ -84,7 +94,7 @@ class FileTransfer : public testing::Test, private Observer {
   }
 
   void expect_delivery() {
-    const Status status = finish().status;
+    const Status status = finish(request_).status;
     ASSERT_TRUE(status) << status.error().message;
     ASSERT_NE(received(), nullptr);
     EXPECT_TRUE(*received() == contents_);
