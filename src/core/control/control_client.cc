@@ -1,5 +1,6 @@
 #include "core/control/control_client.h"
 
+#include <algorithm>
 #include <numeric>
 
 #include "core/base/hash.h"
@@ -138,8 +139,9 @@ bool ControlClient::may_use_config() const {
 void ControlClient::answer_hello(NodeId asker, const pb::Hello& hello) {
   if (!may_use_config()) return;
   if (hello.plan_digest() != plan_.digest) {
-    for (const auto& page : plan_pages(plan_.bytes, config_, hello.incarnation()))
+    for (const auto& page : plan_pages(plan_.bytes, config_, hello.incarnation())) {
       send(page, asker);
+    }
   }
   pb::Envelope envelope;
   envelope.mutable_peer_config()->set_incarnation(hello.incarnation());
@@ -183,7 +185,8 @@ std::optional<PathSet> ControlClient::take_paths() {
   paths.version = config_.version;
   paths.members = config_.members;
   paths.drained = links_of(config_.drains, shape_);
-  paths.may_be_old = !is_admitted_;
+  paths.may_be_old =
+      !is_admitted_ || (config_.may_lack_members && std::ranges::count(config_.members, false) > 0);
   return paths;
 }
 

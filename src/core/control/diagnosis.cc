@@ -51,7 +51,7 @@ Problem unwell_link(const TelemetryStore& telemetry, const LinkView& seen, bool 
       hosts > 1 ? fmt::format(", seen by {} hosts", hosts) : ", seen by " + state.witness.name();
   if (state.relapses > 0) text += fmt::format(", has failed {} times running", state.relapses + 1);
   if (state.failed()) return {ProblemKind::kFailedLink, name, text + ", out of use", seen.since};
-  const bool loses = state.loss_in_ten_thousand > 0;
+  const bool loses = state.condition == Condition::kGray;
   return {loses ? ProblemKind::kLossyLink : ProblemKind::kSlowLink, name, text + ", still in use",
           seen.since};
 }
@@ -79,8 +79,9 @@ void find_slow_links(const TelemetryStore& telemetry, std::vector<Problem>& prob
   for (const Link link : telemetry.measured_links()) {
     const PortView& port = *telemetry.port(link);
     const auto seen = telemetry.links().find(link);
-    if (!port.is_slow() || (seen != telemetry.links().end() && seen->second.state.failed()))
+    if (!port.is_slow() || (seen != telemetry.links().end() && seen->second.state.failed())) {
       continue;
+    }
     std::erase_if(problems, [&](const Problem& other) {
       return other.kind == ProblemKind::kSlowLink && other.subject == link.name();
     });
