@@ -13,12 +13,21 @@ constexpr int kMostAttempts = 6;
 
 constexpr int kQueriesAtStart = 3;
 
+// In units of Timing::probe_return: long enough for an announcement to have done its work.
+constexpr int kPausesAfterChange = 4;
+
 }  // namespace
 
 void Gossip::start(Instant now) {
   if (gives_up_at_ != kNever) return;
   next_query_at_ = now;
+  query_pause_ = timing_.probe_return;
   gives_up_at_ = now + timing_.probe_patience;
+}
+
+void Gossip::link_changed(Instant now) {
+  query_pause_ = kPausesAfterChange * timing_.probe_return;
+  next_query_at_ = std::min(next_query_at_, now + query_pause_);
 }
 
 void Gossip::announce(std::vector<LinkState> verdicts, Instant now) {
@@ -62,10 +71,12 @@ void Gossip::tell_neighbours(std::vector<LinkState> states) {
 
 // Neighbours are asked in turn with hosts anywhere, by a path that may be wrongly labelled.
 void Gossip::compare_tables() {
-  const LeafId leaf = ++queries_ % 2 == 0 ? random_.below(map_.leaves()) : map_.own_leaf();
+  const bool has_neighbours = map_.hosts_on(map_.own_leaf()).size() > 1;
+  const LeafId leaf = ++queries_ % 2 == 1 && has_neighbours ? map_.own_leaf() : random_.below(map_.leaves());
   const std::span<const HostId> hosts = map_.hosts_on(leaf);
   if (hosts.empty()) return;
-  const HostId host = hosts[random_.below(hosts.size())];
+  const uint64_t drawn = random_.below(hosts.size());
+  const HostId host = hosts[(drawn + (hosts[drawn] == map_.self().index())) % hosts.size()];
   if (host == map_.self().index()) return;
   map_.send(Notice{Purpose::kQuery, links_.digest()}.to_packet(), host,
             queries_ % 8 == 0 ? map_.any_path_to(leaf) : map_.sound_path_to(leaf));
@@ -114,16 +125,17 @@ void Gossip::receive(const Notice& notice, HostId from, Instant now) {
 }
 
 Instant Gossip::deadline() const {
-  Instant deadline = has_caught_up_ ? kNever : std::min(next_query_at_, gives_up_at_);
+  Instant deadline = std::min(next_query_at_, has_caught_up_ ? kNever : gives_up_at_);
   for (const Announcement& each : announcements_) deadline = std::min(deadline, each.due_at);
   return deadline;
 }
 
 void Gossip::expire(Instant now) {
   has_caught_up_ |= now >= gives_up_at_;
-  if (!has_caught_up_ && now >= next_query_at_) {
-    next_query_at_ = now + timing_.probe_return;
-    for (int count = 0; count < kQueriesAtStart; ++count) compare_tables();
+  if (now >= next_query_at_) {
+    query_pause_ = has_caught_up_ ? std::min(query_pause_ * 5 / 4, timing_.idle_patrol) : timing_.probe_return;
+    next_query_at_ = now + query_pause_;
+    for (int count = has_caught_up_ ? 1 : kQueriesAtStart; count > 0; --count) compare_tables();
   }
   for (Announcement& each : announcements_) {
     if (now >= each.due_at) send(each, now);

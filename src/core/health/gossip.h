@@ -26,6 +26,10 @@ class Gossip {
 
   void announce(std::vector<LinkState> verdicts, Instant now);
   void compare_tables();
+
+  // Tables differ most often just after a change, so comparisons are then frequent for a while.
+  void link_changed(Instant now);
+
   void receive(const Notice& notice, HostId from, Instant now);
 
   Instant deadline() const;
@@ -52,7 +56,8 @@ class Gossip {
   uint32_t last_relayed_ = 0;
   uint32_t queries_ = 0;
   bool has_caught_up_ = false;
-  Instant next_query_at_ = kNever;  // While catching up.
+  Instant next_query_at_ = kNever;
+  Duration query_pause_{};
   Instant gives_up_at_ = kNever;
 };
 

@@ -61,9 +61,10 @@ void LossReporter::inquire(Link link, Sign sign, HostId near_host, NodeId far_le
   const auto [entry, is_new] = inquiries_.try_emplace(link);
   Inquiry& inquiry = entry->second;
   const bool was_cleared = std::exchange(inquiry.is_cleared, false);
-  if (is_new || (was_cleared && sign == Sign::kLoss)) deadline_ = inquiry.due_at = now;
+  if (is_new || (inquiry.is_only_doubt && sign == Sign::kLoss)) deadline_ = inquiry.due_at = now;
   if (!is_new && !was_cleared && sign == Sign::kDoubt) return;
   inquiry.trouble_at = now;
+  inquiry.is_only_doubt &= sign == Sign::kDoubt;
   inquiry.has_new_loss = sign == Sign::kLoss;
   inquiry.far_leaf = far_leaf;
   inquiry.near_host = near_host;
@@ -75,6 +76,14 @@ void LossReporter::clear(Inquiry& inquiry, Instant now) const {
 
 bool LossReporter::ask(Link link, Inquiry& inquiry, Instant now) {
   if (inquiry.is_cleared) return false;
+  // A host on a slow cable has doubts about everybody, and must not fill the cable with them.
+  if (inquiry.is_only_doubt) {
+    if (now < next_doubt_at_) {
+      inquiry.due_at = next_doubt_at_ + scaled(timing_.probe_return, random_.unit());
+      return true;
+    }
+    next_doubt_at_ = now + timing_.probe_return;
+  }
   if (inquiry.unanswered >= 2 || inquiry.asks % kAsksPerProber == kAsksPerProber - 1)
     ++inquiry.turn;
   const HostId prober = map_.prober_of(link, inquiry.turn);

@@ -33,6 +33,7 @@ class LossReporter {
  private:
   struct Inquiry {
     Instant trouble_at;
+    bool is_only_doubt = true;
     bool has_new_loss = false;
     NodeId far_leaf;
     HostId near_host = 0;  // The end of the troubled path that hangs on the link's leaf.
@@ -60,6 +61,7 @@ class LossReporter {
 
   std::map<Link, Inquiry> inquiries_;
   Instant deadline_ = kNever;
+  Instant next_doubt_at_ = Instant::min();
   std::array<PathId, 2> last_lossy_paths_ = {kNoPath, kNoPath};
   uint32_t signs_ = 0;
 };

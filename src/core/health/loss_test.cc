@@ -50,7 +50,7 @@ bool LossTest::is_in_use(Loops::Kind loop) const {
 }
 
 Packet LossTest::next_probe(NodeId self, Instant now) {
-  Probe probe{.sent_at = now};
+  Probe probe{.sent_at = now, .has_control = !is_thrifty_ || lost_in_all_ > 0};
   do {
     probe.loop = static_cast<Loops::Kind>(turn_ = (turn_ + 1) % Loops::kKinds);
   } while (!is_in_use(probe.loop));
@@ -85,6 +85,8 @@ void LossTest::count(Instant overdue, Instant now) {
 
 void LossTest::count(const Probe& probe, Instant now) {
   const bool is_lost = !probe.has_returned;
+  // Without a control, one loss is reason to start one, and more prove no more.
+  if (is_lost && !probe.has_control && lost_in_all_ > 0) return;
   evidence_[probe.loop].count(is_lost, now);
   if (!is_lost) returned_sent_at_[probe.loop] = probe.sent_at;
   if (probe.loop < Loops::kCable) return count_detour(probe, now);

@@ -62,6 +62,7 @@ class LossTest {
     Instant sent_at;
     Loops::Kind loop;
     uint8_t route;
+    bool has_control = false;  // Whether the control was being probed alongside.
     bool has_returned = false;
   };
 

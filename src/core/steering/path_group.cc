@@ -53,8 +53,11 @@ void PathGroup::review(const LinkTable& links, std::span<const Link> drained) {
   select();
 }
 
-void PathGroup::prove(std::span<const PathId> paths) {
-  for (const PathId id : order_) states_[id].proven = std::ranges::count(paths, id) > 0;
+void PathGroup::prove(uint32_t survey, std::span<const PathId> paths) {
+  const bool is_more = std::exchange(last_survey_, survey) == survey;  // Answers may come in parts.
+  for (const PathId id : order_) {
+    states_[id].proven = (is_more && states_[id].proven) || std::ranges::count(paths, id) > 0;
+  }
   select();
 }
 

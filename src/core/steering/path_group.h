@@ -32,7 +32,7 @@ class PathGroup {
 
   // A survey has shown that these paths deliver. That outranks their labels while no sound path
   // does, and until a label changes.
-  void prove(std::span<const PathId> paths);
+  void prove(uint32_t survey, std::span<const PathId> paths);
 
   // False only when the path set has no path.
   bool is_reachable() const { return !in_use_.empty(); }
@@ -116,6 +116,7 @@ class PathGroup {
   std::vector<PathId> spares_;
   std::vector<PathId> for_control_;
   int sound_paths_ = 0;
+  uint32_t last_survey_ = 0;
   Instant next_scout_at_ = kNever;
 
   uint32_t control_turn_;

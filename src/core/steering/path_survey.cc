@@ -7,13 +7,17 @@ namespace {
 
 // A single unanswered packet is usually answered when it is sent again.
 constexpr int kSignsPerSurvey = 4;
+constexpr int kMostDoublings = 3;
 
 }  // namespace
 
 void PathSurvey::report_trouble(HostId peer, Instant now) {
   Trouble& trouble = troubles_[peer];
   if (++trouble.signs < kSignsPerSurvey || now < trouble.next_survey_at) return;
-  trouble = {0, now + 4 * timing_.probe_return};
+  const Duration pause = kSignsPerSurvey * timing_.probe_return;
+  const bool goes_on = now < trouble.next_survey_at + pause * (1 << kMostDoublings);
+  const int doublings = goes_on ? std::min(trouble.doublings + 1, kMostDoublings) : 0;
+  trouble = {0, doublings, now + pause * (1 << doublings)};
 
   // Where no label keeps a path out of use, repeated packets try them all anyway.
   bool has_labels = false;
@@ -26,7 +30,7 @@ void PathSurvey::report_trouble(HostId peer, Instant now) {
   }
   // Data will follow the result only if no path is sound, and then its size matters.
   const auto length = static_cast<uint16_t>(has_sound_path ? 0 : settings_.slot_bytes());
-  if (has_labels) send({.length = length}, peer);
+  if (has_labels) send({.id = static_cast<uint32_t>(mix(peer, now.time_since_epoch().count())), .length = length}, peer);
 }
 
 void PathSurvey::send(const Survey& survey, HostId peer) {
@@ -37,25 +41,24 @@ void PathSurvey::send(const Survey& survey, HostId peer) {
 void PathSurvey::receive(const Survey& survey, HostId peer, PathId path, Instant now) {
   PathGroup* group = paths_.to_host(peer);
   if (group == nullptr || !group->contains(path)) return;
-  if (survey.step > 0) group->prove(survey.heard);
+  if (survey.step > 0) group->prove(survey.id, survey.heard);
   if (survey.step + 1 == Survey::kSteps) return;
 
   // The answer waits for the copies on the other paths.
-  Answer& answer = answers_.try_emplace(peer, Survey(), now + timing_.round_trip).first->second;
-  const auto step = static_cast<uint8_t>(survey.step + 1);
-  answer.survey.step = answer.survey.heard.empty() ? step : std::min(answer.survey.step, step);
+  const Survey next{.id = survey.id, .step = static_cast<uint8_t>(survey.step + 1), .length = survey.length};
+  Answer& answer = answers_.try_emplace({peer, next.step}, next, now + timing_.round_trip).first->second;
   if (std::ranges::count(answer.survey.heard, path) == 0) answer.survey.heard.push_back(path);
 }
 
 Instant PathSurvey::deadline() const {
   Instant deadline = kNever;
-  for (const auto& [peer, answer] : answers_) deadline = std::min(deadline, answer.due_at);
+  for (const auto& [key, answer] : answers_) deadline = std::min(deadline, answer.due_at);
   return deadline;
 }
 
 void PathSurvey::expire(Instant now) {
   std::erase_if(answers_, [&](const auto& each) {
-    if (now >= each.second.due_at) send(each.second.survey, each.first);
+    if (now >= each.second.due_at) send(each.second.survey, each.first.first);
     return now >= each.second.due_at;
   });
 }

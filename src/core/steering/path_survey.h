@@ -42,10 +42,11 @@ class PathSurvey {
 
   struct Trouble {
     int signs = 0;
+    int doublings = 0;  // Of the pause between surveys.
     Instant next_survey_at;
   };
   std::map<HostId, Trouble> troubles_;
-  std::map<HostId, Answer> answers_;
+  std::map<std::pair<HostId, uint8_t>, Answer> answers_;  // By peer and step.
 };
 
 }  // namespace weft

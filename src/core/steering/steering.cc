@@ -112,7 +112,6 @@ void Steering::expire(Instant now) {
   if (now - deadline_ > timing_.probe_return) prober_.distrust_probes(now);
   if (now >= idle_check_at_) {
     idle_check_at_ = now + timing_.idle_patrol;
-    gossip_.compare_tables();
     if (has_caught_up()) prober_.patrol(now);
   }
   gossip_.expire(now);
@@ -132,6 +131,7 @@ void Steering::follow_changes(Instant now) {
     prober_.link_changed(state, now);
     reporter_.link_changed(state);
   }
+  gossip_.link_changed(now);
   paths_.follow(changes);
 }
 

@@ -10,7 +10,7 @@ namespace {
 constexpr size_t kSuspicionBytes = 15;
 constexpr size_t kNoticeBytes = 6;
 constexpr size_t kLinkStateBytes = 16;
-constexpr size_t kSurveyBytes = 3;
+constexpr size_t kSurveyBytes = 7;
 
 ByteWriter start_zeroed_body(Packet& packet, PacketKind kind, size_t size) {
   std::byte* bytes = nullptr;
@@ -108,6 +108,7 @@ Packet Survey::to_packet() const {
   Packet packet;
   ByteWriter writer = start_zeroed_body(
       packet, PacketKind::kSurvey, std::max<size_t>(length, kSurveyBytes + count * sizeof(PathId)));
+  writer.put(id);
   writer.put(step);
   writer.put(static_cast<uint16_t>(count));
   for (const PathId path : std::span(heard).first(count)) writer.put(path);
@@ -116,7 +117,7 @@ Packet Survey::to_packet() const {
 
 std::optional<Survey> Survey::from(const Packet& packet) {
   ByteReader reader(packet.body());
-  Survey survey{.step = reader.get<uint8_t>(), .length = packet.length};
+  Survey survey{.id = reader.get<uint32_t>(), .step = reader.get<uint8_t>(), .length = packet.length};
   const size_t count = reader.get<uint16_t>();
   if (count > kMostPaths || survey.step >= kSteps) return std::nullopt;
   survey.heard.resize(count);

@@ -81,11 +81,11 @@ TEST_F(Paths, FallBackOnTheLeastBadAndNeverRunOut) {
 TEST_F(Paths, ThatAreProvenCarryDataOnlyWhenNoneIsSound) {
   start(0);
   for (int spine = 1; spine < 8; ++spine) judge(Link::up(0, spine), Condition::kBlackholed);
-  group_->prove(std::array<PathId, 1>{5});
+  group_->prove(1, std::array<PathId, 1>{5});
   EXPECT_THAT(spines_used(), ElementsAre(0));
   EXPECT_EQ(group_->choose_for_control(), 5);
   judge(Link::up(0, 0), Condition::kLossy);
-  group_->prove(std::array<PathId, 1>{5});
+  group_->prove(1, std::array<PathId, 1>{5});
   EXPECT_THAT(spines_used(), ElementsAre(5));
 }
 
