@@ -253,7 +253,8 @@ bool CableTest::has_recovered(Direction direction, Instant now) const {
          losses_[kFull].crossed_at(direction) >= probation_since_ && (!rate_ || rate_->is_over());
 }
 
-// Probes are given up early, to keep the test moving. So a verdict waits for any that were only late.
+// Probes are given up early, to keep the test moving. So a verdict waits for any that were only
+// late.
 bool CableTest::have_losses_stood(Instant now) {
   if (losses_stand_at_ == kNever) {
     const bool is_flowing = std::ranges::all_of(losses_, &LossTest::is_flowing);

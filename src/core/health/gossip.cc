@@ -72,7 +72,8 @@ void Gossip::tell_neighbours(std::vector<LinkState> states) {
 // Neighbours are asked in turn with hosts anywhere, by a path that may be wrongly labelled.
 void Gossip::compare_tables() {
   const bool has_neighbours = map_.hosts_on(map_.own_leaf()).size() > 1;
-  const LeafId leaf = ++queries_ % 2 == 1 && has_neighbours ? map_.own_leaf() : random_.below(map_.leaves());
+  const LeafId leaf =
+      ++queries_ % 2 == 1 && has_neighbours ? map_.own_leaf() : random_.below(map_.leaves());
   const std::span<const HostId> hosts = map_.hosts_on(leaf);
   if (hosts.empty()) return;
   const uint64_t drawn = random_.below(hosts.size());
@@ -133,7 +134,8 @@ Instant Gossip::deadline() const {
 void Gossip::expire(Instant now) {
   has_caught_up_ |= now >= gives_up_at_;
   if (now >= next_query_at_) {
-    query_pause_ = has_caught_up_ ? std::min(query_pause_ * 5 / 4, timing_.idle_patrol) : timing_.probe_return;
+    query_pause_ =
+        has_caught_up_ ? std::min(query_pause_ * 5 / 4, timing_.idle_patrol) : timing_.probe_return;
     next_query_at_ = now + query_pause_;
     for (int count = has_caught_up_ ? 1 : kQueriesAtStart; count > 0; --count) compare_tables();
   }

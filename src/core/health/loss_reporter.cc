@@ -71,7 +71,9 @@ void LossReporter::inquire(Link link, Sign sign, HostId near_host, NodeId far_le
 }
 
 void LossReporter::clear(Inquiry& inquiry, Instant now) const {
-  inquiry = {.is_cleared = true, .due_at = now + kPausesBetweenDoubts * timing_.probe_return, .turn = inquiry.turn};
+  inquiry = {.is_cleared = true,
+             .due_at = now + kPausesBetweenDoubts * timing_.probe_return,
+             .turn = inquiry.turn};
 }
 
 bool LossReporter::ask(Link link, Inquiry& inquiry, Instant now) {

@@ -123,7 +123,8 @@ std::optional<Packet> Prober::transmit(Instant now) {
     if (now < may_send_at(Haste::kUrgent) || is_window_full()) return std::nullopt;
     // The most urgent go first, and equals take turns of a full packet's bytes.
     haste = Haste::kNone;
-    auto next = bytes_this_turn_ < settings_.slot_bytes() ? tests_.lower_bound(last_served_) : tests_.upper_bound(last_served_);
+    auto next = bytes_this_turn_ < settings_.slot_bytes() ? tests_.lower_bound(last_served_)
+                                                          : tests_.upper_bound(last_served_);
     for (size_t left = tests_.size(); left > 0; --left, ++next) {
       if (next == tests_.end()) next = tests_.begin();
       if (const Haste its = next->second.haste(now); its > haste)

@@ -85,7 +85,8 @@ void RateTest::end_train(Instant now) {
 }
 
 bool RateTest::is_slow(Duration spread) const {
-  return spread > scaled(std::max(nominal(), slowest_control_), kSlowAbove) + kPacketsOfSlack * timing_.packet;
+  return spread > scaled(std::max(nominal(), slowest_control_), kSlowAbove) +
+                      kPacketsOfSlack * timing_.packet;
 }
 
 std::optional<double> RateTest::share(Loops::Kind direction) const {

@@ -30,7 +30,9 @@ void PathSurvey::report_trouble(HostId peer, Instant now) {
   }
   // Data will follow the result only if no path is sound, and then its size matters.
   const auto length = static_cast<uint16_t>(has_sound_path ? 0 : settings_.slot_bytes());
-  if (has_labels) send({.id = static_cast<uint32_t>(mix(peer, now.time_since_epoch().count())), .length = length}, peer);
+  if (has_labels)
+    send({.id = static_cast<uint32_t>(mix(peer, now.time_since_epoch().count())), .length = length},
+         peer);
 }
 
 void PathSurvey::send(const Survey& survey, HostId peer) {
@@ -45,8 +47,10 @@ void PathSurvey::receive(const Survey& survey, HostId peer, PathId path, Instant
   if (survey.step + 1 == Survey::kSteps) return;
 
   // The answer waits for the copies on the other paths.
-  const Survey next{.id = survey.id, .step = static_cast<uint8_t>(survey.step + 1), .length = survey.length};
-  Answer& answer = answers_.try_emplace({peer, next.step}, next, now + timing_.round_trip).first->second;
+  const Survey next{
+      .id = survey.id, .step = static_cast<uint8_t>(survey.step + 1), .length = survey.length};
+  Answer& answer =
+      answers_.try_emplace({peer, next.step}, next, now + timing_.round_trip).first->second;
   if (std::ranges::count(answer.survey.heard, path) == 0) answer.survey.heard.push_back(path);
 }
 

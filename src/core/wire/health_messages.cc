@@ -117,7 +117,8 @@ Packet Survey::to_packet() const {
 
 std::optional<Survey> Survey::from(const Packet& packet) {
   ByteReader reader(packet.body());
-  Survey survey{.id = reader.get<uint32_t>(), .step = reader.get<uint8_t>(), .length = packet.length};
+  Survey survey{
+      .id = reader.get<uint32_t>(), .step = reader.get<uint8_t>(), .length = packet.length};
   const size_t count = reader.get<uint16_t>();
   if (count > kMostPaths || survey.step >= kSteps) return std::nullopt;
   survey.heard.resize(count);

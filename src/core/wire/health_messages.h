@@ -55,7 +55,7 @@ struct Survey {
   static constexpr uint8_t kSteps = 3;
   static constexpr size_t kMostPaths = 512;
 
-  uint32_t id = 0;  // The same in all its steps.
+  uint32_t id = 0;            // The same in all its steps.
   uint8_t step = 0;           // 0 asks, 1 answers and asks the same, and 2 answers that.
   std::vector<PathId> heard;  // The paths on which the step before arrived.
   uint16_t length = 0;        // The body is padded to at least this.
