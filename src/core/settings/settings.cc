@@ -29,6 +29,7 @@ constexpr Knob kKnobs[] = {
     {"target_slope", &Tuning::target_slope, 0, 10},
     {"buffer_part", &Tuning::buffer_part, 0.01, 1},
     {"excess_part", &Tuning::excess_part, 0, 1},
+    {"incast_target", &Tuning::incast_target, 0.01, 1},
     {"window_gain", &Tuning::window_gain, 0, 10},
     {"drop_cut", &Tuning::drop_cut, 0, 0.9},
     {"window_floor", &Tuning::window_floor, 0.001, 1},

@@ -27,6 +27,8 @@ WindowLaw::WindowLaw(const Settings& settings, const Timing& timing)
       full_rate(round_trip / ticks(timing.packet)),
       largest(ticks(timing.feedback, settings.tuning.largest_window) / ticks(timing.packet)),
       incast_allowance(static_cast<float>(settings.tuning.incast_allowance) * full_rate),
+      incast_target(static_cast<float>(settings.tuning.incast_target)),
+      buffer(ticks(timing.full_queue) / ticks(timing.packet)),
       floor(static_cast<float>(settings.tuning.window_floor) * full_rate) {}
 
 void Window::learn(Duration delay, Duration delay_in_all) {
@@ -34,7 +36,7 @@ void Window::learn(Duration delay, Duration delay_in_all) {
   const float stretch = 1 + ticks(delay_in_all) / law_->round_trip;
   const float rate = std::min(size_ / (law_->full_rate * stretch), 1.0F);
 
-  const float target = target_ + law_->target_rise * (1 - rate * rate);
+  const float target = target_scale_ * (target_ + law_->target_rise * (1 - rate * rate));
   const float error = (target - last_delay_) / (law_->round_trip + last_delay_);
   if (error >= 0 && size_ >= largest()) return;
 
@@ -69,6 +71,12 @@ void Window::follow_contenders(int contenders) {
   const float rescaled = size_ * static_cast<float>(contenders_) / static_cast<float>(contenders);
   const bool are_fewer = contenders < contenders_;
   set_floor(contenders);
+
+  // The packets of many senders arrive at random, and the queue swings far above its mean. A mean
+  // near the top of the buffer could be held only by dropping packets all the time.
+  target_scale_ =
+      std::max(law_->incast_target, 1 - static_cast<float>(contenders - 1) / law_->buffer);
+
   // Some of those counted may be idle, so room that delay has shown to be there is kept.
   const float among_many = are_fewer ? std::max(rescaled, share) : share;
   resize(contenders == 1 ? largest() : among_many);

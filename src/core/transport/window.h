@@ -21,6 +21,8 @@ struct WindowLaw {
   float full_rate;  // The window that fills a link on an empty fabric.
   float largest;
   float incast_allowance;
+  float incast_target;
+  float buffer;
   float floor;  // For a sender alone.
 };
 
@@ -85,6 +87,7 @@ class Window {
   float smallest_ = 0;
   int contenders_ = 1;
   float target_ = 0;
+  float target_scale_ = 1;
   float size_at_retarget_ = 0;
   float last_delay_ = 0;
   int in_flight_ = 0;
