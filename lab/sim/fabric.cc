@@ -125,8 +125,9 @@ void Fabric::collect_output(Side& side, Side& opposite) {
 void Fabric::forward_control(NodeGroup::SentControl& sent) {
   const NodeId to = sent.message.to;
   if (to != controller_->id() && !context_.settings.shape.contains(to)) return;
-  if (context_.watcher != nullptr && !context_.watcher->control_sent(sent.message, sent.time))
+  if (context_.watcher != nullptr && !context_.watcher->control_sent(sent.message, sent.time)) {
     return;
+  }
   Duration delay = context_.delays.control_delay;
   for (const InjectedFault& stale : stale_) {
     if (stale.is_active(sent.time)) delay = std::max(delay, stale.fault.delay);

@@ -59,8 +59,9 @@ void SimulatedNode::inject(int id, const Fault& fault, Instant origin) {
   if (!self_.is_controller()) links_.inject(id, fault, origin);
   const Instant from = origin + fault.at;
   const Instant until = InjectedFault::of(id, fault, origin).until;
-  if (fault.is_on_link() && self_.is_switch())
+  if (fault.is_on_link() && self_.is_switch()) {
     at(from, [] {});  // Wakes it to check for loss of light.
+  }
   if (fault.node != self_) return;
   if (fault.kind == FaultKind::kPause) {
     at(from, [this] { pause(); });
@@ -131,8 +132,9 @@ void SimulatedNode::start_buffer(Wire& wire) {
   borrow_memory(wire.buffer);
   wire.neighbour->inbox_.announce(wire.ingress);
   std::atomic<bool>& has_arrivals = wire.neighbour->group_.has_arrivals;
-  if (!has_arrivals.load(std::memory_order_relaxed))
+  if (!has_arrivals.load(std::memory_order_relaxed)) {
     has_arrivals.store(true, std::memory_order_relaxed);
+  }
 }
 
 void SimulatedNode::send_on_slow_path(Port port, Packet&& packet, const Passage& passage,
