@@ -46,6 +46,34 @@ of `tests/planted/bugs.toml` were also built into the real program, for one shor
 | no completion record | `never_delivered_twice`, `confirmed_is_never_lost` and three more |
 | acknowledging before the sync | **nothing.** A run has one power cut under a capture, and a real sync is quick. The soak catches it |
 
+## One audit, and clients that misbehave
+
+There was a second audit for several machines, with a workload, a record and a binding of its own. The two
+now share those, the checkers of results and files, and the mutations. The checkers about faults stay apart:
+one kind knows each injected fault exactly, and the other only which machine was broken. A single set would
+have had to excuse what either excuses. The price is that each machine now needs NumPy.
+
+Promises 31 to 36 were added at the same time. Four runs on a busy machine made 668,773 calls and sent 7,978
+files under 279 faults, and broke no promise. On `fcc8199`, from before those promises were kept:
+
+| promise | what the audit saw there |
+|---|---|
+| an old group id is refused | a send and a broadcast returned success to the rank that came back |
+| disagreement is an error | four ranks that named two roots all succeeded |
+| a timeout means no progress | an all-to-all timed out on a healthy fabric |
+| the later send wins | a retry put the earlier file back |
+| saved means on disk | a file whose partial copy had been removed was called saved |
+
+That commit cannot cancel, so only mutations show that the checker of cancels can fail.
+
+- **One promise is narrower than it read.** Kill the receiver, and let a send fail. Restart it, save another
+  file under that name, and send the first again under its old identity: it replaces the newer file. The
+  receiver never heard of the first attempt, and the sender keeps nothing of it. It is now listed in
+  [files.md](../docs/files.md#where-it-stops), and the audit retries only sends that the receiver knows of.
+- **The first rejoin episode could not fail.** It passed on the old commit too, because the library refuses an
+  id that its own process has used. The rank now comes back as a new process, and a run in which no
+  such rank gets as far as an operation fails as untried. Two of the four runs were made before this change.
+
 ## What the documents leave out
 
 - A relapsing link is held out for at most a minute. One flap of two seconds is enough to earn that
