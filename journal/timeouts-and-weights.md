@@ -28,7 +28,7 @@ The price is precision: a host may know of progress up to an eighth of its timeo
 ## Weights
 
 Turns used to go round the operations, so twelve files took twelve thirteenths of a link. They now go
-round the groups by deficit round robin, and all files together are one group of weight 1 against 16.
+round the groups by weight (at first by deficit round robin; [soak.md](soak.md#the-last-fourteen-seeds) says why no longer), and all files together are one group of weight 1 against 16.
 
 That mends only the sender's link. Files that arrive from several hosts meet the training step in the
 leaf's queue, where windows bring all senders to equal rates. So the receiver tells each lighter stream

@@ -149,7 +149,7 @@ void Applications::daemon_died() {
 
 void Applications::lose_memory(Instant now) {
   const Error error{ErrorCode::kPeerLost,
-                    fmt::format("host{} lost power, and with it its ranks' memory", self_)};
+                    fmt::format("host{} lost power, and with it its ranks' memory", self_), self_};
   for (auto& [id, running] : running_) {
     if (!running.task->durable) end(running, error, now);
   }
@@ -161,7 +161,7 @@ void Applications::leave(GroupId group) {
 }
 
 void Applications::crash(GroupId group, Instant now) {
-  const Error error{ErrorCode::kPeerLost, fmt::format("the ranks on host{} crashed", self_)};
+  const Error error{ErrorCode::kPeerLost, fmt::format("the ranks on host{} crashed", self_), self_};
   for (auto& [id, running] : running_) {
     if (id.group == group) end(running, error, now);
   }
@@ -179,7 +179,7 @@ Instant Applications::give_up(Instant away_since, Instant now) {
       continue;
     }
     const std::string message = fmt::format("the daemon of host{} is not running", self_);
-    end(running, Error{ErrorCode::kUnavailable, message}, now);
+    end(running, Error{ErrorCode::kUnavailable, message, self_}, now);
   }
   return next;
 }

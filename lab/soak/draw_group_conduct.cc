@@ -141,6 +141,16 @@ class ConductDrawer {
     plan_.storm.push_back(std::move(session));
   }
 
+  // All is called at once. A send whose peer calls it only after a slow collective would rightly
+  // time out, because sends do not queue behind collectives.
+  void add_slow_group_with_sends() {
+    add_slow_group();
+    Session& session = plan_.storm.back();
+    add_sends(session);
+    session.depth = static_cast<int>(session.tasks.size());
+    session.pause = {};
+  }
+
  private:
   static constexpr double kMostSlowPackets = 600;  // From each host, to keep seeds quick.
 
@@ -239,8 +249,11 @@ class ConductDrawer {
 
 void draw_group_conduct(Plan& plan) {
   Random random(mix(plan.scenario.seed, kRandomStream));
-  if (random.chance(0.5)) return;
   ConductDrawer drawer(plan, random);
+  if (random.chance(0.5)) {
+    if (random.chance(0.04)) drawer.add_slow_group_with_sends();
+    return;
+  }
   if (random.chance(0.15)) drawer.add_slow_group();
 
   std::vector<Session*> returning;

@@ -1,6 +1,5 @@
 #include <algorithm>
 #include <map>
-#include <regex>
 #include <set>
 #include <utility>
 
@@ -9,19 +8,8 @@
 namespace weft::soak {
 namespace {
 
-// The nodes that an error holds responsible, as a reader would take it: all that it names, but for
-// those that it names as having noticed, or as only waiting too.
-std::set<std::string> accused_in(const std::string& message) {
-  static const std::regex kBystander(
-      R"(progress on host\d+(?! for [^:]*: it has )|host\d+ (is held up|does not know)|)"
-      R"(host\d+, which is itself waiting)");
-  static const std::regex kNode(R"((host|leaf|spine)\d+)");
-  const std::string rest = std::regex_replace(message, kBystander, "");
-  return {std::sregex_token_iterator(rest.begin(), rest.end(), kNode), {}};
-}
-
 // Faults cost time only. A task may fail just for a cause that the promises allow and that can have
-// led to that very error, which must accuse a node that was part of the cause.
+// led to that very error, whose culprit must be a host that was part of the cause.
 class Completes final : public Checker {
  public:
   explicit Completes(Scene& scene) : Checker("completion", scene) {}
@@ -46,11 +34,10 @@ class Completes final : public Checker {
       return complain("{:x}/{} failed on host{} for no good reason: {}", task.id.group,
                       task.id.sequence, ending.host, error.message);
     }
-    const std::set<std::string> accused = accused_in(error.message);
-    const auto is_accused = [&accused](NodeId node) { return accused.contains(node.name()); };
-    if (std::ranges::any_of(culprits, is_accused)) return;
-    complain("{:x}/{} failed on host{} because of {}, but says: {}", task.id.group,
-             task.id.sequence, ending.host, culprits.begin()->name(), error.message);
+    if (error.culprit && culprits.contains(NodeId::host(*error.culprit))) return;
+    complain("{:x}/{} failed on host{} because of {}, but blames {}: {}", task.id.group,
+             task.id.sequence, ending.host, culprits.begin()->name(),
+             error.culprit ? NodeId::host(*error.culprit).name() : "nobody", error.message);
   }
 
   Nodes culprits_of(const sim::Ending& ending) {
@@ -59,7 +46,9 @@ class Completes final : public Checker {
     const ErrorCode code = ending.status.error().code;
     const Duration now = ending.time - scene_.origin;
     Nodes culprits;
-    if (code == kTimedOut || code == kUnavailable) {
+    // A partition's after-effects are of the system's own making, so they alone excuse nothing.
+    const bool may_time_out = scene_.plan.has_outage || task.timeout < scene_.plan.timeout;
+    if (may_time_out && (code == kTimedOut || code == kUnavailable)) {
       culprits = scene_.partitions.culprits_of_silence(task.roster->hosts(), task.timeout, now);
     }
     if (code == kRefused) culprits.merge(absent_hosts(task));
@@ -68,10 +57,9 @@ class Completes final : public Checker {
       return culprits;
     }
     const Session& session = scene_.plan.session_of(task.id.group);
+    if (code == kPeerLost || code == kTimedOut) culprits.merge(crashed_hosts(session, now));
     // Ranks that come back are refused, by their own daemon or by a peer.
-    if (code == kPeerLost || code == kTimedOut || code == kInvalid || code == kMismatch) {
-      culprits.merge(crashed_hosts(session, now));
-    }
+    if (code == kInvalid || code == kMismatch) culprits.merge(returned_hosts(session, now));
     if (code == kMismatch || code == kTimedOut) culprits.merge(quarrelling_hosts(session));
     // Ranks call nothing more after a failure, and the news of it can be lost with their daemon.
     if (code == kPeerLost || code == kTimedOut) culprits.merge(Nodes(failed_[task.id.group]));
@@ -100,6 +88,14 @@ class Completes final : public Checker {
     return hosts;
   }
 
+  static Nodes returned_hosts(const Session& session, Duration now) {
+    Nodes hosts;
+    for (const Comeback& comeback : session.comebacks) {
+      if (comeback.returns_at <= now) hosts.insert(NodeId::host(comeback.host));
+    }
+    return hosts;
+  }
+
   // Nobody can say which side of a disagreement is wrong, so any host of the group may be named.
   static Nodes quarrelling_hosts(const Session& session) {
     Nodes hosts;
@@ -123,7 +119,8 @@ class Completes final : public Checker {
                               scene_.plan.storm[mishap.session].tasks.front()->id == task.id;
       if (is_full || is_changed) hosts.insert(mishap.node);
       // A sender that has lost its journal cannot tell. Its receiver can, and is rightly quoted.
-      if (is_changed) hosts.insert(NodeId::host(task.roster->host_of(1)));
+      if (is_changed && code == ErrorCode::kMismatch)
+        hosts.insert(NodeId::host(task.roster->host_of(1)));
     }
     return hosts;
   }

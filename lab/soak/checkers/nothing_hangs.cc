@@ -7,7 +7,7 @@ namespace weft::soak {
 namespace {
 
 // Every party learns the outcome within the timeout, counted from the last progress that any host
-// shows for its operation or one that the group called before it, or from the end of the storm, in
+// shows for its operation or one queued before it, or from the end of the storm, in
 // which pauses and restarts stop clocks.
 class NothingHangs final : public Checker {
  public:
@@ -52,7 +52,7 @@ class NothingHangs final : public Checker {
     Instant latest = moved_at_[id];
     for (const auto& earlier : scene_.plan.session_of(id.group).tasks) {
       if (earlier->id == id) break;
-      latest = std::max(latest, moved_at_[earlier->id]);
+      if (are_in_one_queue(earlier->id, id)) latest = std::max(latest, moved_at_[earlier->id]);
     }
     return latest;
   }
@@ -67,7 +67,8 @@ class NothingHangs final : public Checker {
     if (host == nullptr) return false;
     if (task.durable) {
       const FileProgress file = host->files().progress(task.id.group).value_or(FileProgress());
-      return changes(wait.progress, file.bytes_saved + static_cast<uint64_t>(file.phase));
+      return changes(wait.progress,
+                     file.bytes_saved + file.bytes_delivered + static_cast<uint64_t>(file.phase));
     }
     for (const OperationReport& report : host->operations(now)) {
       if (report.id != task.id) continue;

@@ -1,6 +1,7 @@
 #include <algorithm>
 #include <climits>
 #include <map>
+#include <set>
 #include <tuple>
 
 #include "core/files/file_stream.h"
@@ -10,7 +11,8 @@ namespace weft::soak {
 namespace {
 
 // After a restart of either end, a stream goes on from its last acknowledged offset or beyond. Only
-// a receiver with an old or empty disk may ask for less.
+// a receiver with an old or empty disk, or one whose files an operator has changed, may ask for
+// less.
 class Resumption final : public Checker {
  public:
   explicit Resumption(Scene& scene) : Checker("resumption", scene) {}
@@ -20,6 +22,10 @@ class Resumption final : public Checker {
     if (task.durable) return;
     acknowledged_.erase(acknowledged_.lower_bound({host, task.id, 0}),
                         acknowledged_.upper_bound({host, task.id, INT_MAX}));
+  }
+
+  void file_step(const SharedName& name, const FileStep& step, Instant) override {
+    if (step.is_tampering() || step.kind == FileStep::kAge) tampered_with_.insert(name.receiver);
   }
 
   void stream_acknowledged(HostId host, const OperationId& operation, int stream, uint64_t offset,
@@ -33,7 +39,7 @@ class Resumption final : public Checker {
     const uint64_t acknowledged = acknowledged_[{host, operation, stream}];
     if (offset >= acknowledged) return;
     if (operation.sequence == kFileSequence && may_have_lost_its_disk(host)) return;
-    if (operation.sequence == kFileSequence && is_for_shared_name(operation.group)) return;
+    if (operation.sequence == kFileSequence && may_have_been_tampered_with(operation.group)) return;
     complain("host{} sends {:x}/{} again from {}, though {} bytes were acknowledged", host,
              operation.group, operation.sequence, offset, acknowledged);
   }
@@ -46,15 +52,20 @@ class Resumption final : public Checker {
     });
   }
 
-  // Operators take away the acknowledged bytes of these transfers.
-  bool is_for_shared_name(TransferId id) const {
-    return std::ranges::any_of(scene_.plan.shared_names, [id](const SharedName& name) {
-      return std::ranges::any_of(name.versions,
-                                 [id](const sim::Task& task) { return task.id.group == id; });
+  // Operators may take away the acknowledged bytes of a transfer to a shared name.
+  bool may_have_been_tampered_with(TransferId id) const {
+    return std::ranges::any_of(scene_.plan.shared_names, [&](const SharedName& name) {
+      const auto files = std::ranges::count_if(
+          name.versions, [id](const sim::Task& task) { return task.id.group == id; });
+      if (files == 0) return false;
+      // If two files have one identity, the bytes may have been acknowledged of the other.
+      return files > 1 || tampered_with_.contains(name.receiver) ||
+             scene_.fabric.host(name.receiver).disks_replaced() > 0;
     });
   }
 
   std::map<std::tuple<HostId, OperationId, int>, uint64_t> acknowledged_;
+  std::set<HostId> tampered_with_;  // Receivers.
 };
 
 }  // namespace

@@ -30,6 +30,9 @@ struct FileContext {
 
   // Set by a storage, which is called from inside the transport and so cannot act at once.
   bool needs_advancing = false;
+
+  // When a datagram that this host had sent to itself last came back.
+  Instant echo_heard_at{};
 };
 
 }  // namespace weft

@@ -29,7 +29,7 @@ void FileQuery::receive(HostId from, const files::Answer& answer, Instant now) {
     case files::Answer::SAVED:
       return finish({}, {FilePhase::kSaved, answer.size(), answer.size()});
     case files::Answer::FAILED:
-      return finish(error_in(answer));
+      return finish(error_in(answer, receiver_));
     default:
       return;
   }
@@ -37,7 +37,7 @@ void FileQuery::receive(HostId from, const files::Answer& answer, Instant now) {
 
 void FileQuery::advance(Instant now) {
   if (completion_) return;
-  if (now >= give_up_at_) return finish(exchange_.silence());
+  if (now >= give_up_at_) return finish(exchange_.silence(now));
   if (now < exchange_.next_offer()) return;
   files::Offer content;
   if (action_ == FileAction::kCancel) content.set_cancels(true);

@@ -95,6 +95,7 @@ std::optional<FileProgress> FileService::progress(TransferId id) const {
 void FileService::receive(HostId from, std::span<const std::byte> message, Instant now) {
   files::Datagram datagram;
   if (!datagram.ParseFromArray(message.data(), static_cast<int>(message.size()))) return;
+  if (from == context_.self && datagram.echo() == context_.cookie) context_.echo_heard_at = now;
   if (datagram.has_offer()) receive_offer(from, datagram.offer(), now);
   if (datagram.has_answer()) receive_answer(from, datagram.answer(), now);
 }

@@ -13,6 +13,9 @@ namespace {
 // A running receiver is taken for a silent one only if this many offers are lost in a row.
 constexpr int kOffersInATimeout = 32;
 
+// Fewer may be lost by chance, or only be late.
+constexpr int kEchoesLostOnADeadLink = 3;
+
 }  // namespace
 
 Duration longest_offer_gap(const Settings& settings) {
@@ -22,7 +25,10 @@ Duration longest_offer_gap(const Settings& settings) {
 void send_datagram(FileContext& context, HostId peer, const files::Datagram& datagram,
                    bool is_repeat, Instant now) {
   const std::string bytes = datagram.SerializeAsString();
-  context.transport.send_message(peer, std::as_bytes(std::span(bytes)), is_repeat, now);
+  // Only the latest offer of a request matters, and only the latest echo.
+  std::optional<OperationId> subject;
+  if (!datagram.has_answer()) subject = {datagram.offer().id(), datagram.offer().nonce().session()};
+  context.transport.send_message(peer, std::as_bytes(std::span(bytes)), is_repeat, subject, now);
 }
 
 Status check_file_name(const std::string& name) {
@@ -33,9 +39,9 @@ Status check_file_name(const std::string& name) {
                            kLongestFileName)};
 }
 
-Error error_in(const files::Answer& answer) {
+Error error_in(const files::Answer& answer, HostId receiver) {
   const auto code = std::min(answer.error_code(), static_cast<uint32_t>(ErrorCode::kStorage));
-  return {static_cast<ErrorCode>(code), answer.error_message()};
+  return {static_cast<ErrorCode>(code), answer.error_message(), receiver};
 }
 
 OfferExchange::OfferExchange(FileContext& context, TransferId id, HostId receiver, Duration timeout)
@@ -67,12 +73,30 @@ Status OfferExchange::offer(files::Offer content, Instant now) {
   offer.set_cookie(cookie_);
   offer.set_timeout_ticks(timeout_.count());
   if (transport.is_ready()) send_datagram(context_, receiver_, datagram, offer.is_repeat(), now);
+  test_own_link(offer.is_repeat(), now);
 
   next_offer_ = now + gap_;
   const Duration longest =
       std::min(longest_offer_gap(context_.settings), timeout_ / kOffersInATimeout);
   gap_ = std::max(shortest_gap(), std::min(2 * gap_, longest));
   return {};
+}
+
+// To a host whose own link is out, every receiver seems silent. So while offers go unanswered, it
+// also sends a datagram to itself, by way of its leaf.
+void OfferExchange::test_own_link(bool is_unanswered, Instant now) {
+  const bool may_not_have_left = context_.transport.is_backlogged(now);
+  if (!is_unanswered || may_not_have_left || context_.echo_heard_at >= echo_sent_at_) {
+    echoes_lost_ = 0;
+  }
+  const bool is_ready = context_.transport.is_ready();
+  if (!is_ready || echoes_lost_ >= kEchoesLostOnADeadLink) cut_off_at_ = now;
+  if (!is_ready || !is_unanswered) return;
+  files::Datagram echo;
+  echo.set_echo(context_.cookie);
+  send_datagram(context_, context_.self, echo, /*is_repeat=*/false, now);
+  echo_sent_at_ = now;
+  ++echoes_lost_;
 }
 
 bool OfferExchange::accept(HostId from, const files::Answer& answer, Instant now) {
@@ -88,7 +112,19 @@ bool OfferExchange::accept(HostId from, const files::Answer& answer, Instant now
   return false;
 }
 
-Error OfferExchange::silence() const {
+bool OfferExchange::was_cut_off(Instant now) const {
+  return cut_off_at_ && *cut_off_at_ > now - timeout_ / 4;
+}
+
+Error OfferExchange::silence(Instant now) const {
+  if (was_cut_off(now)) {
+    return {ErrorCode::kTimedOut,
+            fmt::format("host{} could not reach host{} in {:g} s, because it was itself cut off; "
+                        "check its link to leaf{}, and that the controller runs, then try again",
+                        context_.self, receiver_, to_seconds(timeout_),
+                        context_.settings.shape.leaf_of(context_.self)),
+            context_.self};
+  }
   return {ErrorCode::kTimedOut,
           fmt::format("host{} has not answered host{} for {:g} s; see that it runs, that the "
                       "links of both are up and that its disk responds, then try again",

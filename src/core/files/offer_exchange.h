@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 
 #include "core/files/file_context.h"
 #include "core/files/file_request.h"
@@ -39,9 +40,16 @@ class OfferExchange {
   bool accept(HostId from, const files::Answer& answer, Instant now);
 
   uint64_t last_answered() const { return last_answered_; }
-  Error silence() const;
+
+  // Whether this host has lately been unable to reach anybody, so that the receiver is not to
+  // blame.
+  bool was_cut_off(Instant now) const;
+
+  // The error for a timeout that has run out without answers.
+  Error silence(Instant now) const;
 
  private:
+  void test_own_link(bool is_unanswered, Instant now);
   Duration shortest_gap() const { return 4 * context_.settings.base_round_trip(); }
 
   FileContext& context_;
@@ -54,9 +62,12 @@ class OfferExchange {
   uint64_t cookie_ = 0;
   Duration gap_{};
   Instant next_offer_ = kNever;
+  Instant echo_sent_at_;
+  int echoes_lost_ = 0;  // In a row, counting the one that is on its way.
+  std::optional<Instant> cut_off_at_;
 };
 
 // The error in an answer whose state is FAILED or CANCELLED.
-Error error_in(const files::Answer& answer);
+Error error_in(const files::Answer& answer, HostId receiver);
 
 }  // namespace weft

@@ -101,7 +101,7 @@ void OutgoingFile::receive(HostId from, const files::Answer& answer, Instant now
     finish({}, now);
   } else if (answer.state() == files::Answer::FAILED ||
              answer.state() == files::Answer::CANCELLED) {
-    finish(error_in(answer), now);
+    finish(error_in(answer, from), now);
   }
 }
 
@@ -121,6 +121,12 @@ void OutgoingFile::advance(Instant now) {
   if (completion_) return;
   // Time during which this daemon was paused does not count towards the timeout.
   if (now > deadline() + timeout() / 2) last_progress_ = last_answer_ = now;
+  // A busy disk may take in many bytes before it gets round to the journal that says so.
+  // The bytes arrived at some time since the last call, and the earliest keeps the timeout's bound.
+  if (std::exchange(has_delivered_more_, false)) {
+    last_progress_ = std::max(last_progress_, last_advanced_);
+  }
+  last_advanced_ = now;
   if (Status stepped = step(now); !stepped) finish(stepped, now);
 }
 
@@ -143,6 +149,13 @@ Payload OutgoingFile::read(const Range&, uint64_t at, int length) {
   Payload payload = Payload::allocate(length, memory);
   buffer_->read(at, {memory, static_cast<size_t>(length)});
   return payload;
+}
+
+void OutgoingFile::delivered(int, uint64_t offset) {
+  buffer_->delivered(offset);
+  if (offset <= progress_.bytes_delivered) return;
+  progress_.bytes_delivered = offset;
+  has_delivered_more_ = true;
 }
 
 bool OutgoingFile::prepare_read(const Range&, uint64_t at, int length) {
@@ -283,7 +296,7 @@ Error OutgoingFile::explain_timeout(Instant now) const {
   const bool is_silent = now - last_answer_ > timeout() / 2;
   const bool is_receivers_disk = !is_silent && receiver_waits_for_disk_since_ < now - timeout() / 2;
   if (stream_error_ && !is_receivers_disk) return *stream_error_;
-  if (is_silent) return exchange_.silence();
+  if (is_silent || exchange_.was_cut_off(now)) return exchange_.silence(now);
   return {ErrorCode::kTimedOut,
           fmt::format("host{} answers, but has saved no more of {} for {:g} s; check its disk",
                       journal_.receiver(), journal_.manifest().name(), to_seconds(timeout())),

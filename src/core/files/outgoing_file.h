@@ -47,7 +47,7 @@ class OutgoingFile final : private Storage {
 
   Payload read(const Range& range, uint64_t at, int length) override;
   bool prepare_read(const Range& range, uint64_t at, int length) override;
-  void delivered(int, uint64_t offset) override { buffer_->delivered(offset); }
+  void delivered(int, uint64_t offset) override;
   void write(const Range&, uint64_t, int, const Payload&) override {}
   void save(int, uint64_t) override {}
   uint64_t saved(int) const override { return 0; }
@@ -75,6 +75,8 @@ class OutgoingFile final : private Storage {
   DiskStep source_step_;             // Opening or hashing it.
   std::optional<ReadAhead> buffer_;  // Whenever the stream runs.
   FileProgress progress_{.phase = FilePhase::kHashing};
+  Instant last_advanced_;            // The last call of advance().
+  bool has_delivered_more_ = false;  // Since then.
   Instant last_progress_;
   Instant last_answer_;
   Instant receiver_waits_for_disk_since_ = kNever;

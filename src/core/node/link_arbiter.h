@@ -9,8 +9,8 @@ namespace weft {
 // Shares a host's link between steering, whose probes and notices go first, and the transport.
 //
 // Probes come in bursts, paced for the link's nominal rate. On a link that is far slower, each
-// burst would be due before the last had left. So after a whole burst the transport may send as
-// many bytes. At the nominal rate that fits in the pause between bursts, and changes nothing.
+// burst would be due before the last had left. So after a whole burst the transport may send
+// three times as many bytes. At the nominal rate that fits in the shortest pause between bursts.
 class LinkArbiter {
  public:
   explicit LinkArbiter(int burst) : burst_(burst) {}
@@ -28,7 +28,7 @@ class LinkArbiter {
     packet = from_steering();
     if (packet) {
       ++packets_;
-      bytes_ += packet->link_bytes();
+      bytes_ += kTransportsShare * packet->link_bytes();
       return packet;
     }
     packets_ = bytes_ = 0;
@@ -37,9 +37,11 @@ class LinkArbiter {
   }
 
  private:
+  static constexpr int kTransportsShare = 3;
+
   int burst_;
   int packets_ = 0;  // That steering has sent in a row.
-  int bytes_ = 0;    // Of those, less what the transport has sent since.
+  int bytes_ = 0;    // That the transport may still send in return.
 };
 
 }  // namespace weft

@@ -106,7 +106,7 @@ void Operation::open_sender(int index, Instant now) {
   senders_.push_back(
       std::make_unique<Sender>(context_, request_, index, saved_, holder.stream_id, now));
   holder.sender = senders_.back().get();
-  outbox_.push(holder.sender->make_open(now));
+  outbox_.push_latest(holder.sender->make_open(now), request_.id);
   deadline_ = std::min(deadline_, holder.sender->open_due_at());
 }
 
@@ -154,13 +154,15 @@ Status Operation::receive_open(const Open& open, const Packet& packet, Instant n
       return Error{ErrorCode::kMismatch,
                    fmt::format("{} and host{} plan \"{}\" differently; run one build of Weft, with "
                                "one cluster file, on every host",
-                               packet.source.name(), context_.self, request_.description)};
+                               packet.source.name(), context_.self, request_.description),
+                   dissenter_};
     }
     return Error{ErrorCode::kMismatch,
                  fmt::format("ranks disagree about operation {}: {} calls \"{}\" but host{} calls "
                              "\"{}\"; make every rank call the same operations in the same order",
                              request_.id.sequence, packet.source.name(), open.description,
-                             context_.self, request_.description)};
+                             context_.self, request_.description),
+                 dissenter_};
   }
   if (!request_.is_file() &&
       !request_.participants->recognize(receiver->peer(), open.incarnation)) {
@@ -282,19 +284,19 @@ Status Operation::expire(Instant now) {
   // On a link that control packets fill, an open is unanswered because it has not left yet. To
   // repeat it would lengthen the queue without end, and keep all data behind it.
   const Duration round_trip = context_.timing.round_trip;
-  const Instant repeat_at = outbox_.has_been_busy_since(now - round_trip) ? now + round_trip : now;
+  const Instant repeat_at = outbox_.is_backlogged(now) ? now + round_trip : now;
   for (const auto& sender : senders_) {
     const auto due_at = [&] { return std::max(sender->open_due_at(), repeat_at); };
-    if (is_roll_call || now >= due_at()) outbox_.push(sender->make_open(now));
+    if (is_roll_call || now >= due_at()) outbox_.push_latest(sender->make_open(now), request_.id);
     deadline_ = std::min(deadline_, due_at());
   }
   open_more_senders(now);
   return {};
 }
 
-void Operation::send(Packet packet, HostId peer) {
+void Operation::send(Packet packet, HostId peer, const OperationId& subject) {
   context_.steering.paths().address_control(packet, peer);
-  outbox_.push(std::move(packet));
+  outbox_.push_latest(std::move(packet), subject);
 }
 
 void Operation::ask_about_progress(Instant now) {
@@ -304,14 +306,21 @@ void Operation::ask_about_progress(Instant now) {
   const Packet query = ProgressQuery{request_.id.group, request_.id.sequence, now}.to_packet();
   for (size_t asked = 0; asked < std::min(peers.size(), kMostAskedAtOnce); ++asked) {
     const HostId peer = peers[peers_asked_++ % peers.size()];
-    send(query, peer);
+    send(query, peer, request_.id);
     unanswered_since_.try_emplace(peer, now);
   }
 }
 
+void Operation::note_answer_from(HostId peer, Instant asked_at) {
+  Instant& latest = answered_at_.try_emplace(peer, asked_at).first->second;
+  latest = std::max(latest, asked_at);
+  const auto open = unanswered_since_.find(peer);
+  if (open != unanswered_since_.end() && open->second <= asked_at) unanswered_since_.erase(open);
+}
+
 void Operation::report_progress(Instant now, bool is_last) {
   progress_.tell_askers(now, is_last, [&](HostId asker, const ProgressReport& report) {
-    send(report.to_packet(), asker);
+    send(report.to_packet(), asker, {report.group, report.sequence});
   });
 }
 

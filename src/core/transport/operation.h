@@ -54,7 +54,7 @@ class Operation {
   }
 
   bool awaits_bytes_from(HostId peer) const;
-  void note_answer_from(HostId peer) { unanswered_since_.erase(peer); }
+  void note_answer_from(HostId peer, Instant asked_at);
 
   // Its receivers are about to go, and must not take their last acknowledgements with them.
   void flush_acks(Instant now);
@@ -69,6 +69,7 @@ class Operation {
     HostId host;
     ErrorCode code;
     const char* symptom;
+    bool may_be_held_up = false;  // Its ranks may only be waiting in another operation.
   };
 
   void open_sender(int index, Instant now);
@@ -76,11 +77,15 @@ class Operation {
   void incoming_advanced(Receiver& receiver, Instant now);
   void do_local_work(Instant now);
   void ask_about_progress(Instant now);
-  void send(Packet packet, HostId peer);
+  void send(Packet packet, HostId peer, const OperationId& subject);
   Receiver* find_receiver(HostId peer, uint16_t lane);
   std::vector<Suspect> suspects(Instant now) const;
+  bool is_waiting_too(HostId peer, Instant now) const;
   std::vector<HostId> awaited_peers() const;
   std::string explain_cut(HostId peer) const;
+  std::optional<Warning> pass_on_warning(Instant now) const;
+  bool hears_no_peer(Instant now) const;
+  bool is_cut_off(Instant now) const;
   Error blame(HostId awaited, ErrorCode code, std::string message, Instant now) const;
   Error explain_timeout(const std::vector<Suspect>& suspects, Instant now) const;
 
@@ -113,6 +118,7 @@ class Operation {
   Progress progress_;
   size_t peers_asked_ = 0;
   std::map<HostId, Instant> unanswered_since_;  // The first query that a peer has left open.
+  std::map<HostId, Instant> answered_at_;  // When the last query that it has answered was sent.
   Instant roll_call_at_;
   Duration timeout_;
   Instant deadline_;

@@ -14,16 +14,19 @@ std::vector<Operation::Suspect> Operation::suspects(Instant now) const {
     found.push_back({*dissenter_, ErrorCode::kMismatch,
                      "calls something else; make every rank call the same operations in order"});
   }
+  // Silence proves nothing while the questions wait for this host's own link.
+  const bool has_asked = !outbox_.is_backlogged(now);
   for (const auto& sender : senders_) {
-    if (sender->is_unanswered()) {
+    if (has_asked && sender->is_unanswered() && !is_waiting_too(sender->peer(), now)) {
       found.push_back({sender->peer(), ErrorCode::kTimedOut,
                        "does not answer; check that its daemon runs and its link is up"});
     } else if (sender->is_unknown_there() && sender->was_accepted()) {
       found.push_back({sender->peer(), ErrorCode::kPeerLost,
                        "has restarted and its ranks' memory is lost; form the group again"});
-    } else if (sender->is_unknown_there()) {
+    } else if (sender->is_unknown_there() && !is_waiting_too(sender->peer(), now)) {
       found.push_back({sender->peer(), ErrorCode::kTimedOut,
-                       "has not started it; check that its ranks are alive and make this call"});
+                       "has not started it; check that its ranks are alive and make this call",
+                       /*may_be_held_up=*/true});
     }
   }
   // A live sender would have answered several roll calls by now. One never heard from may not have
@@ -31,23 +34,41 @@ std::vector<Operation::Suspect> Operation::suspects(Instant now) const {
   for (bool was_heard : {true, false}) {
     for (const Receiver& receiver : receivers_) {
       if (receiver.is_finished() || receiver.peer() == context_.self) continue;
-      if (was_heard != (receiver.stream_id() != 0) || receiver.heard_at > now - timeout_ / 2)
+      if (was_heard != (receiver.stream_id() != 0) || receiver.heard_at > now - timeout_ / 2 ||
+          is_waiting_too(receiver.peer(), now)) {
         continue;
+      }
       found.push_back({receiver.peer(), ErrorCode::kTimedOut,
                        was_heard ? "has fallen silent; check that its daemon and its ranks run"
-                                 : "has sent nothing; check that its ranks make this call"});
+                                 : "has sent nothing; check that its ranks make this call",
+                       /*may_be_held_up=*/!was_heard});
     }
     if (!found.empty()) return found;
   }
   // A peer that was only waiting in turn would answer queries. One that is deaf still sends opens.
   for (const HostId peer : awaited_peers()) {
     const auto asked = unanswered_since_.find(peer);
-    if (asked == unanswered_since_.end() || asked->second > now - timeout_ / 8) continue;
+    if (!has_asked || asked == unanswered_since_.end() || asked->second > now - timeout_ / 8) {
+      continue;
+    }
     found.push_back(
         {peer, ErrorCode::kTimedOut,
          "does not answer; check that its daemon and its ranks run and its link is up"});
   }
+  if (!found.empty()) return found;
+  // Control packets still try links that are out of use, so a peer may answer and yet get no data.
+  for (const auto& sender : senders_) {
+    if (!sender->has_no_path()) continue;
+    found.push_back({sender->peer(), ErrorCode::kTimedOut, "is cut off; see weft status"});
+  }
   return found;
+}
+
+// A peer answers queries only while it is in this operation or in one queued before it. It is then
+// not late, and whoever holds it up is the one to name.
+bool Operation::is_waiting_too(HostId peer, Instant now) const {
+  const auto answered = answered_at_.find(peer);
+  return answered != answered_at_.end() && answered->second > now - timeout_ / 4;
 }
 
 std::vector<HostId> Operation::awaited_peers() const {
@@ -71,10 +92,36 @@ std::optional<Warning> Operation::warning_due(Instant now) const {
     return std::nullopt;
   }
   const std::vector<Suspect> found = suspects(now);
-  if (found.empty() || !warnings_.is_news(context_.self, found.front().host, now - timeout_ / 4)) {
+  if (found.empty()) return pass_on_warning(now);
+  if (!warnings_.is_news(context_.self, found.front().host, now - timeout_ / 4)) {
     return std::nullopt;
   }
+  if (is_cut_off(now)) {
+    return Warning{context_.self, context_.self, "does not hear its own echo; check its link", now};
+  }
   return Warning{context_.self, found.front().host, found.front().symptom, now};
+}
+
+// A host that only waits for others who wait has nobody to name. If it is taken for the culprit, it
+// repeats the cause that it has heard of.
+std::optional<Warning> Operation::pass_on_warning(Instant now) const {
+  const Warning* cause = warnings_.cause_behind(context_.self, context_.self, now - timeout_ / 2);
+  if (cause == nullptr || !warnings_.is_news(context_.self, cause->culprit, now - timeout_ / 4)) {
+    return std::nullopt;
+  }
+  return Warning{context_.self, cause->culprit, cause->symptom, now};
+}
+
+bool Operation::hears_no_peer(Instant now) const {
+  return std::ranges::none_of(
+      answered_at_, [&](const auto& answer) { return is_waiting_too(answer.first, now); });
+}
+
+// To a deaf host every peer seems silent, and the whole group would believe it.
+bool Operation::is_cut_off(Instant now) const {
+  const Duration patience = std::max(2 * context_.timing.round_trip, timeout_ / 8);
+  return !outbox_.is_backlogged(now) && hears_no_peer(now) &&
+         warnings_.is_unechoed(progress_.anywhere(), now - patience);
 }
 
 std::string Operation::explain_cut(HostId peer) const {
@@ -84,7 +131,7 @@ std::string Operation::explain_cut(HostId peer) const {
 
 // Blames `awaited`, unless its own warning says that another host holds it up.
 Error Operation::blame(HostId awaited, ErrorCode code, std::string message, Instant now) const {
-  const Warning* cause = warnings_.cause_behind(awaited, now - timeout_ / 2);
+  const Warning* cause = warnings_.cause_behind(context_.self, awaited, now - timeout_ / 2);
   if (cause == nullptr) return {code, std::move(message), awaited};
   return {code,
           fmt::format("{}; but first, host{} is held up: host{} {}", message, cause->witness,
@@ -101,32 +148,40 @@ Error Operation::explain_timeout(const std::vector<Suspect>& suspects, Instant n
             context_.steering.has_caught_up()
                 ? stalled + ": it has no path set; start the controller"
                 : fmt::format("{}: it has not heard from leaf{}; check that switch and the link",
-                              stalled, context_.settings.shape.leaf_of(context_.self))};
+                              stalled, context_.settings.shape.leaf_of(context_.self)),
+            context_.self};
+  }
+  const std::vector<HostId> peers = awaited_peers();
+  if (suspects.empty() && peers.empty()) {
+    return {ErrorCode::kTimedOut, stalled + ": its storage does not save", context_.self};
+  }
+  const HostId peer = suspects.empty() ? peers.front() : suspects.front().host;
+  const std::string cut = explain_cut(peer);
+  if (is_cut_off(now)) {
+    return {
+        ErrorCode::kTimedOut,
+        fmt::format("{}: host{} hears neither host{} nor its own echo; check its link to leaf{}{}",
+                    stalled, context_.self, peer, context_.settings.shape.leaf_of(context_.self),
+                    cut.empty() ? "" : "; also, " + cut),
+        context_.self};
   }
   if (suspects.empty()) {
-    const std::vector<HostId> peers = awaited_peers();
-    if (peers.empty()) return {ErrorCode::kTimedOut, stalled + ": its storage does not save"};
-    const std::string cut = explain_cut(peers.front());
     return blame(
-        peers.front(), ErrorCode::kTimedOut,
-        fmt::format("{}: it waits for host{}, {}", stalled, peers.front(),
+        peer, ErrorCode::kTimedOut,
+        fmt::format("{}: it waits for host{}, {}", stalled, peer,
                     cut.empty() ? "which is itself waiting; see weft status" : "but " + cut),
         now);
   }
   const Suspect& first = suspects.front();
-  const std::string cut = explain_cut(first.host);
-  // To a deaf host every peer seems silent, and the whole group would believe it.
-  if (warnings_.is_unechoed(progress_.anywhere(), now - 2 * context_.timing.round_trip)) {
-    return {ErrorCode::kTimedOut,
-            fmt::format(
-                "{}: host{} hears neither host{} nor its own echo; check its link to leaf{}{}",
-                stalled, context_.self, first.host, context_.settings.shape.leaf_of(context_.self),
-                cut.empty() ? "" : "; also, " + cut),
-            context_.self};
-  }
-  const std::string symptom = cut.empty() ? first.symptom : "is cut off: " + cut;
-  return blame(first.host, first.code, fmt::format("{}: host{} {}", stalled, first.host, symptom),
-               now);
+  std::string message = fmt::format("{}: host{} {}", stalled, peer,
+                                    cut.empty() ? first.symptom : "is cut off: " + cut);
+  // If several peers have fallen silent together, a later fault has probably hit this host, and
+  // what it heard before that says more than their silence.
+  const bool has_lost_touch =
+      first.code == ErrorCode::kTimedOut && answered_at_.size() > 1 && hears_no_peer(now);
+  const bool is_held_up = first.may_be_held_up && warnings_.is_waiting(peer, now - timeout_ / 2);
+  if (is_held_up || has_lost_touch) return blame(peer, first.code, std::move(message), now);
+  return {first.code, std::move(message), peer};
 }
 
 OperationReport Operation::report(Instant now) const {

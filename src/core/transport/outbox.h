@@ -1,6 +1,9 @@
 #pragma once
 
+#include <map>
 #include <optional>
+#include <tuple>
+#include <utility>
 
 #include "core/base/ring.h"
 #include "core/transport/receiver.h"
@@ -8,16 +11,30 @@
 
 namespace weft {
 
-// The transport's control packets, which leave before any data. An acknowledgement is queued as a
-// stream id and written only as it leaves, so it is never stale and never queued twice.
+// The transport's control packets, which leave before any data unless they fill the link. An
+// acknowledgement is queued as a stream id and written only as it leaves, so it is never stale and
+// never queued twice.
 class Outbox {
  public:
-  Outbox(const StreamTable& streams, Duration ack_delay)
-      : streams_(streams), ack_delay_(ack_delay) {}
+  Outbox(const StreamTable& streams, const Timing& timing)
+      : streams_(streams), ack_delay_(timing.ack_delay), round_trip_(timing.round_trip) {}
 
   // Drops the packet if the queue is full. Everything that matters is sent again.
   void push(Packet packet) {
-    if (packets_.size() < kMostPackets) packets_.push(std::move(packet));
+    if (packets_.size() < kMostPackets) packets_.push({std::move(packet), std::nullopt});
+  }
+
+  // The same, but it takes the place of a packet of its kind that still waits to tell the same host
+  // about the same subject. So repeats neither lengthen the queue of a slow link nor grow stale in
+  // it.
+  void push_latest(Packet packet, const OperationId& subject) {
+    const Topic topic{packet.kind, packet.destination, packet.stream_id, subject};
+    if (const auto found = positions_.find(topic); found != positions_.end()) {
+      packets_[found->second - packets_popped_].packet = std::move(packet);
+    } else if (packets_.size() < kMostPackets) {
+      positions_[topic] = packets_popped_ + packets_.size();
+      packets_.push({std::move(packet), topic});
+    }
   }
 
   void arrange_ack(Receiver& receiver, AckNeed need, Instant now) {
@@ -31,18 +48,23 @@ class Outbox {
   std::optional<Packet> pop(Instant now) {
     const bool is_empty = acks_.empty() && packets_.empty();
     busy_since_ = is_empty ? kNever : std::min(busy_since_, now);
+    // Otherwise acknowledgements alone could fill a slow link, and no stream would ever open.
+    if (is_backlogged(now) && std::exchange(ack_was_last_, false) && !packets_.empty()) {
+      return pop_packet();
+    }
     while (!acks_.empty()) {
       const StreamTable::Holder* holder = streams_.find(acks_.pop());
       if (holder == nullptr) continue;
       Packet ack = holder->receiver->make_ack(now);
       drop_overtaken();
+      ack_was_last_ = true;
       return ack;
     }
-    return packets_.try_pop();
+    return pop_packet();
   }
 
-  // Whether control packets have had the link to themselves ever since `time`.
-  bool has_been_busy_since(Instant time) const { return busy_since_ <= time; }
+  // Whether control packets have been waiting for the link for a whole round trip.
+  bool is_backlogged(Instant now) const { return busy_since_ <= now - round_trip_; }
 
   Instant deadline() const { return delayed_.empty() ? kNever : delayed_.front().due_at; }
 
@@ -55,10 +77,25 @@ class Outbox {
  private:
   static constexpr size_t kMostPackets = 1 << 16;
 
+  using Topic = std::tuple<PacketKind, NodeId, uint64_t, OperationId>;
+
+  struct Queued {
+    Packet packet;
+    std::optional<Topic> topic;
+  };
+
   struct Delayed {
     uint64_t stream_id;
     Instant due_at;
   };
+
+  std::optional<Packet> pop_packet() {
+    if (packets_.empty()) return std::nullopt;
+    Queued next = packets_.pop();
+    ++packets_popped_;
+    if (next.topic) positions_.erase(*next.topic);
+    return std::move(next.packet);
+  }
 
   // Most delayed acknowledgements go early, with a full batch. Forgetting them saves a wake-up.
   void drop_overtaken() {
@@ -73,8 +110,12 @@ class Outbox {
 
   const StreamTable& streams_;
   Duration ack_delay_;
+  Duration round_trip_;
   Instant busy_since_ = kNever;
-  Ring<Packet> packets_;
+  bool ack_was_last_ = false;
+  Ring<Queued> packets_;
+  uint64_t packets_popped_ = 0;
+  std::map<Topic, uint64_t> positions_;  // Counted from the first packet ever queued.
   Ring<uint64_t> acks_;
   Ring<Delayed> delayed_;
 };

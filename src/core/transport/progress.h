@@ -48,7 +48,8 @@ class Progress {
       if (asker.told && anywhere() - *asker.told <= least_news) continue;
       asker.told = anywhere();
       send(key.first, ProgressReport{asker.query.group, asker.query.sequence,
-                                     asker.query.sent_at + (anywhere() - asker.asked_at)});
+                                     asker.query.sent_at + (anywhere() - asker.asked_at),
+                                     /*has_succeeded=*/false, asker.query.sent_at});
     }
   }
 

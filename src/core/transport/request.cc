@@ -18,7 +18,8 @@ Error finished_without(HostId peer, HostId self, const Request& request) {
       ErrorCode::kMismatch,
       fmt::format("host{} has already finished its part without host{}, which calls \"{}\": "
                   "either their ranks disagree, or a rank has joined again with an old group id",
-                  peer, self, request.description)};
+                  peer, self, request.description),
+      self};
 }
 
 }  // namespace weft

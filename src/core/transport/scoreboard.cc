@@ -8,7 +8,7 @@ void Scoreboard::restart_at(uint64_t slot) {
   first_ = slot;
   entries_.clear();
   repeats_.clear();
-  in_flight_ = 0;
+  in_flight_ = arrived_beyond_gap_ = 0;
   newest_by_path_.resize(spines_ + 1);
 }
 
@@ -44,6 +44,7 @@ void Scoreboard::apply(const Ack& ack) {
   for (; first_ < ack.received && !entries_.empty(); ++first_) {
     mark_arrived(entries_.front());
     entries_.pop();
+    --arrived_beyond_gap_;
   }
   first_ = std::max(first_, ack.received);
 
@@ -59,6 +60,7 @@ void Scoreboard::apply(const Ack& ack) {
 
 void Scoreboard::mark_arrived(Entry& entry) {
   in_flight_ -= entry.state == State::kInFlight;
+  arrived_beyond_gap_ += entry.state != State::kArrived;
   entry.state = State::kArrived;
 }
 

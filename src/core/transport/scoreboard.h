@@ -22,6 +22,9 @@ class Scoreboard {
   uint64_t next_new() const { return first_ + entries_.size(); }
   int in_flight() const { return in_flight_; }
 
+  // All slots that are known to have arrived, those beyond a gap included.
+  uint64_t arrived() const { return first_ + arrived_beyond_gap_; }
+
   // The slot that most needs to go again, if any does.
   std::optional<uint64_t> next_repeat() {
     while (!repeats_.empty() && !needs_repeat(repeats_.front())) repeats_.pop();
@@ -81,6 +84,7 @@ class Scoreboard {
   Ring<Entry> entries_;
   Ring<uint64_t> repeats_;
   int in_flight_ = 0;
+  int arrived_beyond_gap_ = 0;
 
   // When the latest-sent packet that is known to have arrived whole was sent.
   Instant newest_arrived_;

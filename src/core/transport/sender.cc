@@ -25,7 +25,7 @@ bool Sender::transmit(Packet& packet, Instant now, Instant& paced_until) {
   if (slot >= limit_ || (!repeat && !has_new_data()) || is_unanswered() || unknown_there_) {
     return false;
   }
-  if (paths_ != nullptr && !paths_->is_reachable()) return false;
+  if (has_no_path()) return false;
   const Piece piece = map_.piece(slot);
   if (!request_.storage->prepare_read(piece.range, piece.at, piece.length)) return false;
 
@@ -114,7 +114,7 @@ Result<bool> Sender::receive(const Ack& ack, Instant now) {
     adopt_receiver(ack, now);
   }
 
-  const int in_flight = scoreboard_.in_flight();
+  const uint64_t arrived = scoreboard_.arrived();
   const bool has_advanced = ack.received > received_ || ack.saved > acknowledged_;
   if (has_advanced || ack.limit > limit_ || !ack.receipts.empty()) waiting_since_ = now;
   if (has_advanced || ack.limit > limit_) moved_at_ = now;
@@ -128,7 +128,6 @@ Result<bool> Sender::receive(const Ack& ack, Instant now) {
   request_.storage->delivered(index_, received_ * context_.slot_bytes);
 
   scoreboard_.apply(ack);
-  const bool has_delivered = scoreboard_.in_flight() < in_flight;
   if (ack.serial == serial_) scoreboard_.record_answer(open_sent_at_);
   learn(ack, now);
   find_losses(now);
@@ -140,7 +139,7 @@ Result<bool> Sender::receive(const Ack& ack, Instant now) {
     context_.observer.stream_acknowledged(request_.known_as.value_or(request_.id), index_,
                                           ack.saved * context_.slot_bytes);
   }
-  return has_advanced || (has_delivered && !ack.bitmap.empty());
+  return has_advanced || scoreboard_.arrived() > arrived;
 }
 
 // A new stream id means that the receiver has started, or started again, and has only what it says.

@@ -42,11 +42,12 @@ class Sender {
   uint64_t stream_id() const { return stream_id_; }
   HostId peer() const { return stream_.peer; }
   uint64_t slots_unsent() const { return map_.slots() - scoreboard_.next_new(); }
-  uint64_t slots_received() const { return finished_ ? map_.slots() : received_; }
+  uint64_t slots_received() const { return finished_ ? map_.slots() : scoreboard_.arrived(); }
 
   // Whether the receiver has failed to answer lately, or says that it has no such operation.
   bool is_unanswered() const { return unanswered_opens_ >= 2; }
   bool is_unknown_there() const { return unknown_there_; }
+  bool has_no_path() const { return paths_ != nullptr && !paths_->is_reachable(); }
   bool has_started() const { return receiver_id_ != 0; }
 
   // Whether the receiver has ever accepted this stream, in this life of the daemon or an earlier.

@@ -23,7 +23,7 @@ Transport::Transport(const Settings& settings, const Timing& timing, HostId self
                .observer = observer,
                .congestion = Congestion(settings, timing, self),
                .random = Random(seed)},
-      outbox_(streams_, timing.ack_delay) {}
+      outbox_(streams_, timing) {}
 
 Status Transport::check(const Request& request) const {
   if (const Error* failure = outcomes_.failure_of(request.id.group)) return *failure;
@@ -31,7 +31,8 @@ Status Transport::check(const Request& request) const {
     return Error{ErrorCode::kInvalid,
                  fmt::format("host{} has already had operation {} of group {:016x}; draw a new id "
                              "for each group",
-                             context_.self, request.id.sequence, request.id.group)};
+                             context_.self, request.id.sequence, request.id.group),
+                 context_.self};
   }
   for (const auto* streams : {&request.schedule.outgoing, &request.schedule.incoming}) {
     for (const Stream& stream : *streams) {
@@ -80,7 +81,8 @@ Error Transport::refusal_of(HostId stranger) const {
   return {ErrorCode::kRefused,
           fmt::format("host{} does not know host{}: start that host, and the controller if it is "
                       "down, and try again",
-                      context_.self, stranger)};
+                      context_.self, stranger),
+          stranger};
 }
 
 // Must follow every call that may have finished an operation or brought its deadline forward.
@@ -165,21 +167,21 @@ void Transport::storage_advanced(const OperationId& id, Instant now) {
   follow_up(*found->second, now);
 }
 
-SpineId Transport::send(Packet packet, HostId destination) {
+SpineId Transport::send(Packet packet, HostId destination, std::optional<OperationId> subject) {
   if (destination >= context_.settings.shape.hosts()) return kNoSpine;
   context_.steering.paths().address_control(packet, destination);
   const SpineId spine = packet.spine;
-  outbox_.push(std::move(packet));
+  subject ? outbox_.push_latest(std::move(packet), *subject) : outbox_.push(std::move(packet));
   return spine;
 }
 
 void Transport::send_message(HostId destination, std::span<const std::byte> body, bool is_repeat,
-                             Instant now) {
+                             std::optional<OperationId> subject, Instant now) {
   Packet packet;
   packet.kind = PacketKind::kMessage;
   packet.length = static_cast<uint16_t>(body.size());
   packet.payload = Payload::copy_of(body);
-  const SpineId spine = send(std::move(packet), destination);
+  const SpineId spine = send(std::move(packet), destination, subject);
   if (is_repeat) context_.steering.report_doubt(destination, spine, now);
 }
 
@@ -196,15 +198,17 @@ void Transport::receive(const Packet& packet, Instant now) {
       if (const auto abort = Abort::from(packet)) return fail(abort->group, abort->error);
       break;
     case PacketKind::kWarning:
-      if (const auto warning = StallWarning::from(packet))
+      if (const auto warning = StallWarning::from(packet)) {
         return receive_warning(*warning, source, now);
+      }
       break;
     case PacketKind::kProgressQuery:
       if (const auto query = ProgressQuery::from(packet)) return receive_query(*query, source, now);
       break;
     case PacketKind::kProgressReport:
-      if (const auto report = ProgressReport::from(packet))
+      if (const auto report = ProgressReport::from(packet)) {
         return receive_report(*report, source, now);
+      }
       break;
     default:
       break;
@@ -222,7 +226,7 @@ void Transport::warn(const Request& request, const Warning& warning) {
   for (Operation* operation : operations_of(request.id.group)) operation->warnings().say(warning);
   const Packet packet =
       StallWarning{request.id.group, warning.culprit, warning.symptom}.to_packet();
-  for (HostId host : request.hosts) send(packet, host);
+  for (HostId host : request.hosts) send(packet, host, OperationId{request.id.group});
 }
 
 // Of the operations up to the one asked about, that which advanced last answers. With none, this
@@ -230,12 +234,13 @@ void Transport::warn(const Request& request, const Warning& warning) {
 void Transport::receive_query(const ProgressQuery& query, HostId asker, Instant now) {
   const OperationId asked{query.group, query.sequence};
   if (outcomes_.succeeded_for(asked)) {
-    send(ProgressReport{asked.group, asked.sequence, {}, /*has_succeeded=*/true}.to_packet(),
-         asker);
+    send(ProgressReport{asked.group, asked.sequence, {}, /*has_succeeded=*/true, query.sent_at}
+             .to_packet(),
+         asker, asked);
     return;
   }
   if (const Error* failure = outcomes_.failure_of(asked.group)) {
-    send(Abort{asked.group, *failure}.to_packet(), asker);
+    send(Abort{asked.group, *failure}.to_packet(), asker, OperationId{asked.group});
     return;
   }
   const auto first =
@@ -255,7 +260,7 @@ void Transport::receive_report(const ProgressReport& report, HostId peer, Instan
   const auto found = operations_.find({report.group, report.sequence});
   if (found == operations_.end()) return;
   Operation& operation = *found->second;
-  operation.note_answer_from(peer);
+  operation.note_answer_from(peer, std::min(report.asked_at, now));
   if (!report.has_succeeded) {
     operation.progress().hear(std::min(report.advanced_at, now));
     operation.report_progress(now);
@@ -306,7 +311,7 @@ void Transport::receive_open(const Packet& packet, Instant now) {
     return answer(packet, {.standing = Ack::Standing::kCompleted, .incarnation = *ranks}, now);
   }
   if (const Error* failure = outcomes_.failure_of(id.group)) {
-    send(Abort{id.group, *failure}.to_packet(), packet.source.index());
+    send(Abort{id.group, *failure}.to_packet(), packet.source.index(), OperationId{id.group});
     return;
   }
   const auto found = operations_.find(id);
@@ -326,7 +331,7 @@ void Transport::answer(const Packet& open_packet, const Ack& ack, Instant now) {
   Packet packet = ack.to_packet();
   packet.stream_id = open_packet.stream_id;
   const HostId peer = open_packet.source.index();
-  const SpineId spine = send(std::move(packet), peer);
+  const SpineId spine = send(std::move(packet), peer, OperationId());  // Its stream id says enough.
   // No receiver is here to notice that its answers are being lost.
   if (open_packet.attempt > 1) context_.steering.report_doubt(peer, spine, now);
 }
@@ -334,8 +339,24 @@ void Transport::answer(const Packet& open_packet, const Ack& ack, Instant now) {
 std::optional<Packet> Transport::transmit(Instant now, Instant start) {
   context_.start = start;
   context_.throttled_until = kNever;
-  std::optional<Packet> packet = outbox_.pop(now);
-  if (packet || turns_.empty()) return packet;
+  // On a link so slow that control packets fill it, data gets half of the bytes. Only data is
+  // progress, so they would otherwise run out the very timeout that they are sent to watch.
+  if (!outbox_.is_backlogged(now)) bytes_owed_to_data_ = 0;
+  const bool is_datas_turn = bytes_owed_to_data_ > 0;
+  if (std::optional<Packet> data = is_datas_turn ? transmit_data(now) : std::nullopt) {
+    bytes_owed_to_data_ -= data->link_bytes();
+    return data;
+  }
+  if (std::optional<Packet> control = outbox_.pop(now)) {
+    bytes_owed_to_data_ = std::min(bytes_owed_to_data_, 0) + control->link_bytes();
+    return control;
+  }
+  return is_datas_turn ? std::nullopt : transmit_data(now);
+}
+
+std::optional<Packet> Transport::transmit_data(Instant now) {
+  std::optional<Packet> packet;
+  if (turns_.empty()) return packet;
 
   packet.emplace();
   Instant paced_until = kNever;

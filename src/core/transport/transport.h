@@ -39,6 +39,7 @@ class Transport {
   bool is_ready() const {
     return context_.steering.paths().has_path_set() && context_.steering.has_caught_up();
   }
+  bool is_backlogged(Instant now) const { return outbox_.is_backlogged(now); }
   bool is_member(HostId host) const { return context_.steering.paths().is_member(host); }
 
   // The error for a request to reach a host that is not a member.
@@ -49,8 +50,9 @@ class Transport {
 
   // A datagram for another host's file service, which may be lost, late or replayed. `is_repeat`
   // says that earlier ones have been lost, so the path that this takes is checked.
+  // It replaces one about the same `subject` that has not left yet.
   void send_message(HostId destination, std::span<const std::byte> body, bool is_repeat,
-                    Instant now);
+                    std::optional<OperationId> subject, Instant now);
 
   // Everything that concerns a stream, an operation or a group.
   void receive(const Packet& packet, Instant now);
@@ -73,11 +75,12 @@ class Transport {
     int times_sent = 0;
   };
 
+  std::optional<Packet> transmit_data(Instant now);
   void receive_data(const Packet& packet, Instant now);
   void receive_ack(const Packet& packet, Instant now);
   void receive_open(const Packet& packet, Instant now);
   void answer(const Packet& open_packet, const Ack& ack, Instant now);
-  SpineId send(Packet packet, HostId destination);
+  SpineId send(Packet packet, HostId destination, std::optional<OperationId> subject = {});
 
   Status check(const Request& request) const;
   void start(Operation& operation, Instant now);
@@ -101,6 +104,8 @@ class Transport {
   std::map<OperationId, std::unique_ptr<Operation>> operations_;
   Turns turns_;                       // Those that have started and have something to send.
   std::vector<OperationId> waiting_;  // For is_ready(), in the order of their submission.
+
+  int bytes_owed_to_data_ = 0;  // In return for control packets that have filled the link.
 
   EarlyOpens early_opens_;
   std::vector<Announcement> announcements_;

@@ -1,10 +1,13 @@
 #include "core/transport/turns.h"
 
 #include <algorithm>
-#include <utility>
+#include <iterator>
 
 namespace weft {
 namespace {
+
+// At weight 1. Large enough for every weight to divide it with little rounding.
+constexpr uint64_t kVirtualTimePerPacket = 1 << 16;
 
 std::optional<GroupId> class_of(const Request& request) {
   return request.is_file() ? std::nullopt : std::optional(request.id.group);
@@ -12,44 +15,32 @@ std::optional<GroupId> class_of(const Request& request) {
 
 }  // namespace
 
-std::vector<Turns::Class>::iterator Turns::find(const Request& request) {
+Turns::Classes::iterator Turns::find(const Request& request) {
   return std::ranges::find(classes_, class_of(request), &Class::group);
 }
 
 void Turns::add(Operation& operation, const Request& request) {
   auto found = find(request);
-  if (found == classes_.end()) found = classes_.insert(found, {.group = class_of(request)});
+  if (found == classes_.end())
+    found = classes_.insert(classes_.begin(), {.group = class_of(request)});
   found->weight = request.weight;
   found->operations.push_back(&operation);
-  find_lightest();
 }
 
 void Turns::remove(const Operation& operation, const Request& request) {
   const auto found = find(request);
   if (found == classes_.end()) return;
   std::erase(found->operations, &operation);
-  if (!found->operations.empty()) return;
-
-  // The turn passes to the class after the one removed, as it would have anyway.
-  const auto index = static_cast<size_t>(found - classes_.begin());
-  classes_.erase(found);
-  if (index == current_) deficit_ = 0;
-  if (index <= current_ && !classes_.empty()) {
-    current_ = (current_ + classes_.size() - 1) % classes_.size();
-  }
-  find_lightest();
+  if (found->operations.empty()) classes_.erase(found);
 }
 
-void Turns::charge(size_t index, bool starts_turn) {
-  Class& sender = classes_[index];
-  if (starts_turn) deficit_ = sender.weight + std::exchange(sender.carried, 0);
-  current_ = index;
-  deficit_ -= lightest_;
-  if (deficit_ < lightest_) sender.carried = std::exchange(deficit_, 0);
-}
-
-void Turns::find_lightest() {
-  if (!classes_.empty()) lightest_ = std::ranges::min_element(classes_, {}, &Class::weight)->weight;
+// A class that has been waiting goes first, but has saved up nothing meanwhile.
+void Turns::charge(Classes::iterator sender) {
+  virtual_time_ = std::max(virtual_time_, sender->due);
+  sender->due = virtual_time_ + kVirtualTimePerPacket / sender->weight;
+  auto place = classes_.end();
+  while (std::prev(place) != sender && std::prev(place)->due > sender->due) --place;
+  classes_.splice(place, classes_, sender);
 }
 
 }  // namespace weft

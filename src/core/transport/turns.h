@@ -1,7 +1,8 @@
 #pragma once
 
+#include <cstdint>
+#include <list>
 #include <optional>
-#include <vector>
 
 #include "core/transport/request.h"
 
@@ -9,24 +10,26 @@ namespace weft {
 
 class Operation;
 
-// Shares the host's outgoing link by deficit round robin: among groups in proportion to their
+// Shares the host's outgoing link by start-time fair queueing: among groups in proportion to their
 // weights, and evenly among the operations of one group. All files together count as one group, so
 // that a checkpoint takes no more for having many.
+//
+// Groups alternate packet by packet. Were each to send its weight's worth in a row, one round could
+// outlast a timeout on a very slow link.
 class Turns {
  public:
   void add(Operation& operation, const Request& request);
   void remove(const Operation& operation, const Request& request);
   bool empty() const { return classes_.empty(); }
 
-  // Offers the link to operations until `transmit(operation)` returns true. If none does, nobody
-  // loses a turn: they may all be waiting for one window.
+  // Offers the link to operations until `transmit(operation)` returns true. Those that decline keep
+  // their place in line. Otherwise one that always comes right after another to the same host would
+  // always find their shared window just closed.
   template <typename Transmit>
   bool offer(Transmit transmit) {
-    const size_t first = current_ + (deficit_ < lightest_ ? 1 : 0);
-    for (size_t tried = 0; tried < classes_.size(); ++tried) {
-      const size_t index = (first + tried) % classes_.size();
-      if (!classes_[index].offer(transmit)) continue;
-      charge(index, first + tried != current_);
+    for (auto each = classes_.begin(); each != classes_.end(); ++each) {
+      if (!each->offer(transmit)) continue;
+      charge(each);
       return true;
     }
     return false;
@@ -36,28 +39,26 @@ class Turns {
   struct Class {
     std::optional<GroupId> group;  // None for the files.
     Weight weight = 0;
-    Weight carried = 0;  // What its last turn left over, which was too little for a packet.
-    std::vector<Operation*> operations;
-    size_t next = 0;
+    uint64_t due = 0;                  // The virtual time of its next packet.
+    std::list<Operation*> operations;  // The next in line first.
 
     template <typename Transmit>
     bool offer(Transmit& transmit) {
-      for (size_t tried = 0; tried < operations.size(); ++tried) {
-        if (++next >= operations.size()) next = 0;
-        if (transmit(*operations[next])) return true;
+      for (auto each = operations.begin(); each != operations.end(); ++each) {
+        if (!transmit(**each)) continue;
+        operations.splice(operations.end(), operations, each);
+        return true;
       }
       return false;
     }
   };
+  using Classes = std::list<Class>;
 
-  std::vector<Class>::iterator find(const Request& request);
-  void charge(size_t index, bool starts_turn);
-  void find_lightest();
+  Classes::iterator find(const Request& request);
+  void charge(Classes::iterator sender);
 
-  std::vector<Class> classes_;
-  size_t current_ = 0;
-  Weight deficit_ = 0;   // What is left of the current turn.
-  Weight lightest_ = 1;  // The price of a packet, so that every turn is worth at least one.
+  Classes classes_;            // The next in line first.
+  uint64_t virtual_time_ = 0;  // Of the latest packet.
 };
 
 }  // namespace weft

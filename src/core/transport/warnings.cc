@@ -17,11 +17,15 @@ void Warnings::say(const Warning& warning) {
 
 void Warnings::hear(const Warning& warning) {
   heard_at_ = warning.heard_at;
-  if (said_ && warning.witness == said_->witness) unechoed_since_ = kNever;
+  if (said_ && warning.witness == said_->witness) {
+    unechoed_since_ = kNever;
+    echoed_ = said_->heard_at;
+  }
   keep(warning);
 }
 
 bool Warnings::is_unechoed(Instant since, Instant until) const {
+  if (echoed_ && *echoed_ > since) return false;
   return said_ && said_->heard_at > since && unechoed_since_ < until;
 }
 
@@ -44,20 +48,24 @@ bool Warnings::is_news(HostId self, HostId culprit, Instant since) const {
   return !is_known || is_accused;
 }
 
-const Warning* Warnings::cause_behind(HostId awaited, Instant since) const {
-  const auto is_waiting = [&](HostId host) {
-    return std::ranges::any_of(heard_, [&](const Warning& each) {
-      return each.witness == host && each.heard_at >= since;
-    });
-  };
+bool Warnings::is_waiting(HostId host, Instant since) const {
+  return std::ranges::any_of(
+      heard_, [&](const Warning& each) { return each.witness == host && each.heard_at >= since; });
+}
+
+const Warning* Warnings::cause_behind(HostId self, HostId awaited, Instant since) const {
+  const Warning* end_of_chain = nullptr;
   const Warning* next_in_chain = nullptr;
   for (const Warning& warning : heard_) {
-    if (warning.heard_at < since || warning.culprit == awaited) continue;
-    if (!is_waiting(warning.culprit)) return &warning;
-    // Where all wait for one another, as with a deaf host, the chain has no end.
+    if (warning.heard_at < since || warning.culprit == self || warning.witness == self) continue;
+    // A host that is cut off explains every other warning.
+    if (warning.culprit == warning.witness) return warning.culprit == awaited ? nullptr : &warning;
+    if (warning.culprit == awaited) continue;
+    if (end_of_chain == nullptr && !is_waiting(warning.culprit, since)) end_of_chain = &warning;
+    // Where all wait for one another, the chain has no end.
     if (warning.witness == awaited) next_in_chain = &warning;
   }
-  return next_in_chain;
+  return end_of_chain != nullptr ? end_of_chain : next_in_chain;
 }
 
 }  // namespace weft

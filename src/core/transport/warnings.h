@@ -8,7 +8,8 @@
 
 namespace weft {
 
-// Half way to its timeout, a stalled host tells its group who holds it up.
+// Half way to its timeout, a stalled host tells its group who holds it up. One that finds
+// itself cut off names itself.
 struct Warning {
   HostId witness;
   HostId culprit;
@@ -26,14 +27,17 @@ class Warnings {
   bool has_heard(Instant since) const { return heard_at_ && *heard_at_ > since; }
 
   // A warning goes to its own sender too, by way of the leaf. Whether one was said between these
-  // times, and has not come back. Others' warnings still reach a host that only cannot send.
+  // times, and none has come back. Others' warnings still reach a host that only cannot send.
   bool is_unechoed(Instant since, Instant until) const;
 
   // Whether a warning from `self` would tell the group something that it has not heard `since`.
   bool is_news(HostId self, HostId culprit, Instant since) const;
 
+  // Whether `host` has itself said `since` that it is held up.
+  bool is_waiting(HostId host, Instant since) const;
+
   // Of those heard `since`, the one that explains why `awaited` does not get on, if any does.
-  const Warning* cause_behind(HostId awaited, Instant since) const;
+  const Warning* cause_behind(HostId self, HostId awaited, Instant since) const;
 
  private:
   void keep(const Warning& warning);
@@ -41,6 +45,7 @@ class Warnings {
   std::vector<Warning> heard_;  // One for each witness, the oldest first.
   std::optional<Warning> said_;
   std::optional<Instant> heard_at_;
+  std::optional<Instant> echoed_;  // When the last warning that has come back was said.
   Instant unechoed_since_ = kNever;
 };
 

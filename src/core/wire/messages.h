@@ -117,6 +117,7 @@ struct ProgressReport {
   uint64_t sequence = 0;
   Instant advanced_at;         // On the asker's clock.
   bool has_succeeded = false;  // The operation is over here, so nothing more will be sent for it.
+  Instant asked_at{};  // The query's `sent_at`, which a replayed report cannot make look recent.
 
   Packet to_packet() const;
   static std::optional<ProgressReport> from(const Packet& packet);

@@ -126,8 +126,9 @@ bool Session::submit(std::string_view message, Instant now) {
   const auto workspace = account_->memory->find(submit->workspace);
   const auto peers = account_->memory->find(submit->peers);
   if (!reply || !input || !output || !workspace || !peers) return false;
-  if (submit->timeout_ms == 0 || submit->weight < 1 || submit->weight > kGreatestWeight)
+  if (submit->timeout_ms == 0 || submit->weight < 1 || submit->weight > kGreatestWeight) {
     return false;
+  }
 
   const auto member = members_.find(submit->member);
   if (member == members_.end()) {
@@ -143,8 +144,9 @@ bool Session::submit(std::string_view message, Instant now) {
     return false;
   }
   const size_t words = peer_words(group->roster());
-  if (peers->size() < words * sizeof(uint64_t) || submit->peers.offset % alignof(uint64_t) != 0)
+  if (peers->size() < words * sizeof(uint64_t) || submit->peers.offset % alignof(uint64_t) != 0) {
     return false;
+  }
   Part part{.reply = std::move(*reply),
             .rank = rank,
             .receives = submit->receives != 0,

@@ -49,7 +49,9 @@ TEST(DurableValue, ReportsAFullDiskAndRecovers) {
   disk.set_capacity(1000);
   record.store("this fits");
   ASSERT_TRUE(record.advance(Instant() + 1ms));
-  ASSERT_TRUE(record.advance(Instant() + 2ms));
+  ASSERT_TRUE(record.advance(record.deadline()));  // The write.
+  EXPECT_FALSE(record.is_saved());
+  ASSERT_TRUE(record.advance(record.deadline()));  // The sync.
   EXPECT_TRUE(record.is_saved());
 }
 

@@ -47,6 +47,22 @@ TEST(Soak, KeepsEveryPromiseOnSeedsWhoseGroupsOnceBrokeOne) {
   }
 }
 
+TEST(Soak, KeepsEveryPromiseOnSeedsWithSlowLinksOrMisplacedBlame) {
+  const uint64_t seeds[] = {
+      3926,   // A peer that was waiting in an earlier operation was blamed for being late.
+      12943,  // A peer answered over a link that was out of use, and so nobody named it.
+      28456,  // A file's sender that had not caught up with its leaf blamed the receiver's disk.
+      11751,  // Control packets kept all data off a slow link.
+      61447,  // Acknowledgements kept all other packets off it.
+      50743,  // Answers to repeated opens piled up before it.
+      54546,  // One group's turn of 16 packets outlasted another's timeout.
+  };
+  for (const uint64_t seed : seeds) {
+    const std::optional<Violation> violation = run_episode(draw_plan(seed)).violation;
+    EXPECT_FALSE(violation) << "weft soak --replay " << seed << ": " << violation->what;
+  }
+}
+
 TEST(Soak, ASeedTellsTheSameStoryEveryTime) {
   const auto story = [](uint64_t seed) {
     std::string text;
