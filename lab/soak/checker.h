@@ -20,12 +20,12 @@ struct Violation {
 };
 
 // What checkers may look at, besides what they are told.
-struct Scene {
+struct RunState {
   const Plan& plan;
   sim::Fabric& fabric;
   Partitions partitions{plan, fabric};
   Instant origin = kNever;  // Of the plan's times. Not known until the fabric is up.
-  bool is_finale = false;
+  bool is_recovery_phase = false;
   std::optional<Violation> violation;  // The first.
 
   Duration now() const { return fabric.now() - origin; }
@@ -39,7 +39,7 @@ bool harms(const Fault& fault, Link link);
 // Holds the system to one promise. It sees what a user, a cable or a disk could see, and the plan.
 class Checker : public sim::Watcher {
  public:
-  Checker(const char* promise, Scene& scene) : scene_(scene), promise_(promise) {}
+  Checker(const char* promise, RunState& state) : state_(state), promise_(promise) {}
 
   // Applications on one host ask for a task, and learn how it has ended.
   virtual void task_begun(HostId /*host*/, const sim::Task& /*task*/, Instant /*now*/) {}
@@ -53,34 +53,35 @@ class Checker : public sim::Watcher {
   // About twice in each round trip.
   virtual void look() {}
 
-  // After the finale, the fabric runs on until no checker waits for anything, or for long enough.
+  // After the recovery phase, the fabric runs on until no checker waits for anything, or for long
+  // enough.
   virtual std::optional<std::string> awaited() { return std::nullopt; }
 
   template <typename... Values>
-  void complain(fmt::format_string<Values...> format, Values&&... values) {
-    if (scene_.violation) return;
-    scene_.violation = {promise_, fmt::format(format, std::forward<Values>(values)...)};
+  void report_violation(fmt::format_string<Values...> format, Values&&... values) {
+    if (state_.violation) return;
+    state_.violation = {promise_, fmt::format(format, std::forward<Values>(values)...)};
   }
 
  protected:
-  Scene& scene_;
+  RunState& state_;
 
  private:
   const char* promise_;
 };
 
-std::unique_ptr<Checker> check_right_answers(Scene& scene);
-std::unique_ptr<Checker> check_participation(Scene& scene);
-std::unique_ptr<Checker> check_patience(Scene& scene);
-std::unique_ptr<Checker> check_completion(Scene& scene);
-std::unique_ptr<Checker> check_nothing_hangs(Scene& scene);
-std::unique_ptr<Checker> check_files(Scene& scene);
-std::unique_ptr<Checker> check_shared_names(Scene& scene);
-std::unique_ptr<Checker> check_resumption(Scene& scene);
-std::unique_ptr<Checker> check_reaction(Scene& scene);
-std::unique_ptr<Checker> check_blame(Scene& scene);
-std::unique_ptr<Checker> check_detection(Scene& scene);
-std::unique_ptr<Checker> check_healing(Scene& scene);
-std::unique_ptr<Checker> check_epochs(Scene& scene);
+std::unique_ptr<Checker> check_right_answers(RunState& state);
+std::unique_ptr<Checker> check_participation(RunState& state);
+std::unique_ptr<Checker> check_patience(RunState& state);
+std::unique_ptr<Checker> check_completion(RunState& state);
+std::unique_ptr<Checker> check_nothing_hangs(RunState& state);
+std::unique_ptr<Checker> check_files(RunState& state);
+std::unique_ptr<Checker> check_shared_names(RunState& state);
+std::unique_ptr<Checker> check_resumption(RunState& state);
+std::unique_ptr<Checker> check_reaction(RunState& state);
+std::unique_ptr<Checker> check_blame(RunState& state);
+std::unique_ptr<Checker> check_detection(RunState& state);
+std::unique_ptr<Checker> check_healing(RunState& state);
+std::unique_ptr<Checker> check_epochs(RunState& state);
 
 }  // namespace weft::soak

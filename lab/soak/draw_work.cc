@@ -121,21 +121,22 @@ void draw_work(Plan& plan, Random& random) {
   const int packets = load * one_of(random, {30, 100, 100, 300});
   for (int groups = between(random, 1, 3); groups > 0; --groups) {
     const int members = random.chance(0.3) ? 2 : between(random, 1, hosts);
-    plan.storm.push_back(drawer.collectives(members, between(random, 1, 4), packets));
+    plan.fault_phase.push_back(drawer.collectives(members, between(random, 1, 4), packets));
   }
   for (int files = between(random, 0, 3); files > 0; --files) {
-    plan.storm.push_back(drawer.file(packets));
+    plan.fault_phase.push_back(drawer.file(packets));
   }
-  for (Session& session : plan.storm) session.start = up_to(random, plan.storm_ends * 3 / 4);
+  for (Session& session : plan.fault_phase)
+    session.start = up_to(random, plan.fault_phase_ends * 3 / 4);
 
-  plan.finale = {drawer.collectives(hosts, 1, 100), drawer.file(10)};
+  plan.recovery_phase = {drawer.collectives(hosts, 1, 100), drawer.file(10)};
   // Sending a file again must finish it if it failed, and must not deliver it again if it did not.
-  for (const Session& session : plan.storm) {
-    if (session.is_file()) plan.finale.push_back({.tasks = session.tasks});
+  for (const Session& session : plan.fault_phase) {
+    if (session.is_file()) plan.recovery_phase.push_back({.tasks = session.tasks});
   }
 
-  // The finale is there to be finished, so it is never short of time.
-  for (Session& session : plan.finale) {
+  // Every task of the recovery phase must succeed, so its timeout is generous.
+  for (Session& session : plan.recovery_phase) {
     for (auto& task : session.tasks) {
       auto patient = std::make_shared<sim::Task>(*task);
       patient->timeout = 2000 * plan.round_trip;

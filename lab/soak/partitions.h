@@ -13,8 +13,8 @@ namespace weft::soak {
 // Knows when faults have kept hosts from hearing each other. Times are on the scenario's clock.
 //
 // A fault's effect outlasts it: a link stays out of use until it has passed a test, and a daemon
-// that has restarted must first catch up. The checkers of blame and of healing, and the finale, see
-// to it that neither happens without cause or lasts for ever.
+// that has restarted must first catch up. The checkers of blame and of healing, and the recovery
+// phase, see to it that neither happens without cause or lasts for ever.
 class Partitions final : public sim::Watcher {
  public:
   Partitions(const Plan& plan, sim::Fabric& fabric)

@@ -22,13 +22,13 @@ std::string kind_of(const Fault& fault) {
   return fault.application ? kind + ", power cut" : kind;
 }
 
-const char* kind_of(const Mishap& mishap) {
+const char* kind_of(const ExtraFault& extra_fault) {
   constexpr const char* kNames[] = {"full disk", "changed source", "backup for an old disk",
                                     "lost control messages", "replayed packets"};
-  return kNames[mishap.kind];
+  return kNames[extra_fault.kind];
 }
 
-std::string describe_conduct(const Session& session, const Plan& plan) {
+std::string describe_behaviour(const Session& session, const Plan& plan) {
   const sim::Task& first = *session.tasks.front();
   std::string text;
   if (session.depth > 1) text += fmt::format("    {} operations at once\n", session.depth);
@@ -36,13 +36,13 @@ std::string describe_conduct(const Session& session, const Plan& plan) {
   if (first.timeout < plan.timeout) {
     text += fmt::format("    timeout {:.1f}\n", ratio(first.timeout, plan.round_trip));
   }
-  for (const Comeback& comeback : session.comebacks) {
+  for (const Rejoin& rejoin : session.rejoins) {
     text += fmt::format("    host{} crashes at {:.1f} and is back at {:.1f} with {} input\n",
-                        comeback.host, ratio(comeback.crashes_at, plan.round_trip),
-                        ratio(comeback.returns_at, plan.round_trip),
+                        rejoin.host, ratio(rejoin.crashes_at, plan.round_trip),
+                        ratio(rejoin.returns_at, plan.round_trip),
                         session.has_new_input ? "new" : "the same");
   }
-  for (const auto& [host, calls] : session.dissent) {
+  for (const auto& [host, calls] : session.other_calls) {
     for (const Collective& call : calls) {
       text += fmt::format("    host{} calls {}\n", host, describe(call, *first.roster));
     }
@@ -58,36 +58,36 @@ std::string describe(const Session& session, const Plan& plan) {
     text += fmt::format("    {:x}/{}: {}{}\n", task->id.group, task->id.sequence,
                         task->durable ? "a file, " : "", describe(task->collective, *task->roster));
   }
-  return text + describe_conduct(session, plan);
+  return text + describe_behaviour(session, plan);
 }
 
 }  // namespace
 
 const Collective& Session::call_of(HostId host, size_t position) const {
-  const auto calls = dissent.find(host);
-  return calls == dissent.end() ? tasks[position]->collective : calls->second[position];
+  const auto calls = other_calls.find(host);
+  return calls == other_calls.end() ? tasks[position]->collective : calls->second[position];
 }
 
 const Session& Plan::session_of(GroupId group) const {
   const auto group_of = [](const Session& session) { return session.tasks.front()->id.group; };
-  const auto found = std::ranges::find(storm, group, group_of);
-  return found != storm.end() ? *found : *std::ranges::find(finale, group, group_of);
+  const auto found = std::ranges::find(fault_phase, group, group_of);
+  return found != fault_phase.end() ? *found : *std::ranges::find(recovery_phase, group, group_of);
 }
 
 Plan draw_plan(uint64_t seed) {
-  Plan plan = draw_orderly_plan(seed);
-  draw_group_conduct(plan);
+  Plan plan = draw_well_behaved_plan(seed);
+  draw_group_behaviour(plan);
   draw_shared_names(plan);
   return plan;
 }
 
-Plan draw_orderly_plan(uint64_t seed) {
+Plan draw_well_behaved_plan(uint64_t seed) {
   Plan plan;
   plan.scenario.seed = seed;
   Random random(seed);
   draw_fabric(plan, random);
   draw_work(plan, random);
-  draw_trouble(plan, random);
+  draw_faults(plan, random);
   return plan;
 }
 
@@ -111,12 +111,13 @@ void draw_fabric(Plan& plan, Random& random) {
   delays.down_notice = spread_up_to(random, 10 * plan.round_trip);
   delays.control_delay = delays.link_delay + spread_up_to(random, 10 * plan.round_trip);
   plan.disks = {spread_up_to(random, 8 * plan.round_trip), settings.link_rate * 4};
-  // Or on the fastest fabrics a few calls to a healthy disk would outlast a timeout.
+  // Without this cap, a few calls to a healthy disk would outlast a timeout on the fastest fabrics.
   plan.disks.access = std::min(plan.disks.access, plan.round_trip);
 
-  plan.storm_ends = between(random, 20, 120) * plan.round_trip;
+  plan.fault_phase_ends = between(random, 20, 120) * plan.round_trip;
   plan.has_outage = random.chance(0.12);
-  // As for processes that share cores. Drawn apart, which leaves the rest of a seed's plan alone.
+  // Processes that share cores run with a stall allowance. It is drawn from a separate random
+  // stream, so that older seeds keep their plans.
   Random apart(mix(plan.scenario.seed, 3));
   if (apart.chance(0.15)) settings.stall_allowance = between(apart, 5, 40) * plan.round_trip;
   // Some disks are slower than the link, so that reading and writing hold streams back.
@@ -127,23 +128,23 @@ void draw_fabric(Plan& plan, Random& random) {
   plan.timeout = (plan.has_outage ? between(random, 60, 200) : 2000) * plan.round_trip;
 }
 
-std::vector<std::string> kinds_of_trouble(const Plan& plan) {
+std::vector<std::string> kinds_of_faults(const Plan& plan) {
   std::vector<std::string> kinds;
   for (const Fault& fault : plan.scenario.faults) kinds.push_back(kind_of(fault));
-  for (const Mishap& mishap : plan.mishaps) {
-    if (mishap.kind != Mishap::kBackup) kinds.emplace_back(kind_of(mishap));
+  for (const ExtraFault& extra_fault : plan.extra_faults) {
+    if (extra_fault.kind != ExtraFault::kBackup) kinds.emplace_back(kind_of(extra_fault));
   }
   for (const SharedName& name : plan.shared_names) {
-    for (const FileScript& script : name.storm) {
+    for (const FileScript& script : name.fault_phase) {
       for (const FileStep& step : script) kinds.push_back(kind_of(step));
     }
   }
-  for (const Session& session : plan.storm) {
+  for (const Session& session : plan.fault_phase) {
     const Duration timeout = session.tasks.front()->timeout;
     if (session.depth > 1) kinds.emplace_back("group with operations queued");
     if (session.leaves_early) kinds.emplace_back("group that leaves early");
-    if (!session.comebacks.empty()) kinds.emplace_back("group with ranks that come back");
-    if (!session.dissent.empty()) kinds.emplace_back("group that disagrees");
+    if (!session.rejoins.empty()) kinds.emplace_back("group with ranks that come back");
+    if (!session.other_calls.empty()) kinds.emplace_back("group that disagrees");
     if (timeout < plan.timeout && !session.is_file()) kinds.emplace_back("group on a slow link");
   }
   return kinds;
@@ -162,21 +163,21 @@ std::string describe(const Plan& plan) {
       format_rate(settings.link_rate), settings.payload_bytes, settings.buffer_bytes,
       rounded_seconds(to_seconds(plan.round_trip)), trips(plan.timeout), trips(plan.disks.sync),
       trips(plan.disks.access), trips(plan.scenario.delays.control_delay),
-      trips(settings.stall_allowance), trips(plan.calm_from));
-  text += "Storm:\n";
-  for (const Session& session : plan.storm) text += describe(session, plan);
-  text += "Finale:\n";
-  for (const Session& session : plan.finale) text += describe(session, plan);
+      trips(settings.stall_allowance), trips(plan.faults_end));
+  text += "Fault phase:\n";
+  for (const Session& session : plan.fault_phase) text += describe(session, plan);
+  text += "Recovery phase:\n";
+  for (const Session& session : plan.recovery_phase) text += describe(session, plan);
   for (const SharedName& name : plan.shared_names) text += describe(name, plan.round_trip);
-  text += "Trouble:\n";
+  text += "Faults:\n";
   for (const Fault& fault : plan.scenario.faults) {
     text += fmt::format("  {} {} from {} to {}, share {:g}, period or delay {}\n", kind_of(fault),
                         fault.where(), trips(fault.at), trips(fault.until), fault.share,
                         trips(fault.period + fault.delay));
   }
-  for (const Mishap& mishap : plan.mishaps) {
-    text += fmt::format("  {} at {} from {} to {}\n", kind_of(mishap), mishap.node.name(),
-                        trips(mishap.at), trips(mishap.until));
+  for (const ExtraFault& extra_fault : plan.extra_faults) {
+    text += fmt::format("  {} at {} from {} to {}\n", kind_of(extra_fault), extra_fault.node.name(),
+                        trips(extra_fault.at), trips(extra_fault.until));
   }
   return text;
 }

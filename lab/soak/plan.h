@@ -15,7 +15,7 @@ namespace weft::soak {
 
 // A host's ranks die together with its daemon, and later start again from their first operation,
 // under the group's old id.
-struct Comeback {
+struct Rejoin {
   HostId host = 0;
   Duration crashes_at{};
   Duration returns_at{};
@@ -29,10 +29,10 @@ struct Session {
 
   int depth = 1;              // How many operations each host keeps in flight.
   bool leaves_early = false;  // A host's ranks exit as soon as their own part is done.
-  std::vector<Comeback> comebacks;
-  bool has_new_input = false;                         // After each comeback.
-  std::map<HostId, std::vector<Collective>> dissent;  // What some hosts call instead, by task.
-  Duration dissent_lag{};                             // How much later than the others they start.
+  std::vector<Rejoin> rejoins;
+  bool has_new_input = false;                             // After each rejoin.
+  std::map<HostId, std::vector<Collective>> other_calls;  // What some hosts call instead, by task.
+  Duration other_calls_lag{};  // How much later than the others they start.
 
   // What a host calls for the task at this position in `tasks`.
   const Collective& call_of(HostId host, size_t position) const;
@@ -41,8 +41,8 @@ struct Session {
   bool is_file() const { return tasks.front()->durable; }
 };
 
-// Trouble that a scenario file cannot describe.
-struct Mishap {
+// A fault that a scenario file cannot describe.
+struct ExtraFault {
   enum Kind : uint8_t { kFullDisk, kChangedSource, kBackup, kControlLoss, kReplay } kind;
   NodeId node;
   Duration at{};
@@ -53,24 +53,25 @@ struct Mishap {
 
 // All that one seed stands for. Its times are on the scenario's clock.
 //
-// First comes a storm of work and faults. Once every task has ended and all passing faults are
-// over, there is a finale in which every task must succeed. Lasting faults always leave a path.
+// First comes the fault phase, in which work runs under faults. Once every task has ended and all
+// passing faults are over, there is a recovery phase in which every task must succeed. Lasting
+// faults always leave a path.
 struct Plan {
   Scenario scenario;  // The fabric and its faults, without jobs.
   MemoryDisk::Timing disks;
-  std::vector<Session> storm;
-  std::vector<Mishap> mishaps;
-  std::vector<Session> finale;  // Its times count from its own start.
+  std::vector<Session> fault_phase;
+  std::vector<ExtraFault> extra_faults;
+  std::vector<Session> recovery_phase;  // Its times count from its own start.
   std::vector<SharedName> shared_names;
 
   Duration round_trip{};
-  Duration storm_ends{};
+  Duration fault_phase_ends{};
 
-  // If there is an outage, it outlasts the timeout, and tasks of the storm may fail for it. If not,
-  // the timeout outlasts the storm many times over.
+  // If there is an outage, it outlasts the timeout, and tasks of the fault phase may fail for it.
+  // If not, the timeout outlasts the fault phase many times over.
   bool has_outage = false;
   Duration timeout{};
-  Duration calm_from{};  // When the last passing fault ends.
+  Duration faults_end{};  // When the last passing fault ends.
 
   // A spine that no fault harms, nor any of its links.
   std::optional<SpineId> spared_spine;
@@ -86,29 +87,29 @@ struct Plan {
 Plan draw_plan(uint64_t seed);
 
 // A seed's faults and work, with applications and operators that behave.
-Plan draw_orderly_plan(uint64_t seed);
+Plan draw_well_behaved_plan(uint64_t seed);
 
-// The three parts of draw_orderly_plan(), in order.
+// The three parts of draw_well_behaved_plan(), in order.
 void draw_fabric(Plan& plan, Random& random);
 void draw_work(Plan& plan, Random& random);
-void draw_trouble(Plan& plan, Random& random);
+void draw_faults(Plan& plan, Random& random);
 
-// Adds shared names to some plans, with faults that are aimed at them and may lengthen the storm.
-// It has a random stream of its own, and so leaves the rest of a seed's plan alone.
+// Adds shared names to some plans, with faults that are aimed at them and may lengthen the fault
+// phase. It has a random stream of its own, and so leaves the rest of a seed's plan alone.
 void draw_shared_names(Plan& plan);
 
 // Adds to some plans groups that misbehave or are demanding, and faults that are aimed at them.
 // It draws from a stream of its own, so that the other seeds stay what they were without it.
-void draw_group_conduct(Plan& plan);
+void draw_group_behaviour(Plan& plan);
 
 // A group, and one operation, that move about `packets` in all with each operation.
 Session draw_group(const Plan& plan, Random& random, int hosts, int operations, int packets);
 Collective draw_collective(const Plan& plan, Random& random, const Roster& roster, int packets);
 
-// What each of a plan's faults and mishaps is counted as, such as "kill host, empty disk".
-std::vector<std::string> kinds_of_trouble(const Plan& plan);
+// What each of a plan's faults and extra faults is counted as, such as "kill host, empty disk".
+std::vector<std::string> kinds_of_faults(const Plan& plan);
 
-// For someone who is chasing a failure.
+// The plan in words, as `weft soak --replay` prints it.
 std::string describe(const Plan& plan);
 
 }  // namespace weft::soak

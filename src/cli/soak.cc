@@ -11,7 +11,7 @@
 
 #include "cli/command.h"
 #include "io/clock.h"
-#include "lab/soak/episode.h"
+#include "lab/soak/plan_runner.h"
 
 namespace weft::cli {
 namespace {
@@ -63,14 +63,14 @@ class Soak {
       const uint64_t seed = options_.first + index;
       crash_note = fmt::format("seed {} broke \"no crash\"\n", seed);
       const soak::Plan plan = plan_for(seed, options_);
-      note(plan, soak::run_episode(plan));
+      note(plan, soak::run_plan(plan));
     }
   }
 
   void note(const soak::Plan& plan, const soak::Outcome& outcome) {
     const std::lock_guard lock(mutex_);
     ++seeds_run_;
-    for (const std::string& kind : soak::kinds_of_trouble(plan)) ++trouble_[kind];
+    for (const std::string& kind : soak::kinds_of_faults(plan)) ++faults_[kind];
     totals_.tasks_succeeded += outcome.tasks_succeeded;
     totals_.tasks_failed += outcome.tasks_failed;
     totals_.data_packets += outcome.data_packets;
@@ -87,7 +87,7 @@ class Soak {
   }
 
   void summarise() const {
-    for (const auto& [kind, count] : trouble_) fmt::print("{:>9}  {}\n", count, kind);
+    for (const auto& [kind, count] : faults_) fmt::print("{:>9}  {}\n", count, kind);
     fmt::print("{} tasks succeeded and {} failed explicitly; {} data packets, {} replays\n",
                totals_.tasks_succeeded, totals_.tasks_failed, totals_.data_packets,
                totals_.replays);
@@ -105,7 +105,7 @@ class Soak {
 
   std::mutex mutex_;
   uint64_t seeds_run_ = 0;
-  std::map<std::string, uint64_t> trouble_;
+  std::map<std::string, uint64_t> faults_;
   soak::Outcome totals_;
   Instant next_report_ = start_ + kReportPeriod;
 };
@@ -116,7 +116,7 @@ ExitStatus replay(const soak::Plan& plan, soak::Detail detail) {
     std::fflush(stdout);  // The next thing may be a crash.
   };
   print(soak::describe(plan));
-  const soak::Outcome outcome = soak::run_episode(plan, {detail, print});
+  const soak::Outcome outcome = soak::run_plan(plan, {detail, print});
   fmt::print("{:8.2f} {}\n", ratio(outcome.ended_at, plan.round_trip),
              outcome.violation ? fmt::format("broke \"{}\": {}", outcome.violation->promise,
                                              outcome.violation->what)

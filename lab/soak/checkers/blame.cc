@@ -10,17 +10,17 @@ namespace {
 // host, or for a fault elsewhere.
 class Blame final : public Checker {
  public:
-  explicit Blame(Scene& scene) : Checker("just blame", scene) {}
+  explicit Blame(RunState& state) : Checker("just blame", state) {}
 
   void link_judged(NodeId node, const LinkState& state, Instant now) override {
     Condition& worst = worst_[{state.link, state.version}];
     worst = std::max(worst, state.condition);
-    // To say that a dead link is now only lossy is no new charge.
+    // Changing a failed link from dead to lossy is not a new failure, and needs no new fault.
     const bool is_milder = state.condition == Condition::kLossy &&
                            worst_[{state.link, state.version - 1}] > Condition::kLossy;
     if (!state.failed() || is_milder) return;
-    if (scene_.origin != kNever && is_just(node, state, now - scene_.origin)) return;
-    complain("{} called {} {}", node.name(), state.link.name(), name_of(state.condition));
+    if (state_.origin != kNever && is_just(node, state, now - state_.origin)) return;
+    report_violation("{} called {} {}", node.name(), state.link.name(), name_of(state.condition));
   }
 
  private:
@@ -32,7 +32,7 @@ class Blame final : public Checker {
   }
 
   bool was_harmed(Link link, Duration time) const {
-    const Plan& plan = scene_.plan;
+    const Plan& plan = state_.plan;
     return std::ranges::any_of(plan.scenario.faults, [&](const Fault& fault) {
       return fault.at <= time && fault.until >= time - kMemory * plan.round_trip &&
              harms(fault, link);
@@ -43,7 +43,7 @@ class Blame final : public Checker {
   // another spine. Faults on links that no such loop crosses are no excuse.
   bool can_tell_directions(NodeId witness, const LinkState& state, Duration time) const {
     if (state.link.touches_host() || state.condition == Condition::kSilent) return false;
-    const Shape& shape = scene_.plan.shape();
+    const Shape& shape = state_.plan.shape();
     const bool is_up = state.link.to.is_spine();
     const Link up = is_up ? state.link : state.link.reversed();
     const auto is_sound = [&](Link link) {
@@ -61,7 +61,7 @@ class Blame final : public Checker {
                  is_sound(Link::down(spine, up.from.index()));
       }
     }
-    return sound > 0 && (sound == loops || scene_.plan.one_sound_loop_is_enough);
+    return sound > 0 && (sound == loops || state_.plan.one_sound_loop_is_enough);
   }
 
   std::map<std::pair<Link, uint32_t>, Condition> worst_;  // By link and version.
@@ -69,8 +69,8 @@ class Blame final : public Checker {
 
 }  // namespace
 
-std::unique_ptr<Checker> check_blame(Scene& scene) {
-  return std::make_unique<Blame>(scene);
+std::unique_ptr<Checker> check_blame(RunState& state) {
+  return std::make_unique<Blame>(state);
 }
 
 }  // namespace weft::soak

@@ -12,13 +12,14 @@ namespace {
 // led to that very error, whose culprit must be a host that was part of the cause.
 class Completes final : public Checker {
  public:
-  explicit Completes(Scene& scene) : Checker("completion", scene) {}
+  explicit Completes(RunState& state) : Checker("completion", state) {}
 
   void task_ended(const sim::Ending& ending) override {
     if (ending.status) return;
     const sim::Task& task = *ending.task;
     const Error& error = ending.status.error();
-    // A group fails as a whole, so an error that was just on one host is just on the others.
+    // A group fails as a whole, so an error that was justified on one host is justified on the
+    // others.
     if (task.durable || reported_.insert({task.id.group, error.message}).second) judge(ending);
     if (!task.durable) failed_[task.id.group].insert(NodeId::host(ending.host));
   }
@@ -29,38 +30,38 @@ class Completes final : public Checker {
   void judge(const sim::Ending& ending) {
     const sim::Task& task = *ending.task;
     const Error& error = ending.status.error();
-    const Nodes culprits = scene_.is_finale ? Nodes() : culprits_of(ending);
+    const Nodes culprits = state_.is_recovery_phase ? Nodes() : culprits_of(ending);
     if (culprits.empty()) {
-      return complain("{:x}/{} failed on host{} for no good reason: {}", task.id.group,
-                      task.id.sequence, ending.host, error.message);
+      return report_violation("{:x}/{} failed on host{} for no good reason: {}", task.id.group,
+                              task.id.sequence, ending.host, error.message);
     }
     if (error.culprit && culprits.contains(NodeId::host(*error.culprit))) return;
-    complain("{:x}/{} failed on host{} because of {}, but blames {}: {}", task.id.group,
-             task.id.sequence, ending.host, culprits.begin()->name(),
-             error.culprit ? NodeId::host(*error.culprit).name() : "nobody", error.message);
+    report_violation("{:x}/{} failed on host{} because of {}, but blames {}: {}", task.id.group,
+                     task.id.sequence, ending.host, culprits.begin()->name(),
+                     error.culprit ? NodeId::host(*error.culprit).name() : "nobody", error.message);
   }
 
   Nodes culprits_of(const sim::Ending& ending) {
     using enum ErrorCode;
     const sim::Task& task = *ending.task;
     const ErrorCode code = ending.status.error().code;
-    const Duration now = ending.time - scene_.origin;
+    const Duration now = ending.time - state_.origin;
     Nodes culprits;
     // A partition's after-effects are of the system's own making, so they alone excuse nothing.
-    const bool may_time_out = scene_.plan.has_outage || task.timeout < scene_.plan.timeout;
+    const bool may_time_out = state_.plan.has_outage || task.timeout < state_.plan.timeout;
     if (may_time_out && (code == kTimedOut || code == kUnavailable)) {
-      culprits = scene_.partitions.culprits_of_silence(task.roster->hosts(), task.timeout, now);
+      culprits = state_.partitions.culprits_of_silence(task.roster->hosts(), task.timeout, now);
     }
     if (code == kRefused) culprits.merge(absent_hosts(task));
     if (task.durable) {
       culprits.merge(culprits_of_file(task, code));
       return culprits;
     }
-    const Session& session = scene_.plan.session_of(task.id.group);
+    const Session& session = state_.plan.session_of(task.id.group);
     if (code == kPeerLost || code == kTimedOut) culprits.merge(crashed_hosts(session, now));
     // Ranks that come back are refused, by their own daemon or by a peer.
     if (code == kInvalid || code == kMismatch) culprits.merge(returned_hosts(session, now));
-    if (code == kMismatch || code == kTimedOut) culprits.merge(quarrelling_hosts(session));
+    if (code == kMismatch || code == kTimedOut) culprits.merge(disagreeing_hosts(session));
     // Ranks call nothing more after a failure, and the news of it can be lost with their daemon.
     if (code == kPeerLost || code == kTimedOut) culprits.merge(Nodes(failed_[task.id.group]));
     return culprits;
@@ -68,7 +69,7 @@ class Completes final : public Checker {
 
   Nodes absent_hosts(const sim::Task& task) const {
     Nodes hosts;
-    for (const Fault& fault : scene_.plan.scenario.faults) {
+    for (const Fault& fault : state_.plan.scenario.faults) {
       if (fault.kind == FaultKind::kAbsent && is_member(task, fault.node)) hosts.insert(fault.node);
     }
     return hosts;
@@ -76,30 +77,30 @@ class Completes final : public Checker {
 
   Nodes crashed_hosts(const Session& session, Duration now) const {
     Nodes hosts;
-    for (const Fault& fault : scene_.plan.scenario.faults) {
+    for (const Fault& fault : state_.plan.scenario.faults) {
       if (fault.application && session.start <= fault.at && fault.at <= now &&
           is_member(*session.tasks.front(), fault.node)) {
         hosts.insert(fault.node);
       }
     }
-    for (const Comeback& comeback : session.comebacks) {
-      if (comeback.crashes_at <= now) hosts.insert(NodeId::host(comeback.host));
+    for (const Rejoin& rejoin : session.rejoins) {
+      if (rejoin.crashes_at <= now) hosts.insert(NodeId::host(rejoin.host));
     }
     return hosts;
   }
 
   static Nodes returned_hosts(const Session& session, Duration now) {
     Nodes hosts;
-    for (const Comeback& comeback : session.comebacks) {
-      if (comeback.returns_at <= now) hosts.insert(NodeId::host(comeback.host));
+    for (const Rejoin& rejoin : session.rejoins) {
+      if (rejoin.returns_at <= now) hosts.insert(NodeId::host(rejoin.host));
     }
     return hosts;
   }
 
   // Nobody can say which side of a disagreement is wrong, so any host of the group may be named.
-  static Nodes quarrelling_hosts(const Session& session) {
+  static Nodes disagreeing_hosts(const Session& session) {
     Nodes hosts;
-    for (const auto& [dissenter, calls] : session.dissent) {
+    for (const auto& [odd_host, calls] : session.other_calls) {
       for (size_t position = 0; position < calls.size(); ++position) {
         const sim::Task& task = *session.tasks[position];
         const Roster& roster = *task.roster;
@@ -112,12 +113,13 @@ class Completes final : public Checker {
 
   Nodes culprits_of_file(const sim::Task& task, ErrorCode code) const {
     Nodes hosts;
-    for (const Mishap& mishap : scene_.plan.mishaps) {
-      const bool is_full = mishap.kind == Mishap::kFullDisk && is_member(task, mishap.node) &&
-                           code == ErrorCode::kStorage;
-      const bool is_changed = mishap.kind == Mishap::kChangedSource &&
-                              scene_.plan.storm[mishap.session].tasks.front()->id == task.id;
-      if (is_full || is_changed) hosts.insert(mishap.node);
+    for (const ExtraFault& extra_fault : state_.plan.extra_faults) {
+      const bool is_full = extra_fault.kind == ExtraFault::kFullDisk &&
+                           is_member(task, extra_fault.node) && code == ErrorCode::kStorage;
+      const bool is_changed =
+          extra_fault.kind == ExtraFault::kChangedSource &&
+          state_.plan.fault_phase[extra_fault.session].tasks.front()->id == task.id;
+      if (is_full || is_changed) hosts.insert(extra_fault.node);
       // A sender that has lost its journal cannot tell. Its receiver can, and is rightly quoted.
       if (is_changed && code == ErrorCode::kMismatch)
         hosts.insert(NodeId::host(task.roster->host_of(1)));
@@ -135,8 +137,8 @@ class Completes final : public Checker {
 
 }  // namespace
 
-std::unique_ptr<Checker> check_completion(Scene& scene) {
-  return std::make_unique<Completes>(scene);
+std::unique_ptr<Checker> check_completion(RunState& state) {
+  return std::make_unique<Completes>(state);
 }
 
 }  // namespace weft::soak

@@ -8,11 +8,12 @@
 namespace weft::soak {
 namespace {
 
-// A path that is held to be healthy, but swallows the finale's data and always will, ends up with
-// one of its links declared failed. The checker of blame sees to it that it is the right one.
+// A path that is held to be healthy, but swallows the recovery phase's data and always will, ends
+// up with one of its links declared failed. The checker of blame sees to it that it is the right
+// one.
 class Detection final : public Checker {
  public:
-  explicit Detection(Scene& scene) : Checker("detection", scene) {}
+  explicit Detection(RunState& state) : Checker("detection", state) {}
 
   void link_judged(NodeId, const LinkState& state, Instant) override {
     is_failed_[state.link] = state.failed();
@@ -23,11 +24,11 @@ class Detection final : public Checker {
   }
 
   bool packet_sent(Link link, const Packet& packet, const Passage&, Instant) override {
-    if (!scene_.is_finale || !link.from.is_host() || !packet.carries_application_bytes() ||
+    if (!state_.is_recovery_phase || !link.from.is_host() || !packet.carries_application_bytes() ||
         packet.spine == kNoSpine) {
       return true;
     }
-    const Shape& shape = scene_.plan.shape();
+    const Shape& shape = state_.plan.shape();
     const Path path{Link::up(link.to.index(), packet.spine),
                     Link::down(packet.spine, shape.leaf_of(packet.destination.index()))};
     const auto swallows = [&](const Fault& fault) {
@@ -35,7 +36,7 @@ class Detection final : public Checker {
              (harms(fault, path.first) || harms(fault, path.second));
     };
     if (is_failed_[path.first] || is_failed_[path.second]) return true;
-    if (std::ranges::any_of(scene_.plan.scenario.faults, swallows)) deadly_.insert(path);
+    if (std::ranges::any_of(state_.plan.scenario.faults, swallows)) deadly_.insert(path);
     return true;
   }
 
@@ -54,8 +55,8 @@ class Detection final : public Checker {
 
 }  // namespace
 
-std::unique_ptr<Checker> check_detection(Scene& scene) {
-  return std::make_unique<Detection>(scene);
+std::unique_ptr<Checker> check_detection(RunState& state) {
+  return std::make_unique<Detection>(state);
 }
 
 }  // namespace weft::soak

@@ -11,7 +11,7 @@ namespace {
 // version.
 class Epochs final : public Checker {
  public:
-  explicit Epochs(Scene& scene) : Checker("epochs", scene) {}
+  explicit Epochs(RunState& state) : Checker("epochs", state) {}
 
   bool control_sent(const ControlMessage& message, Instant) override {
     const std::optional<pb::Envelope> envelope = unwrap(message);
@@ -19,7 +19,8 @@ class Epochs final : public Checker {
     const uint64_t version = envelope->answer().version();
     const uint64_t before = std::exchange(versions_[envelope->answer().incarnation()], version);
     if (version < before) {
-      complain("{} went from version {:x} back to {:x}", message.from.name(), before, version);
+      report_violation("{} went from version {:x} back to {:x}", message.from.name(), before,
+                       version);
     }
     return true;
   }
@@ -30,8 +31,8 @@ class Epochs final : public Checker {
 
 }  // namespace
 
-std::unique_ptr<Checker> check_epochs(Scene& scene) {
-  return std::make_unique<Epochs>(scene);
+std::unique_ptr<Checker> check_epochs(RunState& state) {
+  return std::make_unique<Epochs>(state);
 }
 
 }  // namespace weft::soak

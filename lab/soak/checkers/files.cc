@@ -9,7 +9,7 @@ namespace {
 // it away, and stays so. A receiver that has had its disk replaced starts with a clean slate.
 class Files final : public Checker {
  public:
-  explicit Files(Scene& scene) : Checker("durable files", scene) {}
+  explicit Files(RunState& state) : Checker("durable files", state) {}
 
   void task_begun(HostId, const sim::Task& task, Instant) override {
     if (!task.durable) return;
@@ -47,7 +47,7 @@ class Files final : public Checker {
   };
 
   sim::SimulatedHost& receiver_of(const Delivery& delivery) {
-    return scene_.fabric.host(delivery.task->roster->host_of(1));
+    return state_.fabric.host(delivery.task->roster->host_of(1));
   }
 
   void inspect(Delivery& delivery) {
@@ -58,20 +58,20 @@ class Files final : public Checker {
     }
     const Contents* visible = receiver.disk().find(delivery.name);
     if (visible != nullptr && visible != delivery.seen) {
-      if (delivery.seen != nullptr) complain("{} was delivered twice", delivery.name);
+      if (delivery.seen != nullptr) report_violation("{} was delivered twice", delivery.name);
       delivery.seen = visible;
       delivery.must_reread = true;
     }
     const Contents* durable = receiver.disk().find_durable(delivery.name);
     if (delivery.is_confirmed && (durable == nullptr || visible == nullptr)) {
-      return complain("{} was called saved, but is not safe on the disk", delivery.name);
+      return report_violation("{} was called saved, but is not safe on the disk", delivery.name);
     }
     if (!std::exchange(delivery.must_reread, false)) return;
     if (visible != nullptr && !is_whole(*visible, *delivery.task)) {
-      complain("{} is under its name with the wrong bytes", delivery.name);
+      report_violation("{} is under its name with the wrong bytes", delivery.name);
     }
     if (delivery.is_confirmed && !is_whole(*durable, *delivery.task)) {
-      complain("{} was called saved before its bytes were synced", delivery.name);
+      report_violation("{} was called saved before its bytes were synced", delivery.name);
     }
   }
 
@@ -85,8 +85,8 @@ class Files final : public Checker {
 
 }  // namespace
 
-std::unique_ptr<Checker> check_files(Scene& scene) {
-  return std::make_unique<Files>(scene);
+std::unique_ptr<Checker> check_files(RunState& state) {
+  return std::make_unique<Files>(state);
 }
 
 }  // namespace weft::soak

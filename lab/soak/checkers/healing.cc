@@ -9,11 +9,11 @@ namespace {
 // often is held out for longer than a run lasts.
 class Healing final : public Checker {
  public:
-  explicit Healing(Scene& scene) : Checker("healing", scene) {}
+  explicit Healing(RunState& state) : Checker("healing", state) {}
 
   std::optional<std::string> awaited() override {
-    for (int host = 0; host < scene_.plan.shape().hosts(); ++host) {
-      const std::vector<LinkState> states = scene_.fabric.host(host).machine()->link_states();
+    for (int host = 0; host < state_.plan.shape().hosts(); ++host) {
+      const std::vector<LinkState> states = state_.fabric.host(host).machine()->link_states();
       for (const LinkState& state : states) {
         if (!state.failed() || !is_sound(state.link) || is_held_out(state.link, states)) continue;
         return fmt::format("host{} still holds {} to be {}", host, state.link.name(),
@@ -27,7 +27,7 @@ class Healing final : public Checker {
   static constexpr int kMostRelapses = 2;
 
   bool is_sound(Link link) const {
-    return std::ranges::none_of(scene_.plan.scenario.faults, [link](const Fault& fault) {
+    return std::ranges::none_of(state_.plan.scenario.faults, [link](const Fault& fault) {
       return fault.until == kForever && (harms(fault, link) || harms(fault, link.reversed()));
     });
   }
@@ -42,8 +42,8 @@ class Healing final : public Checker {
 
 }  // namespace
 
-std::unique_ptr<Checker> check_healing(Scene& scene) {
-  return std::make_unique<Healing>(scene);
+std::unique_ptr<Checker> check_healing(RunState& state) {
+  return std::make_unique<Healing>(state);
 }
 
 }  // namespace weft::soak

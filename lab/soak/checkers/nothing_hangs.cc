@@ -7,11 +7,11 @@ namespace weft::soak {
 namespace {
 
 // Every party learns the outcome within the timeout, counted from the last progress that any host
-// shows for its operation or one queued before it, or from the end of the storm, in
+// shows for its operation or one queued before it, or from the end of the fault phase, in
 // which pauses and restarts stop clocks.
 class NothingHangs final : public Checker {
  public:
-  explicit NothingHangs(Scene& scene) : Checker("nothing hangs", scene) {}
+  explicit NothingHangs(RunState& state) : Checker("nothing hangs", state) {}
 
   void task_begun(HostId host, const sim::Task& task, Instant now) override {
     waiting_[{host, task.id}] = {&task};
@@ -23,9 +23,9 @@ class NothingHangs final : public Checker {
   }
 
   void look() override {
-    const Plan& plan = scene_.plan;
-    if (scene_.now() < plan.storm_ends || scene_.fabric.now() < next_look_) return;
-    const Instant now = scene_.fabric.now();
+    const Plan& plan = state_.plan;
+    if (state_.now() < plan.fault_phase_ends || state_.fabric.now() < next_look_) return;
+    const Instant now = state_.fabric.now();
     next_look_ = now + plan.timeout / 64;
     for (auto& [key, wait] : waiting_) {
       if (has_moved(key.first, wait)) moved_at_[key.second] = now;
@@ -33,10 +33,11 @@ class NothingHangs final : public Checker {
     }
     for (const auto& [key, wait] : waiting_) {
       // Packets that are on their way may be progress that nobody shows yet.
-      const Instant since = std::max(last_moved_at(key.second), scene_.origin + plan.storm_ends);
+      const Instant since =
+          std::max(last_moved_at(key.second), state_.origin + plan.fault_phase_ends);
       if (now <= since + wait.task->timeout + 10 * plan.round_trip) continue;
-      complain("host{} still waits for {:x}/{}, which last moved at {:.1f}", key.first,
-               key.second.group, key.second.sequence, scene_.in_round_trips(since));
+      report_violation("host{} still waits for {:x}/{}, which last moved at {:.1f}", key.first,
+                       key.second.group, key.second.sequence, state_.in_round_trips(since));
     }
   }
 
@@ -50,7 +51,7 @@ class NothingHangs final : public Checker {
 
   Instant last_moved_at(const OperationId& id) {
     Instant latest = moved_at_[id];
-    for (const auto& earlier : scene_.plan.session_of(id.group).tasks) {
+    for (const auto& earlier : state_.plan.session_of(id.group).tasks) {
       if (earlier->id == id) break;
       if (are_in_one_queue(earlier->id, id)) latest = std::max(latest, moved_at_[earlier->id]);
     }
@@ -62,8 +63,8 @@ class NothingHangs final : public Checker {
       return std::exchange(last, next) != next;
     };
     const sim::Task& task = *wait.task;
-    const Instant now = scene_.fabric.now();
-    Host* host = scene_.fabric.host(id).machine();
+    const Instant now = state_.fabric.now();
+    Host* host = state_.fabric.host(id).machine();
     if (host == nullptr) return false;
     if (task.durable) {
       const FileProgress file = host->files().progress(task.id.group).value_or(FileProgress());
@@ -76,7 +77,7 @@ class NothingHangs final : public Checker {
       // all operations, so this one must also claim to have moved.
       const bool has_received =
           changes(wait.bytes_received, host->counters().bytes_received) &&
-          now - report.since_progress >= wait.looked_at - scene_.plan.round_trip;
+          now - report.since_progress >= wait.looked_at - state_.plan.round_trip;
       return changes(wait.progress, report.bytes_done) || has_received;
     }
     return false;
@@ -89,8 +90,8 @@ class NothingHangs final : public Checker {
 
 }  // namespace
 
-std::unique_ptr<Checker> check_nothing_hangs(Scene& scene) {
-  return std::make_unique<NothingHangs>(scene);
+std::unique_ptr<Checker> check_nothing_hangs(RunState& state) {
+  return std::make_unique<NothingHangs>(state);
 }
 
 }  // namespace weft::soak

@@ -12,7 +12,7 @@ namespace {
 // has no output, and neither has a barrier.
 class Participation final : public Checker {
  public:
-  explicit Participation(Scene& scene) : Checker("participation", scene) {}
+  explicit Participation(RunState& state) : Checker("participation", state) {}
 
   void task_begun(HostId host, const sim::Task& task, Instant) override {
     Part& part = parts_[{task.id, host}];
@@ -45,8 +45,8 @@ class Participation final : public Checker {
     Part& part = parts_[{id, ending.host}];
     ++part.successes;
     const auto object = [&](HostId peer, const std::string& reason) {
-      complain("{:x}/{} succeeded on host{}, but host{} {}", id.group, id.sequence, ending.host,
-               peer, reason);
+      report_violation("{:x}/{} succeeded on host{}, but host{} {}", id.group, id.sequence,
+                       ending.host, peer, reason);
     };
     for (const HostId peer : part.peers) {
       const Part& other = parts_[{id, peer}];
@@ -74,8 +74,8 @@ class Participation final : public Checker {
 
 }  // namespace
 
-std::unique_ptr<Checker> check_participation(Scene& scene) {
-  return std::make_unique<Participation>(scene);
+std::unique_ptr<Checker> check_participation(RunState& state) {
+  return std::make_unique<Participation>(state);
 }
 
 }  // namespace weft::soak

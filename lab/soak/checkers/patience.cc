@@ -14,7 +14,7 @@ namespace {
 // others. Where nothing is broken, the checker of completion allows no timeout at all.
 class Patience final : public Checker {
  public:
-  explicit Patience(Scene& scene) : Checker("patience", scene) {}
+  explicit Patience(RunState& state) : Checker("patience", state) {}
 
   void task_begun(HostId host, const sim::Task& task, Instant now) override {
     if (!task.durable) parts_[{host, task.id}] = {.begun_at = now};
@@ -26,7 +26,7 @@ class Patience final : public Checker {
     part.streams.clear();
     for (const Stream& stream : request.schedule.outgoing) {
       const StreamName name{request.id, host, stream.peer, stream.lane};
-      part.outgoing.emplace_back(name, stream.length(scene_.plan.scenario.settings.slot_bytes()));
+      part.outgoing.emplace_back(name, stream.length(state_.plan.scenario.settings.slot_bytes()));
       if (!stream.ranges.empty()) part.streams.emplace_back(name, stream.peer);
     }
     for (const Stream& stream : request.schedule.incoming) {
@@ -93,25 +93,25 @@ class Patience final : public Checker {
       earliest = std::min(earliest, std::max(part.begun_at, last_progress(key.second, ending)));
     }
     if (ending.time - earliest >= scaled(ending.task->timeout, kLeastShareOfTimeout)) return;
-    complain("{:x}/{} timed out on host{}, though it was called or advanced at {:.1f}: {}",
-             id.group, id.sequence, ending.host, scene_.in_round_trips(earliest),
-             ending.status.error().message);
+    report_violation("{:x}/{} timed out on host{}, though it was called or advanced at {:.1f}: {}",
+                     id.group, id.sequence, ending.host, state_.in_round_trips(earliest),
+                     ending.status.error().message);
   }
 
   Instant last_progress(const OperationId& id, const sim::Ending& ending) const {
-    const Duration now = ending.time - scene_.origin;
+    const Duration now = ending.time - state_.origin;
     Instant latest;
     std::vector<std::pair<HostId, OperationId>> awaited = {{ending.host, id}};
     for (size_t next = 0; next < awaited.size(); ++next) {
       const auto [host, last] = awaited[next];
       for (const auto& [key, part] : parts_) {
         if (key.first != host || key.second > last || !are_in_one_queue(key.second, last)) continue;
-        const Duration news = host == ending.host ? 0s : kRoundTripsOfNews * scene_.plan.round_trip;
+        const Duration news = host == ending.host ? 0s : kRoundTripsOfNews * state_.plan.round_trip;
         latest = std::max(latest, part.moved_at - news);
         for (const auto& [name, peer] : part.streams) {
           const std::pair wait(peer, key.second);
           if (finished_.contains(name) || std::ranges::count(awaited, wait) > 0 ||
-              scene_.partitions.were_ever_apart(host, peer, now - ending.task->timeout, now)) {
+              state_.partitions.were_ever_apart(host, peer, now - ending.task->timeout, now)) {
             continue;
           }
           awaited.push_back(wait);
@@ -129,8 +129,8 @@ class Patience final : public Checker {
 
 }  // namespace
 
-std::unique_ptr<Checker> check_patience(Scene& scene) {
-  return std::make_unique<Patience>(scene);
+std::unique_ptr<Checker> check_patience(RunState& state) {
+  return std::make_unique<Patience>(state);
 }
 
 }  // namespace weft::soak

@@ -13,7 +13,7 @@ namespace {
 // that could have been.
 class Reaction final : public Checker {
  public:
-  explicit Reaction(Scene& scene) : Checker("reaction", scene) {}
+  explicit Reaction(RunState& state) : Checker("reaction", state) {}
 
   void node_killed(NodeId node, Instant) override { views_.erase(node); }
 
@@ -38,8 +38,9 @@ class Reaction final : public Checker {
       const bool was_told = views_[link.from][used];
       if (!was_told && !should_know(link.from, used, now)) continue;
       if (!knows_a_healthy_path(link, far_leaf)) continue;
-      complain("{} sent data over {}, which {}", link.from.name(), used.name(),
-               was_told ? "it knows to have failed" : "was found to have failed long before");
+      report_violation(
+          "{} sent data over {}, which {}", link.from.name(), used.name(),
+          was_told ? "it knows to have failed" : "was found to have failed long before");
     }
     return true;
   }
@@ -47,15 +48,15 @@ class Reaction final : public Checker {
  private:
   bool should_know(NodeId host, Link link, Instant now) const {
     const auto failed = failed_since_.find(link);
-    const Plan& plan = scene_.plan;
+    const Plan& plan = state_.plan;
     if (failed == failed_since_.end() || !plan.spared_spine) return false;
     if (now < failed->second + 20 * plan.round_trip) return false;
 
     // A notice can travel through the spared spine, unless its witness or a leaf or this host was
     // cut off. A witness that is a spine may be, by the very faults that it reports.
     const auto hinders = [&](const Fault& fault) {
-      const bool is_over = fault.until < failed->second - scene_.origin;
-      if (is_over || scene_.origin + fault.at > now) return false;
+      const bool is_over = fault.until < failed->second - state_.origin;
+      if (is_over || state_.origin + fault.at > now) return false;
       return fault.node.is_host() || fault.node.is_leaf() ||
              (fault.is_on_link() && fault.links.front().touches_host());
     };
@@ -71,7 +72,7 @@ class Reaction final : public Checker {
 
   bool knows_a_healthy_path(Link own_cable, NodeId far_leaf) {
     std::map<Link, bool>& has_failed = views_[own_cable.from];
-    for (int index = 0; index < scene_.plan.shape().spines; ++index) {
+    for (int index = 0; index < state_.plan.shape().spines; ++index) {
       const NodeId spine = NodeId::spine(index);
       const Link up{own_cable.to, spine};
       const Link down{spine, far_leaf};
@@ -87,8 +88,8 @@ class Reaction final : public Checker {
 
 }  // namespace
 
-std::unique_ptr<Checker> check_reaction(Scene& scene) {
-  return std::make_unique<Reaction>(scene);
+std::unique_ptr<Checker> check_reaction(RunState& state) {
+  return std::make_unique<Reaction>(state);
 }
 
 }  // namespace weft::soak

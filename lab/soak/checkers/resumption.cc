@@ -15,7 +15,7 @@ namespace {
 // less.
 class Resumption final : public Checker {
  public:
-  explicit Resumption(Scene& scene) : Checker("resumption", scene) {}
+  explicit Resumption(RunState& state) : Checker("resumption", state) {}
 
   // Ranks that come back have sent nothing yet, whatever those before them had.
   void task_begun(HostId host, const sim::Task& task, Instant) override {
@@ -40,27 +40,27 @@ class Resumption final : public Checker {
     if (offset >= acknowledged) return;
     if (operation.sequence == kFileSequence && may_have_lost_its_disk(host)) return;
     if (operation.sequence == kFileSequence && may_have_been_tampered_with(operation.group)) return;
-    complain("host{} sends {:x}/{} again from {}, though {} bytes were acknowledged", host,
-             operation.group, operation.sequence, offset, acknowledged);
+    report_violation("host{} sends {:x}/{} again from {}, though {} bytes were acknowledged", host,
+                     operation.group, operation.sequence, offset, acknowledged);
   }
 
  private:
   bool may_have_lost_its_disk(HostId sender) const {
-    return std::ranges::any_of(scene_.plan.storm, [&](const Session& session) {
+    return std::ranges::any_of(state_.plan.fault_phase, [&](const Session& session) {
       return session.is_file() && session.hosts()[0] == sender &&
-             scene_.fabric.host(session.hosts()[1]).disks_replaced() > 0;
+             state_.fabric.host(session.hosts()[1]).disks_replaced() > 0;
     });
   }
 
   // Operators may take away the acknowledged bytes of a transfer to a shared name.
   bool may_have_been_tampered_with(TransferId id) const {
-    return std::ranges::any_of(scene_.plan.shared_names, [&](const SharedName& name) {
+    return std::ranges::any_of(state_.plan.shared_names, [&](const SharedName& name) {
       const auto files = std::ranges::count_if(
           name.versions, [id](const sim::Task& task) { return task.id.group == id; });
       if (files == 0) return false;
       // If two files have one identity, the bytes may have been acknowledged of the other.
       return files > 1 || tampered_with_.contains(name.receiver) ||
-             scene_.fabric.host(name.receiver).disks_replaced() > 0;
+             state_.fabric.host(name.receiver).disks_replaced() > 0;
     });
   }
 
@@ -70,8 +70,8 @@ class Resumption final : public Checker {
 
 }  // namespace
 
-std::unique_ptr<Checker> check_resumption(Scene& scene) {
-  return std::make_unique<Resumption>(scene);
+std::unique_ptr<Checker> check_resumption(RunState& state) {
+  return std::make_unique<Resumption>(state);
 }
 
 }  // namespace weft::soak

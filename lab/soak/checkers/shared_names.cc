@@ -40,11 +40,11 @@ struct History {
 // - A send that was reported as failed never replaces a version that was first sent after that,
 //   unless its application sends it again.
 // - "Cancelled" is said only of a version that has not been delivered, and never will be.
-// - Once everything is calm, the name can be used again.
+// - Once the faults are over, the name can be used again.
 class SharedNames final : public Checker {
  public:
-  explicit SharedNames(Scene& scene) : Checker("shared names", scene) {
-    for (const SharedName& name : scene.plan.shared_names) {
+  explicit SharedNames(RunState& state) : Checker("shared names", state) {
+    for (const SharedName& name : state.plan.shared_names) {
       histories_[&name].versions.resize(name.versions.size());
     }
   }
@@ -52,8 +52,8 @@ class SharedNames final : public Checker {
   void file_step(const SharedName& name, const FileStep& step, Instant now) override {
     History& history = history_of(name);
     if (step.is_request()) {
-      const Instant from = std::max(now, scene_.origin + scene_.plan.calm_from);
-      waiting_[&step] = {&name, from + step.timeout + kLongestTransfer * scene_.plan.round_trip,
+      const Instant from = std::max(now, state_.origin + state_.plan.faults_end);
+      waiting_[&step] = {&name, from + step.timeout + kLongestTransfer * state_.plan.round_trip,
                          history.disks_replaced};
     } else if (step.kind != FileStep::kUnblock && step.kind != FileStep::kAge) {
       note_disturbance(name);
@@ -80,21 +80,21 @@ class SharedNames final : public Checker {
       if (wait.disks_replaced == history_of(name).disks_replaced) note_cancelled(name, step);
     } else if (step.kind == FileStep::kSend) {
       history_of(name).versions[step.version].failed_at = ending.time;
-      if (scene_.is_finale && must_succeed(name, step)) {
-        complain("{} failed for no good reason: {}", label(name, step.version),
-                 ending.status.error().message);
+      if (state_.is_recovery_phase && must_succeed(name, step)) {
+        report_violation("{} failed for no good reason: {}", label(name, step.version),
+                         ending.status.error().message);
       }
     }
     check_stays(name);
   }
 
   void file_renamed(HostId host, const MemoryDisk::Renaming& renaming, Instant) override {
-    for (const SharedName& name : scene_.plan.shared_names) {
+    for (const SharedName& name : state_.plan.shared_names) {
       if (name.receiver != host || name.path() != renaming.to) continue;
       const std::optional<int> version = version_with(name, &renaming.contents);
       if (!version) {
-        complain("{} is under its name with {}", name.name,
-                 renaming.is_durable ? "bytes that are not synced" : "the wrong bytes");
+        report_violation("{} is under its name with {}", name.name,
+                         renaming.is_durable ? "bytes that are not synced" : "the wrong bytes");
       } else if (renaming.is_durable) {
         note_delivery(name, *version);
       } else {
@@ -111,7 +111,8 @@ class SharedNames final : public Checker {
 
   void look() override {
     for (const auto& [step, wait] : waiting_) {
-      if (scene_.fabric.now() > wait.limit) complain("{} hangs", describe(*wait.name, *step));
+      if (state_.fabric.now() > wait.limit)
+        report_violation("{} hangs", describe(*wait.name, *step));
     }
   }
 
@@ -127,11 +128,12 @@ class SharedNames final : public Checker {
     Version& version = history.versions[index];
     version.has_appeared = true;
     if (version.is_cancelled && !version.has_lost_record) {
-      complain("{} was called cancelled, and has now been delivered", label(name, index));
+      report_violation("{} was called cancelled, and has now been delivered", label(name, index));
     }
     if (!replaced || history.versions[*replaced].first_sent < version.failed_at) return;
-    complain("{}, which was reported as failed at {:.1f}, has replaced the newer version {}",
-             label(name, index), scene_.in_round_trips(version.failed_at), *replaced);
+    report_violation(
+        "{}, which was reported as failed at {:.1f}, has replaced the newer version {}",
+        label(name, index), state_.in_round_trips(version.failed_at), *replaced);
   }
 
   void note_delivery(const SharedName& name, int index) {
@@ -141,7 +143,7 @@ class SharedNames final : public Checker {
     int deliveries = 0;
     for_identity(name, index, [&](const Version& version) { deliveries += version.deliveries; });
     if (deliveries > 1 && !history.versions[index].has_lost_record) {
-      complain("the identity of {} was delivered twice", label(name, index));
+      report_violation("the identity of {} was delivered twice", label(name, index));
     }
   }
 
@@ -156,10 +158,11 @@ class SharedNames final : public Checker {
       for_identity(name, step.version, [&](const Version& twin) { is_true |= is_saved(twin); });
     }
     if (!is_true) {
-      complain("{} was called saved, but was never safe under its name", label(name, step.version));
-    } else if (&step == &name.finale.back() && history.durable != step.version) {
-      complain("{} is the newest and was called saved, but is not there",
-               label(name, step.version));
+      report_violation("{} was called saved, but was never safe under its name",
+                       label(name, step.version));
+    } else if (&step == &name.recovery_phase.back() && history.durable != step.version) {
+      report_violation("{} is the newest and was called saved, but is not there",
+                       label(name, step.version));
     }
   }
 
@@ -167,15 +170,17 @@ class SharedNames final : public Checker {
     for_identity(name, step.version, [&](Version& version) {
       version.is_cancelled = true;
       if (version.deliveries == 0 || version.has_lost_record) return;
-      complain("{} was called cancelled, but had been delivered", label(name, step.version));
+      report_violation("{} was called cancelled, but had been delivered",
+                       label(name, step.version));
     });
   }
 
   void check_stays(const SharedName& name) {
     const std::optional<int> durable = history_of(name).durable;
-    const MemoryDisk& disk = scene_.fabric.host(name.receiver).disk();
+    const MemoryDisk& disk = state_.fabric.host(name.receiver).disk();
     if (durable && version_with(name, disk.find_durable(name.path())) != durable) {
-      complain("{} was delivered, and has since been lost or changed", label(name, *durable));
+      report_violation("{} was delivered, and has since been lost or changed",
+                       label(name, *durable));
     }
   }
 
@@ -183,7 +188,7 @@ class SharedNames final : public Checker {
   // or because it was cancelled. And if the receiver was killed and an operator has been at work,
   // it may be impossible to tell whether the file was delivered.
   bool must_succeed(const SharedName& name, const FileStep& step) {
-    if (&step == &name.finale.back()) return true;
+    if (&step == &name.recovery_phase.back()) return true;
     const History& history = history_of(name);
     if (history.versions[step.version].may_be_cancelled) return false;
     if (history.was_receiver_killed && history.was_disturbed) return false;
@@ -200,7 +205,7 @@ class SharedNames final : public Checker {
   void note_lost_records(const SharedName& name, const FileStep& step) {
     if (step.kind == FileStep::kCopy) return;
     const OperationId id = name.versions[step.version].id;
-    for (const SharedName& other : scene_.plan.shared_names) {
+    for (const SharedName& other : state_.plan.shared_names) {
       if (other.receiver != name.receiver) continue;
       for (size_t index = 0; index < other.versions.size(); ++index) {
         if (!step.hits_whole_folder() && other.versions[index].id != id) continue;
@@ -212,7 +217,7 @@ class SharedNames final : public Checker {
   // A receiver that has had its disk replaced starts with a clean slate.
   History& history_of(const SharedName& name) {
     History& history = histories_.at(&name);
-    const uint64_t disks = scene_.fabric.host(name.receiver).disks_replaced();
+    const uint64_t disks = state_.fabric.host(name.receiver).disks_replaced();
     if (std::exchange(history.disks_replaced, disks) == disks) return history;
     history.durable.reset();
     for (Version& version : history.versions) {
@@ -246,8 +251,8 @@ class SharedNames final : public Checker {
 
 }  // namespace
 
-std::unique_ptr<Checker> check_shared_names(Scene& scene) {
-  return std::make_unique<SharedNames>(scene);
+std::unique_ptr<Checker> check_shared_names(RunState& state) {
+  return std::make_unique<SharedNames>(state);
 }
 
 }  // namespace weft::soak

@@ -13,14 +13,14 @@ using enum FileStep::Kind;
 // Shorter files of different seeds might be equal, and the checker tells versions by their bytes.
 constexpr uint64_t kFewestBytes = 8;
 
-// Draws one or two stories that are known to be dangerous, and then steps and faults at random.
+// Draws one or two sequences that are known to be dangerous, and then steps and faults at random.
 class SharedNameDrawer {
  public:
   SharedNameDrawer(Plan& plan, Random& random)
       : plan_(plan),
         random_(random),
         transfer_time_(8 * plan.disks.sync + 12 * plan.round_trip),
-        start_(up_to(random, plan.storm_ends / 2)) {}
+        start_(up_to(random, plan.fault_phase_ends / 2)) {}
 
   SharedName draw(HostId receiver, int number) {
     name_.receiver = receiver;
@@ -38,12 +38,12 @@ class SharedNameDrawer {
       const HostId host = random_.chance(0.6) ? receiver : name_.sender_of(any_version());
       add_stop(host, start_ + up_to(random_, 2 * transfer_time_), pause());
     }
-    add_finale();
+    add_recovery_phase();
     return std::move(name_);
   }
 
  private:
-  // The last step of a transfer fails, and its leavings are disturbed before it is tried again.
+  // The last step of a transfer fails, and its files are changed before it is tried again.
   void add_blocked_rename() {
     const int version = add_version();
     FileScript script = {{.kind = kBlock, .pause = start_}, request(kSend, version)};
@@ -52,33 +52,33 @@ class SharedNameDrawer {
     if (random_.chance(0.3)) script.push_back(request(kSend, add_version()));
     if (random_.chance(0.4)) script.push_back(request(kAsk, version));
     if (random_.chance(0.7)) script.push_back(request(kSend, version));
-    name_.storm.push_back(std::move(script));
+    name_.fault_phase.push_back(std::move(script));
   }
 
-  // The receiver stops near the end of a transfer, and is robbed of the partial file meanwhile. An
+  // The receiver stops near the end of a transfer, and loses the partial file meanwhile. An
   // earlier file has the name, and may be mistaken for the new one.
   void add_interrupted_rename() {
     FileStep earlier = request(kSend, add_version());
     earlier.pause = {};
-    name_.storm.push_back({earlier});
+    name_.fault_phase.push_back({earlier});
     const int version = add_version();
-    name_.storm.push_back({first_send(version)});
+    name_.fault_phase.push_back({first_send(version)});
     const Duration at = start_ + transfer_time_ / 4 + up_to(random_, transfer_time_ / 2);
     const Duration length = pause();
     add_stop(name_.receiver, at, length);
-    name_.storm.push_back({tampering(version)});
-    name_.storm.back().front().pause = at + length / 2;
+    name_.fault_phase.push_back({tampering(version)});
+    name_.fault_phase.back().front().pause = at + length / 2;
   }
 
   // Files are disturbed at some moment of a running transfer.
   void add_tampering() {
     const int version = add_version();
-    name_.storm.push_back({first_send(version)});
-    if (random_.chance(0.5)) name_.storm.back().push_back(request(kSend, version));
+    name_.fault_phase.push_back({first_send(version)});
+    if (random_.chance(0.5)) name_.fault_phase.back().push_back(request(kSend, version));
     FileScript script = {tampering(version)};
     script.front().pause = start_ + up_to(random_, transfer_time_);
     while (random_.chance(0.3)) script.push_back(tampering(version));
-    name_.storm.push_back(std::move(script));
+    name_.fault_phase.push_back(std::move(script));
   }
 
   // A send fails because a daemon is away, and a newer file takes the name before that is back.
@@ -86,7 +86,7 @@ class SharedNameDrawer {
     const int older = add_version();
     FileStep send = first_send(older);
     send.timeout = short_timeout();
-    name_.storm.push_back({send, request(kSend, add_version())});
+    name_.fault_phase.push_back({send, request(kSend, add_version())});
     const HostId host = random_.chance(0.8) ? name_.sender_of(older) : name_.receiver;
     add_stop(host, start_ + up_to(random_, transfer_time_),
              send.timeout + up_to(random_, 3 * transfer_time_));
@@ -95,23 +95,23 @@ class SharedNameDrawer {
   // A reader takes the file as soon as it is there, and its sender tries again regardless.
   void add_consumer() {
     const int version = add_version();
-    name_.storm.push_back({first_send(version), request(kSend, version)});
+    name_.fault_phase.push_back({first_send(version), request(kSend, version)});
     FileScript script = {{.kind = kMoveAway, .pause = start_}};
     for (int count = 0; count < 4; ++count) {
       script.push_back({.kind = kMoveAway, .pause = up_to(random_, transfer_time_ / 2)});
     }
-    name_.storm.push_back(std::move(script));
+    name_.fault_phase.push_back(std::move(script));
   }
 
   // A send is cancelled at some moment, perhaps before it has begun.
   void add_cancellation() {
     const int version = add_version();
-    name_.storm.push_back({first_send(version)});
+    name_.fault_phase.push_back({first_send(version)});
     FileScript script = {request(kCancel, version)};
     script.front().pause = start_ + up_to(random_, transfer_time_) - start_ * random_.chance(0.1);
     if (random_.chance(0.5)) script.push_back(request(kSend, add_version()));
     if (random_.chance(0.5)) script.push_back(request(kSend, version));
-    name_.storm.push_back(std::move(script));
+    name_.fault_phase.push_back(std::move(script));
   }
 
   // Days pass, in which the receiver collects what it thinks is left over. It spares transfers that
@@ -122,7 +122,7 @@ class SharedNameDrawer {
     for (int count = 0; count < 4; ++count) {
       script.push_back({.kind = kAge, .pause = up_to(random_, transfer_time_)});
     }
-    name_.storm.push_back(std::move(script));
+    name_.fault_phase.push_back(std::move(script));
     add_stop(name_.receiver, start_ + up_to(random_, 3 * transfer_time_), pause());
   }
 
@@ -135,12 +135,12 @@ class SharedNameDrawer {
       script.push_back(kind == kRemove ? tampering(version) : request(kind, version));
     }
     script.front().pause = start_ + up_to(random_, 2 * transfer_time_);
-    name_.storm.push_back(std::move(script));
+    name_.fault_phase.push_back(std::move(script));
   }
 
   // It begins with a wait, in which daemons that have come back may finish what they had begun.
-  void add_finale() {
-    FileScript& script = name_.finale;
+  void add_recovery_phase() {
+    FileScript& script = name_.recovery_phase;
     script.push_back({.kind = kUnblock});
     script.push_back(request(kAsk, any_version()));
     script.back().pause = up_to(random_, 2 * transfer_time_);
@@ -189,8 +189,8 @@ class SharedNameDrawer {
     };
     fault.application = fault.kind == FaultKind::kKill && random_.chance(0.4) &&
                         std::ranges::none_of(plan_.scenario.faults, is_last_of_controller);
-    plan_.storm_ends = std::max(plan_.storm_ends, fault.until);
-    plan_.calm_from = std::max(plan_.calm_from, fault.until);
+    plan_.fault_phase_ends = std::max(plan_.fault_phase_ends, fault.until);
+    plan_.faults_end = std::max(plan_.faults_end, fault.until);
     plan_.scenario.faults.push_back(fault);
   }
 

@@ -18,12 +18,12 @@ bool belongs_to(const std::string& path, const sim::Task& task) {
   return path.find(fmt::format("{:016x}", task.id.group)) != std::string::npos;
 }
 
-// The storm's ordinary files are always spared, so that their checkers need no excuse.
+// The fault phase's ordinary files are always spared, so that their checkers need no excuse.
 std::vector<std::string> paths_under(const std::string& folder, const Plan& plan,
                                      const MemoryDisk& disk) {
   std::vector<std::string> paths = disk.paths_under(folder);
   std::erase_if(paths, [&](const std::string& path) {
-    return std::ranges::any_of(plan.storm, [&](const Session& session) {
+    return std::ranges::any_of(plan.fault_phase, [&](const Session& session) {
       return belongs_to(path, *session.tasks.front());
     });
   });
@@ -37,7 +37,7 @@ std::vector<std::string> victims(const Plan& plan, const SharedName& name, const
   std::erase_if(paths, [&](const std::string& path) {
     return !belongs_to(path, name.versions[step.version]);
   });
-  // A journal has two files. Often only one of them suffers, and then it may be either.
+  // A journal has two files. Often only one of them is changed, and then it may be either.
   if (paths.size() == 2 && step.share < 0.5) {
     paths.erase(paths.begin() + (step.share < 0.25 ? 0 : 1));
   }

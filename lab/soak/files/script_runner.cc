@@ -22,11 +22,11 @@ void ScriptRunner::start(Instant origin) {
     ++scripts_open_;
     schedule({&name, &script}, origin);
   };
-  for (const SharedName& name : scene_.plan.shared_names) {
-    if (scene_.is_finale) {
-      open(name, name.finale);
+  for (const SharedName& name : state_.plan.shared_names) {
+    if (state_.is_recovery_phase) {
+      open(name, name.recovery_phase);
     } else {
-      for (const FileScript& script : name.storm) open(name, script);
+      for (const FileScript& script : name.fault_phase) open(name, script);
     }
   }
 }
@@ -48,12 +48,12 @@ void ScriptRunner::schedule(Position position, Instant earliest) {
     return;
   }
   const HostId id = host_of(*position.name, position.step());
-  const Instant time = std::max(earliest, scene_.fabric.now()) + position.step().pause;
-  scene_.fabric.host(id).at(time, [this, position, id] { take_step(position, id); });
+  const Instant time = std::max(earliest, state_.fabric.now()) + position.step().pause;
+  state_.fabric.host(id).at(time, [this, position, id] { take_step(position, id); });
 }
 
 void ScriptRunner::take_step(Position position, HostId id) {
-  sim::SimulatedHost& host = scene_.fabric.host(id);
+  sim::SimulatedHost& host = state_.fabric.host(id);
   const FileStep& step = position.step();
   const auto announce = [&] {
     for (const auto& checker : checkers_) checker->file_step(*position.name, step, host.now());
@@ -65,7 +65,7 @@ void ScriptRunner::take_step(Position position, HostId id) {
       announce();
       return host.begin(task);
     }
-  } else if (interfere(scene_.plan, *position.name, step, host.disk())) {
+  } else if (interfere(state_.plan, *position.name, step, host.disk())) {
     announce();
   }
   schedule(position.next(), host.now());

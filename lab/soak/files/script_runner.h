@@ -9,14 +9,14 @@
 
 namespace weft::soak {
 
-// Plays the applications and operators of a plan's shared names, and tells the checkers of each
+// Runs the applications and operators of a plan's shared names, and tells the checkers of each
 // step. Their requests are not tasks of any session, and only these calls tell of them.
 class ScriptRunner {
  public:
-  ScriptRunner(Scene& scene, const std::vector<std::unique_ptr<Checker>>& checkers)
-      : scene_(scene), checkers_(checkers) {}
+  ScriptRunner(RunState& state, const std::vector<std::unique_ptr<Checker>>& checkers)
+      : state_(state), checkers_(checkers) {}
 
-  // Starts the scripts of the storm, or those of the finale if the scene has come to that.
+  // Starts the scripts of the fault phase, or those of the recovery phase once that has begun.
   void start(Instant origin);
   bool is_done() const { return scripts_open_ == 0; }
 
@@ -36,7 +36,7 @@ class ScriptRunner {
   void schedule(Position position, Instant earliest);
   void take_step(Position position, HostId id);
 
-  Scene& scene_;
+  RunState& state_;
   const std::vector<std::unique_ptr<Checker>>& checkers_;
   std::map<std::pair<HostId, OperationId>, Position> requests_;
   int scripts_open_ = 0;

@@ -49,8 +49,8 @@ std::string describe(const SharedName& name, Duration round_trip) {
       text += "\n";
     }
   };
-  for (const FileScript& script : name.storm) add("in the storm", script);
-  add("in the finale", name.finale);
+  for (const FileScript& script : name.fault_phase) add("in the fault_phase", script);
+  add("in the recovery_phase", name.recovery_phase);
   return text;
 }
 

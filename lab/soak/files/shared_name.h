@@ -58,8 +58,9 @@ struct SharedName {
   // Durable tasks with different bytes. Two of one sender may wrongly have the same identity.
   std::vector<sim::Task> versions;
 
-  std::vector<FileScript> storm;
-  FileScript finale;  // Its last request sends the last version, which nothing else has touched.
+  std::vector<FileScript> fault_phase;
+  FileScript
+      recovery_phase;  // Its last request sends the last version, which nothing else has touched.
 
   HostId sender_of(int version) const { return versions[version].roster->host_of(0); }
   bool share_identity(int one, int other) const {

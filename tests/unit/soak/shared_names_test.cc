@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "lab/soak/episode.h"
+#include "lab/soak/plan_runner.h"
 
 namespace weft::soak {
 namespace {
@@ -16,7 +16,7 @@ TEST(SharedNames, KeepEveryPromiseOnSeedsThatOnceBrokeOne) {
   for (const uint64_t seed : seeds) {
     const Plan plan = draw_plan(seed);
     EXPECT_FALSE(plan.shared_names.empty()) << seed;
-    const std::optional<Violation> violation = run_episode(plan).violation;
+    const std::optional<Violation> violation = run_plan(plan).violation;
     EXPECT_FALSE(violation) << "weft soak --replay " << seed << ": " << violation->what;
   }
 }
@@ -25,7 +25,7 @@ TEST(SharedNames, EveryKindOfStepIsDrawn) {
   std::set<FileStep::Kind> kinds;
   for (uint64_t seed = 1; seed <= 300; ++seed) {
     for (const SharedName& name : draw_plan(seed).shared_names) {
-      for (const FileScript& script : name.storm) {
+      for (const FileScript& script : name.fault_phase) {
         for (const FileStep& step : script) kinds.insert(step.kind);
       }
     }

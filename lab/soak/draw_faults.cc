@@ -8,9 +8,9 @@ namespace {
 
 // Aims faults at the times and the hosts of the work, since a fault that hits nothing shows
 // nothing.
-class TroubleDrawer {
+class FaultDrawer {
  public:
-  TroubleDrawer(Plan& plan, Random& random) : plan_(plan), random_(random), shape_(plan.shape()) {}
+  FaultDrawer(Plan& plan, Random& random) : plan_(plan), random_(random), shape_(plan.shape()) {}
 
   void add_passing_fault() {
     aim();
@@ -33,7 +33,7 @@ class TroubleDrawer {
     add(fault);
   }
 
-  // The spared spine is what is left of the fabric then.
+  // No fault harms the spared spine, so a path is always left.
   void add_lasting_fault() {
     using enum FaultKind;
     aim();
@@ -79,7 +79,7 @@ class TroubleDrawer {
     using enum FaultKind;
     aim();
     Fault fault = passing(one_of(random_, {kKill, kPause, kDown, kBlackhole}));
-    fault.until = plan_.storm_ends + 2 * plan_.timeout;
+    fault.until = plan_.fault_phase_ends + 2 * plan_.timeout;
     if (fault.is_on_link()) {
       fault.links = directions_of(host_cable());
     } else {
@@ -88,38 +88,39 @@ class TroubleDrawer {
     add(fault);
   }
 
-  void add_mishap(Mishap::Kind kind) {
+  void add_extra_fault(ExtraFault::Kind kind) {
     aim();
-    const Session& session = plan_.storm[session_];
+    const Session& session = plan_.fault_phase[session_];
     const Fault times = passing(FaultKind::kStale);
-    Mishap mishap{kind, {}, times.at, times.until, random_.unit(), session_};
-    if (kind == Mishap::kFullDisk || kind == Mishap::kChangedSource) {
+    ExtraFault extra_fault{kind, {}, times.at, times.until, random_.unit(), session_};
+    if (kind == ExtraFault::kFullDisk || kind == ExtraFault::kChangedSource) {
       if (!session.is_file()) return;
-      mishap.node = NodeId::host(session.hosts()[kind == Mishap::kFullDisk ? 1 : 0]);
+      extra_fault.node = NodeId::host(session.hosts()[kind == ExtraFault::kFullDisk ? 1 : 0]);
     }
-    plan_.mishaps.push_back(mishap);
-    if (kind != Mishap::kChangedSource) return;
-    // Its identity now stands for bytes that are gone.
-    std::erase_if(plan_.finale, [&](const Session& again) {
+    plan_.extra_faults.push_back(extra_fault);
+    if (kind != ExtraFault::kChangedSource) return;
+    // The source no longer has the bytes that were offered under this identity.
+    std::erase_if(plan_.recovery_phase, [&](const Session& again) {
       return again.tasks.front()->id == session.tasks.front()->id;
     });
   }
 
  private:
-  void aim() { session_ = between(random_, 0, static_cast<int>(plan_.storm.size()) - 1); }
+  void aim() { session_ = between(random_, 0, static_cast<int>(plan_.fault_phase.size()) - 1); }
 
   Fault passing(FaultKind kind) {
     Fault fault{.kind = kind};
     const Duration lead = random_.chance(0.15) ? 5 * plan_.round_trip : 0s;
-    const Duration into = spread_up_to(random_, plan_.storm_ends / 2);
-    fault.at = std::clamp(plan_.storm[session_].start + into - lead, {}, plan_.storm_ends * 7 / 8);
-    const Duration length = spread_up_to(random_, 2 * plan_.storm_ends);
-    fault.until = std::min(fault.at + length, plan_.storm_ends);
+    const Duration into = spread_up_to(random_, plan_.fault_phase_ends / 2);
+    fault.at = std::clamp(plan_.fault_phase[session_].start + into - lead, {},
+                          plan_.fault_phase_ends * 7 / 8);
+    const Duration length = spread_up_to(random_, 2 * plan_.fault_phase_ends);
+    fault.until = std::min(fault.at + length, plan_.fault_phase_ends);
     return fault;
   }
 
   NodeId host() {
-    const std::vector<HostId>& hosts = plan_.storm[session_].hosts();
+    const std::vector<HostId>& hosts = plan_.fault_phase[session_].hosts();
     return NodeId::host(random_.chance(0.85) ? hosts[random_.below(hosts.size())]
                                              : random_.below(shape_.hosts()));
   }
@@ -155,7 +156,7 @@ class TroubleDrawer {
     fault.disk = one_of(random_, {DiskFate::kEmpty, DiskFate::kOld});
     if (fault.disk != DiskFate::kOld || random_.chance(0.3)) return;
     const Duration backup = fault.at - spread_up_to(random_, fault.at);
-    plan_.mishaps.push_back({Mishap::kBackup, fault.node, backup, backup});
+    plan_.extra_faults.push_back({ExtraFault::kBackup, fault.node, backup, backup});
   }
 
   int64_t count(FaultKind kind) const {
@@ -183,8 +184,8 @@ class TroubleDrawer {
 
 }  // namespace
 
-void draw_trouble(Plan& plan, Random& random) {
-  TroubleDrawer drawer(plan, random);
+void draw_faults(Plan& plan, Random& random) {
+  FaultDrawer drawer(plan, random);
   if (random.chance(0.6)) plan.spared_spine = random.below(plan.shape().spines);
   for (int count = one_of(random, {0, 1, 1, 2, 3, 4, 6, 9}); count > 0; --count) {
     drawer.add_passing_fault();
@@ -198,14 +199,14 @@ void draw_trouble(Plan& plan, Random& random) {
   }
   if (random.chance(0.2)) drawer.kill_controller_for_good();
 
-  if (random.chance(0.15)) drawer.add_mishap(Mishap::kFullDisk);
-  if (random.chance(0.15)) drawer.add_mishap(Mishap::kChangedSource);
-  if (random.chance(0.2)) drawer.add_mishap(Mishap::kControlLoss);
-  if (random.chance(0.5)) drawer.add_mishap(Mishap::kReplay);
+  if (random.chance(0.15)) drawer.add_extra_fault(ExtraFault::kFullDisk);
+  if (random.chance(0.15)) drawer.add_extra_fault(ExtraFault::kChangedSource);
+  if (random.chance(0.2)) drawer.add_extra_fault(ExtraFault::kControlLoss);
+  if (random.chance(0.5)) drawer.add_extra_fault(ExtraFault::kReplay);
 
-  plan.calm_from = plan.storm_ends;
+  plan.faults_end = plan.fault_phase_ends;
   for (const Fault& fault : plan.scenario.faults) {
-    if (fault.until != kForever) plan.calm_from = std::max(plan.calm_from, fault.until);
+    if (fault.until != kForever) plan.faults_end = std::max(plan.faults_end, fault.until);
   }
 }
 

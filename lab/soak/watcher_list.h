@@ -6,8 +6,8 @@
 
 namespace weft::soak {
 
-// Many watchers as one.
-class Audience final : public sim::Watcher {
+// Passes each event on to several watchers. A packet or message goes through only if all agree.
+class WatcherList final : public sim::Watcher {
  public:
   void add(Watcher& watcher) { watchers_.push_back(&watcher); }
 

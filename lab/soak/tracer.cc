@@ -1,14 +1,14 @@
-#include "lab/soak/narrator.h"
+#include "lab/soak/tracer.h"
 
 #include <algorithm>
 
 namespace weft::soak {
 namespace {
 
-class Narrator final : public Checker {
+class Tracer final : public Checker {
  public:
-  Narrator(Scene& scene, Detail detail, std::function<void(const std::string&)> print)
-      : Checker("", scene), detail_(detail), print_(std::move(print)) {}
+  Tracer(RunState& state, Detail detail, std::function<void(const std::string&)> print)
+      : Checker("", state), detail_(detail), print_(std::move(print)) {}
 
   void node_started(NodeId node, Instant now) override { say(now, node.name() + " starts"); }
   void node_killed(NodeId node, Instant now) override { say(now, node.name() + " is killed"); }
@@ -79,8 +79,8 @@ class Narrator final : public Checker {
 
  private:
   void say(Instant now, const std::string& text) {
-    if (scene_.origin == kNever) return;
-    print_(fmt::format("{:8.2f} {}\n", scene_.in_round_trips(now), text));
+    if (state_.origin == kNever) return;
+    print_(fmt::format("{:8.2f} {}\n", state_.in_round_trips(now), text));
   }
 
   Detail detail_;
@@ -89,9 +89,9 @@ class Narrator final : public Checker {
 
 }  // namespace
 
-std::unique_ptr<Checker> narrate(Scene& scene, Detail detail,
-                                 std::function<void(const std::string&)> print) {
-  return std::make_unique<Narrator>(scene, detail, std::move(print));
+std::unique_ptr<Checker> make_tracer(RunState& state, Detail detail,
+                                     std::function<void(const std::string&)> print) {
+  return std::make_unique<Tracer>(state, detail, std::move(print));
 }
 
 }  // namespace weft::soak

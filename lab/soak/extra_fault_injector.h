@@ -6,11 +6,12 @@
 
 namespace weft::soak {
 
-// Carries out a plan's mishaps. For replays it is an attacker without the key: it records genuine
-// packets and control messages anywhere, and delivers them again at any later time, in any life.
-class Meddler final : public sim::Watcher {
+// Carries out a plan's extra faults. For replays it is an attacker without the key: it records
+// genuine packets and control messages anywhere, and delivers them again at any later time, in any
+// incarnation.
+class ExtraFaultInjector final : public sim::Watcher {
  public:
-  explicit Meddler(Scene& scene);
+  explicit ExtraFaultInjector(RunState& state);
 
   void fabric_up(Instant origin) override;
   void node_started(NodeId node, Instant now) override;
@@ -25,17 +26,17 @@ class Meddler final : public sim::Watcher {
     Packet packet;
   };
 
-  void schedule(const Mishap& mishap);
+  void schedule(const ExtraFault& extra_fault);
   void replay(const Recording& recording, Instant time);
   void replay(const ControlMessage& message, Instant time);
   Instant later_than(Instant now);
 
-  Scene& scene_;
+  RunState& state_;
   Random random_;
   bool does_replay_ = false;
   uint64_t replays_ = 0;
 
-  // Kept for the next life of their destination.
+  // Kept for the next incarnation of their destination.
   std::vector<Recording> packets_;
   std::vector<ControlMessage> messages_;
 };

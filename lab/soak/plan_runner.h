@@ -6,7 +6,7 @@
 #include <string>
 
 #include "lab/soak/checker.h"
-#include "lab/soak/narrator.h"
+#include "lab/soak/tracer.h"
 
 namespace weft::soak {
 
@@ -19,13 +19,13 @@ struct Outcome {
   Duration ended_at{};
 };
 
-struct Narration {
+struct TraceOptions {
   Detail detail = Detail::kEvents;
-  std::function<void(const std::string&)> print;  // Nothing is told without it.
+  std::function<void(const std::string&)> print;  // If empty, there is no trace.
 };
 
 // Runs a plan in simulated time, with real payloads and the real codec, under all the checkers. It
 // stops at the first broken promise. The plan decides all of the outcome.
-Outcome run_episode(const Plan& plan, const Narration& narration = {});
+Outcome run_plan(const Plan& plan, const TraceOptions& trace = {});
 
 }  // namespace weft::soak

@@ -8,14 +8,14 @@
 
 namespace weft::soak {
 
-// Plays the applications of one session on all of its hosts: when they call what, and when they
+// Runs the applications of one session on all of its hosts: when they call what, and when they
 // leave, crash and come back.
-class SessionPlayer {
+class SessionDriver {
  public:
   using Checkers = std::vector<std::unique_ptr<Checker>>;
 
-  SessionPlayer(Scene& scene, const Session& session, Random& random, const Checkers& checkers)
-      : scene_(scene), session_(session), random_(random), checkers_(checkers) {}
+  SessionDriver(RunState& state, const Session& session, Random& random, const Checkers& checkers)
+      : state_(state), session_(session), random_(random), checkers_(checkers) {}
 
   void start(Instant origin);
   void task_ended(const sim::Ending& ending);
@@ -39,7 +39,7 @@ class SessionPlayer {
   void crash(HostId host, Instant returns_at);
   void at(HostId host, Instant time, sim::SimulatedNode::Action action);
 
-  Scene& scene_;
+  RunState& state_;
   const Session& session_;
   Random& random_;
   const Checkers& checkers_;

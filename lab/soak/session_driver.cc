@@ -1,4 +1,4 @@
-#include "lab/soak/session_player.h"
+#include "lab/soak/session_driver.h"
 
 #include <algorithm>
 
@@ -6,19 +6,20 @@
 
 namespace weft::soak {
 
-void SessionPlayer::start(Instant origin) {
+void SessionDriver::start(Instant origin) {
   for (const HostId host : session_.hosts()) {
-    const Duration lag = session_.dissent.contains(host) ? session_.dissent_lag : Duration();
+    const Duration lag =
+        session_.other_calls.contains(host) ? session_.other_calls_lag : Duration();
     call_more(host, origin + session_.start + lag);
     if (session_.is_file()) break;  // A receiver needs no application.
   }
-  for (const Comeback& comeback : session_.comebacks) {
-    at(comeback.host, origin + comeback.crashes_at,
-       [this, comeback, origin] { crash(comeback.host, origin + comeback.returns_at); });
+  for (const Rejoin& rejoin : session_.rejoins) {
+    at(rejoin.host, origin + rejoin.crashes_at,
+       [this, rejoin, origin] { crash(rejoin.host, origin + rejoin.returns_at); });
   }
 }
 
-void SessionPlayer::task_ended(const sim::Ending& ending) {
+void SessionDriver::task_ended(const sim::Ending& ending) {
   --pending_;
   Ranks& ranks = ranks_[ending.host];
   if (std::erase(ranks.in_flight, ending.task) == 0) return;  // Its ranks have crashed since.
@@ -26,18 +27,18 @@ void SessionPlayer::task_ended(const sim::Ending& ending) {
   if (ranks.has_failed) return;
   call_more(ending.host, ending.time);
   if (session_.leaves_early && ranks.in_flight.empty()) {
-    scene_.fabric.host(ending.host).applications().leave(ending.task->id.group);
+    state_.fabric.host(ending.host).applications().leave(ending.task->id.group);
   }
 }
 
-void SessionPlayer::call_more(HostId host, Instant earliest) {
+void SessionDriver::call_more(HostId host, Instant earliest) {
   Ranks& ranks = ranks_[host];
   while (std::ssize(ranks.in_flight) < session_.depth && ranks.next < session_.tasks.size()) {
     auto task = task_for(host, ranks.next++);
     if (!sim::takes_part(*task, host)) continue;
     // Half of the calls that join others in flight follow them at once.
     const bool idles = ranks.in_flight.empty() || random_.chance(0.5);
-    ranks.last_call = std::max({ranks.last_call, earliest, scene_.fabric.now()}) +
+    ranks.last_call = std::max({ranks.last_call, earliest, state_.fabric.now()}) +
                       (idles ? up_to(random_, session_.pause) : Duration());
     ranks.in_flight.push_back(task);
     at(host, ranks.last_call,
@@ -45,39 +46,39 @@ void SessionPlayer::call_more(HostId host, Instant earliest) {
   }
 }
 
-std::shared_ptr<const sim::Task> SessionPlayer::task_for(HostId host, size_t position) const {
+std::shared_ptr<const sim::Task> SessionDriver::task_for(HostId host, size_t position) const {
   if (session_.is_file()) return session_.tasks[position];
   auto task = std::make_shared<sim::Task>(*session_.tasks[position]);
   task->collective = session_.call_of(host, position);
   if (!session_.has_new_input) return task;
   task->edition = ranks_.at(host).incarnation;
   task->editions.assign(task->roster->members(), 1);
-  for (const Comeback& comeback : session_.comebacks) {
-    ++task->editions[task->roster->member_at(comeback.host)];
+  for (const Rejoin& rejoin : session_.rejoins) {
+    ++task->editions[task->roster->member_at(rejoin.host)];
   }
   return task;
 }
 
-void SessionPlayer::begin(HostId host, int incarnation,
+void SessionDriver::begin(HostId host, int incarnation,
                           const std::shared_ptr<const sim::Task>& task) {
   const Ranks& ranks = ranks_[host];
   if (ranks.incarnation != incarnation || ranks.has_failed) return;
   ++pending_;
-  sim::SimulatedHost& node = scene_.fabric.host(host);
+  sim::SimulatedHost& node = state_.fabric.host(host);
   for (const auto& checker : checkers_) checker->task_begun(host, *task, node.now());
   node.begin(task);
 }
 
-void SessionPlayer::crash(HostId host, Instant returns_at) {
-  sim::SimulatedHost& node = scene_.fabric.host(host);
+void SessionDriver::crash(HostId host, Instant returns_at) {
+  sim::SimulatedHost& node = state_.fabric.host(host);
   node.applications().crash(session_.tasks.front()->id.group, node.now());
   ranks_[host] = {.incarnation = ranks_[host].incarnation + 1};
   call_more(host, returns_at);
 }
 
-void SessionPlayer::at(HostId host, Instant time, sim::SimulatedNode::Action action) {
+void SessionDriver::at(HostId host, Instant time, sim::SimulatedNode::Action action) {
   ++pending_;
-  scene_.fabric.host(host).at(time, [this, action = std::move(action)] {
+  state_.fabric.host(host).at(time, [this, action = std::move(action)] {
     --pending_;
     action();
   });

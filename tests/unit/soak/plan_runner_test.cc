@@ -1,4 +1,4 @@
-#include "lab/soak/episode.h"
+#include "lab/soak/plan_runner.h"
 
 #include <gtest/gtest.h>
 
@@ -10,12 +10,12 @@ namespace {
 // The tiers `soak` and `planted-bugs` run many more, and show that the checkers can fail.
 TEST(Soak, KeepsEveryPromiseOnTheFirstSeeds) {
   for (uint64_t seed = 1; seed <= 100; ++seed) {
-    const std::optional<Violation> violation = run_episode(draw_plan(seed)).violation;
+    const std::optional<Violation> violation = run_plan(draw_plan(seed)).violation;
     EXPECT_FALSE(violation) << "weft soak --replay " << seed << ": " << violation->what;
   }
 }
 
-// A seed tells the same story only while plans are drawn the same way. These seeds are older than
+// A seed tells the same trace only while plans are drawn the same way. These seeds are older than
 // shared names.
 TEST(Soak, KeepsEveryPromiseOnSeedsThatOnceBrokeOne) {
   const uint64_t seeds[] = {
@@ -26,7 +26,7 @@ TEST(Soak, KeepsEveryPromiseOnSeedsThatOnceBrokeOne) {
       18807,    // Probations that crawled after a mere pause brought links back too late.
   };
   for (const uint64_t seed : seeds) {
-    const std::optional<Violation> violation = run_episode(draw_orderly_plan(seed)).violation;
+    const std::optional<Violation> violation = run_plan(draw_well_behaved_plan(seed)).violation;
     EXPECT_FALSE(violation) << "weft soak --replay " << seed << ": " << violation->what;
   }
 }
@@ -40,9 +40,9 @@ TEST(Soak, KeepsEveryPromiseOnSeedsWhoseGroupsOnceBrokeOne) {
       30827,  // Repeated opens filled a slow link.
   };
   for (const uint64_t seed : seeds) {
-    Plan plan = draw_orderly_plan(seed);  // They were found without shared names.
-    draw_group_conduct(plan);
-    const std::optional<Violation> violation = run_episode(plan).violation;
+    Plan plan = draw_well_behaved_plan(seed);  // They were found without shared names.
+    draw_group_behaviour(plan);
+    const std::optional<Violation> violation = run_plan(plan).violation;
     EXPECT_FALSE(violation) << "seed " << seed << ": " << violation->what;
   }
 }
@@ -58,21 +58,20 @@ TEST(Soak, KeepsEveryPromiseOnSeedsWithSlowLinksOrMisplacedBlame) {
       54546,  // One group's turn of 16 packets outlasted another's timeout.
   };
   for (const uint64_t seed : seeds) {
-    const std::optional<Violation> violation = run_episode(draw_plan(seed)).violation;
+    const std::optional<Violation> violation = run_plan(draw_plan(seed)).violation;
     EXPECT_FALSE(violation) << "weft soak --replay " << seed << ": " << violation->what;
   }
 }
 
-TEST(Soak, ASeedTellsTheSameStoryEveryTime) {
-  const auto story = [](uint64_t seed) {
+TEST(Soak, ASeedGivesTheSameTraceEveryTime) {
+  const auto trace = [](uint64_t seed) {
     std::string text;
-    run_episode(draw_plan(seed),
-                {Detail::kPackets, [&](const std::string& line) { text += line; }});
+    run_plan(draw_plan(seed), {Detail::kPackets, [&](const std::string& line) { text += line; }});
     return text;
   };
   for (uint64_t seed = 1; seed <= 5; ++seed) {
-    EXPECT_TRUE(story(seed) == story(seed)) << seed;
-    EXPECT_FALSE(story(seed) == story(seed + 1));
+    EXPECT_TRUE(trace(seed) == trace(seed)) << seed;
+    EXPECT_FALSE(trace(seed) == trace(seed + 1));
   }
 }
 
@@ -82,7 +81,8 @@ TEST(Soak, DrawsEveryKindOfFaultAndOfCollective) {
   for (uint64_t seed = 1; seed <= 100; ++seed) {
     const Plan plan = draw_plan(seed);
     for (const Fault& fault : plan.scenario.faults) faults.insert(fault.kind);
-    for (const Session& session : plan.storm) collectives.insert(session.tasks[0]->collective.kind);
+    for (const Session& session : plan.fault_phase)
+      collectives.insert(session.tasks[0]->collective.kind);
   }
   EXPECT_EQ(faults.size(), fault_kind_names().size());
   EXPECT_TRUE(name_of(static_cast<CollectiveKind>(collectives.size())).empty());
