@@ -81,9 +81,10 @@ class BehaviourDrawer {
     session.has_new_input = random_.chance(0.6);
     Fault crash = short_fault(session, FaultKind::kKill);
     for (int count = one_of(random_, {1, 1, 2, 3}); count > 0; --count) {
-      if (random_.chance(0.5))
+      if (random_.chance(0.5)) {
         crash = short_fault(session, FaultKind::kKill);  // Or several go at once.
-      crash.node = NodeId::host(host_of(session));
+        crash.node = NodeId::host(host_of(session));
+      }
       const bool may_lose_disk = crash.node != NodeId::host(0) || !is_controller_lost();
       crash.application = may_lose_disk && random_.chance(0.6);
       crash.disk = may_lose_disk && random_.chance(0.4)
@@ -116,8 +117,9 @@ class BehaviourDrawer {
       }
       plan_.scenario.faults.push_back(fault);
     }
-    if (random_.chance(0.4))
+    if (random_.chance(0.4)) {
       slow_down(host_of(session), 0.25, session.start, plan_.fault_phase_ends);
+    }
   }
 
   // A group whose work takes longer than its timeout, because one host's link is slow, or is shared
@@ -140,8 +142,9 @@ class BehaviourDrawer {
     }
     const HostId slow = host_of(session);
     if (share < 1) slow_down(slow, share, session.start, session.start + 4 * timeout);
-    for (int competitor = 0; competitor < competitors; ++competitor)
+    for (int competitor = 0; competitor < competitors; ++competitor) {
       add_competing_send(slow, session.start, packets);
+    }
     plan_.fault_phase.push_back(std::move(session));
   }
 

@@ -126,8 +126,9 @@ void draw_work(Plan& plan, Random& random) {
   for (int files = between(random, 0, 3); files > 0; --files) {
     plan.fault_phase.push_back(drawer.file(packets));
   }
-  for (Session& session : plan.fault_phase)
+  for (Session& session : plan.fault_phase) {
     session.start = up_to(random, plan.fault_phase_ends * 3 / 4);
+  }
 
   plan.recovery_phase = {drawer.collectives(hosts, 1, 100), drawer.file(10)};
   // Sending a file again must finish it if it failed, and must not deliver it again if it did not.

@@ -121,8 +121,9 @@ class Completes final : public Checker {
           state_.plan.fault_phase[extra_fault.session].tasks.front()->id == task.id;
       if (is_full || is_changed) hosts.insert(extra_fault.node);
       // A sender that has lost its journal cannot tell. Its receiver can, and is rightly quoted.
-      if (is_changed && code == ErrorCode::kMismatch)
+      if (is_changed && code == ErrorCode::kMismatch) {
         hosts.insert(NodeId::host(task.roster->host_of(1)));
+      }
     }
     return hosts;
   }

@@ -111,8 +111,9 @@ class SharedNames final : public Checker {
 
   void look() override {
     for (const auto& [step, wait] : waiting_) {
-      if (state_.fabric.now() > wait.limit)
+      if (state_.fabric.now() > wait.limit) {
         report_violation("{} hangs", describe(*wait.name, *step));
+      }
     }
   }
 

@@ -122,8 +122,9 @@ void FileService::advance(Instant now) {
   }
   turns_.advance(now);
   collector_.advance(now);
-  while (!context_.background_jobs.empty() && context_.background_jobs.front()->poll(now))
+  while (!context_.background_jobs.empty() && context_.background_jobs.front()->poll(now)) {
     context_.background_jobs.pop();
+  }
 }
 
 // A cancellation that gets no answer still stops the sending. One that comes too late leaves the
@@ -131,8 +132,9 @@ void FileService::advance(Instant now) {
 bool FileService::advance_query(FileQuery& query, Instant now) {
   if (!advance_sender(query, now)) return false;
   const FileCompletion& answer = *query.completion();
-  if (answer.action != FileAction::kCancel || answer.progress.phase == FilePhase::kSaved)
+  if (answer.action != FileAction::kCancel || answer.progress.phase == FilePhase::kSaved) {
     return true;
+  }
   const auto file = outgoing_.find(answer.id);
   if (file == outgoing_.end() || file->second->receiver() != query.receiver()) return true;
   file->second->abandon(now);

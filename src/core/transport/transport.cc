@@ -249,8 +249,9 @@ void Transport::receive_query(const ProgressQuery& query, HostId asker, Instant 
 
   Operation* latest = first->second.get();
   for (auto next = first; next != operations_.end() && next->first <= asked; ++next) {
-    if (next->second->progress().anywhere() > latest->progress().anywhere())
+    if (next->second->progress().anywhere() > latest->progress().anywhere()) {
       latest = next->second.get();
+    }
   }
   latest->progress().add_asker(asker, query, now);
   latest->report_progress(now);

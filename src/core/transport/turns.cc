@@ -21,8 +21,9 @@ Turns::Classes::iterator Turns::find(const Request& request) {
 
 void Turns::add(Operation& operation, const Request& request) {
   auto found = find(request);
-  if (found == classes_.end())
+  if (found == classes_.end()) {
     found = classes_.insert(classes_.begin(), {.group = class_of(request)});
+  }
   found->weight = request.weight;
   found->operations.push_back(&operation);
 }

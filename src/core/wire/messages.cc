@@ -178,8 +178,9 @@ std::optional<Abort> Abort::from(const Packet& packet) {
   Abort abort;
   abort.group = reader.get<uint64_t>();
   abort.error.code = static_cast<ErrorCode>(reader.get<uint8_t>());
-  if (const NodeId culprit = get_node(reader); culprit.is_host())
+  if (const NodeId culprit = get_node(reader); culprit.is_host()) {
     abort.error.culprit = culprit.index();
+  }
   if (!reader.ok() || abort.error.code > ErrorCode::kStorage || reader.left() > kLongestMessage) {
     return std::nullopt;
   }

@@ -81,8 +81,9 @@ TEST(Soak, DrawsEveryKindOfFaultAndOfCollective) {
   for (uint64_t seed = 1; seed <= 100; ++seed) {
     const Plan plan = draw_plan(seed);
     for (const Fault& fault : plan.scenario.faults) faults.insert(fault.kind);
-    for (const Session& session : plan.fault_phase)
+    for (const Session& session : plan.fault_phase) {
       collectives.insert(session.tasks[0]->collective.kind);
+    }
   }
   EXPECT_EQ(faults.size(), fault_kind_names().size());
   EXPECT_TRUE(name_of(static_cast<CollectiveKind>(collectives.size())).empty());
