@@ -81,10 +81,9 @@ class BehaviourDrawer {
     session.has_new_input = random_.chance(0.6);
     Fault crash = short_fault(session, FaultKind::kKill);
     for (int count = one_of(random_, {1, 1, 2, 3}); count > 0; --count) {
-      if (random_.chance(0.5)) {
-        crash = short_fault(session, FaultKind::kKill);  // Or several go at once.
-        crash.node = NodeId::host(host_of(session));
-      }
+      // Otherwise this host crashes at the same time as the one before.
+      if (random_.chance(0.5)) crash = short_fault(session, FaultKind::kKill);
+      crash.node = NodeId::host(host_of(session));
       const bool may_lose_disk = crash.node != NodeId::host(0) || !is_controller_lost();
       crash.application = may_lose_disk && random_.chance(0.6);
       crash.disk = may_lose_disk && random_.chance(0.4)
