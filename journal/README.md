@@ -46,6 +46,8 @@ and commits, why one won, and what we guessed wrong. If you read three, read the
 |---|---|
 | [baseline](baseline.md) | Commit `6773153`, the first that did the main job, and its figures. |
 | [virtual-time](virtual-time.md), [ticks](ticks.md) | Shaping links exactly with processes that wake late, and seldom. |
+| [one-watermark](one-watermark.md) | One rule keeps late processes from making bursts. On slow links it costs more than it gives. |
+| [nic-interface](nic-interface.md) | The daemon's NIC, and how the lab wraps the product from outside. |
 | [across-machines](across-machines.md) | The whole topology on 96 VMs: no cost grows with the fabric, and the VMs' own network gives way first. |
 | [measuring-real-runs](measuring-real-runs.md) | Measuring without flattering. |
 | [agent-tls](agent-tls.md) | TLS with a pre-shared key replaces a home-made authenticated channel. |

@@ -61,7 +61,7 @@ shapes instead, and only one was a stall. These runs were on a busy machine, at 
 | packets in each bin, where 8 fill it | where | cause | cure |
 |---|---|---|---|
 | 5 6 5 **16 16 16 16 16** | a last hop, as a step ends | Exact fair shares never drain a queue. When two hosts finish, the third's part of it comes down two paths at once. | The throttle may go 10% below the share while a queue stands. |
-| 8 8 6 3 **11 12 9 9 10** | a last hop, any time | A host that wakes late lands behind its neighbours' packets, as a burst. | A switch waits up to three ticks for a neighbour that is streaming (`runtime/replay_limit.h`). |
+| 8 8 6 3 **11 12 9 9 10** | a last hop, any time | A host that wakes late lands behind its neighbours' packets, as a burst. | A switch waits up to three ticks for a neighbour that is streaming (now [one-watermark](one-watermark.md)). |
 | 2 0 2 5 **11 10 13 12 11** | an uplink, after a gap | The stalled link's stamps say "idle", every host shifts towards it, and learns better only 4 ms later: a small herd. | Where processes may stall, weights ignore idle time, overdue packets, and queues shorter than two hops. |
 
 Wrong turns: a tick of 100 us made it worse (5.4 ms). Gains a quarter as high cured the third shape, but would make a slow link take

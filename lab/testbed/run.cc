@@ -239,7 +239,7 @@ Result<Record> run_on_new_fabric(const Scenario& scenario, const Progress& progr
   agents.emplace(loop, *cluster, FabricKey());
   agents->adopt(std::move(sockets->second));
   Timer crash_check(loop, [&] {
-    for (const Casualty& casualty : (*launcher)->take_casualties()) agents->fail(casualty.error);
+    for (const NodeCrash& crash : (*launcher)->take_crashes()) agents->fail(crash.error);
     crash_check.set(clock_now() + 500ms);
   });
   crash_check.set(clock_now());

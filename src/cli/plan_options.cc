@@ -111,12 +111,12 @@ Result<ClusterPlan> PlanOptions::plan(const std::vector<std::string>& machines) 
   Duration tick = plan.network.tick;
   status = apply(tick_, parse_duration, tick);
   plan.network = network_;
-  set_tick(plan, tick);
   plan.etcd = etcd_;
   plan.state_root = state_root_;
   if (!payload_) {
     plan.settings.payload_bytes = std::min(settings.payload_bytes, largest_payload(plan));
   }
+  set_tick(plan, tick);
   if (status) status = apply(hop_delay_, parse_duration, plan.settings.hop_delay);
   if (status) status = apply(telemetry_, parse_duration, plan.telemetry_period);
   if (!status) return status.error();

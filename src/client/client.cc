@@ -12,7 +12,8 @@ namespace {
 
 constexpr size_t kMostDeparted = 256;
 
-// A daemon refuses an id that it has seen, but forgets them when it restarts. The process does not.
+// The daemon refuses a group id that it has seen, but a restart makes it forget. So we remember
+// too.
 bool is_first_use(const GroupKey& key, int rank) {
   constexpr size_t kMostUses = 1 << 16;
   static std::mutex mutex;

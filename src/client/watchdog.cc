@@ -1,4 +1,4 @@
-// A client's life: meeting its daemon, watching it, meeting its successor, and parting.
+// A client's connection: connecting, watching the daemon, reconnecting after a restart, closing.
 
 #include <fmt/core.h>
 #include <sys/eventfd.h>
@@ -18,7 +18,7 @@ constexpr Duration kLongestParting = 2s;
 constexpr Duration kFirstRetryDelay = 1ms;
 constexpr Duration kLongestRetryDelay = 50ms;
 
-// Giving up on a daemon that is only slow costs the whole client, so short timeouts do not apply.
+// Giving up on the daemon fails the whole client, so it takes this long even under short timeouts.
 constexpr Duration kShortestFreeze = 1s;
 
 void await(std::span<pollfd> descriptors, Duration at_most) {
@@ -72,7 +72,7 @@ Status Client::meet_daemon() {
                            link_.path().string(), to_seconds(kLongestGreeting))};
 }
 
-// A rank whose farewell is not delivered counts as dead.
+// The daemon takes a rank for dead unless its Leave message is delivered.
 void Client::drain_backlog() {
   const Instant deadline = clock_now() + kLongestParting;
   for (Instant now = clock_now(); link_.has_backlog() && now < deadline; now = clock_now()) {
@@ -172,7 +172,7 @@ void Client::reintroduce() {
   for (Operation* operation : unfinished()) link_.send(operation->message);
 }
 
-// The daemon times operations out. This times out the daemon.
+// Operations are timed out by the daemon, so this must catch a daemon that no longer answers.
 void Client::watch_silence(Instant now) {
   const uint64_t heartbeat = arena_.table().heartbeat;
   if (std::exchange(heartbeat_, heartbeat) != heartbeat && link_.is_up()) silent_since_.reset();

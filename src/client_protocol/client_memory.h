@@ -43,7 +43,7 @@ struct Account {
   uint64_t planned_ranges = 0;
 };
 
-// The daemon's duty to answer one request.
+// The means to answer one request: its slot in the client's memory.
 class Reply {
  public:
   // Nothing if there is no such slot, or the client has more requests than slots.

@@ -82,7 +82,7 @@ struct Ping {
 // Tail: the HostId of each rank.
 struct Join {
   MessageKind kind = MessageKind::kJoin;
-  uint32_t slot = kNoSlot;  // None if an earlier life of the daemon had admitted this rank.
+  uint32_t slot = kNoSlot;  // None if this rank was admitted before the daemon restarted.
   MemberNumber member = 0;
   GroupKey key{};
   int64_t rank = 0;
@@ -109,7 +109,7 @@ struct Submit {
   Extent input;
   Extent output;
   Extent workspace;  // For progress and scratch. Only that of the host's first rank is used.
-  Extent peers;      // The rank's memory of the others. The same for all its operations.
+  Extent peers;      // The other ranks' incarnations. The same for all this rank's operations.
   Incarnation incarnation = 0;
   int64_t weight = kDefaultWeight;
 };

@@ -16,8 +16,8 @@ namespace weft {
 // Below the ports that the kernel hands out by itself, with room for 2,048 hosts on one machine.
 inline constexpr int kDefaultPort = 17000;
 
-// One machine's share of a fabric. It listens on one run of ports, from its address's on: first
-// its launcher's, then for each node in turn one for management and one for each link.
+// One machine of a fabric, and its nodes. It listens on one run of ports, from its address's on:
+// first its launcher's, then for each node in turn one for management and one for each link.
 struct Machine {
   Address address;
   std::vector<NodeId> nodes;
@@ -28,13 +28,15 @@ struct Machine {
 // The switches, the controllers and the hosts, in that order.
 std::vector<NodeId> all_nodes(const Settings& settings);
 
-// How packets cross the real network. The state machines never see these.
+// How packets cross the real network. The protocol never sees these, and `weftd` ignores
+// the three that concern emulated links: shaped, tick and max_lag.
 struct NetworkOptions {
   bool shaped = true;     // If not, link_rate only sizes the windows.
   bool offload = true;    // Use GSO and GRO where the kernel has them.
   bool bundling = true;   // Put several packets in one datagram where they fit.
   int mtu = 0;            // Of the network between the machines. 0 asks the kernel.
   Duration tick = 400us;  // How often a busy node wakes, if links are shaped.
+  Duration max_lag{};     // How long a switch waits for a late process. Zero for not at all.
 };
 
 // What a cluster file says: a fabric's settings, and which nodes run on which machines.

@@ -67,6 +67,7 @@ void read_network(TableReader& table, ClusterPlan& plan) {
   table.boolean("bundling", plan.network.bundling);
   table.integer("mtu", plan.network.mtu, 0, 65536);
   table.parsed("tick", plan.network.tick, parse_duration);
+  table.parsed("max_lag", plan.network.max_lag, parse_duration);
 }
 
 void read_control(TableReader& table, ClusterPlan& plan) {
@@ -113,6 +114,7 @@ offload = {}  # GSO and GRO, where the kernel has them.
 bundling = {}  # Several packets in one datagram, where they fit.
 mtu = {}  # 0 asks the kernel.
 tick = "{}"  # How often a busy node wakes.
+max_lag = "{}"  # How long a switch waits for a process that is late.
 
 [control]
 etcd = {}  # Endpoints, between spaces. With none, the controller uses SQLite.
@@ -167,7 +169,7 @@ std::string format_cluster_file(const ClusterPlan& plan) {
   for (const auto& [name, value] : plan.tuning) text += fmt::format("{} = {}\n", name, value);
   const NetworkOptions& network = plan.network;
   text += fmt::format(kServicesText, network.shaped, network.offload, network.bundling, network.mtu,
-                      format_duration(network.tick),
+                      format_duration(network.tick), format_duration(network.max_lag),
                       quoted(fmt::format("{}", fmt::join(plan.etcd, " "))),
                       format_duration(plan.telemetry_period));
   for (const Machine& machine : plan.machines) {

@@ -15,7 +15,7 @@ void sleep_until(Instant time);
 
 timespec to_timespec(Duration duration);
 
-// From the kernel, so that no two lives of a node draw the same, whatever their disks hold.
+// From the kernel, so that no two incarnations of a node draw the same, whatever their disks hold.
 void fill_with_entropy(std::span<std::byte> bytes);
 uint64_t fresh_seed();
 

@@ -11,7 +11,7 @@
 // Unix sockets that keep message boundaries, pass descriptors and never block.
 namespace weft::clients {
 
-// The directory may have a path of any length. Replaces the socket of an earlier life.
+// The directory may have a path of any length. Replaces a socket left by an earlier process.
 Result<Descriptor> listen_at(const std::filesystem::path& path);
 Result<Descriptor> connect_to(const std::filesystem::path& path);
 

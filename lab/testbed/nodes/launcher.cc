@@ -103,11 +103,11 @@ Result<std::unique_ptr<Launcher>> Launcher::open(const Cluster& cluster, int mac
   if (!lock) return lock.error();
   launcher->lock_ = std::move(*lock);
 
-  const Machine& share = cluster.machines()[machine];
-  const Status free = check_ports(share.address, share.ports_needed(cluster.settings().shape));
+  const Machine& here = cluster.machines()[machine];
+  const Status free = check_ports(here.address, here.ports_needed(cluster.settings().shape));
   if (!free) return free.error();
 
-  Result<std::unique_ptr<SharedTables>> tables = SharedTables::create(share.nodes.size());
+  Result<std::unique_ptr<SharedTables>> tables = SharedTables::create(here.nodes.size());
   if (!tables) return tables.error();
   launcher->tables_ = std::move(*tables);
   return launcher;
@@ -170,7 +170,7 @@ bool Launcher::is_up(int hosts) const {
 Status Launcher::wait_until_up(int hosts, Duration patience) {
   const Instant deadline = clock_now() + patience;
   while (true) {
-    if (const auto dead = take_casualties(); !dead.empty()) return dead.front().error;
+    if (const auto dead = take_crashes(); !dead.empty()) return dead.front().error;
     const std::vector<NodeId> waiting = not_up(hosts);
     if (waiting.empty()) return {};
     if (clock_now() > deadline) {
@@ -283,19 +283,19 @@ void Launcher::take_verdicts(Child& child) {
   }
 }
 
-std::vector<Casualty> Launcher::take_casualties() {
-  std::vector<Casualty> casualties;
+std::vector<NodeCrash> Launcher::take_crashes() {
+  std::vector<NodeCrash> crashes;
   for (auto& [node, child] : children_) {
     const std::optional<int> status = child.process ? child.process->poll() : std::nullopt;
     if (!status) continue;
     reap(child);
     const fs::path log = cluster_.log_file(node);
-    casualties.push_back({node,
-                          {ErrorCode::kUnavailable,
-                           fmt::format("{} ended with status {}. The last line of {} is: {}",
-                                       node.name(), *status, log.string(), last_line_of(log))}});
+    crashes.push_back({node,
+                       {ErrorCode::kUnavailable,
+                        fmt::format("{} ended with status {}. The last line of {} is: {}",
+                                    node.name(), *status, log.string(), last_line_of(log))}});
   }
-  return casualties;
+  return crashes;
 }
 
 Readings Launcher::read() {

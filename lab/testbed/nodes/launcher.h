@@ -16,7 +16,7 @@ namespace weft {
 
 class SharedTables;
 
-// Things that are only ever counted, all in 64 bits.
+// Counters. Every field must be a uint64_t, since add() treats them as an array.
 struct Counts {
   TransportCounters transport;
   uint64_t resent_acked_bytes = 0;
@@ -39,18 +39,18 @@ struct Readings : Counts {
 };
 
 // A node that ended without being asked to.
-struct Casualty {
+struct NodeCrash {
   NodeId node;
   Error error;  // Quotes the end of its log.
 };
 
-// Starts, harms and measures one machine's share of a fabric. No node outlives it.
+// Starts one machine's nodes, injects their faults and reads their meters. No node outlives it.
 //
 // It reaches its nodes through memory that only they inherit, so nobody else can inject a fault,
 // and what a node measured survives its death. Not safe for use by two threads at once.
 class Launcher {
  public:
-  // Fails if this share is already running, or if one of its ports is taken.
+  // Fails if they are already running, or if one of their ports is taken.
   static Result<std::unique_ptr<Launcher>> open(const Cluster& cluster, int machine);
   ~Launcher();
 
@@ -83,7 +83,7 @@ class Launcher {
   void heal(int id);
 
   // Call it now and then, or on SIGCHLD.
-  std::vector<Casualty> take_casualties();
+  std::vector<NodeCrash> take_crashes();
 
   Readings read();
 
@@ -118,7 +118,7 @@ class Launcher {
   double cpu_seconds_at_reset_ = 0;
 };
 
-// The process whose Launcher has this machine's share, if there is one.
+// The process whose Launcher runs this machine's nodes, if there is one.
 std::optional<pid_t> find_launcher(const Cluster& cluster, int machine);
 Error already_running(const Cluster& cluster);
 

@@ -12,7 +12,7 @@ namespace weft {
 ClusterPlan plan_cluster(const Settings& settings, const std::vector<Address>& addresses,
                          int cores);
 
-// Also sets the hop_delay that follows from it.
+// Also sets the hop_delay and max_lag that follow from it, and from the size of a packet.
 void set_tick(ClusterPlan& plan, Duration tick);
 
 // Without shaping, packets queue in sockets, where nothing stamps or trims them. So this keeps the

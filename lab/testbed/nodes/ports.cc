@@ -59,8 +59,9 @@ bool Ports::receive_from(Port port, std::vector<Arrival>& arrivals) {
         Arrival& arrival = arrivals.emplace_back();
         arrival.time = time;
         arrival.port = port;
-        if (codec_.decode(bytes, pool_.block(), self_, arrival.packet) == Decoded::kAccepted)
+        if (codec_.decode(bytes, pool_.block(), self_, arrival.packet) == Decoded::kAccepted) {
           return;
+        }
         arrivals.pop_back();
         ++rejected_packets_;
       });
@@ -74,8 +75,9 @@ Instant Ports::next_start(Port port, Instant since) const {
 void Ports::send(Port port, const Packet& packet, Instant start) {
   Passage passage = links_.send(port, packet, start, std::max(start, loop_.now()));
   if (!is_shaped_) passage.arrival -= links_.port(port).free_at() - start;
-  for (int copy = 0; copy < passage.copies; ++copy)
+  for (int copy = 0; copy < passage.copies; ++copy) {
     ends_[port].link.enqueue(encode(packet, passage));
+  }
   if (passage.copies > 0 && is_news(packet)) news_.emplace_back(port, passage.arrival);
 }
 

@@ -5,7 +5,7 @@
 
 #include "daemon/nic.h"
 #include "lab/testbed/nodes/ports.h"
-#include "lab/testbed/nodes/replay_limit.h"
+#include "lab/testbed/nodes/watermark.h"
 
 namespace weft {
 
@@ -13,7 +13,10 @@ namespace weft {
 class ShapedNic final : public Nic {
  public:
   ShapedNic(EventLoop& loop, Ports& ports, const ClusterPlan& plan)
-      : loop_(loop), ports_(ports), longest_catch_up_(lateness_on_fast_links(plan)) {}
+      : loop_(loop),
+        ports_(ports),
+        max_lag_(plan.network.max_lag),
+        idle_lag_(2 * plan.settings.packet_time()) {}
 
   void receive(const Receiver& receiver) override {
     ports_.expect(kCable);
@@ -24,11 +27,9 @@ class ShapedNic final : public Nic {
   }
 
   Instant next_start(Instant ready_at) const override {
-    if (longest_catch_up_) {
-      // After a long pause the leaf no longer waits for this host's past.
-      const bool is_awaited = loop_.now() - sent_data_at_ <= ReplayLimit::kMemory;
-      ready_at =
-          std::max(ready_at, loop_.now() - (is_awaited ? *longest_catch_up_ : kLeastCatchUp));
+    if (max_lag_ > 0s) {
+      const bool leaf_waits = loop_.now() < sent_data_at_ + Watermark::kMemory;
+      ready_at = std::max(ready_at, loop_.now() - (leaf_waits ? max_lag_ : idle_lag_));
     }
     return ports_.next_start(kCable, ready_at);
   }
@@ -42,11 +43,11 @@ class ShapedNic final : public Nic {
 
  private:
   static constexpr Port kCable = 0;
-  static constexpr Duration kLeastCatchUp = 100us;  // Lets an answer leave in the same wake.
 
   EventLoop& loop_;
   Ports& ports_;
-  std::optional<Duration> longest_catch_up_;
+  Duration max_lag_;
+  Duration idle_lag_;  // Too short for a burst, but lets an answer leave in the same wake.
   Instant sent_data_at_;
   std::vector<Arrival> arrivals_;
 };

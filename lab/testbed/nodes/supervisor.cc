@@ -29,11 +29,11 @@ class Supervisor {
  private:
   void on_signal(int signal) {
     if (signal != SIGCHLD) return loop_.stop();
-    for (const Casualty& casualty : launcher_.take_casualties()) {
+    for (const NodeCrash& crash : launcher_.take_crashes()) {
       // One that cannot even start will do no better next time.
-      if (!has_been_up_ && loop_.now() < started_at_ + kTimeToStart) return fail(casualty.error);
-      spdlog::error("{}", casualty.error.message);
-      restart_later(casualty.node);
+      if (!has_been_up_ && loop_.now() < started_at_ + kTimeToStart) return fail(crash.error);
+      spdlog::error("{}", crash.error.message);
+      restart_later(crash.node);
     }
   }
 

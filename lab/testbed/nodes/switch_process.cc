@@ -1,29 +1,25 @@
 #include <algorithm>
 #include <limits>
 
-#include "lab/network/load_meter.h"
 #include "lab/network/switch.h"
 #include "lab/testbed/nodes/node_process.h"
-#include "lab/testbed/nodes/replay_limit.h"
 #include "lab/testbed/nodes/testbed_node.h"
+#include "lab/testbed/nodes/watermark.h"
 
 namespace weft {
 namespace {
-
-constexpr Duration kControlLeeway = 8ms;  // On links fast enough for a stall to be an overload.
 
 // Replays, in the links' own time, all that has happened since it last woke. So the switch sees the
 // queues that it would have had if it never slept.
 class SwitchProcess {
  public:
-  SwitchProcess(TestbedNode& node, const Settings& settings, NodeId self, Duration patience)
+  SwitchProcess(TestbedNode& node, const Settings& settings, NodeId self, Duration max_lag)
       : node_(node),
         ports_(node.ports()),
         shape_(settings.shape),
         self_(self),
-        control_leeway_(LoadMeter::is_meaningful(settings) ? kControlLeeway : 0s),
         switch_(settings, self, fresh_seed(), node.recorder(), node.loop().refresh_now()),
-        limit_(ports_.count(), settings.packet_time(), patience),
+        watermark_(ports_.count(), settings.packet_time(), max_lag),
         last_queued_(ports_.count()) {}
 
   void run() {
@@ -51,15 +47,16 @@ class SwitchProcess {
     for (int reads = 0; reads < ports_.reads_per_wake() && ports_.receive(arrivals_); ++reads) {
     }
     for (const Arrival& arrival : std::span(arrivals_).subspan(held)) {
-      if (goes_to_a_switch(arrival.packet)) limit_.note_data(arrival.port, arrival.time);
+      if (can_wait(arrival.packet)) watermark_.note_data(arrival.port, arrival.time);
     }
     order_.clear();
     for (Arrival& arrival : arrivals_) order_.emplace_back(arrival.time, &arrival);
     std::ranges::sort(order_);
 
-    level_ = limit_.level(node_.loop().now());
+    reported_ = watermark_.reported(node_.loop().now());
+    mark_ = watermark_.at(node_.loop().now());
     for (const auto& [time, arrival] : order_) {
-      if (time > level_ && goes_to_a_switch(arrival->packet)) {
+      if (time > mark_ && can_wait(arrival->packet)) {
         held_.push_back(std::move(*arrival));
       } else {
         admit(*arrival);
@@ -69,8 +66,8 @@ class SwitchProcess {
     std::swap(arrivals_, held_);
   }
 
-  // On the last hop a burst can overload nothing further.
-  bool goes_to_a_switch(const Packet& packet) const {
+  // Data on its last hop need not: a burst there can overload nothing further.
+  static bool can_wait(const Packet& packet) {
     return !packet.is_urgent() && packet.segments.next().is_switch();
   }
 
@@ -79,10 +76,9 @@ class SwitchProcess {
     Instant time = node_.loop().now();
     if (egress != kNoPort) {
       ports_.offer(egress, arrival.packet, arrival.time);
+      time = arrival.packet.is_urgent() ? std::min(arrival.time, reported_) : arrival.time;
       // A neighbour that woke late may bring a packet from before those already queued.
-      // So control packets take a gap in the recent past, and leave the rest of it to late data.
-      const Duration leeway = arrival.packet.is_urgent() ? control_leeway_ : 0s;
-      time = last_queued_[egress] = std::max(last_queued_[egress], arrival.time - leeway);
+      time = last_queued_[egress] = std::max(last_queued_[egress], time);
       advance(egress, time);
     }
     switch_.receive(arrival.port, std::move(arrival.packet), time);
@@ -97,14 +93,16 @@ class SwitchProcess {
   Instant next_start(Port port) const {
     const Instant since = switch_.waiting_since(port);
     if (since == kNever) return kNever;
-    // A keepalive sent at the present would close the link to the data that is being held back.
-    return ports_.next_start(
-        port, shape_.neighbour(self_, port).is_host() ? since : std::min(since, level_));
+    // The control packets that this switch makes itself are queued at the present, and dated here.
+    const bool holds_data = shape_.neighbour(self_, port).is_switch();
+    return ports_.next_start(port, holds_data ? std::min(since, mark_) : since);
   }
 
   Instant deadline() const {
     Instant earliest = std::min(switch_.deadline(), ports_.links().next_light_change());
-    if (!arrivals_.empty()) earliest = std::min(earliest, limit_.releases(arrivals_.front().time));
+    if (!arrivals_.empty()) {
+      earliest = std::min(earliest, watermark_.passes(arrivals_.front().time));
+    }
     for (Port port = 0; port < ports_.count(); ++port) {
       earliest = std::min(earliest, next_start(port));
     }
@@ -124,12 +122,12 @@ class SwitchProcess {
   Ports& ports_;
   Shape shape_;
   NodeId self_;
-  Duration control_leeway_;
   Switch switch_;
-  ReplayLimit limit_;
-  Instant level_ = kNever;
+  Watermark watermark_;
+  Instant reported_ = kNever;  // Both as of this wake.
+  Instant mark_ = kNever;
   std::vector<Instant> last_queued_;  // By egress port.
-  std::vector<Arrival> arrivals_;     // Between wakes, those beyond the limit.
+  std::vector<Arrival> arrivals_;     // Between wakes, those beyond the watermark.
   std::vector<Arrival> held_;
   std::vector<std::pair<Instant, Arrival*>> order_;
 };
@@ -139,9 +137,7 @@ class SwitchProcess {
 Status run_switch(const Cluster& cluster, NodeId self) {
   const Result<std::unique_ptr<TestbedNode>> node = TestbedNode::open(cluster, self);
   if (!node) return node.error();
-  SwitchProcess(**node, cluster.settings(), self,
-                lateness_on_fast_links(cluster.plan()).value_or(0s))
-      .run();
+  SwitchProcess(**node, cluster.settings(), self, cluster.plan().network.max_lag).run();
   return {};
 }
 

@@ -9,7 +9,7 @@
 
 namespace weft::clients {
 
-// A host daemon's door for applications. It calls the Host from the loop's handlers, so after each
+// Serves a host's applications. It calls the Host from the loop's handlers, so after each
 // turn of the loop its owner must look at the Host again, and call deliver_completions().
 //
 // It keeps nothing on disk. Destroying it fails no group: the clients wait for the next daemon.
@@ -51,7 +51,7 @@ class ClientServer {
   Watch listener_watch_;
   Timer listener_rest_;
   Timer resumption_;
-  Reclaimer reclaimer_;  // Before all that holds a client's memory.
+  Reclaimer reclaimer_;  // Declared first, to outlive all that holds a client's memory.
   GroupTable groups_;
   FileDispatcher files_;
   Instant last_served_{};

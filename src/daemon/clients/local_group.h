@@ -13,7 +13,7 @@ namespace weft::clients {
 // Ranks that wait for one another on this host hear of a failure elsewhere within this time.
 inline constexpr Duration kGatheringCheckPeriod = 250ms;
 
-// This host can name the rank that is late, and the others only this host, so it gives up first.
+// A host gives up on its own ranks first: it can name the late rank, and its peers only the host.
 constexpr Duration patience_with_ranks(Duration timeout) {
   return scaled(timeout, 0.9);
 }

@@ -13,7 +13,7 @@
 
 namespace weft::clients {
 
-// One rank's share of an operation, checked to lie inside its client's memory.
+// One rank's part of an operation, checked to lie inside its client's memory.
 struct Part {
   Reply reply;
   int rank = 0;

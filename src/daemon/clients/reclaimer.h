@@ -28,7 +28,7 @@ class Reclaimer {
   std::atomic<size_t> mappings_waiting_ = 0;
   std::atomic<size_t> descriptors_waiting_ = 0;
 
-  // Apart, so that descriptors do not pile up behind a large memory.
+  // Separate threads, so that descriptors do not pile up while a large mapping is freed.
   Worker unmapper_;
   Worker closer_;
 };

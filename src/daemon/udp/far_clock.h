@@ -6,7 +6,8 @@
 
 namespace weft {
 
-// Translates a neighbour's times to ours, by the quickest datagram of the last second or two.
+// Translates a neighbour's times to ours, taking the offset between the clocks from the quickest
+// datagram of the last second or two.
 class FarClock {
  public:
   Instant translate(Instant sent, Instant received) {

@@ -46,8 +46,8 @@ Status Syncer::sync(const Batch& batch) {
   return std::exchange(is_first_, false) ? sync_all_folders() : Status();
 }
 
-// An earlier life of this node may have died between a rename and its sync. Files need no such
-// care, since opening one counts as changing it.
+// An earlier incarnation of this node may have died between a rename and its sync. Files need no
+// such care, since opening one counts as changing it.
 Status Syncer::sync_all_folders() const {
   std::vector<fs::path> folders = {directory_, directory_ / ".."};
   std::error_code error;

@@ -9,7 +9,7 @@
 
 namespace weft {
 
-// Waits for a worker by looking, more rarely the longer it takes. That adds a quarter to the wait
+// Waits for a worker by polling, more rarely the longer it takes. That adds a quarter to the wait
 // at most, and spares the event loop and both drivers a second way of waking a node.
 template <typename Value>
 class WorkerTask final : public DiskTask<Value> {

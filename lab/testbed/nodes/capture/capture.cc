@@ -139,8 +139,9 @@ Result<CaptureSummary> capture(const Cluster& cluster, const CaptureRequest& req
   Recorder recorder(cluster, request, file);
   std::string reason = "no node answers";
   for (const auto& [node, ports] : ports_of) {
-    if (const Status status = recorder.connect(node, ports); !status)
+    if (const Status status = recorder.connect(node, ports); !status) {
       reason = status.error().message;
+    }
   }
   recorder.await_taps();
   std::vector<NodeId> absent;
