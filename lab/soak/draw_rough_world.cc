@@ -21,17 +21,18 @@ void make_subtle(Fault& fault, const Plan& plan, Random& random) {
   }
 }
 
-// On a link that a host of the storm sends or receives by. It is over when the storm is.
+// On a link that a host of the fault phase sends or receives by. It is over when the fault phase
+// is.
 Fault draw_background(const Plan& plan, Random& random) {
-  const Session& session = plan.storm[random.below(plan.storm.size())];
+  const Session& session = plan.fault_phase[random.below(plan.fault_phase.size())];
   const NodeId host = NodeId::host(session.hosts()[random.below(session.hosts().size())]);
   const NodeId spine = NodeId::spine(between(random, 0, plan.shape().spines - 1));
   const Link link{plan.shape().neighbour(host, 0), random.chance(0.25) ? host : spine};
-  const Duration at = up_to(random, std::min(session.start, plan.storm_ends / 2));
+  const Duration at = up_to(random, std::min(session.start, plan.fault_phase_ends / 2));
   return {.kind = FaultKind::kBackground,
           .links = {random.chance(0.5) ? link : link.reversed()},
           .at = at,
-          .until = plan.storm_ends - up_to(random, plan.storm_ends / 4),
+          .until = plan.fault_phase_ends - up_to(random, plan.fault_phase_ends / 4),
           .share = one_of(random, {0.1, 0.5, 0.7, 0.85})};
 }
 

@@ -12,8 +12,8 @@ namespace weft::soak {
 
 // Knows when faults have kept hosts from hearing each other. Times are on the scenario's clock.
 //
-// A fault's effect outlasts it where a daemon that has restarted must first catch up. The finale
-// sees to it that this does not last for ever.
+// A fault's effect outlasts it where a daemon that has restarted must first catch up. The recovery
+// phase sees to it that this does not last for ever.
 class Partitions final : public sim::Watcher {
  public:
   Partitions(const Plan& plan, sim::Fabric& fabric)
