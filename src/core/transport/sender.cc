@@ -232,14 +232,14 @@ void Sender::learn_reference(const Receipt& receipt, Duration extra_length) {
 
 void Sender::find_losses(Instant now) {
   const Timing& timing = context_.timing;
-  const Duration common = queueing_delay();
   scoreboard_.find_losses(
       [&](PathId path) {
         if (paths_ == nullptr) return timing.reordering;
-        const Duration excess = paths_->queueing_delay(path) - common;
-        return timing.reordering + std::clamp(2 * excess, Duration(), timing.full_queue);
+        // Another path may be empty. Beyond one buffer's worth, sending again is the quicker way.
+        return timing.reordering +
+               std::clamp(2 * paths_->queueing_delay(path), Duration(), timing.full_queue);
       },
-      2 * common,
+      2 * queueing_delay(),
       [&](PathId path, Duration overdue) { learn_loss(path, overdue > Duration(), now); });
 }
 

@@ -5,6 +5,7 @@
 #include <map>
 #include <set>
 
+#include "core/transport/delay_meter.h"
 #include "example_fabric.h"
 
 namespace weft {
@@ -96,16 +97,26 @@ TEST_F(Paths, SettleOnTheSharesThatTheLinksCanCarry) {
   std::vector<Instant> free_at(8);
   std::multimap<Instant, PathSample> returning;
   int on_the_slow_link = 0;
+  DelayMeter delays(timing_);
   Instant now;
   for (int packet = 0; packet < 60'000; ++packet, now += timing_.packet) {
     for (; !returning.empty() && returning.begin()->first <= now;
          returning.erase(returning.begin())) {
-      group_->learn(returning.begin()->second, now);
+      PathSample sample = returning.begin()->second;
+      sample.excess = sample.delay - delays.mean_delay();
+      sample.age = timing_.round_trip + delays.mean_delay();
+      group_->learn(sample, now);
+      if (!sample.is_scout) delays.add_delay(sample.delay, static_cast<int>(returning.size()));
+    }
+    if (const std::optional<PathId> scouted = group_->take_scout(now)) {
+      const Instant start = std::max(free_at[*scouted], now);
+      returning.insert(
+          {start + timing_.round_trip, {.path = *scouted, .delay = start - now, .is_scout = true}});
     }
     const SpineId spine = group_->choose_for_data(8, now);
     const Instant start = std::max(free_at[spine], now);
     free_at[spine] = start + service * (spine == 0 ? 4 : 1);
-    returning.insert({start + timing_.round_trip, {spine, start - now, start - now}});
+    returning.insert({start + timing_.round_trip, {spine, start - now}});
     on_the_slow_link += packet >= 31'000 && spine == 0 ? 1 : 0;
   }
   EXPECT_NEAR(on_the_slow_link, 1000, 20);
