@@ -9,12 +9,12 @@ namespace {
 // for a sick host, or for a fault elsewhere.
 class Blame final : public Checker {
  public:
-  explicit Blame(Scene& scene) : Checker("just blame", scene) {}
+  explicit Blame(RunState& state) : Checker("just blame", state) {}
 
   void link_judged(NodeId node, const LinkState& state, Instant now) override {
     if (state.condition == Condition::kHealthy) return;
-    if (scene_.origin != kNever && is_just(node, state, now - scene_.origin)) return;
-    complain("{} called {} {}", node.name(), state.link.name(), name_of(state.condition));
+    if (state_.origin != kNever && is_just(node, state, now - state_.origin)) return;
+    report_violation("{} called {} {}", node.name(), state.link.name(), name_of(state.condition));
   }
 
  private:
@@ -23,7 +23,7 @@ class Blame final : public Checker {
   bool is_just(NodeId witness, const LinkState& state, Duration time) const {
     // A name keeps a link in use, and rests on all that its test has seen. It must fit the cable.
     if (state.is_named()) {
-      return std::ranges::any_of(scene_.plan.scenario.faults, [&](const Fault& fault) {
+      return std::ranges::any_of(state_.plan.scenario.faults, [&](const Fault& fault) {
         return fault.at <= time && (explains(fault, state.link, state.condition) ||
                                     explains(fault, state.link.reversed(), state.condition));
       });
@@ -41,12 +41,12 @@ class Blame final : public Checker {
   }
 
   bool has_crawled(Link link, Duration time) const {
-    return least_rate(scene_.plan, link, time - kMemory * scene_.plan.round_trip, time) <=
+    return least_rate(state_.plan, link, time - kMemory * state_.plan.round_trip, time) <=
            kCrawling;
   }
 
   bool was_harmed(Link link, Duration time) const {
-    const Plan& plan = scene_.plan;
+    const Plan& plan = state_.plan;
     return std::ranges::any_of(plan.scenario.faults, [&](const Fault& fault) {
       return fault.at <= time && fault.until >= time - kMemory * plan.round_trip &&
              harms(fault, link);
@@ -57,7 +57,7 @@ class Blame final : public Checker {
   // another spine. Faults on links that no such loop crosses are no excuse.
   bool can_tell_directions(NodeId witness, const LinkState& state, Duration time) const {
     if (state.link.touches_host()) return false;
-    const Shape& shape = scene_.plan.shape();
+    const Shape& shape = state_.plan.shape();
     const bool is_up = state.link.to.is_spine();
     const Link up = is_up ? state.link : state.link.reversed();
     const auto is_sound = [&](Link link) {
@@ -76,14 +76,14 @@ class Blame final : public Checker {
                  is_sound(Link::down(spine, up.from.index()));
       }
     }
-    return sound > 0 && (sound == loops || scene_.plan.one_sound_loop_is_enough);
+    return sound > 0 && (sound == loops || state_.plan.one_sound_loop_is_enough);
   }
 };
 
 }  // namespace
 
-std::unique_ptr<Checker> check_blame(Scene& scene) {
-  return std::make_unique<Blame>(scene);
+std::unique_ptr<Checker> check_blame(RunState& state) {
+  return std::make_unique<Blame>(state);
 }
 
 }  // namespace weft::soak
