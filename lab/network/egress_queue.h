@@ -13,7 +13,6 @@ namespace weft {
 struct PortCounters {
   uint64_t packets_sent = 0;
   uint64_t bytes_sent = 0;
-  uint64_t packets_trimmed = 0;
   uint64_t packets_dropped = 0;  // For want of room.
   BacklogMeter backlog;
 };

@@ -43,7 +43,7 @@ class NodeLinks {
     return ports_[port].link.send(packet, start);
   }
 
-  // A switch is about to be given a packet that it will queue, trim or drop at `port`.
+  // A switch is about to be given a packet that it will queue or drop at `port`.
   void offer(Port port, const Packet& packet, Instant now) {
     offer(port, packet.link_bytes(), now);
   }

@@ -75,7 +75,7 @@ struct Record {
 
   uint64_t data_packets = 0;
   uint64_t retransmitted_packets = 0;
-  uint64_t trimmed_packets = 0;
+  uint64_t dropped_packets = 0;
   uint64_t resent_acked_bytes = 0;
 
   double wall_seconds = 0;

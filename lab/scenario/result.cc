@@ -164,7 +164,7 @@ ScenarioResult make_result(const Scenario& scenario, const Record& record) {
   result["peak_load_2ms"] = or_null(record.peak_load_2ms);
   result["data_packets"] = record.data_packets;
   result["retransmitted_packets"] = record.retransmitted_packets;
-  result["trimmed_packets"] = record.trimmed_packets;
+  result["dropped_packets"] = record.dropped_packets;
   result["resent_acked_bytes"] = record.resent_acked_bytes;
   result["wall_s"] = record.wall_seconds;
   result["cpu_s"] = record.cpu_seconds;

@@ -132,9 +132,9 @@ std::string summarize(const ScenarioResult& result) {
                          ratio_or_dash(result["peak_load_2ms"]));
   }
   lines +=
-      fmt::format("packets: {} of data, {} sent again, {} trimmed; {} acknowledged bytes resent\n",
+      fmt::format("packets: {} of data, {} sent again, {} dropped; {} acknowledged bytes resent\n",
                   text(result["data_packets"]), text(result["retransmitted_packets"]),
-                  text(result["trimmed_packets"]), text(result["resent_acked_bytes"]));
+                  text(result["dropped_packets"]), text(result["resent_acked_bytes"]));
   if (result.value("clock_error_s", 0.0) > 0) {
     lines += fmt::format("clocks: the offsets of {} machines are known to within {}\n",
                          result["machines"].size(), time_or_dash(result["clock_error_s"]));

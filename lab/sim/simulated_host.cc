@@ -112,6 +112,7 @@ void SimulatedHost::destroy_machine(const Fault& fault) {
   if (host_) {
     earlier_counters_.data_packets += host_->counters().data_packets;
     earlier_counters_.retransmitted_packets += host_->counters().retransmitted_packets;
+    earlier_counters_.dropped_packets += host_->counters().dropped_packets;
   }
   host_.reset();
   applications_.daemon_died();
@@ -133,6 +134,7 @@ void SimulatedHost::add_counters(Record& record) const {
        {earlier_counters_, host_ ? host_->counters() : TransportCounters{}}) {
     record.data_packets += counters.data_packets;
     record.retransmitted_packets += counters.retransmitted_packets;
+    record.dropped_packets += counters.dropped_packets;
   }
   if (resends_) record.resent_acked_bytes += resends_->resent_bytes();
 }

@@ -119,21 +119,8 @@ void SimulatedSwitch::create_machine(uint64_t /*seed*/) {
 }
 
 void SimulatedSwitch::destroy_machine(const Fault& /*fault*/) {
-  trimmed_before_restart_ += trimmed_since_start();
   switch_.reset();
   std::ranges::fill(next_start_, kNever);
-}
-
-uint64_t SimulatedSwitch::trimmed_since_start() const {
-  uint64_t trimmed = 0;
-  for (Port port = 0; switch_ && port < std::ssize(next_start_); ++port) {
-    trimmed += switch_->counters(port).packets_trimmed;
-  }
-  return trimmed;
-}
-
-void SimulatedSwitch::add_counters(Record& record) const {
-  record.trimmed_packets += trimmed_before_restart_ + trimmed_since_start();
 }
 
 }  // namespace weft::sim

@@ -150,7 +150,7 @@ void add_measurements(Record& record, const Measurements& measurements, int mach
   }
   record.data_packets += measurements.data_packets();
   record.retransmitted_packets += measurements.retransmitted_packets();
-  record.trimmed_packets += measurements.trimmed_packets();
+  record.dropped_packets += measurements.dropped_packets();
   record.resent_acked_bytes += measurements.resent_acked_bytes();
   record.cpu_seconds += measurements.node_cpu_seconds() + measurements.rank_cpu_seconds();
   record.peak_rss_bytes += measurements.peak_rss_bytes();

@@ -100,7 +100,7 @@ TEST(ControlPlane, ADrainedSpineIsRepairedWithoutLosingAPacket) {
   fabric.drain_at(1ms, "spine2", true);
   fabric.drain_at(8ms, "spine2", false);
   const ScenarioResult result = fabric.run();
-  EXPECT_EQ(result["retransmitted_packets"], result["trimmed_packets"]);
+  EXPECT_EQ(result["retransmitted_packets"], 0);
   EXPECT_GT(fabric.packets_between(0ms, 1ms), 0);
   EXPECT_EQ(fabric.packets_between(1600us, 8ms), 0);
   EXPECT_GT(fabric.packets_between(8ms, 1s), 0);
