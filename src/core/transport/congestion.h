@@ -38,9 +38,9 @@ class Congestion {
     return to.crosses_spines ? std::max(own, fabric_.opens_at()) : own;
   }
 
-  void packet_sent(Destination& to, Instant now) {
-    to.window.packet_sent(now);
-    if (to.crosses_spines) fabric_.packet_sent(now);
+  void packet_sent(Destination& to, Random& random, Instant now) {
+    to.window.packet_sent(random, now);
+    if (to.crosses_spines) fabric_.packet_sent(random, now);
   }
 
   void add_in_flight(Destination& to, int packets) {

@@ -61,7 +61,7 @@ bool Sender::transmit(Packet& packet, Instant now, Instant& paced_until) {
   packet.offset = slot * context_.slot_bytes;
   packet.length = static_cast<uint16_t>(piece.length);
   packet.payload = request_.storage->read(piece.range, piece.at, piece.length);
-  context_.congestion.packet_sent(destination_, now);
+  context_.congestion.packet_sent(destination_, context_.random, now);
   --destination_.packets_until_reference;
   ++charged_;
   if (share_ < 1) {

@@ -52,9 +52,11 @@ class Window {
   // kNever until an acknowledgement makes room.
   Instant opens_at() const { return static_cast<float>(in_flight_) < size_ ? opens_at_ : kNever; }
 
-  void packet_sent(Instant now) {
+  // Senders with equal spacings would keep for good whatever bunches they began in, and overflow
+  // the queue once in each period. So the spacing of a window under one packet is drawn at random.
+  void packet_sent(Random& random, Instant now) {
     ++in_flight_;
-    if (is_small()) opens_at_ = now + spacing();
+    if (is_small()) opens_at_ = now + scaled(spacing(), size_ < 1 ? kLeastSpacing + 2 * (1 - kLeastSpacing) * random.unit() : 1);
     has_sent_since_cut_ = size_ < 1;
   }
   void add_in_flight(int packets) { in_flight_ += packets; }
@@ -74,6 +76,7 @@ class Window {
 
  private:
   static constexpr float kSmall = 4;
+  static constexpr double kLeastSpacing = 0.5;  // As a part of the mean.
 
   float largest() const { return scale_ * law_->largest; }
   float responsiveness() const;

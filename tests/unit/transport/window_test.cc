@@ -41,7 +41,7 @@ Shares share_one_link(int senders, bool know_their_number = false) {
     }
     for (int sender = 0; sender < senders && sender * kTicks / 8 <= tick * senders; ++sender) {
       if (windows[sender].opens_at() > now) continue;
-      windows[sender].packet_sent(now);
+      windows[sender].packet_sent(random, now);
       const Instant start = std::max(free_at, now);
       free_at = start + kTiming.packet;
       returning.insert({start + kTiming.round_trip, {sender, start - now}});
