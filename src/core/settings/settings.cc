@@ -32,6 +32,7 @@ constexpr Knob kKnobs[] = {
     {"incast_target", &Tuning::incast_target, 0.01, 1},
     {"window_gain", &Tuning::window_gain, 0, 10},
     {"drop_cut", &Tuning::drop_cut, 0, 0.9},
+    {"drop_pause", &Tuning::drop_pause, 0, 10000},
     {"window_floor", &Tuning::window_floor, 0.001, 1},
     {"largest_window", &Tuning::largest_window, 0.01, 100},
     {"incast_allowance", &Tuning::incast_allowance, 0, 100},

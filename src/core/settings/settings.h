@@ -33,12 +33,13 @@ struct Tuning {
   double target_delay = 0.3;   // The queue that a sender at full rate settles for.
   double target_rise = 1.1;    // How much more it bears when slowed to nothing...
   double target_slope = 0.03;  // ...and for each factor of e by which its window shrinks.
-  double buffer_part = 0.45;   // The unit is no more than this part of a switch's buffer.
+  double buffer_part = 0.38;   // The unit is no more than this part of a switch's buffer.
   double excess_part = 0.3;    // How much a window heeds delay that only some of its paths have.
   double incast_target =
       0.45;  // What is left of the target among more senders than a buffer has packets.
   double window_gain = 0.5;     // The part of the error that one round trip corrects.
   double drop_cut = 0.25;       // Packets taken from a window for each one that a full queue drops.
+  double drop_pause = 32;       // Receipts after a drop before the window may grow again.
   double window_floor = 0.75;   // The least part of its fair share that a window keeps.
   double largest_window = 3;    // In round trips at full rate.
   double incast_allowance = 2;  // The same, shared by new senders to one receiver.

@@ -24,6 +24,7 @@ WindowLaw::WindowLaw(const Settings& settings, const Timing& timing)
       gain(static_cast<float>(settings.tuning.window_gain) *
            std::max(round_trip / ticks(timing.queue_unit), 1.0F)),
       drop_cut(static_cast<float>(settings.tuning.drop_cut)),
+      drop_pause(static_cast<int>(settings.tuning.drop_pause)),
       full_rate(round_trip / ticks(timing.packet)),
       largest(ticks(timing.feedback, settings.tuning.largest_window) / ticks(timing.packet)),
       incast_allowance(static_cast<float>(settings.tuning.incast_allowance) * full_rate),
@@ -38,7 +39,8 @@ void Window::learn(Duration delay, Duration delay_in_all) {
 
   const float target = target_scale_ * (target_ + law_->target_rise * (1 - rate * rate));
   const float error = (target - last_delay_) / (law_->round_trip + last_delay_);
-  if (error >= 0 && size_ >= largest()) return;
+  receipts_until_growth_ = std::max(receipts_until_growth_ - 1, 0);
+  if (error >= 0 && (size_ >= largest() || receipts_until_growth_ > 0)) return;
 
   // Packets that left under a larger window all tell of one queue, and must not each halve it.
   if (error < 0 && size_ < 1 && !std::exchange(has_sent_since_cut_, false)) return;
@@ -54,6 +56,7 @@ void Window::learn(Duration delay, Duration delay_in_all) {
 }
 
 void Window::shrink_for_drop() {
+  receipts_until_growth_ = law_->drop_pause;
   resize(size_ - law_->drop_cut * std::min(size_, 1.0F));
 }
 

@@ -18,6 +18,7 @@ struct WindowLaw {
   float target_slope;
   float gain;  // Higher where the buffers are too shallow for delay to rise far.
   float drop_cut;
+  int drop_pause;
   float full_rate;  // The window that fills a link on an empty fabric.
   float largest;
   float incast_allowance;
@@ -56,7 +57,10 @@ class Window {
   // the queue once in each period. So the spacing of a window under one packet is drawn at random.
   void packet_sent(Random& random, Instant now) {
     ++in_flight_;
-    if (is_small()) opens_at_ = now + scaled(spacing(), size_ < 1 ? kLeastSpacing + 2 * (1 - kLeastSpacing) * random.unit() : 1);
+    if (is_small())
+      opens_at_ =
+          now + scaled(spacing(),
+                       size_ < 1 ? kLeastSpacing + 2 * (1 - kLeastSpacing) * random.unit() : 1);
     has_sent_since_cut_ = size_ < 1;
   }
   void add_in_flight(int packets) { in_flight_ += packets; }
@@ -66,7 +70,8 @@ class Window {
   // What one packet met in this queue, and in all three.
   void learn(Duration delay, Duration delay_in_all);
 
-  // With a shallow buffer, delay cannot grow enough to show how far over the window is.
+  // With a shallow buffer, delay cannot grow enough to show how far over the window is. The
+  // window also stops growing for a while, or growth and cuts would balance at a steady loss.
   void shrink_for_drop();
 
   // For the last hop, whose receiver says how many senders it has. Delay would tell the same, but
@@ -94,6 +99,7 @@ class Window {
   float size_at_retarget_ = 0;
   float last_delay_ = 0;
   int in_flight_ = 0;
+  int receipts_until_growth_ = 0;
   bool has_sent_since_cut_ = false;
   Instant opens_at_;
 };
