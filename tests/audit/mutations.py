@@ -140,7 +140,8 @@ MUTATIONS[EXTERNAL] = COMMON | {
         lambda history: history.events + [first(history.all("on disk")) | {"modified": 0}]],
     "interrupted_files_resume": [forget_an_interrupted_file],
     "calls_end_within_their_timeout": [change("sent", {"time": 2e10}), change("return", {"time": 2e10}),
-                                       change("finished", {"unfinished": 1}), drop("finished", machine=0)],
+                                       change("finished", {"unfinished": 1}), drop("finished", machine=0),
+                                       add("finished", machine=0, unfinished=1)],
     "work_fails_only_without_a_path": [change(kind, {"status": TIMED_OUT, "time": 2e10})
                                        for kind in ("sent", "return", "voted")],
     "work_goes_on_after_each_fault": [stop_after_a_fault],

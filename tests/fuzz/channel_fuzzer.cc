@@ -1,5 +1,6 @@
 // A peer without the key, at either end of a machine agent's connection. It sends any bytes, echoes
-// what it is sent, and replays an earlier connection. No message of its may be believed.
+// what it is sent, replays an earlier connection, and speaks correct TLS under another key. None of
+// its messages may be believed.
 #include <sys/socket.h>
 
 #include "input.h"
@@ -12,14 +13,25 @@ namespace {
 using testbed::TlsSession;
 using Side = TlsSession::Side;
 
+constexpr std::string_view kEmptyMessage("\0\0\0\0", 4);
+
+Side opposite(Side side) {
+  return side == Side::kClient ? Side::kServer : Side::kClient;
+}
+
+std::string take(const Descriptor& socket) {
+  std::string bytes(4096, '\0');
+  bytes.resize(std::max<ssize_t>(recv(socket.get(), bytes.data(), bytes.size(), MSG_DONTWAIT), 0));
+  return bytes;
+}
+
 // All that was sent to `listener` on a genuine connection, up to and including an empty message.
 std::string record_connection(Side listener) {
   TlsSession ours(listener, FabricKey{});
-  TlsSession theirs(listener == Side::kClient ? Side::kServer : Side::kClient, FabricKey{});
-  const std::string empty_message(4, '\0');
-  theirs.encrypt(empty_message);
+  TlsSession theirs(opposite(listener), FabricKey{});
+  theirs.encrypt(kEmptyMessage);
   std::string recording;
-  for (std::string heard; heard != empty_message;) {
+  for (std::string heard; heard != kEmptyMessage;) {
     std::string to_them;
     std::string to_us;
     ours.take_output(to_them);
@@ -36,6 +48,9 @@ std::string record_connection(Side listener) {
 void fuzz(Input input) {
   const Side side = input.below(2) == 0 ? Side::kServer : Side::kClient;
   std::string recording = record_connection(side);
+  // Neither made-up nor replayed bytes can finish a handshake, whether or not the key is checked.
+  TlsSession impostor(opposite(side), FabricKey{}.derive("another"));
+  impostor.encrypt(kEmptyMessage);
   EventLoop loop;
   auto [ours, theirs] = std::move(*testbed::socket_pair());
   testbed::Channel channel(
@@ -44,11 +59,15 @@ void fuzz(Input input) {
   channel.send(testbed::AgentRequest{});
   for (int moves = 0; moves < 20 && !input.empty(); ++moves) {
     std::string bytes;
-    if (const auto move = input.below(3); move == 0) {
+    if (const auto move = input.below(4); move == 0) {
       bytes = input.text(input.below(64));
     } else if (move == 1) {
-      bytes.resize(4096);
-      bytes.resize(std::max<ssize_t>(recv(theirs.get(), bytes.data(), 4096, MSG_DONTWAIT), 0));
+      bytes = take(theirs);
+    } else if (move == 2) {
+      std::string heard;
+      std::ignore = impostor.decrypt(take(theirs), heard);
+      WEFT_CHECK(heard.empty());
+      impostor.take_output(bytes);
     } else {
       bytes = recording.substr(0, input.below(256));
       recording.erase(0, bytes.size());

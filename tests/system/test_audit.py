@@ -31,7 +31,7 @@ def test_a_healthy_fabric_passes_and_mutated_histories_do_not(make_fabric, progr
     verdict = judge(records)
     assert verdict.returncode == 0, verdict.stdout + verdict.stderr
     for checker in ("results_are_exact", "memory_is_left_alone", "saved_means_on_disk",
-                    "no_partial_file_has_a_name", "each_disk_gets_one_copy",
+                    "confirmed_is_never_lost", "no_partial_file_has_a_name", "each_disk_gets_one_copy",
                     "calls_end_within_their_timeout", "work_fails_only_without_a_path",
                     "only_broken_machines_are_blamed"):
         assert [checker, "ok"] in map(str.split, verdict.stdout.splitlines()), verdict.stdout

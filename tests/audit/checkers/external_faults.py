@@ -71,7 +71,7 @@ def calls_end_within_their_timeout(history):
         if result["time"] - since - paused >= LONGEST_SILENCE:
             yield "it outlasted its timeout", result
     for machine in range(len(history.setup["machines"])):
-        if not history.all("finished", machine=machine, unfinished=0):
+        if [each["unfinished"] for each in history.all("finished", machine=machine)] != [0]:
             yield "the clients of this machine never finished", machine
     for crash in history.all("crash"):
         yield "a client crashed", crash
