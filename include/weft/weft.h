@@ -210,7 +210,8 @@ WEFT_API weft_status weft_receive(weft_group* group, void* output, size_t count,
  * process ends, and once the receiver has answered, across their own restarts.
  *
  * Of sends to one name, the one that reaches the receiver last wins. An earlier one, such as one
- * that failed and is resumed, never replaces its file, and ends with WEFT_ABORTED instead.
+ * that failed and is resumed, never replaces its file, and ends with WEFT_ABORTED instead. If the
+ * receiver has no record of a failed send (WEFT_FILE_UNKNOWN), calling again makes a new send.
  *
  * `identity` is any text of up to 128 bytes that names this transfer among those from this host.
  * Sending again under the same identity resumes or confirms the transfer, and never delivers twice.

@@ -99,6 +99,19 @@ TEST_F(FileOrder, ARetryKeepsTheTurnOfItsIdentity) {
   EXPECT_THAT(receivers_files("transfers/partial"), testing::IsEmpty());
 }
 
+TEST_F(FileOrder, AFailedSendThatLeftNoRecordIsNewWhenTheApplicationSendsItAgain) {
+  kill(kReceiver);
+  begin(kMegabyte);
+  ASSERT_FALSE(finish().status);
+  start(kReceiver);
+  ASSERT_TRUE(send(another(100, kMegabyte)).status);
+  restart(kSender);
+  run_for(300ms);
+  ASSERT_TRUE(holds(100)) << "the failed send went on by itself";
+  EXPECT_TRUE(send(request_).status);
+  EXPECT_FALSE(holds(100));
+}
+
 TEST_F(FileOrder, OfTwoSendsThatOverlapTheLaterWinsWhicheverEndsFirst) {
   TransferId id = 100;
   for (const uint64_t earlier_size : {kMegabyte, 40 * kMegabyte}) {
