@@ -89,18 +89,18 @@ def test_with_the_controller_down_status_still_answers_and_drain_says_no(fabric)
 
 @pytest.fixture
 def etcd(program, tmp_path):
-    keeper = Fabric(program, tmp_path / "etcd")
+    etcd_runner = Fabric(program, tmp_path / "etcd")
     url, peers = f"http://{free_address()}", f"http://{free_address()}"
     with open(tmp_path / "etcd.log", "w") as log:
-        process = keeper.spawn(
-            "env", "ETCD_UNSUPPORTED_ARCH=arm64", "etcd", "--data-dir", keeper.directory,
+        process = etcd_runner.spawn(
+            "env", "ETCD_UNSUPPORTED_ARCH=arm64", "etcd", "--data-dir", etcd_runner.directory,
             "--listen-client-urls", url, "--advertise-client-urls", url, "--listen-peer-urls", peers,
             "--initial-advertise-peer-urls", peers, "--initial-cluster", f"default={peers}",
             stdout=log, stderr=log)
     wait_for(lambda: "true" in request(f"{url}/health")[1], "etcd")
     process.url = url
     yield process
-    keeper.close()
+    etcd_runner.close()
 
 
 def test_a_standby_takes_over_and_the_paused_leader_is_fenced_off(etcd, make_fabric):
