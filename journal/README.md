@@ -45,6 +45,7 @@ and commits, why one won, and what we guessed wrong. If you read three, read the
 
 | | |
 |---|---|
+| [layout](layout.md) | What ships is in `src/`, what stands in for a datacenter is in `lab/`, and a test keeps them apart. |
 | [baseline](baseline.md) | Commit `6773153`, the first that did the main job, and its figures. |
 | [virtual-time](virtual-time.md), [ticks](ticks.md) | Shaping links exactly with processes that wake late, and seldom. |
 | [one-watermark](one-watermark.md) | One rule keeps late processes from making bursts. On slow links it costs more than it gives. |
@@ -62,4 +63,5 @@ and commits, why one won, and what we guessed wrong. If you read three, read the
 | [soak](soak.md) | What random faults in simulated time found, and what it took to make groups misbehave. |
 | [soak-of-files](soak-of-files.md) | Operators who tamper with files, and senders who share a name. One seed in 18 breaks the old code. |
 | [black-box-audit](black-box-audit.md) | What real clients' records showed. |
+| [a-newcomers-reading](a-newcomers-reading.md) | What somebody who had seen only the listing and one page got wrong. |
 | [fuzzing](fuzzing.md) | Fuzzing a protocol whose packets are signed. |
