@@ -72,8 +72,8 @@ bool PathGroup::learn(const PathSample& sample, Instant now) {
       state.suspended = false;
       select();
     }
-  } else if (sample.excess > too_long && !sample.is_scout && !is_failed(sample.path) &&
-             chooser_->avoids_queues()) {
+  } else if (std::min(sample.excess, sample.jump) > too_long && !sample.is_scout &&
+             !is_failed(sample.path) && chooser_->avoids_queues()) {
     chooser_->back_off(sample.path);
     suspend(sample.path, now);
     return true;

@@ -20,7 +20,8 @@ struct PathSample {
   Duration delay{};   // In all of its queues together.
   Duration excess{};  // Over the other paths to its destination, so less what no path avoids.
   bool is_scout = false;
-  Duration age{};  // How long it is taking for a choice of path to be heard of again.
+  Duration age{};   // How long it is taking for a choice of path to be heard of again.
+  Duration jump{};  // Over the sample before, which most likely came by another path.
 };
 
 struct Swap {

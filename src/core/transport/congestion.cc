@@ -31,7 +31,7 @@ void Congestion::start_measuring(Destination& to) const {
 }
 
 void Congestion::learn_delay(Destination& to, Duration delay) {
-  to.delays.add_delay(delay, to.window.in_flight());
+  delay = to.delays.add_delay(delay, to.window.in_flight());
   const Duration least = std::min(delay, to.delays.least_delay());
   const Duration common = least + scaled(delay - least, settings_.tuning.excess_part);
   to.window.learn(common, delay);

@@ -209,19 +209,18 @@ void Sender::learn(const Receipt& receipt, Instant now) {
   if (!delays.has_base()) return;
 
   const Duration delay = delays.queueing_delay(receipt.one_way_delay, extra_length);
-  const PathSample sample{receipt.path, delay, delay - delays.mean_delay(),
+  const Duration jump = delay - delays.latest_delay();
+  if (receipt.of == Receipt::Of::kData)
+    context_.congestion.learn_delay(destination_, std::max(delay, Duration()));
+  const PathSample sample{receipt.path,
+                          delay,
+                          delay - delays.mean_delay(),
                           receipt.of == Receipt::Of::kScout,
-                          context_.timing.round_trip + delays.mean_delay()};
+                          context_.timing.round_trip + delays.mean_delay(),
+                          jump};
   if (paths_ != nullptr && paths_->learn(sample, now)) {
     context_.steering.report_suspension(peer(), sample.path, now);
   }
-
-  if (sample.is_scout) return;
-
-  // One crawling path is for steering to deal with, and must not close the window on the others.
-  context_.congestion.learn_delay(
-      destination_,
-      std::clamp(delay, Duration(), delays.mean_delay() + 2 * context_.timing.queue_unit));
 }
 
 void Sender::learn_reference(const Receipt& receipt, Duration extra_length) {

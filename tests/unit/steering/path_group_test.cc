@@ -105,6 +105,7 @@ TEST_F(Paths, SettleOnTheSharesThatTheLinksCanCarry) {
       PathSample sample = returning.begin()->second;
       sample.excess = sample.delay - delays.mean_delay();
       sample.age = timing_.round_trip + delays.mean_delay();
+      sample.jump = sample.delay - delays.latest_delay();
       group_->learn(sample, now);
       if (!sample.is_scout) delays.add_delay(sample.delay, static_cast<int>(returning.size()));
     }
