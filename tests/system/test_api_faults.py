@@ -1,6 +1,7 @@
 """Daemons and ranks die, and applications get the right answer or an error that names who."""
 import os
 import random
+import re
 import signal
 import socket
 import struct
@@ -248,16 +249,27 @@ def test_a_timeout_names_the_end_of_a_chain_of_waits(fabric, library, fault):
         assert "host0 has rank 0" in str(failure_of(request.wait))
 
 
-def hold_out_the_link_of(fabric, host, leaf):
-    fabric.run("fault", "flap", f"{host}-{leaf}", "--period", "100ms")
-    wait_for(lambda: (fabric.directory / leaf / "log").read_text().count("event=verdict") > 16)
+def hold_out_the_link_of(fabric, library, host, leaf):
+    """Leaves a host's cable working, but marked as failed. Only lost packets show a flap."""
+    def latest_verdicts():
+        return re.findall(r"event=verdict link=(\S+) condition=(\w+)",
+                          (fabric.directory / f"host{host}" / "log").read_text())[-1:]
+
+    sender, receiver = library.form(fabric, [host, host ^ 1])
+    fabric.run("fault", "flap", f"host{host}-{leaf}", "--period", "2s")
+    message = np.ones(10_000_000, np.uint8)
+    requests = [sender.send(message, 1), receiver.receive(np.zeros_like(message), 0)]
+    wait_for(lambda: any(f"host{host}" in link and condition != "healthy"
+                         for link, condition in latest_verdicts()))
     fabric.run("fault", "heal")
+    wait_all(requests)
+    assert latest_verdicts()[0][1] != "healthy"
 
 
 @pytest.mark.parametrize("peer_has_flapped", [False, True])
 def test_a_deaf_host_does_not_blame_its_peers(fabric, library, peer_has_flapped):
     if peer_has_flapped:
-        hold_out_the_link_of(fabric, "host2", "leaf1")
+        hold_out_the_link_of(fabric, library, 2, "leaf1")
     deaf, healthy = library.form(fabric, [0, 2], timeout=3.0)
     fabric.run("fault", "blackhole", "leaf0>host0")
     assert "its link to leaf0" in str(failure_of(deaf.send(np.ones(10), 1).wait))
@@ -265,6 +277,6 @@ def test_a_deaf_host_does_not_blame_its_peers(fabric, library, peer_has_flapped)
 
 
 def test_a_link_that_is_held_out_but_works_is_not_blamed(fabric, library):
-    hold_out_the_link_of(fabric, "host0", "leaf0")
+    hold_out_the_link_of(fabric, library, 0, "leaf0")
     sender, _ = library.form(fabric, [0, 2], timeout=3.0)
     assert "host2 has not started it" in str(failure_of(sender.send(np.ones(10), 1).wait))

@@ -10,6 +10,7 @@ namespace {
 // to meet a wrong MTU.
 constexpr int kScreeningProbes = 160;
 constexpr int kLeastFullProbes = 8;
+constexpr int kPatrolProbes = 8;  // Small ones: two round each kind of loop.
 
 // The first few reports of loss each buy enough small ones, in haste, to meet a loss of 2%.
 constexpr int kReportsScreened = 3;
@@ -86,6 +87,13 @@ void CableTest::suspect(const Suspicion& suspicion, Instant now) {
   }
   credit_[kFull] = std::max(credit_[kFull], full);
   credit_[kSmall] = std::max(credit_[kSmall], full * kSmallPerFull);
+}
+
+// Every host patrols, with or without cause, so it must cost next to nothing even on a slow cable.
+// One lost probe raises the alarm, and buys the rest.
+void CableTest::limit_to_patrol() {
+  screening_ = kPatrolProbes;
+  credit_ = {0, 1};
 }
 
 void CableTest::drop_credit() {

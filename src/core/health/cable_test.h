@@ -33,6 +33,7 @@ class CableTest {
   CableTest& operator=(const CableTest&) = delete;
 
   void suspect(const Suspicion& suspicion, Instant now);
+  void limit_to_patrol();  // For a test that has just been made.
   void start_probation(Instant now);
 
   // Another link's failure explains the suspicions so far.

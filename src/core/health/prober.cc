@@ -48,7 +48,8 @@ void Prober::patrol(Instant now) {
   if (uplinks.empty()) return;
   const size_t stride = map_.hosts_on(map_.own_leaf()).size();
   const Link up = uplinks[(map_.self().index() + patrols_++ * stride) % uplinks.size()];
-  suspect({.link = links_.has_failed(up) ? up.reversed() : up}, now);
+  if (tests_.contains(up) || (links_.has_failed(up) && links_.has_failed(up.reversed()))) return;
+  test_of(up, now).limit_to_patrol();
 }
 
 void Prober::link_changed(const LinkState& state, Instant now) {
