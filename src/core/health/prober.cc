@@ -36,7 +36,9 @@ CableTest& Prober::test_of(Link up, Instant now) {
 bool Prober::suspect(const Suspicion& suspicion, Instant now) {
   const std::optional<Link> up = map_.own_cable_of(suspicion.link);
   if (!up || links_.has_failed(suspicion.link)) return false;
+  const bool is_mere_doubt = !suspicion.is_new_loss && !tests_.contains(*up);
   CableTest& test = test_of(*up, now);
+  if (is_mere_doubt) test.limit_to_patrol();
   const bool is_cleared = test.has_cleared(suspicion.link, now - suspicion.age);
   if (!is_cleared || suspicion.is_new_loss) test.suspect(suspicion, now);
   return is_cleared;
