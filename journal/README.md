@@ -8,6 +8,7 @@ and commits, why one won, and what we guessed wrong. If you read three, read the
 | | the short of it |
 |---|---|
 | [few-paths](few-paths.md) | Eager swapping to better paths is a herd in slow motion. A balanced plan and fair windows did the work. |
+| [congestion-from-host-clocks](congestion-from-host-clocks.md) | One-way delays against references in the priority class replace the switches' stamps, and win in a rough world. |
 | [windows](windows.md) | One window for each hop. Receiver credit was faster, and we kept only the reason why. |
 | [rival-policies](rival-policies.md) | Rotation was losing to our windows, not to our weights. Tuning it cut a claimed gain from 23% to 5%. |
 | [finding-silent-faults](finding-silent-faults.md) | Guilt is decided on the shortest loop; long ones would condemn 63 innocent links. |
