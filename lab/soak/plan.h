@@ -76,10 +76,6 @@ struct Plan {
   // A spine that no fault harms, nor any of its links.
   std::optional<SpineId> spared_spine;
 
-  // A verdict must spare the sound direction of a cable if all loops through that direction are
-  // sound. With this it must if even one is, which failure detection does not yet achieve.
-  bool one_sound_loop_is_enough = false;
-
   const Shape& shape() const { return scenario.settings.shape; }
   const Session& session_of(GroupId group) const;
 };

@@ -66,17 +66,15 @@ class Blame final : public Checker {
     };
     const Link own{witness, up.from};
     if (witness.is_host() && !(is_sound(own) && is_sound(own.reversed()))) return false;
-    int loops = 0;
     int sound = 0;
     for (int leaf = 0; leaf < shape.leaves; ++leaf) {
       for (int spine = 0; spine < shape.spines; ++spine) {
         if (leaf == up.from.index() || spine == up.to.index()) continue;
-        ++loops;
         sound += is_sound(Link::down(up.to.index(), leaf)) && is_sound(Link::up(leaf, spine)) &&
                  is_sound(Link::down(spine, up.from.index()));
       }
     }
-    return sound > 0 && (sound == loops || state_.plan.one_sound_loop_is_enough);
+    return sound > 0;
   }
 };
 

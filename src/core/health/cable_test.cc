@@ -208,7 +208,7 @@ std::optional<LinkState> CableTest::find_loss(Direction direction, Instant now) 
                         !is_alarming(kFull);
   for (const LossTest& test : losses_) {
     double loss = 0;
-    if (test.has_failed(direction, now)) {
+    if (test.has_failed(direction, is_reverse_sound(direction), now)) {
       loss = test.loss(direction);
       state.condition = loss == 1 ? Condition::kBlackholed : Condition::kLossy;
     } else if (may_name && test.is_gray(far_leaves_[direction].size() >= kWitnessesOfGray)) {

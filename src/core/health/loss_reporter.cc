@@ -5,7 +5,7 @@
 namespace weft {
 namespace {
 
-// One sign in this many is pursued even where there is a likelier explanation.
+// One sign in this many casts suspicion on the hosts' cables even if all came from one path.
 constexpr int kSignsPerLongShot = 16;
 
 // Each time this many asks have gone by, the pause between them grows by its first length.
@@ -31,11 +31,10 @@ void LossReporter::report(Sign sign, HostId peer, PathId path_id, bool outwards,
   links.push_back(map_.cable_of(self));
   links.push_back(map_.cable_of(peer).reversed());
   for (Link& link : links) link = outwards ? link : link.reversed();
+  // A link that is known to lose explains a loss, but need not be the only one at fault.
   const bool is_explained = std::ranges::any_of(links, [&](Link link) {
-    const Condition condition = links_.condition_of(link);
-    return is_failure(condition) || (condition == Condition::kGray && sign == Sign::kLoss);
+    return links_.has_failed(link) || links_.condition_of(link) == Condition::kGray;
   });
-  if (is_explained && !random_.chance(1.0 / kSignsPerLongShot)) return;
   if (is_explained) sign = Sign::kDoubt;
 
   const NodeId own_leaf = NodeId::leaf(map_.own_leaf());

@@ -66,7 +66,13 @@ Packet LossTest::next_probe(NodeId self, Instant now) {
 
 bool LossTest::probe_returned(uint64_t number, Instant now) {
   if (number - counted_ >= probes_.size()) return !given_up_.contains(number);
-  in_flight_ -= !std::exchange(probes_[number - counted_].has_returned, true);
+  Probe& probe = probes_[number - counted_];
+  if (std::exchange(probe.has_returned, true)) return true;
+  --in_flight_;
+  if (probe.loop == Loops::kCable) {
+    quickest_ = std::min(quickest_, now - probe.sent_at);
+    slowest_ = std::max(slowest_, now - probe.sent_at);
+  }
   count(Instant::min(), now);
   return true;
 }
@@ -115,7 +121,7 @@ bool LossTest::is_alarming(Direction direction, bool reverse_is_sound) const {
          (!has_detours() || detours.is_alarming() || (reverse_is_sound && detours.is_in_doubt()));
 }
 
-bool LossTest::has_failed(Direction direction, Instant now) const {
+bool LossTest::has_failed(Direction direction, bool reverse_is_sound, Instant now) const {
   const Instant fresh = now - kFreshness * timing_.round_trip;
   const auto convicts = [&](const LossEvidence& evidence) {
     return evidence.has_failed() && evidence.lost_at() > fresh;
@@ -126,15 +132,17 @@ bool LossTest::has_failed(Direction direction, Instant now) const {
   }
   if (!has_detours()) return true;
   const LossEvidence& reverse = evidence_[Loops::reverse_of(direction)];
-  return convicts(evidence_[direction]) &&
-         (detours_[direction].all_lost_at > fresh ||
-          reverse.returned_in_a_row() * cable.loss() >= kLossesToSpare);
+  // A flapping link has long clean runs too, so the reverse must have a clean record.
+  const bool is_reverse_spared = reverse_is_sound && !reverse.is_troubled() && reverse.returned_in_a_row() * cable.loss() >= kLossesToSpare;
+  return convicts(evidence_[direction]) && (is_reverse_spared || detours_[direction].all_lost_at > fresh);
 }
 
 bool LossTest::is_gray(bool has_witnesses) const {
   if (evidence_[Loops::kCable].is_alarming()) return false;
+  // A flood of control packets can fill even the priority queue, and so explain a few losses.
+  const bool has_met_full_queue = slowest_ - quickest_ > timing_.full_queue * 3 / 4;
   return beats_control(lost_in_all_, lost_by_control_) ||
-         (has_witnesses && lost_in_all_ > 0 && lost_by_control_ == 0);
+         (has_witnesses && !has_met_full_queue && lost_in_all_ > 0 && lost_by_control_ == 0);
 }
 
 bool LossTest::is_troubled(Direction direction, bool reverse_is_sound) const {

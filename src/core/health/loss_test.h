@@ -36,7 +36,7 @@ class LossTest {
   // Worth probing in haste.
   bool is_alarming(Direction direction, bool reverse_is_sound) const;
 
-  bool has_failed(Direction direction, Instant now) const;
+  bool has_failed(Direction direction, bool reverse_is_sound, Instant now) const;
 
   // Loses probes, at whatever rate. `has_witnesses` says that lost data points to this cable alone.
   bool is_gray(bool has_witnesses) const;
@@ -99,6 +99,8 @@ class LossTest {
   int sent_in_all_ = 0;  // These two on the cable's own loop.
   int lost_in_all_ = 0;
   int lost_by_control_ = 0;
+  Duration quickest_ = Duration::max();  // Of the returns on the cable's own loop.
+  Duration slowest_{};
 };
 
 }  // namespace weft

@@ -39,6 +39,7 @@ void PathGroup::review(const LinkTable& links, std::span<const Link> drained) {
   for (const PathId id : order_) {
     State& state = states_[id];
     const bool was_failed = is_failed(id);
+    const bool was_drained = state.drained;
     state.condition = Condition::kHealthy;
     state.drained = false;
     for (const Link link : state.path.links()) {
@@ -47,7 +48,7 @@ void PathGroup::review(const LinkTable& links, std::span<const Link> drained) {
     }
     if (is_failed(id)) state.suspended = false;
     if (was_failed && !is_failed(id)) chooser_->welcome_back(id);
-    has_changed |= was_failed != is_failed(id);
+    has_changed |= was_failed != is_failed(id) || was_drained != state.drained;
   }
   for (State& state : states_) state.proven &= !has_changed;
   select();
@@ -140,13 +141,11 @@ void PathGroup::select() {
   std::ranges::copy_if(order_, std::back_inserter(usable),
                        [&](PathId id) { return tier_of(id) == best; });
 
-  // The label of a usable path may be wrong too. If none of them was proven, control packets take
-  // those that were, and get the answers that put the labels right.
+  // The label of a usable path may be wrong too. So control packets keep to those that were proven,
+  // and get the answers that put the labels right.
   const auto is_proven = [this](PathId id) { return states_[id].proven; };
   for_control_.clear();
-  if (std::ranges::none_of(usable, is_proven)) {
-    std::ranges::copy_if(order_, std::back_inserter(for_control_), is_proven);
-  }
+  std::ranges::copy_if(std::ranges::any_of(usable, is_proven) ? usable : order_, std::back_inserter(for_control_), is_proven);
   if (for_control_.empty()) for_control_ = usable;
 
   // Among paths that are all thought dead, there is no telling which few to try.

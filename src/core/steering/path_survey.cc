@@ -19,18 +19,10 @@ void PathSurvey::report_trouble(HostId peer, Instant now) {
   const int doublings = goes_on ? std::min(trouble.doublings + 1, kMostDoublings) : 0;
   trouble = {0, doublings, now + pause * (1 << doublings)};
 
-  // Where no label keeps a path out of use, repeated packets try them all anyway.
-  bool has_labels = false;
-  bool has_sound_path = false;
-  for (const Path& path : map_.paths_to(map_.leaf_of(peer))) {
-    has_sound_path |= !links_.has_failed(path);
-    for (const Link link : path.links()) {
-      has_labels |= links_.has_failed(link) || links_.has_failed(link.reversed());
-    }
-  }
+  const bool has_sound_path = std::ranges::any_of(map_.paths_to(map_.leaf_of(peer)), [this](const Path& path) { return !links_.has_failed(path); });
   // Data will follow the result only if no path is sound, and then its size matters.
   const auto length = static_cast<uint16_t>(has_sound_path ? 0 : settings_.slot_bytes());
-  if (has_labels)
+  
     send({.id = static_cast<uint32_t>(mix(peer, now.time_since_epoch().count())), .length = length},
          peer);
 }

@@ -18,7 +18,7 @@ class PathSurvey {
              PathTable& paths)
       : settings_(settings), timing_(timing), map_(map), links_(links), paths_(paths) {}
 
-  // A packet to or from `peer` has gone missing. Starts a survey if labels may be in the way.
+  // A packet to or from `peer` has gone missing. If that goes on, it starts a survey.
   void report_trouble(HostId peer, Instant now);
 
   void receive(const Survey& survey, HostId peer, PathId path, Instant now);

@@ -44,10 +44,10 @@ void Steering::report_lost_ack(HostId from, PathId path, Instant now) {
 void Steering::report_doubt(HostId destination, PathId path, Instant now) {
   if (!map_.knows(destination)) return;
   survey_.report_trouble(destination, now);
-  report_suspension(destination, path, now);
+  report_delay(destination, path, now);
 }
 
-void Steering::report_suspension(HostId destination, PathId path, Instant now) {
+void Steering::report_delay(HostId destination, PathId path, Instant now) {
   reporter_.report(Sign::kDoubt, destination, path, /*outwards=*/true, now);
   wake(now);
 }

@@ -40,8 +40,9 @@ class Steering {
   // A control packet on this path had no answer, which is more often the other host's doing.
   void report_doubt(HostId destination, PathId path, Instant now);
 
-  // The path has been suspended, which a slow or dead link would explain.
-  void report_suspension(HostId destination, PathId path, Instant now);
+  // The path has been suspended, or has lost a packet among long delays. Congestion is the likely
+  // cause, but it may hide a slow or faulty link.
+  void report_delay(HostId destination, PathId path, Instant now);
 
   // Traffic earns the routine checks, so that they keep in proportion to it.
   void count_traffic(Instant now) {

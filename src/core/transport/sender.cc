@@ -213,7 +213,7 @@ void Sender::learn(const Receipt& receipt, Instant now) {
                           receipt.of == Receipt::Of::kScout,
                           context_.timing.round_trip + delays.mean_delay()};
   if (paths_ != nullptr && paths_->learn(sample, now)) {
-    context_.steering.report_suspension(peer(), sample.path, now);
+    context_.steering.report_delay(peer(), sample.path, now);
   }
 
   if (sample.is_scout) return;
@@ -251,6 +251,7 @@ void Sender::learn_loss(PathId path, bool is_overdue, Instant now) {
       (paths_ != nullptr && paths_->queueing_delay(path) > context_.timing.full_queue / 2)) {
     ++context_.counters.dropped_packets;
     context_.congestion.learn_drop(destination_);
+    context_.steering.report_delay(peer(), path, now);
   } else {
     ++context_.counters.lost_packets;
     context_.steering.report_loss(peer(), path, now);
