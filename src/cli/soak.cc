@@ -55,7 +55,7 @@ class Soak {
       if (failures_ >= options_.most_failures) return;
       const uint64_t seed = options_.first + index;
       crash_note = fmt::format("seed {} broke \"no crash\"\n", seed);
-      const soak::Plan plan = plan_for(seed, options_);
+      const soak::Plan plan = soak::draw_plan(seed);
       note(plan, soak::run_plan(plan));
     }
   }
