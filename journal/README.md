@@ -11,6 +11,7 @@ and commits, why one won, and what we guessed wrong. If you read three, read the
 | [windows](windows.md) | One window for each hop. Receiver credit was faster, and we kept only the reason why. |
 | [rival-policies](rival-policies.md) | Rotation was losing to our windows, not to our weights. Tuning it cut a claimed gain from 23% to 5%. |
 | [finding-silent-faults](finding-silent-faults.md) | Guilt is decided on the shortest loop; long ones would condemn 63 innocent links. |
+| [failure-from-hosts-alone](failure-from-hosts-alone.md) | The same over switches that only forward: probes of two sizes, one test, one budget, and news from host to host. |
 | [streams-and-tickets](streams-and-tickets.md) | No connections and no retransmission timer. One packet is handshake, tail probe and recovery. |
 | [overload-on-real-processes](overload-on-real-processes.md) | Holding 2 ms when a round trip takes 4. |
 | [prior-work](prior-work.md) | What Weft takes from MRC, Ultra Ethernet, REPS and the rest, and how well we know each. |

@@ -16,8 +16,9 @@ class Healing final : public Checker {
       const std::vector<LinkState> states = state_.fabric.host(host).machine()->link_states();
       for (const LinkState& state : states) {
         if (!state.failed() || !is_sound(state.link) || still_crawls(state) ||
-            is_held_out(state.link, states))
+            is_held_out(state.link, states)) {
           continue;
+        }
         return fmt::format("host{} still holds {} to be {}", host, state.link.name(),
                            name_of(state.condition));
       }

@@ -19,8 +19,9 @@ void FabricMap::install(const PathSet& paths) {
   paths_ = &paths;
   hosts_.assign(paths.to_leaf.size(), {});
   for (size_t host = 0; host < paths.leaf_of.size(); ++host) {
-    if (knows(host) && (paths.members[host] || host == self_))
+    if (knows(host) && (paths.members[host] || host == self_)) {
       hosts_[paths.leaf_of[host]].push_back(host);
+    }
   }
   uplinks_.clear();
   for (const std::vector<Path>& to_leaf : paths.to_leaf) {

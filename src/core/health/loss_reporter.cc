@@ -85,8 +85,9 @@ bool LossReporter::ask(Link link, Inquiry& inquiry, Instant now) {
     }
     next_doubt_at_ = now + timing_.probe_return;
   }
-  if (inquiry.unanswered >= 2 || inquiry.asks % kAsksPerProber == kAsksPerProber - 1)
+  if (inquiry.unanswered >= 2 || inquiry.asks % kAsksPerProber == kAsksPerProber - 1) {
     ++inquiry.turn;
+  }
   const HostId prober = map_.prober_of(link, inquiry.turn);
   // The prober's own cable would explain such a loss as well as the link does.
   const bool is_witness = inquiry.near_host != prober;

@@ -133,8 +133,10 @@ bool LossTest::has_failed(Direction direction, bool reverse_is_sound, Instant no
   if (!has_detours()) return true;
   const LossEvidence& reverse = evidence_[Loops::reverse_of(direction)];
   // A flapping link has long clean runs too, so the reverse must have a clean record.
-  const bool is_reverse_spared = reverse_is_sound && !reverse.is_troubled() && reverse.returned_in_a_row() * cable.loss() >= kLossesToSpare;
-  return convicts(evidence_[direction]) && (is_reverse_spared || detours_[direction].all_lost_at > fresh);
+  const bool is_reverse_spared = reverse_is_sound && !reverse.is_troubled() &&
+                                 reverse.returned_in_a_row() * cable.loss() >= kLossesToSpare;
+  return convicts(evidence_[direction]) &&
+         (is_reverse_spared || detours_[direction].all_lost_at > fresh);
 }
 
 bool LossTest::is_gray(bool has_witnesses) const {

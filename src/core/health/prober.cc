@@ -127,8 +127,9 @@ std::optional<Packet> Prober::transmit(Instant now) {
                                                           : tests_.upper_bound(last_served_);
     for (size_t left = tests_.size(); left > 0; --left, ++next) {
       if (next == tests_.end()) next = tests_.begin();
-      if (const Haste its = next->second.haste(now); its > haste)
+      if (const Haste its = next->second.haste(now); its > haste) {
         std::tie(chosen, haste) = std::pair(next, its);
+      }
     }
     if (now < may_send_at(haste)) return std::nullopt;
   }
@@ -152,8 +153,9 @@ Instant Prober::deadline(Instant now) const {
   Instant deadline = kNever;
   for (const auto& [up, test] : tests_) {
     deadline = std::min(deadline, test.deadline(now));
-    if (const Instant at = may_send_at(test.haste(now)); at > now)
+    if (const Instant at = may_send_at(test.haste(now)); at > now) {
       deadline = std::min(deadline, at);
+    }
   }
   for (const auto& [up, at] : next_probation_) deadline = std::min(deadline, at);
   return deadline;

@@ -145,7 +145,8 @@ void PathGroup::select() {
   // and get the answers that put the labels right.
   const auto is_proven = [this](PathId id) { return states_[id].proven; };
   for_control_.clear();
-  std::ranges::copy_if(std::ranges::any_of(usable, is_proven) ? usable : order_, std::back_inserter(for_control_), is_proven);
+  std::ranges::copy_if(std::ranges::any_of(usable, is_proven) ? usable : order_,
+                       std::back_inserter(for_control_), is_proven);
   if (for_control_.empty()) for_control_ = usable;
 
   // Among paths that are all thought dead, there is no telling which few to try.

@@ -19,12 +19,14 @@ void PathSurvey::report_trouble(HostId peer, Instant now) {
   const int doublings = goes_on ? std::min(trouble.doublings + 1, kMostDoublings) : 0;
   trouble = {0, doublings, now + pause * (1 << doublings)};
 
-  const bool has_sound_path = std::ranges::any_of(map_.paths_to(map_.leaf_of(peer)), [this](const Path& path) { return !links_.has_failed(path); });
+  const bool has_sound_path =
+      std::ranges::any_of(map_.paths_to(map_.leaf_of(peer)),
+                          [this](const Path& path) { return !links_.has_failed(path); });
   // Data will follow the result only if no path is sound, and then its size matters.
   const auto length = static_cast<uint16_t>(has_sound_path ? 0 : settings_.slot_bytes());
-  
-    send({.id = static_cast<uint32_t>(mix(peer, now.time_since_epoch().count())), .length = length},
-         peer);
+
+  send({.id = static_cast<uint32_t>(mix(peer, now.time_since_epoch().count())), .length = length},
+       peer);
 }
 
 void PathSurvey::send(const Survey& survey, HostId peer) {
@@ -42,7 +44,7 @@ void PathSurvey::receive(const Survey& survey, HostId peer, PathId path, Instant
   const Survey next{
       .id = survey.id, .step = static_cast<uint8_t>(survey.step + 1), .length = survey.length};
   Answer& answer =
-      answers_.try_emplace({peer, next.step}, next, now + timing_.round_trip).first->second;
+      answers_.try_emplace({peer, next.step}, Answer{next, now + timing_.round_trip}).first->second;
   if (std::ranges::count(answer.survey.heard, path) == 0) answer.survey.heard.push_back(path);
 }
 

@@ -8,7 +8,7 @@
 #include "core/topology/link_state.h"
 #include "core/wire/packet.h"
 
-// The packets by which hosts find failed links and tell each other. docs/wire-format.md has the
+// The packets by which hosts find failed links and tell each other. docs/protocol.md has the
 // layouts.
 namespace weft {
 

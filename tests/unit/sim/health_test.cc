@@ -17,29 +17,32 @@ ScenarioResult ring_with(const std::string& faults, int steps) {
 
 double cleared_after(const ScenarioResult& result) {
   const auto& fault = result["faults"][0];
-  return std::max(fault["detected_s"].get<double>(), fault["last_packet_s"].get<double>()) - fault["at_s"].get<double>();
+  return std::max(fault["detected_s"].get<double>(), fault["last_packet_s"].get<double>()) -
+         fault["at_s"].get<double>();
 }
 
 class OneWayFault : public testing::TestWithParam<Case> {};
 
 TEST_P(OneWayFault, IsBlamedInItsDirectionAloneAndStaysOut) {
   for (const std::string link : {"leaf1>spine2", "spine2>leaf1"}) {
-    const ScenarioResult result = ring_with(fmt::format("{{at = '200us', link = '{}', {}}}", link, GetParam().keys), 25);
+    const ScenarioResult result =
+        ring_with(fmt::format("{{at = '200us', link = '{}', {}}}", link, GetParam().keys), 25);
     EXPECT_THAT(result["blamed"], ElementsAre(link));
     EXPECT_LT(cleared_after(result), 5e-3) << link;
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(
-    , OneWayFault,
-    testing::Values(Case{"WrongMtu", "kind = 'blackhole', over = '1500B'"},
-                    Case{"OnePercent", "kind = 'loss', share = 0.01"},
-                    Case{"BitErrors", "kind = 'corrupt', share = 0.02, by_size = true"},
-                    Case{"FlapsEvery3ms", "kind = 'flap', period = '3ms'"}),
-    testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(, OneWayFault,
+                         testing::Values(Case{"WrongMtu", "kind = 'blackhole', over = '1500B'"},
+                                         Case{"OnePercent", "kind = 'loss', share = 0.01"},
+                                         Case{"BitErrors",
+                                              "kind = 'corrupt', share = 0.02, by_size = true"},
+                                         Case{"FlapsEvery3ms", "kind = 'flap', period = '3ms'"}),
+                         testing::PrintToStringParamName());
 
 TEST(Health, BurstsOfLossAreBlamed) {
-  const ScenarioResult result = ring_with("{kind = 'loss', link = 'leaf1>spine2', share = 0.02, burst = '20us'}", 60);
+  const ScenarioResult result =
+      ring_with("{kind = 'loss', link = 'leaf1>spine2', share = 0.02, burst = '20us'}", 60);
   EXPECT_THAT(result["blamed"], ElementsAre("leaf1>spine2"));
   EXPECT_LT(cleared_after(result), 25e-3);
 }
@@ -67,19 +70,23 @@ TEST(Health, ADeadSpineIsBlamedOnEveryLeaf) {
 
 TEST(Health, ACrawlingLinkFailsAndASlowOneIsNamed) {
   const ScenarioResult result = ring_with(
-      "{kind = 'degrade', link = 'leaf1>spine2', share = 0.0625}, {kind = 'degrade', link = 'spine0>leaf3', share = 0.25}", 10);
+      "{kind = 'degrade', link = 'leaf1>spine2', share = 0.0625}, {kind = 'degrade', link = "
+      "'spine0>leaf3', share = 0.25}",
+      10);
   EXPECT_THAT(result["blamed"], ElementsAre("leaf1>spine2"));
   EXPECT_THAT(result["named"], ElementsAre("spine0>leaf3"));
 }
 
 TEST(Health, AGrayLinkIsNamedAndStaysInUse) {
-  const ScenarioResult result = ring_with("{kind = 'loss', link = 'spine2>leaf1', share = 0.002}", 40);
+  const ScenarioResult result =
+      ring_with("{kind = 'loss', link = 'spine2>leaf1', share = 0.002}", 40);
   EXPECT_THAT(result["blamed"], IsEmpty());
   EXPECT_THAT(result["named"], ElementsAre("spine2>leaf1"));
 }
 
 TEST(Health, ALossyHostCableIsNotLaidToAnyOther) {
-  const ScenarioResult result = ring_with("{kind = 'loss', link = 'leaf1>host5', share = 0.02, by_size = true}", 10);
+  const ScenarioResult result =
+      ring_with("{kind = 'loss', link = 'leaf1>host5', share = 0.02, by_size = true}", 10);
   EXPECT_THAT(result["blamed"], UnorderedElementsAre("leaf1>host5", "host5>leaf1"));
   EXPECT_THAT(result["named"], IsEmpty());
 }
@@ -106,8 +113,13 @@ TEST(Health, OneSurvivingPathEachWayIsEnoughWhateverTheLabels) {
     std::string faults;
     for (int spine = 0; spine < 16; ++spine) {
       // Heavy loss has a better label than a blackhole, and so would be preferred.
-      const auto fault = [](bool heals) { return heals ? "kind = 'blackhole', until = '2900us'" : "kind = 'loss', share = 0.97"; };
-      faults += fmt::format("{{link = 'leaf0>spine{0}', at = '50us', {1}}}, {{link = 'spine{0}>leaf0', at = '50us', {2}}},", spine, fault(spine == 3), fault(spine == 9));
+      const auto fault = [](bool heals) {
+        return heals ? "kind = 'blackhole', until = '2900us'" : "kind = 'loss', share = 0.97";
+      };
+      faults += fmt::format(
+          "{{link = 'leaf0>spine{0}', at = '50us', {1}}}, {{link = 'spine{0}>leaf0', at = '50us', "
+          "{2}}},",
+          spine, fault(spine == 3), fault(spine == 9));
     }
     return faults;
   }() + "]");
