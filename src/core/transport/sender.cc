@@ -219,7 +219,7 @@ void Sender::learn(const Receipt& receipt, Instant now) {
                           context_.timing.round_trip + delays.mean_delay(),
                           jump};
   if (paths_ != nullptr && paths_->learn(sample, now)) {
-    context_.steering.report_suspension(peer(), sample.path, now);
+    context_.steering.report_delay(peer(), sample.path, now);
   }
 }
 
@@ -248,16 +248,20 @@ void Sender::find_losses(Instant now) {
 void Sender::learn_loss(PathId path, bool is_overdue, Instant now) {
   Congestion& congestion = context_.congestion;
   const Duration delay = paths_ != nullptr ? paths_->queueing_delay(path) : Duration();
-  if (paths_ != nullptr && is_overdue && !congestion.may_have_dropped(destination_, 0s))
+  if (paths_ != nullptr && is_overdue && !congestion.may_have_dropped(destination_, 0s)) {
     paths_->suspend(path, now);
+  }
   if (congestion.may_have_dropped(destination_, delay)) {
     ++context_.counters.dropped_packets;
     congestion.learn_drop(destination_);
   } else {
     ++context_.counters.lost_packets;
   }
-  if (!congestion.has_dropped(destination_, delay))
+  if (congestion.has_dropped(destination_, delay)) {
+    context_.steering.report_delay(peer(), path, now);
+  } else {
     context_.steering.report_loss(peer(), path, now);
+  }
 }
 
 void Sender::charge_windows(int packets) {
