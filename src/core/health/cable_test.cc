@@ -75,7 +75,8 @@ void CableTest::suspect(const Suspicion& suspicion, Instant now) {
     start_rate_test(now);
   }
   if (!suspicion.is_new_loss && suspicion.age > timing_.probe_return) pursued_at_ = now;
-  int full = 1;
+  if (suspicion.is_new_loss && std::exchange(is_only_patrol_, false)) screening_ = kScreeningProbes;
+  int full = is_only_patrol_ ? 1 : kLeastFullProbes;
   if (suspicion.is_new_loss) {
     const Direction direction = suspicion.link == up_ ? Loops::kUp : Loops::kDown;
     reported_losses_[direction] = std::min(reported_losses_[direction] + 1, kMostReportsPaid);
@@ -92,6 +93,7 @@ void CableTest::suspect(const Suspicion& suspicion, Instant now) {
 // Hosts patrol without cause, and a slow or busy peer raises doubts without end. So these must cost
 // next to nothing, even on a slow cable. One lost probe raises the alarm, and buys the rest.
 void CableTest::limit_to_patrol() {
+  is_only_patrol_ = true;
   screening_ = kPatrolProbes;
   credit_ = {0, 1};
 }

@@ -95,6 +95,7 @@ class CableTest {
   Instant rate_tested_at_ = Instant::min();
   std::array<int, 2> credit_{};  // In probes, by size.
   int small_in_a_row_ = 0;
+  bool is_only_patrol_ = false;
   int screening_ = 0;    // Small probes that go in haste, since most faults show in the first few.
   Duration lateness_{};  // The longest that a probe has taken, if one was wrongly given up.
 

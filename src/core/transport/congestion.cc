@@ -45,16 +45,8 @@ void Congestion::learn_round_trip(const Destination& to, Duration sample) {
   if (round_trip_.add(sample, to.crosses_spines)) law_ = WindowLaw(settings_, timing_);
 }
 
-bool Congestion::may_have_dropped(const Destination& to, Duration path_delay) const {
-  return std::max(to.delays.mean_delay(), path_delay) > timing_.full_queue / 2 ||
-         (to.is_crowded && to.delays.mean_delay() > timing_.full_queue / 4) ||
-         has_dropped(to, path_delay);
-}
-
-// With more senders than a buffer has packets, it overflows in bursts that no mean shows.
-bool Congestion::has_dropped(const Destination& to, Duration path_delay) const {
-  return std::max(to.delays.mean_delay(), path_delay) > timing_.full_queue * 3 / 4 ||
-         (to.is_crowded && static_cast<float>(to.contenders) > law_.buffer);
+bool Congestion::is_congested(const Destination& to) const {
+  return to.delays.mean_delay() > timing_.full_queue / (to.is_crowded ? 4 : 2);
 }
 
 void Congestion::learn_drop(Destination& to) {

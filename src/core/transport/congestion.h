@@ -53,10 +53,8 @@ class Congestion {
   void learn_delay(Destination& to, Duration delay);
   void learn_round_trip(const Destination& to, Duration sample);
 
-  // Whether a buffer may have overflowed, and whether one almost surely has, when a packet is lost
-  // on a path whose last delay was this.
-  bool may_have_dropped(const Destination& to, Duration path_delay) const;
-  bool has_dropped(const Destination& to, Duration path_delay) const;
+  // Whether the queues on the way to it are long enough for a buffer to have overflowed.
+  bool is_congested(const Destination& to) const;
   void learn_drop(Destination& to);
 
   const WindowLaw& law() const { return law_; }

@@ -242,24 +242,17 @@ void Sender::find_losses(Instant now) {
       [&](PathId path, Duration overdue) { learn_loss(path, overdue > Duration(), now); });
 }
 
-// A loss among long delays is congestion, and one among short delays is a fault. Between the two it
-// is taken for both, since a queue that is merely long must not hide a fault for as long as it
-// lasts.
+// A loss among long delays is congestion, and one among short delays is a fault.
 void Sender::learn_loss(PathId path, bool is_overdue, Instant now) {
-  Congestion& congestion = context_.congestion;
-  const Duration delay = paths_ != nullptr ? paths_->queueing_delay(path) : Duration();
-  if (paths_ != nullptr && is_overdue && !congestion.may_have_dropped(destination_, 0s)) {
-    paths_->suspend(path, now);
-  }
-  if (congestion.may_have_dropped(destination_, delay)) {
+  const bool all_are_long = context_.congestion.is_congested(destination_);
+  if (paths_ != nullptr && is_overdue && !all_are_long) paths_->suspend(path, now);
+  if (all_are_long ||
+      (paths_ != nullptr && paths_->queueing_delay(path) > context_.timing.full_queue / 2)) {
     ++context_.counters.dropped_packets;
-    congestion.learn_drop(destination_);
-  } else {
-    ++context_.counters.lost_packets;
-  }
-  if (congestion.has_dropped(destination_, delay)) {
+    context_.congestion.learn_drop(destination_);
     context_.steering.report_delay(peer(), path, now);
   } else {
+    ++context_.counters.lost_packets;
     context_.steering.report_loss(peer(), path, now);
   }
 }
