@@ -27,7 +27,7 @@ The code did not shrink. Hosts now also spread the news, measure rates, name gra
 
 ## Decisions
 
-The options that lost here were judged by arithmetic, and not built.
+Unless figures are given, the options that lost were judged by arithmetic, and not built.
 
 **Probes of two sizes, under one test.** Telling 1% from 0.3% takes about 600 probes on each of four
 loops. At full size and 250 Mb/s that is a third of a second of the whole link, and over 3 s at a rate
@@ -44,6 +44,11 @@ that is sound. The soak's strict rule for directions became its only one.
 
 **Probes are given up early, and the verdict waits.** Waiting ten round trips for each probe would stall
 the window, and on processes would cost a `stall_allowance` for each round. Now it is paid once.
+
+**The budget, against the 1% boundary.** A link that loses just 1% of full packets needs some 7,000
+full-size probes, and often misses 5 ms. We tried a budget with twice the burst and a test of 0.8% against
+0.2%. Nine seeds of 24 still missed, and the worst 0.7 ms step of a 16-host ring went from 1.22 to 1.47 times
+its ideal. We kept the smaller budget.
 
 **Digests travel in packets of their own.** A field in acknowledgements would reach only hosts that
 have traffic, and a host that has restarted in an idle fabric must also learn that it is the prober.

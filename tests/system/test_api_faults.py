@@ -249,9 +249,20 @@ def test_a_timeout_names_the_end_of_a_chain_of_waits(fabric, library, fault):
 
 
 def hold_out_the_link_of(fabric, host, leaf):
-    fabric.run("fault", "flap", f"{host}-{leaf}", "--period", "100ms")
-    wait_for(lambda: (fabric.directory / leaf / "log").read_text().count("event=verdict") > 16)
-    fabric.run("fault", "heal")
+    """Fails the cable five times running, so that its last probation outlasts the test."""
+
+    def verdicts(condition):
+        return (fabric.directory / host / "log").read_text().count(f"link={host}>{leaf} condition={condition} version")
+
+    def failures():
+        return verdicts("blackholed") + verdicts("lossy")
+
+    for _ in range(5):
+        wait_for(lambda: verdicts("healthy") == failures())
+        before = failures()
+        fabric.run("fault", "down", f"{host}-{leaf}")
+        wait_for(lambda: failures() > before)
+        fabric.run("fault", "heal")
 
 
 @pytest.mark.parametrize("peer_has_flapped", [False, True])

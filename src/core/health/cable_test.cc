@@ -125,6 +125,11 @@ CableTest::Haste CableTest::haste_of(Size size) const {
   if (losses_stand_at_ != kNever) return size == kSmall ? Haste::kRoutine : Haste::kNone;
   if (size == kSmall && screening_ > 0) return Haste::kUrgent;
   if (is_alarming(size)) return Haste::kUrgent;
+  // Where data keeps being lost too, a run of returns is no reason to slow down.
+  const bool loses_data = credit_[size] > 0 && std::ranges::max(reported_losses_) > kReportsScreened;
+  if (loses_data && is_reverse_sound(Loops::kUp) && is_reverse_sound(Loops::kDown) && losses_[size].may_fail()) {
+    return Haste::kUrgent;
+  }
   return credit_[size] > 0 || probation_since_ != kNever ? Haste::kRoutine : Haste::kNone;
 }
 

@@ -29,9 +29,11 @@ class LossEvidence {
     since_trouble_ = 0;
   }
 
+  bool has_lost_lately() const { return lost_at_ != Instant::min() && returned_in_a_row_ < kReturnsThatCalm; }
+
   // Rising degrees of suspicion. A route starts between the first two.
   bool is_in_doubt() const { return score_ > kAlarm / 2; }
-  bool is_alarming() const { return score_ > kAlarm && returned_in_a_row_ < kReturnsThatCalm; }
+  bool is_alarming() const { return score_ > kAlarm && has_lost_lately(); }
   bool is_troubled() const { return score_ > kTrouble; }
   bool has_failed() const { return score_ > kFailure; }
 

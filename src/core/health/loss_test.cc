@@ -20,6 +20,9 @@ constexpr int kLossesPerControlLoss = 4;
 // lose this many.
 constexpr double kLossesToSpare = 6;
 
+// A little above the rate at which the evidence neither rises nor falls.
+constexpr double kMayFailAbove = 0.006;
+
 constexpr size_t kMostDetoursWhenFull = 8;
 constexpr int kLossesInABlackhole = 8;
 
@@ -139,8 +142,12 @@ bool LossTest::has_failed(Direction direction, bool reverse_is_sound, Instant no
          (is_reverse_spared || detours_[direction].all_lost_at > fresh);
 }
 
+bool LossTest::may_fail() const {
+  return lost_in_all_ > 0 && loss_in_all() > kMayFailAbove && !is_control_alarming();
+}
+
 bool LossTest::is_gray(bool has_witnesses) const {
-  if (evidence_[Loops::kCable].is_alarming()) return false;
+  if (evidence_[Loops::kCable].is_alarming() || may_fail()) return false;
   // A flood of control packets can fill even the priority queue, and so explain a few losses.
   const bool has_met_full_queue = slowest_ - quickest_ > timing_.full_queue * 3 / 4;
   return beats_control(lost_in_all_, lost_by_control_) ||

@@ -52,6 +52,8 @@ class LossTest {
 
   // Whether the cable is carrying probes, so that no switch on it can merely be stalled.
   bool is_flowing() const { return evidence_[Loops::kCable].lost_in_a_row() == 0; }
+  // Whether the cable has so far lost enough that it may yet fail.
+  bool may_fail() const;
   bool is_control_alarming() const { return evidence_[Loops::kControl].is_troubled(); }
   int lost_in_all() const { return lost_in_all_; }
   double loss_in_all() const { return static_cast<double>(lost_in_all_) / sent_in_all_; }
