@@ -65,6 +65,8 @@ The soak and the rough scenarios found each of these.
   spread, and a data packet can slip into a train at each hop.
 - Losses of full-size probes from before their control had started convicted a cable for a host's outage.
 - A flapping direction looked clean between flaps, and so had the other direction blamed.
+- The haste after one burst of loss left the budget in debt, so the watch lapsed and missed the next. The
+  link was then named gray, and never failed. Routine probes now have an account of their own.
 - Doubts about a silent peer, repeated by every sender, filled slow cables. They are now paced.
 
 ## The soak

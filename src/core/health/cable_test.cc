@@ -20,9 +20,12 @@ constexpr int kScreeningProbesAfterLoss = 1024;
 constexpr int kFullProbesPerReport = 64;
 constexpr int kMostReportsPaid = 32;
 constexpr int kSmallPerFull = 8;
+constexpr int kSmallPerFullForBursts = 128;  // Dense enough for one burst to convict.
 
 // Data lost to or from this many other leaves points to this link and not to theirs.
 constexpr size_t kWitnessesOfGray = 4;
+
+constexpr double kMostLossInBursts = 0.99;
 
 // A tenth, with room for the error of measuring.
 constexpr double kCrawlingBelow = 0.108;
@@ -57,7 +60,7 @@ void CableTest::restart(Instant now) {
   }
   losses_stand_at_ = kNever;
   screening_ = probation_since_ == kNever ? kScreeningProbes : 0;
-  credit_[kFull] = std::max(credit_[kFull], kLeastFullProbes);
+  credit_ = std::max(credit_, kLeastFullProbes);
   active_at_ = now;
 }
 
@@ -84,12 +87,11 @@ void CableTest::suspect(const Suspicion& suspicion, Instant now) {
     // A link that is known to lose a little is watched only for getting worse.
     full = kFullProbesPerReport * (states_[direction].is_named() ? 1 : reported_losses_[direction]);
   }
-  credit_[kFull] = std::max(credit_[kFull], full);
-  credit_[kSmall] = std::max(credit_[kSmall], full * kSmallPerFull);
+  credit_ = std::max(credit_, full);
 }
 
 void CableTest::drop_credit() {
-  credit_ = {0, std::min(credit_[kFull], kLeastFullProbes)};
+  credit_ = std::min(credit_, kLeastFullProbes);
   screening_ = std::min(screening_, kScreeningProbes);
   reported_losses_ = {};
 }
@@ -126,17 +128,23 @@ CableTest::Haste CableTest::haste_of(Size size) const {
   if (size == kSmall && screening_ > 0) return Haste::kUrgent;
   if (is_alarming(size)) return Haste::kUrgent;
   // Where data keeps being lost too, a run of returns is no reason to slow down.
-  const bool loses_data = credit_[size] > 0 && std::ranges::max(reported_losses_) > kReportsScreened;
+  const bool loses_data = credit_ > 0 && std::ranges::max(reported_losses_) > kReportsScreened;
   if (loses_data && is_reverse_sound(Loops::kUp) && is_reverse_sound(Loops::kDown) && losses_[size].may_fail()) {
     return Haste::kUrgent;
   }
-  return credit_[size] > 0 || probation_since_ != kNever ? Haste::kRoutine : Haste::kNone;
+  return credit_ > 0 || probation_since_ != kNever ? Haste::kRoutine : Haste::kNone;
 }
 
 CableTest::Haste CableTest::haste(Instant now) const {
   const Haste loss = std::max(haste_of(kSmall), haste_of(kFull));
   if (!rate_ || !rate_->has_probe(now)) return loss;
   return rate_->is_in_doubt() ? Haste::kUrgent : std::max(loss, Haste::kRoutine);
+}
+
+int CableTest::small_per_full() const {
+  const bool is_on_probation = probation_since_ != kNever;
+  if (is_on_probation && (states_[0].spares_small_packets || states_[1].spares_small_packets)) return 1;
+  return is_on_probation || losses_[kSmall].has_met_burst() ? kSmallPerFullForBursts : kSmallPerFull;
 }
 
 Packet CableTest::next_probe(Instant now) {
@@ -148,13 +156,11 @@ Packet CableTest::next_probe(Instant now) {
     return rate_->next_probe(self_, now);
   }
   // Where small probes can settle it, they do so at a fraction of the cost.
-  const bool needs_full = states_[0].spares_small_packets || states_[1].spares_small_packets;
-  const int small_per_full = probation_since_ == kNever ? kSmallPerFull : needs_full ? 1 : 128;
   const bool is_small =
-      small != full ? small > full : small == Haste::kUrgent || small_in_a_row_ < small_per_full;
+      small != full ? small > full : small == Haste::kUrgent || small_in_a_row_ < small_per_full();
   small_in_a_row_ = is_small ? small_in_a_row_ + 1 : 0;
   const Size size = is_small ? kSmall : kFull;
-  credit_[size] = std::max(credit_[size] - 1, 0);
+  if (!is_small && full == Haste::kRoutine) credit_ = std::max(credit_ - 1, 0);
   screening_ = std::max(screening_ - is_small, 0);
   Packet probe = losses_[size].next_probe(self_, now);
   probe.sent_at = Timestamp::of(now);
@@ -191,7 +197,7 @@ void CableTest::expire(Instant now) {
   for (LossTest& test : losses_) test.count(now - overdue_after(), now);
   if (rate_) rate_->expire(now);
   if (suspected_at_ < now - kRoundTripsOfCredit * timing_.round_trip) {
-    credit_ = {0, std::min(credit_[kFull], kLeastFullProbes)};
+    credit_ = std::min(credit_, kLeastFullProbes);
   }
 }
 
@@ -208,13 +214,16 @@ std::optional<LinkState> CableTest::find_loss(Direction direction, Instant now) 
   LinkState state{.link = link_of(direction)};
   const bool is_most_reported =
       2 * reported_losses_[direction] >= std::ranges::max(reported_losses_);
-  const bool may_name = is_most_reported && states_[direction].condition == Condition::kHealthy &&
+  // A name ends the close watch, which a link that loses in bursts must have until it fails.
+  const bool may_name = is_most_reported && !losses_[kSmall].has_met_burst() && states_[direction].condition == Condition::kHealthy &&
                         !states_[0].failed() && !states_[1].failed() && !is_alarming(kSmall) &&
                         !is_alarming(kFull);
+  // In the midst of a burst a link looks dead, and would get too short a probation.
+  const bool is_bursty = losses_[kSmall].has_met_burst() && losses_[kSmall].is_flowing();
   for (const LossTest& test : losses_) {
     double loss = 0;
     if (test.has_failed(direction, is_reverse_sound(direction), now)) {
-      loss = test.loss(direction);
+      loss = is_bursty ? std::min(test.loss_in_all(), kMostLossInBursts) : test.loss(direction);
       state.condition = loss == 1 ? Condition::kBlackholed : Condition::kLossy;
     } else if (may_name && test.is_gray(far_leaves_[direction].size() >= kWitnessesOfGray)) {
       loss = test.loss_in_all();
@@ -223,7 +232,7 @@ std::optional<LinkState> CableTest::find_loss(Direction direction, Instant now) 
       continue;
     }
     state.loss_in_ten_thousand = static_cast<uint16_t>(std::ceil(loss * 10'000));
-    state.spares_small_packets = test.length() > 0;
+    state.spares_small_packets = test.length() > 0 && !is_bursty;
     return state;
   }
   return std::nullopt;

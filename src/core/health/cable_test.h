@@ -72,6 +72,7 @@ class CableTest {
   }
   Duration overdue_after() const { return timing_.probe_return + 2 * lateness_; }
   Haste haste_of(Size size) const;
+  int small_per_full() const;
   bool is_alarming(Size size) const;
   void start_rate_test(Instant now);
 
@@ -92,7 +93,7 @@ class CableTest {
   std::vector<LossTest> losses_;  // By size.
   std::optional<RateTest> rate_;
   Instant rate_tested_at_ = Instant::min();
-  std::array<int, 2> credit_{};  // In probes, by size.
+  int credit_ = 0;  // In routine full-size probes. Small ones go along with them.
   int small_in_a_row_ = 0;
   int screening_ = 0;    // Small probes that go in haste, since most faults show in the first few.
   Duration lateness_{};  // The longest that a probe has taken, if one was wrongly given up.

@@ -91,11 +91,13 @@ bool LossReporter::ask(Link link, Inquiry& inquiry, Instant now) {
   const HostId prober = map_.prober_of(link, inquiry.turn);
   // The prober's own cable would explain such a loss as well as the link does.
   const bool is_witness = inquiry.near_host != prober;
-  const Suspicion suspicion{link, std::exchange(inquiry.has_new_loss, false),
+  inquiry.is_loss_unheard |= std::exchange(inquiry.has_new_loss, false);
+  const Suspicion suspicion{link, inquiry.is_loss_unheard,
                             is_witness ? inquiry.far_leaf : NodeId(), now - inquiry.trouble_at};
   inquiry.due_at = now + timing_.probe_return * (1 + inquiry.asks / kAsksPerBackoff);
   if (prober == map_.self().index()) {
     inquiry.unanswered = 0;
+    inquiry.is_loss_unheard = false;
     if (prober_.suspect(suspicion, now)) clear(inquiry, now);
   } else {
     // After silence, labels are not trusted every time.
@@ -111,6 +113,7 @@ void LossReporter::receive_answer(Link link, bool is_cleared, Instant now) {
   const auto found = inquiries_.find(link);
   if (found == inquiries_.end()) return;
   found->second.unanswered = 0;
+  found->second.is_loss_unheard = false;
   if (is_cleared && !found->second.has_new_loss) clear(found->second, now);
 }
 

@@ -35,6 +35,7 @@ class LossReporter {
     Instant trouble_at;
     bool is_only_doubt = true;
     bool has_new_loss = false;
+    bool is_loss_unheard = false;  // One has been reported, perhaps to a dead host.
     NodeId far_leaf;
     HostId near_host = 0;  // The end of the troubled path that hangs on the link's leaf.
 

@@ -24,6 +24,7 @@ constexpr double kLossesToSpare = 6;
 constexpr double kMayFailAbove = 0.006;
 
 constexpr size_t kMostDetoursWhenFull = 8;
+constexpr int kLossesInABurst = 3;
 constexpr int kLossesInABlackhole = 8;
 
 // Losses older than this many round trips convict nothing: the fault may have ended.
@@ -95,10 +96,14 @@ void LossTest::count(Instant overdue, Instant now) {
 void LossTest::count(const Probe& probe, Instant now) {
   const bool is_lost = !probe.has_returned;
   // Without a control, one loss is reason to start one, and more prove no more.
-  if (is_lost && !probe.has_control && lost_in_all_ > 0) return;
+  if (is_lost && !probe.has_control && lost_in_all_ > 0) {
+    has_met_burst_ = true;
+    return;
+  }
   evidence_[probe.loop].count(is_lost, now);
   if (!is_lost) returned_sent_at_[probe.loop] = probe.sent_at;
   if (probe.loop < Loops::kCable) return count_detour(probe, now);
+  has_met_burst_ |= evidence_[Loops::kCable].lost_in_a_row() >= kLossesInABurst;
   sent_in_all_ += probe.loop == Loops::kCable;
   (probe.loop == Loops::kCable ? lost_in_all_ : lost_by_control_) += is_lost;
 }
@@ -155,7 +160,7 @@ bool LossTest::is_gray(bool has_witnesses) const {
 }
 
 bool LossTest::is_troubled(Direction direction, bool reverse_is_sound) const {
-  return evidence_[Loops::kCable].is_troubled() &&
+  return (evidence_[Loops::kCable].is_troubled() || has_met_burst_) &&
          (reverse_is_sound || !has_detours() || detours_[direction].all_lost_at != Instant::min());
 }
 

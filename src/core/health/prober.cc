@@ -105,8 +105,11 @@ void Prober::distrust_probes(Instant now) {
 
 Instant Prober::may_send_at(Haste haste) const {
   if (haste == Haste::kNone) return kNever;
-  return paid_until_ -
-         kCost * timing_.probe_burst / (haste == Haste::kUrgent ? 1 : kRoutineBurstsPerUrgent);
+  const Duration allowance = kCost * timing_.probe_burst;
+  // Routine probes keep an account of their own too. If they waited for all haste to be paid off,
+  // the watch would lapse after each burst of loss, just when the next must be met.
+  return haste == Haste::kUrgent ? paid_until_ - allowance
+         : std::max(paid_until_ - allowance, routine_paid_until_ - allowance / kRoutineBurstsPerUrgent);
 }
 
 // Probes are clocked by their returns, so that they cannot overflow a slow link's queue.
@@ -137,16 +140,20 @@ std::optional<Packet> Prober::transmit(Instant now) {
   Packet probe = chosen->second.next_probe(now);
   bytes_this_turn_ += probe.size();
   const bool yields = haste == Haste::kRoutine && traffic_at_ > now - timing_.probe_return;
-  leaving_ = {settings_.link_rate.time_for(probe.link_bytes()), yields ? kRoutineCost : kCost};
-  paid_until_ = std::max(paid_until_, now) + leaving_->nominal_time * leaving_->cost;
+  leaving_ = {settings_.link_rate.time_for(probe.link_bytes()), yields};
+  pay(leaving_->nominal_time, yields, now);
   return probe;
+}
+
+void Prober::pay(Duration link_time, bool yields, Instant now) {
+  paid_until_ = std::max(paid_until_, now) + kCost * link_time;
+  if (yields) routine_paid_until_ = std::max(routine_paid_until_, now) + kRoutineCost * link_time;
 }
 
 // The budget is a share of the link as it really is, or probes would fill a slow cable.
 void Prober::pay_for_slowness(Instant left_at) {
-  const auto [nominal, cost] = *std::exchange(leaving_, std::nullopt);
-  paid_until_ +=
-      cost * std::clamp(left_at - link_free_at_ - nominal, Duration(), kMostSlowdown * nominal);
+  const auto [nominal, yields] = *std::exchange(leaving_, std::nullopt);
+  pay(std::clamp(left_at - link_free_at_ - nominal, Duration(), kMostSlowdown * nominal), yields, Instant::min());
 }
 
 Instant Prober::deadline(Instant now) const {

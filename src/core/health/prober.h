@@ -47,6 +47,7 @@ class Prober {
 
   CableTest& test_of(Link up, Instant now);
   Instant may_send_at(Haste haste) const;
+  void pay(Duration link_time, bool yields, Instant now);
   void pay_for_slowness(Instant left_at);
   bool is_window_full() const;
   Duration probation_turn(Link up) const;
@@ -66,9 +67,10 @@ class Prober {
   uint32_t patrols_ = 0;
 
   Instant paid_until_;  // When the probes sent so far will have been paid for.
+  Instant routine_paid_until_;
   struct Leaving {
     Duration nominal_time;
-    int cost;
+    bool yields;
   };
   std::optional<Leaving> leaving_;  // The probe that is on the host's link.
   Instant link_free_at_;
