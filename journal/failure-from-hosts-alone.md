@@ -11,17 +11,17 @@ One seed each. The new figures include the new congestion control, so slowdowns 
 
 | | old | new |
 |---|---|---|
-| 2% of full packets lost or corrupted (`sim-rough-buckets`) | not blamed in 200 ms | blamed in 0.9 and 1.7 ms |
+| 2% of full packets lost or corrupted (`sim-rough-buckets`) | not blamed in 200 ms | blamed in 0.8 and 1.4 ms |
 | a wrong MTU (the same) | not blamed in 200 ms | 0.4 ms |
-| 2% in bursts of 20 us (`sim-gray`) | not blamed in 200 ms | 2.5 ms |
+| 2% in bursts of 20 us (`sim-gray`) | not blamed in 200 ms | 2.5 to 6.6 ms |
 | 0.1% and 0.01% of full packets (the same) | not reliably named | both named, in their directions |
-| cables at 10 and 25 Gb/s (`sim-crawling-links`) | slowdown 1.96, overload 4.1 ms | failed in 0.9 ms; 1.15, 0.6 ms |
+| cables at 10 and 25 Gb/s (`sim-crawling-links`) | slowdown 1.96, overload 4.1 ms | failed in 1.6 ms; 1.14, 0.5 ms |
 | a spine dies, and another freezes (512 hosts) | blamed in 0.26 ms; 1.17 | 0.12 ms; 1.13 |
 | a dark link | 0.1 ms, told by its switch | 0.1 to 0.3 ms |
 | a silent fault on processes (`run-four-faults`) | 0.5 to 0.8 s | 0.25 to 0.36 s |
 | the way out and the way back need different spines | 10 of 24 random rounds timed out | 0 of 15 trials of the reproducer |
 | soak seeds that blame the sound direction though one loop could spare it | 37 of 8,000 | 1 of 8,000 |
-| lines in `health/` and `steering/` | 3,200 | 3,500 |
+| lines in `health/` and `steering/` | 3,200 | 3,600 |
 
 The code did not shrink. Hosts now also spread the news, measure rates, name gray links and survey paths.
 
@@ -67,17 +67,22 @@ The soak and the rough scenarios found each of these.
 - A flapping direction looked clean between flaps, and so had the other direction blamed.
 - The haste after one burst of loss left the budget in debt, so the watch lapsed and missed the next. The
   link was then named gray, and never failed. Routine probes now have an account of their own.
+- A link convicted in the midst of a burst looked dead, and passed the 5 ms probation of dead links.
+  Giving all links 12 ms brought healed ones back too late, so probes now go on while a verdict waits.
 - Doubts about a silent peer, repeated by every sender, filled slow cables. They are now paced.
 
 ## The soak
 
 Seeds 4065546, 3065148, 3097347 and 71049972 pass, though the soak now draws other faults for them.
-Of 20,000 from 12,000,001, which were not used for mending, **15 failed.** None gave a wrong answer.
+Of 20,000 from 12,000,001, which were not used for mending, at one time **15 failed.** None gave a wrong answer.
 
 - Eleven are operations that time out without a cause that the checker allows (12004357 is the first), or
   whose error names the wrong node (12005502). The seven timeouts that we opened all have a slowed
   host cable. In the two that we traced, background traffic on that cable left the host no turn to send.
 - In two a link is wrongly called slow or crawling (12002722, 12013483).
 - In one a link is still out at the end (12012471), and in one the fabric does not come up (12017069).
+
+After the last changes, 14 of 10,000 from 14,000,001 failed, in much the same ways: ten timeouts or wrongly
+named nodes, two host cables still out at the end, one link called slow, and one fabric that did not come up.
 
 Among the first 10,000, seed 5878 names the wrong node, and 7394 blames the sound direction of a flapping cable.

@@ -24,6 +24,7 @@ constexpr int kSmallPerFullForBursts = 128;  // Dense enough for one burst to co
 
 // Data lost to or from this many other leaves points to this link and not to theirs.
 constexpr size_t kWitnessesOfGray = 4;
+constexpr size_t kFewestWitnesses = 3;  // In a fabric that has no more.
 
 constexpr double kMostLossInBursts = 0.99;
 
@@ -47,6 +48,7 @@ CableTest::CableTest(const Settings& settings, const Timing& timing, const Fabri
       self_(map.self()),
       random_(random),
       up_(up),
+      witnesses_of_gray_(std::clamp(map.leaves() - 1, kFewestWitnesses, kWitnessesOfGray)),
       loops_(map.loops_through(up)),
       states_{links.state_of(up), links.state_of(up.reversed())} {
   restart(now);
@@ -124,12 +126,16 @@ bool CableTest::is_alarming(Size size) const {
 CableTest::Haste CableTest::haste_of(Size size) const {
   if (rate_ && rate_->is_in_doubt()) return Haste::kNone;
   // While a verdict waits, the control has more chances to show that the fault is this host's.
-  if (losses_stand_at_ != kNever) return size == kSmall ? Haste::kRoutine : Haste::kNone;
+  if (losses_stand_at_ != kNever) {
+    if (size == kFull) return Haste::kNone;
+    return screening_ > 0 ? Haste::kUrgent : Haste::kRoutine;
+  }
   if (size == kSmall && screening_ > 0) return Haste::kUrgent;
   if (is_alarming(size)) return Haste::kUrgent;
   // Where data keeps being lost too, a run of returns is no reason to slow down.
   const bool loses_data = credit_ > 0 && std::ranges::max(reported_losses_) > kReportsScreened;
-  if (loses_data && is_reverse_sound(Loops::kUp) && is_reverse_sound(Loops::kDown) && losses_[size].may_fail()) {
+  if (loses_data && is_reverse_sound(Loops::kUp) && is_reverse_sound(Loops::kDown) &&
+      losses_[size].may_fail()) {
     return Haste::kUrgent;
   }
   return credit_ > 0 || probation_since_ != kNever ? Haste::kRoutine : Haste::kNone;
@@ -143,8 +149,10 @@ CableTest::Haste CableTest::haste(Instant now) const {
 
 int CableTest::small_per_full() const {
   const bool is_on_probation = probation_since_ != kNever;
-  if (is_on_probation && (states_[0].spares_small_packets || states_[1].spares_small_packets)) return 1;
-  return is_on_probation || losses_[kSmall].has_met_burst() ? kSmallPerFullForBursts : kSmallPerFull;
+  if (is_on_probation && (states_[0].spares_small_packets || states_[1].spares_small_packets))
+    return 1;
+  return is_on_probation || losses_[kSmall].has_met_burst() ? kSmallPerFullForBursts
+                                                            : kSmallPerFull;
 }
 
 Packet CableTest::next_probe(Instant now) {
@@ -215,17 +223,18 @@ std::optional<LinkState> CableTest::find_loss(Direction direction, Instant now) 
   const bool is_most_reported =
       2 * reported_losses_[direction] >= std::ranges::max(reported_losses_);
   // A name ends the close watch, which a link that loses in bursts must have until it fails.
-  const bool may_name = is_most_reported && !losses_[kSmall].has_met_burst() && states_[direction].condition == Condition::kHealthy &&
+  const bool may_name = is_most_reported && !losses_[kSmall].has_met_burst() &&
+                        states_[direction].condition == Condition::kHealthy &&
                         !states_[0].failed() && !states_[1].failed() && !is_alarming(kSmall) &&
                         !is_alarming(kFull);
   // In the midst of a burst a link looks dead, and would get too short a probation.
-  const bool is_bursty = losses_[kSmall].has_met_burst() && losses_[kSmall].is_flowing();
+  const bool is_bursty = losses_[kSmall].has_outlived_burst();
   for (const LossTest& test : losses_) {
     double loss = 0;
     if (test.has_failed(direction, is_reverse_sound(direction), now)) {
       loss = is_bursty ? std::min(test.loss_in_all(), kMostLossInBursts) : test.loss(direction);
       state.condition = loss == 1 ? Condition::kBlackholed : Condition::kLossy;
-    } else if (may_name && test.is_gray(far_leaves_[direction].size() >= kWitnessesOfGray)) {
+    } else if (may_name && test.is_gray(far_leaves_[direction].size() >= witnesses_of_gray_)) {
       loss = test.loss_in_all();
       state.condition = Condition::kGray;
     } else {
@@ -271,6 +280,7 @@ bool CableTest::has_recovered(Direction direction, Instant now) const {
 // late.
 bool CableTest::have_losses_stood(Instant now) {
   if (losses_stand_at_ == kNever) {
+    screening_ = kScreeningProbes;  // They show whether it was only a burst.
     const bool is_flowing = std::ranges::all_of(losses_, &LossTest::is_flowing);
     losses_stand_at_ = now + timing_.probe_patience - timing_.probe_return + lateness_ -
                        (is_flowing ? settings_.stall_allowance : 0s);

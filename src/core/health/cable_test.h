@@ -87,6 +87,7 @@ class CableTest {
   NodeId self_;
   Random& random_;
   Link up_;
+  size_t witnesses_of_gray_;
   Loops loops_;
   std::array<LinkState, 2> states_;  // By direction. Any change to them ends this test.
 

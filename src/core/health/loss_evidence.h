@@ -29,7 +29,9 @@ class LossEvidence {
     since_trouble_ = 0;
   }
 
-  bool has_lost_lately() const { return lost_at_ != Instant::min() && returned_in_a_row_ < kReturnsThatCalm; }
+  bool has_lost_lately() const {
+    return lost_at_ != Instant::min() && returned_in_a_row_ < kReturnsThatCalm;
+  }
 
   // Rising degrees of suspicion. A route starts between the first two.
   bool is_in_doubt() const { return score_ > kAlarm / 2; }

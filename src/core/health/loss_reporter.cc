@@ -92,8 +92,8 @@ bool LossReporter::ask(Link link, Inquiry& inquiry, Instant now) {
   // The prober's own cable would explain such a loss as well as the link does.
   const bool is_witness = inquiry.near_host != prober;
   inquiry.is_loss_unheard |= std::exchange(inquiry.has_new_loss, false);
-  const Suspicion suspicion{link, inquiry.is_loss_unheard,
-                            is_witness ? inquiry.far_leaf : NodeId(), now - inquiry.trouble_at};
+  const Suspicion suspicion{link, inquiry.is_loss_unheard, is_witness ? inquiry.far_leaf : NodeId(),
+                            now - inquiry.trouble_at};
   inquiry.due_at = now + timing_.probe_return * (1 + inquiry.asks / kAsksPerBackoff);
   if (prober == map_.self().index()) {
     inquiry.unanswered = 0;

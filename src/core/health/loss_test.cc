@@ -23,6 +23,9 @@ constexpr double kLossesToSpare = 6;
 // A little above the rate at which the evidence neither rises nor falls.
 constexpr double kMayFailAbove = 0.006;
 
+// A name ends the haste, so it waits for a run that a link which loses 1% seldom has.
+constexpr int kReturnsBeforeNaming = 512;
+
 constexpr size_t kMostDetoursWhenFull = 8;
 constexpr int kLossesInABurst = 3;
 constexpr int kLossesInABlackhole = 8;
@@ -104,6 +107,7 @@ void LossTest::count(const Probe& probe, Instant now) {
   if (!is_lost) returned_sent_at_[probe.loop] = probe.sent_at;
   if (probe.loop < Loops::kCable) return count_detour(probe, now);
   has_met_burst_ |= evidence_[Loops::kCable].lost_in_a_row() >= kLossesInABurst;
+  has_outlived_burst_ |= has_met_burst_ && probe.loop == Loops::kCable && !is_lost;
   sent_in_all_ += probe.loop == Loops::kCable;
   (probe.loop == Loops::kCable ? lost_in_all_ : lost_by_control_) += is_lost;
 }
@@ -152,7 +156,8 @@ bool LossTest::may_fail() const {
 }
 
 bool LossTest::is_gray(bool has_witnesses) const {
-  if (evidence_[Loops::kCable].is_alarming() || may_fail()) return false;
+  if (evidence_[Loops::kCable].returned_in_a_row() < kReturnsBeforeNaming || may_fail())
+    return false;
   // A flood of control packets can fill even the priority queue, and so explain a few losses.
   const bool has_met_full_queue = slowest_ - quickest_ > timing_.full_queue * 3 / 4;
   return beats_control(lost_in_all_, lost_by_control_) ||

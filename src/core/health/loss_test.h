@@ -55,6 +55,7 @@ class LossTest {
   // Whether the cable has so far lost enough that it may yet fail.
   bool may_fail() const;
   bool has_met_burst() const { return has_met_burst_; }
+  bool has_outlived_burst() const { return has_outlived_burst_; }
   bool is_control_alarming() const { return evidence_[Loops::kControl].is_troubled(); }
   int lost_in_all() const { return lost_in_all_; }
   double loss_in_all() const { return static_cast<double>(lost_in_all_) / sent_in_all_; }
@@ -103,6 +104,7 @@ class LossTest {
   int lost_in_all_ = 0;
   int lost_by_control_ = 0;
   bool has_met_burst_ = false;
+  bool has_outlived_burst_ = false;
   Duration quickest_ = Duration::max();  // Of the returns on the cable's own loop.
   Duration slowest_{};
 };

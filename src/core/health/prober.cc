@@ -108,8 +108,10 @@ Instant Prober::may_send_at(Haste haste) const {
   const Duration allowance = kCost * timing_.probe_burst;
   // Routine probes keep an account of their own too. If they waited for all haste to be paid off,
   // the watch would lapse after each burst of loss, just when the next must be met.
-  return haste == Haste::kUrgent ? paid_until_ - allowance
-         : std::max(paid_until_ - allowance, routine_paid_until_ - allowance / kRoutineBurstsPerUrgent);
+  return haste == Haste::kUrgent
+             ? paid_until_ - allowance
+             : std::max(paid_until_ - allowance,
+                        routine_paid_until_ - allowance / kRoutineBurstsPerUrgent);
 }
 
 // Probes are clocked by their returns, so that they cannot overflow a slow link's queue.
@@ -153,7 +155,8 @@ void Prober::pay(Duration link_time, bool yields, Instant now) {
 // The budget is a share of the link as it really is, or probes would fill a slow cable.
 void Prober::pay_for_slowness(Instant left_at) {
   const auto [nominal, yields] = *std::exchange(leaving_, std::nullopt);
-  pay(std::clamp(left_at - link_free_at_ - nominal, Duration(), kMostSlowdown * nominal), yields, Instant::min());
+  pay(std::clamp(left_at - link_free_at_ - nominal, Duration(), kMostSlowdown * nominal), yields,
+      Instant::min());
 }
 
 Instant Prober::deadline(Instant now) const {
