@@ -78,7 +78,7 @@ void HostDaemon::transmit(Instant woken_at) {
     if (const std::optional<Packet> packet = host_.transmit(now, start)) {
       devices_.nic.send(*packet, start);
     } else {
-      ready_at_ = kNever;
+      ready_at_ = host_.paced_until();
     }
   }
 }

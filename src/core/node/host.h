@@ -42,6 +42,9 @@ class Host : private Reporter {
   void receive(const Packet& packet, Instant now, Instant arrived_at);
   std::optional<Packet> transmit(Instant now, Instant start);
 
+  // After transmit() has returned nothing: a later start at which it may have a packet, or kNever.
+  Instant paced_until() const { return transport_.paced_until(); }
+
   // The management network.
   void receive_control(const ControlMessage& message, Instant now);
   std::optional<ControlMessage> take_control();

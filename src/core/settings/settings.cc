@@ -36,6 +36,7 @@ constexpr Knob kKnobs[] = {
     {"window_floor", &Tuning::window_floor, 0.001, 1},
     {"largest_window", &Tuning::largest_window, 0.01, 100},
     {"incast_allowance", &Tuning::incast_allowance, 0, 100},
+    {"pacing_gain", &Tuning::pacing_gain, 1, 100},
     {"ack_every", &Tuning::ack_every, 1, 48},
     {"reference_every", &Tuning::reference_every, 4, 1024},
     {"path_base_gain", &Tuning::path_base_gain, 0, 1},

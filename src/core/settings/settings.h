@@ -16,9 +16,9 @@ namespace weft {
 // set by name only so that they can be swept; journal/ has the sweeps.
 struct Tuning {
   // Path weights. Delays are in round trips (Timing::feedback).
-  double share_gain = 0.6;     // How much a path's present delay takes from its share.
-  double weight_gain = 0.15;   // How much a round trip of it takes from its lasting weight.
-  double weight_leak = 0.001;  // How far weights return to even in a round trip.
+  double share_gain = 0.6;    // How much a path's present delay takes from its share.
+  double weight_gain = 0.15;  // How much a round trip of it takes from its lasting weight.
+  double weight_leak = 0.02;  // How far weights return to even in a round trip.
   double uplink_part =
       0.5;  // The part of a surprise that is laid to the uplink, which all destinations share.
   double suspend_above = 2;  // The excess delay at which a path is taken out of use.
@@ -43,6 +43,9 @@ struct Tuning {
   double window_floor = 0.75;   // The least part of its fair share that a window keeps.
   double largest_window = 3;    // In round trips at full rate.
   double incast_allowance = 2;  // The same, shared by new senders to one receiver.
+
+  // How many times its delivered rate a host may send at, beyond its share of the paths left.
+  double pacing_gain = 1.02;
 
   // Acknowledgements.
   double ack_every = 8;         // Packets.

@@ -16,6 +16,7 @@ PathGroup::PathGroup(const Settings& settings, const Timing& timing,
     : tuning_(settings.tuning),
       timing_(timing),
       most_in_use_(settings.paths()),
+      paths_for_full_rate_(std::min(settings.shape.hosts_per_leaf, settings.shape.spines)),
       chooser_(std::move(chooser)),
       samples_(settings),
       control_turn_(static_cast<uint32_t>(phase)),
@@ -131,14 +132,12 @@ PathGroup::Tier PathGroup::tier_of(PathId path) const {
 
 void PathGroup::select() {
   Tier best = Tier::kBlackholed;
-  sound_paths_ = 0;
-  for (const PathId id : order_) {
-    best = std::min(best, tier_of(id));
-    sound_paths_ += tier_of(id) < Tier::kDrained ? 1 : 0;
-  }
+  for (const PathId id : order_) best = std::min(best, tier_of(id));
   std::vector<PathId> usable;
   std::ranges::copy_if(order_, std::back_inserter(usable),
                        [&](PathId id) { return tier_of(id) == best; });
+  fair_share_ = static_cast<double>(std::clamp<size_t>(usable.size(), 1, paths_for_full_rate_)) /
+                static_cast<double>(paths_for_full_rate_);
 
   // The label of a usable path may be wrong too. If none of them was proven, control packets take
   // those that were, and get the answers that put the labels right.

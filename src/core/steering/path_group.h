@@ -37,8 +37,9 @@ class PathGroup {
   // False only when the path set has no path.
   bool is_reachable() const { return !in_use_.empty(); }
 
-  // How many paths have no failed or drained link.
-  int sound_paths() const { return sound_paths_; }
+  // The part of its own link's rate that each host of the leaf can have on the usable paths, if
+  // all want them at once. It is 1 while enough are left, or none is missing.
+  double fair_share() const { return fair_share_; }
 
   PathId choose_for_data(HostId destination, Instant now) {
     return chooser_->choose(destination, now);
@@ -107,6 +108,7 @@ class PathGroup {
   const Tuning& tuning_;
   const Timing& timing_;
   size_t most_in_use_;
+  size_t paths_for_full_rate_;
   std::unique_ptr<PathChooser> chooser_;
   SampleLine samples_;
 
@@ -115,7 +117,7 @@ class PathGroup {
   std::vector<PathId> in_use_;
   std::vector<PathId> spares_;
   std::vector<PathId> for_control_;
-  int sound_paths_ = 0;
+  double fair_share_ = 1;
   uint32_t last_survey_ = 0;
   Instant next_scout_at_ = kNever;
 

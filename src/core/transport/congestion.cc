@@ -17,7 +17,8 @@ Congestion::Congestion(const Settings& settings, Timing& timing)
       timing_(timing),
       round_trip_(timing),
       law_(settings, timing),
-      fabric_(law_, kFabricWindows, settings.shape.hosts_per_leaf) {}
+      fabric_(law_, kFabricWindows, settings.shape.hosts_per_leaf),
+      pacer_(settings, timing) {}
 
 Destination& Congestion::destination(HostId host, bool crosses_spines) {
   const Destination fresh{host, crosses_spines, Window(law_, 1, settings_.shape.hosts()),

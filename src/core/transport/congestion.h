@@ -3,6 +3,7 @@
 #include <unordered_map>
 
 #include "core/transport/delay_meter.h"
+#include "core/transport/pacer.h"
 #include "core/transport/round_trip_meter.h"
 #include "core/transport/window.h"
 
@@ -17,6 +18,7 @@ struct Destination {
   int contenders = 1;  // The hosts that are sending there, as it last said.
   bool is_crowded =
       false;  // Several are, and its link is full: a queue on the way may be that link's.
+  double fair_share = 1;  // PathGroup::fair_share(), when the latest packet was sent.
   int packets_until_reference = 0;
   Instant reference_sent_at = Instant::min();
 };
@@ -57,6 +59,7 @@ class Congestion {
   bool is_congested(const Destination& to) const;
   void learn_drop(Destination& to);
 
+  Pacer& pacer() { return pacer_; }
   const WindowLaw& law() const { return law_; }
 
  private:
@@ -65,6 +68,7 @@ class Congestion {
   RoundTripMeter round_trip_;
   WindowLaw law_;
   Window fabric_;
+  Pacer pacer_;
   std::unordered_map<HostId, Destination> destinations_;
 
   Duration fabric_delay_{};  // The recent mean of what that window has learnt.

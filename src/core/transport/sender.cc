@@ -47,6 +47,11 @@ bool Sender::transmit(Packet& packet, Instant now, Instant& paced_until) {
     paced_until = std::min(paced_until, opens_at);
     return false;
   }
+  if (const Instant opens_at = context_.congestion.pacer().opens_at();
+      paths_ != nullptr && opens_at > context_.start) {
+    paced_until = std::min(paced_until, opens_at);
+    return false;
+  }
 
   packet.stream_id = receiver_id_;
   packet.sent_at = Timestamp::of(context_.start);
@@ -62,6 +67,7 @@ bool Sender::transmit(Packet& packet, Instant now, Instant& paced_until) {
   packet.length = static_cast<uint16_t>(piece.length);
   packet.payload = request_.storage->read(piece.range, piece.at, piece.length);
   context_.congestion.packet_sent(destination_, context_.random, now);
+  if (paths_ != nullptr) pace(packet);
   --destination_.packets_until_reference;
   ++charged_;
   if (share_ < 1) {
@@ -74,6 +80,15 @@ bool Sender::transmit(Packet& packet, Instant now, Instant& paced_until) {
   context_.counters.retransmitted_packets += repeat.has_value();
   context_.counters.bytes_sent += piece.length;
   return true;
+}
+
+void Sender::pace(const Packet& packet) {
+  Pacer& pacer = context_.congestion.pacer();
+  const double share = paths_->fair_share();
+  if (share < std::exchange(destination_.fair_share, share)) pacer.forget();
+  const double length =
+      static_cast<double>(packet.length) / static_cast<double>(context_.slot_bytes);
+  pacer.packet_sent(length, share, context_.start);
 }
 
 // A reference or a scout, if one is due ahead of the next data packet.
@@ -155,7 +170,12 @@ Result<bool> Sender::receive(const Ack& ack, Instant now) {
   received_ = std::max(received_, ack.received);
   request_.storage->delivered(index_, received_ * context_.slot_bytes);
 
+  const int in_flight = scoreboard_.in_flight();
   scoreboard_.apply(ack);
+  if (const int delivered = in_flight - scoreboard_.in_flight();
+      delivered > 0 && paths_ != nullptr) {
+    context_.congestion.pacer().packets_delivered(delivered, context_.arrived_at);
+  }
   if (ack.serial == serial_) scoreboard_.record_answer(open_sent_at_);
   if (const auto path = ack_watch_.receive(ack, context_.timing.probe_return, now)) {
     context_.steering.report_lost_ack(peer(), *path, now);

@@ -62,6 +62,7 @@ class Sender {
   bool is_fresh_answer(const Ack& ack) const;
   void adopt_receiver(const Ack& ack, Instant now);
   void finish();
+  void pace(const Packet& packet);
   bool take_measuring_packet(Packet& packet, Instant now);
   void learn(const Receipt& receipt, Instant now);
   void learn_reference(const Receipt& receipt, Duration extra_length);

@@ -359,6 +359,7 @@ std::optional<Packet> Transport::transmit(Instant now, Instant start) {
 
 std::optional<Packet> Transport::transmit_data(Instant now) {
   std::optional<Packet> packet;
+  paced_until_ = kNever;
   if (turns_.empty()) return packet;
 
   packet.emplace();

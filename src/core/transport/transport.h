@@ -57,6 +57,7 @@ class Transport {
   // Everything that concerns a stream, an operation or a group.
   void receive(const Packet& packet, Instant now, Instant arrived_at);
   std::optional<Packet> transmit(Instant now, Instant start);
+  Instant paced_until() const { return paced_until_; }
 
   Instant deadline() const { return std::min({deadline_, paced_until_, outbox_.deadline()}); }
   void expire(Instant now);
