@@ -4,6 +4,7 @@
 #include "core/base/check.h"
 #include "core/wire/codec.h"
 #include "core/wire/control_codec.h"
+#include "core/wire/ip_header.h"
 #include "daemon/udp/datagram.h"
 #include "input.h"
 #include "lab/network/transit.h"
@@ -41,6 +42,7 @@ void fuzz(Input input) {
   const HeaderBytes header = sender.encode_header(genuine);
   Bytes datagram(header.begin(), header.end());
   datagram.insert(datagram.end(), body.begin(), body.end());
+  const Bytes original = datagram;
   if (input.below(2) == 1) datagram.resize(input.below(600));
   while (!input.empty() && !datagram.empty()) {
     const size_t place = input.below(datagram.size());
@@ -65,6 +67,10 @@ void fuzz(Input input) {
   if (receiver.decode(datagram, nullptr, packet) != Decoded::kAccepted) return;
   WEFT_CHECK(signed_fields(packet) == signed_fields(genuine));
   WEFT_CHECK(std::ranges::equal(packet.body(), body));
+  // The tag and its parameters are in no field of a packet, and may not change either.
+  constexpr size_t kOursAt = kIpv6Bytes + kUdpBytes;
+  WEFT_CHECK(std::ranges::equal(std::span(datagram).subspan(kOursAt),
+                                std::span(original).subspan(kOursAt)));
 }
 
 }  // namespace weft

@@ -62,7 +62,9 @@ TEST_F(ControllerTest, AnAbsentHostIsNoMemberUntilItJoins) {
   bring_up({NodeId::host(5)});
   network.run_for(1s);
   network.messages = 0;
+  network.tap = [](const ControlMessage& message) { EXPECT_EQ(message.to, NodeId::host(5)); };
   network.run_for(1min);
+  network.tap = nullptr;
   EXPECT_EQ(network.messages, 60) << "it is polled once a second, and nothing else is said";
   EXPECT_FALSE(network.paths(0)->members[5] || network.paths(0)->may_be_old);
   network.start(NodeId::host(5));

@@ -53,6 +53,13 @@ TEST_F(Sent, APacketOvertakenOnItsOwnPathIsLost) {
   EXPECT_EQ(board_.next_repeat(), 1U);
 }
 
+TEST_F(Sent, ALateReceiptForTheFirstAttemptAccusesNothing) {
+  ASSERT_THAT(acknowledge({5}), ElementsAre(1));
+  ASSERT_EQ(board_.record_send(1, 1, Instant(30us)), 1);
+  EXPECT_THAT(acknowledge({1}), IsEmpty()) << "it says nothing of what was sent since";
+  EXPECT_EQ(board_.next_repeat(), std::nullopt);
+}
+
 TEST_F(Sent, APathThatDeliversNothingIsFoundByTime) {
   EXPECT_THAT(acknowledge({1, 2, 3, 5, 6, 7, 9, 10}), IsEmpty());
   EXPECT_THAT(acknowledge({11}), ElementsAre(0));
