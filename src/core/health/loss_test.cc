@@ -14,6 +14,7 @@ constexpr size_t kMostGivenUp = 256;
 // lose this many more than a multiple of the control's losses. Small probes can afford more proof.
 constexpr int kMarginWhenFull = 10;
 constexpr int kMarginWhenSmall = 20;
+constexpr int kMarginForNaming = 12;  // Rare losses come singly, so each counts in full.
 constexpr int kLossesPerControlLoss = 4;
 
 // A direction is spared once its detours have gone without loss for as long as the cable takes to
@@ -160,7 +161,7 @@ bool LossTest::is_gray(bool has_witnesses) const {
     return false;
   // A flood of control packets can fill even the priority queue, and so explain a few losses.
   const bool has_met_full_queue = slowest_ - quickest_ > timing_.full_queue * 3 / 4;
-  return beats_control(lost_in_all_, lost_by_control_) ||
+  return lost_in_all_ >= kMarginForNaming + kLossesPerControlLoss * lost_by_control_ ||
          (has_witnesses && !has_met_full_queue && lost_in_all_ > 0 && lost_by_control_ == 0);
 }
 
