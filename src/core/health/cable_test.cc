@@ -149,8 +149,9 @@ CableTest::Haste CableTest::haste(Instant now) const {
 
 int CableTest::small_per_full() const {
   const bool is_on_probation = probation_since_ != kNever;
-  if (is_on_probation && (states_[0].spares_small_packets || states_[1].spares_small_packets))
+  if (is_on_probation && (states_[0].spares_small_packets || states_[1].spares_small_packets)) {
     return 1;
+  }
   return is_on_probation || losses_[kSmall].has_met_burst() ? kSmallPerFullForBursts
                                                             : kSmallPerFull;
 }

@@ -157,8 +157,9 @@ bool LossTest::may_fail() const {
 }
 
 bool LossTest::is_gray(bool has_witnesses) const {
-  if (evidence_[Loops::kCable].returned_in_a_row() < kReturnsBeforeNaming || may_fail())
+  if (evidence_[Loops::kCable].returned_in_a_row() < kReturnsBeforeNaming || may_fail()) {
     return false;
+  }
   // A flood of control packets can fill even the priority queue, and so explain a few losses.
   const bool has_met_full_queue = slowest_ - quickest_ > timing_.full_queue * 3 / 4;
   return lost_in_all_ >= kMarginForNaming + kLossesPerControlLoss * lost_by_control_ ||
