@@ -14,13 +14,21 @@ constexpr size_t kMostGivenUp = 256;
 // lose this many more than a multiple of the control's losses. Small probes can afford more proof.
 constexpr int kMarginWhenFull = 10;
 constexpr int kMarginWhenSmall = 20;
+constexpr int kMarginForNaming = 12;  // Rare losses come singly, so each counts in full.
 constexpr int kLossesPerControlLoss = 4;
 
 // A direction is spared once its detours have gone without loss for as long as the cable takes to
 // lose this many.
 constexpr double kLossesToSpare = 6;
 
+// A little above the rate at which the evidence neither rises nor falls.
+constexpr double kMayFailAbove = 0.006;
+
+// A name ends the haste, so it waits for a run that a link which loses 1% seldom has.
+constexpr int kReturnsBeforeNaming = 512;
+
 constexpr size_t kMostDetoursWhenFull = 8;
+constexpr int kLossesInABurst = 3;
 constexpr int kLossesInABlackhole = 8;
 
 // Losses older than this many round trips convict nothing: the fault may have ended.
@@ -92,10 +100,15 @@ void LossTest::count(Instant overdue, Instant now) {
 void LossTest::count(const Probe& probe, Instant now) {
   const bool is_lost = !probe.has_returned;
   // Without a control, one loss is reason to start one, and more prove no more.
-  if (is_lost && !probe.has_control && lost_in_all_ > 0) return;
+  if (is_lost && !probe.has_control && lost_in_all_ > 0) {
+    has_met_burst_ = true;
+    return;
+  }
   evidence_[probe.loop].count(is_lost, now);
   if (!is_lost) returned_sent_at_[probe.loop] = probe.sent_at;
   if (probe.loop < Loops::kCable) return count_detour(probe, now);
+  has_met_burst_ |= evidence_[Loops::kCable].lost_in_a_row() >= kLossesInABurst;
+  has_outlived_burst_ |= has_met_burst_ && probe.loop == Loops::kCable && !is_lost;
   sent_in_all_ += probe.loop == Loops::kCable;
   (probe.loop == Loops::kCable ? lost_in_all_ : lost_by_control_) += is_lost;
 }
@@ -139,16 +152,22 @@ bool LossTest::has_failed(Direction direction, bool reverse_is_sound, Instant no
          (is_reverse_spared || detours_[direction].all_lost_at > fresh);
 }
 
+bool LossTest::may_fail() const {
+  return lost_in_all_ > 0 && loss_in_all() > kMayFailAbove && !is_control_alarming();
+}
+
 bool LossTest::is_gray(bool has_witnesses) const {
-  if (evidence_[Loops::kCable].is_alarming()) return false;
+  if (evidence_[Loops::kCable].returned_in_a_row() < kReturnsBeforeNaming || may_fail()) {
+    return false;
+  }
   // A flood of control packets can fill even the priority queue, and so explain a few losses.
   const bool has_met_full_queue = slowest_ - quickest_ > timing_.full_queue * 3 / 4;
-  return beats_control(lost_in_all_, lost_by_control_) ||
+  return lost_in_all_ >= kMarginForNaming + kLossesPerControlLoss * lost_by_control_ ||
          (has_witnesses && !has_met_full_queue && lost_in_all_ > 0 && lost_by_control_ == 0);
 }
 
 bool LossTest::is_troubled(Direction direction, bool reverse_is_sound) const {
-  return evidence_[Loops::kCable].is_troubled() &&
+  return (evidence_[Loops::kCable].is_troubled() || has_met_burst_) &&
          (reverse_is_sound || !has_detours() || detours_[direction].all_lost_at != Instant::min());
 }
 
