@@ -5,7 +5,7 @@
 namespace weft {
 namespace {
 
-// One sign in this many is pursued even where there is a likelier explanation.
+// One sign in this many casts suspicion on the hosts' cables even if all came from one path.
 constexpr int kSignsPerLongShot = 16;
 
 // Each time this many asks have gone by, the pause between them grows by its first length.
@@ -31,11 +31,10 @@ void LossReporter::report(Sign sign, HostId peer, PathId path_id, bool outwards,
   links.push_back(map_.cable_of(self));
   links.push_back(map_.cable_of(peer).reversed());
   for (Link& link : links) link = outwards ? link : link.reversed();
+  // A link that is known to lose explains a loss, but need not be the only one at fault.
   const bool is_explained = std::ranges::any_of(links, [&](Link link) {
-    const Condition condition = links_.condition_of(link);
-    return is_failure(condition) || (condition == Condition::kGray && sign == Sign::kLoss);
+    return links_.has_failed(link) || links_.condition_of(link) == Condition::kGray;
   });
-  if (is_explained && !random_.chance(1.0 / kSignsPerLongShot)) return;
   if (is_explained) sign = Sign::kDoubt;
 
   const NodeId own_leaf = NodeId::leaf(map_.own_leaf());
@@ -86,16 +85,19 @@ bool LossReporter::ask(Link link, Inquiry& inquiry, Instant now) {
     }
     next_doubt_at_ = now + timing_.probe_return;
   }
-  if (inquiry.unanswered >= 2 || inquiry.asks % kAsksPerProber == kAsksPerProber - 1)
+  if (inquiry.unanswered >= 2 || inquiry.asks % kAsksPerProber == kAsksPerProber - 1) {
     ++inquiry.turn;
+  }
   const HostId prober = map_.prober_of(link, inquiry.turn);
   // The prober's own cable would explain such a loss as well as the link does.
   const bool is_witness = inquiry.near_host != prober;
-  const Suspicion suspicion{link, std::exchange(inquiry.has_new_loss, false),
+  inquiry.is_loss_unheard |= std::exchange(inquiry.has_new_loss, false);
+  const Suspicion suspicion{link, inquiry.is_loss_unheard,
                             is_witness ? inquiry.far_leaf : NodeId(), now - inquiry.trouble_at};
   inquiry.due_at = now + timing_.probe_return * (1 + inquiry.asks / kAsksPerBackoff);
   if (prober == map_.self().index()) {
     inquiry.unanswered = 0;
+    inquiry.is_loss_unheard = false;
     if (prober_.suspect(suspicion, now)) clear(inquiry, now);
   } else {
     // After silence, labels are not trusted every time.
@@ -111,6 +113,7 @@ void LossReporter::receive_answer(Link link, bool is_cleared, Instant now) {
   const auto found = inquiries_.find(link);
   if (found == inquiries_.end()) return;
   found->second.unanswered = 0;
+  found->second.is_loss_unheard = false;
   if (is_cleared && !found->second.has_new_loss) clear(found->second, now);
 }
 

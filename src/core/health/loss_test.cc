@@ -20,7 +20,11 @@ constexpr int kLossesPerControlLoss = 4;
 // lose this many.
 constexpr double kLossesToSpare = 6;
 
+// A little above the rate at which the evidence neither rises nor falls.
+constexpr double kMayFailAbove = 0.006;
+
 constexpr size_t kMostDetoursWhenFull = 8;
+constexpr int kLossesInABurst = 3;
 constexpr int kLossesInABlackhole = 8;
 
 // Losses older than this many round trips convict nothing: the fault may have ended.
@@ -66,7 +70,13 @@ Packet LossTest::next_probe(NodeId self, Instant now) {
 
 bool LossTest::probe_returned(uint64_t number, Instant now) {
   if (number - counted_ >= probes_.size()) return !given_up_.contains(number);
-  in_flight_ -= !std::exchange(probes_[number - counted_].has_returned, true);
+  Probe& probe = probes_[number - counted_];
+  if (std::exchange(probe.has_returned, true)) return true;
+  --in_flight_;
+  if (probe.loop == Loops::kCable) {
+    quickest_ = std::min(quickest_, now - probe.sent_at);
+    slowest_ = std::max(slowest_, now - probe.sent_at);
+  }
   count(Instant::min(), now);
   return true;
 }
@@ -86,10 +96,14 @@ void LossTest::count(Instant overdue, Instant now) {
 void LossTest::count(const Probe& probe, Instant now) {
   const bool is_lost = !probe.has_returned;
   // Without a control, one loss is reason to start one, and more prove no more.
-  if (is_lost && !probe.has_control && lost_in_all_ > 0) return;
+  if (is_lost && !probe.has_control && lost_in_all_ > 0) {
+    has_met_burst_ = true;
+    return;
+  }
   evidence_[probe.loop].count(is_lost, now);
   if (!is_lost) returned_sent_at_[probe.loop] = probe.sent_at;
   if (probe.loop < Loops::kCable) return count_detour(probe, now);
+  has_met_burst_ |= evidence_[Loops::kCable].lost_in_a_row() >= kLossesInABurst;
   sent_in_all_ += probe.loop == Loops::kCable;
   (probe.loop == Loops::kCable ? lost_in_all_ : lost_by_control_) += is_lost;
 }
@@ -115,7 +129,7 @@ bool LossTest::is_alarming(Direction direction, bool reverse_is_sound) const {
          (!has_detours() || detours.is_alarming() || (reverse_is_sound && detours.is_in_doubt()));
 }
 
-bool LossTest::has_failed(Direction direction, Instant now) const {
+bool LossTest::has_failed(Direction direction, bool reverse_is_sound, Instant now) const {
   const Instant fresh = now - kFreshness * timing_.round_trip;
   const auto convicts = [&](const LossEvidence& evidence) {
     return evidence.has_failed() && evidence.lost_at() > fresh;
@@ -126,19 +140,27 @@ bool LossTest::has_failed(Direction direction, Instant now) const {
   }
   if (!has_detours()) return true;
   const LossEvidence& reverse = evidence_[Loops::reverse_of(direction)];
+  // A flapping link has long clean runs too, so the reverse must have a clean record.
+  const bool is_reverse_spared = reverse_is_sound && !reverse.is_troubled() &&
+                                 reverse.returned_in_a_row() * cable.loss() >= kLossesToSpare;
   return convicts(evidence_[direction]) &&
-         (detours_[direction].all_lost_at > fresh ||
-          reverse.returned_in_a_row() * cable.loss() >= kLossesToSpare);
+         (is_reverse_spared || detours_[direction].all_lost_at > fresh);
+}
+
+bool LossTest::may_fail() const {
+  return lost_in_all_ > 0 && loss_in_all() > kMayFailAbove && !is_control_alarming();
 }
 
 bool LossTest::is_gray(bool has_witnesses) const {
-  if (evidence_[Loops::kCable].is_alarming()) return false;
+  if (evidence_[Loops::kCable].is_alarming() || may_fail()) return false;
+  // A flood of control packets can fill even the priority queue, and so explain a few losses.
+  const bool has_met_full_queue = slowest_ - quickest_ > timing_.full_queue * 3 / 4;
   return beats_control(lost_in_all_, lost_by_control_) ||
-         (has_witnesses && lost_in_all_ > 0 && lost_by_control_ == 0);
+         (has_witnesses && !has_met_full_queue && lost_in_all_ > 0 && lost_by_control_ == 0);
 }
 
 bool LossTest::is_troubled(Direction direction, bool reverse_is_sound) const {
-  return evidence_[Loops::kCable].is_troubled() &&
+  return (evidence_[Loops::kCable].is_troubled() || has_met_burst_) &&
          (reverse_is_sound || !has_detours() || detours_[direction].all_lost_at != Instant::min());
 }
 

@@ -36,7 +36,7 @@ class LossTest {
   // Worth probing in haste.
   bool is_alarming(Direction direction, bool reverse_is_sound) const;
 
-  bool has_failed(Direction direction, Instant now) const;
+  bool has_failed(Direction direction, bool reverse_is_sound, Instant now) const;
 
   // Loses probes, at whatever rate. `has_witnesses` says that lost data points to this cable alone.
   bool is_gray(bool has_witnesses) const;
@@ -52,6 +52,9 @@ class LossTest {
 
   // Whether the cable is carrying probes, so that no switch on it can merely be stalled.
   bool is_flowing() const { return evidence_[Loops::kCable].lost_in_a_row() == 0; }
+  // Whether the cable has so far lost enough that it may yet fail.
+  bool may_fail() const;
+  bool has_met_burst() const { return has_met_burst_; }
   bool is_control_alarming() const { return evidence_[Loops::kControl].is_troubled(); }
   int lost_in_all() const { return lost_in_all_; }
   double loss_in_all() const { return static_cast<double>(lost_in_all_) / sent_in_all_; }
@@ -99,6 +102,9 @@ class LossTest {
   int sent_in_all_ = 0;  // These two on the cable's own loop.
   int lost_in_all_ = 0;
   int lost_by_control_ = 0;
+  bool has_met_burst_ = false;
+  Duration quickest_ = Duration::max();  // Of the returns on the cable's own loop.
+  Duration slowest_{};
 };
 
 }  // namespace weft
