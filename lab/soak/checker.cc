@@ -19,11 +19,17 @@ bool slows(const Fault& fault, Link link) {
 }
 
 double least_rate(const Plan& plan, Link link, Duration from, Duration until) {
-  double share = 1;
-  for (const Fault& fault : plan.scenario.faults) {
-    if (slows(fault, link) && fault.at <= until && fault.until >= from) share *= fault.share;
+  // Faults compound only while they overlap, so the least rate is met as one of them begins.
+  double least = 1;
+  for (const Fault& latest : plan.scenario.faults) {
+    const Duration time = std::clamp(latest.at, from, until);
+    double share = 1;
+    for (const Fault& fault : plan.scenario.faults) {
+      if (slows(fault, link) && fault.at <= time && time <= fault.until) share *= fault.share;
+    }
+    least = std::min(least, share);
   }
-  return share;
+  return least;
 }
 
 }  // namespace weft::soak
