@@ -78,8 +78,9 @@ std::span<const ArrivalSorter::Entry> Inbox::open(const Window& window, ArrivalS
     if (index < opened_.size()) {
       prefetch(opened_[index]->data(), opened_[index]->size() * sizeof(Arrival));
     }
-    if (index >= kBuffersFetchedAhead)
+    if (index >= kBuffersFetchedAhead) {
       split(*opened_[index - kBuffersFetchedAhead], window.end, sorter);
+    }
   }
   return sorter.sort(window);
 }

@@ -174,8 +174,9 @@ void Client::depart(Membership& membership) {
 void Client::release_if_unused(Membership& membership) {
   if (memberships_.contains(membership.number) || membership.peers.bytes == 0) return;
   const auto uses_it = [&](const Operation& each) { return each.membership.get() == &membership; };
-  if (std::ranges::none_of(operations_, uses_it))
+  if (std::ranges::none_of(operations_, uses_it)) {
     arena_.give_back(std::exchange(membership.peers, {}));
+  }
 }
 
 Result<Operation*> Client::start(const std::shared_ptr<Membership>& membership, const Call& call) {

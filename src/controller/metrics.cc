@@ -70,15 +70,17 @@ void write_links(Exposition& out, const LeaderTerm& term, const Shape& shape) {
     if (telemetry.port(link)->is_slow()) out.sample(labels_of(link), telemetry.port(link)->speed);
   }
   out.family("link_failed", "1 while hosts avoid a link. Only for links that have ever failed.");
-  for (const auto& [link, seen] : telemetry.links())
+  for (const auto& [link, seen] : telemetry.links()) {
     out.sample(labels_of(link), seen.state.failed());
+  }
   out.family("link_loss_ratio", "The share of probes that a failed link lost.");
   for (const auto& [link, seen] : telemetry.links()) {
     if (seen.state.failed()) out.sample(labels_of(link), seen.state.loss_in_ten_thousand / 1e4);
   }
   out.family("link_relapses", "How often a link has failed soon after coming back.");
-  for (const auto& [link, seen] : telemetry.links())
+  for (const auto& [link, seen] : telemetry.links()) {
     out.sample(labels_of(link), seen.state.relapses);
+  }
   out.family("drained", "1 for each link or spine that an operator has drained.");
   for (const Drain& drain : term.config().drains) {
     out.sample(fmt::format(R"({{target="{}"}})", drain.name()), 1);

@@ -149,8 +149,9 @@ Result<json> OperatorApi::drain(const DrainRequest& request) {
   const Shape& shape = settings().shape;
   const Result<std::vector<Drain>> drains = Drain::parse(request.target, shape);
   if (!drains) return drains.error();
-  if (request.drained && !request.force)
+  if (request.drained && !request.force) {
     refresh();  // Which paths remain depends on what has failed.
+  }
 
   uint64_t version = 0;
   json view = {{"target", request.target}, {"drained", request.drained}};

@@ -45,8 +45,9 @@ void find_slow_links(const TelemetryStore& telemetry, std::vector<Problem>& prob
   for (const Link link : telemetry.measured_links()) {
     const PortView& port = *telemetry.port(link);
     const auto seen = telemetry.links().find(link);
-    if (!port.is_slow() || (seen != telemetry.links().end() && seen->second.state.failed()))
+    if (!port.is_slow() || (seen != telemetry.links().end() && seen->second.state.failed())) {
       continue;
+    }
     const NodeId host = link.from.is_host() ? link.from : link.to;
     std::string text = link.name() + " " + describe_speed(port);
     if (host.is_host()) text = host.name() + " is slow: " + text;

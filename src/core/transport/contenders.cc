@@ -1,7 +1,6 @@
 #include "core/transport/contenders.h"
 
 #include <algorithm>
-#include <ranges>
 #include <utility>
 
 namespace weft {
@@ -50,7 +49,8 @@ float Contenders::load(const Level& level, Instant now) const {
 }
 
 int Contenders::hosts(Weight weight, HostId sender) const {
-  for (const auto& [heaviest, level] : std::views::reverse(levels_)) {
+  for (auto next = levels_.rbegin(); next != levels_.rend(); ++next) {
+    const auto& [heaviest, level] = *next;
     if (heaviest < weight) break;
     if (level.streams == 0) continue;
     const bool is_newcomer = heaviest == weight && !level.streams_by_host.contains(sender);

@@ -21,8 +21,9 @@ Outcomes::Group& Outcomes::touch(GroupId id) {
 void Outcomes::record_success(GroupId group, Incarnation incarnation, uint64_t first,
                               uint64_t last) {
   auto& by_incarnation = touch(group).succeeded;
-  if (by_incarnation.size() == kMostIncarnationsPerGroup && !by_incarnation.contains(incarnation))
+  if (by_incarnation.size() == kMostIncarnationsPerGroup && !by_incarnation.contains(incarnation)) {
     return;
+  }
   SequenceSet& succeeded = by_incarnation[incarnation];
   succeeded.add(first, last);
   if (succeeded.runs().size() > kMostRunsPerGroup) succeeded.drop_first_run();
