@@ -33,6 +33,9 @@ constexpr int kIpv6Bytes = 40;
 constexpr uint32_t kIpv6FirstWord = 0x6000'0000;  // No traffic class, and no flow label to hash.
 constexpr uint8_t kExperimentalProtocol = 253;    // RFC 3692.
 constexpr uint8_t kFormatVersion = 1;
+// No tag covers this mark, so it differs from its absence in every bit. Otherwise a link that
+// corrupts probes could pass for an overloaded one, whose trial is put off.
+constexpr uint8_t kTrimmed = 0xff;
 constexpr uint8_t kWantsAck = 0x80;
 
 // The part of our header that no hop may change.
@@ -90,7 +93,7 @@ Header header_of(const Packet& packet) {
   header.hop_limit = packet.hop_limit;
   header.source = packet.source.bits();
   std::ranges::transform(packet.segments.nodes, header.segments.begin(), &NodeId::bits);
-  header.trimmed = packet.trimmed ? 1 : 0;
+  header.trimmed = packet.trimmed ? kTrimmed : 0;
   std::ranges::transform(packet.stamps, header.stamps.begin(), &Stamp::bits);
   header.fixed = {
       .kind_and_flag = static_cast<uint8_t>(static_cast<uint8_t>(packet.kind) |
@@ -136,7 +139,8 @@ bool is_well_formed(const Header& header, const Packet& packet) {
          header.source_padding == usual.source_padding &&
          header.destination_block == usual.destination_block && header.version == usual.version &&
          header.bytes_after_ipv6 == packet.size() - kIpv6Bytes && packet.hop_limit <= kHopLimit &&
-         static_cast<int>(packet.kind) < kPacketKinds && header.trimmed <= (can_be_trimmed ? 1 : 0);
+         static_cast<int>(packet.kind) < kPacketKinds &&
+         (header.trimmed == 0 || (header.trimmed == kTrimmed && can_be_trimmed));
 }
 
 Authenticator::Words signed_part(const Header& header) {

@@ -73,6 +73,18 @@ TEST_F(CodecTest, KeepsEveryField) {
   }
 }
 
+TEST_F(CodecTest, ABitErrorCannotMarkAProbeAsHavingMetAnOverload) {
+  Packet probe = data_packet(0);
+  probe.kind = PacketKind::kProbe;
+  const Bytes genuine = encode(probe);
+  ASSERT_EQ(decode(genuine), Decoded::kAccepted);
+  for (size_t bit = 0; bit < genuine.size() * 8; ++bit) {
+    Bytes bytes = genuine;
+    flip(bytes, bit);
+    EXPECT_FALSE(decode(bytes) == Decoded::kAccepted && decoded_.trimmed) << "bit " << bit;
+  }
+}
+
 TEST_F(CodecTest, OnlyHintsCanChangeUnnoticed) {
   const Bytes genuine = encode(data_packet(100));
   for (size_t bit = 0; bit < genuine.size() * 8; ++bit) {
