@@ -31,6 +31,14 @@ Result<std::shared_ptr<ClientMemory>> ClientMemory::map(int descriptor) {
   return std::shared_ptr<ClientMemory>(new ClientMemory(static_cast<std::byte*>(base)));
 }
 
+bool ClientMemory::has_room_for_another() {
+  void* base = mmap(nullptr, kClientMemoryBytes, PROT_NONE,
+                    MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  if (base == MAP_FAILED) return false;
+  munmap(base, kClientMemoryBytes);
+  return true;
+}
+
 ClientMemory::~ClientMemory() {
   if (base_ != nullptr) munmap(base_, kClientMemoryBytes);
 }

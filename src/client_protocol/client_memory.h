@@ -17,6 +17,8 @@ class ClientMemory {
  public:
   // Refuses any file whose pages could be taken from under us, which would be a fatal signal.
   static Result<std::shared_ptr<ClientMemory>> map(int descriptor);
+  // Whether this process has the addresses to map one more.
+  static bool has_room_for_another();
   ClientMemory(const ClientMemory&) = delete;
   ~ClientMemory();
 

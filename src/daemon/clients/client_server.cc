@@ -63,8 +63,10 @@ void ClientServer::deliver_completions(Instant now) {
 }
 
 void ClientServer::accept_client() {
+  // A client must not be refused for want of addresses that are about to be freed.
   const bool is_behind =
-      reclaimer_.mappings_waiting() + reclaimer_.descriptors_waiting() >= kMostClients;
+      reclaimer_.mappings_waiting() + reclaimer_.descriptors_waiting() >= kMostClients ||
+      (reclaimer_.mappings_waiting() > 0 && !ClientMemory::has_room_for_another());
   Descriptor socket(
       is_behind ? -1 : accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
   if (!socket.is_open()) {
