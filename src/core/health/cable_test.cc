@@ -99,7 +99,7 @@ void CableTest::suspect(const Suspicion& suspicion, Instant now) {
 void CableTest::limit_to_patrol() {
   is_only_patrol_ = true;
   screening_ = kPatrolProbes;
-  credit_ = {0, 1};
+  credit_ = 1;
 }
 
 void CableTest::drop_credit() {
