@@ -39,4 +39,6 @@ def test_a_healthy_fabric_passes_and_mutated_histories_do_not(make_fabric, progr
     blame = {"event": "verdict", "time": 0, "link": "leaf0>spine0", "condition": "lossy"}
     (records / "false.jsonl").write_text(json.dumps(blame) + "\n")
     verdict = judge(records)
-    assert verdict.returncode == 1 and "1 VIOLATIONS" in verdict.stdout, verdict.stderr
+    assert verdict.returncode == 1, verdict.stderr
+    assert ["only_broken_machines_are_blamed", "1", "VIOLATIONS"] in map(str.split,
+                                                                         verdict.stdout.splitlines())

@@ -1,7 +1,8 @@
 #include <algorithm>
 #include <map>
+#include <regex>
 #include <set>
-#include <utility>
+#include <tuple>
 
 #include "lab/soak/checker.h"
 
@@ -20,7 +21,8 @@ class Completes final : public Checker {
     const Error& error = ending.status.error();
     // A group fails as a whole, so an error that was justified on one host is justified on the
     // others.
-    if (task.durable || reported_.insert({task.id.group, error.message}).second) judge(ending);
+    const bool is_new = reported_.insert({task.id.group, error.message, error.culprit}).second;
+    if (task.durable || is_new) judge(ending);
     if (!task.durable) failed_[task.id.group].insert(NodeId::host(ending.host));
   }
 
@@ -35,7 +37,12 @@ class Completes final : public Checker {
       return report_violation("{:x}/{} failed on host{} for no good reason: {}", task.id.group,
                               task.id.sequence, ending.host, error.message);
     }
-    if (error.culprit && culprits.contains(NodeId::host(*error.culprit))) return;
+    if (error.culprit && culprits.contains(NodeId::host(*error.culprit))) {
+      // People read the message, so it must say what the field does.
+      const std::string name = NodeId::host(*error.culprit).name();
+      if (std::regex_search(error.message, std::regex(name + R"(\b)"))) return;
+      return report_violation("\"{}\" does not name its culprit, {}", error.message, name);
+    }
     report_violation("{:x}/{} failed on host{} because of {}, but blames {}: {}", task.id.group,
                      task.id.sequence, ending.host, culprits.begin()->name(),
                      error.culprit ? NodeId::host(*error.culprit).name() : "nobody", error.message);
@@ -132,7 +139,7 @@ class Completes final : public Checker {
     return node.is_host() && task.roster->member_at(node.index()) != Roster::kNoMember;
   }
 
-  std::set<std::pair<GroupId, std::string>> reported_;
+  std::set<std::tuple<GroupId, std::string, std::optional<HostId>>> reported_;
   std::map<GroupId, Nodes> failed_;
 };
 
