@@ -13,14 +13,7 @@
 namespace weft {
 
 // The gravest first.
-enum class ProblemKind : uint8_t {
-  kFailedSwitch,
-  kSilentNode,
-  kFailedLink,
-  kLossyLink,
-  kSlowLink,
-  kSlowHost
-};
+enum class ProblemKind : uint8_t { kFailedSwitch, kSilentNode, kFailedLink, kSlowLink, kSlowHost };
 std::string_view name_of(ProblemKind kind);
 
 struct Problem {
@@ -30,7 +23,7 @@ struct Problem {
   std::optional<Instant> since;
 };
 
-std::vector<Problem> diagnose(const LeaderTerm& term, Instant now);
+std::vector<Problem> diagnose(const LeaderTerm& term, const Shape& shape, Instant now);
 
 // The likeliest culprit first.
 enum class WaitReason : uint8_t { kSilent, kNotEntered, kExchanging };

@@ -3,7 +3,6 @@
 #include <deque>
 #include <map>
 #include <optional>
-#include <set>
 #include <string>
 #include <utility>
 #include <vector>
@@ -17,8 +16,7 @@ namespace weft {
 
 // One direction of a link, as its sending end has measured it.
 struct PortView {
-  pb::Telemetry::Port counters;  // The latest.
-  double load = 0;               // Of the nominal rate, between the last two reports.
+  double load = 0;  // Of the nominal rate, between the last two reports.
 
   // Its true rate over the nominal one, when it last had enough packets waiting to tell.
   double speed = 1;
@@ -34,10 +32,10 @@ struct NodeView {
   uint64_t incarnation = 0;
   std::optional<Instant> reported;
   pb::Telemetry telemetry;
-  std::map<NodeId, PortView> ports;  // By neighbour.
+  std::vector<PortView> ports;
 
-  // When this host was last seen to have lost more packets on paths through a link.
-  std::map<Link, Instant> last_loss;
+  // By destination leaf and spine: when this host was last seen to have lost more packets there.
+  std::map<std::pair<LeafId, SpineId>, Instant> last_loss;
 
   std::optional<Instant> traced;
   pb::Trace trace;
@@ -76,19 +74,15 @@ class TelemetryStore {
 
   explicit TelemetryStore(const Settings& settings);
 
-  void take_answer(NodeId node, pb::Answer&& answer, Instant now);
-  void take_counters(NodeId node, const pb::Telemetry& fresh, Instant now);  // A switch's.
+  void take(NodeId node, pb::Answer&& answer, Instant now);
   void note(std::string text, Instant time);
 
   const NodeView& node(NodeId node) const { return nodes_[node]; }
   const PortView* port(Link link) const;
   std::vector<Link> measured_links() const;
 
-  // Links that hosts have ever reported as unwell.
+  // Links that have ever failed.
   const std::map<Link, LinkView>& links() const { return links_; }
-
-  // Links that a switch at either end has reported as having no light.
-  std::set<Link> dark_links() const;
 
   // How many hosts have lost packets on paths through a link, from shortly before `since` on.
   int hosts_that_lost_on(Link link, Instant since) const;
@@ -99,7 +93,7 @@ class TelemetryStore {
 
  private:
   void take_ports(NodeId node, const pb::Telemetry& fresh, Instant now);
-  void measure_speed(PortView& port) const;
+  void measure_speed(const pb::Telemetry::Port& counters, PortView& port) const;
   void take_links(NodeId node, const pb::Telemetry& fresh, Instant now);
   void take_losses(NodeId node, const pb::Telemetry& fresh, Instant now);
   void take_steps(NodeId node, const pb::Telemetry& fresh, Instant now);
@@ -114,9 +108,6 @@ class TelemetryStore {
   std::map<StepKey, StepView> steps_;
   std::deque<Incident> events_;
 };
-
-// Whether a link is out of use because it delivers no packets at all, not merely too few.
-bool carries_nothing(const LinkState& state);
 
 // Such as "loses 2.1%".
 std::string describe_failure(const LinkState& state);

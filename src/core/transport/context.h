@@ -6,7 +6,6 @@
 #include "core/transport/congestion.h"
 #include "core/transport/contenders.h"
 #include "core/transport/request.h"
-#include "core/wire/messages.h"
 
 namespace weft {
 
@@ -23,9 +22,9 @@ struct Context {
   Random random;
   TransportCounters counters;
 
-  // When the packet that is being asked for starts to leave, and when the one in hand arrived.
+  // For the packet being asked for: see Host::transmit and Host::throttled_until.
   Instant start;
-  Instant arrived_at;
+  Instant throttled_until = kNever;
 
   Contenders contenders{timing};
 };

@@ -16,7 +16,8 @@ namespace weft {
 // never queued twice.
 class Outbox {
  public:
-  Outbox(const StreamTable& streams, const Timing& timing) : streams_(streams), timing_(timing) {}
+  Outbox(const StreamTable& streams, const Timing& timing)
+      : streams_(streams), ack_delay_(timing.ack_delay), round_trip_(timing.round_trip) {}
 
   // Drops the packet if the queue is full. Everything that matters is sent again.
   void push(Packet packet) {
@@ -40,7 +41,7 @@ class Outbox {
     if (need <= receiver.arranged || receiver.stream_id() == 0) return;
     receiver.arranged = need;
     if (need == AckNeed::kNow) return acks_.push(receiver.stream_id());
-    receiver.ack_due_at = now + timing_.ack_delay;
+    receiver.ack_due_at = now + ack_delay_;
     delayed_.push({receiver.stream_id(), receiver.ack_due_at});
   }
 
@@ -63,7 +64,7 @@ class Outbox {
   }
 
   // Whether control packets have been waiting for the link for a whole round trip.
-  bool is_backlogged(Instant now) const { return busy_since_ <= now - timing_.round_trip; }
+  bool is_backlogged(Instant now) const { return busy_since_ <= now - round_trip_; }
 
   Instant deadline() const { return delayed_.empty() ? kNever : delayed_.front().due_at; }
 
@@ -108,7 +109,8 @@ class Outbox {
   }
 
   const StreamTable& streams_;
-  const Timing& timing_;
+  Duration ack_delay_;
+  Duration round_trip_;
   Instant busy_since_ = kNever;
   bool ack_was_last_ = false;
   Ring<Queued> packets_;

@@ -14,26 +14,24 @@ class Reps final : public PlainChooser {
  public:
   Reps(const PolicyContext& context, LeafId leaf)
       : PlainChooser(context, leaf),
-        timing_(context.timing),
-        mark_(context.settings.tuning.reps_mark) {}
+        mark_above_(scaled(context.timing.queue_unit, context.settings.tuning.reps_mark)) {}
 
-  PathId choose(HostId, Instant) override {
+  SpineId choose(HostId, Instant) override {
     while (!earned_.empty()) {
-      if (const PathId path = earned_.pop(); is_in_use(path)) return path;
+      if (const SpineId spine = earned_.pop(); is_in_use(spine)) return spine;
     }
-    return any_path();
+    return any_spine();
   }
 
   void learn(const PathSample& sample, Instant) override {
-    if (sample.delay > scaled(timing_.queue_unit, mark_)) return;
+    if (std::max(sample.uplink_delay, sample.downlink_delay) > mark_above_) return;
     if (earned_.size() == kMostRemembered) earned_.pop();
-    earned_.push(sample.path);
+    earned_.push(sample.spine);
   }
 
  private:
-  const Timing& timing_;
-  double mark_;
-  Ring<PathId> earned_;
+  Duration mark_above_;
+  Ring<SpineId> earned_;
 };
 
 }  // namespace
