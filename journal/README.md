@@ -14,6 +14,7 @@ and commits, why one won, and what we guessed wrong. If you read three, read the
 | [streams-and-tickets](streams-and-tickets.md) | No connections and no retransmission timer. One packet is handshake, tail probe and recovery. |
 | [overload-on-real-processes](overload-on-real-processes.md) | Holding 2 ms when a round trip takes 4. |
 | [prior-work](prior-work.md) | What Weft takes from MRC, Ultra Ethernet, REPS and the rest, and how well we know each. |
+| [plain-switches-so-far](plain-switches-so-far.md) | The design for switches that only forward is in the history, with the limits that it still misses. |
 
 **Collectives and clients**
 
