@@ -36,8 +36,8 @@ def describe(result):
     if result["overload_ms"] is not None:
         yield f"overload {result['overload_ms']:.1f} ms, peak {result['peak_load_2ms']:.2f}"
     overflows = sum(machine["socket_overflows"] for machine in result["machines"])
-    yield (f"blamed {len(result['blamed'])}, resent {result['retransmitted_packets']}, trimmed "
-           f"{result['trimmed_packets']}, overflows {overflows}, "
+    yield (f"blamed {len(result['blamed'])}, resent {result['retransmitted_packets']}, dropped "
+           f"{result['dropped_packets']}, overflows {overflows}, "
            f"cpu {result['node_cpu_s'] / gigabytes_sent(result):.1f} s/GB, wall {result['wall_s']:.0f} s")
 
 

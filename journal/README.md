@@ -8,9 +8,11 @@ and commits, why one won, and what we guessed wrong. If you read three, read the
 | | the short of it |
 |---|---|
 | [few-paths](few-paths.md) | Eager swapping to better paths is a herd in slow motion. A balanced plan and fair windows did the work. |
+| [congestion-from-host-clocks](congestion-from-host-clocks.md) | One-way delays against references in the priority class replace the switches' stamps, and win in a rough world. |
 | [windows](windows.md) | One window for each hop. Receiver credit was faster, and we kept only the reason why. |
 | [rival-policies](rival-policies.md) | Rotation was losing to our windows, not to our weights. Tuning it cut a claimed gain from 23% to 5%. |
 | [finding-silent-faults](finding-silent-faults.md) | Guilt is decided on the shortest loop; long ones would condemn 63 innocent links. |
+| [failure-from-hosts-alone](failure-from-hosts-alone.md) | The same over switches that only forward: probes of two sizes, one test, one budget, and news from host to host. |
 | [streams-and-tickets](streams-and-tickets.md) | No connections and no retransmission timer. One packet is handshake, tail probe and recovery. |
 | [overload-on-real-processes](overload-on-real-processes.md) | Holding 2 ms when a round trip takes 4. |
 | [prior-work](prior-work.md) | What Weft takes from MRC, Ultra Ethernet, REPS and the rest, and how well we know each. |
@@ -35,8 +37,9 @@ and commits, why one won, and what we guessed wrong. If you read three, read the
 | [durable-files](durable-files.md) | One exchange, one offset, and a power cut that really drops bytes. |
 | [saved-and-superseded](saved-and-superseded.md) | A missing file proves nothing, and a send takes its turn while its application still waits. |
 | [files-off-the-packet-thread](files-off-the-packet-thread.md) | Blocking code travels to the disk as jobs, and a slow disk holds its stream back. |
+| [paths-as-data](paths-as-data.md) | Paths are data, and switches remember nothing. |
 | [controller-memory](controller-memory.md) | The fabric remembers, and the controller asks. |
-| [authentication](authentication.md) | Tags on every packet, with no nonce that a restart could repeat. |
+| [authentication](authentication.md) | One standard tag on every packet, under a key that is new at each start, so that no nonce repeats. |
 | [bounding-http](bounding-http.md) | A library's limits each leave something out, so we count the bytes on the wire. |
 | [releasing-client-memory](releasing-client-memory.md) | Another thread is not enough: `munmap` holds a lock that the packet thread needs. |
 | [finding-the-slow-one](finding-the-slow-one.md) | What `weft status` may conclude, and from what. |
@@ -54,6 +57,7 @@ and commits, why one won, and what we guessed wrong. If you read three, read the
 | [measuring-real-runs](measuring-real-runs.md) | Measuring without flattering. |
 | [agent-tls](agent-tls.md) | TLS with a pre-shared key replaces a home-made authenticated channel. |
 | [simulator-speed](simulator-speed.md), [checking-without-payloads](checking-without-payloads.md) | Three billion packets, each checked. |
+| [rough-world](rough-world.md) | Unequal cables, jitter, drifting clocks, background traffic, and faults that small packets hardly feel. |
 
 **Proof**
 
@@ -62,5 +66,6 @@ and commits, why one won, and what we guessed wrong. If you read three, read the
 | [soak](soak.md) | What random faults in simulated time found, and what it took to make groups misbehave. |
 | [soak-of-files](soak-of-files.md) | Operators who tamper with files, and senders who share a name. One seed in 18 breaks the old code. |
 | [black-box-audit](black-box-audit.md) | What real clients' records showed. |
+| [replaced-tests](replaced-tests.md) | A second reader compared each changed fault test with the old one, and tightened those that had weakened. |
 | [a-newcomers-reading](a-newcomers-reading.md) | What somebody who had seen only the listing and one page got wrong. |
 | [fuzzing](fuzzing.md) | Fuzzing a protocol whose packets are signed. |

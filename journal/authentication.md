@@ -1,84 +1,104 @@
-# Authenticating every packet without a nonce
+# One standard tag on every packet
 
 ## The problem
 
-Every packet must be authenticated, by default, at 13.9 Gb/s of bare forwarding and 2.3 CPU-s/GB.
-Three things rule out the usual answer, AES-GCM with a counter:
+Every packet is authenticated, by default. Until commit fcc8199 a switch could cut a payload off, so
+each packet had two 64-bit tags, one for its header and one for its payload, and every switch held
+the key to check the first. The tags were our own arrangement of CBC-MAC and GHASH, chosen because
+it needs no nonce, and they followed an IPv6 header with an experimental protocol number. No switch
+on sale checks such a tag, no NIC computes one, and no ordinary socket sends such a packet.
 
-- All nodes share one key, and a node may come back with an old disk, so no counter is safe. One
-  repeated GCM nonce gives away the hash key.
-- A random nonce long enough for 3 billion packets a step would cost 16 more bytes in each.
-- A switch may cut the payload off, and the header must still be verifiable.
+Plain switches trim nothing, so one tag can cover everything. AES-GMAC is the fastest standard tag
+and the one that NICs implement. Its hazard is the nonce: two packets under one key and one nonce
+let an eavesdropper forge under that key. All hosts share the fabric's key, and a host may come back
+with an old disk or none. [The wire format](../docs/wire-format.md) has the result.
 
-So tags must be a deterministic function of the message. The aims were 5 GB/s for payloads and well
-under 100 ns for a header.
+## Where the nonce comes from
 
-## Candidates
+| option | verdict |
+|---|---|
+| A key for each stream, with the offset as nonce | A retransmission has the same offset but another path and time. Opens, probes and aborts belong to no stream |
+| The time of sending | Packets of one batch share it, it wraps in 69 s, and clocks are set back |
+| A counter on disk | An old disk repeats it |
+| An incarnation number from the controller | A host could not restart while the controller is down, and the controller's disk may be old too |
+| A random 96-bit nonce under one key | The standard allows 2^32 of those for each key, which the target fabric sends in under a second |
+| **A random session at each start, with its own key, and a counter** | Chosen. It needs no disk, clock or peer |
 
-Nanoseconds for one tag, median (worst) of six runs on a quiet 32-core AMD EPYC, OpenSSL 3.0, commit
-53bcacb. To repeat: `ninja -C build wire_bench && build/bench/micro/wire_bench`.
+The session has 60 bits and the counter 32. At 400 Gb/s the counter wraps every six minutes, and the
+host then takes the *next* session, not a random one. So the sessions of one start are a run, and
+only a restart can land on a used one. A host that sends flat out for a year uses 90,000 sessions.
+If it also restarts 1,000 times, the chance of any overlap is about 10^-10, and 2 x 10^-7 for 2,048
+such hosts. The source is part of the derivation, so different hosts cannot collide.
 
-| | 32 bytes | 4,096 bytes | safe without a nonce? |
-|---|---|---|---|
-| HMAC-SHA-256 | 247 (455) | 2,857 (2,951) | yes |
-| AES-CMAC | 176 (196) | 4,400 (4,486) | yes |
-| SipHash | 73 (73) | 1,676 (1,893) | yes |
-| Poly1305 | 64 (65) | 703 (719) | only with AES on top, 41 more |
-| GMAC through `EVP_MAC` | 338 (339) | 868 (914) | only with AES on top, 41 more |
-| **two AES blocks (CBC-MAC)** | **41 (42)** | | yes, for one fixed length |
-| **GHASH through `CRYPTO_gcm128`, then two AES blocks** | 83 (86) | **620 (721)** | yes |
+As in PSP, the receiver derives the key from the packet, and keeps no state that it could lose. That
+lets a stranger ask for a derivation with every packet. We made derivations cheap instead of
+rationing them, since a stranger could use up a ration and shut out a peer that has just restarted.
+A key enters the cache only when a packet has verified under it. Somebody who replays a host's old
+sessions can still evict that host's entry, which costs one derivation for each replayed packet.
 
-The choice does 6.6 GB/s. A full packet costs its sender 682 ns, its receiver 662 ns and each switch
-75 ns, encoding and decoding included: 0.38 CPU-s/GB from end to end. SipHash, the simplest choice,
-would have cost about 0.9.
+## The size of the header
 
-A wrong guess: that the primitive would set the cost. Through OpenSSL 3's provider interface GMAC
-spends 338 ns on 32 bytes, against 83 for the same hash through the older interface with two AES
-blocks on top. Poly1305 is close, and would be the choice on a processor without carry-less
-multiplication. We did not measure on Arm.
+Every 42 bytes cost a full packet 1%. It was 88 bytes and is 96, so a full packet costs 4,230 bytes
+where it cost 4,222: 0.19% more. UDP added 8, the session and counter 12. One 12-byte tag in place of
+two of 8 saved 4. The length and the destination went, because UDP has the one and the address the
+other, and so did the trim flag and the switches' stamps, in favour of one time of sending.
 
-## The construction
+- **A 16-byte tag,** as in PSP and Ultra Ethernet, would cost 0.1% more. With 12 bytes a guess at a
+  full packet's tag succeeds once in 2^88. With 8, NIST limits how many packets a key may check.
+- **The session in the source address,** whose last 80 bits are unused, would bring the header back
+  to 88. But a daemon would have to send from an address that changes every six minutes and that the
+  kernel does not own. We kept all of ours inside the UDP payload.
 
-Subkeys come from the fabric's key by HMAC-SHA-256, apart for packets and control messages, and apart
-for each of the three uses below.
+## The UDP checksum
 
-    header tag  = CBC-MAC(k1, the 24 fixed bytes, source)                                first 64 bits
-    payload tag = CBC-MAC(k2, the 24 fixed bytes, source, GMAC(k3, nonce 0, payload))    first 64 bits
+It covers the destination address, which switches shift. Leaving it zero makes Linux refuse
+segmentation offload. A routing header or a second IPv6 header costs 40 bytes. So it is computed over
+the final address, which is what a kernel does for a socket that sends to that address and has the
+segments written in afterwards. We gave 22 packets captured on a last hop to Linux through a TUN
+device: a UDP socket received all 22, and none of them with one bit of the checksum changed.
 
-CBC-MAC is a pseudorandom function on inputs of one length, and the inputs are always two blocks under
-k1 and three under k2. GMAC covers the payload's length.
-A pseudorandom function of a secret universal hash is itself one; AES-GCM-SIV makes its tags that
-way. The hash is never shown, so its fixed nonce reveals nothing. Two 4 KiB payloads collide in it
-with a chance of about 2^-120. A forger has 2^-64 for each try, and must send each try.
+The receiver's codec does not sum the packet again. So a bit error in the checksum itself is
+harmless between switch processes, where a kernel would drop the packet.
 
-The limit is AES's birthday bound. At the target's 2^35 packets a second, a key makes 2^64 tags in
-17 years, and the proof's margin shrinks as the square of that count. To exploit it an attacker
-would have to record and search most of the fabric's traffic. Change the key when the fabric is down
-for other work.
+## What it costs
 
-## A mistake: a tag standing in for the header
+Nanoseconds for one packet of 4,096 bytes, median of five runs on a busy Intel Xeon with OpenSSL 3.0.
+To repeat: `ninja -C build wire_bench && build/bench/micro/wire_bench`.
 
-At first the payload's tag covered the header's *tag*, not the header, which saved one AES block. We
-reasoned about a forger's guesses and overlooked that tags are public. Two of 64 bits are equal after
-about 2^32 packets, which is under a second of the target's traffic, and an eavesdropper who has seen
-such a pair can exchange their payloads without the key. An audit did so after 1.15 billion headers.
+| | two tags (62d50b3) | one tag |
+|---|---|---|
+| sender | 448 | 575, of which the UDP checksum is about 150 |
+| each switch | 58 | 34 |
+| receiver | 439 | 464 |
+| end to end, with three switches | 1,061 | 1,141 |
+| receiver, for a forgery that names a new session | | 824 |
 
-A longer header tag would have cost 8 bytes in each packet. Covering the header itself costs one more
-block: 381 ns became 402 ns for 4,096 bytes, in one run each on a busy machine (the table above
-predates it). `codec_test` keeps the audit's colliding pair, so the test needs no search.
+The whole rise is the checksum, which a real NIC computes. A packet with 32 bytes of payload costs
+its sender 179 ns and its receiver 160, or 522 if it is such a forgery.
 
-## Should switches check tags in transit?
+| the tag alone | 32 bytes | 4,096 bytes |
+|---|---|---|
+| **GMAC through `CRYPTO_gcm128`** | 62 | 370 |
+| GMAC through `EVP_MAC` | 346 | 647 |
+| Poly1305 | 222 | 467 |
+| SipHash | 70 | 1,999 |
+| HMAC-SHA-256 | 261 | 3,068 |
+| AES-CMAC | 232 | 4,834 |
 
-Headers, yes: 41 ns, where a bare relay spends about 2,000 on a packet. A forger who can spoof a
-neighbour's address then gets no further than the first switch, and cannot fill queues or use the
-priority of small packets. A damaged header is also counted beside the link that damaged it.
+A wrong guess: that the primitive would set the cost. For small packets OpenSSL 3's provider interface
+does. `tests/system/packets.py` computes our tags with Python's ordinary AES-GCM and key derivation,
+which shows that the low-level interface changes nothing. Control messages are few, and use CMAC,
+which needs no nonce.
 
-Payloads, no: three more hashes would more than double the cost of authentication, and the receiver
-must check anyway. A switch does check the payload of a notice, and of anything that does not come
-from a host: it signs whatever names it as the source, so otherwise it could be made to put a fresh
-tag on an altered payload.
+## What was given up
 
-## Where the payload's tag goes
+A forgery used to die at the first switch. Now it crosses the fabric and dies at a host, and may use
+the priority class on its way. [The threat model](../docs/threat-model.md) says what an operator
+should filter.
 
-Straight after the header, not at the end. A packet is then two pieces of memory instead of three,
-and the payload starts 8-byte aligned.
+## A mistake of the first design
+
+Its payload tag at first covered the header's *tag*, not the header, to save one AES block. But tags
+are public, and two of 64 bits are equal after about 2^32 packets. An audit found such a pair after
+1.15 billion headers and exchanged their payloads without the key. One tag has no such seam, and
+`codec_test` checks that no splice of two genuine packets is accepted.

@@ -1,5 +1,7 @@
 # The fabric remembers, and the controller asks
 
+Switches have since left this protocol, and hosts no longer compute paths: see [paths-as-data](paths-as-data.md).
+
 ## The problem
 
 A controller may come back with an old or empty disk, and so may a host while the controller is

@@ -1,5 +1,8 @@
 # Balancing the fabric with only a few paths
 
+*This entry describes the design with stamping switches, up to `09204ec`.
+[congestion-from-host-clocks](congestion-from-host-clocks.md) says what has replaced the stamps.*
+
 **The problem.** With all 32 paths, rotation balances every link by construction. The requirements say "a
 few". Our first version gave each host a random order of spines, and swapped a path for a spare when
 its weight fell. It missed the promise: `sim-few-paths` (8 of 32) took 1.41, and two paths of 16 took

@@ -1,5 +1,7 @@
 # Finding a silent fault, and blaming nothing else
 
+This is the first design, which [failure-from-hosts-alone](failure-from-hosts-alone.md) replaced.
+
 **The problem.** A link that loses 2% must be named, with its direction, within a millisecond at
 400 Gb/s. Congestion, a paused host, a stalled process and the other half of the path must never be.
 The alternatives below were worked out on paper; the figures are of what we built.

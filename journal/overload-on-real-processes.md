@@ -1,9 +1,55 @@
-# The 2 ms promise on real processes: a throttle, and switches that wait
+# The 2 ms promise on real processes: a pacer, and switches that wait
 
-At 400 Gb/s a round trip is 10 us, and windows end any overload long before 2 ms. Between processes it is 4 ms. The baseline's
-run-timing stayed over for 16 to 18 ms. **It is now 0.9 to 1.8 ms on an idle machine.**
+No link may be offered more than it can carry for longer than 2 ms. At 400 Gb/s a round trip is 10 us, and windows end any overload
+long before that. In run-timing, on processes at 600 Mb/s, a round trip is 2 to 4 ms. **Over plain switches its longest overload is
+1.8 to 5.9 ms on an idle machine, so most runs miss the limit.** Without the pacer it was 22 ms on a busy one.
 
-## The cause
+## The law was at fault, not the processes
+
+`weft sim` on the same file gave 15.8 ms with `link_delay = "400us"`, and still 5.0 ms at 100 us and at 30 us. So quicker processes
+alone could not do. Printing the bins before each long overload showed four shapes. A bin is 0.45 ms and holds 8 packets. Nine and an
+acknowledgement are too many, and five such bins in a row miss the limit.
+
+| packets in each bin | where and when | cause | cure |
+|---|---|---|---|
+| 0 0 **12 12 11 12 12 11** | an uplink, as a link fails or a step starts | Three hosts send at full rate on two paths until their windows fill. | `transport/pacer.h` |
+| 0 0 **11 11 10 11 10** | one uplink of four, as a step starts | With no queue to correct them, weights add up a tiny error in a path's base delay. | `weight_leak` from 0.001 to 0.02 |
+| 8 **9 9 10 13 9** | a last hop | A train of 8 probes returns on top of data at full rate. | Trains on slow links are 4 probes. |
+| 8 5 8 **9 9 9 9 9** | a full uplink, at any time | Not established. Many follow a dip; weights, probes and hosts catching up may all add to it. | none yet |
+
+The pacer is one rule for every driver and rate. While paths are missing, a host may send at its share of those left, and faster only
+by a little more than was just delivered for it. Unlike the throttle below it reads no delay and never goes under that share, so the
+windows still settle the queues. In the simulator at 400 Gb/s, all three cures together moved the p99 slowdown of eleven of twelve
+wider scenarios by under 0.03; sim-two-paths varies by seed: 1.22 to 1.35 before, 1.28 to 1.30 with a leak of 0.05, and 1.22
+to 1.28 with 0.02.
+
+On an idle VM of 32 cores, with the pacer in every row:
+
+| tick, us | `pacing_gain` | `weight_leak` | probes | longest overload of each run, ms |
+|---|---|---|---|---|
+| 400 | 1.05 | 0.001 | trains of 8 | 4.5 |
+| 200 | 1.05 | 0.001 | trains of 4, half the budget | 5.4 |
+| 400, 200, 100 | 1.05 | 0.02 | the same | 2.7, 3.2, 3.6 |
+| 200 | 1.02 | 0.02 | the same | 2.3 |
+| 247 | 1.02 | 0.02 | the same | 5.9, 2.7 |
+| 247 | 1.02 | 0.05 | the same | 1.8, 4.5 |
+| 247 | 1.02 | 0.02 | trains of 8 | 2.7 |
+| **247** | **1.02** | **0.02** | **trains of 4** | **3.6** |
+| 247 | 1.02 | 0.05 | trains of 4 | 2.7, 2.3, 1.8, 4.1 |
+| 247 | 1.02 | 0.05, `share_gain` 0.25 | trains of 4 | 3.2, 17.6, 2.3, 4.1 |
+
+The row in bold has today's defaults. Steps took 1.05 to 1.10 of the ideal. A run of 15 s has up to a dozen overloads longer than
+2 ms, and often one or two. The tick matters little: 100 us was no better than 400 and used 2.4 times the CPU. Fast links now get
+200 us where there are cores for it. Halving the probes' budget gained nothing clear and slowed the naming of lossy links, so it was
+not kept. The throttle kept full links free of queues and a little under their rate, and that margin is what is missing now.
+
+    bench/real_runs.py build/weft scenarios/run-timing.toml
+
+## The first design, over switches that stamped delays (fcc8199)
+
+It reached 0.9 to 1.8 ms with a throttle that ran only on slow drivers, and that needed the switches' stamps.
+
+### The cause
 
 After the blackhole, three hosts share two paths. Each goes on at line rate until its window is full, so both links are offered
 150% for several round trips, and again at the start of every step. `weft sim` with `link_delay = "400us"` showed the same
@@ -13,7 +59,7 @@ No feedback can answer within half a round trip. But a host knows that it has lo
 worst case: every host of its leaf wants the paths that are left. So it drops to that share at once (`steering/throttle.h`). The
 hard part is climbing back when the others are idle.
 
-## How to climb
+### How to climb
 
 Simulated with 400 us hops. "Lone" is a permutation of 4 MiB between two hosts, on 8 x 8 x 8 at 250 Mb/s with four of one leaf's
 uplinks down: the case that a throttle hurts most.
@@ -37,7 +83,7 @@ A second cause turned up on the way. Two hosts probing one full link, at an eigh
 round of probes waits out a stall allowance anyway, it is now spread over that time. Naming a lossy link takes about 470 ms for it,
 where it took 390.
 
-## What only real processes showed
+### What only real processes showed
 
 On an idle VM of 32 cores, with the throttle of `e487ce4`, nine runs of four steps gave 2.7 to 3.6 ms. Logging the bins around each
 overload showed two more causes:
@@ -53,7 +99,7 @@ These last changes were measured only on a busy machine, at real-time priority. 
 many small packets among the data. The likely cause is a stall that makes packets look lost, so that paths rest and come back unevenly.
 Scaling the throttle by the evenness of the weights did not help (2.7 to 6.3 ms), and was not kept.
 
-## What closed the gap
+### What closed the gap
 
 We had taken the rest for stalls, which nothing could mend. Printing the 21 bins before every long overload showed three different
 shapes instead, and only one was a stall. These runs were on a busy machine, at real-time priority.

@@ -1,5 +1,8 @@
 # Windows: three of them, a steep target, and no receiver credit
 
+*This entry describes the design with stamping switches, up to `09204ec`.
+[congestion-from-host-clocks](congestion-from-host-clocks.md) says what has replaced the stamps.*
+
 Figures are simulated p99 slowdowns, one seed, on the files in `scenarios/wider/`.
 
 ## Three windows, not one

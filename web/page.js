@@ -34,7 +34,8 @@ function fillList(id, items, whenEmpty) {
 function marksOf(status) {
   const marks = new Map();
   for (const { kind, subject } of status.problems) {
-    if (kind === "slow_link") marks.set(subject, "slow");
+    if (kind === "slow_link" || kind === "lossy_link") marks.set(subject, "slow");
+    if (kind === "failed_link") marks.set(subject, "failed");
     if (kind === "failed_switch") marks.set(subject, "failed");
   }
   for (const { link } of status.failed_links) marks.set(link, "failed");

@@ -30,7 +30,7 @@ CONDITIONS = {
 }
 
 # What is tried for each rival: its own settings, and the windows' that it shares with Weft.
-WINDOW_SETTINGS = {"target_rise": [0.3, 4], "trim_cut": [0.1, 0.6], "largest_window": [1.5, 6]}
+WINDOW_SETTINGS = {"target_rise": [0.3, 4], "drop_cut": [0.1, 0.6], "largest_window": [1.5, 6]}
 DEAF = {"deaf_target_delay": [0.1, 1, 4]}
 OWN_SETTINGS = {
     "rotate": DEAF,

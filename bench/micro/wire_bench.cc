@@ -4,11 +4,14 @@
 #include <openssl/evp.h>
 
 #include "core/wire/codec.h"
+#include "core/wire/ip_header.h"
+#include "lab/network/transit.h"
 
 namespace weft {
 namespace {
 
 constexpr NodeId kSender = NodeId::host(0);
+constexpr NodeId kReceiver = NodeId::host(1);
 
 struct Candidate {
   const char* name;
@@ -45,31 +48,60 @@ void library_mac(benchmark::State& state, Candidate candidate) {
   EVP_MAC_free(mac);
 }
 
-void header_tag(benchmark::State& state) {
-  Authenticator authenticator(FabricKey{});
-  Authenticator::Words words{};
-  for (auto _ : state) words[0] = authenticator.tag(words);
-}
-
-void payload_tag(benchmark::State& state) {
-  Authenticator authenticator(FabricKey{});
+void gmac(benchmark::State& state) {
+  Gmac gmac;
   const std::vector<std::byte> bytes(state.range(0));
-  for (auto _ : state) benchmark::DoNotOptimize(authenticator.tag({}, bytes));
+  for (auto _ : state) benchmark::DoNotOptimize(gmac.tag({}, bytes, {}));
   state.SetBytesProcessed(state.iterations() * state.range(0));
 }
 
-// One node's whole work on one full packet.
-void codec(benchmark::State& state, NodeId node, bool receives, bool sends) {
-  Codec codec(FabricKey{});
-  Packet packet{.source = kSender, .length = 4096};
-  packet.payload = Payload::copy_of(std::vector<std::byte>(packet.length));
-  std::vector<std::byte> datagram(packet.size());
-  codec.encode(packet, kSender, datagram);
-  std::array<std::byte, kLongestPrefix> prefix;
+Packet packet_of(const benchmark::State& state) {
+  Packet packet{.segments = {{kReceiver}}, .source = kSender, .destination = kReceiver};
+  packet.pad_to(state.range(0));
+  return packet;
+}
+
+std::vector<std::byte> bytes_of(const Packet& packet, const FabricKey& key, uint64_t session) {
+  const HeaderBytes header = Codec(KeyRing::of(key), kSender, session).encode_header(packet);
+  std::vector<std::byte> bytes(header.begin(), header.end());
+  bytes.resize(packet.size());
+  return bytes;
+}
+
+void udp_checksum(benchmark::State& state) {
+  const Packet packet = packet_of(state);
+  HeaderBytes header{};
+  for (auto _ : state) write_ip_and_udp(packet, header, packet.body());
+}
+
+void sender(benchmark::State& state) {
+  Codec codec(KeyRing::of({}), kSender, 1);
+  const Packet packet = packet_of(state);
+  for (auto _ : state) benchmark::DoNotOptimize(codec.encode_header(packet));
+}
+
+void leaf(benchmark::State& state) {
+  struct Unowned final : Block {
+    void recycle() override {}
+  } block;
+  const std::vector<std::byte> bytes = bytes_of(packet_of(state), {}, 1);
+  Packet packet;
   for (auto _ : state) {
-    std::span<const std::byte> rest = datagram;
-    if (receives) benchmark::DoNotOptimize(codec.decode(rest, nullptr, node, packet));
-    if (sends) benchmark::DoNotOptimize(codec.encode_prefix(packet, node, prefix));
+    if (!parse_in_transit(bytes, &block, packet)) state.SkipWithError("dropped");
+    benchmark::DoNotOptimize(header_in_transit(packet));
+  }
+}
+
+// With two sessions in turn, as a forger may send them, every packet needs a key to be derived.
+void receiver(benchmark::State& state, bool is_forged) {
+  Codec codec(KeyRing::of({}), kReceiver, 0);
+  const FabricKey key = is_forged ? FabricKey{}.derive("wrong") : FabricKey{};
+  Packet packet = packet_of(state);
+  const std::array bytes{bytes_of(packet, key, 1), bytes_of(packet, key, is_forged ? 2 : 1)};
+  size_t count = 0;
+  for (auto _ : state) {
+    const Decoded outcome = codec.decode(bytes[count++ % 2], nullptr, packet);
+    if ((outcome == Decoded::kAccepted) == is_forged) state.SkipWithError("misjudged");
   }
 }
 
@@ -82,11 +114,12 @@ BENCHMARK_CAPTURE(library_mac, cmac, {"CMAC", 16, "cipher", "AES-128-CBC"})->App
 BENCHMARK_CAPTURE(library_mac, siphash, {"SIPHASH", 16})->Apply(sizes);
 BENCHMARK_CAPTURE(library_mac, poly1305, {"POLY1305", 32})->Apply(sizes);
 BENCHMARK_CAPTURE(library_mac, gmac, {"GMAC", 16, "cipher", "AES-128-GCM"})->Apply(sizes);
-BENCHMARK(header_tag);
-BENCHMARK(payload_tag)->Apply(sizes);
-BENCHMARK_CAPTURE(codec, sender, kSender, false, true);
-BENCHMARK_CAPTURE(codec, leaf, NodeId::leaf(0), true, true);
-BENCHMARK_CAPTURE(codec, receiver, NodeId::host(1), true, false);
+BENCHMARK(gmac)->Apply(sizes);
+BENCHMARK(udp_checksum)->Apply(sizes);
+BENCHMARK(sender)->Apply(sizes);
+BENCHMARK(leaf)->Apply(sizes);
+BENCHMARK_CAPTURE(receiver, genuine, false)->Apply(sizes);
+BENCHMARK_CAPTURE(receiver, forged, true)->Apply(sizes);
 
 }  // namespace
 }  // namespace weft

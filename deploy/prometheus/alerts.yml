@@ -9,6 +9,13 @@ groups:
         annotations:
           summary: "{{ $labels.link }} is out of use. See weft status; drain it before the repair."
 
+      - alert: WeftLinkLossy
+        expr: weft_link_loss_ratio > 0 and weft_link_failed == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.link }} loses packets but is still in use. Plan its repair."
+
       - alert: WeftLinkFlapping
         expr: changes(weft_link_relapses[15m]) >= 3
         labels: {severity: warning}

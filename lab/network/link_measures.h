@@ -12,6 +12,7 @@ namespace weft {
 // What the meters of one node, or of many, have seen. Faults are named by their ids.
 struct LinkMeasures {
   std::map<int, uint64_t> packets_hit;
+  std::map<int, uint64_t> data_packets_hit;
   std::map<int, Instant> last_packet;
   Duration longest_overload{};
   double peak_load = 0;

@@ -6,6 +6,7 @@ namespace weft {
 
 NodeLinks::NodeLinks(const Settings& settings, NodeId self, uint64_t seed)
     : self_(self),
+      background_(settings, self, seed),
       reaction_(settings.shape, self),
       light_(self),
       shape_(settings.shape),
@@ -13,7 +14,8 @@ NodeLinks::NodeLinks(const Settings& settings, NodeId self, uint64_t seed)
   ports_.reserve(shape_.ports(self));
   for (Port port = 0; port < shape_.ports(self); ++port) {
     const uint64_t link_seed = mix(seed, mix(self.bits(), port));
-    ports_.push_back({ShapedLink(settings.link_rate, link_seed), nullptr, LoadMeter(settings)});
+    ports_.push_back({ShapedLink(settings.link_rate, background_.packet().size(), link_seed),
+                      nullptr, LoadMeter(settings)});
   }
 }
 
@@ -41,6 +43,7 @@ void NodeLinks::spread_faults() {
                          [link](const InjectedFault& injected) { return injected.covers(link); });
     ports_[port].link.set_faults(std::move(covering));
   }
+  background_.set_faults(faults_);
   if (self_.is_host()) {
     reaction_.set_faults(faults_);
   } else {
@@ -48,11 +51,22 @@ void NodeLinks::spread_faults() {
   }
 }
 
+// Returns when the link is free of it.
+Instant NodeLinks::send_background_until(Instant time) {
+  ShapedLink& link = ports_[0].link;
+  while (background_.next_arrival() <= time) {
+    link.send(background_.packet(), std::max(background_.next_arrival(), link.free_at()));
+    background_.take();
+  }
+  return std::max(time, link.free_at());
+}
+
 LinkMeasures NodeLinks::measures(Instant now) {
   LinkMeasures all{.last_packet = reaction_.last_packet()};
   for (auto& [link, history, load] : ports_) {
     load.close_bins(now, link);
     all.merge({.packets_hit = link.packets_hit(),
+               .data_packets_hit = link.data_packets_hit(),
                .longest_overload = load.longest_overload(),
                .peak_load = load.peak_load()});
   }

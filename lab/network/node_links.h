@@ -36,11 +36,14 @@ class NodeLinks {
 
   // A driver that is catching up chooses packets after their `start`. Reactions are timed by that.
   Passage send(Port port, const Packet& packet, Instant start, Instant chosen) {
-    if (self_.is_host()) reaction_.note(packet, chosen);
+    if (self_.is_host()) {
+      reaction_.note(packet, chosen);
+      if (background_.next_arrival() <= start) start = send_background_until(start);
+    }
     return ports_[port].link.send(packet, start);
   }
 
-  // A switch is about to be given a packet that it will queue, trim or drop at `port`.
+  // A switch is about to be given a packet that it will queue or drop at `port`.
   void offer(Port port, const Packet& packet, Instant now) {
     offer(port, packet.link_bytes(), now);
   }
@@ -48,6 +51,11 @@ class NodeLinks {
     ports_[port].load.offer(link_bytes, now, ports_[port].link);
     if (ports_[port].history) ports_[port].history->offer(link_bytes, now);
   }
+
+  // A switch's driver takes each packet from here when it is due, offers it and queues it. On a
+  // host's link, which has no queue, send() lets those that came first go first.
+  BackgroundTraffic& background() { return background_; }
+  const BackgroundTraffic& background() const { return background_; }
 
   // A port has a history only from when one is asked for. Before that, history() is null.
   void keep_history(Port port) {
@@ -70,9 +78,11 @@ class NodeLinks {
   };
 
   void spread_faults();
+  Instant send_background_until(Instant time);
 
   NodeId self_;
   std::vector<MeteredLink> ports_;
+  BackgroundTraffic background_;
   ReactionMeter reaction_;
   LightSensor light_;
   Shape shape_;

@@ -1,5 +1,7 @@
 #include "lab/network/shaped_link.h"
 
+#include "lab/network/poisson.h"
+
 namespace weft {
 
 void flip_bit(std::span<std::byte> frame, int bit) {
@@ -13,25 +15,37 @@ bool ShapedLink::harms(const InjectedFault& injected, const Packet& packet, Inst
     case FaultKind::kFlap:
       return injected.is_dark(start);
     case FaultKind::kBlackhole:
-      return packet.source.is_host();
+      return packet.size() > injected.fault.over;
     case FaultKind::kLoss:
     case FaultKind::kCorrupt:
     case FaultKind::kDuplicate:
     case FaultKind::kReorder:
-      return random_.chance(injected.fault.share);
+      return is_drawn(injected, packet, start);
     default:
       return true;
   }
+}
+
+bool ShapedLink::is_drawn(const InjectedFault& injected, const Packet& packet, Instant start) {
+  const Fault& fault = injected.fault;
+  if (fault.burst > 0s) {
+    return is_in_burst(mix(seed_, injected.id), fault.burst, fault.share, start - injected.at);
+  }
+  const double weight = fault.by_size ? 1.0 * packet.size() / full_packet_bytes_ : 1;
+  return random_.chance(weight * fault.share);
 }
 
 Passage ShapedLink::send_through_faults(const Packet& packet, Instant start) {
   Passage passage;
   double share_of_rate = 1;
   Duration held_back{};
-  bool lost = false;
+  bool lost = is_background(packet);  // It has had its effect once it has taken the link's time.
   for (const InjectedFault& injected : faults_) {
     if (!harms(injected, packet, start)) continue;
-    ++packets_hit_[injected.id];
+    if (!is_background(packet)) {
+      ++packets_hit_[injected.id];
+      data_packets_hit_[injected.id] += packet.carries_application_bytes();
+    }
     switch (injected.fault.kind) {
       case FaultKind::kCorrupt:
         passage.flipped_bit = static_cast<int>(random_.below(8 * packet.size()));
@@ -45,6 +59,8 @@ Passage ShapedLink::send_through_faults(const Packet& packet, Instant start) {
       case FaultKind::kDegrade:
         share_of_rate *= injected.fault.share;
         break;
+      case FaultKind::kBackground:
+        break;  // The harm was the wait for the link.
       case FaultKind::kKill:
       case FaultKind::kPause:
         break;  // The link itself is sound: it is the switch at its end that takes nothing.

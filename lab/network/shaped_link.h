@@ -9,6 +9,7 @@
 #include "core/base/random.h"
 #include "core/base/rate.h"
 #include "core/wire/packet.h"
+#include "lab/network/background_traffic.h"
 #include "lab/network/injected_fault.h"
 
 namespace weft {
@@ -27,7 +28,8 @@ void flip_bit(std::span<std::byte> frame, int bit);
 // driver that wakes late therefore catches up, and never runs the link faster than its rate.
 class ShapedLink {
  public:
-  ShapedLink(Rate rate, uint64_t seed) : rate_(rate), random_(seed) {}
+  ShapedLink(Rate rate, int full_packet_bytes, uint64_t seed)
+      : rate_(rate), full_packet_bytes_(full_packet_bytes), seed_(seed), random_(seed) {}
 
   // The faults that cover this direction.
   void set_faults(InjectedFaults faults) { faults_ = std::move(faults); }
@@ -35,7 +37,7 @@ class ShapedLink {
   Instant free_at() const { return free_at_; }
 
   Passage send(const Packet& packet, Instant start) {
-    if (!faults_.empty()) return send_through_faults(packet, start);
+    if (!faults_.empty() || is_background(packet)) return send_through_faults(packet, start);
     free_at_ = start + rate_.time_for(packet.link_bytes());
     return {free_at_};
   }
@@ -45,16 +47,21 @@ class ShapedLink {
 
   // By fault.
   const std::map<int, uint64_t>& packets_hit() const { return packets_hit_; }
+  const std::map<int, uint64_t>& data_packets_hit() const { return data_packets_hit_; }
 
  private:
   Passage send_through_faults(const Packet& packet, Instant start);
   bool harms(const InjectedFault& injected, const Packet& packet, Instant start);
+  bool is_drawn(const InjectedFault& injected, const Packet& packet, Instant start);
 
   Instant free_at_{};
   Rate rate_;
   InjectedFaults faults_;
+  int full_packet_bytes_;
+  uint64_t seed_;
   Random random_;
   std::map<int, uint64_t> packets_hit_;
+  std::map<int, uint64_t> data_packets_hit_;
 };
 
 }  // namespace weft

@@ -20,15 +20,6 @@ Duration next_failure(const Scenario& scenario, const Fault& fault,
   return next;
 }
 
-bool is_cut_off(const Shape& shape, NodeId node, const std::set<Link>& failed) {
-  for (Port port = 0; port < shape.ports(node); ++port) {
-    const Link link = shape.link_from(node, port);
-    if (link.touches_host()) continue;
-    if (!failed.contains(link) && !failed.contains(link.reversed())) return false;
-  }
-  return true;
-}
-
 }  // namespace
 
 std::optional<Duration> detection_time(const Scenario& scenario, const Fault& fault,
@@ -56,22 +47,26 @@ std::optional<Duration> detection_time(const Scenario& scenario, const Fault& fa
 
 std::vector<std::string> blamed(const Shape& shape, const std::vector<Verdict>& verdicts) {
   std::set<Link> failed;
-  std::set<NodeId> silent;
   for (const auto& [state, time] : verdicts) {
     if (state.failed()) failed.insert(state.link);
-    if (state.condition != Condition::kSilent) continue;
-    for (NodeId end : {state.link.from, state.link.to}) {
-      if (end != state.witness && end.is_switch()) silent.insert(end);
-    }
   }
-  std::erase_if(silent, [&](NodeId node) { return !is_cut_off(shape, node, failed); });
-
   std::vector<std::string> names;
-  for (NodeId node : silent) names.push_back(node.name());
-  for (Link link : failed) {
-    if (!silent.contains(link.from) && !silent.contains(link.to)) names.push_back(link.name());
+  for (int index = 0; index < shape.spines; ++index) {
+    const std::vector<Link> links = shape.links_at(NodeId::spine(index));
+    if (!std::ranges::all_of(links, [&](Link link) { return failed.contains(link); })) continue;
+    names.push_back(NodeId::spine(index).name());
+    for (const Link link : links) failed.erase(link);
   }
+  for (const Link link : failed) names.push_back(link.name());
   return names;
+}
+
+std::vector<std::string> named(const std::vector<Verdict>& verdicts) {
+  std::set<std::string> names;
+  for (const auto& [state, time] : verdicts) {
+    if (state.is_named()) names.insert(state.link.name());
+  }
+  return {names.begin(), names.end()};
 }
 
 }  // namespace weft

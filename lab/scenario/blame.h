@@ -13,8 +13,11 @@ namespace weft {
 std::optional<Duration> detection_time(const Scenario& scenario, const Fault& fault,
                                        const std::vector<Verdict>& verdicts);
 
-// Every direction ever declared failed. A switch that all its neighbouring switches found silent is
-// named instead of its links.
+// Every direction ever declared failed. A spine is listed in place of its links if all of them
+// were.
 std::vector<std::string> blamed(const Shape& shape, const std::vector<Verdict>& verdicts);
+
+// Every direction ever called gray or slow, which leaves it in use.
+std::vector<std::string> named(const std::vector<Verdict>& verdicts);
 
 }  // namespace weft

@@ -3,9 +3,9 @@
 namespace weft {
 
 std::span<const std::string_view> fault_kind_names() {
-  static constexpr std::string_view kNames[] = {"down",    "flap",      "blackhole", "loss",
-                                                "corrupt", "duplicate", "reorder",   "degrade",
-                                                "kill",    "pause",     "absent",    "stale"};
+  static constexpr std::string_view kNames[] = {
+      "down",    "flap",       "blackhole", "loss",  "corrupt", "duplicate", "reorder",
+      "degrade", "background", "kill",      "pause", "absent",  "stale"};
   return kNames;
 }
 

@@ -21,6 +21,7 @@ enum class FaultKind : uint8_t {
   kDuplicate,
   kReorder,
   kDegrade,
+  kBackground,
   // On a node.
   kKill,
   kPause,
@@ -45,13 +46,19 @@ struct Fault {
   NodeId node;              // For a fault on a node.
   Duration at{};
   Duration until = kForever;
-  double share = 0;   // The fraction of packets affected. kDegrade: of the rate that remains.
+  // The fraction of packets affected; or of the rate, which kDegrade leaves and kBackground takes.
+  double share = 0;
   Duration period{};  // kFlap: down for this long, then up for this long.
   Duration delay{};   // kReorder, kStale.
   DiskFate disk = DiskFate::kKept;
   bool application = false;  // kKill: a power cut, which also kills the ranks.
+  int64_t over = 0;          // kBlackhole: IPv6 packets of up to this many bytes get through.
+  bool by_size = false;      // kLoss, kCorrupt: `share` is a full packet's chance.
+  Duration burst{};          // kLoss: if not zero, drops everything for this long at a time.
 
-  bool is_on_link() const { return kind <= FaultKind::kDegrade; }
+  bool operator==(const Fault&) const = default;
+
+  bool is_on_link() const { return kind <= FaultKind::kBackground; }
   bool is_on_node() const { return !is_on_link() && kind != FaultKind::kStale; }
   bool is_active(Duration time) const { return at <= time && time < until; }
 

@@ -51,12 +51,10 @@ class Traffic {
     for (size_t rank = 0; rank < count; ++rank) {
       if (algorithm == Algorithm::kRing) {
         add(ranks[rank], ranks[(rank + 1) % count], sent);
-      } else if (algorithm == Algorithm::kHalvingDoubling) {
+      } else {
         for (size_t distance = 1; distance < count; distance *= 2) {
           add(ranks[rank], ranks[rank ^ distance], size / static_cast<double>(distance));
         }
-      } else {
-        add_on_host_links(ranks[rank], ranks[rank], sent);
       }
     }
   }
@@ -68,6 +66,12 @@ class Traffic {
   std::map<Link, double> cuts_;
 };
 
+double share_left_by(const Fault& fault) {
+  if (fault.fails_links()) return 0;
+  if (fault.kind == FaultKind::kDegrade) return fault.share;
+  return fault.kind == FaultKind::kBackground ? 1 - fault.share : 1;
+}
+
 }  // namespace
 
 Ideal::Ideal(const Scenario& scenario)
@@ -77,8 +81,8 @@ Ideal::Ideal(const Scenario& scenario)
   changes_.assign(changes.begin(), changes.end());
 
   for (const Fault& fault : scenario.faults) {
-    if (!fault.fails_links() && fault.kind != FaultKind::kDegrade) continue;
-    const double strict = fault.fails_links() ? 0 : fault.share;
+    const double strict = share_left_by(fault);
+    if (strict == 1) continue;
     const double lenient = fault.is_lossy() ? 1 - fault.share : strict;
     for (Link link : fault.directions(shape_)) {
       std::vector<Capacity>& capacities = harmed_[link];
@@ -95,6 +99,11 @@ Ideal::Ideal(const Scenario& scenario)
 Ideal::Loads Ideal::loads(const Workload& workload, int step) const {
   const Job& job = workload.job();
   const auto size = static_cast<double>(job.size);
+  const bool has_fixed_pairs =
+      job.algorithm == Algorithm::kRing || job.algorithm == Algorithm::kHalvingDoubling;
+  if (job.kind == JobKind::kAllReduce && !has_fixed_pairs) {
+    return loads_of_any_all_reduce(workload.ranks(), size);
+  }
   Traffic traffic(shape_);
   if (job.kind == JobKind::kAllToAll) traffic.add_all_to_all(workload.ranks(), size);
   if (job.kind == JobKind::kAllReduce) {
@@ -108,6 +117,23 @@ Ideal::Loads Ideal::loads(const Workload& workload, int step) const {
     double& most =
         loads[cut.touches_host() ? profile_of({{cut}}) : profile_between(cut.from, cut.to)];
     most = std::max(most, bytes);
+  }
+  return loads;
+}
+
+// Whatever the algorithm, each of N hosts sends and receives the tensor once, and all together do
+// so 2(N-1) times.
+Ideal::Loads Ideal::loads_of_any_all_reduce(const std::vector<HostId>& hosts, double size) const {
+  Loads loads;
+  for (const bool is_sending : {true, false}) {
+    Profile together(changes_.size() - 1);
+    for (const HostId host : hosts) {
+      const Link up = shape_.link_from(NodeId::host(host), 0);
+      const Profile profile = profile_of({{is_sending ? up : up.reversed()}});
+      std::ranges::transform(together, profile, together.begin(), std::plus());
+      loads.emplace(profile, size);
+    }
+    loads[together] = 2 * size * static_cast<double>(hosts.size() - 1);
   }
   return loads;
 }

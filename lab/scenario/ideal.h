@@ -35,6 +35,7 @@ class Ideal {
   };
   using Route = std::vector<Link>;
 
+  Loads loads_of_any_all_reduce(const std::vector<HostId>& hosts, double size) const;
   Profile profile_of(const std::vector<Route>& routes) const;
   Profile profile_between(NodeId from_leaf, NodeId to_leaf) const;
 

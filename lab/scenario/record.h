@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <utility>
 #include <vector>
@@ -37,6 +38,7 @@ struct Verdict {
 // From the link layer's meters, for one [[fault]].
 struct FaultRecord {
   uint64_t packets_hit = 0;
+  uint64_t data_packets_hit = 0;  // Those of them that carried application bytes.
   std::optional<Duration> last_packet;
 };
 
@@ -73,7 +75,7 @@ struct Record {
 
   uint64_t data_packets = 0;
   uint64_t retransmitted_packets = 0;
-  uint64_t trimmed_packets = 0;
+  uint64_t dropped_packets = 0;
   uint64_t resent_acked_bytes = 0;
 
   double wall_seconds = 0;

@@ -39,8 +39,11 @@ Json describe_fabric(const Scenario& scenario) {
           {"paths", settings.paths()},
           {"payload", std::to_string(settings.payload_bytes) + "B"},
           {"buffer", format_size(settings.buffer_bytes)},
+          {"switches", name_of(scenario.switches)},
           {"link_delay", format_duration(scenario.delays.link_delay)},
+          {"link_delay_max", format_duration(scenario.delays.link_delay_max())},
           {"host_delay", format_duration(scenario.delays.host_delay)},
+          {"host_jitter", format_duration(scenario.delays.host_jitter)},
           {"down_notice", format_duration(scenario.delays.down_notice)},
           {"control_delay", format_duration(scenario.delays.control_delay)}};
 }
@@ -97,6 +100,7 @@ Json describe_job(const Workload& workload, const JobRecord& record, const Ideal
                     {"wrong", record.wrong},
                     {"steps", std::move(steps)},
                     {"p50_slowdown", or_null(by_nearest_rank(slowdowns, 50))},
+                    {"p75_slowdown", or_null(by_nearest_rank(slowdowns, 75))},
                     {"p99_slowdown", or_null(by_nearest_rank(slowdowns, 99))}};
   if (job.kind == JobKind::kAllReduce) described["algorithm"] = name_of(job.algorithm);
   return described;
@@ -109,6 +113,7 @@ Json describe_fault(const Fault& fault, const FaultRecord& record,
   if (fault.is_on_node()) described["node"] = fault.where();
   described["at_s"] = to_seconds(fault.at);
   described["packets_hit"] = record.packets_hit;
+  described["data_packets_hit"] = record.data_packets_hit;
   described["detected_s"] = or_null(detected);
   described["last_packet_s"] = or_null(record.last_packet);
   return described;
@@ -154,11 +159,12 @@ ScenarioResult make_result(const Scenario& scenario, const Record& record) {
                                               detection_time(scenario, fault, record.verdicts)));
   }
   result["blamed"] = blamed(scenario.settings.shape, record.verdicts);
+  result["named"] = named(record.verdicts);
   result["overload_ms"] = or_null(record.overload_ms);
   result["peak_load_2ms"] = or_null(record.peak_load_2ms);
   result["data_packets"] = record.data_packets;
   result["retransmitted_packets"] = record.retransmitted_packets;
-  result["trimmed_packets"] = record.trimmed_packets;
+  result["dropped_packets"] = record.dropped_packets;
   result["resent_acked_bytes"] = record.resent_acked_bytes;
   result["wall_s"] = record.wall_seconds;
   result["cpu_s"] = record.cpu_seconds;

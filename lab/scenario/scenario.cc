@@ -16,6 +16,7 @@ namespace {
 constexpr std::string_view kJobKinds[] = {"allreduce", "alltoall", "permutation", "incast",
                                           "transfers"};
 constexpr std::string_view kPlacements[] = {"packed", "striped", "random"};
+constexpr std::string_view kSwitchKinds[] = {"process", "kernel"};
 constexpr std::string_view kDiskFates[] = {"kept", "empty", "old"};
 
 constexpr int kMostRanksPerHost = 64;
@@ -25,11 +26,24 @@ constexpr int kMostTransfers = 1'000'000;
 void read_fabric(TableReader& table, Scenario& scenario) {
   Settings& settings = scenario.settings;
   read_fabric_settings(table, settings);
+  table.choice("switches", scenario.switches, kSwitchKinds);
+  if (scenario.switches == SwitchKind::kKernel) {
+    table.fail("switches", "this version has no kernel switches; write \"process\"");
+  }
 
   SimulatedDelays& delays = scenario.delays;
   table.parsed("link_delay", delays.link_delay, parse_duration);
   if (delays.link_delay < 1ns) table.fail("link_delay", "write at least \"1ns\"");
+  Duration longest = delays.link_delay;
+  table.parsed("link_delay_max", longest, parse_duration);
+  if (longest < delays.link_delay) {
+    table.fail("link_delay_max",
+               fmt::format("no cable is quicker than link_delay; write {} or more",
+                           format_duration(delays.link_delay)));
+  }
+  delays.link_delay_spread = longest - delays.link_delay;
   table.parsed("host_delay", delays.host_delay, parse_duration);
+  table.parsed("host_jitter", delays.host_jitter, parse_duration);
   table.parsed("down_notice", delays.down_notice, parse_duration);
   table.parsed("control_delay", delays.control_delay, parse_duration);
   settings.hop_delay = delays.link_delay;
@@ -90,6 +104,15 @@ Job read_job(TableReader& table, const Scenario& scenario) {
   return job;
 }
 
+void read_burst(TableReader& table, Fault& fault) {
+  Duration burst = kForever;
+  table.parsed("burst", burst, parse_duration);
+  if (burst == kForever) return;
+  if (burst == 0s) table.fail("burst", "write a time longer than zero, or remove this key");
+  if (fault.by_size) table.fail("burst", "a burst drops packets of every size; remove by_size");
+  fault.burst = burst;
+}
+
 void read_link_fault(TableReader& table, const Shape& shape, Fault& fault) {
   table.require("link", "\"leaf0>spine0\"");
   table.parsed("link", fault.links, [&](auto& text) { return parse_link(text, shape); });
@@ -105,6 +128,14 @@ void read_link_fault(TableReader& table, const Shape& shape, Fault& fault) {
   if (fault.kind == FaultKind::kDegrade && fault.share < 1e-6) {
     table.fail("share", "the link would carry nothing; write a larger share, or kind = \"down\"");
   }
+  if (fault.kind == FaultKind::kBackground && fault.share < 1e-6) {
+    table.fail("share", "there would be no traffic; write a larger share, or remove the fault");
+  }
+  if (fault.kind == FaultKind::kBlackhole) table.parsed("over", fault.over, parse_size);
+  if (fault.kind == FaultKind::kLoss || fault.kind == FaultKind::kCorrupt) {
+    table.boolean("by_size", fault.by_size);
+  }
+  if (fault.kind == FaultKind::kLoss) read_burst(table, fault);
 }
 
 void read_node_fault(TableReader& table, const Shape& shape, Fault& fault) {
@@ -141,6 +172,10 @@ Fault read_fault(TableReader& table, const Shape& shape) {
 }
 
 }  // namespace
+
+std::string_view name_of(SwitchKind kind) {
+  return kSwitchKinds[static_cast<size_t>(kind)];
+}
 
 std::string_view name_of(JobKind kind) {
   return kJobKinds[static_cast<size_t>(kind)];

@@ -16,8 +16,10 @@ namespace weft {
 
 enum class JobKind : uint8_t { kAllReduce, kAllToAll, kPermutation, kIncast, kTransfers };
 enum class Placement : uint8_t { kPacked, kStriped, kRandom };
+enum class SwitchKind : uint8_t { kProcess, kKernel };
 
 std::string_view name_of(JobKind kind);
+std::string_view name_of(SwitchKind kind);
 
 // A [[job]], as written. Workload makes the random choices, from the seed.
 struct Job {
@@ -47,6 +49,12 @@ struct SimulatedDelays {
   Duration host_delay = 500ns;
   Duration down_notice = 100us;
   Duration control_delay = 500us;
+
+  // The protocol is never told these.
+  Duration link_delay_spread{};  // link_delay_max less link_delay.
+  Duration host_jitter{};
+
+  Duration link_delay_max() const { return link_delay + link_delay_spread; }
 };
 
 // A fabric, the jobs on it, and what goes wrong. docs/scenarios.md describes the file.
@@ -58,6 +66,7 @@ struct Scenario {
   // sets its own.
   Settings settings;
 
+  SwitchKind switches = SwitchKind::kProcess;  // For real runs.
   SimulatedDelays delays;
   std::vector<Job> jobs;
   std::vector<Fault> faults;

@@ -123,15 +123,18 @@ std::string summarize(const ScenarioResult& result) {
   for (const Json& job : result["jobs"]) lines += summarize_job(job);
   lines += summarize_faults(result["faults"]);
   lines += fmt::format("\nmarked failed: {}\n", summarize_blame(result["blamed"]));
+  if (!result["named"].empty()) {
+    lines += fmt::format("named as lossy or slow: {}\n", summarize_blame(result["named"]));
+  }
   if (!result["overload_ms"].is_null()) {
     lines += fmt::format("overload: longest {}; peak load over 2 ms {}\n",
                          rounded_seconds(result["overload_ms"].get<double>() / 1e3),
                          ratio_or_dash(result["peak_load_2ms"]));
   }
   lines +=
-      fmt::format("packets: {} of data, {} sent again, {} trimmed; {} acknowledged bytes resent\n",
+      fmt::format("packets: {} of data, {} sent again, {} dropped; {} acknowledged bytes resent\n",
                   text(result["data_packets"]), text(result["retransmitted_packets"]),
-                  text(result["trimmed_packets"]), text(result["resent_acked_bytes"]));
+                  text(result["dropped_packets"]), text(result["resent_acked_bytes"]));
   if (result.value("clock_error_s", 0.0) > 0) {
     lines += fmt::format("clocks: the offsets of {} machines are known to within {}\n",
                          result["machines"].size(), time_or_dash(result["clock_error_s"]));

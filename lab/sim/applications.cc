@@ -85,7 +85,7 @@ void Applications::submit(Running& running, Host& host, Instant now) {
                   .participants = running.participants.get()};
   request.storage = &running.memory->attach(request.schedule);
   if (context_.watcher != nullptr) context_.watcher->submitted(self_, request, now);
-  host.submit(std::move(request), now);
+  host.submit(std::move(request), clock_.read(now));
 }
 
 void Applications::send_file(const Task& task, Host& host, Instant now) {
@@ -102,7 +102,7 @@ void Applications::send_file(const Task& task, Host& host, Instant now) {
                               const auto found = running_.find(id);
                               return found == running_.end() || found->second.has_ended;
                             }};
-  const Status taken = host.files().send(request, now);
+  const Status taken = host.files().send(request, clock_.read(now));
   if (!taken) complete(FileCompletion{request.id, taken, action}, now);
 }
 

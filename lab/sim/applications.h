@@ -7,6 +7,7 @@
 #include "core/base/sequence_set.h"
 #include "core/node/host.h"
 #include "lab/sim/memory_disk.h"
+#include "lab/sim/node_clock.h"
 #include "lab/sim/node_group.h"
 #include "lab/sim/task.h"
 
@@ -16,8 +17,9 @@ namespace weft::sim {
 // requests while the daemon is away, and hand them in again when it is back.
 class Applications {
  public:
-  Applications(const Context& context, HostId self, MemoryDisk& disk, std::vector<Ending>& endings)
-      : context_(context), self_(self), disk_(disk), endings_(endings) {}
+  Applications(const Context& context, HostId self, const NodeClock& clock, MemoryDisk& disk,
+               std::vector<Ending>& endings)
+      : context_(context), self_(self), clock_(clock), disk_(disk), endings_(endings) {}
 
   void add(std::shared_ptr<const Task> task);
 
@@ -63,6 +65,7 @@ class Applications {
 
   const Context& context_;
   HostId self_;
+  const NodeClock& clock_;  // The daemon's. Times here are true ones.
   MemoryDisk& disk_;
   std::vector<Ending>& endings_;
   std::map<OperationId, Running> running_;

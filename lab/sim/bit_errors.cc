@@ -1,41 +1,30 @@
 #include "lab/sim/bit_errors.h"
 
+#include "core/wire/ip_header.h"
+#include "lab/network/shaped_link.h"
+#include "lab/network/transit.h"
+
 namespace weft::sim {
 
-bool encode_and_decode(Packet& packet, Link link, std::optional<int> flipped_bit, Codec& codec) {
-  struct Frame final : Block {
-    std::vector<std::byte> bytes;
-    void recycle() override { delete this; }
-  };
-  auto* frame = new Frame;
-  const Payload keeps_frame(nullptr, frame);
-  frame->bytes.resize(packet.size());
-  codec.encode(packet, link.from, frame->bytes);
-  if (flipped_bit) flip_bit(frame->bytes, *flipped_bit);
-  std::span<const std::byte> datagram = frame->bytes;
-  packet = {};
-  return codec.decode(datagram, frame, link.to, packet) == Decoded::kAccepted;
+bool flip_real_bit(Packet& packet, int bit) {
+  // Into a copy, because a duplicate or a recording may share the bytes.
+  packet.payload = join(header_in_transit(packet), packet.body(), bit);
+  const std::span<const std::byte, kIpv6Bytes> header(packet.payload.data() - kHeaderBytes,
+                                                      kIpv6Bytes);
+  return read_network_fields(header, packet.size(), packet);
 }
 
 bool model_bit_flip(Packet& packet, int bit) {
-  if (bit >= 8 * kHeaderBytes) {
-    packet.payload_tag = 1;
-    return !packet.source.is_switch();
+  if (bit >= 8 * (kIpv6Bytes + kUdpBytes)) {
+    packet.destination = {};
+    return true;
   }
-  // Only how many of the header's bits lie outside its tag matters here, not where they lie.
-  const std::span<std::byte> unprotected[] = {
-      std::as_writable_bytes(std::span(packet.segments.nodes)),
-      std::as_writable_bytes(std::span(packet.stamps)),
-      std::as_writable_bytes(std::span(&packet.hop_limit, 1))};
-  for (const std::span<std::byte> field : unprotected) {
-    const int bits = 8 * static_cast<int>(field.size());
-    if (bit < bits) {
-      flip_bit(field, bit);
-      return true;
-    }
-    bit -= bits;
-  }
-  return false;
+  // These two headers need no key and no payload, so the real code can judge them.
+  HeaderBytes header{};
+  write_ip_and_udp(packet, header, /*body=*/{});
+  flip_bit(header, bit);
+  if (read_udp_source(header, packet.size()) != packet.source) packet.destination = {};
+  return read_network_fields(std::span(header).first<kIpv6Bytes>(), packet.size(), packet);
 }
 
 }  // namespace weft::sim

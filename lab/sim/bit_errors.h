@@ -1,22 +1,22 @@
 #pragma once
 
-#include "core/wire/codec.h"
-#include "lab/network/shaped_link.h"
+#include "core/wire/packet.h"
 
-// What becomes of a packet between a link's two ends. Both functions change `packet` into what
-// the far end decodes, and return false if its codec rejects it.
+// What one flipped bit does to a packet on a link. Both functions return false if the next node
+// drops the packet for its IPv6 header. Other damage goes unnoticed until the packet reaches a
+// host.
 namespace weft::sim {
 
-// Encodes it, flips the bit if there is one, and decodes it.
-bool encode_and_decode(Packet& packet, Link link, std::optional<int> flipped_bit, Codec& codec);
+// For a packet in transit, whose bytes exist.
+bool flip_real_bit(Packet& packet, int bit);
 
-// Has the same effects on a packet that is never encoded.
+// Has the same effect on a packet that is never encoded. One whose tag would fail loses its
+// destination, a field that no switch reads.
 bool model_bit_flip(Packet& packet, int bit);
 
-// Without bytes no tag is ever computed, so the field is free to mark a payload as corrupt.
-// Switches pass such a packet on, trimming cures it, and the host that it reaches drops it.
-inline bool has_corrupt_payload(const Packet& packet) {
-  return packet.payload_tag != 0 && packet.has_payload();
+// Whether the codec of `receiver` would accept a packet that is never encoded.
+inline bool would_be_accepted(const Packet& packet, NodeId receiver) {
+  return packet.destination == receiver && packet.segments.has_arrived_at(receiver);
 }
 
 }  // namespace weft::sim

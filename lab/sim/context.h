@@ -1,5 +1,7 @@
 #pragma once
 
+#include "core/base/random.h"
+#include "core/topology/topology.h"
 #include "lab/scenario/scenario.h"
 #include "lab/sim/memory_disk.h"
 #include "lab/sim/watcher.h"
@@ -8,8 +10,11 @@ namespace weft::sim {
 
 enum class Payloads {
   kLeftOut,  // A word stands in for each payload, and no packet is encoded.
-  kReal,     // Real bytes, which go through the codec at every hop.
+  kReal,     // Real bytes, which go through the real codec at both ends.
 };
+
+// Mixed into the seed, so that each kind of draw is independent of the others.
+enum RandomStream : uint64_t { kCableStream = 0xcab1e, kClockStream, kJitterStream };
 
 // What all the nodes of a simulation share. None of it changes while they run.
 struct Context {
@@ -19,9 +24,18 @@ struct Context {
   Payloads payloads = Payloads::kLeftOut;
   Watcher* watcher = nullptr;
   MemoryDisk::Timing disks;
+  Topology topology;  // What the controller is told.
 
-  // Nothing that a node does can reach another sooner than this: a cable's delay, and the length of
-  // the shortest packet.
+  // Drawn from the seed, and the same in both directions.
+  Duration delay_of_cable(NodeId one_end, NodeId other_end) const {
+    const uint64_t low = std::min(one_end.bits(), other_end.bits());
+    const uint64_t high = std::max(one_end.bits(), other_end.bits());
+    Random random(mix(mix(seed, kCableStream), mix(low, high)));
+    return delays.link_delay + scaled(delays.link_delay_spread, random.unit());
+  }
+
+  // Nothing that a node does can reach another sooner than this: the least delay of a cable, and
+  // the length of the shortest packet.
   Duration lookahead() const {
     return delays.link_delay + settings.link_rate.time_for(kHeaderBytes + kEthernetBytes);
   }

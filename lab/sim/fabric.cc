@@ -28,11 +28,6 @@ Fabric::Fabric(const Context& context, int threads) : context_(context) {
       std::make_unique<SimulatedController>(context, NodeId::controller(), others_.groups.back());
   nodes_.push_back(controller_.get());
 
-  if (context.payloads == Payloads::kReal) {
-    for (Side* side : {&leaves_, &others_}) {
-      for (NodeGroup& group : side->groups) group.codec.emplace(FabricKey{});
-    }
-  }
   const int groups = static_cast<int>(others_.groups.size());
   if (threads > 1) {
     pool_ = std::make_unique<ThreadPool>(std::min(threads, groups - 1), groups,

@@ -6,7 +6,6 @@
 #include <vector>
 
 #include "core/files/file_request.h"
-#include "core/wire/codec.h"
 #include "lab/scenario/record.h"
 #include "lab/sim/inbox.h"
 #include "lab/sim/task.h"
@@ -44,7 +43,6 @@ struct alignas(64) NodeGroup {
 
   // Scratch state, shared by the nodes since only one of them runs at a time.
   ArrivalSorter sorter;
-  std::optional<Codec> codec;  // With real payloads.
 
   alignas(64) std::atomic<bool> has_arrivals = false;  // Set by other threads.
 };

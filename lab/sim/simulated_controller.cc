@@ -17,7 +17,8 @@ Instant SimulatedController::advance(Arrivals /*arrivals*/, Instant end) {
 }
 
 void SimulatedController::create_machine(uint64_t seed) {
-  controller_.emplace(context_.settings, self_, seed, store_, /*telemetry_period=*/0s, now_);
+  controller_.emplace(context_.settings, context_.topology, self_, seed, store_,
+                      /*telemetry_period=*/0s, now_);
 }
 
 void SimulatedController::replace_disk(DiskFate fate) {

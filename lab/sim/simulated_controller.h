@@ -24,7 +24,7 @@ class SimulatedController final : public SimulatedNode {
   void replace_disk(DiskFate fate) override;
   void receive_control(const ControlMessage& message) override;
 
-  MemoryControlStore store_;
+  MemoryControlStore store_{ControlStore::kNewFabric};
   MemoryControlStore old_store_;
   std::optional<Controller> controller_;
 };

@@ -4,8 +4,10 @@ namespace weft::sim {
 
 SimulatedHost::SimulatedHost(const Context& context, NodeId self, NodeGroup& group)
     : SimulatedNode(context, self, group),
+      unhandled_(context.delays.host_jitter, mix(mix(context.seed, kJitterStream), self.bits())),
       disk_(context.disks),
-      applications_(context, self.index(), disk_, group.endings) {
+      applications_(context, self.index(), clock_, disk_, group.endings) {
+  clock_ = NodeClock(Random(mix(mix(context.seed, kClockStream), self.bits())));
   if (context.watcher == nullptr) return;
   disk_.watch_renames([this](const MemoryDisk::Renaming& renaming) {
     context_.watcher->file_renamed(self_.index(), renaming, now_);
@@ -18,20 +20,29 @@ Instant SimulatedHost::advance(Arrivals arrivals, Instant end) {
     if (packet.kind == PacketKind::kAck) prefetch(packet.payload.data(), packet.length + 63);
   }
   auto arrival = arrivals.begin();
+  if (unhandled_.has_jitter()) {
+    for (; arrival != arrivals.end(); ++arrival) unhandled_.push(std::move(*arrival->arrival));
+  }
   while (true) {
-    const Instant next_arrival = arrival == arrivals.end() ? kNever : arrival->time;
+    const Instant next_arrival = arrival == arrivals.end() ? unhandled_.next_time() : arrival->time;
     const Instant next = std::min({next_arrival, next_action(), next_work()});
     if (next >= end) return next;
     now_ = std::max(now_, next);
     while (next_action() <= now_) run_next_action();
-    for (; arrival != arrivals.end() && arrival->time <= now_; ++arrival) {
-      if (is_running()) {
-        receive(*arrival->arrival);
-      } else {
-        hold(*arrival->arrival);
-      }
+    for (; arrival != arrivals.end() && arrival->time <= now_; ++arrival) handle(*arrival->arrival);
+    while (unhandled_.next_time() <= now_) {
+      Arrival late = unhandled_.pop();
+      handle(late);
     }
     if (is_running()) work();
+  }
+}
+
+void SimulatedHost::handle(Arrival& arrival) {
+  if (is_running()) {
+    receive(arrival);
+  } else {
+    hold(arrival);
   }
 }
 
@@ -43,7 +54,7 @@ void SimulatedHost::work() {
   if (deadline_ <= now_) expire(*host_);
   may_have_packet_ = true;
   if (links_.port(0).free_at() <= now_) {
-    std::optional<Packet> packet = host_->transmit(now_);
+    std::optional<Packet> packet = host_->transmit(own_now());
     may_have_packet_ = packet.has_value();
     if (packet) send(0, std::move(*packet), now_);
   }
@@ -58,12 +69,12 @@ void SimulatedHost::work() {
 }
 
 void SimulatedHost::receive(Arrival& arrival) {
-  if (context_.payloads == Payloads::kLeftOut && has_corrupt_payload(arrival.packet)) return;
-  host_->receive(arrival.packet, now_);
+  if (!accept(arrival.packet)) return;
+  host_->receive(arrival.packet, own_now());
 }
 
 void SimulatedHost::receive_control(const ControlMessage& message) {
-  host_->receive_control(message, now_);
+  host_->receive_control(message, own_now());
 }
 
 void SimulatedHost::begin(std::shared_ptr<const Task> task) {
@@ -93,7 +104,7 @@ void SimulatedHost::runs_again() {
 }
 
 void SimulatedHost::create_machine(uint64_t seed) {
-  host_ = std::make_unique<Host>(context_.settings, self_.index(), seed, *this, disk_, now_);
+  host_ = std::make_unique<Host>(context_.settings, self_.index(), seed, *this, disk_, own_now());
   host_->keep_successes_in(SuccessLog(successes_));
 }
 
@@ -101,6 +112,7 @@ void SimulatedHost::destroy_machine(const Fault& fault) {
   if (host_) {
     earlier_counters_.data_packets += host_->counters().data_packets;
     earlier_counters_.retransmitted_packets += host_->counters().retransmitted_packets;
+    earlier_counters_.dropped_packets += host_->counters().dropped_packets;
   }
   host_.reset();
   applications_.daemon_died();
@@ -122,6 +134,7 @@ void SimulatedHost::add_counters(Record& record) const {
        {earlier_counters_, host_ ? host_->counters() : TransportCounters{}}) {
     record.data_packets += counters.data_packets;
     record.retransmitted_packets += counters.retransmitted_packets;
+    record.dropped_packets += counters.dropped_packets;
   }
   if (resends_) record.resent_acked_bytes += resends_->resent_bytes();
 }

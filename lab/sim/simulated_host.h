@@ -5,6 +5,7 @@
 #include "core/node/host.h"
 #include "lab/scenario/resend_meter.h"
 #include "lab/sim/applications.h"
+#include "lab/sim/jitter_queue.h"
 #include "lab/sim/memory_disk.h"
 #include "lab/sim/simulated_node.h"
 
@@ -46,10 +47,12 @@ class SimulatedHost final : public SimulatedNode {
   void will_stop_running() override;
   void runs_again() override;
 
+  void handle(Arrival& arrival);
   Instant next_work() const;
   void work();
   void wait_for_daemon();
 
+  JitterQueue unhandled_;
   MemoryDisk disk_;
   MemoryDisk::Snapshot old_disk_;
   uint64_t disks_replaced_ = 0;

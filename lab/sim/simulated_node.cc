@@ -1,5 +1,7 @@
 #include "lab/sim/simulated_node.h"
 
+#include "lab/network/transit.h"
+
 namespace weft::sim {
 namespace {
 
@@ -24,7 +26,7 @@ void SimulatedNode::connect(Port port, SimulatedNode& neighbour) {
   wire.neighbour = &neighbour;
   wire.ingress = context_.settings.shape.port_towards(neighbour.self_, self_);
   // A host acts on a packet one host delay after its arrival, so that is when it is handed in.
-  wire.delay = context_.delays.link_delay;
+  wire.delay = context_.delay_of_cable(self_, neighbour.self_);
   if (neighbour.self_.is_host()) wire.delay += context_.delays.host_delay;
   neighbour.inbox_.connect(wire.ingress, wire.buffer);
 }
@@ -60,7 +62,7 @@ void SimulatedNode::inject(int id, const Fault& fault, Instant origin) {
   const Instant from = origin + fault.at;
   const Instant until = InjectedFault::of(id, fault, origin).until;
   if (fault.is_on_link() && self_.is_switch()) {
-    at(from, [] {});  // Wakes it to check for loss of light.
+    at(from, [] {});  // Wakes it for loss of light, or for background traffic.
   }
   if (fault.node != self_) return;
   if (fault.kind == FaultKind::kPause) {
@@ -78,7 +80,11 @@ void SimulatedNode::inject(int id, const Fault& fault, Instant origin) {
 void SimulatedNode::start() {
   alive_ = true;
   if (context_.watcher != nullptr) context_.watcher->node_started(self_, now_);
-  create_machine(mix(context_.seed, mix(self_.bits(), ++incarnations_ << 32)));
+  const uint64_t seed = mix(context_.seed, mix(self_.bits(), ++incarnations_ << 32));
+  if (context_.payloads == Payloads::kReal && self_.is_host()) {
+    codec_ = std::make_unique<Codec>(KeyRing::of({}), self_, mix(seed));
+  }
+  create_machine(seed);
   if (is_running()) runs_again();
 }
 
@@ -115,9 +121,19 @@ void SimulatedNode::hold(Arrival& arrival) {
 }
 
 void SimulatedNode::deliver(NodeId neighbour, Packet packet) {
-  if (group_.codec && !encode_and_decode(packet, {neighbour, self_}, {}, *group_.codec)) return;
   Arrival arrival(now_, context_.settings.shape.port_towards(self_, neighbour), std::move(packet));
   is_running() ? receive(arrival) : hold(arrival);
+}
+
+bool SimulatedNode::decode(Packet& packet) {
+  // Into a new packet, so that the host is given only what the bytes carried.
+  Packet decoded;
+  if (codec_->decode(header_in_transit(packet), packet.body(), decoded) != Decoded::kAccepted) {
+    return false;
+  }
+  decoded.payload = std::move(packet.payload);
+  packet = std::move(decoded);
+  return true;
 }
 
 void SimulatedNode::deliver_control(ControlMessage message) {
@@ -139,17 +155,18 @@ void SimulatedNode::start_buffer(Wire& wire) {
 
 void SimulatedNode::send_on_slow_path(Port port, Packet&& packet, const Passage& passage,
                                       Instant start) {
+  if (is_background(packet)) return;
   Wire& wire = wires_[port];
   const Link link{self_, wire.neighbour->self_};
+  if (codec_) {
+    packet.payload = join(codec_->encode_header(packet), packet.body());
+  }
   if (context_.watcher != nullptr && !context_.watcher->packet_sent(link, packet, passage, start)) {
     return;
   }
   if (passage.copies == 0) return;
-  if (context_.payloads == Payloads::kReal) {
-    if (!encode_and_decode(packet, link, passage.flipped_bit, *group_.codec)) return;
-  } else if (passage.flipped_bit && !model_bit_flip(packet, *passage.flipped_bit)) {
-    return;
-  }
+  const auto flip = context_.payloads == Payloads::kReal ? flip_real_bit : model_bit_flip;
+  if (passage.flipped_bit && !flip(packet, *passage.flipped_bit)) return;
 
   // A long-delayed packet waits as one of the sender's actions, because the receiver's inbox would
   // scan it again in every window.
@@ -166,13 +183,14 @@ void SimulatedNode::send_on_slow_path(Port port, Packet&& packet, const Passage&
   }
 }
 
-void SimulatedNode::link_judged(const LinkState& state, Instant now) {
-  verdicts_.emplace_back(state, now);
-  if (context_.watcher != nullptr) context_.watcher->link_judged(self_, state, now);
+// Machines report by their own clocks, and the meters want the true time.
+void SimulatedNode::link_judged(const LinkState& state, Instant /*now*/) {
+  verdicts_.emplace_back(state, now_);
+  if (context_.watcher != nullptr) context_.watcher->link_judged(self_, state, now_);
 }
 
-void SimulatedNode::link_changed(const LinkState& state, Instant now) {
-  if (context_.watcher != nullptr) context_.watcher->link_changed(self_, state, now);
+void SimulatedNode::link_changed(const LinkState& state, Instant /*now*/) {
+  if (context_.watcher != nullptr) context_.watcher->link_changed(self_, state, now_);
 }
 
 }  // namespace weft::sim

@@ -5,8 +5,10 @@
 #include <vector>
 
 #include "core/settings/observer.h"
+#include "core/wire/codec.h"
 #include "lab/network/node_links.h"
 #include "lab/sim/bit_errors.h"
+#include "lab/sim/node_clock.h"
 #include "lab/sim/node_group.h"
 
 namespace weft::sim {
@@ -21,6 +23,11 @@ class SimulatedNode : public Observer {
 
   NodeId id() const { return self_; }
   Instant now() const { return now_; }
+
+  // What its state machine takes the time to be. A host's clock has an offset and a drift.
+  const NodeClock& clock() const { return clock_; }
+  Instant own_now() const { return clock_.read(now_); }
+
   bool is_running() const { return alive_ && pauses_ == 0; }
 
   // Between windows, or from one of this node's own actions.
@@ -31,7 +38,7 @@ class SimulatedNode : public Observer {
   // Only from one of this node's own actions.
   void start();
   void deliver_control(ControlMessage message);
-  void deliver(NodeId neighbour, Packet packet);  // As if it had come over their cable.
+  void deliver(NodeId neighbour, Packet packet);  // As a Watcher saw it on their cable.
 
   // Does all that falls in the window, if anything does.
   void visit(const Window& window) {
@@ -69,6 +76,9 @@ class SimulatedNode : public Observer {
   Instant next_action() const { return next_action_; }
   void run_next_action();
 
+  // Decodes a packet that ends its journey here. Returns false if the codec rejects it.
+  bool accept(Packet& packet) { return codec_ ? decode(packet) : would_be_accepted(packet, self_); }
+
   // For a packet that finds the node paused or dead.
   void hold(Arrival& arrival);
 
@@ -92,15 +102,16 @@ class SimulatedNode : public Observer {
   // A machine whose deadline stays in the past must not stop the clock.
   template <typename Machine>
   Instant deadline_of(const Machine& machine) const {
-    return std::max(machine.deadline(), expired_at_ + 10ns);
+    return std::max(clock_.true_time(machine.deadline()), expired_at_ + 10ns);
   }
   template <typename Machine>
   void expire(Machine& machine) {
     expired_at_ = now_;
-    machine.expire(now_);
+    machine.expire(own_now());
   }
 
   Instant now_{};
+  NodeClock clock_;
   const Context& context_;
   NodeGroup& group_;
   const NodeId self_;
@@ -119,6 +130,7 @@ class SimulatedNode : public Observer {
   void pause();
   void resume();
   void send_on_slow_path(Port port, Packet&& packet, const Passage& passage, Instant start);
+  bool decode(Packet& packet);
   void start_buffer(Wire& wire);
 
   void enqueue(Wire& wire, Packet&& packet, Instant sent) {
@@ -140,6 +152,7 @@ class SimulatedNode : public Observer {
 
   int outages_ = 0;  // Faults that keep it dead.
   uint64_t incarnations_ = 0;
+  std::unique_ptr<Codec> codec_;  // Only at a host, and with real payloads.
   std::multimap<Instant, Action> actions_;
   std::vector<Arrival> held_packets_;
   int64_t held_bytes_ = 0;

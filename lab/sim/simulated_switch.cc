@@ -9,6 +9,7 @@ SimulatedSwitch::SimulatedSwitch(const Context& context, NodeId self, NodeGroup&
 Instant SimulatedSwitch::advance(Arrivals arrivals, Instant end) {
   find_next_timer();
   for (const auto& [time, arrival] : arrivals) {
+    if (links_.background().next_arrival() <= time) admit_background(time);
     if (next_timer_ <= time) run_timers(time);
     now_ = time;
     if (is_running()) {
@@ -19,16 +20,29 @@ Instant SimulatedSwitch::advance(Arrivals arrivals, Instant end) {
   }
   const Instant last = end - Duration(1);
   find_next_timer();
+  admit_background(last);
   run_timers(last);
   if (!is_running()) return kNever;
-  return std::min(drain_all(last), next_timer_);
+  return std::min({drain_all(last), next_timer_, links_.background().next_arrival()});
+}
+
+void SimulatedSwitch::admit_background(Instant until) {
+  BackgroundTraffic& background = links_.background();
+  for (Instant time; (time = background.next_arrival()) <= until;) {
+    const Port port = background.take();
+    if (next_timer_ <= time) run_timers(time);
+    if (!is_running()) continue;
+    now_ = std::max(now_, time);
+    drain(port, now_);
+    links_.offer(port, background.packet(), now_);
+    switch_->enqueue(port, Packet(background.packet()), now_);
+    note_woken_ports();
+  }
 }
 
 void SimulatedSwitch::receive(Arrival& arrival) {
   const Port egress = switch_->egress_of(arrival.packet);
-  if (egress == kNoPort) {
-    drain_all(now_);  // It may answer on any port.
-  } else {
+  if (egress != kNoPort) {
     if (next_start_[egress] <= now_) drain(egress, now_);
     links_.offer(egress, arrival.packet, now_);
     if (context_.watcher != nullptr) {
@@ -36,9 +50,8 @@ void SimulatedSwitch::receive(Arrival& arrival) {
       context_.watcher->packet_offered(link, arrival.packet, now_);
     }
   }
-  switch_->receive(arrival.ingress, std::move(arrival.packet), now_);
+  switch_->receive(std::move(arrival.packet), now_);
   note_woken_ports();
-  if (egress == kNoPort) find_next_timer();
 }
 
 void SimulatedSwitch::receive_control(const ControlMessage& message) {
@@ -49,7 +62,6 @@ void SimulatedSwitch::find_next_timer() {
   next_timer_ = next_action();
   if (!is_running()) return;
   send_control_from(*switch_);
-  next_timer_ = std::min(next_timer_, deadline_of(*switch_));
   if (const Instant change = links_.next_light_change(); change != kNever) {
     next_timer_ = std::min(next_timer_, change + context_.delays.down_notice);
   }
@@ -63,9 +75,8 @@ void SimulatedSwitch::run_timers(Instant until) {
       run_next_action();
     } else {
       while (const auto change = links_.take_light_change(now_ - context_.delays.down_notice)) {
-        switch_->set_light(change->link, change->lit, now_);
+        switch_->set_light(change->link, change->lit);
       }
-      if (deadline_of(*switch_) <= now_) expire(*switch_);
     }
     if (is_running()) note_woken_ports();
     find_next_timer();
@@ -102,27 +113,14 @@ void SimulatedSwitch::runs_again() {
   note_woken_ports();
 }
 
-void SimulatedSwitch::create_machine(uint64_t seed) {
-  switch_.emplace(context_.settings, self_, seed, *this, now_);
+void SimulatedSwitch::create_machine(uint64_t /*seed*/) {
+  switch_.emplace(context_.settings, self_, now_);
   links_.forget_light();
 }
 
 void SimulatedSwitch::destroy_machine(const Fault& /*fault*/) {
-  trimmed_before_restart_ += trimmed_since_start();
   switch_.reset();
   std::ranges::fill(next_start_, kNever);
-}
-
-uint64_t SimulatedSwitch::trimmed_since_start() const {
-  uint64_t trimmed = 0;
-  for (Port port = 0; switch_ && port < std::ssize(next_start_); ++port) {
-    trimmed += switch_->counters(port).packets_trimmed;
-  }
-  return trimmed;
-}
-
-void SimulatedSwitch::add_counters(Record& record) const {
-  record.trimmed_packets += trimmed_before_restart_ + trimmed_since_start();
 }
 
 }  // namespace weft::sim

@@ -17,8 +17,6 @@ class SimulatedSwitch final : public SimulatedNode {
   // Null while it is dead.
   Switch* machine() { return switch_ ? &*switch_ : nullptr; }
 
-  void add_counters(Record& record) const override;
-
  private:
   Instant advance(Arrivals arrivals, Instant end) override;
   void create_machine(uint64_t seed) override;
@@ -28,17 +26,16 @@ class SimulatedSwitch final : public SimulatedNode {
   void will_stop_running() override { drain_all(now_); }
   void runs_again() override;
 
+  void admit_background(Instant until);
   void run_timers(Instant until);
   void find_next_timer();
   void note_woken_ports();
   void drain(Port port, Instant until);
   Instant drain_all(Instant until);
-  uint64_t trimmed_since_start() const;
 
   Instant next_timer_ = kNever;
   std::vector<Instant> next_start_;  // By port: kNever for one with nothing to send.
   std::optional<Switch> switch_;
-  uint64_t trimmed_before_restart_ = 0;
 };
 
 }  // namespace weft::sim

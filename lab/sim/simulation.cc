@@ -49,7 +49,8 @@ Simulation::Simulation(Scenario scenario, Options options)
                scenario_.seed,
                options_.payloads,
                options_.watcher,
-               options_.disks},
+               options_.disks,
+               options_.topology.value_or(Topology::fully_cabled(scenario_.settings.shape))},
       fabric_(context_, options_.threads) {}
 
 Result<Record> Simulation::run() {
@@ -69,8 +70,10 @@ Status Simulation::bring_up() {
     node->at(Instant{}, [node] { node->start(); });
     if (node->id().is_host()) started.push_back(node->id().index());
   }
-  const Duration patience =
-      100ms + 100 * (context_.delays.control_delay + context_.settings.base_round_trip());
+  const SimulatedDelays& delays = context_.delays;
+  const Duration longest_round_trip =
+      context_.settings.base_round_trip() + 8 * delays.link_delay_spread + 2 * delays.host_jitter;
+  const Duration patience = 100ms + 100 * (delays.control_delay + longest_round_trip);
   while (fabric_.next_event() < Instant(patience)) {
     fabric_.run_window();
     if (is_up(started)) return {};

@@ -25,6 +25,9 @@ struct Options {
   Watcher* watcher = nullptr;
   MemoryDisk::Timing disks;
 
+  // The cabling that the controller plans from, if it is not the full one.
+  std::optional<Topology> topology;
+
   // On the scenario's clock. A step that is still under way then fails with kAborted.
   Duration time_limit = kForever;
 

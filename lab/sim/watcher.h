@@ -21,7 +21,7 @@ class Watcher {
   virtual void node_started(NodeId /*node*/, Instant /*now*/) {}
   virtual void node_killed(NodeId /*node*/, Instant /*now*/) {}
 
-  // A switch is handed a packet that it will queue, trim or drop at this link.
+  // A switch is handed a packet that it will queue or drop at this link.
   virtual void packet_offered(Link /*link*/, const Packet& /*packet*/, Instant /*now*/) {}
 
   // A packet starts to leave a host or a switch. Returning false makes the link lose it.

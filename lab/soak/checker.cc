@@ -4,8 +4,6 @@
 
 namespace weft::soak {
 
-// Probes take an eighth of a link's nominal rate from each host that sends them, so a link that has
-// been slowed enough drops some, and is then rightly found to lose packets.
 bool loses_packets(const Fault& fault) {
   return fault.fails_links() || fault.kind == FaultKind::kLoss || fault.kind == FaultKind::kCorrupt;
 }
@@ -14,6 +12,24 @@ bool harms(const Fault& fault, Link link) {
   const bool is_there =
       fault.node == link.from || fault.node == link.to || std::ranges::count(fault.links, link) > 0;
   return is_there && loses_packets(fault);
+}
+
+bool slows(const Fault& fault, Link link) {
+  return fault.kind == FaultKind::kDegrade && std::ranges::count(fault.links, link) > 0;
+}
+
+double least_rate(const Plan& plan, Link link, Duration from, Duration until) {
+  // Faults compound only while they overlap, so the least rate is met as one of them begins.
+  double least = 1;
+  for (const Fault& latest : plan.scenario.faults) {
+    const Duration time = std::clamp(latest.at, from, until);
+    double share = 1;
+    for (const Fault& fault : plan.scenario.faults) {
+      if (slows(fault, link) && fault.at <= time && time <= fault.until) share *= fault.share;
+    }
+    least = std::min(least, share);
+  }
+  return least;
 }
 
 }  // namespace weft::soak

@@ -14,8 +14,10 @@ class FaultDrawer {
 
   void add_passing_fault() {
     aim();
-    const auto kind = static_cast<FaultKind>(random_.below(fault_kind_names().size() + 5));
-    Fault fault = passing(kind > FaultKind::kStale ? FaultKind::kKill : kind);
+    using enum FaultKind;
+    Fault fault = passing(
+        one_of(random_, {kDown, kFlap, kBlackhole, kLoss, kCorrupt, kDuplicate, kReorder, kDegrade,
+                         kKill, kPause, kAbsent, kStale, kKill, kKill, kKill, kKill, kKill}));
     if (fault.is_on_link()) {
       fault.links = directions_of(random_.chance(0.25) ? host_cable() : spine_cable());
       draw_strength(fault);

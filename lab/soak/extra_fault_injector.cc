@@ -66,7 +66,6 @@ bool ExtraFaultInjector::packet_sent(Link link, const Packet& packet, const Pass
   if (!does_replay_ || passage.copies == 0 || passage.flipped_bit) return true;
   if (!random_.chance(share_recorded(packet.kind))) return true;
   Recording recording{link, packet};
-  recording.packet.payload = Payload::copy_of(packet.body());
   replay(recording, later_than(std::max(now, passage.arrival)));
   if (packets_.size() < kMostRecordings) packets_.push_back(std::move(recording));
   return true;

@@ -76,18 +76,6 @@ void Partitions::look() {
   });
 }
 
-// Only lost light takes away a last path. A link that is held to be lossy is used if need be.
-void Partitions::link_judged(NodeId, const LinkState& state, Instant now) {
-  if (origin_ == kNever || state.link.touches_host()) return;
-  if (state.condition != Condition::kDark) {
-    if (const auto held = held_out_.extract(state.link)) {
-      faults_[held.mapped()].until = now - origin_;
-    }
-  } else if (held_out_.try_emplace(state.link, faults_.size()).second) {
-    faults_.push_back({.kind = FaultKind::kDown, .links = {state.link}, .at = now - origin_});
-  }
-}
-
 bool Partitions::were_ever_apart(HostId one, HostId other, Duration from, Duration until) const {
   const Damage damage(shape_, faults_, from, until);
   std::set<NodeId> culprits;

@@ -12,9 +12,8 @@ namespace weft::soak {
 
 // Knows when faults have kept hosts from hearing each other. Times are on the scenario's clock.
 //
-// A fault's effect outlasts it: a link stays out of use until it has passed a test, and a daemon
-// that has restarted must first catch up. The checkers of blame and of healing, and the recovery
-// phase, see to it that neither happens without cause or lasts for ever.
+// A fault's effect outlasts it where a daemon that has restarted must first catch up. The recovery
+// phase sees to it that this does not last for ever.
 class Partitions final : public sim::Watcher {
  public:
   Partitions(const Plan& plan, sim::Fabric& fabric)
@@ -22,7 +21,6 @@ class Partitions final : public sim::Watcher {
 
   void fabric_up(Instant origin) override { origin_ = origin; }
   void node_started(NodeId node, Instant now) override;
-  void link_judged(NodeId node, const LinkState& state, Instant now) override;
   void look();
 
   // In either direction, at any moment between these times.
@@ -39,7 +37,6 @@ class Partitions final : public sim::Watcher {
   Instant origin_ = kNever;
 
   std::vector<Fault> faults_;  // The plan's, and then their after-effects.
-  std::map<Link, size_t> held_out_;
   std::map<HostId, size_t> catching_up_;
 };
 

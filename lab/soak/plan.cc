@@ -14,6 +14,9 @@ namespace {
 
 std::string kind_of(const Fault& fault) {
   std::string kind(name_of(fault.kind));
+  if (fault.over > 0) return kind + " of large packets";
+  if (fault.by_size) return kind + " by size";
+  if (fault.burst > 0s) return kind + " in bursts";
   if (fault.kind != FaultKind::kKill && fault.kind != FaultKind::kPause) return kind;
   kind += fault.node.is_host() ? " host" : fault.node.is_switch() ? " switch" : " controller";
   if (fault.disk != DiskFate::kKept) {
@@ -78,6 +81,7 @@ Plan draw_plan(uint64_t seed) {
   Plan plan = draw_well_behaved_plan(seed);
   draw_group_behaviour(plan);
   draw_shared_names(plan);
+  draw_rough_world(plan);
   return plan;
 }
 
@@ -131,6 +135,8 @@ void draw_fabric(Plan& plan, Random& random) {
 std::vector<std::string> kinds_of_faults(const Plan& plan) {
   std::vector<std::string> kinds;
   for (const Fault& fault : plan.scenario.faults) kinds.push_back(kind_of(fault));
+  if (plan.scenario.delays.link_delay_spread > 0s) kinds.emplace_back("unequal cables");
+  if (plan.scenario.delays.host_jitter > 0s) kinds.emplace_back("jittery hosts");
   for (const ExtraFault& extra_fault : plan.extra_faults) {
     if (extra_fault.kind != ExtraFault::kBackup) kinds.emplace_back(kind_of(extra_fault));
   }
@@ -164,6 +170,9 @@ std::string describe(const Plan& plan) {
       rounded_seconds(to_seconds(plan.round_trip)), trips(plan.timeout), trips(plan.disks.sync),
       trips(plan.disks.access), trips(plan.scenario.delays.control_delay),
       trips(settings.stall_allowance), trips(plan.faults_end));
+  text += fmt::format("Cables up to {} longer, and jitter of up to {}\n",
+                      trips(plan.scenario.delays.link_delay_spread),
+                      trips(plan.scenario.delays.host_jitter));
   text += "Fault phase:\n";
   for (const Session& session : plan.fault_phase) text += describe(session, plan);
   text += "Recovery phase:\n";
@@ -171,9 +180,9 @@ std::string describe(const Plan& plan) {
   for (const SharedName& name : plan.shared_names) text += describe(name, plan.round_trip);
   text += "Faults:\n";
   for (const Fault& fault : plan.scenario.faults) {
-    text += fmt::format("  {} {} from {} to {}, share {:g}, period or delay {}\n", kind_of(fault),
-                        fault.where(), trips(fault.at), trips(fault.until), fault.share,
-                        trips(fault.period + fault.delay));
+    text += fmt::format("  {} {} from {} to {}, share {:g}, period, delay or burst {}\n",
+                        kind_of(fault), fault.where(), trips(fault.at), trips(fault.until),
+                        fault.share, trips(fault.period + fault.delay + fault.burst));
   }
   for (const ExtraFault& extra_fault : plan.extra_faults) {
     text += fmt::format("  {} at {} from {} to {}\n", kind_of(extra_fault), extra_fault.node.name(),

@@ -76,10 +76,6 @@ struct Plan {
   // A spine that no fault harms, nor any of its links.
   std::optional<SpineId> spared_spine;
 
-  // A verdict must spare the sound direction of a cable if all loops through that direction are
-  // sound. With this it must if even one is, which failure detection does not yet achieve.
-  bool one_sound_loop_is_enough = false;
-
   const Shape& shape() const { return scenario.settings.shape; }
   const Session& session_of(GroupId group) const;
 };
@@ -101,6 +97,10 @@ void draw_shared_names(Plan& plan);
 // Adds to some plans groups that misbehave or are demanding, and faults that are aimed at them.
 // It draws from a stream of its own, so that the other seeds stay what they were without it.
 void draw_group_behaviour(Plan& plan);
+
+// Gives some plans unequal cables, jittery hosts, background traffic, and faults that spare small
+// packets or come in bursts. It too has a stream of its own.
+void draw_rough_world(Plan& plan);
 
 // A group, and one operation, that move about `packets` in all with each operation.
 Session draw_group(const Plan& plan, Random& random, int hosts, int operations, int packets);

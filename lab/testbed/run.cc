@@ -129,6 +129,7 @@ void add_measurements(Record& record, const Measurements& measurements, int mach
     if (id < 0 || id >= std::ssize(record.faults)) continue;
     FaultRecord& fault = record.faults[id];
     fault.packets_hit += measured.packets_hit();
+    fault.data_packets_hit += measured.data_packets_hit();
     if (!measured.has_last_packet()) continue;
     const std::optional last_packet = coordinator.reading_at(machine, measured.last_packet());
     fault.last_packet = std::max(fault.last_packet, last_packet);
@@ -149,7 +150,7 @@ void add_measurements(Record& record, const Measurements& measurements, int mach
   }
   record.data_packets += measurements.data_packets();
   record.retransmitted_packets += measurements.retransmitted_packets();
-  record.trimmed_packets += measurements.trimmed_packets();
+  record.dropped_packets += measurements.dropped_packets();
   record.resent_acked_bytes += measurements.resent_acked_bytes();
   record.cpu_seconds += measurements.node_cpu_seconds() + measurements.rank_cpu_seconds();
   record.peak_rss_bytes += measurements.peak_rss_bytes();

@@ -88,7 +88,7 @@ Action declare(CLI::App& command) {
   command.add_option("--duration", options->duration, "Stop after this long, such as 2s");
   command
       .add_option("-s,--snap", options->request.most_bytes,
-                  "Keep only this many bytes of each packet; 88 leaves out the payload")
+                  "Keep only this many bytes of each packet; 96 leaves out the payload")
       ->check(CLI::Range(40, 65535));
   command.add_flag("--json", options->json, "Print the summary as JSON");
   command.footer("Read it with: tshark -X lua_script:tools/wireshark/weft.lua -r weft.pcapng");

@@ -26,6 +26,7 @@ struct Options {
   std::optional<double> share;
   std::map<std::string, std::string> words;  // Keys of a [[fault]] whose values are strings.
   bool application = false;
+  bool by_size = false;
 };
 
 // Writes the options as the keys of a [[fault]], so that a fault means the same here as in a
@@ -43,6 +44,7 @@ Result<std::string> describe_fault(const Options& options) {
     words["until"] = format_duration(*after + *length);
   }
   std::string text = options.application ? "application = true\n" : "";
+  if (options.by_size) text += "by_size = true\n";
   if (options.share) text += fmt::format("share = {}\n", *options.share);
   for (const auto& [key, word] : words) {
     if (!word.empty()) text += fmt::format("{} = '{}'\n", key, word);
@@ -158,7 +160,13 @@ Action declare(CLI::App& command) {
   command.add_option("--for", options->length, "Heals by itself after this long");
   command.add_option("--share", options->share,
                      "The fraction of packets affected (loss, corrupt, duplicate, reorder), or of "
-                     "the link's rate that remains (degrade)");
+                     "the link's rate that remains (degrade) or is taken (background)");
+  command.add_flag("--by-size", options->by_size,
+                   "loss, corrupt: the share is a full packet's, and a smaller one's is less");
+  command.add_option("--burst", options->words["burst"],
+                     "loss: drops everything for this long at a time");
+  command.add_option("--over", options->words["over"],
+                     "blackhole: drops only larger packets, as a wrong MTU does");
   command.add_option("--period", options->words["period"], "flap: down, then up, for this long");
   command.add_option("--delay", options->words["delay"], "reorder, stale: the added delay");
   command.add_option("--disk", options->words["disk"],

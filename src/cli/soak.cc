@@ -25,14 +25,7 @@ struct SoakOptions {
   uint64_t most_failures = 10;
   std::optional<uint64_t> replay;
   bool packets = false;
-  bool strict_directions = false;
 };
-
-soak::Plan plan_for(uint64_t seed, const SoakOptions& options) {
-  soak::Plan plan = soak::draw_plan(seed);
-  plan.one_sound_loop_is_enough = options.strict_directions;
-  return plan;
-}
 
 // Formatted in advance, because formatting is not safe in a signal handler.
 thread_local std::string crash_note;
@@ -62,7 +55,7 @@ class Soak {
       if (failures_ >= options_.most_failures) return;
       const uint64_t seed = options_.first + index;
       crash_note = fmt::format("seed {} broke \"no crash\"\n", seed);
-      const soak::Plan plan = plan_for(seed, options_);
+      const soak::Plan plan = soak::draw_plan(seed);
       note(plan, soak::run_plan(plan));
     }
   }
@@ -133,14 +126,12 @@ Action declare(CLI::App& command) {
   command.add_option("--stop-after", options->most_failures, "Stop after so many have failed")
       ->check(CLI::PositiveNumber)
       ->capture_default_str();
-  command.add_flag("--strict-directions", options->strict_directions,
-                   "Demand the right direction of a fault wherever one sound loop can show it");
   CLI::Option* one =
       command.add_option("--replay", options->replay, "Run one seed and print its events");
   command.add_flag("--packets", options->packets, "Print every packet too")->needs(one);
   return [options] {
     if (!options->replay) return Soak(*options).run();
-    return replay(plan_for(*options->replay, *options),
+    return replay(soak::draw_plan(*options->replay),
                   options->packets ? soak::Detail::kPackets : soak::Detail::kEvents);
   };
 }

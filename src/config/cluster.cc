@@ -112,6 +112,7 @@ Result<Cluster> Cluster::create(const fs::path& directory, const ClusterPlan& pl
   Status status = make_own_directory(cluster->directory_);
   if (status) status = write_private_file(directory / "key", new_secret());
   if (status) status = write_private_file(directory / "token", new_secret());
+  if (status) status = write_private_file(cluster->new_fabric_mark(), "");
   if (status) status = write_private_file(directory / kClusterFile, text);
   if (!status) return status.error();
   return cluster;

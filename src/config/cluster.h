@@ -73,6 +73,9 @@ class Cluster {
   Result<FabricKey> read_key() const;
   Result<std::string> read_token() const;
 
+  // A file that exists until a controller has saved its first record.
+  std::filesystem::path new_fabric_mark() const { return directory() / "new-fabric"; }
+
   bool contains(NodeId node) const { return places_.contains(node); }
   int machine_of(NodeId node) const { return places_.at(node).machine; }
 

@@ -20,6 +20,13 @@ Result<std::unique_ptr<ManagementSocket>> ManagementSocket::open(EventLoop& loop
                                                                  NodeId self, Handler handler) {
   const Result<FabricKey> key = cluster.read_key();
   if (!key) return key.error();
+  return open(loop, cluster, self, ControlCodec(*key), std::move(handler));
+}
+
+Result<std::unique_ptr<ManagementSocket>> ManagementSocket::open(EventLoop& loop,
+                                                                 const Cluster& cluster,
+                                                                 NodeId self, ControlCodec codec,
+                                                                 Handler handler) {
   Address local = cluster.launcher_address(0).with_port(0);
   if (cluster.contains(self)) {
     local = cluster.management_address(self);
@@ -28,15 +35,15 @@ Result<std::unique_ptr<ManagementSocket>> ManagementSocket::open(EventLoop& loop
   }
   Result<Descriptor> socket = open_udp_socket(local, kBufferBytes);
   if (!socket) return socket.error();
-  return std::unique_ptr<ManagementSocket>(
-      new ManagementSocket(loop, cluster, *key, self, std::move(*socket), std::move(handler)));
+  return std::unique_ptr<ManagementSocket>(new ManagementSocket(
+      loop, cluster, std::move(codec), self, std::move(*socket), std::move(handler)));
 }
 
-ManagementSocket::ManagementSocket(EventLoop& loop, const Cluster& cluster, const FabricKey& key,
+ManagementSocket::ManagementSocket(EventLoop& loop, const Cluster& cluster, ControlCodec codec,
                                    NodeId self, Descriptor socket, Handler handler)
     : cluster_(cluster),
       self_(self),
-      codec_(key),
+      codec_(std::move(codec)),
       handler_(std::move(handler)),
       socket_(std::move(socket)),
       watch_(loop, socket_.get(), [this](uint32_t) { receive(); }) {}

@@ -5,7 +5,7 @@
 #include <optional>
 
 #include "config/cluster.h"
-#include "core/wire/codec.h"
+#include "core/wire/control_codec.h"
 #include "io/event_loop.h"
 
 namespace weft {
@@ -21,6 +21,11 @@ class ManagementSocket {
   static Result<std::unique_ptr<ManagementSocket>> open(EventLoop& loop, const Cluster& cluster,
                                                         NodeId self, Handler handler);
 
+  // For a node that is not given the fabric's key.
+  static Result<std::unique_ptr<ManagementSocket>> open(EventLoop& loop, const Cluster& cluster,
+                                                        NodeId self, ControlCodec codec,
+                                                        Handler handler);
+
   void send(const ControlMessage& message);
 
   // Sends an empty datagram, which says nothing but wakes a node that is asleep.
@@ -28,13 +33,13 @@ class ManagementSocket {
   int descriptor() const { return socket_.get(); }
 
  private:
-  ManagementSocket(EventLoop& loop, const Cluster& cluster, const FabricKey& key, NodeId self,
+  ManagementSocket(EventLoop& loop, const Cluster& cluster, ControlCodec codec, NodeId self,
                    Descriptor socket, Handler handler);
   void receive();
 
   const Cluster& cluster_;
   NodeId self_;
-  Codec codec_;
+  ControlCodec codec_;
   Handler handler_;
   std::optional<Address> visitor_;
   Descriptor socket_;

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "controller/etcd_store.h"
+#include "controller/new_fabric_mark.h"
 #include "controller/sqlite_store.h"
 #include "core/control/leader_term.h"
 #include "core/wire/fabric_key.h"
@@ -44,12 +45,16 @@ Result<std::unique_ptr<ControllerDriver>> ControllerDriver::start(const Cluster&
   auto store = open_store(cluster, self);
   if (!store) return store.error();
   made.store_ = std::move(*store);
+  if (self != kReadOnlyController) {
+    made.store_ = with_new_fabric_mark(std::move(made.store_), cluster.new_fabric_mark());
+  }
 
   const Duration period = self == kReadOnlyController ? 0s : cluster.plan().telemetry_period;
   Settings settings = cluster.settings();
   settings.rate_is_nominal = !cluster.plan().network.shaped;
   made.controller_ =
-      std::make_unique<Controller>(settings, self, fresh_seed(), *made.store_, period, clock_now());
+      std::make_unique<Controller>(settings, Topology::fully_cabled(settings.shape), self,
+                                   fresh_seed(), *made.store_, period, clock_now());
   made.timer_.set(clock_now());
   made.thread_ = std::thread([&made] { made.loop_.run(); });
   return driver;

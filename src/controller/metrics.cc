@@ -49,19 +49,18 @@ struct Counter {
   uint64_t (Message::*read)() const;
 };
 
-void write_links(Exposition& out, const LeaderTerm& term, const Shape& shape) {
+void write_links(Exposition& out, const LeaderTerm& term) {
   using Counters = pb::Telemetry::Port;
   const Counter<Counters> counters[] = {
       {"link_sent_bytes_total", "Bytes that a switch has sent on a link.", &Counters::bytes_sent},
-      {"link_trimmed_packets_total", "Packets cut to their headers by a full queue.",
-       &Counters::packets_trimmed}};
+      {"link_dropped_packets_total", "Packets that a switch dropped because the queue was full.",
+       &Counters::packets_dropped}};
   const TelemetryStore& telemetry = term.telemetry();
   for (const Counter<Counters>& counter : counters) {
     out.family(counter.name, counter.help);
     for (const Link link : telemetry.measured_links()) {
       if (link.from.is_host()) continue;
-      const Counters& port =
-          telemetry.node(link.from).telemetry.ports(shape.port_towards(link.from, link.to));
+      const Counters& port = telemetry.port(link)->counters;
       out.sample(labels_of(link), static_cast<double>((port.*counter.read)()));
     }
   }
@@ -69,14 +68,26 @@ void write_links(Exposition& out, const LeaderTerm& term, const Shape& shape) {
   for (const Link link : telemetry.measured_links()) {
     if (telemetry.port(link)->is_slow()) out.sample(labels_of(link), telemetry.port(link)->speed);
   }
+  for (const auto& [link, seen] : telemetry.links()) {
+    const Condition condition = seen.state.condition;
+    const bool is_slow = condition == Condition::kSlow || condition == Condition::kCrawling;
+    const PortView* port = telemetry.port(link);
+    if (is_slow && (port == nullptr || !port->is_slow())) {
+      out.sample(labels_of(link), seen.state.rate_in_percent / 100.0);
+    }
+  }
   out.family("link_failed", "1 while hosts avoid a link. Only for links that have ever failed.");
   for (const auto& [link, seen] : telemetry.links()) {
     out.sample(labels_of(link), seen.state.failed());
   }
-  out.family("link_loss_ratio", "The share of probes that a failed link lost.");
+  out.family("link_loss_ratio",
+             "The share of packets that a link loses, whether failed or in use.");
   for (const auto& [link, seen] : telemetry.links()) {
-    if (seen.state.failed()) out.sample(labels_of(link), seen.state.loss_in_ten_thousand / 1e4);
+    if (seen.state.condition == Condition::kHealthy) continue;
+    out.sample(labels_of(link), seen.state.loss_in_ten_thousand / 1e4);
   }
+  out.family("link_dark", "1 for each link that a switch reports as having no light.");
+  for (const Link link : telemetry.dark_links()) out.sample(labels_of(link), 1);
   out.family("link_relapses", "How often a link has failed soon after coming back.");
   for (const auto& [link, seen] : telemetry.links()) {
     out.sample(labels_of(link), seen.state.relapses);
@@ -87,7 +98,7 @@ void write_links(Exposition& out, const LeaderTerm& term, const Shape& shape) {
   }
 }
 
-void write_nodes(Exposition& out, const LeaderTerm& term, const Shape& shape, Instant now) {
+void write_nodes(Exposition& out, const LeaderTerm& term, Instant now) {
   using Counters = pb::Telemetry::Transport;
   const Counter<Counters> counters[] = {
       {"host_sent_bytes_total", "Application bytes sent.", &Counters::bytes_sent},
@@ -95,8 +106,8 @@ void write_nodes(Exposition& out, const LeaderTerm& term, const Shape& shape, In
       {"host_data_packets_total", "Data packets sent.", &Counters::data_packets},
       {"host_retransmitted_packets_total", "Data packets sent again.",
        &Counters::retransmitted_packets},
-      {"host_trimmed_packets_total", "Data packets that came back trimmed.",
-       &Counters::trimmed_packets},
+      {"host_dropped_packets_total", "Lost data packets that were put down to full queues.",
+       &Counters::dropped_packets},
       {"host_duplicate_packets_total", "Data packets received twice.",
        &Counters::duplicate_packets},
       {"host_rejected_packets_total", "Packets that were malformed or for no stream.",
@@ -105,7 +116,7 @@ void write_nodes(Exposition& out, const LeaderTerm& term, const Shape& shape, In
       {"host_succeeded_operations_total", "Operations that succeeded.",
        &Counters::operations_succeeded},
       {"host_failed_operations_total", "Operations that failed.", &Counters::operations_failed}};
-  const std::vector<NodeId> nodes = shape.nodes();
+  const std::vector<NodeId> nodes = term.expected_nodes();
   for (const Counter<Counters>& counter : counters) {
     out.family(counter.name, counter.help);
     for (const NodeId node : nodes) {
@@ -116,8 +127,7 @@ void write_nodes(Exposition& out, const LeaderTerm& term, const Shape& shape, In
   }
   out.family("node_up", "Whether a switch, or a host that has joined, answers the controller.");
   for (const NodeId node : nodes) {
-    if (node.is_host() && !term.config().has_member(node.index())) continue;
-    out.sample(labels_of(node), !term.poller().state_of(node).is_silent(now));
+    out.sample(labels_of(node), !term.liveness(node).is_silent(now));
   }
 }
 
@@ -156,8 +166,8 @@ std::string write_metrics(Controller& controller, const Settings& settings, Inst
   out.single("members_in_sync", "Members that hold the newest path set.", summary.hosts_in_sync);
   out.single("link_rate_bytes_per_second", "The nominal rate of every link.",
              settings.link_rate.bytes_per_second());
-  write_links(out, *term, settings.shape);
-  write_nodes(out, *term, settings.shape, now);
+  write_links(out, *term);
+  write_nodes(out, *term, now);
   write_operations(out, *term, settings.shape, now);
   return out.take();
 }

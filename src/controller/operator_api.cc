@@ -16,15 +16,12 @@ using nlohmann::json;
 
 constexpr Duration kAnswerTimeout = 3s;
 
-// Switches count because hosts that restart may ask them. A dead one has nothing to tell.
-std::vector<std::string> nodes_behind(const LeaderTerm& term, const Shape& shape, uint64_t version,
-                                      Instant now) {
+std::vector<std::string> hosts_behind(const LeaderTerm& term, uint64_t version) {
   std::vector<std::string> names;
-  for (const NodeId node : shape.nodes()) {
-    const PollState& state = term.poller().state_of(node);
-    const bool counts =
-        node.is_host() ? term.config().has_member(node.index()) : !state.is_silent(now);
-    if (counts && (!state.heard || state.version < version)) names.push_back(node.name());
+  for (const NodeId host : term.poller().hosts()) {
+    const PollState& state = term.poller().state_of(host);
+    if (!term.config().has_member(host.index())) continue;
+    if (!state.heard || state.version < version) names.push_back(host.name());
   }
   return names;
 }
@@ -68,12 +65,12 @@ void OperatorApi::refresh() {
     term.refresh(now);
     return Status();
   }));
-  const std::vector<NodeId> nodes = settings().shape.nodes();
   wait_until(kAnswerTimeout, [&](const LeaderTerm& term, Instant now) {
-    return std::ranges::all_of(nodes, [&](NodeId node) {
-      const PollState& state = term.poller().state_of(node);
-      return !state.wants_telemetry || state.is_silent(now);
-    });
+    const auto is_done = [&](NodeId node) {
+      return !term.awaits_telemetry_from(node) || term.liveness(node).is_silent(now);
+    };
+    return std::ranges::all_of(term.topology().switches(), is_done) &&
+           std::ranges::all_of(term.poller().hosts(), is_done);
   });
 }
 
@@ -125,14 +122,18 @@ Result<json> OperatorApi::trace(const std::string& from, const std::string& to) 
 
   // The question is put again if another operator's has taken its place.
   const NodeId host = NodeId::host(*source);
-  const LeafId leaf = shape.leaf_of(*destination);
   const Instant asked = clock_now();
   std::optional<json> view;
   while (!view && clock_now() < asked + kAnswerTimeout) {
     const Status leads = with_term([&](LeaderTerm& term, Instant now) {
+      const Topology& topology = term.topology();
+      if (!topology.contains(host) || !topology.contains(NodeId::host(*destination))) {
+        return Status(Error{ErrorCode::kInvalid, "one of those hosts has no cable in this fabric"});
+      }
+      const LeafId leaf = topology.leaf_of(*destination).index();
       const NodeView& seen = term.telemetry().node(host);
       if (seen.traced > asked && seen.trace.leaf() == leaf) {
-        view = trace_view(term, shape, *source, *destination);
+        view = trace_view(term, *source, *destination);
       } else if (!term.poller().state_of(host).trace_to_leaf) {
         term.ask_for_trace(*source, leaf, now);
       }
@@ -149,9 +150,8 @@ Result<json> OperatorApi::drain(const DrainRequest& request) {
   const Shape& shape = settings().shape;
   const Result<std::vector<Drain>> drains = Drain::parse(request.target, shape);
   if (!drains) return drains.error();
-  if (request.drained && !request.force) {
-    refresh();  // Which paths remain depends on what has failed.
-  }
+  // Which paths remain depends on what has failed.
+  if (request.drained && !request.force) refresh();
 
   uint64_t version = 0;
   json view = {{"target", request.target}, {"drained", request.drained}};
@@ -164,8 +164,8 @@ Result<json> OperatorApi::drain(const DrainRequest& request) {
   if (!ordered) return ordered.error();
 
   view["unconfirmed"] = json::array();
-  view["confirmed"] = wait_until(request.timeout, [&](const LeaderTerm& term, Instant now) {
-    view["unconfirmed"] = nodes_behind(term, shape, version, now);
+  view["confirmed"] = wait_until(request.timeout, [&](const LeaderTerm& term, Instant) {
+    view["unconfirmed"] = hosts_behind(term, version);
     return view["unconfirmed"].empty();
   });
   if (request.drained) {

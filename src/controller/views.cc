@@ -8,6 +8,7 @@
 
 #include "config/units.h"
 #include "core/control/diagnosis.h"
+#include "core/control/encoding.h"
 #include "core/steering/path_report.h"
 #include "core/wire/segment_list.h"
 #include "io/clock.h"
@@ -22,9 +23,9 @@ double unix_time(Instant time) {
   return wall.count() - to_seconds(clock_now() - time);
 }
 
-json problems_view(const LeaderTerm& term, const Shape& shape, Instant now) {
+json problems_view(const LeaderTerm& term, Instant now) {
   json list = json::array();
-  for (const Problem& problem : diagnose(term, shape, now)) {
+  for (const Problem& problem : diagnose(term, now)) {
     json entry = {
         {"kind", name_of(problem.kind)}, {"subject", problem.subject}, {"text", problem.text}};
     if (problem.since) {
@@ -97,7 +98,7 @@ json load_view(const LeaderTerm& term, const Shape& shape, bool upwards, Instant
     for (int spine = 0; spine < shape.spines; ++spine) {
       const Link link = upwards ? Link::up(leaf, spine) : Link::down(spine, leaf);
       const PortView* port = term.telemetry().port(link);
-      const bool known = port != nullptr && !term.poller().state_of(link.from).is_silent(now);
+      const bool known = port != nullptr && !term.liveness(link.from).is_silent(now);
       row.push_back(known ? json(std::round(port->load * 1000) / 1000) : json());
     }
     rows.push_back(std::move(row));
@@ -106,15 +107,17 @@ json load_view(const LeaderTerm& term, const Shape& shape, bool upwards, Instant
 }
 
 json fabric_view(const LeaderTerm& term, const Settings& settings, Instant now) {
-  int hosts = 0;
-  int switches = 0;
-  for (const NodeId node : settings.shape.nodes()) {
-    const PollState& state = term.poller().state_of(node);
-    (node.is_host() ? hosts : switches) += state.heard && !state.is_silent(now);
-  }
-  return {{"leaves", settings.shape.leaves}, {"spines", settings.shape.spines},
-          {"hosts", settings.shape.hosts()}, {"link_rate", format_rate(settings.link_rate)},
-          {"policy", settings.policy},       {"hosts_answering", hosts},
+  const auto answers = [&](NodeId node) {
+    return term.liveness(node).has_answered && !term.liveness(node).is_silent(now);
+  };
+  const auto hosts = std::ranges::count_if(term.poller().hosts(), answers);
+  const auto switches = std::ranges::count_if(term.topology().switches(), answers);
+  return {{"leaves", settings.shape.leaves},
+          {"spines", settings.shape.spines},
+          {"hosts", term.poller().hosts().size()},
+          {"link_rate", format_rate(settings.link_rate)},
+          {"policy", settings.policy},
+          {"hosts_answering", hosts},
           {"switches_answering", switches}};
 }
 
@@ -159,7 +162,6 @@ json controller_view(Controller& controller, NodeId self, Instant now) {
           {"revision", term != nullptr ? term->config().revision() : 0},
           {"members", summary.members},
           {"hosts_in_sync", summary.hosts_in_sync},
-          {"switches_in_sync", summary.switches_in_sync},
           {"store_error", store ? "" : store.error().message}};
 }
 
@@ -178,7 +180,7 @@ json status_view(const LeaderTerm& term, const Settings& settings, Instant now) 
   return {
       {"time", unix_time(now)},
       {"fabric", fabric_view(term, settings, now)},
-      {"problems", problems_view(term, shape, now)},
+      {"problems", problems_view(term, now)},
       {"failed_links", failed_links_view(term.telemetry())},
       {"drains", drains_view(term.config())},
       {"operations", operations_view(term, shape, now)},
@@ -188,9 +190,9 @@ json status_view(const LeaderTerm& term, const Settings& settings, Instant now) 
        {{"up", load_view(term, shape, true, now)}, {"down", load_view(term, shape, false, now)}}}};
 }
 
-json trace_view(const LeaderTerm& term, const Shape& shape, HostId from, HostId to) {
-  const NodeId first_leaf = NodeId::leaf(shape.leaf_of(from));
-  const NodeId last_leaf = NodeId::leaf(shape.leaf_of(to));
+json trace_view(const LeaderTerm& term, HostId from, HostId to) {
+  const NodeId first_leaf = term.topology().leaf_of(from);
+  const NodeId last_leaf = term.topology().leaf_of(to);
   const pb::Trace& trace = term.telemetry().node(NodeId::host(from)).trace;
   json paths = json::array();
   if (first_leaf == last_leaf) {
@@ -199,17 +201,23 @@ json trace_view(const LeaderTerm& term, const Shape& shape, HostId from, HostId 
         {{"state", "in use"}, {"share", 1.0}, {"delay_s", 0.0}, {"lost_packets", 0}});
   }
   for (const pb::Trace::Path& path : trace.paths()) {
-    if (first_leaf == last_leaf || path.spine() >= static_cast<uint32_t>(shape.spines)) continue;
-    const NodeId spine = NodeId::spine(static_cast<int>(path.spine()));
-    json entry = path_view({first_leaf, spine, last_leaf, NodeId::host(to)});
+    std::vector<NodeId> nodes;
+    for (const uint32_t bits : path.switches()) nodes.push_back(read_node(bits));
+    nodes.push_back(NodeId::host(to));
+    json entry = path_view(nodes);
     entry.update({{"state", name_of_path_status(path.status())},
                   {"share", path.share()},
                   {"delay_s", path.delay_seconds()},
                   {"lost_packets", path.lost_packets()}});
-    for (const Link link : {Link{first_leaf, spine}, Link{spine, last_leaf}}) {
+    for (size_t next = 1; next + 1 < nodes.size(); ++next) {
+      const Link link{nodes[next - 1], nodes[next]};
       const auto seen = term.telemetry().links().find(link);
-      if (seen == term.telemetry().links().end() || !seen->second.state.failed()) continue;
-      entry["reason"] = link.name() + " " + describe_failure(seen->second.state);
+      if (seen == term.telemetry().links().end()) continue;
+      const LinkState& state = seen->second.state;
+      if (state.condition == Condition::kHealthy) continue;
+      if (state.failed() || !entry.contains("reason")) {
+        entry["reason"] = link.name() + " " + describe_failure(state);
+      }
     }
     paths.push_back(std::move(entry));
   }

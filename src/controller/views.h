@@ -11,7 +11,7 @@ namespace weft {
 
 nlohmann::json controller_view(Controller& controller, NodeId self, Instant now);
 nlohmann::json status_view(const LeaderTerm& term, const Settings& settings, Instant now);
-nlohmann::json trace_view(const LeaderTerm& term, const Shape& shape, HostId from, HostId to);
+nlohmann::json trace_view(const LeaderTerm& term, HostId from, HostId to);
 nlohmann::json drains_view(const FabricConfig& config);
 
 }  // namespace weft

@@ -61,7 +61,7 @@ void HostDaemon::receive_control(const ControlMessage& message) {
 Instant HostDaemon::receive() {
   Instant last_arrival = loop_.now();
   devices_.nic.receive([&](const Packet& packet, Instant arrived_at) {
-    host_.receive(packet, loop_.now());
+    host_.receive(packet, loop_.now(), arrived_at);
     last_arrival = arrived_at;
   });
   return last_arrival;
@@ -78,7 +78,7 @@ void HostDaemon::transmit(Instant woken_at) {
     if (const std::optional<Packet> packet = host_.transmit(now, start)) {
       devices_.nic.send(*packet, start);
     } else {
-      ready_at_ = host_.throttled_until();
+      ready_at_ = host_.paced_until();
     }
   }
 }

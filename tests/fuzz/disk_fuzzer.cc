@@ -23,7 +23,9 @@ void fuzz(Input input) {
   // These lie behind checksums, which random damage would never get past.
   const Shape& shape = fabric.settings().shape;
   const std::string_view text = input.text();
-  std::ignore = read_plan(text, shape, 0);
+  if (const auto plan = read_plan(text, shape); plan && plan->has_host(0)) {
+    std::ignore = plan->paths_of(0, shape);
+  }
   std::ignore = read_record(text, shape);
   pb::Record record;
   if (record.ParseFromString(std::string(text))) {

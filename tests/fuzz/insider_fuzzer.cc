@@ -25,14 +25,13 @@ void garble(Packet& packet, Input& input) {
   std::vector<std::byte> body(packet.body().begin(), packet.body().end());
   garble(body, input);
   if (input.below(8) == 1) packet.kind = static_cast<PacketKind>(input.below(kPacketKinds));
-  packet.trimmed = packet.kind == PacketKind::kData && input.below(8) == 1;
   packet.length = static_cast<uint16_t>(body.size());
-  packet.payload = packet.has_payload() ? Payload::copy_of(body) : Payload();
-  if (packet.trimmed) maybe_change(packet.length, input);
+  packet.payload = packet.length > 0 ? Payload::copy_of(body) : Payload();
+  maybe_change(packet.sent_at, input);
   maybe_change(packet.attempt, input);
   maybe_change(packet.source, input);
   maybe_change(packet.destination, input);
-  maybe_change(packet.spine, input);
+  maybe_change(packet.path, input);
   maybe_change(packet.stream_id, input);
   maybe_change(packet.offset, input);
 }

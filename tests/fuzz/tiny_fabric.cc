@@ -47,11 +47,12 @@ TinyFabric::TinyFabric()
 void TinyFabric::start(NodeId node) {
   Observer& observer = *this;
   if (node.is_controller()) {
-    controller_ = std::make_unique<Controller>(settings_, node, ++lives_, store_, 200us, now_);
+    controller_ = std::make_unique<Controller>(settings_, Topology::fully_cabled(kShape), node,
+                                               ++lives_, store_, 200us, now_);
     return;
   }
   if (node.is_switch()) {
-    switches_[node] = std::make_unique<Switch>(settings_, node, ++lives_, observer, now_);
+    switches_[node] = std::make_unique<Switch>(settings_, node, now_);
     return;
   }
   Machine& machine = machines_[node.index()];
@@ -123,7 +124,9 @@ void TinyFabric::step() {
 
 template <typename Node>
 void TinyFabric::attend(Node& node) {
-  if (node.deadline() <= now_) node.expire(now_);
+  if constexpr (!std::is_same_v<Node, Switch>) {
+    if (node.deadline() <= now_) node.expire(now_);
+  }
   while (std::optional message = node.take_control()) messages.push_back(std::move(*message));
 }
 
@@ -159,14 +162,14 @@ void TinyFabric::serve_switch(NodeId node) {
 
 // A copy of exactly the right size, so that a sanitizer sees any read beyond it.
 void TinyFabric::send(NodeId node, Port port, Packet packet) {
-  if (packet.has_payload()) packet.payload = Payload::copy_of(packet.body());
+  if (packet.length > 0) packet.payload = Payload::copy_of(packet.body());
   packets.push_back({{node, kShape.neighbour(node, port)}, std::move(packet)});
 }
 
 void TinyFabric::deliver(Crossing crossing) {
   const auto [from, to] = crossing.link;
   if (to.is_host()) return machines_[to.index()].daemon->receive(crossing.packet, now_);
-  switches_[to]->receive(kShape.port_towards(to, from), std::move(crossing.packet), now_);
+  switches_[to]->receive(std::move(crossing.packet), now_);
 }
 
 void TinyFabric::deliver(const ControlMessage& message) {
@@ -178,7 +181,6 @@ void TinyFabric::deliver(const ControlMessage& message) {
 
 Instant TinyFabric::next_deadline() const {
   Instant deadline = controller_->deadline();
-  for (const auto& [node, machine] : switches_) deadline = std::min(deadline, machine->deadline());
   for (const Machine& machine : machines_) {
     deadline = std::min(deadline, machine.daemon->deadline());
   }
@@ -229,9 +231,8 @@ void TinyFabric::change_hints(Crossing& crossing, Input& input) const {
   if (which & 2) packet.segments.nodes[0] = crossing.link.to;
   if (which & 4) packet.segments.nodes[input.below(6)] = kNodes[input.below(kNodes.size())];
   if (which & 8) packet.segments.nodes[input.below(6)] = input.number<NodeId>();
-  if (which & 16) packet.stamps[input.below(kHops)] = input.number<Stamp>();
-  if (which & 32) packet.hop_limit = static_cast<uint8_t>(input.below(kHopLimit + 1));
-  if (which & 64 && packet.kind == PacketKind::kData) packet.trim();
+  if (which & 16) packet.traffic_class = input.number<uint8_t>();
+  if (which & 32) packet.hop_limit = input.number<uint8_t>();
 }
 
 void TinyFabric::note(const Status& status) {

@@ -2,16 +2,20 @@
 import contextlib
 import hmac
 import ipaddress
+import itertools
 import logging
+import secrets
 import signal
 import struct
 
-from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
+from cryptography.hazmat.primitives.ciphers import algorithms
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
+from cryptography.hazmat.primitives.kdf.kbkdf import KBKDFCMAC, CounterLocation, Mode
 
 logging.getLogger("scapy").setLevel(logging.ERROR)
 
-from scapy.fields import ByteField, ShortField, StrFixedLenField, XLongField
+from scapy.fields import BitField, ByteField, IntField, ShortField, StrFixedLenField, XLongField
+from scapy.layers.inet import UDP
 from scapy.layers.inet6 import IPv6
 from scapy.packet import Packet, bind_layers
 from scapy.utils import PcapNgReader
@@ -20,18 +24,21 @@ from fabrics import PATIENCE
 
 BLOCK = bytes.fromhex("fcbbbb00")
 TIERS = {"leaf": 0x1000, "spine": 0x2000, "host": 0x8000}
-DATA = 0
+PORT, HEADER_BYTES = 22342, 96
+DATA, OPEN, ACK = 0, 1, 2
+DATA_DSCP, PRIORITY_DSCP = 26, 48
+SESSION, COUNTER = secrets.randbits(60), itertools.count()
 
 
 class Weft(Packet):
     fields_desc = [
-        ByteField("format", 1), ByteField("trimmed", 0), StrFixedLenField("stamps", bytes(6), 6),
-        ByteField("kind", DATA), ByteField("attempt", 0), ShortField("destination", 0),
-        ShortField("spine", 0), ShortField("length", 0), XLongField("stream_id", 0),
-        XLongField("offset", 0), StrFixedLenField("tag", bytes(8), 8)]
+        BitField("protocol_version", 2, 4), BitField("session", 0, 60), IntField("counter", 0),
+        BitField("key_number", 0, 2), BitField("wants_ack", 0, 1), BitField("kind", DATA, 5),
+        ByteField("attempt", 0), ShortField("path", 0), XLongField("stream_id", 0),
+        XLongField("offset", 0), IntField("sent_at", 0), StrFixedLenField("tag", bytes(12), 12)]
 
 
-bind_layers(IPv6, Weft, nh=253)
+bind_layers(UDP, Weft, sport=PORT, dport=PORT)
 
 
 def segment(node):
@@ -44,32 +51,50 @@ def address(*nodes):
     return str(ipaddress.IPv6Address((BLOCK + segments).ljust(16, b"\0")))
 
 
+def last_segment(ip_address):
+    segments = ipaddress.IPv6Address(ip_address).packed[4:]
+    return [segments[at:at + 2] for at in range(0, 12, 2) if any(segments[at:at + 2])][-1]
+
+
+def is_kind(packet, kind):
+    return Weft in packet and packet[Weft].kind == kind
+
+
 def is_data(packet):
-    return Weft in packet and packet[Weft].kind & 0x7f == DATA and not packet[Weft].trimmed
+    return is_kind(packet, DATA)
 
 
-def tags(key, packet, payload):
-    """The header's tag and the payload's."""
-    def subkey(purpose):
-        return hmac.digest(hmac.digest(key, b"packets", "sha256"), purpose, "sha256")[:16]
-
-    def cbc_mac(purpose, blocks):
-        cipher = Cipher(algorithms.AES(subkey(purpose)), modes.CBC(bytes(16)))
-        return int.from_bytes(cipher.encryptor().update(blocks)[-16:-8], "little")
-
-    header = bytes(packet)
-    signed = header[48:72] + header[12:14][::-1] + bytes(6)
-    header_tag = cbc_mac(b"words", signed)
-    digest = AESGCM(subkey(b"hash")).encrypt(bytes(12), b"", payload)
-    payload_tag = cbc_mac(b"digests", signed + digest)
-    return struct.pack("!Q", header_tag), struct.pack("!Q", payload_tag)
+def tag_of(key, packet):
+    """The tag that a packet should have."""
+    header, ours = packet[Weft], bytes(packet[Weft])
+    source, destination = last_segment(packet.src), last_segment(packet.dst)
+    session_key = KBKDFCMAC(
+        algorithms.AES, Mode.CounterMode, length=16, rlen=1, llen=2,
+        location=CounterLocation.BeforeFixed, label=b"W2",
+        context=source + struct.pack("!Q", header.session), fixed=None,
+    ).derive(hmac.digest(key, b"packets", "sha256"))
+    nonce = source + destination + struct.pack("!Q", header.counter)
+    return AESGCM(session_key).encrypt(nonce, b"", ours[:36] + ours[48:])[:12]
 
 
-def data_packet(key, source, route, stream_id, hop_limit=8, payload=b"intruder"):
-    packet = IPv6(src=address(source), dst=address(*route), hlim=hop_limit) / Weft(
-        destination=segment(route[-1]), length=len(payload), stream_id=stream_id)
-    packet[Weft].tag, payload_tag = tags(key, packet, payload)
-    return bytes(packet / (payload_tag + payload))
+def checksum_of(packet):
+    """The UDP checksum that scapy gives a packet once its segments are used up."""
+    arrived = packet.copy()
+    arrived.dst = str(ipaddress.IPv6Address((BLOCK + last_segment(packet.dst)).ljust(16, b"\0")))
+    arrived[UDP].chksum = None
+    return IPv6(bytes(arrived))[UDP].chksum
+
+
+def open_packet(key, source, route, stream_id, hop_limit=8):
+    """Opens a stream of an operation that nobody runs. A host that accepts it says so, in an
+    acknowledgement with the same stream id."""
+    body = struct.pack("!QQHIBQQ", 1, 0, 0, 1, 0, 0, 0)
+    packet = (IPv6(tc=PRIORITY_DSCP << 2, src=address(source), dst=address(*route), hlim=hop_limit)
+              / UDP() / Weft(session=SESSION, counter=next(COUNTER), kind=OPEN, stream_id=stream_id)
+              / body)
+    packet[Weft].tag = tag_of(key, packet)
+    packet[UDP].chksum = checksum_of(packet)
+    return bytes(packet)
 
 
 def datagram(packet):

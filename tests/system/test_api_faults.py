@@ -1,6 +1,7 @@
 """Daemons and ranks die, and applications get the right answer or an error that names who."""
 import os
 import random
+import re
 import signal
 import socket
 import struct
@@ -248,10 +249,27 @@ def test_a_timeout_names_the_end_of_a_chain_of_waits(fabric, library, fault):
         assert "host0 has rank 0" in str(failure_of(request.wait))
 
 
+def is_held_out(fabric, host, leaf):
+    verdicts = re.findall(rf"link={host}>{leaf} condition=(\w+) version",
+                          (fabric.directory / host / "log").read_text())
+    return verdicts[-1:] in (["blackholed"], ["lossy"])
+
+
 def hold_out_the_link_of(fabric, host, leaf):
-    fabric.run("fault", "flap", f"{host}-{leaf}", "--period", "100ms")
-    wait_for(lambda: (fabric.directory / leaf / "log").read_text().count("event=verdict") > 16)
-    fabric.run("fault", "heal")
+    """Fails the cable five times running, so that its last probation outlasts the test."""
+
+    def verdicts(condition):
+        return (fabric.directory / host / "log").read_text().count(f"link={host}>{leaf} condition={condition} version")
+
+    def failures():
+        return verdicts("blackholed") + verdicts("lossy")
+
+    for _ in range(5):
+        wait_for(lambda: verdicts("healthy") == failures())
+        before = failures()
+        fabric.run("fault", "down", f"{host}-{leaf}")
+        wait_for(lambda: failures() > before)
+        fabric.run("fault", "heal")
 
 
 @pytest.mark.parametrize("peer_has_flapped", [False, True])
@@ -262,9 +280,11 @@ def test_a_deaf_host_does_not_blame_its_peers(fabric, library, peer_has_flapped)
     fabric.run("fault", "blackhole", "leaf0>host0")
     assert "its link to leaf0" in str(failure_of(deaf.send(np.ones(10), 1).wait))
     assert "its link to leaf0" in str(failure_of(lambda: healthy.barrier().wait()))
+    assert is_held_out(fabric, "host2", "leaf1") == peer_has_flapped
 
 
 def test_a_link_that_is_held_out_but_works_is_not_blamed(fabric, library):
     hold_out_the_link_of(fabric, "host0", "leaf0")
     sender, _ = library.form(fabric, [0, 2], timeout=3.0)
     assert "host2 has not started it" in str(failure_of(sender.send(np.ones(10), 1).wait))
+    assert is_held_out(fabric, "host0", "leaf0"), "it returned before the timeout"

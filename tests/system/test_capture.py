@@ -8,7 +8,8 @@ from pathlib import Path
 
 import pytest
 
-from packets import IPv6, Weft, address, capture, is_data, tags
+from packets import (ACK, DATA_DSCP, HEADER_BYTES, PRIORITY_DSCP, UDP, IPv6, Weft, address, capture,
+                     checksum_of, is_data, is_kind, tag_of)
 
 DISSECTOR = Path(__file__).resolve().parents[2] / "tools/wireshark/weft.lua"
 
@@ -23,15 +24,22 @@ def captured(fabric, tmp_path):
 
 
 @pytest.mark.sanitized
-def test_scapy_reads_valid_ipv6(captured, fabric):
+def test_scapy_reads_valid_ipv6_and_udp(captured, fabric):
     key = bytes.fromhex((fabric.directory / "key").read_text())
     assert len(captured) > 60
     for packet in captured:
         assert isinstance(packet, IPv6) and packet.version == 6
         assert packet.plen == len(packet.original) - 40
-        header_tag, payload_tag = tags(key, packet, packet.original[88:])
-        assert packet[Weft].tag == header_tag
-        assert packet.original[80:88] in (b"", payload_tag)
+        assert packet[UDP].len == packet.plen and packet[UDP].chksum == checksum_of(packet)
+        assert packet[Weft].tag == tag_of(key, packet)
+    assert {packet.tc for packet in captured if is_data(packet)} == {DATA_DSCP << 2}
+    assert {packet.tc for packet in captured if is_kind(packet, ACK)} == {PRIORITY_DSCP << 2}
+
+
+def test_no_nonce_is_used_twice(captured):
+    nonces = [(packet.src, packet[Weft].session, packet[Weft].counter) for packet in captured
+              if packet.sniffed_on.startswith("host")]
+    assert len(set(nonces)) == len(nonces) > 15
 
 
 def test_the_segment_list_shifts_at_each_hop(captured):
@@ -41,12 +49,12 @@ def test_the_segment_list_shifts_at_each_hop(captured):
     whole = [journey for journey in journeys.values() if len(journey) == 4]
     assert len(whole) >= 15
     for journey in whole:
-        route = ["host0", "leaf0", f"spine{journey[0][Weft].spine}", "leaf1", "host3"]
+        route = ["host0", "leaf0", f"spine{journey[0][Weft].path}", "leaf1", "host3"]
         for hop, packet in enumerate(sorted(journey, key=lambda packet: -packet.hlim)):
             assert packet.sniffed_on == f"{route[hop]}>{route[hop + 1]}"
             assert (packet.src, packet.dst) == (address("host0"), address(*route[hop + 1:]))
             assert packet.hlim == 8 - hop
-    assert {journey[0][Weft].spine for journey in whole} == {0, 1}
+    assert {journey[0][Weft].path for journey in whole} == {0, 1}
 
 
 def test_tshark_decodes_our_header(captured, tmp_path):
@@ -61,18 +69,18 @@ def test_tshark_decodes_our_header(captured, tmp_path):
         header = packet[Weft]
         assert (link, address(*route.split(">")), address(source)) == (
             packet.sniffed_on, packet.dst, packet.src)
-        assert list(map(int, numbers)) == [header.kind & 0x7f, header.offset, header.length]
+        assert list(map(int, numbers)) == [header.kind, header.offset, len(header.payload)]
         assert destination == "host3" or not is_data(packet)
         assert not malformed and not error
 
 
 def test_one_link_and_headers_only(fabric, tmp_path):
     (tmp_path / "file").write_bytes(os.urandom(60_000))
-    with capture(fabric, tmp_path / "one.pcapng", "leaf0>spine1", "--snap", 88) as packets:
+    with capture(fabric, tmp_path / "one.pcapng", "leaf0>spine1", "--snap", 96) as packets:
         fabric.send_file(tmp_path / "file", 0, 3)
     assert {packet.sniffed_on for packet in packets} == {"leaf0>spine1"}
-    assert max(len(packet.original) for packet in packets) == 88
-    assert max(packet.wirelen for packet in packets) == 88 + 4096
+    assert max(len(packet.original) for packet in packets) == HEADER_BYTES
+    assert max(packet.wirelen for packet in packets) == HEADER_BYTES + 4096
 
 
 def test_stops_by_itself_and_explains_mistakes(fabric, tmp_path):

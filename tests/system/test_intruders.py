@@ -1,16 +1,18 @@
-"""Forged, replayed and non-neighbour packets get nowhere on a running fabric.
+"""Forged, replayed and non-neighbour packets have no effect on a running fabric.
 
 The intruder takes over host1's end of its cable, which is the most that somebody without the key
 can have. Every test also sends a packet that must get through, so silence proves something.
 """
 import os
+import re
 import socket
+import struct
 import tomllib
 
 import pytest
 
 from fabrics import wait_for
-from packets import Weft, capture, data_packet, datagram, is_data
+from packets import ACK, OPEN, Weft, capture, datagram, is_data, is_kind, open_packet
 
 pytestmark = pytest.mark.sanitized
 
@@ -36,20 +38,25 @@ class Intruder:
         (through or self.cable).sendto(datagram(packet), (self.ip, self.leaf_port))
 
     def see_through(self, path):
-        """Sends packets made with the key until the capture at `path` shows one at the far end."""
-        arrived = data_packet(self.key, "host1", ROUTE[-1:], GENUINE)
+        """Sends packets made with the key until the capture at `path` shows host3's answer."""
+        host3 = open_packet(self.key, "host3", ROUTE, 0)[8:24]
+        answer = re.compile(re.escape(host3) + b".{40}" + re.escape(struct.pack("!Q", GENUINE)),
+                            re.DOTALL)
 
-        def has_arrived():
-            self.send(data_packet(self.key, "host1", ROUTE, GENUINE))
-            return arrived[8:40] in (seen := path.read_bytes()) and arrived[48:] in seen.split(
-                arrived[8:40], 1)[1]
+        def is_answered():
+            self.send(open_packet(self.key, "host1", ROUTE, GENUINE))
+            return answer.search(path.read_bytes())
 
-        wait_for(has_arrived, "a genuine packet to cross the fabric")
+        wait_for(is_answered, "a genuine packet to be answered")
 
 
 def links_that_carried(packets, stream_id):
     return {packet.sniffed_on for packet in packets
-            if Weft in packet and packet[Weft].stream_id == stream_id}
+            if is_kind(packet, OPEN) and packet[Weft].stream_id == stream_id}
+
+
+def streams_answered(packets):
+    return {packet[Weft].stream_id for packet in packets if is_kind(packet, ACK)}
 
 
 def attack(intruder, tmp_path, act):
@@ -61,18 +68,23 @@ def attack(intruder, tmp_path, act):
     return packets
 
 
-def test_forgeries_stop_at_the_first_switch(fabric, tmp_path):
+def test_forgeries_cross_the_switches_and_die_at_the_host(fabric, tmp_path):
     intruder = Intruder(fabric)
-    signed = data_packet(intruder.key, "host1", ROUTE, FORGED)
+    signed = open_packet(intruder.key, "host1", ROUTE, FORGED)
+    for_host2 = open_packet(intruder.key, "host1", [*ROUTE[:-1], "host2"], FORGED)
 
     def act():
-        intruder.send(data_packet(os.urandom(32), "host1", ROUTE, FORGED))
-        for place in [13, *range(48, 56), *range(64, 80)]:
+        intruder.send(open_packet(os.urandom(32), "host1", ROUTE, FORGED))
+        intruder.send(for_host2[:24] + signed[24:40] + for_host2[40:])
+        # Every byte but the network's own fields, the switches' segments and the checksum.
+        for place in [4, 5, 6, *range(8, 28), *range(34, 46), *range(48, len(signed))]:
             intruder.send(signed[:place] + bytes([signed[place] ^ 1]) + signed[place + 1:])
-        for size in 0, 1, 79, 80, len(signed) - 1:
+        for size in 0, 1, 95, 96, len(signed) - 1:
             intruder.send(signed[:size])
 
-    assert links_that_carried(attack(intruder, tmp_path, act), FORGED) == {"host1>leaf0"}
+    packets = attack(intruder, tmp_path, act)
+    assert "leaf1>host3" in links_that_carried(packets, FORGED)
+    assert streams_answered(packets) == {GENUINE}
 
 
 def test_a_switch_hears_only_its_neighbours(fabric, tmp_path):
@@ -80,7 +92,7 @@ def test_a_switch_hears_only_its_neighbours(fabric, tmp_path):
     with socket.socket(type=socket.SOCK_DGRAM) as stranger:
         stranger.bind((intruder.ip, 0))
         packets = attack(intruder, tmp_path, lambda: intruder.send(
-            data_packet(intruder.key, "host1", ROUTE, FORGED), through=stranger))
+            open_packet(intruder.key, "host1", ROUTE, FORGED), through=stranger))
     assert links_that_carried(packets, FORGED) == set()
 
 
@@ -88,13 +100,16 @@ def test_a_switch_hears_only_its_neighbours(fabric, tmp_path):
     (["leaf0", "leaf1", "host3"], 8, {"host1>leaf0"}),  # There is no such cable.
     (["spine0", "leaf1", "host3"], 8, {"host1>leaf0"}),
     (ROUTE, 2, {"host1>leaf0", "leaf0>spine0"}),
-    (ROUTE, 255, {"host1>leaf0"})])
+    # A hop limit cannot prolong a journey, since each switch uses up one of the six segments.
+    (["leaf0", "spine0"] * 3, 255, {"host1>leaf0", "leaf0>spine0", "spine0>leaf0"})])
 def test_a_route_is_followed_only_over_cables_and_within_its_hop_limit(fabric, tmp_path, route,
                                                                        hop_limit, links):
     intruder = Intruder(fabric)
     packets = attack(intruder, tmp_path, lambda: intruder.send(
-        data_packet(intruder.key, "host1", route, FORGED, hop_limit)))
+        open_packet(intruder.key, "host1", route, FORGED, hop_limit)))
     assert links_that_carried(packets, FORGED) == links
+    assert sum(is_kind(packet, OPEN) and packet[Weft].stream_id == FORGED
+               for packet in packets) <= len(route)
 
 
 def test_a_replayed_transfer_is_not_delivered_again(fabric, tmp_path):
@@ -111,7 +126,7 @@ def test_a_replayed_transfer_is_not_delivered_again(fabric, tmp_path):
 
     for _ in range(2):
         packets = attack(intruder, tmp_path, replay)
-        assert any(is_data(packet) and packet[Weft].length == 4096 and
+        assert any(is_data(packet) and len(packet[Weft].payload) == 4096 and
                    packet.sniffed_on == "leaf1>host3" for packet in packets)
         assert not copy.exists()
 
@@ -120,3 +135,16 @@ def test_a_replayed_transfer_is_not_delivered_again(fabric, tmp_path):
     sender = fabric.start("send", source, "--from", "host0", "--to", "host3")
     wait_for(lambda: replay() or sender.poll() is not None, "the new transfer")
     assert sender.returncode == 0 and copy.read_bytes() == source.read_bytes()
+
+
+def test_a_switch_starts_and_forwards_without_the_fabrics_key(fabric, tmp_path):
+    key, hidden = fabric.directory / "key", tmp_path / "key"
+    first = fabric.pid("leaf0")
+    key.rename(hidden)
+    try:
+        fabric.run("fault", "kill", "leaf0", "--for", "100ms")
+        wait_for(lambda: fabric.pid("leaf0") not in (None, first), "leaf0 to start again")
+        (tmp_path / "file").write_bytes(os.urandom(30_000))
+        fabric.send_file(tmp_path / "file", 0, 3)
+    finally:
+        hidden.rename(key)

@@ -91,7 +91,7 @@ def test_a_port_in_use_is_named(unstarted):
 
 def test_a_payload_beyond_the_mtu_is_refused_with_the_mend(unstarted):
     unstarted.run("init", loopback_address(), "--mtu", 1500, "--payload", "4096B")
-    assert 'payload = "1368B"' in unstarted.run("start", status=2).stderr
+    assert 'payload = "1360B"' in unstarted.run("start", status=2).stderr
 
 
 def test_machines_may_start_in_any_order(unstarted):

@@ -127,8 +127,8 @@ def test_a_drain_under_load_loses_no_packet(make_fabric, target, repair):
     # On a busy machine a late packet may be given up for lost. Then both copies must have arrived,
     # the second as a duplicate or after the end of its stream.
     count = {kind: total(fabric, f"weft_host_{kind}_packets_total")
-             for kind in ("retransmitted", "trimmed", "duplicate", "rejected")}
-    assert count["retransmitted"] - count["trimmed"] <= count["duplicate"] + count["rejected"]
+             for kind in ("retransmitted", "dropped", "duplicate", "rejected")}
+    assert count["retransmitted"] - count["dropped"] <= count["duplicate"] + count["rejected"]
 
 
 def test_a_drain_never_cuts_the_last_path_unasked(fabric):

@@ -72,6 +72,24 @@ def test_a_failed_link_is_named_and_costs_only_time(run, fault):
     assert result["faults"][0]["detected_s"] >= 0.1
 
 
+def test_faults_that_spare_some_packets_hit_data_and_cost_only_time(run):
+    result = run([TRAIN], [
+        {"kind": "blackhole", "link": "leaf0>spine0", "over": "1500B", "until": "50ms"},
+        {"kind": "loss", "link": "leaf1>spine1", "share": 0.1, "by_size": True},
+        {"kind": "loss", "link": "spine0>leaf0", "share": 0.2, "burst": "2ms"}])
+    assert all(0 < fault["data_packets_hit"] <= fault["packets_hit"] for fault in result["faults"])
+
+
+@pytest.mark.parametrize("links", [["leaf0>spine0", "leaf0>spine1"], ["host0>leaf0"]],
+                         ids=["switch", "host"])
+def test_background_traffic_takes_its_share_of_a_link(run, links):
+    result = run([TRAIN | {"steps": 1}],
+                 [{"kind": "background", "link": link, "share": 0.75} for link in links])
+    assert all(fault["data_packets_hit"] > 0 for fault in result["faults"])
+    # The ideal counts what the traffic leaves. Without the traffic a step would take a third of it.
+    assert result["jobs"][0]["p50_slowdown"] > 0.7
+
+
 def test_faults_that_fail_no_link_cost_only_time(run):
     result = run([TRAIN], [
         {"kind": "duplicate", "link": "leaf0>spine0", "share": 0.2},

@@ -52,7 +52,7 @@ def test_a_run_takes_the_payload_that_init_found_for_a_small_mtu(planned, tmp_pa
     planned.run("init", "--force", "--mtu", 1500, "--scenario", write_scenario(tmp_path, [TRAIN]),
                 *(machine["address"] for machine in machines))
     start_all(planned)
-    assert run_on(planned, TRAIN)["fabric"]["payload"] == "1368B"
+    assert run_on(planned, TRAIN)["fabric"]["payload"] == "1360B"
 
 
 def test_a_run_waits_for_its_machines_and_gathers_one_result(planned, tmp_path):
@@ -118,6 +118,19 @@ def test_faults_are_injected_listed_and_healed(running):
     running.run("fault", "pause", "spine0", "--for", "100ms")
     wait_for(lambda: "no faults" in running.run("fault", "list").stdout, "the pause to end")
     all_reduce()
+
+
+def test_faults_that_spare_some_packets_are_injected_by_hand(running):
+    for words in (["loss", "leaf0>spine0", "--share", 0.005, "--by-size"],
+                  ["loss", "leaf0>spine1", "--share", 0.005, "--burst", "1ms"],
+                  ["blackhole", "leaf1>spine0", "--over", "9000B"],
+                  ["background", "leaf1>spine1", "--share", 0.5]):
+        running.run("fault", *words)
+    running.run("bench", "allreduce", "-b", "1MiB", "-e", "1MiB", "-n", 2)
+    hits = {row.split()[1]: int(row.split()[-1])
+            for row in running.run("fault").stdout.splitlines()[1:]}
+    assert hits["blackhole"] == 0 and hits["background"] > 0
+    running.run("fault", "heal")
 
 
 def test_a_bad_fault_is_explained(planned):

@@ -12,12 +12,15 @@ JUDGE = Path(__file__).parents[2] / "tools" / "judge.py"
 FABRIC = {"leaves": 4, "spines": 3, "hosts_per_leaf": 4, "link_rate": "100Gbps"}
 FAULTS = [{"kind": "down", "link": "leaf1-spine0", "at": "300us"},
           {"kind": "degrade", "link": "spine1>leaf2", "share": 0.5, "until": "1ms"},
-          {"kind": "blackhole", "link": "leaf3>spine2", "at": "700us"}]
+          {"kind": "blackhole", "link": "leaf3>spine2", "at": "700us"},
+          {"kind": "background", "link": "leaf0>spine1", "share": 0.6, "at": "200us"},
+          {"kind": "degrade", "link": "host9-leaf2", "share": 0.4, "at": "1ms"}]
 
 
 @pytest.mark.parametrize("job", [
     {"kind": "allreduce", "algorithm": "ring", "placement": "striped"},
     {"kind": "allreduce", "algorithm": "halving-doubling", "placement": "random"},
+    {"kind": "allreduce", "algorithm": "auto"},
     {"kind": "alltoall"},
     {"kind": "transfers", "count": 40, "zipf": 1.0, "min_size": "1MB"},
 ], ids=lambda job: job.get("algorithm", job["kind"]))

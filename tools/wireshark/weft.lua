@@ -4,12 +4,11 @@
 
 local weft = Proto("weft", "Weft")
 
-local HEADER_BYTES, TAG_BYTES, NO_SPINE = 40, 8, 0xffff
+local UDP_PORT, VERSION, HEADER_BYTES, NO_PATH = 22342, 2, 48, 0xffff
 local KINDS = { [0] = "data", "open", "ack", "abort", "message", "probe", "suspicion", "notice",
-                "warning", "progress query", "progress report" }
+                "warning", "progress query", "progress report", "scout", "reference", "survey" }
 local STANDINGS = { [0] = "open", "not submitted", "completed" }
 local TIERS = { "leaf", "spine", "controller" }
-local STAMPS = { "uplink", "downlink", "last_hop" }
 
 local fields = {}
 local function declare(constructor, name, title, ...)
@@ -19,20 +18,19 @@ end
 declare(ProtoField.string, "route", "Segments left")
 declare(ProtoField.string, "source", "Source")
 declare(ProtoField.string, "destination", "Destination")
-declare(ProtoField.uint8, "version", "Version")
-declare(ProtoField.bool, "trimmed", "Trimmed")
-declare(ProtoField.double, "delay.uplink", "Delay at the uplink (us)")
-declare(ProtoField.double, "delay.downlink", "Delay at the downlink (us)")
-declare(ProtoField.double, "delay.last_hop", "Delay at the last hop (us)")
-declare(ProtoField.bool, "wants_ack", "Wants an acknowledgement", 8, nil, 0x80)
-declare(ProtoField.uint8, "kind", "Kind", base.DEC, KINDS, 0x7f)
+declare(ProtoField.uint8, "version", "Version", base.DEC, nil, 0xf0)
+declare(ProtoField.uint64, "session", "Session", base.HEX)
+declare(ProtoField.uint32, "counter", "Counter")
+declare(ProtoField.uint8, "key_number", "Key number", base.DEC, nil, 0xc0)
+declare(ProtoField.bool, "wants_ack", "Wants an acknowledgement", 8, nil, 0x20)
+declare(ProtoField.uint8, "kind", "Kind", base.DEC, KINDS, 0x1f)
 declare(ProtoField.uint8, "attempt", "Attempt")
-declare(ProtoField.uint16, "spine", "Spine")
+declare(ProtoField.uint16, "path", "Path")
 declare(ProtoField.uint16, "length", "Length")
 declare(ProtoField.uint64, "stream_id", "Stream id", base.HEX)
 declare(ProtoField.uint64, "offset", "Offset")
-declare(ProtoField.uint64, "header_tag", "Header tag", base.HEX)
-declare(ProtoField.uint64, "payload_tag", "Payload tag", base.HEX)
+declare(ProtoField.uint32, "sent_at", "Sent at (16 ns)")
+declare(ProtoField.bytes, "tag", "Tag")
 declare(ProtoField.bytes, "payload", "Payload")
 declare(ProtoField.uint64, "group", "Group", base.HEX)
 declare(ProtoField.uint64, "open.sequence", "Sequence")
@@ -70,11 +68,6 @@ local function nodes_in(address)
   return table.concat(names, ">")
 end
 
-local function microseconds(stamp)
-  local size = (stamp % 1024) * 2 ^ (math.floor(stamp / 1024) % 32) / 1000
-  return stamp >= 32768 and -size or size
-end
-
 local function add_body(tree, body, kind)
   tree:add(fields.payload, body)
   local place = 0
@@ -87,42 +80,37 @@ local function add_body(tree, body, kind)
 end
 
 function weft.dissector(bytes, packet, root)
-  if bytes:len() < HEADER_BYTES or bytes(0, 1):uint() ~= 1 then return 0 end
+  if bytes:len() < HEADER_BYTES or bytes(0, 1):bitfield(0, 4) ~= VERSION then return 0 end
   local tree = root:add(weft, bytes())
   local route, source = nodes_in(destination_address().range), nodes_in(source_address().range)
-  local destination = node_name(bytes(10, 2):uint())
-  local kind = KINDS[bytes(8, 1):uint() % 128] or "unknown"
+  local destination = route:match("[^>]*$")
+  local kind = KINDS[bytes(12, 1):bitfield(3, 5)] or "unknown"
+  local length = bytes:len() - HEADER_BYTES
 
   tree:add(fields.route, route):set_generated()
   tree:add(fields.source, source):set_generated()
-  tree:add(fields.destination, bytes(10, 2), destination)
+  tree:add(fields.destination, destination):set_generated()
   tree:add(fields.version, bytes(0, 1))
-  tree:add(fields.trimmed, bytes(1, 1))
-  for hop, name in ipairs(STAMPS) do
-    tree:add(fields["delay." .. name], bytes(2 * hop, 2), microseconds(bytes(2 * hop, 2):uint()))
-  end
-  tree:add(fields.wants_ack, bytes(8, 1))
-  tree:add(fields.kind, bytes(8, 1))
-  tree:add(fields.attempt, bytes(9, 1))
-  if bytes(12, 2):uint() ~= NO_SPINE then tree:add(fields.spine, bytes(12, 2)) end
-  tree:add(fields.length, bytes(14, 2))
+  tree:add(fields.session, bytes(0, 8), bytes(0, 8):uint64():band(UInt64.max():rshift(4)))
+  tree:add(fields.counter, bytes(8, 4))
+  tree:add(fields.key_number, bytes(12, 1))
+  tree:add(fields.wants_ack, bytes(12, 1))
+  tree:add(fields.kind, bytes(12, 1))
+  tree:add(fields.attempt, bytes(13, 1))
+  if bytes(14, 2):uint() ~= NO_PATH then tree:add(fields.path, bytes(14, 2)) end
   tree:add(fields.stream_id, bytes(16, 8))
   tree:add(fields.offset, bytes(24, 8))
-  tree:add(fields.header_tag, bytes(32, 8))
-  if bytes:len() >= HEADER_BYTES + TAG_BYTES then
-    tree:add(fields.payload_tag, bytes(HEADER_BYTES, TAG_BYTES))
-  end
-  if bytes:len() > HEADER_BYTES + TAG_BYTES then
-    add_body(tree, bytes(HEADER_BYTES + TAG_BYTES), kind)
-  end
+  tree:add(fields.sent_at, bytes(32, 4))
+  tree:add(fields.tag, bytes(36, 12))
+  tree:add(fields.length, length):set_generated()
+  if length > 0 then add_body(tree, bytes(HEADER_BYTES), kind) end
 
   packet.cols.protocol = "Weft"
   packet.cols.src = source
   packet.cols.dst = destination
-  packet.cols.info = string.format("%s%s via %s, offset %s, %d bytes", kind,
-    bytes(1, 1):uint() ~= 0 and " (trimmed)" or "", route, tostring(bytes(24, 8):uint64()),
-    bytes(14, 2):uint())
+  packet.cols.info = string.format("%s via %s, offset %s, %d bytes", kind, route,
+    tostring(bytes(24, 8):uint64()), length)
   return bytes:len()
 end
 
-DissectorTable.get("ip.proto"):add(253, weft)
+DissectorTable.get("udp.port"):add(UDP_PORT, weft)

@@ -25,15 +25,15 @@ class Detection final : public Checker {
 
   bool packet_sent(Link link, const Packet& packet, const Passage&, Instant) override {
     if (!state_.is_recovery_phase || !link.from.is_host() || !packet.carries_application_bytes() ||
-        packet.spine == kNoSpine) {
+        packet.path == kNoPath) {
       return true;
     }
     const Shape& shape = state_.plan.shape();
-    const Path path{Link::up(link.to.index(), packet.spine),
-                    Link::down(packet.spine, shape.leaf_of(packet.destination.index()))};
+    const Path path{Link::up(link.to.index(), packet.path),
+                    Link::down(packet.path, shape.leaf_of(packet.destination.index()))};
     const auto swallows = [&](const Fault& fault) {
       return fault.kind == FaultKind::kBlackhole && fault.until == kForever &&
-             (harms(fault, path.first) || harms(fault, path.second));
+             packet.size() > fault.over && (harms(fault, path.first) || harms(fault, path.second));
     };
     if (is_failed_[path.first] || is_failed_[path.second]) return true;
     if (std::ranges::any_of(state_.plan.scenario.faults, swallows)) deadly_.insert(path);

@@ -15,7 +15,10 @@ class Healing final : public Checker {
     for (int host = 0; host < state_.plan.shape().hosts(); ++host) {
       const std::vector<LinkState> states = state_.fabric.host(host).machine()->link_states();
       for (const LinkState& state : states) {
-        if (!state.failed() || !is_sound(state.link) || is_held_out(state.link, states)) continue;
+        if (!state.failed() || !is_sound(state.link) || still_crawls(state) ||
+            is_held_out(state.link, states)) {
+          continue;
+        }
         return fmt::format("host{} still holds {} to be {}", host, state.link.name(),
                            name_of(state.condition));
       }
@@ -30,6 +33,13 @@ class Healing final : public Checker {
     return std::ranges::none_of(state_.plan.scenario.faults, [link](const Fault& fault) {
       return fault.until == kForever && (harms(fault, link) || harms(fault, link.reversed()));
     });
+  }
+
+  bool still_crawls(const LinkState& state) const {
+    const auto crawls = [this](Link link) {
+      return least_rate(state_.plan, link, kForever, kForever) <= kCrawling;
+    };
+    return crawls(state.link) || crawls(state.link.reversed());
   }
 
   static bool is_held_out(Link link, const std::vector<LinkState>& states) {

@@ -71,7 +71,8 @@ class NothingHangs final : public Checker {
       return changes(wait.progress,
                      file.bytes_saved + file.bytes_delivered + static_cast<uint64_t>(file.phase));
     }
-    for (const OperationReport& report : host->operations(now)) {
+    for (const OperationReport& report :
+         host->operations(state_.fabric.host(id).clock().read(now))) {
       if (report.id != task.id) continue;
       // Bytes beyond a gap are progress too, and only the host's counter shows them. It counts for
       // all operations, so this one must also claim to have moved.

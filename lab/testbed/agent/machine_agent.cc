@@ -280,6 +280,7 @@ Measurements MachineAgent::measurements() const {
   for (const auto& [id, record] : readings.faults) {
     Measurements::Fault& fault = (*measurements.mutable_faults())[id];
     fault.set_packets_hit(record.packets_hit);
+    fault.set_data_packets_hit(record.data_packets_hit);
     if (record.last_packet) fault.set_last_packet(record.last_packet->count());
   }
   for (const auto& [state, time] : readings.verdicts) {
@@ -295,7 +296,7 @@ Measurements MachineAgent::measurements() const {
   if (readings.peak_load_2ms) measurements.set_peak_load_2ms(*readings.peak_load_2ms);
   measurements.set_data_packets(readings.transport.data_packets);
   measurements.set_retransmitted_packets(readings.transport.retransmitted_packets);
-  measurements.set_trimmed_packets(readings.transport.trimmed_packets);
+  measurements.set_dropped_packets(readings.transport.dropped_packets);
   measurements.set_resent_acked_bytes(readings.resent_acked_bytes);
   measurements.set_socket_overflows(readings.socket_overflows);
   measurements.set_node_cpu_seconds(readings.cpu_seconds);

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <fstream>
 
+#include "core/wire/control_codec.h"
 #include "daemon/udp/link_socket.h"
 #include "io/clock.h"
 #include "io/udp_socket.h"
@@ -57,7 +58,10 @@ void add(Readings& readings, const Measurements& measured, const Cluster& cluste
     raise_to(readings.peak_load_2ms, measured.peak_load);
   }
   for (int id = 0; id < Launcher::kMostFaults; ++id) {
-    if (measured.packets_hit[id] > 0) readings.faults[id].packets_hit += measured.packets_hit[id];
+    if (measured.packets_hit[id] > 0) {
+      readings.faults[id].packets_hit += measured.packets_hit[id];
+      readings.faults[id].data_packets_hit += measured.data_packets_hit[id];
+    }
     if (measured.last_packet[id] == Duration::zero()) continue;
     std::optional<Duration>& last = readings.faults[id].last_packet;
     last = std::max(last.value_or(Duration::zero()), measured.last_packet[id]);
@@ -95,7 +99,8 @@ Launcher::Launcher(const Cluster& cluster, int machine) : cluster_(cluster), mac
 
 Result<std::unique_ptr<Launcher>> Launcher::open(const Cluster& cluster, int machine) {
   raise_descriptor_limit();
-  if (const auto key = cluster.read_key(); !key) return key.error();
+  const Result<FabricKey> key = cluster.read_key();
+  if (!key) return key.error();
   if (const Status fits = check_mtu(cluster); !fits) return fits.error();
   std::unique_ptr<Launcher> launcher(new Launcher(cluster, machine));
 
@@ -110,6 +115,7 @@ Result<std::unique_ptr<Launcher>> Launcher::open(const Cluster& cluster, int mac
   Result<std::unique_ptr<SharedTables>> tables = SharedTables::create(here.nodes.size());
   if (!tables) return tables.error();
   launcher->tables_ = std::move(*tables);
+  launcher->tables_->fault_table().switch_secret = ControlCodec::secret_for_switches(*key);
   return launcher;
 }
 

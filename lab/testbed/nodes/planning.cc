@@ -13,7 +13,16 @@
 namespace weft {
 namespace {
 
-constexpr Duration kShortestTick = 400us;
+constexpr Duration kUsualShortestTick = 400us;
+
+// Waking more often than this costs cores and gains nothing
+// (journal/overload-on-real-processes.md).
+constexpr Duration kShortestTickOnFastLinks = 200us;
+
+// Whether the links are so fast that even a short tick holds a burst of packets.
+bool has_bursts(const ClusterPlan& plan) {
+  return plan.network.shaped && kUsualShortestTick > 6 * plan.settings.packet_time();
+}
 
 // Hands out `items` things to `count` machines from `first` on, in runs of nearly equal length.
 size_t machine_for(int item, int items, int first, int count) {
@@ -64,7 +73,8 @@ void suit_to_processes(ClusterPlan& plan, int cores) {
   // On slow links a tick of a few packets already costs too much time.
   const Duration longest = settings.packet_time() * 3 / 2 + 1500us;
   const Duration affordable = scaled(dearest_tick, 1 / (kShareOfCoresForThese * cores));
-  set_tick(plan, whole_microseconds(std::clamp<Duration>(affordable, kShortestTick, longest)));
+  const Duration shortest = has_bursts(plan) ? kShortestTickOnFastLinks : kUsualShortestTick;
+  set_tick(plan, whole_microseconds(std::clamp(affordable, shortest, longest)));
 
   const double nodes_per_core = static_cast<double>(most_nodes) / cores;
   settings.stall_allowance = whole_microseconds(scaled(100ms, std::max(1.0, nodes_per_core / 8)));
@@ -88,10 +98,9 @@ void set_tick(ClusterPlan& plan, Duration tick) {
   plan.network.tick = tick;
   plan.settings.hop_delay = whole_microseconds(std::min<Duration>(tick, tick / 2 + 600us));
 
-  // Waiting for late processes slows small operations. It pays only on links so fast that even the
-  // shortest tick holds a burst of packets.
-  const bool has_bursts = plan.network.shaped && kShortestTick > 6 * plan.settings.packet_time();
-  plan.network.max_lag = has_bursts ? 3 * tick : 0s;
+  // Waiting for late processes slows small operations, and pays only where there are bursts. A
+  // shorter tick does not make the scheduler any more punctual.
+  plan.network.max_lag = has_bursts(plan) ? 3 * std::max(tick, kUsualShortestTick) : 0s;
 }
 
 void fit_window_to_sockets(ClusterPlan& plan) {

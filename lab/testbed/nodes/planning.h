@@ -15,7 +15,7 @@ ClusterPlan plan_cluster(const Settings& settings, const std::vector<Address>& a
 // Also sets the hop_delay and max_lag that follow from it, and from the size of a packet.
 void set_tick(ClusterPlan& plan, Duration tick);
 
-// Without shaping, packets queue in sockets, where nothing stamps or trims them. So this keeps the
+// Without shaping, packets queue in sockets, where no link's clock times them. So this keeps the
 // window within what one socket holds.
 void fit_window_to_sockets(ClusterPlan& plan);
 

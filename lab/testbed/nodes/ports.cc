@@ -2,14 +2,16 @@
 
 #include <algorithm>
 
-#include "core/wire/messages.h"
+#include "core/wire/bytes.h"
+#include "core/wire/health_messages.h"
+#include "lab/network/transit.h"
 
 namespace weft {
 namespace {
 
 // A notice about a link, as opposed to a mere keepalive.
 bool is_news(const Packet& packet) {
-  if (packet.kind != PacketKind::kNotice) return false;
+  if (packet.kind != PacketKind::kNotice || packet.source.is_none()) return false;
   const std::optional<Notice> notice = Notice::from(packet);
   return notice && !notice->states.empty();
 }
@@ -17,9 +19,12 @@ bool is_news(const Packet& packet) {
 }  // namespace
 
 Result<std::unique_ptr<Ports>> Ports::open(EventLoop& loop, const Cluster& cluster, NodeId self) {
-  const Result<FabricKey> key = cluster.read_key();
-  if (!key) return key.error();
-  std::unique_ptr<Ports> ports(new Ports(loop, cluster, self, *key));
+  std::unique_ptr<Ports> ports(new Ports(loop, cluster, self));
+  if (self.is_host()) {
+    const Result<FabricKey> key = cluster.read_key();
+    if (!key) return key.error();
+    ports->codec_.emplace(KeyRing::of(*key), self, fresh_seed());
+  }
   for (Port port = 0; port < cluster.settings().shape.ports(self); ++port) {
     Result<UdpLink> link = UdpLink::open(cluster, self, port);
     if (!link) return link.error();
@@ -30,13 +35,12 @@ Result<std::unique_ptr<Ports>> Ports::open(EventLoop& loop, const Cluster& clust
   return ports;
 }
 
-Ports::Ports(EventLoop& loop, const Cluster& cluster, NodeId self, const FabricKey& key)
+Ports::Ports(EventLoop& loop, const Cluster& cluster, NodeId self)
     : loop_(loop),
       self_(self),
       is_shaped_(cluster.plan().network.shaped),
       meters_load_(is_shaped_ && LoadMeter::is_meaningful(cluster.settings())),
       oldest_age_(UdpLink::oldest_age(cluster.settings())),
-      codec_(key),
       links_(cluster.settings(), self, fresh_seed()),
       tap_(loop, cluster, self) {}
 
@@ -53,18 +57,24 @@ bool Ports::receive(std::vector<Arrival>& arrivals) {
 }
 
 bool Ports::receive_from(Port port, std::vector<Arrival>& arrivals) {
-  return ends_[port].link.receive(
-      loop_, pool_, [&](std::span<const std::byte> bytes, Instant time) {
-        tap_.show(port, bytes, time);
-        Arrival& arrival = arrivals.emplace_back();
-        arrival.time = time;
-        arrival.port = port;
-        if (codec_.decode(bytes, pool_.block(), self_, arrival.packet) == Decoded::kAccepted) {
-          return;
-        }
-        arrivals.pop_back();
-        ++rejected_packets_;
-      });
+  return ends_[port].link.receive(loop_, pool_,
+                                  [&](std::span<const std::byte> bytes, Instant time) {
+                                    tap_.show(port, bytes, time);
+                                    Arrival& arrival = arrivals.emplace_back();
+                                    arrival.time = time;
+                                    arrival.port = port;
+                                    if (read(bytes, arrival.packet)) return;
+                                    arrivals.pop_back();
+                                    ++rejected_packets_;
+                                  });
+}
+
+bool Ports::read(std::span<const std::byte> bytes, Packet& packet) {
+  if (codec_) return codec_->decode(bytes, pool_.block(), packet) == Decoded::kAccepted;
+  if (!parse_in_transit(bytes, pool_.block(), packet)) return false;
+  // For the faults' meters, which count data apart. The Switch never looks at it.
+  packet.kind = claimed_kind(bytes.first<kHeaderBytes>());
+  return true;
 }
 
 Instant Ports::next_start(Port port, Instant since) const {
@@ -75,19 +85,20 @@ Instant Ports::next_start(Port port, Instant since) const {
 void Ports::send(Port port, const Packet& packet, Instant start) {
   Passage passage = links_.send(port, packet, start, std::max(start, loop_.now()));
   if (!is_shaped_) passage.arrival -= links_.port(port).free_at() - start;
-  for (int copy = 0; copy < passage.copies; ++copy) {
-    ends_[port].link.enqueue(encode(packet, passage));
-  }
-  if (passage.copies > 0 && is_news(packet)) news_.emplace_back(port, passage.arrival);
+  if (passage.copies == 0) return;
+  Frame frame = encode(packet, passage);
+  for (int copy = 1; copy < passage.copies; ++copy) ends_[port].link.enqueue(frame);
+  ends_[port].link.enqueue(std::move(frame));
+  if (is_news(packet)) news_.emplace_back(port, passage.arrival);
 }
 
 Frame Ports::encode(const Packet& packet, const Passage& passage) {
-  if (!passage.flipped_bit) return Frame::of(packet, codec_, self_, passage.arrival);
-  Frame frame{.arrival = passage.arrival, .body_size = static_cast<uint16_t>(packet.size())};
-  std::byte* bytes = nullptr;
-  frame.body = Payload::allocate(frame.body_size, bytes);
-  codec_.encode(packet, self_, {bytes, frame.body_size});
-  flip_bit({bytes, frame.body_size}, *passage.flipped_bit);
+  Frame frame = Frame::of(codec_ ? codec_->encode_header(packet) : header_in_transit(packet),
+                          packet, passage.arrival);
+  if (passage.flipped_bit) {
+    frame.body = join(frame.header, packet.body(), passage.flipped_bit);
+    frame.header = load<HeaderBytes>(frame.body.data() - kHeaderBytes);
+  }
   return frame;
 }
 

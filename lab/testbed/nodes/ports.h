@@ -70,9 +70,10 @@ class Ports {
     bool operator<(const Offer& other) const { return time > other.time; }
   };
 
-  Ports(EventLoop& loop, const Cluster& cluster, NodeId self, const FabricKey& key);
+  Ports(EventLoop& loop, const Cluster& cluster, NodeId self);
 
   bool receive_from(Port port, std::vector<Arrival>& arrivals);
+  bool read(std::span<const std::byte> bytes, Packet& packet);
   Frame encode(const Packet& packet, const Passage& passage);
   void meter_offers();
 
@@ -84,7 +85,7 @@ class Ports {
   bool is_shaped_;
   bool meters_load_;
   Duration oldest_age_;
-  Codec codec_;
+  std::optional<Codec> codec_;  // Only at a host: a switch holds no key for packets.
   NodeLinks links_;
   ReceivePool pool_;
   Tap tap_;

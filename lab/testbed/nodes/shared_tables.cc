@@ -25,7 +25,10 @@ FaultEntry FaultEntry::of(const Fault& fault, Instant origin) {
                    .until = fault.until == kForever ? kForever : fault.until + shift,
                    .share = fault.share,
                    .period = fault.period,
-                   .delay = fault.delay};
+                   .delay = fault.delay,
+                   .over = fault.over,
+                   .by_size = fault.by_size,
+                   .burst = fault.burst};
   WEFT_CHECK(fault.links.size() <= entry.links.size());
   std::ranges::copy(fault.links, entry.links.begin());
   return entry;
@@ -39,7 +42,10 @@ Fault FaultEntry::to_fault() const {
           .until = until,
           .share = share,
           .period = period,
-          .delay = delay};
+          .delay = delay,
+          .over = over,
+          .by_size = by_size,
+          .burst = burst};
 }
 
 void Counts::add(const Counts& other, int sign) {

@@ -30,12 +30,16 @@ struct FaultEntry {
   double share = 0;
   Duration period{};
   Duration delay{};
+  int64_t over = 0;
+  bool by_size = false;
+  Duration burst{};
 };
 
 // Written by the launcher alone.
 struct FaultTable {
   std::atomic<uint64_t> version;  // A sequence lock: odd while the table is being changed.
   uint64_t run;                   // A new number makes nodes start their measures afresh.
+  FabricKey switch_secret;        // Switches get this, and never read the fabric's key.
   int faults_used;
   std::array<FaultEntry, Launcher::kMostFaults> faults;
 };
@@ -46,6 +50,7 @@ struct Measurements {
   Duration longest_overload{};
   double peak_load = 0;
   std::array<uint64_t, Launcher::kMostFaults> packets_hit{};
+  std::array<uint64_t, Launcher::kMostFaults> data_packets_hit{};
   std::array<Duration, Launcher::kMostFaults> last_packet{};  // Zero if there was none.
 };
 

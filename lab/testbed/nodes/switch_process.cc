@@ -18,7 +18,7 @@ class SwitchProcess {
         ports_(node.ports()),
         shape_(settings.shape),
         self_(self),
-        switch_(settings, self, fresh_seed(), node.recorder(), node.loop().refresh_now()),
+        switch_(settings, self, node.loop().refresh_now()),
         watermark_(ports_.count(), settings.packet_time(), max_lag),
         last_queued_(ports_.count()) {}
 
@@ -29,9 +29,8 @@ class SwitchProcess {
       forward();
       const Instant now = node_.loop().refresh_now();
       while (const auto change = ports_.links().take_light_change(now)) {
-        switch_.set_light(change->link, change->lit, now);
+        switch_.set_light(change->link, change->lit);
       }
-      if (switch_.deadline() <= now) switch_.expire(now);
       while (const auto message = node_.take_control()) switch_.receive_control(*message, now);
       while (const auto message = switch_.take_control()) node_.send_control(*message);
       for (Port port = 0; port < ports_.count(); ++port) advance(port, now);
@@ -55,13 +54,16 @@ class SwitchProcess {
 
     reported_ = watermark_.reported(node_.loop().now());
     mark_ = watermark_.at(node_.loop().now());
+    const Instant replay_until = std::min(mark_, node_.loop().now());
     for (const auto& [time, arrival] : order_) {
+      admit_background(std::min(time, replay_until));
       if (time > mark_ && can_wait(arrival->packet)) {
         held_.push_back(std::move(*arrival));
       } else {
         admit(*arrival);
       }
     }
+    admit_background(replay_until);
     arrivals_.clear();
     std::swap(arrivals_, held_);
   }
@@ -81,7 +83,19 @@ class SwitchProcess {
       time = last_queued_[egress] = std::max(last_queued_[egress], time);
       advance(egress, time);
     }
-    switch_.receive(arrival.port, std::move(arrival.packet), time);
+    switch_.receive(std::move(arrival.packet), time);
+  }
+
+  // Nobody waits for background traffic, so the process does not wake for it.
+  void admit_background(Instant until) {
+    BackgroundTraffic& background = ports_.links().background();
+    for (Instant time; (time = background.next_arrival()) <= until;) {
+      const Port egress = background.take();
+      ports_.offer(egress, background.packet(), time);
+      time = last_queued_[egress] = std::max(last_queued_[egress], time);
+      advance(egress, time);
+      switch_.enqueue(egress, Packet(background.packet()), time);
+    }
   }
 
   void advance(Port port, Instant until) {
@@ -93,13 +107,11 @@ class SwitchProcess {
   Instant next_start(Port port) const {
     const Instant since = switch_.waiting_since(port);
     if (since == kNever) return kNever;
-    // The control packets that this switch makes itself are queued at the present, and dated here.
-    const bool holds_data = shape_.neighbour(self_, port).is_switch();
-    return ports_.next_start(port, holds_data ? std::min(since, mark_) : since);
+    return ports_.next_start(port, since);
   }
 
   Instant deadline() const {
-    Instant earliest = std::min(switch_.deadline(), ports_.links().next_light_change());
+    Instant earliest = ports_.links().next_light_change();
     if (!arrivals_.empty()) {
       earliest = std::min(earliest, watermark_.passes(arrivals_.front().time));
     }
@@ -113,8 +125,8 @@ class SwitchProcess {
   void restore_light() {
     for (Port port = 0; port < ports_.count(); ++port) {
       const Link link = shape_.link_from(self_, port);
-      switch_.set_light(link, true, node_.loop().now());
-      switch_.set_light(link.reversed(), true, node_.loop().now());
+      switch_.set_light(link, true);
+      switch_.set_light(link.reversed(), true);
     }
   }
 

@@ -61,9 +61,14 @@ Result<std::unique_ptr<TestbedNode>> TestbedNode::open(const Cluster& cluster, N
   node->recorder_.emplace(node->tables_->stats(index), self, *node->ports_);
   node->update_faults();
 
-  auto management = ManagementSocket::open(
-      node->loop_, cluster, self,
-      [to = node.get()](const ControlMessage& message) { to->delay(to->inbox_, message); });
+  const auto on_message = [to = node.get()](const ControlMessage& message) {
+    to->delay(to->inbox_, message);
+  };
+  const FabricKey& secret = node->tables_->fault_table().switch_secret;
+  auto management = self.is_switch()
+                        ? ManagementSocket::open(node->loop_, cluster, self,
+                                                 ControlCodec::for_switch(secret), on_message)
+                        : ManagementSocket::open(node->loop_, cluster, self, on_message);
   if (!management) return management.error();
   node->management_ = std::move(*management);
   return node;

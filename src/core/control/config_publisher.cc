@@ -4,16 +4,24 @@
 
 #include <algorithm>
 
+#include "core/base/hash.h"
 #include "core/control/encoding.h"
 
 namespace weft {
 
-ConfigPublisher::ConfigPublisher(const Shape& shape, ControlStore& store) : store_(store) {
+ConfigPublisher::ConfigPublisher(const Shape& shape, std::string plan, ControlStore& store)
+    : plan_(std::move(plan)), store_(store) {
+  draft_.may_lack_members = true;
+  draft_.plan_digest = hash_of(plan_);
   draft_.members.resize(shape.hosts());
 }
 
 void ConfigPublisher::learn(const FabricConfig& copy) {
   if (copy == published_) return;
+  if (draft_.may_lack_members && !copy.may_lack_members) {
+    draft_.may_lack_members = false;
+    has_changes_ = true;
+  }
   if (copy.members != draft_.members) {
     for (size_t host = 0; host < copy.members.size(); ++host) {
       if (copy.members[host]) admit(static_cast<HostId>(host));

@@ -13,11 +13,14 @@ namespace weft {
 // such a leader can publish nothing.
 class ConfigPublisher {
  public:
-  ConfigPublisher(const Shape& shape, ControlStore& store);
+  ConfigPublisher(const Shape& shape, std::string plan, ControlStore& store);
 
   // Takes in a copy from the disk or from a node. Members only ever join, so all are kept, and the
   // drains that changed last win. It may come at any time: a node may have been cut off.
   void learn(const FabricConfig& copy);
+
+  // Says that no host has ever joined, so that all who will are known.
+  void start_new_fabric() { draft_.may_lack_members = false; }
 
   void admit(HostId host);
 
@@ -28,12 +31,15 @@ class ConfigPublisher {
   // Publishes at once. On failure nothing has changed.
   Status set_drained(std::span<const Drain> drains, bool drained);
 
+  // The serialized PathPlan that every version of this term names.
+  const std::string& plan() const { return plan_; }
   const FabricConfig& draft() const { return draft_; }
   const FabricConfig& published() const { return published_; }
 
  private:
   void apply_drain_requests();
 
+  const std::string plan_;
   ControlStore& store_;
   FabricConfig draft_;  // Its version is the greatest ever seen or tried.
   FabricConfig published_;

@@ -1,5 +1,8 @@
 #include "core/control/control_client.h"
 
+#include <algorithm>
+#include <numeric>
+
 #include "core/base/hash.h"
 #include "core/base/random.h"
 #include "core/control/encoding.h"
@@ -7,50 +10,66 @@
 namespace weft {
 namespace {
 
-constexpr size_t kMostWaitingMessages = 256;
+constexpr size_t kMostWaitingMessages = 1024;
 constexpr int kHellosBeforeUsingSaved = 2;
+
+// How many other hosts each hello goes to. Every one that answers may send the whole plan, so more
+// are tried only if the first few are down.
+constexpr int kPeersAtFirst = 2;
+constexpr int kPeersWhileUnanswered = 8;
+
+// Steps of this size visit every host once, and successive ones are far apart, so that one dead
+// rack does not take up a whole hello.
+int stride_through(int hosts) {
+  int stride = hosts * 5 / 8;
+  while (std::gcd(stride, hosts) != 1) ++stride;
+  return stride;
+}
 
 }  // namespace
 
-ControlClient::ControlClient(const Settings& settings, NodeId self, uint64_t seed,
+ControlClient::ControlClient(const Settings& settings, HostId self, uint64_t seed,
                              std::string_view saved, Instant now)
     : shape_(settings.shape),
       controllers_(settings.controllers),
       timing_(settings),
-      self_(self),
-      incarnation_(mix(seed, self.bits()) | 1),
+      self_(NodeId::host(self)),
+      incarnation_(mix(seed, self_.bits()) | 1),
       started_(now),
+      peer_stride_(stride_through(shape_.hosts())),
+      last_peer_(self),
       next_hello_(now) {
   std::optional<SavedRecord> record = read_record(saved, shape_);
   if (!record) return;
-  config_ = std::move(record->config);
-  if (read_plan(record->plan, shape_, self_.index())) plan_ = std::move(record->plan);
-  has_changes_ = true;
+  offered_ = std::move(record->config);
+  arriving_ = {hash_of(record->plan), std::move(record->plan)};
+  adopt_if_complete();
+  offered_ = config_;
 }
 
 void ControlClient::receive(const ControlMessage& message, const Reporter& reporter, Instant now) {
+  const NodeId from = message.from;
+  const bool is_from_peer = from.is_host() && shape_.contains(from);
   const std::optional<pb::Envelope> envelope = unwrap(message);
-  if (!envelope || message.to != self_) return;
-  if (message.from.is_controller()) {
-    if (envelope->has_poll()) answer(envelope->poll(), message.from, reporter, now);
-    if (envelope->has_page() && self_.is_host()) add_page(envelope->page());
-  } else if (shape_.contains(message.from)) {
-    if (envelope->has_hello()) send_config(message.from, envelope->hello().incarnation());
-    if (envelope->has_peer_config() && envelope->peer_config().incarnation() == incarnation_) {
-      adopt(envelope->peer_config().config());
-    }
+  if (!envelope || message.to != self_ || (!is_from_peer && !from.is_controller())) return;
+  if (envelope->has_page()) add_page(envelope->page());
+  if (envelope->has_poll() && !is_from_peer) answer(envelope->poll(), from, reporter, now);
+  if (envelope->has_hello() && is_from_peer) answer_hello(from, envelope->hello());
+  if (envelope->has_peer_config() && envelope->peer_config().incarnation() == incarnation_) {
+    take_config(envelope->peer_config().config());
   }
 }
 
 void ControlClient::answer(const pb::Poll& poll, NodeId controller, const Reporter& reporter,
                            Instant now) {
   if (poll.incarnation() == incarnation_ && poll.has_config()) {
-    adopt(poll.config());
+    take_config(poll.config());
     // Admission by a controller with an older config than ours does not count: it has been
-    // replaced, and its successor may not know of this node.
-    const bool is_admitted = poll.config().version() == config_.version &&
-                             (!self_.is_host() || config_.has_member(self_.index()));
-    if (is_admitted) next_hello_ = kNever;
+    // replaced, and its successor may not know of this host.
+    if (poll.config().version() == config_.version && config_.has_member(self_.index())) {
+      has_changes_ |= !std::exchange(is_admitted_, true);
+      next_hello_ = kNever;
+    }
   }
 
   pb::Envelope envelope;
@@ -58,7 +77,7 @@ void ControlClient::answer(const pb::Poll& poll, NodeId controller, const Report
   answer.set_serial(poll.serial());
   answer.set_incarnation(incarnation_);
   answer.set_version(config_.version);
-  if (self_.is_host()) answer.set_plan_digest(hash_of(plan_));
+  answer.set_plan_digest(plan_.digest);
   if (poll.wants_config() && config_.version != 0) {
     write_config(config_, *answer.mutable_config());
   }
@@ -73,84 +92,106 @@ void ControlClient::answer(const pb::Poll& poll, NodeId controller, const Report
   send(envelope, controller);
 }
 
-void ControlClient::adopt(const pb::FabricConfig& offered) {
+void ControlClient::take_config(const pb::FabricConfig& offered) {
   if (offered.version() == 0) return;
   if (offered.version() > config_.version) {
     std::optional<FabricConfig> config = read_config(offered, shape_);
     if (!config) return;
-    config_ = std::move(*config);
-    has_changes_ = true;
+    offered_ = std::move(*config);
+  } else if (offered.version() < config_.version) {
+    return;
   }
-  if (offered.version() != config_.version) return;
-  may_use_saved_ = true;
-  has_changes_ |= !std::exchange(is_confirmed_, true);
+  has_been_answered_ = true;
+  adopt_if_complete();
 }
 
-// Pages add up over any number of attempts. The digest says when none is missing.
+// Pages add up over any number of attempts and senders. The digest says when none is missing.
 void ControlClient::add_page(const pb::PlanPage& page) {
   if (page.incarnation() != incarnation_ || page.version() < config_.version) return;
-  if (page.offset() + page.content().size() > plan_size(shape_)) return;
-  if (page.digest() == hash_of(plan_)) return;
-  if (arriving_.digest != page.digest() || arriving_.content.empty()) {
-    arriving_ = {page.digest(), std::string(plan_size(shape_), '\0')};
+  if (page.digest() == plan_.digest || page.plan_size() > kLargestPlan) return;
+  if (page.offset() + page.content().size() > page.plan_size()) return;
+  if (arriving_.digest != page.digest() || arriving_.bytes.size() != page.plan_size()) {
+    arriving_ = {page.digest(), std::string(page.plan_size(), '\0')};
   }
-  arriving_.content.replace(page.offset(), page.content().size(), page.content());
-  if (hash_of(arriving_.content) != arriving_.digest) return;
-  if (read_plan(arriving_.content, shape_, self_.index())) {
-    plan_ = std::move(arriving_.content);
-    has_changes_ = true;
-  }
-  arriving_ = {};
+  arriving_.bytes.replace(page.offset(), page.content().size(), page.content());
+  adopt_if_complete();
 }
 
-void ControlClient::send_config(NodeId asker, uint64_t its_incarnation) {
-  if (config_.version == 0 || !may_use_saved_) return;
+// A plan that is malformed, or has no place for this host, is refused, and the last one stays.
+void ControlClient::adopt_if_complete() {
+  if (offered_.version == config_.version) return;
+  if (plan_.bytes.empty() || offered_.plan_digest != plan_.digest) {
+    if (hash_of(arriving_.bytes) != offered_.plan_digest) return;
+    const std::optional<PathPlan> plan = read_plan(arriving_.bytes, shape_);
+    if (!plan || !plan->has_host(self_.index())) return;
+    plan_ = {offered_.plan_digest, std::exchange(arriving_, {}).bytes};
+  }
+  config_ = offered_;
+  has_changes_ = true;
+}
+
+bool ControlClient::may_use_config() const {
+  if (config_.version == 0) return false;
+  return is_admitted_ || hellos_ > kHellosBeforeUsingSaved ||
+         (has_been_answered_ && config_.version == offered_.version);
+}
+
+void ControlClient::answer_hello(NodeId asker, const pb::Hello& hello) {
+  if (!may_use_config()) return;
+  if (hello.plan_digest() != plan_.digest) {
+    for (const auto& page : plan_pages(plan_.bytes, config_, hello.incarnation())) {
+      send(page, asker);
+    }
+  }
   pb::Envelope envelope;
-  envelope.mutable_peer_config()->set_incarnation(its_incarnation);
+  envelope.mutable_peer_config()->set_incarnation(hello.incarnation());
   write_config(config_, *envelope.mutable_peer_config()->mutable_config());
   send(envelope, asker);
 }
 
+// Once some host has answered, one peer at a time is still asked, since that host's copy may have
+// been old.
 void ControlClient::expire(Instant now) {
   if (now < next_hello_) return;
-  if (hellos_ >= kHellosBeforeUsingSaved) may_use_saved_ = true;
   pb::Envelope envelope;
   envelope.mutable_hello()->set_incarnation(incarnation_);
+  envelope.mutable_hello()->set_plan_digest(plan_.digest);
   for (int index = 0; index < controllers_; ++index) send(envelope, NodeId::controller(index));
-  const NodeId neighbour = next_neighbour();
-  if (neighbour != self_) send(envelope, neighbour);
+
+  int peers = hellos_ == 0 ? kPeersAtFirst : kPeersWhileUnanswered;
+  if (has_been_answered_ && config_.version != 0) peers = 1;
+  std::set<HostId> asked;
+  while (std::ssize(asked) < std::min(peers, shape_.hosts() - 1)) asked.insert(next_peer());
+  if (suggested_peer_) asked.insert(*std::exchange(suggested_peer_, std::nullopt));
+  for (const HostId peer : asked) {
+    if (peer != self_.index() && peer < shape_.hosts()) send(envelope, NodeId::host(peer));
+  }
   ++hellos_;
   retry_ = timing_.next_retry(retry_);
   next_hello_ = now + retry_;
 }
 
-// A host starts with its leaf. If that has restarted too, spines and other hosts take turns.
-NodeId ControlClient::next_neighbour() {
-  const uint64_t draw = mix(incarnation_, hellos_);
-  if (hellos_ % 3 == 0) {
-    return shape_.neighbour(self_, static_cast<Port>(draw % shape_.ports(self_)));
-  }
-  if (hellos_ % 3 == 1 && shape_.spines > 0) {
-    return NodeId::spine(static_cast<int>(draw % shape_.spines));
-  }
-  return NodeId::host(static_cast<int>(draw % shape_.hosts()));
+HostId ControlClient::next_peer() {
+  do {
+    last_peer_ = (last_peer_ + peer_stride_) % shape_.hosts();
+  } while (last_peer_ == self_.index());
+  return static_cast<HostId>(last_peer_);
 }
 
 std::optional<PathSet> ControlClient::take_paths() {
-  if (!has_changes_ || !may_use_saved_ || config_.version == 0) return std::nullopt;
+  if (!has_changes_ || !may_use_config()) return std::nullopt;
   has_changes_ = false;
-  std::optional<SpineOrders> orders = read_plan(plan_, shape_, self_.index());
-  // Until a controller has sent a plan, the host makes a provisional one in the same way.
-  return PathSet{
-      .version = config_.version,
-      .members = config_.members,
-      .spines_to = orders ? std::move(*orders) : plan_paths(shape_, self_.index()).spines_to,
-      .drained = links_of(config_.drains, shape_),
-      .may_be_old = !is_confirmed_};
+  PathSet paths = read_plan(plan_.bytes, shape_)->paths_of(self_.index(), shape_);
+  paths.version = config_.version;
+  paths.members = config_.members;
+  paths.drained = links_of(config_.drains, shape_);
+  paths.may_be_old =
+      !is_admitted_ || (config_.may_lack_members && std::ranges::count(config_.members, false) > 0);
+  return paths;
 }
 
 std::string ControlClient::record() const {
-  return write_record(config_, plan_);
+  return write_record(config_, plan_.bytes);
 }
 
 void ControlClient::send(const pb::Envelope& envelope, NodeId to) {

@@ -8,7 +8,7 @@
 #include "core/base/ring.h"
 #include "core/control/fabric_config.h"
 #include "core/control/timing.h"
-#include "core/topology/path_set.h"
+#include "core/topology/path_plan.h"
 #include "core/wire/control_message.h"
 
 namespace weft {
@@ -17,12 +17,13 @@ namespace pb {
 class FabricConfig;
 class Poll;
 class Envelope;
+class Hello;
 class PlanPage;
 class Telemetry;
 class Trace;
 }  // namespace pb
 
-// What a node can tell operators about itself.
+// What a host can tell operators about itself.
 class Reporter {
  public:
   virtual ~Reporter() = default;
@@ -30,14 +31,14 @@ class Reporter {
   virtual void trace(LeafId /*leaf*/, pb::Trace& /*trace*/) const {}
 };
 
-// A node's end of the control protocol.
+// A host's end of the control protocol.
 //
 // It repeats a hello until a controller has admitted it, and from then on only answers polls. It
-// has no lease and no timeout, so nothing changes for a node when the controller goes away.
+// has no lease and no timeout, so nothing changes for a host when the controller goes away.
 class ControlClient {
  public:
   // `saved` is what record() returned in an earlier incarnation, or anything else: it is checked.
-  ControlClient(const Settings& settings, NodeId self, uint64_t seed, std::string_view saved,
+  ControlClient(const Settings& settings, HostId self, uint64_t seed, std::string_view saved,
                 Instant now);
 
   void receive(const ControlMessage& message, const Reporter& reporter, Instant now);
@@ -46,21 +47,25 @@ class ControlClient {
   Instant deadline() const { return next_hello_; }
   void expire(Instant now);
 
-  // For hosts: a path set that is newer than the last one taken. It must be installed before the
+  // A path set that is newer than the last one taken. It must be installed before the
   // next message leaves, since that message may confirm it.
   std::optional<PathSet> take_paths();
 
-  // For hosts: what to keep on the disk.
+  // What to keep on the disk.
   std::string record() const;
 
-  const FabricConfig& config() const { return config_; }
+  // Names a host that this one has a transfer with. It is likely to be running, so the next hello
+  // goes to it as well.
+  void suggest_peer(HostId peer) { suggested_peer_ = peer; }
 
  private:
   void answer(const pb::Poll& poll, NodeId controller, const Reporter& reporter, Instant now);
   void add_page(const pb::PlanPage& page);
-  void adopt(const pb::FabricConfig& offered);
-  void send_config(NodeId asker, uint64_t its_incarnation);
-  NodeId next_neighbour();
+  void take_config(const pb::FabricConfig& offered);
+  void adopt_if_complete();
+  bool may_use_config() const;
+  void answer_hello(NodeId asker, const pb::Hello& hello);
+  HostId next_peer();
   void send(const pb::Envelope& envelope, NodeId to);
 
   const Shape shape_;
@@ -70,19 +75,27 @@ class ControlClient {
   const uint64_t incarnation_;
   const Instant started_;
 
+  struct Plan {
+    uint64_t digest = 0;
+    std::string bytes;
+  };
+
+  // A config is adopted only together with the plan that it names.
   FabricConfig config_;
-  std::string plan_;
+  Plan plan_;
   bool has_changes_ = false;
 
-  // A saved path set may be old, so it is held back until another node has had a chance to say so.
-  bool may_use_saved_ = false;
-  bool is_confirmed_ = false;
+  FabricConfig offered_;  // Newer than `config_` while its plan is on the way.
+  Plan arriving_;
 
-  struct PlanInTransit {
-    uint64_t digest = 0;
-    std::string content;
-  } arriving_;
+  // A saved config may be old, so it is held back until others have had a chance to say so. Another
+  // host's may be old too: only a controller knows who has joined.
+  bool has_been_answered_ = false;
+  bool is_admitted_ = false;
 
+  std::optional<HostId> suggested_peer_;
+  int peer_stride_;
+  int last_peer_;
   Instant next_hello_;
   Duration retry_{};
   int hellos_ = 0;

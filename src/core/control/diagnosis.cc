@@ -13,34 +13,68 @@ namespace {
 constexpr size_t kMostAwaited = 16;
 constexpr size_t kAwaitedInText = 3;
 
-// A switch counts as failed when most of its cables to other switches are silent.
-std::map<NodeId, Instant> failed_switches(const LeaderTerm& term, const Shape& shape, Instant now) {
-  std::map<NodeId, std::map<NodeId, Instant>> silent_towards;
+// Hosts know only of links. A switch counts as failed if it has not answered its last poll, and
+// hosts have given up on most of its cables to other switches, or on any if it has long been
+// silent.
+std::map<NodeId, Instant> failed_switches(const LeaderTerm& term, Instant now) {
+  std::map<NodeId, std::map<NodeId, Instant>> dead_cables;  // By one end, then by the other.
   for (const auto& [link, seen] : term.telemetry().links()) {
-    if (seen.state.condition != Condition::kSilent || link.touches_host()) continue;
-    const NodeId witness = seen.state.witness;
-    silent_towards[witness == link.from ? link.to : link.from][witness] = seen.since;
+    if (!carries_nothing(seen.state) || link.touches_host()) continue;
+    dead_cables[link.from][link.to] = dead_cables[link.to][link.from] = seen.since;
   }
   std::map<NodeId, Instant> failed;
-  for (const auto& [node, witnesses] : silent_towards) {
-    const size_t cables = node.is_leaf() ? shape.spines : shape.leaves;
-    if (2 * witnesses.size() > cables || term.poller().state_of(node).is_silent(now)) {
-      failed[node] = witnesses.begin()->second;
+  for (const auto& [node, dead] : dead_cables) {
+    if (!term.topology().contains(node) || term.liveness(node).unanswered_polls == 0) continue;
+    const auto cables = std::ranges::count_if(term.topology().neighbours(node), &NodeId::is_switch);
+    if (2 * std::ssize(dead) > cables || term.liveness(node).is_silent(now)) {
+      failed[node] = dead.begin()->second;
     }
   }
   return failed;
 }
 
-Problem failed_link(const TelemetryStore& telemetry, const LinkView& seen) {
+void find_silent_nodes(const LeaderTerm& term, const std::map<NodeId, Instant>& failed, Instant now,
+                       std::vector<Problem>& problems) {
+  for (const NodeId node : term.expected_nodes()) {
+    if (!term.liveness(node).is_silent(now) || failed.contains(node)) continue;
+    problems.push_back({ProblemKind::kSilentNode, node.name(), node.name() + " has not answered",
+                        term.liveness(node).unanswered_since});
+  }
+}
+
+Problem unwell_link(const TelemetryStore& telemetry, const LinkView& seen, bool is_dark) {
   const LinkState& state = seen.state;
-  std::string text = state.link.name() + " " + describe_failure(state);
+  const std::string name = state.link.name();
+  std::string text = name + " " + (is_dark ? "has no light" : describe_failure(state));
   const int hosts = telemetry.hosts_that_lost_on(state.link, seen.since);
   text +=
       hosts > 1 ? fmt::format(", seen by {} hosts", hosts) : ", seen by " + state.witness.name();
   if (state.relapses > 0) text += fmt::format(", has failed {} times running", state.relapses + 1);
-  return {ProblemKind::kFailedLink, state.link.name(), text + ", out of use", seen.since};
+  if (state.failed()) return {ProblemKind::kFailedLink, name, text + ", out of use", seen.since};
+  const bool loses = state.condition == Condition::kGray;
+  return {loses ? ProblemKind::kLossyLink : ProblemKind::kSlowLink, name, text + ", still in use",
+          seen.since};
 }
 
+// Hosts say which links are unwell. A switch's light adds the cause, and shows a cable that has
+// been pulled while no host was using it.
+void find_unwell_links(const TelemetryStore& telemetry, const std::map<NodeId, Instant>& failed,
+                       std::vector<Problem>& problems) {
+  const auto is_explained = [&](Link link) {
+    return failed.contains(link.from) || failed.contains(link.to);
+  };
+  std::set<Link> dark = telemetry.dark_links();
+  for (const auto& [link, seen] : telemetry.links()) {
+    if (seen.state.condition == Condition::kHealthy || is_explained(link)) continue;
+    problems.push_back(unwell_link(telemetry, seen, dark.erase(link) > 0));
+  }
+  for (const Link link : dark) {
+    if (is_explained(link)) continue;
+    problems.push_back({ProblemKind::kFailedLink, link.name(), link.name() + " has no light"});
+  }
+}
+
+// A port's own timing gives its exact speed, so it takes the place of the hosts' estimate.
 void find_slow_links(const TelemetryStore& telemetry, std::vector<Problem>& problems) {
   for (const Link link : telemetry.measured_links()) {
     const PortView& port = *telemetry.port(link);
@@ -48,6 +82,9 @@ void find_slow_links(const TelemetryStore& telemetry, std::vector<Problem>& prob
     if (!port.is_slow() || (seen != telemetry.links().end() && seen->second.state.failed())) {
       continue;
     }
+    std::erase_if(problems, [&](const Problem& other) {
+      return other.kind == ProblemKind::kSlowLink && other.subject == link.name();
+    });
     const NodeId host = link.from.is_host() ? link.from : link.to;
     std::string text = link.name() + " " + describe_speed(port);
     if (host.is_host()) text = host.name() + " is slow: " + text;
@@ -129,7 +166,7 @@ struct Gathered {
       if (own_ranks_missing.contains(host)) continue;
       const WaitReason reason = has_not_entered(host, term.telemetry()) ? WaitReason::kNotEntered
                                                                         : WaitReason::kExchanging;
-      const bool silent = term.poller().state_of(NodeId::host(host)).is_silent(now);
+      const bool silent = term.poller().state_of(NodeId::host(host)).liveness.is_silent(now);
       list.push_back({host, silent ? WaitReason::kSilent : reason, ranks});
     }
     std::ranges::stable_sort(list, {}, &Awaited::reason);
@@ -144,8 +181,8 @@ struct Gathered {
 }  // namespace
 
 std::string_view name_of(ProblemKind kind) {
-  constexpr std::string_view kNames[] = {"failed_switch", "silent_node", "failed_link", "slow_link",
-                                         "slow_host"};
+  constexpr std::string_view kNames[] = {"failed_switch", "silent_node", "failed_link",
+                                         "lossy_link",    "slow_link",   "slow_host"};
   return kNames[static_cast<int>(kind)];
 }
 
@@ -155,28 +192,16 @@ std::string_view name_of(WaitReason reason) {
   return kNames[static_cast<int>(reason)];
 }
 
-std::vector<Problem> diagnose(const LeaderTerm& term, const Shape& shape, Instant now) {
+std::vector<Problem> diagnose(const LeaderTerm& term, Instant now) {
   const TelemetryStore& telemetry = term.telemetry();
   std::vector<Problem> problems;
-  const std::map<NodeId, Instant> switches = failed_switches(term, shape, now);
+  const std::map<NodeId, Instant> switches = failed_switches(term, now);
   for (const auto& [node, since] : switches) {
     problems.push_back({ProblemKind::kFailedSwitch, node.name(),
-                        node.name() + " has gone silent, seen by its neighbours, out of use",
-                        since});
+                        node.name() + " has gone silent, seen by the hosts, out of use", since});
   }
-  for (const NodeId node : shape.nodes()) {
-    const PollState& state = term.poller().state_of(node);
-    const bool expected = node.is_switch() || term.config().has_member(node.index());
-    if (!expected || !state.is_silent(now) || switches.contains(node)) continue;
-    problems.push_back({ProblemKind::kSilentNode, node.name(), node.name() + " has not answered",
-                        state.unanswered_since});
-  }
-  for (const auto& [link, seen] : telemetry.links()) {
-    if (!seen.state.failed() || switches.contains(link.from) || switches.contains(link.to)) {
-      continue;
-    }
-    problems.push_back(failed_link(telemetry, seen));
-  }
+  find_silent_nodes(term, switches, now, problems);
+  find_unwell_links(telemetry, switches, problems);
   find_slow_links(telemetry, problems);
   find_latecomers(telemetry, now, problems);
   std::ranges::stable_sort(problems, {}, &Problem::kind);
@@ -188,7 +213,7 @@ std::vector<OpenOperation> open_operations(const LeaderTerm& term, const Shape& 
   std::map<TelemetryStore::StepKey, Gathered> gathered;
   for (int index = 0; index < shape.hosts(); ++index) {
     const NodeId host = NodeId::host(index);
-    if (term.poller().state_of(host).is_silent(now)) continue;
+    if (term.poller().state_of(host).liveness.is_silent(now)) continue;
     const NodeView& view = term.telemetry().node(host);
     for (const auto& report : view.telemetry.unfinished()) {
       // Hosts are asked in turn, so another may have seen it end since.

@@ -13,7 +13,14 @@
 namespace weft {
 
 // The gravest first.
-enum class ProblemKind : uint8_t { kFailedSwitch, kSilentNode, kFailedLink, kSlowLink, kSlowHost };
+enum class ProblemKind : uint8_t {
+  kFailedSwitch,
+  kSilentNode,
+  kFailedLink,
+  kLossyLink,
+  kSlowLink,
+  kSlowHost
+};
 std::string_view name_of(ProblemKind kind);
 
 struct Problem {
@@ -23,7 +30,7 @@ struct Problem {
   std::optional<Instant> since;
 };
 
-std::vector<Problem> diagnose(const LeaderTerm& term, const Shape& shape, Instant now);
+std::vector<Problem> diagnose(const LeaderTerm& term, Instant now);
 
 // The likeliest culprit first.
 enum class WaitReason : uint8_t { kSilent, kNotEntered, kExchanging };

@@ -10,12 +10,12 @@ namespace weft {
 // A host's ControlClient, with its last valid path set kept on the host's disk.
 //
 // Nothing waits for that disk, and its errors are passed over: the copy only matters when no other
-// node can be asked, and the next path set is written afresh.
+// host can be asked, and the next path set is written afresh.
 class DurableControlClient {
  public:
   DurableControlClient(const Settings& settings, HostId self, uint64_t seed, Disk& disk,
                        Instant now)
-      : record_(disk, "path-set"), client_(settings, NodeId::host(self), seed, load(now), now) {}
+      : record_(disk, "path-set"), client_(settings, self, seed, load(now), now) {}
 
   // Both return a path set if there is a new one, which must be installed at once.
   std::optional<PathSet> receive(const ControlMessage& message, const Reporter& reporter,
@@ -29,6 +29,7 @@ class DurableControlClient {
   }
 
   std::optional<ControlMessage> take_message() { return client_.take_message(); }
+  void suggest_peer(HostId peer) { client_.suggest_peer(peer); }
   Instant deadline() const { return deadline_; }
 
  private:

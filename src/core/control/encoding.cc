@@ -7,12 +7,45 @@
 namespace weft {
 namespace {
 
-size_t bytes_per_spine(const Shape& shape) {
-  return shape.spines <= 256 ? 1 : 2;
+constexpr size_t kPlanPageBytes = 1200;
+
+std::string write_bitmap(const std::vector<bool>& bits) {
+  std::string bytes(divide_up(bits.size(), 8), '\0');
+  for (size_t at = 0; at < bits.size(); ++at) {
+    bytes[at / 8] = static_cast<char>(bytes[at / 8] | bits[at] << at % 8);
+  }
+  return bytes;
 }
 
-size_t bytes_of_members(const Shape& shape) {
-  return divide_up(shape.hosts(), 8);
+std::optional<std::vector<bool>> read_bitmap(const std::string& bytes, size_t size) {
+  if (bytes.size() != divide_up(size, 8)) return std::nullopt;
+  std::vector<bool> bits(size);
+  for (size_t at = 0; at < size; ++at) bits[at] = (bytes[at / 8] >> at % 8 & 1) != 0;
+  return bits;
+}
+
+void write_leaf(const PathPlan::Leaf& leaf, pb::PathPlan::Leaf& out) {
+  for (size_t first = 0, end = 1; first < leaf.hosts.size(); first = end++) {
+    while (end < leaf.hosts.size() && leaf.hosts[end] == leaf.hosts[end - 1] + 1) ++end;
+    out.add_host_runs(leaf.hosts[first]);
+    out.add_host_runs(static_cast<uint32_t>(end - first));
+  }
+  out.mutable_routes()->Add(leaf.routes.begin(), leaf.routes.end());
+  out.mutable_first_row()->Add(leaf.first_row.begin(), leaf.first_row.end());
+}
+
+std::optional<PathPlan::Leaf> read_leaf(const pb::PathPlan::Leaf& in, const Shape& shape) {
+  PathPlan::Leaf leaf{.routes = {in.routes().begin(), in.routes().end()},
+                      .first_row = {in.first_row().begin(), in.first_row().end()}};
+  for (int at = 0; at + 1 < in.host_runs_size(); at += 2) {
+    const int64_t first = in.host_runs(at);
+    const int64_t count = in.host_runs(at + 1);
+    if (std::max(first, std::ssize(leaf.hosts)) + count > shape.hosts()) return std::nullopt;
+    for (int64_t host = first; host < first + count; ++host) {
+      leaf.hosts.push_back(static_cast<HostId>(host));
+    }
+  }
+  return leaf;
 }
 
 constexpr size_t kChecksumBytes = sizeof(uint64_t);
@@ -41,24 +74,23 @@ std::optional<pb::Envelope> unwrap(const ControlMessage& message) {
 void write_config(const FabricConfig& config, pb::FabricConfig& out) {
   out.set_version(config.version);
   out.set_drains_version(config.drains_version);
-  std::string members(divide_up(config.members.size(), 8), '\0');
-  for (size_t host = 0; host < config.members.size(); ++host) {
-    members[host / 8] = static_cast<char>(members[host / 8] | config.members[host] << host % 8);
-  }
-  out.set_members(std::move(members));
+  out.set_may_lack_members(config.may_lack_members);
+  out.set_plan_digest(config.plan_digest);
+  out.set_members(write_bitmap(config.members));
   for (const Drain& drain : config.drains) out.add_drains(drain.bits());
 }
 
 std::optional<FabricConfig> read_config(const pb::FabricConfig& in, const Shape& shape) {
-  FabricConfig config{.version = in.version(), .drains_version = in.drains_version()};
+  FabricConfig config{.version = in.version(),
+                      .drains_version = in.drains_version(),
+                      .plan_digest = in.plan_digest(),
+                      .may_lack_members = in.may_lack_members()};
   // The last epoch would leave no room for another after it.
   if (config.epoch() == 0 || config.epoch() == UINT32_MAX) return std::nullopt;
   if (in.drains_version() > in.version()) return std::nullopt;
-  if (in.members().size() != bytes_of_members(shape)) return std::nullopt;
-  config.members.resize(shape.hosts());
-  for (int host = 0; host < shape.hosts(); ++host) {
-    config.members[host] = (in.members()[host / 8] >> host % 8 & 1) != 0;
-  }
+  std::optional<std::vector<bool>> members = read_bitmap(in.members(), shape.hosts());
+  if (!members) return std::nullopt;
+  config.members = std::move(*members);
   for (const uint32_t bits : in.drains()) {
     if (!Drain::from_bits(bits).fits(shape)) return std::nullopt;
     config.drains.insert(Drain::from_bits(bits));
@@ -66,39 +98,51 @@ std::optional<FabricConfig> read_config(const pb::FabricConfig& in, const Shape&
   return config;
 }
 
-size_t plan_size(const Shape& shape) {
-  return static_cast<size_t>(shape.leaves - 1) * shape.spines * bytes_per_spine(shape);
+std::string write_plan(const PathPlan& plan) {
+  pb::PathPlan out;
+  for (const PathPlan::Route& route : plan.routes) {
+    pb::PathPlan::Route& written = *out.add_routes();
+    written.set_id(route.id);
+    for (const NodeId node : route.via) written.add_via(node.bits());
+    written.set_reaches(write_bitmap(route.reaches));
+  }
+  for (const PathPlan::Leaf& leaf : plan.leaves) write_leaf(leaf, *out.add_leaves());
+  return out.SerializeAsString();
 }
 
-std::string write_plan(const SpineOrders& orders, const Shape& shape) {
-  std::string plan;
-  plan.reserve(plan_size(shape));
-  for (const std::vector<SpineId>& spines : orders) {
-    for (const SpineId spine : spines) {
-      plan.push_back(static_cast<char>(spine));
-      if (bytes_per_spine(shape) == 2) plan.push_back(static_cast<char>(spine >> 8));
-    }
+std::optional<PathPlan> read_plan(std::string_view bytes, const Shape& shape) {
+  pb::PathPlan in;
+  if (!in.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) return std::nullopt;
+  if (in.leaves_size() != shape.leaves) return std::nullopt;
+  PathPlan plan;
+  for (const pb::PathPlan::Route& route : in.routes()) {
+    std::optional<std::vector<bool>> reaches = read_bitmap(route.reaches(), shape.leaves);
+    if (!reaches) return std::nullopt;
+    plan.routes.push_back({.id = static_cast<PathId>(route.id()), .reaches = std::move(*reaches)});
+    for (const uint32_t bits : route.via()) plan.routes.back().via.push_back(read_node(bits));
   }
-  WEFT_CHECK(plan.size() == plan_size(shape));
+  for (const pb::PathPlan::Leaf& written : in.leaves()) {
+    std::optional<PathPlan::Leaf> leaf = read_leaf(written, shape);
+    if (!leaf) return std::nullopt;
+    plan.leaves.push_back(std::move(*leaf));
+  }
+  if (!plan.is_valid(shape)) return std::nullopt;
   return plan;
 }
 
-std::optional<SpineOrders> read_plan(std::string_view plan, const Shape& shape, HostId host) {
-  if (plan.size() != plan_size(shape)) return std::nullopt;
-  SpineOrders orders(shape.leaves);
-  std::vector<int> last_named_for(shape.spines, -1);
-  size_t position = 0;
-  for (int leaf = 0; leaf < shape.leaves; ++leaf) {
-    if (leaf == shape.leaf_of(host)) continue;
-    orders[leaf].resize(shape.spines);
-    for (SpineId& spine : orders[leaf]) {
-      spine = static_cast<uint8_t>(plan[position++]);
-      if (bytes_per_spine(shape) == 2) spine |= static_cast<uint8_t>(plan[position++]) << 8;
-      if (spine >= shape.spines || last_named_for[spine] == leaf) return std::nullopt;
-      last_named_for[spine] = leaf;
-    }
+std::vector<pb::Envelope> plan_pages(const std::string& plan, const FabricConfig& config,
+                                     uint64_t receivers_incarnation) {
+  std::vector<pb::Envelope> pages;
+  for (size_t offset = 0; offset < plan.size(); offset += kPlanPageBytes) {
+    pb::PlanPage& page = *pages.emplace_back().mutable_page();
+    page.set_incarnation(receivers_incarnation);
+    page.set_version(config.version);
+    page.set_digest(config.plan_digest);
+    page.set_plan_size(static_cast<uint32_t>(plan.size()));
+    page.set_offset(static_cast<uint32_t>(offset));
+    page.set_content(plan.substr(offset, kPlanPageBytes));
   }
-  return orders;
+  return pages;
 }
 
 std::string write_record(const FabricConfig& config, const std::string& plan) {

@@ -7,6 +7,7 @@
 
 #include "core/control/fabric_config.h"
 #include "core/control/messages.pb.h"
+#include "core/topology/path_plan.h"
 #include "core/wire/control_message.h"
 
 // To and from bytes. Whatever is read is checked against the shape, and is nothing if it is wrong.
@@ -16,15 +17,20 @@ namespace weft {
 ControlMessage wrap(const pb::Envelope& envelope, NodeId from, NodeId to);
 std::optional<pb::Envelope> unwrap(const ControlMessage& message);
 
+inline NodeId read_node(uint32_t bits) {
+  return NodeId::from_bits(static_cast<int>(bits & 0xffff));
+}
+
 void write_config(const FabricConfig& config, pb::FabricConfig& out);
 std::optional<FabricConfig> read_config(const pb::FabricConfig& in, const Shape& shape);
 
-// A host's order of spines for each destination leaf. All plans for one shape have one size.
-using SpineOrders = std::vector<std::vector<SpineId>>;
-inline constexpr size_t kPlanPageBytes = 1200;
-size_t plan_size(const Shape& shape);
-std::string write_plan(const SpineOrders& orders, const Shape& shape);
-std::optional<SpineOrders> read_plan(std::string_view plan, const Shape& shape, HostId host);
+std::string write_plan(const PathPlan& plan);
+std::optional<PathPlan> read_plan(std::string_view bytes, const Shape& shape);
+
+// Cuts a serialized plan into messages that each fit an ordinary packet.
+inline constexpr size_t kLargestPlan = 1 << 20;
+std::vector<pb::Envelope> plan_pages(const std::string& plan, const FabricConfig& config,
+                                     uint64_t receivers_incarnation);
 
 // What is kept on a disk. A controller's has no plan.
 struct SavedRecord {

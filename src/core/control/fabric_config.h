@@ -37,8 +37,8 @@ struct Drain {
 // Every direction that these drains cover, in order.
 std::vector<Link> links_of(const std::set<Drain>& drains, const Shape& shape);
 
-// The members and the drains: the part of a path set that is the same for all hosts. Every node
-// holds a copy, so it survives the loss of any disk, the controller's included.
+// What the controller publishes: the members, the drains, and which plan of paths is in force.
+// Every host holds a copy, so it survives the loss of any disk, the controller's included.
 struct FabricConfig {
   static constexpr size_t kMostDrains = 256;  // Keeps it to one packet.
 
@@ -46,6 +46,11 @@ struct FabricConfig {
   uint64_t drains_version = 0;
   std::vector<bool> members;
   std::set<Drain> drains;
+  uint64_t plan_digest = 0;  // Of the serialized PathPlan that goes with it.
+
+  // The controller had lost its record, and has heard from no host that still has one. Hosts that
+  // are down may then be members without its knowing.
+  bool may_lack_members = false;
 
   // Each term of a controller has a greater epoch than any before it.
   uint32_t epoch() const { return static_cast<uint32_t>(version >> 32); }

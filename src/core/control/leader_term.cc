@@ -3,77 +3,88 @@
 #include <fmt/core.h>
 
 #include "core/control/encoding.h"
+#include "core/topology/planner.h"
 
 namespace weft {
 namespace {
 
 // Telemetry costs the same however large the fabric is: more hosts are each asked less often.
-constexpr int kHostsInSweep = 256;
+constexpr size_t kHostsInSweep = 256;
 
-// Whether each leaf can still send to each other leaf, by source and then destination.
-std::vector<bool> connections(const Shape& shape, const std::set<Link>& out_of_use) {
-  std::vector<bool> up(shape.leaves * shape.spines);
-  std::vector<bool> down(up.size());
-  for (int leaf = 0; leaf < shape.leaves; ++leaf) {
-    for (int spine = 0; spine < shape.spines; ++spine) {
-      up[leaf * shape.spines + spine] = !out_of_use.contains(Link::up(leaf, spine));
-      down[leaf * shape.spines + spine] = !out_of_use.contains(Link::down(spine, leaf));
+bool avoids(const Path& path, const std::set<Link>& links) {
+  return std::ranges::none_of(path.links(), [&](Link link) { return links.contains(link); });
+}
+
+// A pair of leaves that has a path round the links in `before`, but none round those in `after`.
+std::optional<std::pair<LeafId, LeafId>> find_cut(const PathPlan& plan,
+                                                  const std::set<Link>& before,
+                                                  const std::set<Link>& after) {
+  const auto leaves = static_cast<LeafId>(plan.leaves.size());
+  for (LeafId from = 0; from < leaves; ++from) {
+    for (LeafId to = 0; to < leaves; ++to) {
+      const std::vector<Path> paths = plan.paths_between(from, to);
+      const auto has_path_round = [&](const std::set<Link>& links) {
+        return std::ranges::any_of(paths, [&](const Path& path) { return avoids(path, links); });
+      };
+      if (has_path_round(before) && !has_path_round(after)) return {{from, to}};
     }
   }
-  std::vector<bool> connected;
-  for (int from = 0; from < shape.leaves; ++from) {
-    for (int to = 0; to < shape.leaves; ++to) {
-      bool found = from == to;
-      for (int spine = 0; spine < shape.spines && !found; ++spine) {
-        found = up[from * shape.spines + spine] && down[to * shape.spines + spine];
-      }
-      connected.push_back(found);
-    }
-  }
-  return connected;
+  return std::nullopt;
 }
 
 }  // namespace
 
-LeaderTerm::LeaderTerm(const Settings& settings, NodeId self, uint64_t seed, ControlStore& store,
-                       std::string_view saved, Duration telemetry_period, Instant now)
+LeaderTerm::LeaderTerm(const Settings& settings, const Topology& topology, NodeId self,
+                       uint64_t seed, ControlStore& store, std::string_view saved,
+                       Duration telemetry_period, Instant now)
     : shape_(settings.shape),
+      topology_(topology),
+      plan_(make_plan(topology, shape_)),
       timing_(settings),
       is_read_only_(self == kReadOnlyController),
       telemetry_period_(telemetry_period),
       began_(now),
-      publisher_(shape_, store),
-      poller_(settings, self, seed, publisher_, now),
+      publisher_(shape_, write_plan(plan_), store),
+      poller_(settings, topology.hosts(), self, seed, publisher_, now),
+      switch_poller_(settings, topology.switches(), self, seed),
       telemetry_(settings),
       loads_(settings, self, now),
       last_heard_(now),
       next_publication_(now),
       next_sweep_(telemetry_period > 0s ? now + telemetry_period : kNever) {
+  if (saved == ControlStore::kNewFabric) publisher_.start_new_fabric();
   if (const auto record = read_record(saved, shape_)) publisher_.learn(record->config);
 }
 
 void LeaderTerm::receive(const ControlMessage& message, Instant now) {
   std::optional<pb::Envelope> envelope = unwrap(message);
-  if (!envelope || !shape_.contains(message.from)) return;
-  if (envelope->has_hello()) poller_.receive_hello(message.from, envelope->hello(), now);
-  if (envelope->has_loads()) loads_.hear(message.from, envelope->loads(), now);
-  if (envelope->has_answer() && poller_.receive_answer(message.from, envelope->answer(), now)) {
+  const NodeId from = message.from;
+  if (!envelope || !topology_.contains(from)) return;
+  if (from.is_switch()) {
+    const pb::SwitchCounters& counters = envelope->switch_counters();
+    if (!switch_poller_.accept_answer(from, counters.serial())) return;
+    telemetry_.take_counters(from, counters.telemetry(), now);
+    loads_.note_counters(now);
+  } else if (envelope->has_hello()) {
+    poller_.receive_hello(from, envelope->hello(), now);
+  } else if (envelope->has_answer() && poller_.receive_answer(from, envelope->answer(), now)) {
     last_heard_ = now;
-    telemetry_.take(message.from, std::move(*envelope->mutable_answer()), now);
+    telemetry_.take_answer(from, std::move(*envelope->mutable_answer()), now);
   }
 }
 
-// Every node holds the config, and a drain is confirmed only once all that are running have it,
-// so one answer would nearly always do. The wait is for slack, and never for a dead node. A node
-// that knows more and answers late is still learnt from.
+// A drain is confirmed only once every member holds it, so one member's answer would nearly always
+// do. The wait is for slack, and never for a dead host. A host that knows more and answers late is
+// still learnt from.
 Instant LeaderTerm::caught_up_at() const {
-  const int switches = shape_.leaves + shape_.spines;
-  const int heard = poller_.switches_heard() + poller_.hosts_heard();
+  const int64_t hosts = std::ssize(poller_.hosts());
+  const int64_t heard = poller_.hosts_heard();
   if (is_read_only_ || heard == 0) return kNever;
-  if (heard == switches + shape_.hosts()) return began_;
-  const Duration first_round = (switches + shape_.hosts()) * timing_.poll_spacing;
-  const bool most_switches = 2 * poller_.switches_heard() > switches;
-  return began_ + first_round + (most_switches ? 2 : 20) * timing_.first_retry;
+  if (heard == hosts) return began_;
+  const FabricConfig& draft = publisher_.draft();
+  const int64_t expected = draft.may_lack_members ? hosts : std::ranges::count(draft.members, true);
+  const int retries = 2 * heard > expected ? 2 : 20;
+  return began_ + hosts * timing_.poll_spacing + retries * timing_.first_retry;
 }
 
 Instant LeaderTerm::publish_at() const {
@@ -92,32 +103,50 @@ void LeaderTerm::publish(Instant now) {
 }
 
 Instant LeaderTerm::deadline() const {
-  return std::min({publish_at(), next_sweep_, poller_.deadline(), loads_.deadline()});
+  return std::min({publish_at(), next_sweep_, poller_.deadline(), switch_poller_.deadline(),
+                   loads_.next_poll(), loads_.deadline()});
 }
 
 void LeaderTerm::expire(Instant now, Ring<ControlMessage>& outbox) {
   if (now >= publish_at()) publish(now);
   if (now >= next_sweep_) sweep(now);
+  if (now >= loads_.next_poll()) {
+    loads_.note_poll(now);
+    switch_poller_.poll_all(now);
+  }
   poller_.expire(now, outbox);
-  loads_.expire(now, outbox);
+  switch_poller_.expire(now, outbox);
+  loads_.expire(telemetry_, now, outbox);
 }
 
 void LeaderTerm::sweep(Instant now) {
   next_sweep_ = now + telemetry_period_;
-  for (int leaf = 0; leaf < shape_.leaves; ++leaf) {
-    poller_.ask_for_telemetry(NodeId::leaf(leaf), now);
-  }
-  for (int spine = 0; spine < shape_.spines; ++spine) {
-    poller_.ask_for_telemetry(NodeId::spine(spine), now);
-  }
-  for (int count = 0; count < std::min(kHostsInSweep, shape_.hosts()); ++count) {
-    poller_.ask_for_telemetry(NodeId::host(next_host_to_sweep_), now);
-    next_host_to_sweep_ = (next_host_to_sweep_ + 1) % shape_.hosts();
+  switch_poller_.poll_all(now);
+  const std::vector<NodeId>& hosts = poller_.hosts();
+  for (size_t count = 0; count < std::min(kHostsInSweep, hosts.size()); ++count) {
+    poller_.ask_for_telemetry(hosts[next_host_to_sweep_++ % hosts.size()], now);
   }
 }
 
 void LeaderTerm::refresh(Instant now) {
-  for (const NodeId node : shape_.nodes()) poller_.ask_for_telemetry(node, now);
+  switch_poller_.poll_all(now);
+  for (const NodeId host : poller_.hosts()) poller_.ask_for_telemetry(host, now);
+}
+
+std::vector<NodeId> LeaderTerm::expected_nodes() const {
+  std::vector<NodeId> nodes = topology_.switches();
+  for (const NodeId host : poller_.hosts()) {
+    if (config().has_member(host.index())) nodes.push_back(host);
+  }
+  return nodes;
+}
+
+const Liveness& LeaderTerm::liveness(NodeId node) const {
+  return node.is_host() ? poller_.state_of(node).liveness : switch_poller_.liveness(node);
+}
+
+bool LeaderTerm::awaits_telemetry_from(NodeId node) const {
+  return node.is_host() ? poller_.state_of(node).wants_telemetry : switch_poller_.is_awaited(node);
 }
 
 void LeaderTerm::ask_for_trace(HostId host, LeafId leaf, Instant now) {
@@ -147,25 +176,21 @@ Status LeaderTerm::set_drained(std::span<const Drain> drains, bool drained, bool
 // A drain may take away neither the last healthy path between two leaves nor, where only lossy
 // paths are left, the last of those.
 Status LeaderTerm::check_paths_remain(std::span<const Drain> drains) const {
-  for (const Condition worst_usable : {Condition::kHealthy, Condition::kLossy}) {
+  for (const bool lossy_will_do : {false, true}) {
     const std::vector<Link> drained = links_of(config().drains, shape_);
-    std::set<Link> out_of_use(drained.begin(), drained.end());
+    std::set<Link> before(drained.begin(), drained.end());
     for (const auto& [link, seen] : telemetry_.links()) {
-      if (seen.state.condition > worst_usable) out_of_use.insert(link);
+      if (lossy_will_do ? carries_nothing(seen.state) : seen.state.failed()) before.insert(link);
     }
-    const std::vector<bool> before = connections(shape_, out_of_use);
-    for (const Link link : links_of({drains.begin(), drains.end()}, shape_)) {
-      out_of_use.insert(link);
-    }
-    const std::vector<bool> after = connections(shape_, out_of_use);
-    const auto pair =
-        std::mismatch(before.begin(), before.end(), after.begin()).first - before.begin();
-    if (before == after) continue;
+    for (const Link link : telemetry_.dark_links()) before.insert(link);
+    std::set<Link> after = before;
+    for (const Link link : links_of({drains.begin(), drains.end()}, shape_)) after.insert(link);
+    const auto cut = find_cut(plan_, before, after);
+    if (!cut) continue;
     return Error{ErrorCode::kRefused,
                  fmt::format("that would take away the last {}path from leaf{} to leaf{}. Undrain "
                              "or repair another first, or add --force",
-                             worst_usable == Condition::kHealthy ? "healthy " : "",
-                             pair / shape_.leaves, pair % shape_.leaves)};
+                             lossy_will_do ? "" : "healthy ", cut->first, cut->second)};
   }
   return {};
 }

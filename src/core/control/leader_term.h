@@ -3,20 +3,23 @@
 #include <span>
 
 #include "core/control/config_publisher.h"
-#include "core/control/load_reports.h"
+#include "core/control/load_relay.h"
 #include "core/control/poller.h"
+#include "core/control/switch_poller.h"
 #include "core/control/telemetry_store.h"
+#include "core/topology/path_plan.h"
+#include "core/topology/topology.h"
 
 namespace weft {
 
 // One controller's state for one unbroken period as leader. A term begins by collecting the config
-// from the nodes, and publishes nothing until it has. No memory is carried from one term to the
+// from the hosts, and publishes nothing until it has. No memory is carried from one term to the
 // next, so a restart, a takeover and a wake from a long pause all take the same path.
 class LeaderTerm {
  public:
-  // As kReadOnlyController it collects telemetry and never publishes.
-  LeaderTerm(const Settings& settings, NodeId self, uint64_t seed, ControlStore& store,
-             std::string_view saved, Duration telemetry_period, Instant now);
+  // As kReadOnlyController it collects telemetry and never publishes. `topology` must outlive it.
+  LeaderTerm(const Settings& settings, const Topology& topology, NodeId self, uint64_t seed,
+             ControlStore& store, std::string_view saved, Duration telemetry_period, Instant now);
 
   void receive(const ControlMessage& message, Instant now);
   Instant deadline() const;
@@ -35,6 +38,15 @@ class LeaderTerm {
   const FabricConfig& config() const {
     return is_serving() ? publisher_.published() : publisher_.draft();
   }
+  const Topology& topology() const { return topology_; }
+
+  // The nodes that ought to answer: the switches, and the hosts that have joined.
+  std::vector<NodeId> expected_nodes() const;
+
+  // For a host or a switch of the topology.
+  const Liveness& liveness(NodeId node) const;
+  bool awaits_telemetry_from(NodeId node) const;
+
   const Poller& poller() const { return poller_; }
   const TelemetryStore& telemetry() const { return telemetry_; }
   const Status& last_save() const { return last_save_; }
@@ -47,6 +59,8 @@ class LeaderTerm {
   Status check_paths_remain(std::span<const Drain> drains) const;
 
   const Shape shape_;
+  const Topology& topology_;
+  const PathPlan plan_;
   const ControlTiming timing_;
   const bool is_read_only_;
   const Duration telemetry_period_;
@@ -54,6 +68,7 @@ class LeaderTerm {
 
   ConfigPublisher publisher_;
   Poller poller_;
+  SwitchPoller switch_poller_;
   TelemetryStore telemetry_;
   LoadRelay loads_;
 
@@ -61,7 +76,7 @@ class LeaderTerm {
   Instant next_publication_;
   Status last_save_;
   Instant next_sweep_;
-  int next_host_to_sweep_ = 0;
+  size_t next_host_to_sweep_ = 0;
 };
 
 }  // namespace weft

@@ -3,49 +3,43 @@
 #include <optional>
 #include <set>
 #include <utility>
+#include <vector>
 
 #include "core/base/ring.h"
 #include "core/control/config_publisher.h"
+#include "core/control/liveness.h"
 #include "core/control/messages.pb.h"
-#include "core/control/node_table.h"
 #include "core/control/timing.h"
 #include "core/wire/control_message.h"
 
 namespace weft {
 
-// Where the controller stands with one node.
+// Where the controller stands with one host.
 struct PollState {
   uint64_t incarnation = 0;
   bool heard = false;  // It has answered in this incarnation, and shown its config.
   uint64_t version = 0;
   bool has_plan = false;
-  Instant unanswered_since = kNever;
-  uint64_t unanswered_polls = 0;
+  Liveness liveness;
 
   bool owed_config = false;  // It has said hello, and will go on until it is sent one.
   bool wants_telemetry = false;
   std::optional<LeafId> trace_to_leaf;
 
-  std::optional<uint64_t> plan_digest;  // Of the plan that it should have.
-  uint64_t last_serial = 0;             // Answers up to this one are out of date.
+  uint64_t last_serial = 0;  // Answers up to this one are out of date.
   uint64_t offered_version = 0;
-  int attempts = 0;
   Duration retry{};
   Instant due = kNever;
-
-  // Polls are counted as well as time, because it may have been the controller that stalled,
-  // waiting for its store.
-  bool is_silent(Instant now) const { return unanswered_polls >= 3 && unanswered_since < now - 1s; }
 };
 
-// The controller's end of the control protocol. It polls each node until the node has answered and
-// holds the published config. Nodes speak only when polled, so the controller's load is bounded
+// The controller's end of the control protocol. It polls each host until the host has answered and
+// holds the published config. Hosts speak only when polled, so the controller's load is bounded
 // whatever they do.
 class Poller {
  public:
-  // Starts by polling every node.
-  Poller(const Settings& settings, NodeId self, uint64_t seed, ConfigPublisher& publisher,
-         Instant now);
+  // Starts by polling every one of `hosts`, which are the only nodes that it may be told of.
+  Poller(const Settings& settings, std::vector<NodeId> hosts, NodeId self, uint64_t seed,
+         ConfigPublisher& publisher, Instant now);
 
   void receive_hello(NodeId node, const pb::Hello& hello, Instant now);
 
@@ -61,32 +55,30 @@ class Poller {
   Instant deadline() const;
   void expire(Instant now, Ring<ControlMessage>& outbox);
 
-  const PollState& state_of(NodeId node) const { return states_[node]; }
+  const PollState& state_of(NodeId node) const { return states_[node.index()]; }
   bool is_in_sync(NodeId node) const;
   int hosts_heard() const { return hosts_heard_; }
-  int switches_heard() const { return switches_heard_; }
+  const std::vector<NodeId>& hosts() const { return hosts_; }
 
  private:
   bool can_update(NodeId node) const;
   bool needs_poll(NodeId node) const;
   void send_poll(NodeId node, Instant now, Ring<ControlMessage>& outbox);
-  void send_plan(HostId host, Ring<ControlMessage>& outbox);
-  std::string make_plan(HostId host);
   void set_heard(NodeId node, bool heard);
   void schedule(NodeId node, Instant due);
   void poll_soon(NodeId node, Instant now);
 
   const Shape shape_;
+  const std::vector<NodeId> hosts_;
   const ControlTiming timing_;
   const NodeId self_;
   ConfigPublisher& publisher_;
 
-  NodeTable<PollState> states_;
+  std::vector<PollState> states_;  // By host.
   std::set<std::pair<Instant, NodeId>> poll_queue_;
   Instant next_burst_;
   uint64_t serial_;
   int hosts_heard_ = 0;
-  int switches_heard_ = 0;
 };
 
 }  // namespace weft

@@ -14,6 +14,10 @@ class ControlStore {
  public:
   static constexpr Duration kForGood = Duration::max();
 
+  // What load() gives for a fabric that is known never to have run. An empty record cannot say
+  // that, since a lost disk looks the same.
+  static constexpr char kNewFabric[] = "a new fabric";
+
   virtual ~ControlStore() = default;
 
   // Takes the lead, or keeps it. Returns for how long, counted from before the call, no other
@@ -31,6 +35,9 @@ class ControlStore {
 // empty disk is a new one.
 class MemoryControlStore : public ControlStore {
  public:
+  MemoryControlStore() = default;
+  explicit MemoryControlStore(std::string record) : record_(std::move(record)) {}
+
   Result<Duration> claim() override { return kForGood; }
   Result<std::string> load() override { return record_; }
   Status save(const std::string& record) override {

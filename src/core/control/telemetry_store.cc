@@ -4,12 +4,14 @@
 
 #include <algorithm>
 
+#include "core/control/encoding.h"
+
 namespace weft {
 namespace {
 
 constexpr size_t kMostEvents = 200;
 constexpr size_t kMostSteps = 240;
-constexpr size_t kMostLossyPaths = 256;
+constexpr size_t kMostLossyLinks = 256;
 constexpr int kPacketsToTellSpeed = 32;
 
 // Losses this long before a link was marked failed are counted against it, since hosts lose packets
@@ -22,11 +24,8 @@ Instant time_of(float age_seconds, Instant now) {
 }
 
 std::optional<LinkState> read_link(const pb::Telemetry::LinkState& in, const Shape& shape) {
-  const auto node = [](uint32_t bits) {
-    return NodeId::from_bits(static_cast<int>(bits & 0xffff));
-  };
-  const Link link{node(in.from()), node(in.to())};
-  if (!shape.contains(link) || in.condition() > static_cast<uint32_t>(Condition::kDark)) {
+  const Link link{read_node(in.from()), read_node(in.to())};
+  if (!shape.contains(link) || in.condition() > static_cast<uint32_t>(Condition::kBlackholed)) {
     return std::nullopt;
   }
   return LinkState{.link = link,
@@ -34,10 +33,16 @@ std::optional<LinkState> read_link(const pb::Telemetry::LinkState& in, const Sha
                    .condition = static_cast<Condition>(in.condition()),
                    .relapses = static_cast<uint8_t>(in.relapses()),
                    .loss_in_ten_thousand = static_cast<uint16_t>(in.loss_in_ten_thousand()),
-                   .witness = node(in.witness())};
+                   .witness = read_node(in.witness()),
+                   .rate_in_percent = static_cast<uint8_t>(in.rate_in_percent()),
+                   .spares_small_packets = in.spares_small_packets()};
 }
 
 }  // namespace
+
+bool carries_nothing(const LinkState& state) {
+  return state.condition == Condition::kBlackholed;
+}
 
 std::string describe_failure(const LinkState& state) {
   switch (state.condition) {
@@ -46,11 +51,12 @@ std::string describe_failure(const LinkState& state) {
     case Condition::kLossy:
       return fmt::format("loses {:.1f}%", state.loss_in_ten_thousand / 100.0);
     case Condition::kBlackholed:
-      return "loses every packet";
-    case Condition::kSilent:
-      return "has a silent switch at one end";
-    case Condition::kDark:
-      return "has no light";
+      return state.spares_small_packets ? "loses every full-size packet" : "loses every packet";
+    case Condition::kGray:
+      return fmt::format("loses {:.2f}%", state.loss_in_ten_thousand / 100.0);
+    case Condition::kSlow:
+    case Condition::kCrawling:
+      return fmt::format("runs at {}% of its rate", state.rate_in_percent);
   }
   return "";
 }
@@ -66,7 +72,7 @@ TelemetryStore::TelemetryStore(const Settings& settings)
       bytes_to_tell_speed_(static_cast<uint64_t>(settings.payload_bytes) * kPacketsToTellSpeed),
       nodes_(shape_) {}
 
-void TelemetryStore::take(NodeId node, pb::Answer&& answer, Instant now) {
+void TelemetryStore::take_answer(NodeId node, pb::Answer&& answer, Instant now) {
   NodeView& view = nodes_[node];
   if (view.incarnation != answer.incarnation()) {
     if (view.incarnation != 0) note(node.name() + " has restarted", now);
@@ -76,44 +82,56 @@ void TelemetryStore::take(NodeId node, pb::Answer&& answer, Instant now) {
     view.trace = std::move(*answer.mutable_trace());
     view.traced = now;
   }
-  if (answer.telemetry().ports_size() != shape_.ports(node)) return;
+  if (!answer.has_telemetry()) return;
   take_ports(node, answer.telemetry(), now);
-  if (node.is_host()) {
-    take_losses(node, answer.telemetry(), now);
-    take_steps(node, answer.telemetry(), now);
-  } else {
-    take_links(node, answer.telemetry(), now);
-  }
+  take_links(node, answer.telemetry(), now);
+  take_losses(node, answer.telemetry(), now);
+  take_steps(node, answer.telemetry(), now);
   view.telemetry = std::move(*answer.mutable_telemetry());
+  view.reported = now;
+}
+
+void TelemetryStore::take_counters(NodeId node, const pb::Telemetry& fresh, Instant now) {
+  NodeView& view = nodes_[node];
+  // A switch that has restarted has been up for less time than has passed since its last answer,
+  // give or take that answer's delay.
+  const double uptime_before = view.telemetry.uptime_seconds();
+  if (view.reported &&
+      fresh.uptime_seconds() < std::max(uptime_before, to_seconds(now - *view.reported) - 1)) {
+    note(node.name() + " has restarted", now);
+    view = {};
+  }
+  take_ports(node, fresh, now);
+  view.telemetry.set_uptime_seconds(fresh.uptime_seconds());
+  *view.telemetry.mutable_dark_links() = fresh.dark_links();
   view.reported = now;
 }
 
 void TelemetryStore::take_ports(NodeId node, const pb::Telemetry& fresh, Instant now) {
   NodeView& view = nodes_[node];
-  view.ports.resize(fresh.ports_size());
-  const bool has_earlier = view.telemetry.ports_size() == fresh.ports_size();
   const double seconds = fresh.uptime_seconds() - view.telemetry.uptime_seconds();
-  for (Port index = 0; index < fresh.ports_size(); ++index) {
-    const pb::Telemetry::Port& counters = fresh.ports(index);
-    PortView& port = view.ports[index];
-    if (has_earlier && seconds > 0) {
-      const pb::Telemetry::Port& earlier = view.telemetry.ports(index);
-      port.load = static_cast<double>(counters.bytes_sent() - earlier.bytes_sent()) / seconds /
-                  link_rate_.bytes_per_second();
+  for (const pb::Telemetry::Port& counters : fresh.ports()) {
+    const Link link{node, read_node(counters.neighbour())};
+    if (!shape_.contains(link.to)) continue;
+    PortView& port = view.ports[link.to];
+    if (view.reported && seconds > 0 && counters.bytes_sent() >= port.counters.bytes_sent()) {
+      port.load = static_cast<double>(counters.bytes_sent() - port.counters.bytes_sent()) /
+                  seconds / link_rate_.bytes_per_second();
     }
+    port.counters = counters;
 
     const bool was_slow = port.is_slow();
-    if (rate_is_known_) measure_speed(counters, port);
+    if (rate_is_known_) measure_speed(port);
     if (port.is_slow() == was_slow) continue;
     port.slow_since = now;
-    const Link link = shape_.link_from(node, index);
     note(link.name() + (was_slow ? " has its speed back" : " " + describe_speed(port)), now);
   }
 }
 
 // A link counts as slow only after two slow measurements in a row, since one stall of the sender
 // can spoil one.
-void TelemetryStore::measure_speed(const pb::Telemetry::Port& counters, PortView& port) const {
+void TelemetryStore::measure_speed(PortView& port) const {
+  const pb::Telemetry::Port& counters = port.counters;
   const uint64_t bytes = counters.backlog_bytes() - port.backlog_bytes;
   const uint64_t microseconds = counters.backlog_microseconds() - port.backlog_microseconds;
   if (bytes < bytes_to_tell_speed_ || microseconds == 0) return;
@@ -124,8 +142,8 @@ void TelemetryStore::measure_speed(const pb::Telemetry::Port& counters, PortView
   port.backlog_microseconds = counters.backlog_microseconds();
 }
 
-// Both ends of a link report it. Versions start again if the whole fabric restarts, so a switch is
-// also believed when it takes back what it said itself.
+// Every host reports every link, and the newest state wins. Versions start again if all hosts
+// restart, so a host is also believed when it takes back what it said itself.
 void TelemetryStore::take_links(NodeId node, const pb::Telemetry& fresh, Instant now) {
   std::map<Link, LinkView> reported;
   for (const pb::Telemetry::LinkState& in : fresh.links()) {
@@ -134,7 +152,8 @@ void TelemetryStore::take_links(NodeId node, const pb::Telemetry& fresh, Instant
     }
   }
   std::erase_if(links_, [&](const auto& entry) {
-    return entry.second.reporter == node && !reported.contains(entry.first);
+    return entry.second.reporter == node && !fresh.has_more_links() &&
+           !reported.contains(entry.first);
   });
   for (const auto& [link, view] : reported) {
     const auto [entry, is_new] = links_.try_emplace(link, view);
@@ -149,15 +168,12 @@ void TelemetryStore::take_links(NodeId node, const pb::Telemetry& fresh, Instant
 
 void TelemetryStore::take_losses(NodeId node, const pb::Telemetry& fresh, Instant now) {
   NodeView& view = nodes_[node];
-  std::map<std::pair<LeafId, SpineId>, uint64_t> earlier;
-  for (const auto& loss : view.telemetry.losses()) {
-    earlier[{loss.leaf(), loss.spine()}] = loss.packets();
-  }
+  std::map<uint32_t, uint64_t> earlier;
+  for (const auto& loss : view.telemetry.losses()) earlier[loss.link()] = loss.packets();
   for (const auto& loss : fresh.losses()) {
-    const std::pair<LeafId, SpineId> path{loss.leaf(), loss.spine()};
-    if (loss.packets() > earlier[path]) view.last_loss[path] = now;
+    if (loss.packets() > earlier[loss.link()]) view.last_loss[Link::from_bits(loss.link())] = now;
   }
-  while (view.last_loss.size() > kMostLossyPaths) {
+  while (view.last_loss.size() > kMostLossyLinks) {
     view.last_loss.erase(std::ranges::min_element(view.last_loss, {},
                                                   [](const auto& entry) { return entry.second; }));
   }
@@ -197,15 +213,28 @@ void TelemetryStore::note(std::string text, Instant time) {
 }
 
 const PortView* TelemetryStore::port(Link link) const {
-  const std::vector<PortView>& ports = nodes_[link.from].ports;
-  return ports.empty() ? nullptr : &ports[shape_.port_towards(link.from, link.to)];
+  const std::map<NodeId, PortView>& ports = nodes_[link.from].ports;
+  const auto found = ports.find(link.to);
+  return found == ports.end() ? nullptr : &found->second;
 }
 
 std::vector<Link> TelemetryStore::measured_links() const {
   std::vector<Link> links;
   for (const NodeId node : shape_.nodes()) {
-    for (Port port = 0; port < std::ssize(nodes_[node].ports); ++port) {
-      links.push_back(shape_.link_from(node, port));
+    for (const auto& [neighbour, port] : nodes_[node].ports) links.push_back({node, neighbour});
+  }
+  return links;
+}
+
+// The ends of a cable may disagree if one has stopped answering, so the later report counts.
+std::set<Link> TelemetryStore::dark_links() const {
+  std::set<Link> links;
+  for (const NodeId node : shape_.nodes()) {
+    for (const uint32_t bits : nodes_[node].telemetry.dark_links()) {
+      const Link link = Link::from_bits(bits);
+      if (!shape_.contains(link.from) || !shape_.contains(link.to)) continue;
+      const NodeId other = link.from == node ? link.to : link.from;
+      if (other.is_host() || nodes_[other].reported <= nodes_[node].reported) links.insert(link);
     }
   }
   return links;
@@ -226,12 +255,9 @@ const StepView* TelemetryStore::step(const StepKey& key) const {
 int TelemetryStore::hosts_that_lost_on(Link link, Instant since) const {
   int count = 0;
   for (int host = 0; host < shape_.hosts(); ++host) {
-    const LeafId home = shape_.leaf_of(static_cast<HostId>(host));
-    count += std::ranges::any_of(nodes_[NodeId::host(host)].last_loss, [&](const auto& entry) {
-      const auto [leaf, spine] = entry.first;
-      return entry.second >= since - kLossesBeforeVerdict &&
-             (link == Link::up(home, spine) || link == Link::down(spine, leaf));
-    });
+    const std::map<Link, Instant>& losses = nodes_[NodeId::host(host)].last_loss;
+    const auto last = losses.find(link);
+    count += last != losses.end() && last->second >= since - kLossesBeforeVerdict;
   }
   return count;
 }

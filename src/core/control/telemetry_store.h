@@ -3,6 +3,7 @@
 #include <deque>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <utility>
 #include <vector>
@@ -16,7 +17,8 @@ namespace weft {
 
 // One direction of a link, as its sending end has measured it.
 struct PortView {
-  double load = 0;  // Of the nominal rate, between the last two reports.
+  pb::Telemetry::Port counters;  // The latest.
+  double load = 0;               // Of the nominal rate, between the last two reports.
 
   // Its true rate over the nominal one, when it last had enough packets waiting to tell.
   double speed = 1;
@@ -32,10 +34,10 @@ struct NodeView {
   uint64_t incarnation = 0;
   std::optional<Instant> reported;
   pb::Telemetry telemetry;
-  std::vector<PortView> ports;
+  std::map<NodeId, PortView> ports;  // By neighbour.
 
-  // By destination leaf and spine: when this host was last seen to have lost more packets there.
-  std::map<std::pair<LeafId, SpineId>, Instant> last_loss;
+  // When this host was last seen to have lost more packets on paths through a link.
+  std::map<Link, Instant> last_loss;
 
   std::optional<Instant> traced;
   pb::Trace trace;
@@ -74,15 +76,19 @@ class TelemetryStore {
 
   explicit TelemetryStore(const Settings& settings);
 
-  void take(NodeId node, pb::Answer&& answer, Instant now);
+  void take_answer(NodeId node, pb::Answer&& answer, Instant now);
+  void take_counters(NodeId node, const pb::Telemetry& fresh, Instant now);  // A switch's.
   void note(std::string text, Instant time);
 
   const NodeView& node(NodeId node) const { return nodes_[node]; }
   const PortView* port(Link link) const;
   std::vector<Link> measured_links() const;
 
-  // Links that have ever failed.
+  // Links that hosts have ever reported as unwell.
   const std::map<Link, LinkView>& links() const { return links_; }
+
+  // Links that a switch at either end has reported as having no light.
+  std::set<Link> dark_links() const;
 
   // How many hosts have lost packets on paths through a link, from shortly before `since` on.
   int hosts_that_lost_on(Link link, Instant since) const;
@@ -93,7 +99,7 @@ class TelemetryStore {
 
  private:
   void take_ports(NodeId node, const pb::Telemetry& fresh, Instant now);
-  void measure_speed(const pb::Telemetry::Port& counters, PortView& port) const;
+  void measure_speed(PortView& port) const;
   void take_links(NodeId node, const pb::Telemetry& fresh, Instant now);
   void take_losses(NodeId node, const pb::Telemetry& fresh, Instant now);
   void take_steps(NodeId node, const pb::Telemetry& fresh, Instant now);
@@ -108,6 +114,9 @@ class TelemetryStore {
   std::map<StepKey, StepView> steps_;
   std::deque<Incident> events_;
 };
+
+// Whether a link is out of use because it delivers no packets at all, not merely too few.
+bool carries_nothing(const LinkState& state);
 
 // Such as "loses 2.1%".
 std::string describe_failure(const LinkState& state);

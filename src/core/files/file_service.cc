@@ -92,6 +92,12 @@ std::optional<FileProgress> FileService::progress(TransferId id) const {
   return found->second->progress();
 }
 
+std::optional<HostId> FileService::any_receiver() const {
+  if (!outgoing_.empty()) return outgoing_.begin()->second->receiver();
+  if (!queries_.empty()) return queries_.begin()->second->receiver();
+  return std::nullopt;
+}
+
 void FileService::receive(HostId from, std::span<const std::byte> message, Instant now) {
   files::Datagram datagram;
   if (!datagram.ParseFromArray(message.data(), static_cast<int>(message.size()))) return;

@@ -45,6 +45,9 @@ class FileService {
   // Nothing unless the transfer is under way.
   std::optional<FileProgress> progress(TransferId id) const;
 
+  // A host that this one is sending to or querying, if there is any.
+  std::optional<HostId> any_receiver() const;
+
   // The rest is for the host, which calls advance() whenever the deadline has come.
   void receive(HostId from, std::span<const std::byte> message, Instant now);
   bool claim(const Completion& completion, Instant now);  // False if it is not a file's.

@@ -1,210 +1,199 @@
 #include "core/health/prober.h"
 
 #include <algorithm>
-#include <climits>
-
-#include "core/health/link_test.h"
-#include "core/health/probation.h"
 
 namespace weft {
 namespace {
 
+// The budget. Over any longer time than Timing::probe_burst, probes take a tenth of the host's
+// link, or a fortieth if they are routine and it has data to carry.
+constexpr int kCost = 10;
+constexpr int kRoutineCost = 40;
+constexpr int kRoutineBurstsPerUrgent = 4;
+
+// Of the host's link. A probe that seems to take longer to leave has met a stall.
 constexpr int kMostSlowdown = 16;
 
-// In turns, at full pace: far longer than it takes to send a round, or to be asked for a new trial.
-constexpr int kTurnsUntilStale = 8;
+// Hosts start their probations of a link this many times as often as one lasts.
+constexpr int kTurnsPerProbation = 4;
+
+// A probation by full-size probes lasts at least about this many packets' time.
+constexpr int kPacketsPerFullProbation = 40'000;
+
+// A link that is only named stays in use, so there is no hurry to clear it.
+constexpr int kTurnsWhenNamed = 64;
 
 }  // namespace
 
-std::optional<NodeId> Prober::far_end_of(Link link) const {
-  const NodeId leaf = NodeId::leaf(routes_.leaf());
-  if (link.from != leaf && link.to != leaf) return std::nullopt;
-  const NodeId far_end = link.from == leaf ? link.to : link.from;
-  if (far_end.is_host() && far_end.index() != routes_.self()) return std::nullopt;
-  return far_end;
+Prober::Prober(const Settings& settings, const Timing& timing, const FabricMap& map,
+               LinkTable& links, Random& random)
+    : settings_(settings), timing_(timing), map_(map), links_(links), random_(random) {}
+
+CableTest& Prober::test_of(Link up, Instant now) {
+  return tests_.try_emplace(up, settings_, timing_, map_, links_, random_, up, now).first->second;
 }
 
-bool Prober::is_under_test(Link link) const {
-  return std::ranges::any_of(runs_, [&](const auto& trial) { return trial->link() == link; });
+bool Prober::suspect(const Suspicion& suspicion, Instant now) {
+  const std::optional<Link> up = map_.own_cable_of(suspicion.link);
+  if (!up || links_.has_failed(suspicion.link)) return false;
+  const bool is_mere_doubt = !suspicion.is_new_loss && !tests_.contains(*up);
+  CableTest& test = test_of(*up, now);
+  if (is_mere_doubt) test.limit_to_patrol();
+  const bool is_cleared = test.has_cleared(suspicion.link, now - suspicion.age);
+  if (!is_cleared || suspicion.is_new_loss) test.suspect(suspicion, now);
+  return is_cleared;
 }
 
-void Prober::test_link(Link link, Instant now) {
-  if (!shape_.contains(link) || link.touches_host() || !far_end_of(link)) return;
-  // While both directions are in use, one trial covers both.
-  const bool covered = links_.is_healthy(link.reversed()) && is_under_test(link.reversed());
-  if (!links_.is_healthy(link) || is_under_test(link) || covered || now < cleared_until_[link]) {
-    return;
-  }
-  runs_.push_back(std::make_unique<LinkTest>(link, routes_, links_, timing_, random_));
+void Prober::patrol(Instant now) {
+  // The leaf's hosts start at different cables, so that one patrol each covers them all.
+  const std::span<const Link> uplinks = map_.uplinks();
+  if (uplinks.empty()) return;
+  const size_t stride = map_.hosts_on(map_.own_leaf()).size();
+  const Link up = uplinks[(map_.self().index() + patrols_++ * stride) % uplinks.size()];
+  if (tests_.contains(up) || (links_.has_failed(up) && links_.has_failed(up.reversed()))) return;
+  test_of(up, now).limit_to_patrol();
 }
 
 void Prober::link_changed(const LinkState& state, Instant now) {
-  std::erase_if(runs_, [&state](const auto& trial) { return trial->is_spoiled_by(state); });
-  const std::optional<NodeId> far_end = far_end_of(state.link);
-  if (!far_end) return;
-
-  const LinkState reverse = links_.state_of(state.link.reversed());
-  if (!state.failed() && !reverse.failed()) {
-    next_probation_.erase(*far_end);
-    return;
+  if (const std::optional<Link> up = map_.own_cable_of(state.link)) {
+    const bool was_testing = tests_.erase(*up) > 0;
+    // The evidence may have been about to convict the other direction too.
+    if (was_testing && state.failed()) suspect({.link = state.link.reversed()}, now);
+    return schedule_probation(*up, now);
   }
-  // The leaf's hosts take turns, each counting from the notice. A dead one costs only its turn.
-  const int position = shape_.position_of(routes_.self());
-  const int hosts = shape_.hosts_per_leaf;
-  const int turn = far_end->is_host() ? 0 : (position + hosts - far_end->index() % hosts) % hosts;
-  next_probation_[*far_end] = now + timing_.hold_down(0) + turn * timing_.probation_turn;
+  if (state.condition == Condition::kHealthy || state.link.touches_host()) return;
+  const Link up{NodeId::leaf(map_.own_leaf()),
+                state.link.to.is_spine() ? state.link.to : state.link.from};
+  if (const auto test = tests_.find(up); test != tests_.end()) {
+    test->second.drop_credit();
+  } else if (state.condition == Condition::kBlackholed &&
+             map_.prober_of(up, 0) == map_.self().index()) {
+    suspect({.link = up}, now);  // The whole spine may have died.
+  }
 }
 
-bool Prober::is_held_out(NodeId far_end, Instant now) const {
-  const auto waits = [&](Link link) {
+Duration Prober::probation_turn(Link up) const {
+  Duration shortest = Duration::max();
+  for (const Link link : {up, up.reversed()}) {
     const LinkState state = links_.state_of(link);
-    return state.failed() && now < links_.changed_at(link) + timing_.hold_down(state.relapses);
-  };
-  return (waits(outwards_to(far_end)) || waits(outwards_to(far_end).reversed())) &&
-         (far_end.is_host() || !is_needed(far_end.index()));
+    if (state.condition == Condition::kHealthy) continue;
+    const Duration lasts =
+        std::max(timing_.probation(state),
+                 state.spares_small_packets ? kPacketsPerFullProbation * timing_.packet : 0s);
+    shortest =
+        std::min(shortest, lasts / kTurnsPerProbation * (state.failed() ? 1 : kTurnsWhenNamed));
+  }
+  return shortest;
 }
 
-// Whether the cable to this spine could give a healthy path to or from a leaf that has none.
-bool Prober::is_needed(SpineId spine) const {
-  const auto is_cut = [&](LeafId from, LeafId to) {
-    for (int other = 0; other < shape_.spines; ++other) {
-      if (routes_.carries(from, other, to)) return false;
-    }
-    return true;
-  };
-  const LeafId own = routes_.leaf();
-  const bool lacks_up = !links_.is_healthy(Link::up(own, spine));
-  const bool lacks_down = !links_.is_healthy(Link::down(spine, own));
-  for (int far = 0; far < shape_.leaves; ++far) {
-    if (far != own && ((lacks_up && is_cut(own, far)) || (lacks_down && is_cut(far, own)))) {
-      return true;
-    }
-  }
-  return false;
+// The leaf's hosts take turns, each counting from the news, so a dead one costs only its turn.
+void Prober::schedule_probation(Link up, Instant now) {
+  next_probation_.erase(up);
+  const Duration turn = probation_turn(up);
+  if (turn == Duration::max()) return;
+  int turns = 1;
+  while (map_.prober_of(up, turns - 1) != map_.self().index()) ++turns;
+  next_probation_[up] = now + turns * turn;
 }
 
-void Prober::start_probations(NodeId far_end) {
-  std::vector<LinkState> failed;
-  for (Link link : {outwards_to(far_end), outwards_to(far_end).reversed()}) {
-    if (links_.is_healthy(link)) continue;
-    if (is_under_test(link)) return;
-    failed.push_back(links_.state_of(link));
-  }
-  const auto probation = [&](std::vector<LinkState> states, std::vector<SegmentList> routes) {
-    if (states.empty() || routes.empty()) return;
-    runs_.push_back(
-        std::make_unique<Probation>(std::move(states), std::move(routes), timing_, random_.next()));
-  };
-  if (far_end.is_host()) return probation(failed, {routes_.own_cable()});
+void Prober::probe_returned(const Packet& probe, Instant arrived_at, Instant now) {
+  for (auto& [up, test] : tests_) test.probe_returned(probe, arrived_at, now);
+}
 
-  probation(failed, {routes_.cable_to(far_end.index())});
-  if (failed.size() == 2) {
-    // One direction may be sound, or heal, without the other.
-    for (const LinkState& state : failed) {
-      probation({state}, routes_.detours_through(state.link, random_));
-    }
+void Prober::distrust_probes(Instant now) {
+  for (auto& [up, test] : tests_) {
+    if (test.deadline(now) != kNever) test.restart(now);
   }
 }
 
-Prober::Case Prober::case_of(const ProbeRun& trial) const {
-  return {*far_end_of(trial.link()), !links_.is_healthy(trial.link())};
+Instant Prober::may_send_at(Haste haste) const {
+  if (haste == Haste::kNone) return kNever;
+  const Duration allowance = kCost * timing_.probe_burst;
+  // Routine probes keep an account of their own too. If they waited for all haste to be paid off,
+  // the watch would lapse after each burst of loss, just when the next must be met.
+  return haste == Haste::kUrgent
+             ? paid_until_ - allowance
+             : std::max(paid_until_ - allowance,
+                        routine_paid_until_ - allowance / kRoutineBurstsPerUrgent);
 }
 
-int Prober::slowdown_of(const ProbeRun& trial, Instant now) const {
-  const auto found = overloads_.find(case_of(trial));
-  if (found == overloads_.end() || now >= found->second.forgotten_at) return slowdown_;
-  return std::max(slowdown_, found->second.slowdown);
-}
-
-// Returns the new pace of the trial's cable.
-int Prober::slow_down(const ProbeRun& trial, Instant now) {
-  const int slowdown = std::min(4 * slowdown_of(trial, now), kMostSlowdown);
-  overloads_[case_of(trial)] = {slowdown,
-                                now + kTurnsUntilStale * slowdown * timing_.probation_turn};
-  return slowdown;
-}
-
-void Prober::probe_returned(const Packet& probe, Instant now) {
-  // It has passed an overloaded switch. To go on would add to that flood, and then
-  // convict the link for it.
-  if (probe.trimmed) {
-    std::erase_if(runs_, [&](const auto& trial) {
-      if (trial->stream_id() != probe.stream_id || !links_.is_healthy(trial->link())) return false;
-      for (const Link link : {trial->link(), trial->link().reversed()}) {
-        cleared_until_[link] = now + timing_.probation_turn;
-      }
-      slowdown_ = slow_down(*trial, now);
-      return true;
-    });
-  }
-  for (const auto& trial : runs_) {
-    if (trial->stream_id() != probe.stream_id) continue;
-    if (probe.trimmed) trial->note_overload();
-    trial->probe_returned(probe.offset, now);
-  }
+// Probes are clocked by their returns, so that they cannot overflow a slow link's queue.
+bool Prober::is_window_full() const {
+  double probes = 0;
+  for (const auto& [up, test] : tests_) probes += test.in_flight();
+  return probes >= timing_.probe_window;
 }
 
 std::optional<Packet> Prober::transmit(Instant now) {
-  if (runs_.empty() || (burst_left_ == 0 && now < next_burst_at_)) return std::nullopt;
-  // A long trial gives way to a young one, which is likely to end soon.
-  const auto trial = std::ranges::min_element(
-      runs_, {}, [](const auto& each) { return each->has_probe() ? each->rounds() : INT_MAX; });
-  if (!(*trial)->has_probe()) return std::nullopt;
-  if (burst_left_ == 0) burst_left_ = timing_.probe_burst;
-  if (--burst_left_ == 0) {
-    next_burst_at_ = now + slowdown_of(**trial, now) * timing_.probe_burst * timing_.probe_pause;
+  auto chosen = tests_.find(last_served_);
+  Haste haste = Haste::kUrgent;
+  if (chosen == tests_.end() || !chosen->second.is_mid_train()) {
+    if (now < may_send_at(Haste::kUrgent) || is_window_full()) return std::nullopt;
+    // The most urgent go first, and equals take turns of a full packet's bytes.
+    haste = Haste::kNone;
+    auto next = bytes_this_turn_ < settings_.slot_bytes() ? tests_.lower_bound(last_served_)
+                                                          : tests_.upper_bound(last_served_);
+    for (size_t left = tests_.size(); left > 0; --left, ++next) {
+      if (next == tests_.end()) next = tests_.begin();
+      if (const Haste its = next->second.haste(now); its > haste) {
+        std::tie(chosen, haste) = std::pair(next, its);
+      }
+    }
+    if (now < may_send_at(haste)) return std::nullopt;
   }
-  return (*trial)->next_probe(routes_, now);
+  if (std::exchange(last_served_, chosen->first) != chosen->first) bytes_this_turn_ = 0;
+  Packet probe = chosen->second.next_probe(now);
+  bytes_this_turn_ += probe.size();
+  const bool yields = haste == Haste::kRoutine && traffic_at_ > now - timing_.probe_return;
+  leaving_ = {settings_.link_rate.time_for(probe.link_bytes()), yields};
+  pay(leaving_->nominal_time, yields, now);
+  return probe;
 }
 
-Instant Prober::deadline() const {
+void Prober::pay(Duration link_time, bool yields, Instant now) {
+  paid_until_ = std::max(paid_until_, now) + kCost * link_time;
+  if (yields) routine_paid_until_ = std::max(routine_paid_until_, now) + kRoutineCost * link_time;
+}
+
+// The budget is a share of the link as it really is, or probes would fill a slow cable.
+void Prober::pay_for_slowness(Instant left_at) {
+  const auto [nominal, yields] = *std::exchange(leaving_, std::nullopt);
+  pay(std::clamp(left_at - link_free_at_ - nominal, Duration(), kMostSlowdown * nominal), yields,
+      Instant::min());
+}
+
+Instant Prober::deadline(Instant now) const {
   Instant deadline = kNever;
-  for (const auto& trial : runs_) {
-    deadline = std::min(deadline, trial->deadline());
-    if (trial->has_probe() && burst_left_ == 0) deadline = std::min(deadline, next_burst_at_);
+  for (const auto& [up, test] : tests_) {
+    deadline = std::min(deadline, test.deadline(now));
+    if (const Instant at = may_send_at(test.haste(now)); at > now) {
+      deadline = std::min(deadline, at);
+    }
   }
-  for (const auto& [far_end, at] : next_probation_) deadline = std::min(deadline, at);
+  for (const auto& [up, at] : next_probation_) deadline = std::min(deadline, at);
   return deadline;
 }
 
-// A trial that was paused with its host, kept waiting by others, or kept open by stragglers tells
-// of a time long past.
-bool Prober::is_stale(const ProbeRun& trial, Instant now) const {
-  const Duration longest_round =
-      kTurnsUntilStale * slowdown_of(trial, now) * timing_.probation_turn;
-  return trial.deadline() < now - timing_.probe_patience ||
-         trial.sending_since() < now - longest_round || trial.has_waited_too_long();
-}
-
-void Prober::expire(Instant now) {
-  if (burst_left_ == 0 && now >= next_burst_at_) burst_left_ = timing_.probe_burst;
-
-  std::erase_if(runs_, [&](const auto& trial) { return is_stale(*trial, now); });
-  for (const auto& trial : runs_) {
-    trial->expire(now);
-    if (!trial->is_over()) continue;
-    slowdown_ = 1;
-    if (links_.is_healthy(trial->link()) || trial->has_cleared_its_link()) {
-      overloads_.erase(case_of(*trial));
-    } else if (trial->has_met_overload()) {
-      slow_down(*trial, now);  // The probation may have lost its probes to its own haste.
-    }
-    if (trial->verdicts().empty()) cleared_until_[trial->link()] = now + timing_.probe_return;
-    for (const Finding& verdict : trial->verdicts()) {
-      if (links_.condition_of(verdict.link) != verdict.condition) {
-        links_.judge(verdict.link, verdict.condition, verdict.loss, now);
-      }
-    }
-  }
-  std::erase_if(runs_, [](const auto& trial) { return trial->is_over(); });
-
-  for (auto& [far_end, at] : next_probation_) {
+std::vector<LinkState> Prober::advance(Instant now) {
+  for (auto& [up, at] : next_probation_) {
     if (now < at) continue;
-    at = now + (far_end.is_host() || shape_.hosts_per_leaf == 1
-                    ? timing_.recovery_turn
-                    : shape_.hosts_per_leaf * timing_.probation_turn);
-    if (!is_held_out(far_end, now)) start_probations(far_end);
+    const auto hosts = up.touches_host() ? 1 : std::ssize(map_.hosts_on(map_.own_leaf()));
+    at = now + hosts * probation_turn(up);
+    test_of(up, now).start_probation(now);
   }
+
+  std::vector<LinkState> verdicts;
+  bool doubts_own_cable = false;
+  for (auto& [up, test] : tests_) {
+    test.expire(now);
+    for (const LinkState& finding : test.take_findings(now)) {
+      verdicts.push_back(links_.judge(finding, now));
+    }
+    doubts_own_cable |= test.in_flight() > 0 && test.is_control_alarming();
+  }
+  if (doubts_own_cable) suspect({.link = map_.cable_of(map_.self().index())}, now);
+  std::erase_if(tests_, [now](const auto& each) { return each.second.is_over(now); });
+  return verdicts;
 }
 
 }  // namespace weft

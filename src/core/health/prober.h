@@ -1,74 +1,80 @@
 #pragma once
 
 #include <map>
-#include <memory>
 #include <optional>
-#include <utility>
 #include <vector>
 
-#include "core/health/probe_run.h"
+#include "core/health/cable_test.h"
 
 namespace weft {
 
-// Tries the links of this host's leaf: those that some host suspects, and those that have failed
-// and may have healed. Every host has one, so any survivor can do the work.
+// Tests the cables of this host's leaf, and its own, out of one budget. Every host has one, so any
+// survivor can do the work.
 class Prober {
  public:
-  Prober(const Shape& shape, const Timing& timing, const ProbeRoutes& routes, LinkTable& links,
-         Random& random)
-      : shape_(shape), timing_(timing), routes_(routes), links_(links), random_(random) {}
+  Prober(const Settings& settings, const Timing& timing, const FabricMap& map, LinkTable& links,
+         Random& random);
 
-  // The host to ask about a cable, on the first try and on later ones. All who suspect one cable
-  // ask the same host, so it is tried once, and the work is spread over the leaf.
-  static HostId responsible_for(const Shape& shape, LeafId leaf, SpineId spine, int attempt) {
-    return shape.host_at(leaf, (spine + attempt) % shape.hosts_per_leaf);
+  // Returns whether the link has been cleared since the trouble that the suspicion tells of.
+  bool suspect(const Suspicion& suspicion, Instant now);
+
+  // Tests the next cable in turn, for faults that no data has met.
+  void patrol(Instant now);
+
+  void link_changed(const LinkState& state, Instant now);
+  void probe_returned(const Packet& probe, Instant arrived_at, Instant now);
+
+  // Routine probes take less of a link that has data to carry.
+  void note_traffic(Instant now) { traffic_at_ = now; }
+
+  // The host's link is free for a packet that would start at this time.
+  void note_link_free(Instant start) {
+    if (leaving_) pay_for_slowness(start);
+    link_free_at_ = start;
   }
 
-  void test_link(Link link, Instant now);
-  void link_changed(const LinkState& state, Instant now);
-  void probe_returned(const Packet& probe, Instant now);
-
   std::optional<Packet> transmit(Instant now);
-  Instant deadline() const;
-  void expire(Instant now);
+  Instant deadline(Instant now) const;
+
+  // Acts on all that has happened, and returns this host's new verdicts.
+  std::vector<LinkState> advance(Instant now);
+
+  // For a host that was kept from running: its probes may have been lost at its own door.
+  void distrust_probes(Instant now);
 
  private:
-  // The far end of a cable, and whether it is under probation rather than accused.
-  using Case = std::pair<NodeId, bool>;
+  using Haste = CableTest::Haste;
 
-  // Of a case whose last trial overloaded a switch.
-  struct Overload {
-    int slowdown = 1;
-    Instant forgotten_at;
-  };
+  CableTest& test_of(Link up, Instant now);
+  Instant may_send_at(Haste haste) const;
+  void pay(Duration link_time, bool yields, Instant now);
+  void pay_for_slowness(Instant left_at);
+  bool is_window_full() const;
+  Duration probation_turn(Link up) const;
+  void schedule_probation(Link up, Instant now);
 
-  // The node at the far end of a cable of this leaf, if the cable is this host's concern.
-  std::optional<NodeId> far_end_of(Link link) const;
-  Link outwards_to(NodeId far_end) const { return {NodeId::leaf(routes_.leaf()), far_end}; }
-  bool is_under_test(Link link) const;
-  bool is_held_out(NodeId far_end, Instant now) const;
-  bool is_needed(SpineId spine) const;
-  void start_probations(NodeId far_end);
-  Case case_of(const ProbeRun& trial) const;
-  int slowdown_of(const ProbeRun& trial, Instant now) const;
-  int slow_down(const ProbeRun& trial, Instant now);
-  bool is_stale(const ProbeRun& trial, Instant now) const;
-
-  const Shape& shape_;
+  const Settings& settings_;
   const Timing& timing_;
-  const ProbeRoutes& routes_;
+  const FabricMap& map_;
   LinkTable& links_;
   Random& random_;
 
-  std::vector<std::unique_ptr<ProbeRun>> runs_;
-  std::map<NodeId, Instant> next_probation_;  // By far end, for each cable with a failed direction.
-  std::map<Link, Instant> cleared_until_;
-  int slowdown_ = 1;  // Of probes, since a switch said that they overload it.
-  // The end of any trial lifts that. If the cable itself is slow, its next trial would then
-  // fail like the last, for ever, so it keeps its own pace.
-  std::map<Case, Overload> overloads_;
-  int burst_left_ = 0;
-  Instant next_burst_at_;
+  // Each by the cable's upward direction.
+  std::map<Link, CableTest> tests_;
+  std::map<Link, Instant> next_probation_;
+  Link last_served_;
+  int64_t bytes_this_turn_ = 0;
+  uint32_t patrols_ = 0;
+
+  Instant paid_until_;  // When the probes sent so far will have been paid for.
+  Instant routine_paid_until_;
+  struct Leaving {
+    Duration nominal_time;
+    bool yields;
+  };
+  std::optional<Leaving> leaving_;  // The probe that is on the host's link.
+  Instant link_free_at_;
+  Instant traffic_at_ = Instant::min();
 };
 
 }  // namespace weft

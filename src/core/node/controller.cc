@@ -11,9 +11,10 @@ constexpr Duration kClaimPeriod = 250ms;
 
 }  // namespace
 
-Controller::Controller(const Settings& settings, NodeId self, uint64_t seed, ControlStore& store,
-                       Duration telemetry_period, Instant now)
+Controller::Controller(const Settings& settings, Topology topology, NodeId self, uint64_t seed,
+                       ControlStore& store, Duration telemetry_period, Instant now)
     : settings_(settings),
+      topology_(std::move(topology)),
       self_(self),
       telemetry_period_(telemetry_period),
       store_(store),
@@ -37,8 +38,8 @@ void Controller::claim(Instant now) {
       last_claim_ = saved.error();
       return;
     }
-    term_ = std::make_unique<LeaderTerm>(settings_, self_, random_.next(), store_, *saved,
-                                         telemetry_period_, now);
+    term_ = std::make_unique<LeaderTerm>(settings_, topology_, self_, random_.next(), store_,
+                                         *saved, telemetry_period_, now);
   }
   if (leads_until_ == kNever) next_claim_ = kNever;
 }
@@ -79,10 +80,9 @@ ControllerState Controller::state() const {
   ControllerState summary;
   if (!term_ || !term_->is_serving()) return summary;
   summary.serving = true;
-  for (const NodeId node : settings_.shape.nodes()) {
-    summary.members += node.is_host() && term_->config().has_member(node.index());
-    (node.is_host() ? summary.hosts_in_sync : summary.switches_in_sync) +=
-        term_->poller().is_in_sync(node);
+  for (const NodeId host : term_->poller().hosts()) {
+    summary.members += term_->config().has_member(host.index());
+    summary.hosts_in_sync += term_->poller().is_in_sync(host);
   }
   return summary;
 }

@@ -8,18 +8,18 @@
 #include "core/base/ring.h"
 #include "core/control/store.h"
 #include "core/settings/settings.h"
+#include "core/topology/topology.h"
 #include "core/wire/control_message.h"
 
 namespace weft {
 
 class LeaderTerm;
 
-// Whether the controller leads, and how many nodes hold its latest config.
+// Whether the controller leads, and how many hosts hold its latest config.
 struct ControllerState {
   bool serving = false;  // It leads, and has caught up.
   int members = 0;
   int hosts_in_sync = 0;  // Members that have confirmed the newest path set.
-  int switches_in_sync = 0;
 
   // The fabric is up once all the hosts that were started know of each other.
   bool is_up(int hosts_started) const {
@@ -27,16 +27,17 @@ struct ControllerState {
   }
 };
 
-// A controller, as a passive state machine. It keeps membership, hands out path sets, carries
-// operators' drains and gathers telemetry. It is off the data path and off the failure path.
+// A controller, as a passive state machine. It holds the topology, plans the paths, keeps
+// membership, carries operators' drains and gathers telemetry. It is off the data path and off the
+// failure path.
 //
 // After any call a driver should take all control messages and look at the deadline again.
 class Controller {
  public:
   // `seed` must differ between incarnations. `store` must outlive it. With a `telemetry_period` of
   // zero a settled fabric exchanges no control messages at all, and the deadline is kNever.
-  Controller(const Settings& settings, NodeId self, uint64_t seed, ControlStore& store,
-             Duration telemetry_period, Instant now);
+  Controller(const Settings& settings, Topology topology, NodeId self, uint64_t seed,
+             ControlStore& store, Duration telemetry_period, Instant now);
   ~Controller();
 
   // The management network.
@@ -59,6 +60,7 @@ class Controller {
   void claim(Instant now);
 
   const Settings settings_;
+  const Topology topology_;
   const NodeId self_;
   const Duration telemetry_period_;
   ControlStore& store_;

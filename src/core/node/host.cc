@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "core/control/load_reports.h"
+#include "core/control/load_relay.h"
 
 namespace weft {
 namespace {
@@ -17,37 +17,45 @@ Host::Host(const Settings& settings, HostId self, uint64_t seed, Observer& obser
     : settings_(settings),
       timing_(settings_),
       self_(self),
-      steering_(settings_, timing_, self, mix(seed, 1), observer, now),
+      steering_(settings_, timing_, self, mix(seed, 1), observer),
       transport_(settings_, timing_, self, mix(seed, 2), steering_, observer),
       files_(settings_, self, mix(seed, 4), transport_, disk, now),
       control_(settings_, self, mix(seed, 3), disk, now),
       log_(settings_) {}
 
-void Host::receive(const Packet& packet, Instant now) {
+void Host::receive(const Packet& packet, Instant now, Instant arrived_at) {
   if (packet.destination != NodeId::host(self_)) return;
   last_event_ = now;
-  if (packet.kind == PacketKind::kNotice) {
-    steering_.receive(packet, now);
-    return transport_.start_waiting_operations(now);
-  }
   if (!packet.source.is_host() || packet.source.index() >= settings_.shape.hosts()) return;
+  control_.suggest_peer(packet.source.index());
   switch (packet.kind) {
     case PacketKind::kProbe:
     case PacketKind::kSuspicion:
-      return steering_.receive(packet, now);
+    case PacketKind::kNotice:
+    case PacketKind::kSurvey:
+      return steering_.receive(packet, now, arrived_at);
     case PacketKind::kMessage:
       return files_.receive(packet.source.index(), packet.body(), now);
     default:
-      return transport_.receive(packet, now);
+      return transport_.receive(packet, now, arrived_at);
   }
 }
 
 std::optional<Packet> Host::transmit(Instant now, Instant start) {
+  steering_.note_link_free(start);
   std::optional<Packet> packet = arbiter_.next([&] { return steering_.transmit(now); },
-                                               [&] { return transport_.transmit(now, start); });
+                                               [&] { return next_from_transport(now, start); });
   packets_in_a_row_ = packet ? packets_in_a_row_ + 1 : 0;
   if (packet) backlog_.count(packet->link_bytes(), packets_in_a_row_ > kLongestBurst, now);
   return packet;
+}
+
+// A packet for which there is no path, or none yet, is dropped here as a router would drop it.
+std::optional<Packet> Host::next_from_transport(Instant now, Instant start) {
+  while (true) {
+    std::optional<Packet> packet = transport_.transmit(now, start);
+    if (!packet || !packet->segments.current().is_none()) return packet;
+  }
 }
 
 void Host::receive_control(const ControlMessage& message, Instant now) {
@@ -70,15 +78,18 @@ Instant Host::deadline() const {
 void Host::expire(Instant now) {
   last_event_ = now;
   if (now >= control_.deadline()) {
+    if (const std::optional<HostId> peer = files_.any_receiver()) control_.suggest_peer(*peer);
     if (auto paths = control_.expire(now)) install(std::move(*paths), now);
   }
   steering_.expire(now);
+  transport_.start_waiting_operations(now);
   transport_.expire(now);
   if (now >= files_.deadline()) files_.advance(now);
 }
 
 void Host::submit(Request request, Instant now) {
   last_event_ = now;
+  for (const Stream& stream : request.schedule.outgoing) control_.suggest_peer(stream.peer);
   log_.begin(request, self_, now);
   transport_.submit(std::move(request), now);
 }
@@ -103,7 +114,7 @@ void Host::recall_completed(GroupId group, Incarnation incarnation, uint64_t fir
 
 void Host::install(PathSet paths, Instant now) {
   members_ = static_cast<int>(std::count(paths.members.begin(), paths.members.end(), true));
-  steering_.paths().install(std::move(paths));
+  steering_.install(std::move(paths), now);
   transport_.start_waiting_operations(now);
 }
 

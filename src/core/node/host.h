@@ -34,13 +34,16 @@ class Host : private Reporter {
 
   // The link. A driver hands in all that has arrived before it asks for a packet, and asks only
   // when the link is free, so that each path is chosen at the last moment.
-  void receive(const Packet& packet, Instant now);
+  void receive(const Packet& packet, Instant now) { receive(packet, now, now); }
   std::optional<Packet> transmit(Instant now) { return transmit(now, now); }
 
-  // For a driver whose link lags behind the clock: the packet starts to leave at `start`. If none
-  // comes, throttled_until() is a later start at which one would, or kNever.
+  // For a driver whose link has a clock of its own, such as an adapter's timestamps: the packet
+  // crossed at `arrived_at`, or starts to leave at `start`. Delays are measured by these.
+  void receive(const Packet& packet, Instant now, Instant arrived_at);
   std::optional<Packet> transmit(Instant now, Instant start);
-  Instant throttled_until() const { return transport_.throttled_until(); }
+
+  // After transmit() has returned nothing: a later start at which it may have a packet, or kNever.
+  Instant paced_until() const { return transport_.paced_until(); }
 
   // The management network.
   void receive_control(const ControlMessage& message, Instant now);
@@ -90,11 +93,12 @@ class Host : private Reporter {
   std::vector<LinkState> link_states() const { return steering_.links().states(); }
 
  private:
+  std::optional<Packet> next_from_transport(Instant now, Instant start);
   void report(pb::Telemetry& telemetry, Instant now) const override;
   void trace(LeafId leaf, pb::Trace& trace) const override;
 
   const Settings settings_;
-  const Timing timing_;
+  Timing timing_;  // The transport keeps its round trip up to date.
   const HostId self_;
   Steering steering_;
   Transport transport_;
@@ -105,7 +109,7 @@ class Host : private Reporter {
   OperationLog log_;
   BacklogMeter backlog_;
   uint64_t packets_in_a_row_ = 0;
-  LinkArbiter arbiter_{timing_.probe_burst};
+  LinkArbiter arbiter_{2 * timing_.probe_train};
   Instant last_event_;  // The time given to the next completion in the log.
   const RankDirectory* ranks_ = nullptr;
 };

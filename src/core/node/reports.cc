@@ -1,6 +1,7 @@
 // What a host tells the controller, for operators.
 
 #include <algorithm>
+#include <map>
 
 #include "core/control/messages.pb.h"
 #include "core/node/host.h"
@@ -9,7 +10,8 @@ namespace weft {
 namespace {
 
 // An answer is one datagram.
-constexpr size_t kMostLossyPaths = 96;
+constexpr size_t kMostLossyLinks = 96;
+constexpr size_t kMostLinkStates = 256;
 constexpr size_t kMostAwaitedHosts = 8;
 constexpr size_t kMostRanks = 16;
 
@@ -22,7 +24,7 @@ void report_counters(const TransportCounters& counters, pb::Telemetry& telemetry
   pb::Telemetry::Transport& out = *telemetry.mutable_transport();
   out.set_data_packets(counters.data_packets);
   out.set_retransmitted_packets(counters.retransmitted_packets);
-  out.set_trimmed_packets(counters.trimmed_packets);
+  out.set_dropped_packets(counters.dropped_packets);
   out.set_lost_packets(counters.lost_packets);
   out.set_bytes_sent(counters.bytes_sent);
   out.set_bytes_received(counters.bytes_received);
@@ -30,20 +32,53 @@ void report_counters(const TransportCounters& counters, pb::Telemetry& telemetry
   out.set_rejected_packets(counters.rejected_packets);
 }
 
-void report_losses(const Host& host, int leaves, pb::Telemetry& telemetry) {
-  std::vector<pb::Telemetry::PathLoss> losses;
-  for (int leaf = 0; leaf < leaves; ++leaf) {
-    for (const PathReport& path : host.paths_to(static_cast<LeafId>(leaf))) {
+const Path& path_of(const PathReport& report, const std::vector<Path>& paths) {
+  return *std::ranges::find(paths, report.spine, &Path::id);
+}
+
+void report_losses(const PathTable& table, pb::Telemetry& telemetry) {
+  const std::vector<std::vector<Path>>& to_leaf = table.path_set().to_leaf;
+  std::map<Link, uint64_t> by_link;
+  for (size_t leaf = 0; leaf < to_leaf.size(); ++leaf) {
+    for (const PathReport& path : table.report(static_cast<LeafId>(leaf))) {
       if (path.lost_packets == 0) continue;
-      pb::Telemetry::PathLoss& loss = losses.emplace_back();
-      loss.set_leaf(leaf);
-      loss.set_spine(path.spine);
-      loss.set_packets(path.lost_packets);
+      for (const Link link : path_of(path, to_leaf[leaf]).links()) {
+        by_link[link] += path.lost_packets;
+      }
     }
   }
-  std::ranges::stable_sort(losses, std::greater(), &pb::Telemetry::PathLoss::packets);
-  losses.resize(std::min(losses.size(), kMostLossyPaths));
-  telemetry.mutable_losses()->Add(losses.begin(), losses.end());
+  std::vector<std::pair<Link, uint64_t>> losses(by_link.begin(), by_link.end());
+  std::ranges::stable_sort(losses, std::greater(), &std::pair<Link, uint64_t>::second);
+  losses.resize(std::min(losses.size(), kMostLossyLinks));
+  for (const auto& [link, packets] : losses) {
+    pb::Telemetry::LinkLoss& out = *telemetry.add_losses();
+    out.set_link(link.bits());
+    out.set_packets(packets);
+  }
+}
+
+// If not all fit, those of the host's own leaf go first, so that each link has some reporter.
+void report_links(const LinkTable& links, NodeId own_leaf, Instant now, pb::Telemetry& telemetry) {
+  std::vector<LinkState> states = links.states();
+  std::ranges::stable_sort(states, {}, [&](const LinkState& state) {
+    return std::pair(state.link.from != own_leaf && state.link.to != own_leaf,
+                     state.condition == Condition::kHealthy);
+  });
+  telemetry.set_has_more_links(states.size() > kMostLinkStates);
+  states.resize(std::min(states.size(), kMostLinkStates));
+  for (const LinkState& state : states) {
+    pb::Telemetry::LinkState& out = *telemetry.add_links();
+    out.set_from(state.link.from.bits());
+    out.set_to(state.link.to.bits());
+    out.set_version(state.version);
+    out.set_condition(static_cast<uint32_t>(state.condition));
+    out.set_relapses(state.relapses);
+    out.set_loss_in_ten_thousand(state.loss_in_ten_thousand);
+    out.set_rate_in_percent(state.rate_in_percent);
+    out.set_spares_small_packets(state.spares_small_packets);
+    out.set_witness(state.witness.bits());
+    out.set_age_seconds(static_cast<float>(to_seconds(now - links.changed_at(state.link))));
+  }
 }
 
 pb::Telemetry::Unfinished& add_unfinished(const OperationReport& operation,
@@ -75,11 +110,14 @@ std::vector<Report> longest_idle(std::vector<Report> reports) {
 }  // namespace
 
 void Host::report(pb::Telemetry& telemetry, Instant now) const {
+  const NodeId own_leaf = steering_.paths().own_leaf();
   pb::Telemetry::Port& cable = *telemetry.add_ports();
+  cable.set_neighbour(own_leaf.bits());
   cable.set_bytes_sent(counters().bytes_sent);
   report_backlog(backlog_, cable);
   report_counters(counters(), telemetry);
-  if (counters().lost_packets > 0) report_losses(*this, settings_.shape.leaves, telemetry);
+  if (counters().lost_packets > 0) report_losses(steering_.paths(), telemetry);
+  report_links(steering_.links(), own_leaf, now, telemetry);
   log_.report(telemetry, now);
 
   for (OperationReport& operation : longest_idle(operations(now))) {
@@ -106,7 +144,8 @@ void Host::report(pb::Telemetry& telemetry, Instant now) const {
 void Host::trace(LeafId leaf, pb::Trace& trace) const {
   for (const PathReport& path : paths_to(leaf)) {
     pb::Trace::Path& out = *trace.add_paths();
-    out.set_spine(path.spine);
+    const Path& route = path_of(path, steering_.paths().path_set().to_leaf[leaf]);
+    for (size_t hop = 0; hop < route.length(); ++hop) out.add_switches(route.switches[hop].bits());
     out.set_status(static_cast<uint32_t>(path.status));
     out.set_share(static_cast<float>(path.share));
     out.set_delay_seconds(static_cast<float>(to_seconds(path.queueing_delay)));

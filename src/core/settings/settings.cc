@@ -19,22 +19,29 @@ constexpr Knob kKnobs[] = {
     {"share_gain", &Tuning::share_gain, 0, 100},
     {"weight_gain", &Tuning::weight_gain, 0, 10},
     {"weight_leak", &Tuning::weight_leak, 0, 1},
-    {"idle_weight", &Tuning::idle_weight, 0, 100},
+    {"uplink_part", &Tuning::uplink_part, 0, 1},
+    {"suspend_above", &Tuning::suspend_above, 0.1, 1000},
     {"scout_every", &Tuning::scout_every, 1, 1024},
     {"swap_rate", &Tuning::swap_rate, 0, 100},
     {"swap_cost", &Tuning::swap_cost, 0, 100},
     {"target_delay", &Tuning::target_delay, 0.01, 10},
     {"target_rise", &Tuning::target_rise, 0, 10},
     {"target_slope", &Tuning::target_slope, 0, 10},
+    {"buffer_part", &Tuning::buffer_part, 0.01, 1},
+    {"excess_part", &Tuning::excess_part, 0, 1},
+    {"incast_target", &Tuning::incast_target, 0.01, 1},
     {"window_gain", &Tuning::window_gain, 0, 10},
-    {"trim_cut", &Tuning::trim_cut, 0, 0.9},
+    {"drop_cut", &Tuning::drop_cut, 0, 0.9},
+    {"drop_pause", &Tuning::drop_pause, 0, 10000},
     {"window_floor", &Tuning::window_floor, 0.001, 1},
     {"largest_window", &Tuning::largest_window, 0.01, 100},
     {"incast_allowance", &Tuning::incast_allowance, 0, 100},
-    {"throttle_gain", &Tuning::throttle_gain, 0, 1},
+    {"pacing_gain", &Tuning::pacing_gain, 1, 100},
     {"ack_every", &Tuning::ack_every, 1, 48},
-    {"reorder_allowance", &Tuning::reorder_allowance, 0, 100},
+    {"reference_every", &Tuning::reference_every, 4, 1024},
+    {"path_base_gain", &Tuning::path_base_gain, 0, 1},
     {"deaf_target_delay", &Tuning::deaf_target_delay, 0.01, 10},
+    {"ecmp_flows", &Tuning::ecmp_flows, 1, 1024},
     {"flowlet_gap", &Tuning::flowlet_gap, 1, 1e6},
     {"reps_mark", &Tuning::reps_mark, 0, 100},
     {"greedy_paths", &Tuning::greedy_paths, 1, 4096},
@@ -60,13 +67,13 @@ Status Tuning::set(std::string_view name, double value) {
                fmt::format("there is no setting called {}; choose from {}", name, names)};
 }
 
-double Settings::fabric_target_delay() const {
+double Settings::target_delay() const {
   const bool is_deaf = policy == "rotate" || policy == "spray" || policy == "flowlet";
   return is_deaf ? tuning.deaf_target_delay : tuning.target_delay;
 }
 
 Duration Settings::packet_time() const {
-  return link_rate.time_for(slot_bytes() + kHeaderBytes + kPayloadTagBytes + kEthernetBytes);
+  return link_rate.time_for(slot_bytes() + kHeaderBytes + kEthernetBytes);
 }
 
 Duration Settings::base_round_trip() const {

@@ -16,36 +16,46 @@ namespace weft {
 // set by name only so that they can be swept; journal/ has the sweeps.
 struct Tuning {
   // Path weights. Delays are in round trips (Timing::feedback).
-  double share_gain = 0.5;     // How much a path's present delay takes from its share.
-  double weight_gain = 0.15;   // How much a round trip of it takes from its lasting weight.
-  double weight_leak = 0.001;  // How far weights return to even in a round trip.
-  double idle_weight = 1.2;    // The delay that a wholly idle link takes off its stamps.
+  double share_gain = 0.6;    // How much a path's present delay takes from its share.
+  double weight_gain = 0.15;  // How much a round trip of it takes from its lasting weight.
+  double weight_leak = 0.02;  // How far weights return to even in a round trip.
+  double uplink_part =
+      0.5;  // The part of a surprise that is laid to the uplink, which all destinations share.
+  double suspend_above = 2;  // The excess delay at which a path is taken out of use.
 
   // Spares.
   double scout_every = 16;  // Data packets for each scout.
-  double swap_rate = 0.03;  // The chance of a swap, for each unit of delay that it would save.
-  double swap_cost = 1.5;   // The saving needed to move a whole sender's load.
+  double swap_rate =
+      0.06;  // The chance of a swap, for each unit of delay saved, were one path in use.
+  double swap_cost = 0.35;  // The least saving that is worth one.
 
   // Windows. Delays are in Timing::queue_unit, which is the same unless buffers are shallow.
-  double target_delay = 0.1;    // The queue that a sender at full rate settles for.
-  double target_rise = 0.9;     // How much more it bears when slowed to nothing...
-  double target_slope = 0.03;   // ...and for each factor of e by which its window shrinks.
+  double target_delay = 0.3;   // The queue that a sender at full rate settles for.
+  double target_rise = 1.1;    // How much more it bears when slowed to nothing...
+  double target_slope = 0.03;  // ...and for each factor of e by which its window shrinks.
+  double buffer_part = 0.38;   // The unit is no more than this part of a switch's buffer.
+  double excess_part = 0.3;    // How much a window heeds delay that only some of its paths have.
+  double incast_target =
+      0.45;  // What is left of the target among more senders than a buffer has packets.
   double window_gain = 0.5;     // The part of the error that one round trip corrects.
-  double trim_cut = 0.25;       // Packets taken from a window for each one trimmed.
-  double window_floor = 0.5;    // The least part of its fair share that a window keeps.
+  double drop_cut = 0.25;       // Packets taken from a window for each one that a full queue drops.
+  double drop_pause = 32;       // Receipts after a drop before the window may grow again.
+  double window_floor = 0.75;   // The least part of its fair share that a window keeps.
   double largest_window = 3;    // In round trips at full rate.
   double incast_allowance = 2;  // The same, shared by new senders to one receiver.
 
-  // Once paths are lost: the part of the idle capacity that a round trip takes up. 0 is no
-  // throttle.
-  double throttle_gain = 0.5;
+  // How many times its delivered rate a host may send at, beyond its share of the paths left.
+  double pacing_gain = 1.02;
 
   // Acknowledgements.
-  double ack_every = 8;          // Packets.
-  double reorder_allowance = 1;  // Round trips by which one path may trail another.
+  double ack_every = 8;         // Packets.
+  double reference_every = 32;  // Data packets for each reference, once a stream is under way.
+  double path_base_gain =
+      0.125;  // How much one reference corrects what is known of its path's length.
 
   // The rivals.
-  double deaf_target_delay = 2;  // See Settings::fabric_target_delay.
+  double deaf_target_delay = 2;  // See Settings::target_delay.
+  double ecmp_flows = 8;         // For each pair of hosts: one for each accelerator.
   double flowlet_gap = 1.01;     // The pause that ends a flowlet, in packets.
   double reps_mark = 0.6;        // The queue above which a path is not used again.
   double greedy_paths = 1;       // How many of the least loaded paths it uses.
@@ -89,8 +99,8 @@ struct Settings {
   int slot_bytes() const { return payload_bytes / 8 * 8; }
 
   // Tuning::target_delay, for the links between switches. A policy that cannot steer round a queue
-  // does better to overfill it, and have the excess trimmed, than to slow down on all its paths.
-  double fabric_target_delay() const;
+  // does better to overfill it, and have the excess dropped, than to slow down on all its paths.
+  double target_delay() const;
 
   // How long a full packet occupies a link.
   Duration packet_time() const;

@@ -5,38 +5,53 @@
 #include "core/wire/packet.h"
 
 namespace weft {
+namespace {
 
-Timing::Timing(const Settings& settings) : packet(settings.packet_time()) {
-  const Duration batch = scaled(packet, settings.tuning.ack_every);
-  round_trip = settings.base_round_trip() + batch;
+constexpr int kDeviationsOfReordering = 4;
+
+}  // namespace
+
+void Timing::set_round_trip(Duration measured, Duration deviation) {
+  round_trip = measured;
+  reordering = round_trip + kDeviationsOfReordering * deviation;
   ack_delay = std::max(round_trip / 4, batch * 5 / 4);
 
+  // A measurement that is too short must never make a sound link look dead.
+  probe_return = 3 * std::max(round_trip, configured_round_trip_);
+  probe_patience = probe_return * 10 / 3 + stall_allowance_;
+
   // On slow links a round trip is only a few packets, fewer than meet in a queue by chance.
-  const Duration full_queue = settings.link_rate.time_for(trim_threshold(settings));
   feedback = std::max(round_trip, 32 * packet);
-  queue_unit = std::min(feedback, full_queue * 3 / 5);
-
-  probe_return = 3 * round_trip;
-  probe_patience = 10 * round_trip + settings.stall_allowance;
-  // Several hosts may probe one full link at once. Where a round of probes must wait out a stall
-  // anyway, it costs little to spread it thin enough for that not to be an overload.
-  const Duration probe = settings.link_rate.time_for(kHeaderBytes + kEthernetBytes);
-  probe_pause = std::clamp(settings.stall_allowance / 2048, 3 * probe, 32 * probe);
-  const int64_t room = probe_reserve(settings) / kHeaderBytes / (2 * settings.shape.hosts_per_leaf);
-  probe_burst = static_cast<int>(std::clamp<int64_t>(room, 1, 32));
-  recovery_turn = 20 * round_trip;
-  probation_turn = std::max(recovery_turn, 2000 * probe_pause);
-  idle_patrol = std::max<Duration>(1s, 100 * round_trip);
-
-  notice_gather = settings.hop_delay / 4;
-  notice_repeat = 2 * (settings.hop_delay + packet);
-  keepalive = std::max(16 * round_trip, settings.stall_allowance);
-  silence = keepalive * 9 / 2;
+  queue_unit = std::min(feedback, longest_unit);
 }
 
-Duration Timing::hold_down(int relapses) const {
-  const Duration held = recovery_turn * (int64_t{1} << 2 * std::min(relapses, 8));
-  return std::max(recovery_turn, std::min<Duration>(held, 60s));
+Timing::Timing(const Settings& settings)
+    : packet(settings.packet_time()),
+      batch(scaled(packet, settings.tuning.ack_every)),
+      full_queue(settings.link_rate.time_for(settings.buffer_bytes)),
+      longest_unit(scaled(full_queue, settings.tuning.buffer_part)),
+      stall_allowance_(settings.stall_allowance),
+      configured_round_trip_(settings.base_round_trip() + batch) {
+  set_round_trip(configured_round_trip_, 0s);
+
+  // At most a tenth of the 2 ms for which a link may be overloaded, but some packets' worth.
+  probe_burst = std::max(std::min<Duration>(20 * round_trip, 200us), 4 * packet);
+  // Several hosts' probes must fit in one queue, and a link at a tenth of its rate must pass them
+  // on long before they are given up.
+  const int64_t window =
+      std::min(settings.buffer_bytes / 6 / settings.slot_bytes(), round_trip / packet / 3);
+  probe_window = static_cast<int>(std::clamp<int64_t>(window, 4, 64));
+  probe_train = static_cast<int>(std::min<int64_t>({probe_window, probe_burst / packet, 24}));
+  idle_patrol = std::max<Duration>(1s, 100 * round_trip);
+}
+
+Duration Timing::probation(const LinkState& state) const {
+  // Long enough to meet the next flap. Hosts take turns by it, so it follows no measurement.
+  const Duration first =
+      std::clamp<Duration>(500ms, 100 * configured_round_trip_, 480 * configured_round_trip_);
+  // Bursts of loss come at random times, so it takes longer to be sure that they have ended.
+  const Duration least = state.condition == Condition::kLossy ? first * 5 / 2 : 0s;
+  return std::clamp<Duration>(first * (1 << std::min<int>(state.relapses, 16)), least, 60s);
 }
 
 }  // namespace weft

@@ -2,6 +2,7 @@
 
 #include "core/base/time.h"
 #include "core/settings/settings.h"
+#include "core/topology/link_state.h"
 
 namespace weft {
 
@@ -10,37 +11,33 @@ namespace weft {
 struct Timing {
   explicit Timing(const Settings& settings);
 
-  // How long a link that has failed is left alone before it is probed: longer with each relapse.
-  Duration hold_down(int relapses) const;
+  // Works out again the intervals that follow from the round trip, which at first is only a guess.
+  void set_round_trip(Duration measured, Duration deviation);
 
-  Duration packet;      // A full packet on one link. [85 ns, 135 us]
-  Duration round_trip;  // On an empty fabric, with an acknowledgement's batch. [10 us, 5 ms]
-  Duration ack_delay;   // The longest that a packet waits to be acknowledged.
-  Duration feedback;    // The time scale of steering: a round trip, but no fewer than 32 packets.
-  Duration queue_unit;  // The scale of queues: the same, if the buffers allow.
+  // For how long a failed link must be probed without trouble: twice as long with each relapse.
+  // [5 ms, or 12 ms if it was lossy; 0.5 s, or 1.2 s]
+  Duration probation(const LinkState& state) const;
 
-  Duration probe_return;    // After this a probe is probably lost...
+  Duration packet;        // A full packet on one link. [85 ns, 135 us]
+  Duration batch;         // The packets that one acknowledgement covers.
+  Duration round_trip;    // On an empty fabric, with an acknowledgement's batch. [10 us, 5 ms]
+  Duration reordering;    // By how much one path may trail another, queues aside.
+  Duration full_queue;    // The wait in a switch's buffer when it is full. [21 us, 34 ms]
+  Duration longest_unit;  // The most that queue_unit may be, to leave room in that buffer.
+  Duration ack_delay;     // The longest that a packet waits to be acknowledged.
+  Duration feedback;      // The time scale of steering: a round trip, but no fewer than 32 packets.
+  Duration queue_unit;    // The scale of queues: the same, if the buffers allow.
+
+  Duration probe_return;    // After this a probe or a message is probably lost...
   Duration probe_patience;  // ...and after this, surely enough to blame a link. [100 us, 150 ms]
-  Duration probe_pause;     // For each probe sent, so that probes take at most a third of a link.
-  int probe_burst;          // Probes that leave together, so that a process need not wake for each.
-  Duration recovery_turn;   // Between attempts to bring a link back. [200 us, 100 ms]
-  Duration probation_turn;  // The same between hosts, whose runs of probes must not add up.
-  Duration idle_patrol;     // Between probes of a link that nobody is using.
+  Duration probe_burst;     // For how long probes may take all of a link. [200 us, 0.5 ms]
+  Duration idle_patrol;     // Between a host's routine checks while it has no traffic.
+  int probe_window;         // The most full-size probes in flight. [38, 12]
+  int probe_train;          // Probes that leave back to back, to measure a rate. [24, 4]
 
-  Duration notice_gather;  // For changes to collect before they are passed on.
-  Duration notice_repeat;  // Before an unacknowledged notice is sent again. [2 us, 1 ms]
-  Duration keepalive;      // Between switches. [160 us, 100 ms]
-  Duration silence;        // After which a switch is failed.
+ private:
+  Duration stall_allowance_;
+  Duration configured_round_trip_;
 };
-
-// The most data that a switch queues for one link. The rest of the buffer is kept for headers.
-inline int64_t trim_threshold(const Settings& settings) {
-  return settings.buffer_bytes / 4 * 3;
-}
-
-// The part of the buffer that only probes and notices may fill: losing those would blame the link.
-inline int64_t probe_reserve(const Settings& settings) {
-  return settings.buffer_bytes / 8;
-}
 
 }  // namespace weft

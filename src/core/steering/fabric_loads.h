@@ -7,8 +7,9 @@
 
 namespace weft {
 
-// What the switches last reported, as the controller passes it to one host. A load is the percent
-// of its rate that a link carried, plus the percent of its queue that was full.
+// The switches' counters as the controller last read them, in the form that it passes to one host.
+// A load is the percent of its rate that a link carried, plus the percent of its queue that was
+// full.
 struct FabricLoads {
   std::vector<uint8_t> uplinks;    // Of the host's own leaf, by spine.
   std::vector<uint8_t> downlinks;  // By spine, then by leaf.

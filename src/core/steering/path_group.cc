@@ -1,113 +1,155 @@
 #include "core/steering/path_group.h"
 
 #include <algorithm>
-#include <iterator>
 
 namespace weft {
 namespace {
 
-template <typename Items, typename Item>
-bool contains(const Items& items, const Item& item) {
-  return std::ranges::find(items, item) != items.end();
-}
-
-PathSample above(Duration floor, PathSample sample) {
-  sample.uplink_delay = std::max(sample.uplink_delay - floor, Duration());
-  sample.downlink_delay = std::max(sample.downlink_delay - floor, Duration());
-  return sample;
-}
+// A suspended path is scouted once a round trip, or after this part of the time that it has been
+// out.
+constexpr int kScoutsPerSuspension = 8;
 
 }  // namespace
 
-PathGroup::PathGroup(const Settings& settings, LeafId from, LeafId to,
+PathGroup::PathGroup(const Settings& settings, const Timing& timing,
                      std::unique_ptr<PathChooser> chooser, uint64_t phase)
-    : from_(from),
-      to_(to),
+    : tuning_(settings.tuning),
+      timing_(timing),
       most_in_use_(settings.paths()),
-      may_stall_(settings.stall_allowance > 0s),
-      noise_(2 * settings.hop_delay),
-      longest_delay_(4 * Timing(settings).feedback),
+      paths_for_full_rate_(std::min(settings.shape.hosts_per_leaf, settings.shape.spines)),
       chooser_(std::move(chooser)),
       samples_(settings),
-      throttle_(settings, Timing(settings)),
-      paths_(settings.shape.spines),
-      control_turn_(static_cast<uint32_t>(phase)) {}
+      control_turn_(static_cast<uint32_t>(phase)),
+      reference_turn_(static_cast<uint32_t>(phase >> 32)) {}
 
-void PathGroup::set_order(std::span<const SpineId> order) {
-  std::vector<bool> listed(paths_.size());
+void PathGroup::set_paths(std::span<const Path> paths) {
+  for (State& state : states_) state.exists = false;
   order_.clear();
-  const auto list = [&](SpineId spine) {
-    if (spine >= listed.size() || listed[spine]) return;
-    listed[spine] = true;
-    order_.push_back(spine);
-  };
-  std::ranges::for_each(order, list);
-  for (size_t spine = 0; spine < paths_.size(); ++spine) list(static_cast<SpineId>(spine));
+  for (const Path& path : paths) {
+    if (path.id >= states_.size()) states_.resize(path.id + 1);
+    State& state = states_[path.id];
+    if (state.path != path) state = {.path = path};
+    state.exists = true;
+    order_.push_back(path.id);
+  }
+  chooser_->describe(paths);
 }
 
 void PathGroup::review(const LinkTable& links, std::span<const Link> drained) {
-  for (SpineId spine : order_) {
-    const Link up = Link::up(from_, spine);
-    const Link down = Link::down(spine, to_);
-    const bool was_failed = is_failed(spine);
-    paths_[spine].condition = std::max(links.condition_of(up), links.condition_of(down));
-    if (was_failed && !is_failed(spine)) chooser_->welcome_back(spine);
-    paths_[spine].drained = contains(drained, up) || contains(drained, down);
+  bool has_changed = false;
+  for (const PathId id : order_) {
+    State& state = states_[id];
+    const bool was_failed = is_failed(id);
+    const bool was_drained = state.drained;
+    state.condition = Condition::kHealthy;
+    state.drained = false;
+    for (const Link link : state.path.links()) {
+      state.condition = std::max(state.condition, links.condition_of(link));
+      state.drained |= std::ranges::find(drained, link) != drained.end();
+    }
+    if (is_failed(id)) state.suspended = false;
+    if (was_failed && !is_failed(id)) chooser_->welcome_back(id);
+    has_changed |= was_failed != is_failed(id) || was_drained != state.drained;
+  }
+  for (State& state : states_) state.proven &= !has_changed;
+  select();
+}
+
+void PathGroup::prove(uint32_t survey, std::span<const PathId> paths) {
+  const bool is_more = std::exchange(last_survey_, survey) == survey;  // Answers may come in parts.
+  for (const PathId id : order_) {
+    states_[id].proven = (is_more && states_[id].proven) || std::ranges::count(paths, id) > 0;
   }
   select();
 }
 
-void PathGroup::set_resting(SpineId spine, bool resting) {
-  paths_[spine].resting = resting;
-  select();
-}
+bool PathGroup::learn(const PathSample& sample, Instant now) {
+  State& state = states_[sample.path];
+  state.delay = sample.delay;
+  samples_.pass(sample, now, *chooser_);
 
-void PathGroup::learn(const PathSample& sample, Instant now) {
-  const PathSample queues = above(0s, sample);
-  paths_[sample.spine].delay = queues.uplink_delay + queues.downlink_delay;
-  throttle_.learn(sample, now);
-  samples_.pass(may_stall_ && !sample.is_scout ? above(noise_, sample) : sample, now, *chooser_);
-  if (spares_.empty()) return;
-  if (const std::optional<Swap> swap = chooser_->take_swap()) {
+  const Duration too_long = scaled(timing_.feedback, tuning_.suspend_above);
+  if (state.suspended) {
+    if (sample.is_scout && sample.excess < too_long / 2) {
+      state.suspended = false;
+      select();
+    }
+  } else if (std::min(sample.excess, sample.jump) > too_long && !sample.is_scout &&
+             !is_failed(sample.path) && chooser_->avoids_queues()) {
+    chooser_->back_off(sample.path);
+    suspend(sample.path, now);
+    return true;
+  } else if (const std::optional<Swap> swap =
+                 spares_.empty() ? std::nullopt : chooser_->take_swap()) {
     std::iter_swap(std::ranges::find(order_, swap->in_use), std::ranges::find(order_, swap->spare));
     select();
   }
+  return false;
 }
 
-PathGroup::Tier PathGroup::tier_of(const Path& path) {
-  switch (path.condition) {
-    case Condition::kHealthy:
-      if (path.drained) return Tier::kDrained;
-      return path.resting ? Tier::kResting : Tier::kGood;
-    case Condition::kLossy:
-      return Tier::kLossy;
-    case Condition::kBlackholed:
-    case Condition::kSilent:
-      return Tier::kProbablyDead;
-    case Condition::kDark:
-      break;
+void PathGroup::suspend(PathId path, Instant now) {
+  State& state = states_[path];
+  if (state.suspended || is_failed(path)) return;
+  if (!chooser_->avoids_queues() && state.delay > timing_.queue_unit) return;
+  state.suspended = true;
+  state.suspended_at = state.scout_at = next_scout_at_ = now;
+  select();
+}
+
+std::optional<PathId> PathGroup::scout_suspended_path(Instant now) {
+  std::optional<PathId> due;
+  next_scout_at_ = kNever;
+  for (const PathId id : order_) {
+    State& state = states_[id];
+    if (!state.suspended) continue;
+    if (!due && state.scout_at <= now) {
+      due = id;
+      state.scout_at =
+          now + std::max(timing_.round_trip, (now - state.suspended_at) / kScoutsPerSuspension);
+    }
+    next_scout_at_ = std::min(next_scout_at_, state.scout_at);
   }
-  return Tier::kDark;
+  return due;
+}
+
+// The first few references are averaged, together with the guess that the path is like the others.
+void PathGroup::correct_length(PathId path, Duration error) {
+  State& state = states_[path];
+  if (tuning_.path_base_gain == 0) return;
+  const double gain = 1.0 / (state.references + 2);
+  if (gain > tuning_.path_base_gain) ++state.references;
+  state.extra_length += scaled(error, std::max(gain, tuning_.path_base_gain));
+}
+
+PathGroup::Tier PathGroup::tier_of(PathId path) const {
+  const State& state = states_[path];
+  if (!is_failed(path)) {
+    return state.drained ? Tier::kDrained : state.suspended ? Tier::kSuspended : Tier::kGood;
+  }
+  if (state.proven) return Tier::kProven;
+  if (state.condition == Condition::kCrawling) return Tier::kCrawling;
+  return state.condition == Condition::kLossy ? Tier::kLossy : Tier::kBlackholed;
 }
 
 void PathGroup::select() {
-  const Tier best = tier_of(std::ranges::min(paths_, {}, tier_of));
-  std::vector<SpineId> usable;
+  Tier best = Tier::kBlackholed;
+  for (const PathId id : order_) best = std::min(best, tier_of(id));
+  std::vector<PathId> usable;
   std::ranges::copy_if(order_, std::back_inserter(usable),
-                       [&](SpineId spine) { return tier_of(paths_[spine]) == best; });
+                       [&](PathId id) { return tier_of(id) == best; });
+  fair_share_ = static_cast<double>(std::clamp<size_t>(usable.size(), 1, paths_for_full_rate_)) /
+                static_cast<double>(paths_for_full_rate_);
 
-  // When even the best are in doubt, the packets that could settle it try everything.
-  const bool in_doubt =
-      std::ranges::all_of(usable, [&](SpineId spine) { return paths_[spine].resting; });
-  for_control_ = in_doubt ? order_ : usable;
-  if (best < Tier::kDrained) {
-    std::erase_if(for_control_, [&](SpineId spine) { return paths_[spine].drained; });
-  }
-  if (best == Tier::kDark) usable.clear();
-  throttle_.set_usable_paths(static_cast<int>(usable.size()));
+  // The label of a usable path may be wrong too. So control packets keep to those that were proven,
+  // and get the answers that put the labels right.
+  const auto is_proven = [this](PathId id) { return states_[id].proven; };
+  for_control_.clear();
+  std::ranges::copy_if(std::ranges::any_of(usable, is_proven) ? usable : order_,
+                       std::back_inserter(for_control_), is_proven);
+  if (for_control_.empty()) for_control_ = usable;
 
   // Among paths that are all thought dead, there is no telling which few to try.
-  const bool uses_all = best == Tier::kResting || best == Tier::kProbablyDead;
+  const bool uses_all = best == Tier::kBlackholed;
   const auto first_spare =
       usable.begin() + (uses_all ? usable.size() : std::min(usable.size(), most_in_use_));
   in_use_.assign(usable.begin(), first_spare);
@@ -115,23 +157,24 @@ void PathGroup::select() {
   if (is_reachable()) chooser_->use(in_use_, spares_);
 }
 
-PathStatus PathGroup::status_of(SpineId spine) const {
-  if (is_failed(spine)) return PathStatus::kFailed;
-  if (paths_[spine].drained) return PathStatus::kDrained;
-  if (paths_[spine].resting) return PathStatus::kResting;
-  return contains(in_use_, spine) ? PathStatus::kInUse : PathStatus::kSpare;
+PathStatus PathGroup::status_of(PathId path) const {
+  const State& state = states_[path];
+  if (is_failed(path)) return PathStatus::kFailed;
+  if (state.drained) return PathStatus::kDrained;
+  if (state.suspended) return PathStatus::kResting;
+  return std::ranges::find(in_use_, path) != in_use_.end() ? PathStatus::kInUse
+                                                           : PathStatus::kSpare;
 }
 
 std::vector<PathReport> PathGroup::report() const {
   double total = 0;
-  for (SpineId spine : in_use_) total += chooser_->weight_of(spine);
+  for (const PathId id : in_use_) total += chooser_->weight_of(id);
 
   std::vector<PathReport> reports;
-  for (SpineId spine : order_) {
-    const Path& path = paths_[spine];
-    const bool used = contains(in_use_, spine);
-    const double share = used && total > 0 ? chooser_->weight_of(spine) / total : 0;
-    reports.push_back({spine, status_of(spine), share, path.delay, path.lost_packets});
+  for (const PathId id : order_) {
+    const bool used = std::ranges::find(in_use_, id) != in_use_.end();
+    const double share = used && total > 0 ? chooser_->weight_of(id) / total : 0;
+    reports.push_back({id, status_of(id), share, states_[id].delay, states_[id].lost_packets});
   }
   return reports;
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -9,91 +10,119 @@
 #include "core/steering/path_policy.h"
 #include "core/steering/path_report.h"
 #include "core/steering/sample_line.h"
-#include "core/steering/throttle.h"
+#include "core/topology/path.h"
 
 namespace weft {
 
 // One host's paths to one other leaf: which may be used, which of those are, and whose turn it is.
 class PathGroup {
  public:
-  PathGroup(const Settings& settings, LeafId from, LeafId to, std::unique_ptr<PathChooser> chooser,
+  PathGroup(const Settings& settings, const Timing& timing, std::unique_ptr<PathChooser> chooser,
             uint64_t phase);
 
-  // The controller's order of preference. Spines that it leaves out come last.
-  void set_order(std::span<const SpineId> order);
+  // In the controller's order of preference.
+  void set_paths(std::span<const Path> paths);
+  bool contains(PathId path) const { return path < states_.size() && states_[path].exists; }
+  const Path& path(PathId path) const { return states_[path].path; }
+  size_t id_bound() const { return states_.size(); }
 
   // Reads the state of each path's links again.
   void review(const LinkTable& links, std::span<const Link> drained);
+  bool is_failed(PathId path) const { return is_failure(states_[path].condition); }
 
-  void set_resting(SpineId spine, bool resting);
-  bool is_failed(SpineId spine) const { return paths_[spine].condition != Condition::kHealthy; }
+  // A survey has shown that these paths deliver. That outranks their labels while no sound path
+  // does, and until a label changes.
+  void prove(uint32_t survey, std::span<const PathId> paths);
 
-  // False only when every path is dark.
+  // False only when the path set has no path.
   bool is_reachable() const { return !in_use_.empty(); }
 
-  // When the next data packet may be sent.
-  Instant opens_at() const { return throttle_.opens_at(); }
+  // The part of its own link's rate that each host of the leaf can have on the usable paths, if
+  // all want them at once. It is 1 while enough are left, or none is missing.
+  double fair_share() const { return fair_share_; }
 
-  SpineId choose_for_data(HostId destination, Instant now) {
-    throttle_.packet_sent(now);
+  PathId choose_for_data(HostId destination, Instant now) {
     return chooser_->choose(destination, now);
   }
-
-  std::optional<SpineId> take_scout() {
-    return spares_.empty() ? std::nullopt : chooser_->take_scout();
-  }
+  PathId choose_for_reference() { return in_use_[++reference_turn_ % in_use_.size()]; }
 
   // Control packets skip the queues, so any path that is believed to work will do. Strict turns
   // would fall into step with periodic packets, and give every answer the same dead path.
-  SpineId choose_for_control() { return for_control_[mix(++control_turn_) % for_control_.size()]; }
+  PathId choose_for_control() { return for_control_[mix(++control_turn_) % for_control_.size()]; }
 
-  void learn(const PathSample& sample, Instant now);
-  // A very slow link looks like loss long before any stamp comes back through it.
-  void learn_overdue(SpineId spine, Duration overdue, Instant now) {
-    if (overdue == Duration() || may_stall_) return;
-    chooser_->learn({spine, {}, std::min(2 * overdue, longest_delay_)}, now);
+  // A spare or a suspended path whose queue is due to be measured.
+  std::optional<PathId> take_scout(Instant now) {
+    if (now >= next_scout_at_) return scout_suspended_path(now);
+    return spares_.empty() ? std::nullopt : chooser_->take_scout();
   }
-  void count_loss(SpineId spine) { ++paths_[spine].lost_packets; }
-  Duration queueing_delay(SpineId spine) const { return paths_[spine].delay; }
+
+  // Returns whether the sample has had its path suspended.
+  bool learn(const PathSample& sample, Instant now);
+
+  // Packets sent well after one on this path have arrived, and it has not. A very slow link shows
+  // in this way long before any delay is measured through it.
+  void suspend(PathId path, Instant now);
+
+  void count_loss(PathId path) { ++states_[path].lost_packets; }
+  Duration queueing_delay(PathId path) const { return states_[path].delay; }
+
+  // How much longer a path takes than the others when all are empty, since cables differ. It is
+  // learnt from references, and has no drift in it, so it serves every host of the leaf for good.
+  Duration extra_length(PathId path) const { return states_[path].extra_length; }
+  void correct_length(PathId path, Duration error);
 
   std::vector<PathReport> report() const;
 
  private:
-  struct Path {
+  struct State {
     Duration delay{};
+    Duration extra_length{};
+    Path path;
     uint32_t lost_packets = 0;
-    Condition condition = Condition::kHealthy;  // The worse of its two links'.
+    uint16_t references = 0;
+    Condition condition = Condition::kHealthy;  // The worst of its links'.
+    bool exists = false;
     bool drained = false;
-    bool resting = false;
+    bool proven = false;
+    bool suspended = false;
+    Instant suspended_at;
+    Instant scout_at = kNever;
   };
 
-  // Only paths of the best tier that there is are used. So nothing but darkness ever takes away
-  // the last path: not a verdict, a rest or a drain.
-  enum class Tier : uint8_t { kGood, kResting, kDrained, kLossy, kProbablyDead, kDark };
-  static Tier tier_of(const Path& path);
+  // Only paths of the best tier that there is are used. So nothing ever takes away the last path.
+  enum class Tier : uint8_t {
+    kGood,
+    kSuspended,
+    kDrained,
+    kProven,
+    kCrawling,
+    kLossy,
+    kBlackholed
+  };
+  Tier tier_of(PathId path) const;
 
-  PathStatus status_of(SpineId spine) const;
+  std::optional<PathId> scout_suspended_path(Instant now);
+  PathStatus status_of(PathId path) const;
   void select();
 
-  LeafId from_;
-  LeafId to_;
+  const Tuning& tuning_;
+  const Timing& timing_;
   size_t most_in_use_;
-
-  // Then a link that is idle, or overdue, has more often stalled than changed. Hosts that fled it
-  // or flocked to it would overload it, or the others, for a whole slow round trip.
-  bool may_stall_;
-  Duration noise_;  // Shorter queues then come of when processes happened to wake.
-  Duration longest_delay_;
+  size_t paths_for_full_rate_;
   std::unique_ptr<PathChooser> chooser_;
   SampleLine samples_;
-  Throttle throttle_;
-  std::vector<Path> paths_;  // By spine.
-  std::vector<SpineId> order_;
-  std::vector<SpineId> in_use_;
-  std::vector<SpineId> spares_;
-  std::vector<SpineId> for_control_;
+
+  std::vector<State> states_;  // By path.
+  std::vector<PathId> order_;
+  std::vector<PathId> in_use_;
+  std::vector<PathId> spares_;
+  std::vector<PathId> for_control_;
+  double fair_share_ = 1;
+  uint32_t last_survey_ = 0;
+  Instant next_scout_at_ = kNever;
 
   uint32_t control_turn_;
+  uint32_t reference_turn_;
 };
 
 }  // namespace weft

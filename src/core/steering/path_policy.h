@@ -10,20 +10,23 @@
 #include "core/settings/timing.h"
 #include "core/steering/fabric_loads.h"
 #include "core/topology/node_id.h"
+#include "core/topology/path.h"
 
 namespace weft {
 
-// What one acknowledged packet met in the fabric. The last hop is left out: no path avoids it.
+// What one acknowledged packet met.
 struct PathSample {
-  SpineId spine = 0;
-  Duration uplink_delay{};
-  Duration downlink_delay{};
+  PathId path = 0;
+  Duration delay{};   // In all of its queues together.
+  Duration excess{};  // Over the other paths to its destination, so less what no path avoids.
   bool is_scout = false;
+  Duration age{};   // How long it is taking for a choice of path to be heard of again.
+  Duration jump{};  // Over the sample before, which most likely came by another path.
 };
 
 struct Swap {
-  SpineId in_use;
-  SpineId spare;
+  PathId in_use;
+  PathId spare;
 };
 
 // Chooses among one host's paths to one leaf. It is never offered a path that has failed.
@@ -32,21 +35,31 @@ class PathChooser {
   virtual ~PathChooser() = default;
 
   // The paths have changed. At least one is in use; spares may be scouted, but carry no data.
-  virtual void use(std::span<const SpineId> in_use, std::span<const SpineId> spares) = 0;
+  virtual void use(std::span<const PathId> in_use, std::span<const PathId> spares) = 0;
+
+  // What the ids stand for. Called before use(), and again whenever the controller changes them.
+  virtual void describe(std::span<const Path> /*paths*/) {}
+
+  // Whether a path is suspended for having a long queue. A rival that ignores delays must not be
+  // helped in that way.
+  virtual bool avoids_queues() const { return false; }
+
+  // A path has been suspended for its long queue, and should be given less when it is back.
+  virtual void back_off(PathId /*path*/) {}
 
   // A path that had failed is healthy again, and is about to be offered.
-  virtual void welcome_back(SpineId /*spine*/) {}
+  virtual void welcome_back(PathId /*path*/) {}
 
-  virtual SpineId choose(HostId destination, Instant now) = 0;
+  virtual PathId choose(HostId destination, Instant now) = 0;
   virtual void learn(const PathSample& /*sample*/, Instant /*now*/) {}
 
   // These two are asked only when there are spares. A scout is a data packet without the data,
   // which comes back as a sample like any other.
-  virtual std::optional<SpineId> take_scout() { return std::nullopt; }
+  virtual std::optional<PathId> take_scout() { return std::nullopt; }
   virtual std::optional<Swap> take_swap() { return std::nullopt; }
 
   // For operators: the path's share relative to the others, on any scale.
-  virtual double weight_of(SpineId /*spine*/) const { return 1; }
+  virtual double weight_of(PathId /*path*/) const { return 1; }
 };
 
 // A way of placing packets. One per host, so that its choosers can pool what they learn.

@@ -5,32 +5,33 @@ namespace weft {
 PathTable::PathTable(const Settings& settings, const Timing& timing, HostId self,
                      const LinkTable& links, Random& random)
     : settings_(settings),
+      timing_(timing),
       self_(self),
-      own_leaf_(settings.shape.leaf_of(self)),
       links_(links),
       random_(random),
+      paths_{.to_leaf = std::vector<std::vector<Path>>(settings.shape.leaves),
+             .leaf_of = std::vector<LeafId>(settings.shape.hosts(), kNoLeaf)},
       policy_(make_policy({settings, timing, self, random})),
       groups_(settings.shape.leaves) {}
 
 void PathTable::install(PathSet paths) {
-  paths.spines_to.resize(settings_.shape.leaves);
-  paths_.spines_to.resize(settings_.shape.leaves);
+  WEFT_CHECK(paths.to_leaf.size() == groups_.size() && paths.leaf_of[self_] != kNoLeaf);
+  own_leaf_ = paths.leaf_of[self_];
   std::swap(paths_, paths);
   has_path_set_ = true;
   for (size_t leaf = 0; leaf < groups_.size(); ++leaf) {
     if (!groups_[leaf]) continue;
     // A new version that only adds a member must not undo the swaps that this host has learnt.
-    if (paths.spines_to[leaf] != paths_.spines_to[leaf]) {
-      groups_[leaf]->set_order(paths_.spines_to[leaf]);
+    if (paths.to_leaf[leaf] != paths_.to_leaf[leaf]) {
+      groups_[leaf]->set_paths(paths_.to_leaf[leaf]);
     }
     groups_[leaf]->review(links_, paths_.drained);
   }
 }
 
 std::unique_ptr<PathGroup> PathTable::make_group(LeafId leaf, uint64_t phase) const {
-  auto group =
-      std::make_unique<PathGroup>(settings_, own_leaf_, leaf, policy_->chooser_for(leaf), phase);
-  group->set_order(has_path_set_ ? paths_.spines_to[leaf] : std::vector<SpineId>());
+  auto group = std::make_unique<PathGroup>(settings_, timing_, policy_->chooser_for(leaf), phase);
+  group->set_paths(paths_.to_leaf[leaf]);
   group->review(links_, paths_.drained);
   return group;
 }
@@ -41,26 +42,30 @@ PathGroup& PathTable::to_leaf(LeafId leaf) {
 }
 
 PathGroup* PathTable::to_host(HostId destination) {
-  const LeafId leaf = settings_.shape.leaf_of(destination);
+  const LeafId leaf = paths_.leaf_of[destination];
+  if (leaf == kNoLeaf) return &to_leaf(own_leaf_);  // That group has no paths.
   return leaf == own_leaf_ ? nullptr : &to_leaf(leaf);
 }
 
-void PathTable::address(Packet& packet, HostId destination, SpineId spine) const {
+void PathTable::address(Packet& packet, HostId destination, PathId path) const {
   packet.source = NodeId::host(self_);
   packet.destination = NodeId::host(destination);
-  packet.spine = spine;
-  const NodeId leaf = NodeId::leaf(own_leaf_);
-  if (spine == kNoSpine) {
-    packet.segments = {{leaf, packet.destination}};
-  } else {
-    const NodeId far_leaf = NodeId::leaf(settings_.shape.leaf_of(destination));
-    packet.segments = {{leaf, NodeId::spine(spine), far_leaf, packet.destination}};
+  packet.path = path;
+  packet.segments = {};
+  const LeafId leaf = paths_.leaf_of[destination];
+  if (leaf == own_leaf_) {
+    packet.segments = {{own_leaf(), packet.destination}};
+  } else if (leaf != kNoLeaf && groups_[leaf] && groups_[leaf]->contains(path)) {
+    const Path& route = groups_[leaf]->path(path);
+    std::ranges::copy(route.switches, packet.segments.nodes.begin());
+    packet.segments.nodes[route.length()] = packet.destination;
   }
 }
 
 void PathTable::address_control(Packet& packet, HostId destination) {
-  PathGroup* paths = to_host(destination);
-  address(packet, destination, paths != nullptr ? paths->choose_for_control() : kNoSpine);
+  const LeafId leaf = paths_.leaf_of[destination];
+  const bool has_choice = leaf != kNoLeaf && !paths_.to_leaf[leaf].empty();
+  address(packet, destination, has_choice ? to_leaf(leaf).choose_for_control() : kNoPath);
 }
 
 void PathTable::follow(std::span<const LinkState> changes) {

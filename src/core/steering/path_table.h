@@ -18,10 +18,13 @@ class PathTable {
             Random& random);
 
   void install(PathSet paths);
+  const PathSet& path_set() const { return paths_; }
   bool has_path_set() const { return has_path_set_; }
   bool is_member(HostId host) const {
-    return host < paths_.members.size() && (paths_.members[host] || paths_.may_be_old);
+    return host < paths_.members.size() && paths_.leaf_of[host] != kNoLeaf &&
+           (paths_.members[host] || paths_.may_be_old);
   }
+  NodeId own_leaf() const { return has_path_set_ ? NodeId::leaf(own_leaf_) : NodeId(); }
 
   // Takes the paths that cross these links out of use, or back into it.
   void follow(std::span<const LinkState> changes);
@@ -33,8 +36,8 @@ class PathTable {
   PathGroup& to_leaf(LeafId leaf);
   PathGroup* to_host(HostId destination);
 
-  // Writes the path into a packet.
-  void address(Packet& packet, HostId destination, SpineId spine) const;
+  // Writes the path into a packet. If there is no such path, its segment list is left empty.
+  void address(Packet& packet, HostId destination, PathId path) const;
   void address_control(Packet& packet, HostId destination);
 
   std::vector<PathReport> report(LeafId leaf) const;
@@ -43,8 +46,9 @@ class PathTable {
   std::unique_ptr<PathGroup> make_group(LeafId leaf, uint64_t phase) const;
 
   const Settings& settings_;
+  const Timing& timing_;
   HostId self_;
-  LeafId own_leaf_;
+  LeafId own_leaf_ = 0;  // Means nothing until there is a path set.
   const LinkTable& links_;
   Random& random_;
 

@@ -14,7 +14,9 @@ class SampleLine {
 
   void pass(const PathSample& sample, Instant now, PathChooser& chooser) {
     if (age_ == Duration::zero()) return chooser.learn(sample, now);
-    held_.push({now + age_, sample});
+    Held held{now + age_, sample};
+    held.sample.age += age_;
+    held_.push(held);
     while (!held_.empty() && held_.front().due <= now) chooser.learn(held_.pop().sample, now);
   }
 

@@ -2,70 +2,137 @@
 
 #include <algorithm>
 
-#include "core/wire/messages.h"
-
 namespace weft {
 
-Steering::Steering(const Settings& settings, const Timing& timing, HostId self, uint64_t seed,
-                   Observer& observer, Instant now)
-    : random_(seed),
-      links_(settings.shape, timing, NodeId::host(self), observer),
-      leaf_(NodeId::host(self), NodeId::leaf(settings.shape.leaf_of(self)), random_.next() | 1,
-            links_, timing),
-      routes_(settings.shape, self, links_),
-      prober_(settings.shape, timing, routes_, links_, random_),
-      paths_(settings, timing, self, links_, random_),
-      loss_monitor_(settings.shape, timing, links_, routes_, paths_, prober_, random_, now),
-      deadline_(now) {}
+using Sign = LossReporter::Sign;
 
-void Steering::receive(const Packet& packet, Instant now) {
-  if (packet.kind == PacketKind::kNotice) {
-    leaf_.receive(packet, now);
-  } else if (packet.kind == PacketKind::kSuspicion) {
-    // A verdict from an incomplete table could be outranked by an older one.
-    if (has_caught_up()) prober_.test_link(Suspicion::from(packet).link, now);
-  } else if (routes_.is_intact(packet)) {
-    loss_monitor_.probe_returned(packet);
-    prober_.probe_returned(packet, now);
+Steering::Steering(const Settings& settings, const Timing& timing, HostId self, uint64_t seed,
+                   Observer& observer)
+    : timing_(timing),
+      random_(seed),
+      links_(timing, NodeId::host(self), observer),
+      paths_(settings, timing, self, links_, random_),
+      map_(self, links_, random_),
+      prober_(settings, timing, map_, links_, random_),
+      reporter_(timing, map_, links_, prober_, random_),
+      gossip_(timing, map_, links_, random_),
+      survey_(settings, timing, map_, links_, paths_),
+      packets_(random_.below(kPacketsPerPatrol)) {}
+
+void Steering::install(PathSet paths, Instant now) {
+  paths_.install(std::move(paths));
+  map_.install(paths_.path_set());
+  gossip_.start(now);
+  if (idle_check_at_ == kNever) idle_check_at_ = now + scaled(timing_.idle_patrol, random_.unit());
+  wake(now);
+}
+
+void Steering::report_loss(HostId destination, PathId path, Instant now) {
+  reporter_.report(Sign::kLoss, destination, path, /*outwards=*/true, now);
+  if (PathGroup* group = paths_.to_host(destination); group != nullptr && group->contains(path)) {
+    group->count_loss(path);
+    if (group->is_failed(path)) survey_.report_trouble(destination, now);
   }
-  stir(now);
+  wake(now);
+}
+
+void Steering::report_lost_ack(HostId from, PathId path, Instant now) {
+  reporter_.report(Sign::kLoss, from, path, /*outwards=*/false, now);
+  wake(now);
+}
+
+void Steering::report_doubt(HostId destination, PathId path, Instant now) {
+  if (!map_.knows(destination)) return;
+  survey_.report_trouble(destination, now);
+  report_delay(destination, path, now);
+}
+
+void Steering::report_delay(HostId destination, PathId path, Instant now) {
+  reporter_.report(Sign::kDoubt, destination, path, /*outwards=*/true, now);
+  wake(now);
+}
+
+void Steering::run_routine_checks(Instant now) {
+  if (!paths_.has_path_set()) return;
+  gossip_.compare_tables();
+  if (packets_ % kPacketsPerPatrol == 0) prober_.patrol(now);
+  wake(now);
+}
+
+void Steering::receive(const Packet& packet, Instant now, Instant arrived_at) {
+  const HostId from = packet.source.index();
+  if (!map_.knows(from)) return;
+  if (packet.kind == PacketKind::kProbe) {
+    prober_.probe_returned(packet, arrived_at, now);
+  } else if (packet.kind == PacketKind::kSuspicion) {
+    if (const auto suspicion = Suspicion::from(packet)) receive_suspicion(*suspicion, from, now);
+  } else if (packet.kind == PacketKind::kNotice) {
+    if (const auto notice = Notice::from(packet)) receive_notice(*notice, from, now);
+  } else if (const auto survey = Survey::from(packet)) {
+    survey_.receive(*survey, from, packet.path, now);
+  }
+  follow_changes(now);
+  wake(now);
+}
+
+// Silence sends the asker on to the next prober. So a host keeps silent while its table may be
+// behind, or its own cable would spoil the test.
+void Steering::receive_suspicion(const Suspicion& suspicion, HostId from, Instant now) {
+  if (!has_caught_up()) return;
+  const bool is_cleared = prober_.suspect(suspicion, now);
+  const LinkState state = links_.state_of(suspicion.link);
+  if (!is_cleared && !state.failed() && links_.has_failed(map_.cable_of(map_.self().index()))) {
+    return;
+  }
+  Notice answer{is_cleared ? Notice::Purpose::kCleared : Notice::Purpose::kUnderTest,
+                suspicion.link.bits()};
+  if (state.version > 0) answer.states = {state};
+  map_.send(answer.to_packet(), from);
+}
+
+void Steering::receive_notice(const Notice& notice, HostId from, Instant now) {
+  gossip_.receive(notice, from, now);
+  if (notice.purpose >= Notice::Purpose::kUnderTest) {
+    reporter_.receive_answer(Link::from_bits(notice.subject),
+                             notice.purpose == Notice::Purpose::kCleared, now);
+  }
 }
 
 std::optional<Packet> Steering::next_packet(Instant now) {
-  std::optional<Packet> packet = leaf_.transmit(/*informed=*/true, now);
-  if (!packet) {
-    packet = loss_monitor_.transmit();
-    if (packet) return packet;
-    packet = prober_.transmit(now);
-  }
-  deadline_ = std::min({deadline_, leaf_.repeat_at(), prober_.deadline()});
+  std::optional<Packet> packet = map_.transmit();
+  if (packet) return packet;
+  packet = prober_.transmit(now);
+  deadline_ = std::min(deadline_, prober_.deadline(now));
   may_have_packet_ = packet.has_value();
   return packet;
 }
 
 void Steering::expire(Instant now) {
   if (now < deadline_) return;
-  prober_.expire(now);
-  loss_monitor_.expire(has_caught_up(), now);
-  stir(now);
-}
-
-void Steering::patrol(Instant now) {
-  loss_monitor_.patrol(now);
-  may_have_packet_ = true;
-  deadline_ = std::min(deadline_, loss_monitor_.deadline());
-}
-
-// Acts on whatever has changed, and works out the next deadline.
-void Steering::stir(Instant now) {
-  if (changes_followed_ != links_.latest_change()) {
-    const std::vector<LinkState> changes = links_.changes_since(changes_followed_);
-    for (const LinkState& state : changes) prober_.link_changed(state, now);
-    paths_.follow(changes);
+  if (now - deadline_ > timing_.probe_return) prober_.distrust_probes(now);
+  if (now >= idle_check_at_) {
+    idle_check_at_ = now + timing_.idle_patrol;
+    if (has_caught_up()) prober_.patrol(now);
   }
+  gossip_.expire(now);
+  survey_.expire(now);
+  reporter_.expire(now);
+  gossip_.announce(prober_.advance(now), now);
+  follow_changes(now);
   may_have_packet_ = true;
-  deadline_ = std::min(prober_.deadline(), loss_monitor_.deadline());
-  if (leaf_.repeat_at() > now) deadline_ = std::min(deadline_, leaf_.repeat_at());
+  deadline_ = std::min({idle_check_at_, gossip_.deadline(), survey_.deadline(),
+                        reporter_.deadline(), prober_.deadline(now)});
+}
+
+void Steering::follow_changes(Instant now) {
+  const std::vector<LinkState> changes = links_.take_changes();
+  if (changes.empty()) return;
+  for (const LinkState& state : changes) {
+    prober_.link_changed(state, now);
+    reporter_.link_changed(state);
+  }
+  gossip_.link_changed(now);
+  paths_.follow(changes);
 }
 
 }  // namespace weft

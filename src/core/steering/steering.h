@@ -1,47 +1,58 @@
 #pragma once
 
 #include <optional>
+#include <string>
 
-#include "core/health/link_table.h"
-#include "core/health/neighbour.h"
-#include "core/health/probe.h"
+#include "core/health/gossip.h"
+#include "core/health/loss_reporter.h"
 #include "core/health/prober.h"
-#include "core/steering/loss_monitor.h"
+#include "core/steering/path_survey.h"
 #include "core/steering/path_table.h"
 
 namespace weft {
 
 // Everything that one host knows about the fabric, and so the path of each of its packets.
 //
-// A failure climbs three steps. The loss monitor rests the path of a lost packet, and asks a prober
-// on each of the two leaves to try their half of it. A prober's verdict goes into its link table,
-// which neighbours flood to every host. There the path table takes the link's paths out of use.
+// A failure climbs three steps. The loss reporter asks a prober on each leaf of a troubled path to
+// test its half. A prober's verdict goes into its link table, and gossip takes it to every host.
+// There the path table takes the link's paths out of use.
 class Steering {
  public:
   Steering(const Settings& settings, const Timing& timing, HostId self, uint64_t seed,
-           Observer& observer, Instant now);
+           Observer& observer);
+
+  void install(PathSet paths, Instant now);
 
   PathTable& paths() { return paths_; }
   const PathTable& paths() const { return paths_; }
   const LinkTable& links() const { return links_; }
-  bool has_caught_up() const { return leaf_.has_caught_up(); }
+  bool has_caught_up() const { return gossip_.has_caught_up(); }
+  std::string explain_cut(HostId peer, bool own_cable_works) const {
+    return map_.explain_cut(peer, own_cable_works);
+  }
 
-  // What the transport has seen. LossMonitor says what each means.
-  void report_loss(HostId destination, SpineId spine, Instant now) {
-    if (loss_monitor_.report_loss(destination, spine, now)) stir(now);
-  }
-  void report_lost_ack(HostId from, SpineId spine, Instant now) {
-    if (loss_monitor_.report_lost_ack(from, spine, now)) stir(now);
-  }
-  void report_doubt(HostId destination, SpineId spine, Instant now) {
-    if (loss_monitor_.report_doubt(destination, spine, now)) stir(now);
-  }
+  // A data packet has vanished on this path, and congestion does not explain it.
+  void report_loss(HostId destination, PathId path, Instant now);
+
+  // An acknowledgement has vanished on its way here.
+  void report_lost_ack(HostId from, PathId path, Instant now);
+
+  // A control packet on this path had no answer, which is more often the other host's doing.
+  void report_doubt(HostId destination, PathId path, Instant now);
+
+  // The path has been suspended, or has lost a packet among long delays. Congestion is the likely
+  // cause, but it may hide a slow or faulty link.
+  void report_delay(HostId destination, PathId path, Instant now);
+
+  // Traffic earns the routine checks, so that they keep in proportion to it.
   void count_traffic(Instant now) {
-    if (loss_monitor_.count_traffic()) patrol(now);
+    prober_.note_traffic(now);
+    if (++packets_ % kPacketsPerComparison == 0) run_routine_checks(now);
   }
 
-  // Notices, probes and suspicions.
-  void receive(const Packet& packet, Instant now);
+  // Probes, suspicions, notices and surveys.
+  void receive(const Packet& packet, Instant now, Instant arrived_at);
+  void note_link_free(Instant start) { prober_.note_link_free(start); }
   std::optional<Packet> transmit(Instant now) {
     return may_have_packet_ ? next_packet(now) : std::nullopt;
   }
@@ -50,21 +61,33 @@ class Steering {
   void expire(Instant now);
 
  private:
-  void patrol(Instant now);
-  std::optional<Packet> next_packet(Instant now);
-  void stir(Instant now);
+  static constexpr uint32_t kPacketsPerComparison = 2048;
+  static constexpr uint32_t kPacketsPerPatrol = 16 * kPacketsPerComparison;
 
+  void run_routine_checks(Instant now);
+  void receive_suspicion(const Suspicion& suspicion, HostId from, Instant now);
+  void receive_notice(const Notice& notice, HostId from, Instant now);
+  std::optional<Packet> next_packet(Instant now);
+  void follow_changes(Instant now);
+
+  // All timed work waits for expire(), by when the driver has handed in everything that has
+  // arrived.
+  void wake(Instant now) { deadline_ = std::min(deadline_, now); }
+
+  const Timing& timing_;
   Random random_;
   LinkTable links_;
-  uint32_t changes_followed_ = 0;
-  Neighbour leaf_;
-  ProbeRoutes routes_;
-  Prober prober_;
   PathTable paths_;
-  LossMonitor loss_monitor_;
+  FabricMap map_;
+  Prober prober_;
+  LossReporter reporter_;
+  Gossip gossip_;
+  PathSurvey survey_;
 
-  bool may_have_packet_ = true;
-  Instant deadline_;
+  uint32_t packets_;
+  Instant idle_check_at_ = kNever;
+  bool may_have_packet_ = false;
+  Instant deadline_ = kNever;
 };
 
 }  // namespace weft

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <string_view>
+#include <tuple>
 
 #include "core/topology/node_id.h"
 
@@ -10,14 +11,24 @@ namespace weft {
 // From best to worst.
 enum class Condition : uint8_t {
   kHealthy,
-  kLossy,       // Loses or corrupts some of the hosts' probes. Still used if nothing else is left.
-  kBlackholed,  // Loses all of them.
-  kSilent,      // The switch at its far end has stopped speaking.
-  kDark,        // Has lost its light.
+
+  // Named to the operator, but still in use.
+  kGray,  // Loses packets, though fewer than 1%.
+  kSlow,  // Runs well below its rate.
+
+  // Failed: used only where nothing better is left.
+  kCrawling,    // Runs at a tenth of its rate or less.
+  kLossy,       // Loses or corrupts about 1% or more.
+  kBlackholed,  // Loses everything. To a host, a dark link or a dead switch looks the same.
 };
 
+constexpr bool is_failure(Condition condition) {
+  return condition >= Condition::kCrawling;
+}
+
 constexpr std::string_view name_of(Condition condition) {
-  constexpr std::string_view kNames[] = {"healthy", "lossy", "blackholed", "silent", "dark"};
+  constexpr std::string_view kNames[] = {"healthy",  "gray",  "slow",
+                                         "crawling", "lossy", "blackholed"};
   return kNames[static_cast<int>(condition)];
 }
 
@@ -29,13 +40,17 @@ struct LinkState {
   uint8_t relapses = 0;               // How often it failed soon after coming back.
   uint16_t loss_in_ten_thousand = 0;  // Among the witness's probes.
   NodeId witness;
+  uint8_t rate_in_percent = 100;      // Of the nominal rate.
+  bool spares_small_packets = false;  // As bit errors and a wrong MTU do.
 
-  bool failed() const { return condition != Condition::kHealthy; }
+  bool failed() const { return is_failure(condition); }
+  bool is_named() const { return condition != Condition::kHealthy && !failed(); }
 
-  // Every node keeps the greatest state that it has heard, so all agree in whatever order notices
+  // Every host keeps the greatest state that it has heard, so all agree in whatever order notices
   // arrive. Between two witnesses who speak at once, the worse news wins.
   bool supersedes(const LinkState& other) const {
-    return version != other.version ? version > other.version : condition > other.condition;
+    return std::tie(version, condition, witness) >
+           std::tie(other.version, other.condition, other.witness);
   }
 };
 

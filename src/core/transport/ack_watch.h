@@ -11,16 +11,16 @@ namespace weft {
 // only sign of a fault on a link that carries no data.
 class AckWatch {
  public:
-  // Returns the spine of one that has now been missing for `patience`.
-  std::optional<SpineId> receive(const Ack& ack, Duration patience, Instant now) {
+  // Returns the path of one that has now been missing for `patience`.
+  std::optional<PathId> receive(const Ack& ack, Duration patience, Instant now) {
     if (missing_ && ack.number == missing_->number) missing_.reset();
     const auto ahead = static_cast<int8_t>(ack.number - newest_);
     if (ahead > 1 && !missing_) {
-      missing_ = {static_cast<uint8_t>(ack.number - 1), ack.previous_spine, now};
+      missing_ = {static_cast<uint8_t>(ack.number - 1), ack.previous_path, now};
     }
     if (ahead > 0) newest_ = ack.number;
     if (!missing_ || now - missing_->since < patience) return std::nullopt;
-    return std::exchange(missing_, std::nullopt)->spine;
+    return std::exchange(missing_, std::nullopt)->path;
   }
 
   void restart_at(const Ack& ack) {
@@ -31,7 +31,7 @@ class AckWatch {
  private:
   struct Missing {
     uint8_t number;
-    SpineId spine;
+    PathId path;
     Instant since;
   };
 

@@ -1,97 +1,77 @@
 #pragma once
 
-#include <array>
-#include <memory>
 #include <unordered_map>
-#include <vector>
 
+#include "core/transport/delay_meter.h"
+#include "core/transport/pacer.h"
+#include "core/transport/round_trip_meter.h"
 #include "core/transport/window.h"
-#include "core/wire/messages.h"
 
 namespace weft {
 
-// The windows that a packet to one destination counts against, by Hop.
-class WindowSet {
- public:
-  WindowSet(Window* uplinks, Window* downlinks, Window* last_hop)
-      : windows_{last_hop, downlinks, uplinks}, count_(uplinks != nullptr ? kHops : 1) {}
-
-  // When a packet may next be sent: kNever until an acknowledgement makes room.
-  Instant opens_at() const {
-    Instant latest;
-    for (const Window* window : all()) {
-      if (!window->has_room()) return kNever;
-      latest = std::max(latest, window->opens_at());
-    }
-    return latest;
-  }
-
-  void packet_sent(Instant now) {
-    for (Window* window : all()) window->packet_sent(now);
-  }
-
-  void add_in_flight(int packets) {
-    for (Window* window : all()) window->add_in_flight(packets);
-  }
-
-  // Windows ignore the negative delays of idle links: growing faster on them only overshoots.
-  void learn(std::array<Duration, kHops> delays) {
-    Duration in_all{};
-    for (Duration& delay : delays) {
-      delay = std::max(delay, Duration());
-      in_all += delay;
-    }
-    for (size_t index = 0; index < count_; ++index) {
-      windows_[index]->learn(delays[kLastHop - index], in_all);
-    }
-  }
-
-  void shrink_for_trim(Hop hop) {
-    if (static_cast<size_t>(kLastHop - hop) < count_) windows_[kLastHop - hop]->shrink_for_trim();
-  }
-
-  Window& last_hop() { return *windows_[0]; }
-
- private:
-  std::span<Window* const> all() const { return {windows_.data(), count_}; }
-
-  std::array<Window*, kHops> windows_;  // From the last hop backwards.
-  size_t count_;
+// What a host knows of the way to one other host. All of its streams there share it.
+struct Destination {
+  HostId host;
+  bool crosses_spines;
+  Window window;
+  DelayMeter delays;
+  int contenders = 1;  // The hosts that are sending there, as it last said.
+  bool is_crowded =
+      false;  // Several are, and its link is full: a queue on the way may be that link's.
+  double fair_share = 1;  // PathGroup::fair_share(), when the latest packet was sent.
+  int packets_until_reference = 0;
+  Instant reference_sent_at = Instant::min();
 };
 
-// A host's windows. A path has three queues, shared by different sets of its packets: the uplinks
-// by all that leave the leaf, the downlinks by all to one leaf, the last hop by all to one host.
-// Each set has a window, fed by that queue's stamp. So an incast slows only the packets that are
-// part of it, and an all-to-all of short streams still learns that the uplinks are full.
+// A host's windows. A packet counts against its destination's, and against one more for all that
+// leave the leaf. The second learns from the delays that cannot be the last hop's. So an incast
+// slows only the packets that are part of it, and an all-to-all, whose streams end before they have
+// heard anything, still finds out that the uplinks are full.
 class Congestion {
  public:
-  Congestion(const Settings& settings, const Timing& timing, HostId self)
-      : shape_(settings.shape),
-        own_leaf_(shape_.leaf_of(self)),
-        law_(settings, timing),
-        fabric_law_(WindowLaw::for_fabric(settings, timing)),
-        uplinks_(fabric_law_, 2 * law_.largest, shape_.hosts_per_leaf),
-        downlinks_(shape_.leaves,
-                   Window(fabric_law_, 2 * law_.largest, 2.0 * shape_.hosts() / shape_.spines)) {}
+  Congestion(const Settings& settings, Timing& timing);
 
-  WindowSet windows_to(HostId destination) {
-    Window* last_hop =
-        &last_hops_.try_emplace(destination, law_, law_.largest, shape_.hosts()).first->second;
-    const LeafId leaf = shape_.leaf_of(destination);
-    if (leaf == own_leaf_) return {nullptr, nullptr, last_hop};
-    return {&uplinks_, &downlinks_[leaf], last_hop};
+  // The result lives as long as this does.
+  Destination& destination(HostId host, bool crosses_spines);
+
+  // When a packet may next be sent: kNever until an acknowledgement makes room.
+  Instant opens_at(const Destination& to) const {
+    const Instant own = to.window.opens_at();
+    return to.crosses_spines ? std::max(own, fabric_.opens_at()) : own;
   }
 
+  void packet_sent(Destination& to, Random& random, Instant now) {
+    to.window.packet_sent(random, now);
+    if (to.crosses_spines) fabric_.packet_sent(random, now);
+  }
+
+  void add_in_flight(Destination& to, int packets) {
+    to.window.add_in_flight(packets);
+    if (to.crosses_spines) fabric_.add_in_flight(packets);
+  }
+
+  // A stream starts where no packets are in flight, so what was known of delays there is old.
+  void start_measuring(Destination& to) const;
+  void learn_delay(Destination& to, Duration delay);
+  void learn_round_trip(const Destination& to, Duration sample);
+
+  // Whether the queues on the way to it are long enough for a buffer to have overflowed.
+  bool is_congested(const Destination& to) const;
+  void learn_drop(Destination& to);
+
+  Pacer& pacer() { return pacer_; }
   const WindowLaw& law() const { return law_; }
 
  private:
-  const Shape& shape_;
-  LeafId own_leaf_;
+  const Settings& settings_;
+  Timing& timing_;
+  RoundTripMeter round_trip_;
   WindowLaw law_;
-  WindowLaw fabric_law_;
-  Window uplinks_;
-  std::vector<Window> downlinks_;
-  std::unordered_map<HostId, Window> last_hops_;
+  Window fabric_;
+  Pacer pacer_;
+  std::unordered_map<HostId, Destination> destinations_;
+
+  Duration fabric_delay_{};  // The recent mean of what that window has learnt.
 };
 
 }  // namespace weft

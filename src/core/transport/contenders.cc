@@ -9,6 +9,9 @@ namespace {
 // Long enough to bridge the pauses between the rounds of a collective.
 constexpr int kRoundTripsPerPeriod = 4;
 
+constexpr int kGapsInMean = 32;
+constexpr double kBusyLoad = 0.85;
+
 // Heavier streams are left twice the room that they use. Were it only what they use, they could
 // never win back what the lighter ones had once taken.
 constexpr float kRoomToGrow = 2;
@@ -39,6 +42,12 @@ void Contenders::count_packet(Weight weight, Instant now) {
     level.period_began = now;
   }
   ++level.packets;
+  mean_gap_ += (std::min(now - last_packet_at_, timing_.feedback) - mean_gap_) / kGapsInMean;
+  last_packet_at_ = now;
+}
+
+bool Contenders::is_busy(Instant now) const {
+  return now - last_packet_at_ < timing_.feedback && scaled(mean_gap_, kBusyLoad) < timing_.packet;
 }
 
 // The fraction of the link that these streams have lately used.
@@ -49,8 +58,9 @@ float Contenders::load(const Level& level, Instant now) const {
 }
 
 int Contenders::hosts(Weight weight, HostId sender) const {
-  for (auto next = levels_.rbegin(); next != levels_.rend(); ++next) {
-    const auto& [heaviest, level] = *next;
+  // Not std::views::reverse, which clang 14 cannot compile with this library.
+  for (auto entry = levels_.rbegin(); entry != levels_.rend(); ++entry) {  // NOLINT(*-loop-convert)
+    const auto& [heaviest, level] = *entry;
     if (heaviest < weight) break;
     if (level.streams == 0) continue;
     const bool is_newcomer = heaviest == weight && !level.streams_by_host.contains(sender);

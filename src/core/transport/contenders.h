@@ -26,6 +26,9 @@ class Contenders {
   // and do not count. Nor do further streams, since those of one host share one window.
   int hosts(Weight weight, HostId sender) const;
 
+  // Whether data has lately come nearly back to back. If not, none of it has queued for this link.
+  bool is_busy(Instant now) const;
+
   // The fraction of the link that one stream of this weight may use: 1 if nothing is heavier.
   float share(Weight weight, Instant now) const;
 
@@ -43,6 +46,8 @@ class Contenders {
 
   const Timing& timing_;
   std::map<Weight, Level> levels_;
+  Instant last_packet_at_;
+  Duration mean_gap_{};
 };
 
 }  // namespace weft

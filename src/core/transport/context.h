@@ -6,6 +6,7 @@
 #include "core/transport/congestion.h"
 #include "core/transport/contenders.h"
 #include "core/transport/request.h"
+#include "core/wire/messages.h"
 
 namespace weft {
 
@@ -22,9 +23,9 @@ struct Context {
   Random random;
   TransportCounters counters;
 
-  // For the packet being asked for: see Host::transmit and Host::throttled_until.
+  // When the packet that is being asked for starts to leave, and when the one in hand arrived.
   Instant start;
-  Instant throttled_until = kNever;
+  Instant arrived_at;
 
   Contenders contenders{timing};
 };

@@ -125,8 +125,7 @@ bool Operation::is_cut_off(Instant now) const {
 }
 
 std::string Operation::explain_cut(HostId peer) const {
-  return context_.steering.links().explain_cut(context_.self, peer,
-                                               warnings_.has_heard(progress_.anywhere()));
+  return context_.steering.explain_cut(peer, warnings_.has_heard(progress_.anywhere()));
 }
 
 // Blames `awaited`, unless its own warning says that another host holds it up.
@@ -144,11 +143,14 @@ Error Operation::explain_timeout(const std::vector<Suspect>& suspects, Instant n
       fmt::format("{} made no progress on host{} for {:.3g} s", request_.description, context_.self,
                   to_seconds(now - progress_.anywhere()));
   if (!started_) {
+    const PathTable& paths = context_.steering.paths();
+    if (!paths.has_path_set()) {
+      return {ErrorCode::kUnavailable, stalled + ": it has no path set; start the controller",
+              context_.self};
+    }
     return {ErrorCode::kUnavailable,
-            context_.steering.has_caught_up()
-                ? stalled + ": it has no path set; start the controller"
-                : fmt::format("{}: it has not heard from leaf{}; check that switch and the link",
-                              stalled, context_.settings.shape.leaf_of(context_.self)),
+            fmt::format("{}: host{} has not yet heard from any other; check its link to {}",
+                        stalled, context_.self, paths.own_leaf().name()),
             context_.self};
   }
   const std::vector<HostId> peers = awaited_peers();

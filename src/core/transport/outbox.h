@@ -16,8 +16,7 @@ namespace weft {
 // never queued twice.
 class Outbox {
  public:
-  Outbox(const StreamTable& streams, const Timing& timing)
-      : streams_(streams), ack_delay_(timing.ack_delay), round_trip_(timing.round_trip) {}
+  Outbox(const StreamTable& streams, const Timing& timing) : streams_(streams), timing_(timing) {}
 
   // Drops the packet if the queue is full. Everything that matters is sent again.
   void push(Packet packet) {
@@ -41,7 +40,7 @@ class Outbox {
     if (need <= receiver.arranged || receiver.stream_id() == 0) return;
     receiver.arranged = need;
     if (need == AckNeed::kNow) return acks_.push(receiver.stream_id());
-    receiver.ack_due_at = now + ack_delay_;
+    receiver.ack_due_at = now + timing_.ack_delay;
     delayed_.push({receiver.stream_id(), receiver.ack_due_at});
   }
 
@@ -64,7 +63,7 @@ class Outbox {
   }
 
   // Whether control packets have been waiting for the link for a whole round trip.
-  bool is_backlogged(Instant now) const { return busy_since_ <= now - round_trip_; }
+  bool is_backlogged(Instant now) const { return busy_since_ <= now - timing_.round_trip; }
 
   Instant deadline() const { return delayed_.empty() ? kNever : delayed_.front().due_at; }
 
@@ -109,8 +108,7 @@ class Outbox {
   }
 
   const StreamTable& streams_;
-  Duration ack_delay_;
-  Duration round_trip_;
+  const Timing& timing_;
   Instant busy_since_ = kNever;
   bool ack_was_last_ = false;
   Ring<Queued> packets_;

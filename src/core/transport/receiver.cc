@@ -33,7 +33,7 @@ void Receiver::bind(uint64_t stream_id, uint64_t sender_id) {
 
 void Receiver::receive_open(const Open& open, int attempt, Instant now) {
   serial_ = std::max(serial_, open.serial);
-  if (attempt > 0) context_.steering.report_doubt(peer(), ack_spine_, now);
+  if (attempt > 0) context_.steering.report_doubt(peer(), ack_path_, now);
   if (open.has_data && limit() > received_) set_contending(true);
 }
 
@@ -45,11 +45,12 @@ uint64_t Receiver::limit() {
 
 AckNeed Receiver::receive_data(const Packet& packet, Instant now) {
   sender_knows_id_ = true;
-  if (packet.is_scout()) {
-    if (receipts_.size() < Ack::kMostReceipts) {
-      receipts_.push_back({received_, packet.spine, Receipt::kScout, false, packet.stamps});
-    }
-    return AckNeed::kNone;
+  if (packet.kind != PacketKind::kData) {
+    if (packet.kind == PacketKind::kReference) echo_ = packet.sent_at;
+    add_receipt(packet,
+                packet.kind == PacketKind::kScout ? Receipt::Of::kScout : Receipt::Of::kReference,
+                received_);
+    return AckNeed::kSoon;
   }
   const uint64_t slot = packet.offset / context_.slot_bytes;
   if (slot >= granted_ || slot * context_.slot_bytes != packet.offset ||
@@ -59,12 +60,10 @@ AckNeed Receiver::receive_data(const Packet& packet, Instant now) {
   }
 
   const bool is_duplicate = has_arrived(slot);
-  if (receipts_.size() < Ack::kMostReceipts && slot + kReorderSlots >= received_) {
-    receipts_.push_back({slot, packet.spine, packet.attempt, packet.trimmed, packet.stamps});
-  }
+  add_receipt(packet, Receipt::Of::kData, slot);
   if (is_duplicate) {
     ++context_.counters.duplicate_packets;
-  } else if (!packet.trimmed) {
+  } else {
     const Piece piece = map_.piece(slot);
     request_.storage->write(piece.range, piece.at, piece.length, packet.payload);
     context_.counters.bytes_received += piece.length;
@@ -72,9 +71,20 @@ AckNeed Receiver::receive_data(const Packet& packet, Instant now) {
     accept(slot);
   }
 
-  const bool is_pressing = packet.wants_ack || packet.trimmed || received_ == map_.slots();
+  const bool is_pressing = packet.wants_ack || received_ == map_.slots();
   return is_pressing || std::ssize(receipts_) >= context_.ack_every ? AckNeed::kNow
                                                                     : AckNeed::kSoon;
+}
+
+void Receiver::add_receipt(const Packet& packet, Receipt::Of of, uint64_t slot) {
+  if (receipts_.size() == Ack::kMostReceipts) return;
+  // A copy from long ago still tells of its path's delay, though a receipt cannot name its slot.
+  if (slot + kReorderSlots < received_) slot = received_ - kReorderSlots;
+  const int links = 1 + std::clamp(kHopLimit - packet.hop_limit, 0, int{kHopLimit});
+  const Instant first_bit =
+      context_.arrived_at - links * context_.settings.link_rate.time_for(packet.link_bytes());
+  receipts_.push_back(
+      {of, slot, packet.path, packet.attempt, Timestamp::of(first_bit).minus(packet.sent_at)});
 }
 
 void Receiver::accept(uint64_t slot) {
@@ -137,19 +147,21 @@ Packet Receiver::make_ack(Instant now) {
   const Ack ack{.stream_id = stream_id_,
                 .serial = serial_,
                 .contenders = static_cast<uint16_t>(std::min(contenders, UINT16_MAX)),
+                .is_busy = context_.contenders.is_busy(now),
                 .number = ++acks_sent_,
-                .previous_spine = ack_spine_,
+                .previous_path = ack_path_,
                 .saved = saved_[index_] / context_.slot_bytes,
                 .received = received_,
                 .limit = granted_,
                 .incarnation = sender_knows_id_ ? 0 : request_.own_incarnation(),
                 .share = context_.contenders.share(request_.weight, now),
+                .echo = std::exchange(echo_, std::nullopt),
                 .bitmap = std::span(bitmap).first(bytes),
                 .receipts = receipts_};
   Packet packet = ack.to_packet();
   packet.stream_id = sender_id_;
   context_.steering.paths().address_control(packet, peer());
-  ack_spine_ = packet.spine;
+  ack_path_ = packet.path;
   receipts_.clear();
   if (received_ == map_.slots()) receipts_.shrink_to_fit();
   arranged = AckNeed::kNone;

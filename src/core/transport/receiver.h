@@ -65,6 +65,7 @@ class Receiver {
 
   uint64_t stored_slots() const;
   uint64_t limit();
+  void add_receipt(const Packet& packet, Receipt::Of of, uint64_t slot);
   void accept(uint64_t slot);
   void save();
   void set_contending(bool contending);
@@ -79,7 +80,8 @@ class Receiver {
   uint64_t sender_id_ = 0;
   uint32_t serial_ = 0;
   uint8_t acks_sent_ = 0;
-  SpineId ack_spine_ = kNoSpine;
+  PathId ack_path_ = kNoPath;
+  std::optional<Timestamp> echo_;
   bool contending_ = false;
   bool sender_knows_id_ = false;
 

@@ -96,8 +96,8 @@ struct OperationReport {
 struct TransportCounters {
   uint64_t data_packets = 0;  // Sent, the repeated ones included.
   uint64_t retransmitted_packets = 0;
-  uint64_t trimmed_packets = 0;  // Of those sent, as their receivers reported.
-  uint64_t lost_packets = 0;
+  uint64_t dropped_packets = 0;  // Missed while queues were long, so probably dropped by one.
+  uint64_t lost_packets = 0;     // Missed while they were short.
   uint64_t bytes_sent = 0;
   uint64_t bytes_received = 0;
   uint64_t duplicate_packets = 0;

@@ -12,33 +12,28 @@ void Scoreboard::restart_at(uint64_t slot) {
   newest_by_path_.resize(spines_ + 1);
 }
 
-uint8_t Scoreboard::record_send(uint64_t slot, SpineId spine, Instant now) {
+uint8_t Scoreboard::record_send(uint64_t slot, PathId path, Instant now) {
   ++in_flight_;
   if (slot == next_new()) {
-    entries_.push({now, spine, 0, State::kInFlight});
+    entries_.push({now, path, 0, State::kInFlight});
     return 0;
   }
   repeats_.pop();
   Entry& entry = entries_[slot - first_];
   const auto attempt = static_cast<uint8_t>(entry.attempt % Receipt::kLastAttempt + 1);
-  entry = {now, spine, attempt, State::kInFlight};
+  entry = {now, path, attempt, State::kInFlight};
   return attempt;
 }
 
 void Scoreboard::apply(const Ack& ack) {
   for (const Receipt& receipt : ack.receipts) {
-    if (!holds(receipt.slot)) continue;
+    if (receipt.of != Receipt::Of::kData || !holds(receipt.slot)) continue;
     const Entry& entry = entries_[receipt.slot - first_];
-    if (entry.attempt != receipt.attempt || entry.spine != receipt.spine) {
-      continue;
-    }
-    // A trimmed header overtakes the queue, so it says nothing about the packets sent before it.
-    if (receipt.trimmed) {
-      if (entry.state == State::kInFlight) mark_for_repeat(receipt.slot);
+    if (entry.attempt != receipt.attempt || entry.path != receipt.path) {
       continue;
     }
     newest_arrived_ = std::max(newest_arrived_, entry.sent_at);
-    newest_on_path(entry.spine) = std::max(newest_on_path(entry.spine), entry.sent_at);
+    newest_on_path(entry.path) = std::max(newest_on_path(entry.path), entry.sent_at);
   }
 
   for (; first_ < ack.received && !entries_.empty(); ++first_) {

@@ -32,7 +32,7 @@ class Scoreboard {
   }
 
   // `slot` is next_repeat() or next_new(). Returns how often it was sent before.
-  uint8_t record_send(uint64_t slot, SpineId spine, Instant now);
+  uint8_t record_send(uint64_t slot, PathId path, Instant now);
 
   void apply(const Ack& ack);
 
@@ -40,7 +40,7 @@ class Scoreboard {
   void record_answer(Instant sent_at) { answered_ = std::max(answered_, sent_at); }
 
   // Declares lost each packet that was overtaken on its own path, or by more than
-  // `allowance(spine)` on any other, and calls `on_loss(spine, overdue)`, where `overdue` is zero
+  // `allowance(path)` on any other, and calls `on_loss(path, overdue)`, where `overdue` is zero
   // unless it might still come. Only the times of sending are compared, so a stall at either end,
   // which delays everything alike, loses nothing. An open passes the last hop's queue, so its
   // answer counts for `answer_allowance` less.
@@ -51,10 +51,10 @@ class Scoreboard {
       Entry& entry = entries_[index];
       if (entry.attempt == 0 && entry.sent_at >= newest) break;
       if (entry.state != State::kInFlight) continue;
-      const bool is_overtaken = entry.sent_at < newest_on_path(entry.spine);
-      if (is_overtaken || newest - entry.sent_at > allowance(entry.spine)) {
+      const bool is_overtaken = entry.sent_at < newest_on_path(entry.path);
+      if (is_overtaken || newest - entry.sent_at > allowance(entry.path)) {
         mark_for_repeat(first_ + index);
-        on_loss(entry.spine, is_overtaken ? Duration() : newest - entry.sent_at);
+        on_loss(entry.path, is_overtaken ? Duration() : newest - entry.sent_at);
       }
     }
   }
@@ -64,7 +64,7 @@ class Scoreboard {
 
   struct Entry {
     Instant sent_at;
-    SpineId spine;
+    PathId path;
     uint8_t attempt;
     State state;
   };
@@ -73,8 +73,8 @@ class Scoreboard {
   bool needs_repeat(uint64_t slot) const {
     return holds(slot) && entries_[slot - first_].state == State::kToRepeat;
   }
-  Instant& newest_on_path(SpineId spine) {
-    return newest_by_path_[std::min<size_t>(spine, newest_by_path_.size() - 1)];
+  Instant& newest_on_path(PathId path) {
+    return newest_by_path_[std::min<size_t>(path, newest_by_path_.size() - 1)];
   }
   void mark_arrived(Entry& entry);
   void mark_for_repeat(uint64_t slot);
@@ -88,7 +88,7 @@ class Scoreboard {
 
   // When the latest-sent packet that is known to have arrived whole was sent.
   Instant newest_arrived_;
-  std::vector<Instant> newest_by_path_;  // By spine; the last is for kNoSpine.
+  std::vector<Instant> newest_by_path_;  // By path; the last is for kNoPath.
   Instant answered_;
 };
 

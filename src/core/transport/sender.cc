@@ -3,6 +3,15 @@
 #include <algorithm>
 
 namespace weft {
+namespace {
+
+// A stream's first references come this many times as often, to give it a base in one round trip.
+constexpr int kExtraReferencesAtFirst = 4;
+
+// However slow the stream. Clocks drift apart by a thousandth of a round trip in this time.
+constexpr int kRoundTripsBetweenReferences = 64;
+
+}  // namespace
 
 Sender::Sender(Context& context, const Request& request, int index, std::span<const uint64_t> saved,
                uint64_t stream_id, Instant now)
@@ -14,7 +23,7 @@ Sender::Sender(Context& context, const Request& request, int index, std::span<co
       map_(stream_, context.slot_bytes),
       scoreboard_(context.settings.shape.spines),
       paths_(context.steering.paths().to_host(stream_.peer)),
-      windows_(context.congestion.windows_to(stream_.peer)),
+      destination_(context.congestion.destination(stream_.peer, paths_ != nullptr)),
       stream_id_(stream_id),
       waiting_since_(now),
       moved_at_(now) {}
@@ -29,36 +38,37 @@ bool Sender::transmit(Packet& packet, Instant now, Instant& paced_until) {
   const Piece piece = map_.piece(slot);
   if (!request_.storage->prepare_read(piece.range, piece.at, piece.length)) return false;
 
-  if (!std::exchange(is_sending_, true) && windows_.last_hop().is_idle()) {
-    windows_.last_hop().start_among(contenders_, context_.random, now);
+  if (!std::exchange(is_sending_, true) && destination_.window.is_idle()) {
+    destination_.window.start_among(destination_.contenders, context_.random, now);
   }
-  if (const Instant opens_at = std::max(windows_.opens_at(), share_opens_at_); opens_at > now) {
+  if (const Instant opens_at =
+          std::max(context_.congestion.opens_at(destination_), share_opens_at_);
+      opens_at > now) {
     paced_until = std::min(paced_until, opens_at);
     return false;
   }
-  if (paths_ != nullptr && paths_->opens_at() > context_.start) {
-    context_.throttled_until = std::min(context_.throttled_until, paths_->opens_at());
-    paced_until = std::min(paced_until, paths_->opens_at());
+  if (const Instant opens_at = context_.congestion.pacer().opens_at();
+      paths_ != nullptr && opens_at > context_.start) {
+    paced_until = std::min(paced_until, opens_at);
     return false;
   }
 
   packet.stream_id = receiver_id_;
-  if (const auto spare = paths_ != nullptr ? paths_->take_scout() : std::nullopt) {
-    context_.steering.paths().address(packet, peer(), *spare);
-    return true;
-  }
+  packet.sent_at = Timestamp::of(context_.start);
+  if (take_measuring_packet(packet, now)) return true;
 
   if (scoreboard_.in_flight() == 0) waiting_since_ = now;
   if (!repeat) moved_at_ = now;
-  const SpineId spine =
-      paths_ != nullptr ? paths_->choose_for_data(peer(), context_.start) : kNoSpine;
-  context_.steering.paths().address(packet, peer(), spine);
-  packet.attempt = scoreboard_.record_send(slot, spine, now);
-  packet.wants_ack = repeat.has_value() || windows_.last_hop().is_small();
+  const PathId path = paths_ != nullptr ? paths_->choose_for_data(peer(), context_.start) : kNoPath;
+  context_.steering.paths().address(packet, peer(), path);
+  packet.attempt = scoreboard_.record_send(slot, path, now);
+  packet.wants_ack = repeat.has_value() || destination_.window.is_small();
   packet.offset = slot * context_.slot_bytes;
   packet.length = static_cast<uint16_t>(piece.length);
   packet.payload = request_.storage->read(piece.range, piece.at, piece.length);
-  windows_.packet_sent(now);
+  context_.congestion.packet_sent(destination_, context_.random, now);
+  if (paths_ != nullptr) pace(packet);
+  --destination_.packets_until_reference;
   ++charged_;
   if (share_ < 1) {
     // A sender that wakes late may make up for a little of it.
@@ -69,6 +79,37 @@ bool Sender::transmit(Packet& packet, Instant now, Instant& paced_until) {
   ++context_.counters.data_packets;
   context_.counters.retransmitted_packets += repeat.has_value();
   context_.counters.bytes_sent += piece.length;
+  return true;
+}
+
+void Sender::pace(const Packet& packet) {
+  Pacer& pacer = context_.congestion.pacer();
+  const double share = paths_->fair_share();
+  if (share < std::exchange(destination_.fair_share, share)) pacer.forget();
+  const double length =
+      static_cast<double>(packet.length) / static_cast<double>(context_.slot_bytes);
+  pacer.packet_sent(length, share, context_.start);
+}
+
+// A reference or a scout, if one is due ahead of the next data packet.
+bool Sender::take_measuring_packet(Packet& packet, Instant now) {
+  const bool is_stale = now - kRoundTripsBetweenReferences * context_.timing.feedback >
+                        destination_.reference_sent_at;
+  PathId path = kNoPath;
+  if (destination_.packets_until_reference <= 0 || is_stale) {
+    const auto spacing = static_cast<int>(context_.settings.tuning.reference_every);
+    destination_.packets_until_reference =
+        destination_.delays.is_settled() ? spacing : spacing / kExtraReferencesAtFirst;
+    destination_.reference_sent_at = now;
+    if (paths_ != nullptr) path = paths_->choose_for_reference();
+    packet.kind = PacketKind::kReference;
+  } else if (const auto scouted = paths_ != nullptr ? paths_->take_scout(now) : std::nullopt) {
+    path = *scouted;
+    packet.kind = PacketKind::kScout;
+  } else {
+    return false;
+  }
+  context_.steering.paths().address(packet, peer(), path);
   return true;
 }
 
@@ -120,16 +161,28 @@ Result<bool> Sender::receive(const Ack& ack, Instant now) {
   if (has_advanced || ack.limit > limit_) moved_at_ = now;
   unanswered_opens_ = 0;
   unknown_there_ = false;
-  contenders_ = ack.contenders;
+  destination_.contenders = std::max<int>(ack.contenders, 1);
+  destination_.is_crowded = ack.is_busy && ack.contenders > 1;
   share_ = ack.share;
-  if (is_sending_ && !ack.receipts.empty()) windows_.last_hop().follow_contenders(contenders_);
+  if (is_sending_ && !ack.receipts.empty())
+    destination_.window.follow_contenders(destination_.contenders);
   limit_ = std::max(limit_, ack.limit);
   received_ = std::max(received_, ack.received);
   request_.storage->delivered(index_, received_ * context_.slot_bytes);
 
+  const int in_flight = scoreboard_.in_flight();
   scoreboard_.apply(ack);
+  if (const int delivered = in_flight - scoreboard_.in_flight();
+      delivered > 0 && paths_ != nullptr) {
+    context_.congestion.pacer().packets_delivered(delivered, context_.arrived_at);
+  }
   if (ack.serial == serial_) scoreboard_.record_answer(open_sent_at_);
-  learn(ack, now);
+  if (const auto path = ack_watch_.receive(ack, context_.timing.probe_return, now)) {
+    context_.steering.report_lost_ack(peer(), *path, now);
+  }
+  for (const Receipt& receipt : ack.receipts) learn(receipt, now);
+  if (ack.echo)
+    context_.congestion.learn_round_trip(destination_, Timestamp::of(now).since(*ack.echo));
   find_losses(now);
   charge_windows(scoreboard_.in_flight());
 
@@ -158,6 +211,9 @@ void Sender::adopt_receiver(const Ack& ack, Instant now) {
   release_windows();
   scoreboard_.restart_at(ack.received);
   ack_watch_.restart_at(ack);
+  if (destination_.window.is_idle()) {
+    context_.congestion.start_measuring(destination_);
+  }
   limit_ = received_ = ack.received;
   acknowledged_ = std::min(acknowledged_, ack.saved);
   waiting_since_ = moved_at_ = now;
@@ -165,52 +221,64 @@ void Sender::adopt_receiver(const Ack& ack, Instant now) {
                                    ack.received * context_.slot_bytes);
 }
 
-void Sender::learn(const Ack& ack, Instant now) {
-  if (const auto spine = ack_watch_.receive(ack, context_.timing.probe_return, now)) {
-    context_.steering.report_lost_ack(peer(), *spine, now);
-  }
+void Sender::learn(const Receipt& receipt, Instant now) {
+  if (paths_ != nullptr && !paths_->contains(receipt.path)) return;
+  const Duration extra_length = paths_ != nullptr ? paths_->extra_length(receipt.path) : Duration();
+  if (receipt.of == Receipt::Of::kReference) return learn_reference(receipt, extra_length);
+  DelayMeter& delays = destination_.delays;
+  if (!delays.has_base()) return;
 
-  // A stamp is only a hint, and one flipped bit in it must not read as an hour in a queue.
-  const Duration longest = 4 * context_.timing.queue_unit;
-  for (const Receipt& receipt : ack.receipts) {
-    std::array<Duration, kHops> delays;
-    for (int hop = 0; hop < kHops; ++hop) {
-      delays[hop] = std::clamp(receipt.stamps[hop].delay(), -longest, longest);
-    }
-    if (receipt.attempt != Receipt::kScout) {
-      windows_.learn(delays);
-      last_hop_delay_ = std::max(Duration(), delays[kLastHop]);
-    }
-    if (receipt.trimmed) {
-      ++context_.counters.trimmed_packets;
-      windows_.shrink_for_trim(static_cast<Hop>(std::ranges::max_element(delays) - delays.begin()));
-    }
-    if (paths_ != nullptr && receipt.spine < context_.settings.shape.spines) {
-      paths_->learn(
-          {receipt.spine, delays[kUplink], delays[kDownlink], receipt.attempt == Receipt::kScout},
-          now);
-    }
+  const Duration delay = delays.queueing_delay(receipt.one_way_delay, extra_length);
+  const Duration jump = delay - delays.latest_delay();
+  if (receipt.of == Receipt::Of::kData)
+    context_.congestion.learn_delay(destination_, std::max(delay, Duration()));
+  const PathSample sample{receipt.path,
+                          delay,
+                          delay - delays.mean_delay(),
+                          receipt.of == Receipt::Of::kScout,
+                          context_.timing.round_trip + delays.mean_delay(),
+                          jump};
+  if (paths_ != nullptr && paths_->learn(sample, now)) {
+    context_.steering.report_delay(peer(), sample.path, now);
   }
+}
+
+void Sender::learn_reference(const Receipt& receipt, Duration extra_length) {
+  const bool was_settled = destination_.delays.is_settled();
+  const Duration error = destination_.delays.add_reference(receipt.one_way_delay, extra_length);
+  if (paths_ != nullptr && was_settled) paths_->correct_length(receipt.path, error);
 }
 
 void Sender::find_losses(Instant now) {
-  const Duration reordering =
-      scaled(context_.timing.round_trip, context_.settings.tuning.reorder_allowance);
+  const Timing& timing = context_.timing;
   scoreboard_.find_losses(
-      [&](SpineId spine) {
-        return reordering + (paths_ != nullptr ? 2 * paths_->queueing_delay(spine) : Duration());
+      [&](PathId path) {
+        if (paths_ == nullptr) return timing.reordering;
+        // Another path may be empty. Beyond one buffer's worth, sending again is the quicker way.
+        return timing.reordering +
+               std::clamp(2 * paths_->queueing_delay(path), Duration(), timing.full_queue);
       },
-      2 * last_hop_delay_,
-      [&](SpineId spine, Duration overdue) {
-        if (paths_ != nullptr) paths_->learn_overdue(spine, overdue, now);
-        ++context_.counters.lost_packets;
-        windows_.last_hop().shrink_for_loss();
-        context_.steering.report_loss(peer(), spine, now);
-      });
+      2 * queueing_delay(),
+      [&](PathId path, Duration overdue) { learn_loss(path, overdue > Duration(), now); });
+}
+
+// A loss among long delays is congestion, and one among short delays is a fault.
+void Sender::learn_loss(PathId path, bool is_overdue, Instant now) {
+  const bool all_are_long = context_.congestion.is_congested(destination_);
+  if (paths_ != nullptr && is_overdue && !all_are_long) paths_->suspend(path, now);
+  if (all_are_long ||
+      (paths_ != nullptr && paths_->queueing_delay(path) > context_.timing.full_queue / 2)) {
+    ++context_.counters.dropped_packets;
+    context_.congestion.learn_drop(destination_);
+    context_.steering.report_delay(peer(), path, now);
+  } else {
+    ++context_.counters.lost_packets;
+    context_.steering.report_loss(peer(), path, now);
+  }
 }
 
 void Sender::charge_windows(int packets) {
-  windows_.add_in_flight(packets - std::exchange(charged_, packets));
+  context_.congestion.add_in_flight(destination_, packets - std::exchange(charged_, packets));
 }
 
 Instant Sender::open_due_at() {
@@ -224,7 +292,7 @@ Instant Sender::open_due_at() {
   // fills the fabric, so they too grow rarer.
   const Duration fruitless = std::min((waiting_since_ - moved_at_) / 8, request_.timeout / 64);
   const Duration usual =
-      std::max(fruitless, timing.round_trip * 3 / 2 + timing.ack_delay + 2 * last_hop_delay_);
+      std::max(fruitless, timing.round_trip * 3 / 2 + timing.ack_delay + 2 * queueing_delay());
   if (open_sent_at_ <= waiting_since_) return waiting_since_ + usual;
 
   // Ask less often the longer the wait. A receiver that has answered will speak up by itself when
@@ -239,7 +307,7 @@ Packet Sender::make_open(Instant now) {
   if (unanswered_opens_ > 0) {
     // Packets to a silent host must not hold room that other destinations could use.
     release_windows();
-    context_.steering.report_doubt(peer(), open_spine_, now);
+    context_.steering.report_doubt(peer(), open_path_, now);
   }
   const Open open{.group = request_.id.group,
                   .sequence = request_.id.sequence,
@@ -253,7 +321,7 @@ Packet Sender::make_open(Instant now) {
   packet.stream_id = stream_id_;
   packet.attempt = static_cast<uint8_t>(std::min(unanswered_opens_++, UINT8_MAX));
   context_.steering.paths().address_control(packet, peer());
-  open_spine_ = packet.spine;
+  open_path_ = packet.path;
   open_sent_at_ = now;
   return packet;
 }

@@ -62,7 +62,12 @@ class Sender {
   bool is_fresh_answer(const Ack& ack) const;
   void adopt_receiver(const Ack& ack, Instant now);
   void finish();
-  void learn(const Ack& ack, Instant now);
+  void pace(const Packet& packet);
+  bool take_measuring_packet(Packet& packet, Instant now);
+  void learn(const Receipt& receipt, Instant now);
+  void learn_reference(const Receipt& receipt, Duration extra_length);
+  void learn_loss(PathId path, bool is_overdue, Instant now);
+  Duration queueing_delay() const { return destination_.delays.mean_delay(); }
   void find_losses(Instant now);
   void charge_windows(int packets);
   void release_windows() { charge_windows(0); }
@@ -76,7 +81,7 @@ class Sender {
   Scoreboard scoreboard_;
   AckWatch ack_watch_;
   PathGroup* paths_;
-  WindowSet windows_;
+  Destination& destination_;
   int charged_ = 0;  // Of the packets in flight, those that count against the windows.
 
   uint64_t stream_id_;
@@ -84,18 +89,16 @@ class Sender {
   uint64_t limit_ = 0;
   uint64_t received_ = 0;
   uint64_t acknowledged_ = 0;
-  Duration last_hop_delay_{};
   bool finished_ = false;
   bool unknown_there_ = false;
   bool is_sending_ = false;  // Whether the last-hop window has been set up for this stream.
-  uint16_t contenders_ = 0;
   float share_ = 1;  // Of the receiver's link. Less than the whole while heavier groups want it.
   Instant share_opens_at_;
 
   uint32_t serial_ = 0;
   uint32_t serial_at_start_ = 0;
   int unanswered_opens_ = 0;
-  SpineId open_spine_ = kNoSpine;
+  PathId open_path_ = kNoPath;
   Instant open_sent_at_;
   Instant waiting_since_;  // The last news, or the last packet that called for some.
   Instant moved_at_;       // When a new slot last left, arrived or was granted.

@@ -12,7 +12,7 @@ constexpr int kAnnouncements = 4;
 
 }  // namespace
 
-Transport::Transport(const Settings& settings, const Timing& timing, HostId self, uint64_t seed,
+Transport::Transport(const Settings& settings, Timing& timing, HostId self, uint64_t seed,
                      Steering& steering, Observer& observer)
     : context_{.settings = settings,
                .timing = timing,
@@ -21,7 +21,7 @@ Transport::Transport(const Settings& settings, const Timing& timing, HostId self
                .ack_every = static_cast<int>(settings.tuning.ack_every),
                .steering = steering,
                .observer = observer,
-               .congestion = Congestion(settings, timing, self),
+               .congestion = Congestion(settings, timing),
                .random = Random(seed)},
       outbox_(streams_, timing) {}
 
@@ -167,12 +167,12 @@ void Transport::storage_advanced(const OperationId& id, Instant now) {
   follow_up(*found->second, now);
 }
 
-SpineId Transport::send(Packet packet, HostId destination, std::optional<OperationId> subject) {
-  if (destination >= context_.settings.shape.hosts()) return kNoSpine;
+PathId Transport::send(Packet packet, HostId destination, std::optional<OperationId> subject) {
+  if (destination >= context_.settings.shape.hosts()) return kNoPath;
   context_.steering.paths().address_control(packet, destination);
-  const SpineId spine = packet.spine;
+  const PathId path = packet.path;
   subject ? outbox_.push_latest(std::move(packet), *subject) : outbox_.push(std::move(packet));
-  return spine;
+  return path;
 }
 
 void Transport::send_message(HostId destination, std::span<const std::byte> body, bool is_repeat,
@@ -181,14 +181,17 @@ void Transport::send_message(HostId destination, std::span<const std::byte> body
   packet.kind = PacketKind::kMessage;
   packet.length = static_cast<uint16_t>(body.size());
   packet.payload = Payload::copy_of(body);
-  const SpineId spine = send(std::move(packet), destination, subject);
-  if (is_repeat) context_.steering.report_doubt(destination, spine, now);
+  const PathId path = send(std::move(packet), destination, subject);
+  if (is_repeat) context_.steering.report_doubt(destination, path, now);
 }
 
-void Transport::receive(const Packet& packet, Instant now) {
+void Transport::receive(const Packet& packet, Instant now, Instant arrived_at) {
+  context_.arrived_at = arrived_at;
   const HostId source = packet.source.index();
   switch (packet.kind) {
     case PacketKind::kData:
+    case PacketKind::kScout:
+    case PacketKind::kReference:
       return receive_data(packet, now);
     case PacketKind::kAck:
       return receive_ack(packet, now);
@@ -332,14 +335,13 @@ void Transport::answer(const Packet& open_packet, const Ack& ack, Instant now) {
   Packet packet = ack.to_packet();
   packet.stream_id = open_packet.stream_id;
   const HostId peer = open_packet.source.index();
-  const SpineId spine = send(std::move(packet), peer, OperationId());  // Its stream id says enough.
+  const PathId path = send(std::move(packet), peer, OperationId());  // Its stream id says enough.
   // No receiver is here to notice that its answers are being lost.
-  if (open_packet.attempt > 1) context_.steering.report_doubt(peer, spine, now);
+  if (open_packet.attempt > 1) context_.steering.report_doubt(peer, path, now);
 }
 
 std::optional<Packet> Transport::transmit(Instant now, Instant start) {
   context_.start = start;
-  context_.throttled_until = kNever;
   // On a link so slow that control packets fill it, data gets half of the bytes. Only data is
   // progress, so they would otherwise run out the very timeout that they are sent to watch.
   if (!outbox_.is_backlogged(now)) bytes_owed_to_data_ = 0;
@@ -357,6 +359,7 @@ std::optional<Packet> Transport::transmit(Instant now, Instant start) {
 
 std::optional<Packet> Transport::transmit_data(Instant now) {
   std::optional<Packet> packet;
+  paced_until_ = kNever;
   if (turns_.empty()) return packet;
 
   packet.emplace();

@@ -18,7 +18,7 @@ namespace weft {
 // among the groups by weight, and answers for those that are not here yet, or any more.
 class Transport {
  public:
-  Transport(const Settings& settings, const Timing& timing, HostId self, uint64_t seed,
+  Transport(const Settings& settings, Timing& timing, HostId self, uint64_t seed,
             Steering& steering, Observer& observer);
 
   // Every request leads to exactly one completion, unless its group is forgotten first.
@@ -55,9 +55,9 @@ class Transport {
                     std::optional<OperationId> subject, Instant now);
 
   // Everything that concerns a stream, an operation or a group.
-  void receive(const Packet& packet, Instant now);
+  void receive(const Packet& packet, Instant now, Instant arrived_at);
   std::optional<Packet> transmit(Instant now, Instant start);
-  Instant throttled_until() const { return context_.throttled_until; }
+  Instant paced_until() const { return paced_until_; }
 
   Instant deadline() const { return std::min({deadline_, paced_until_, outbox_.deadline()}); }
   void expire(Instant now);
@@ -80,7 +80,7 @@ class Transport {
   void receive_ack(const Packet& packet, Instant now);
   void receive_open(const Packet& packet, Instant now);
   void answer(const Packet& open_packet, const Ack& ack, Instant now);
-  SpineId send(Packet packet, HostId destination, std::optional<OperationId> subject = {});
+  PathId send(Packet packet, HostId destination, std::optional<OperationId> subject = {});
 
   Status check(const Request& request) const;
   void start(Operation& operation, Instant now);

@@ -18,15 +18,18 @@ float ticks(Duration duration, double factor = 1) {
 
 WindowLaw::WindowLaw(const Settings& settings, const Timing& timing)
     : round_trip(ticks(timing.round_trip)),
-      target_delay(ticks(timing.queue_unit, settings.tuning.target_delay)),
+      target_delay(ticks(timing.queue_unit, settings.target_delay())),
       target_rise(ticks(timing.queue_unit, settings.tuning.target_rise)),
       target_slope(ticks(timing.queue_unit, settings.tuning.target_slope)),
       gain(static_cast<float>(settings.tuning.window_gain) *
            std::max(round_trip / ticks(timing.queue_unit), 1.0F)),
-      trim_cut(static_cast<float>(settings.tuning.trim_cut)),
+      drop_cut(static_cast<float>(settings.tuning.drop_cut)),
+      drop_pause(static_cast<int>(settings.tuning.drop_pause)),
       full_rate(round_trip / ticks(timing.packet)),
       largest(ticks(timing.feedback, settings.tuning.largest_window) / ticks(timing.packet)),
       incast_allowance(static_cast<float>(settings.tuning.incast_allowance) * full_rate),
+      incast_target(static_cast<float>(settings.tuning.incast_target)),
+      buffer(ticks(timing.full_queue) / ticks(timing.packet)),
       floor(static_cast<float>(settings.tuning.window_floor) * full_rate) {}
 
 void Window::learn(Duration delay, Duration delay_in_all) {
@@ -34,9 +37,10 @@ void Window::learn(Duration delay, Duration delay_in_all) {
   const float stretch = 1 + ticks(delay_in_all) / law_->round_trip;
   const float rate = std::min(size_ / (law_->full_rate * stretch), 1.0F);
 
-  const float target = target_ + law_->target_rise * (1 - rate * rate);
+  const float target = target_scale_ * (target_ + law_->target_rise * (1 - rate * rate));
   const float error = (target - last_delay_) / (law_->round_trip + last_delay_);
-  if (error >= 0 && size_ == largest_) return;
+  receipts_until_growth_ = std::max(receipts_until_growth_ - 1, 0);
+  if (error >= 0 && (size_ >= largest() || receipts_until_growth_ > 0)) return;
 
   // Packets that left under a larger window all tell of one queue, and must not each halve it.
   if (error < 0 && size_ < 1 && !std::exchange(has_sent_since_cut_, false)) return;
@@ -51,12 +55,9 @@ void Window::learn(Duration delay, Duration delay_in_all) {
   resize((error < 0 ? std::min(size_, in_use) : size_) + step);
 }
 
-void Window::shrink_for_trim() {
-  resize(size_ - law_->trim_cut * std::min(size_, 1.0F));
-}
-
-void Window::shrink_for_loss() {
-  resize(std::max(size_ - 1, std::min(size_, kSmall)));
+void Window::shrink_for_drop() {
+  receipts_until_growth_ = law_->drop_pause;
+  resize(size_ - law_->drop_cut * std::min(size_, 1.0F));
 }
 
 void Window::start_among(int contenders, Random& random, Instant now) {
@@ -73,14 +74,20 @@ void Window::follow_contenders(int contenders) {
   const float rescaled = size_ * static_cast<float>(contenders_) / static_cast<float>(contenders);
   const bool are_fewer = contenders < contenders_;
   set_floor(contenders);
+
+  // The packets of many senders arrive at random, and the queue swings far above its mean. A mean
+  // near the top of the buffer could be held only by dropping packets all the time.
+  target_scale_ =
+      std::max(law_->incast_target, 1 - static_cast<float>(contenders - 1) / law_->buffer);
+
   // Some of those counted may be idle, so room that delay has shown to be there is kept.
   const float among_many = are_fewer ? std::max(rescaled, share) : share;
-  resize(contenders == 1 ? largest_ : among_many);
+  resize(contenders == 1 ? largest() : among_many);
   contenders_ = contenders;
 }
 
 // A window below one packet hears only once in many round trips, and a full answer to news that old
-// makes a big incast swing between trimming and an empty queue.
+// makes a big incast swing between drops and an empty queue.
 float Window::responsiveness() const {
   return std::clamp(size_, kLeastResponsiveness, 1.0F);
 }
@@ -92,7 +99,7 @@ Duration Window::spacing() const {
 }
 
 void Window::resize(float size) {
-  size_ = std::clamp(size, smallest_, largest_);
+  size_ = std::clamp(size, smallest_, largest());
   // A logarithm for every packet would be the dearest thing here.
   if (std::abs(size_ - size_at_retarget_) > size_ / 128) retarget();
 }

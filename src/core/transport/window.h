@@ -12,34 +12,31 @@ namespace weft {
 struct WindowLaw {
   WindowLaw(const Settings& settings, const Timing& timing);
 
-  // The same, for the queues between switches.
-  static WindowLaw for_fabric(Settings settings, const Timing& timing) {
-    settings.tuning.target_delay = settings.fabric_target_delay();
-    return {settings, timing};
-  }
-
   float round_trip;  // In ticks, like the three below.
   float target_delay;
   float target_rise;
   float target_slope;
   float gain;  // Higher where the buffers are too shallow for delay to rise far.
-  float trim_cut;
+  float drop_cut;
+  int drop_pause;
   float full_rate;  // The window that fills a link on an empty fabric.
   float largest;
   float incast_allowance;
+  float incast_target;
+  float buffer;
   float floor;  // For a sender alone.
 };
 
 // Limits the packets that one host has in flight through one kind of queue.
 //
-// It steers that queue's stamped delay to a target, and the slower the sender, the higher its
+// It steers that queue's delay to a target, and the slower the sender, the higher its
 // target. Senders who share a queue see one delay, so they can all be at rest only at equal
-// rates: the shares become fair without any sawtooth. Round-trip times are not used, so a
-// descheduled process is not mistaken for congestion.
+// rates: the shares become fair without any sawtooth.
 class Window {
  public:
-  Window(const WindowLaw& law, float largest, double most_contenders)
-      : law_(&law), size_(largest), largest_(largest) {
+  // It may grow to `scale` times the law's largest.
+  Window(const WindowLaw& law, float scale, double most_contenders)
+      : law_(&law), scale_(scale), size_(largest()) {
     set_floor(most_contenders);
     retarget();
   }
@@ -47,31 +44,35 @@ class Window {
   // At most this many senders share a link of this queue. Among very slow senders the targets
   // hardly differ, so chance could starve one; a floor well under its fair share prevents that.
   void set_floor(double contenders) {
-    smallest_ = std::min(static_cast<float>(law_->floor / std::max(contenders, 2.0)), largest_);
+    smallest_ = std::min(static_cast<float>(law_->floor / std::max(contenders, 2.0)), largest());
   }
-
-  bool has_room() const { return static_cast<float>(in_flight_) < size_; }
 
   // A window of a packet or two cannot be clocked by acknowledgements alone, and is paced as well.
   bool is_small() const { return size_ < kSmall; }
-  Instant opens_at() const { return opens_at_; }
 
-  void packet_sent(Instant now) {
+  // kNever until an acknowledgement makes room.
+  Instant opens_at() const { return static_cast<float>(in_flight_) < size_ ? opens_at_ : kNever; }
+
+  // Senders with equal spacings would keep for good whatever bunches they began in, and overflow
+  // the queue once in each period. So the spacing of a window under one packet is drawn at random.
+  void packet_sent(Random& random, Instant now) {
     ++in_flight_;
-    if (is_small()) opens_at_ = now + spacing();
+    if (is_small())
+      opens_at_ =
+          now + scaled(spacing(),
+                       size_ < 1 ? kLeastSpacing + 2 * (1 - kLeastSpacing) * random.unit() : 1);
     has_sent_since_cut_ = size_ < 1;
   }
   void add_in_flight(int packets) { in_flight_ += packets; }
+  int in_flight() const { return in_flight_; }
   bool is_idle() const { return in_flight_ == 0; }
 
   // What one packet met in this queue, and in all three.
   void learn(Duration delay, Duration delay_in_all);
 
-  // With a shallow buffer, delay cannot grow enough to show how far over the window is.
-  void shrink_for_trim();
-
-  // Loss is taken for failure, not congestion, but a full socket loses packets too.
-  void shrink_for_loss();
+  // With a shallow buffer, delay cannot grow enough to show how far over the window is. The
+  // window also stops growing for a while, or growth and cuts would balance at a steady loss.
+  void shrink_for_drop();
 
   // For the last hop, whose receiver says how many senders it has. Delay would tell the same, but
   // only after filling the queue when they come, and after idling the link when they go.
@@ -80,21 +81,25 @@ class Window {
 
  private:
   static constexpr float kSmall = 4;
+  static constexpr double kLeastSpacing = 0.5;  // As a part of the mean.
 
+  float largest() const { return scale_ * law_->largest; }
   float responsiveness() const;
   Duration spacing() const;
   void resize(float size);
   void retarget();
 
   const WindowLaw* law_;
+  float scale_;
   float size_;
-  float largest_;
   float smallest_ = 0;
   int contenders_ = 1;
   float target_ = 0;
+  float target_scale_ = 1;
   float size_at_retarget_ = 0;
   float last_delay_ = 0;
   int in_flight_ = 0;
+  int receipts_until_growth_ = 0;
   bool has_sent_since_cut_ = false;
   Instant opens_at_;
 };

@@ -1,106 +1,83 @@
 #include "core/wire/authenticator.h"
 
-#include <openssl/evp.h>
-#include <openssl/modes.h>
-
-#include <bit>
-
 #include "core/base/check.h"
+#include "core/wire/bytes.h"
 
 namespace weft {
 namespace {
 
-static_assert(std::endian::native == std::endian::little, "Tags are made from words in memory.");
-
-using AesBlock = std::array<uint64_t, 2>;
-
-class Aes {
- public:
-  explicit Aes(const FabricKey& key) {
-    WEFT_CHECK(EVP_EncryptInit_ex(context_.get(), EVP_aes_128_ecb(), nullptr,
-                                  reinterpret_cast<const unsigned char*>(key.bytes.data()),
-                                  nullptr) == 1);
-  }
-
-  void encrypt(const void* input, void* output) const {
-    WEFT_CHECK(EVP_Cipher(context_.get(), static_cast<unsigned char*>(output),
-                          static_cast<const unsigned char*>(input), sizeof(AesBlock)) > 0);
-  }
-
-  // CBC-MAC is a pseudorandom function as long as all inputs under one key have one length.
-  template <size_t kWords>
-  uint64_t cbc_mac(const std::array<uint64_t, kWords>& words) const {
-    static_assert(kWords % 2 == 0);
-    AesBlock state;
-    encrypt(words.data(), state.data());
-    for (size_t next = 2; next < kWords; next += 2) {
-      state = {state[0] ^ words[next], state[1] ^ words[next + 1]};
-      encrypt(state.data(), state.data());
-    }
-    return state[0];
-  }
-
- private:
-  std::unique_ptr<EVP_CIPHER_CTX, decltype(&EVP_CIPHER_CTX_free)> context_{EVP_CIPHER_CTX_new(),
-                                                                           EVP_CIPHER_CTX_free};
-};
-
-// GMAC with a fixed nonce, which is GHASH under a secret key, plus a constant. Two of its outputs
-// would give the key away, so they must only ever be fed to a pseudorandom function.
-class UniversalHash {
- public:
-  explicit UniversalHash(const FabricKey& key)
-      : aes_(key), context_(CRYPTO_gcm128_new(&aes_, encrypt), CRYPTO_gcm128_release) {
-    WEFT_CHECK(context_ != nullptr);
-  }
-
-  AesBlock digest(std::span<const std::byte> bytes) {
-    constexpr std::array<unsigned char, 12> kNonce{};
-    AesBlock digest;
-    CRYPTO_gcm128_setiv(context_.get(), kNonce.data(), kNonce.size());
-    CRYPTO_gcm128_aad(context_.get(), reinterpret_cast<const unsigned char*>(bytes.data()),
-                      bytes.size());
-    CRYPTO_gcm128_tag(context_.get(), reinterpret_cast<unsigned char*>(digest.data()),
-                      sizeof(digest));
-    return digest;
-  }
-
- private:
-  static void encrypt(const unsigned char* input, unsigned char* output, const void* aes) {
-    static_cast<const Aes*>(aes)->encrypt(input, output);
-  }
-
-  Aes aes_;
-  std::unique_ptr<GCM128_CONTEXT, decltype(&CRYPTO_gcm128_release)> context_;
-};
+// The destination is not in our header. Putting it in the nonce brings it under the tag all the
+// same, so a packet that is steered to another host fails there.
+Gmac::Nonce nonce_of(NodeId source, NodeId destination, uint32_t counter) {
+  Gmac::Nonce nonce;
+  ByteWriter writer(nonce.data());
+  writer.put(source.bits());
+  writer.put(destination.bits());
+  writer.put(uint64_t{counter});
+  return nonce;
+}
 
 }  // namespace
 
-struct Authenticator::Primitives {
-  explicit Primitives(const FabricKey& key)
-      : for_words(key.derive("words")),
-        for_digests(key.derive("digests")),
-        hash(key.derive("hash")) {}
-
-  Aes for_words;
-  Aes for_digests;
-  UniversalHash hash;
-};
-
-Authenticator::Authenticator(const FabricKey& key)
-    : primitives_(std::make_unique<Primitives>(key)) {}
-Authenticator::Authenticator(Authenticator&&) noexcept = default;
-Authenticator& Authenticator::operator=(Authenticator&&) noexcept = default;
-Authenticator::~Authenticator() = default;
-
-uint64_t Authenticator::tag(const Words& words) {
-  return primitives_->for_words.cbc_mac(words);
+Authenticator::Authenticator(const KeyRing& keys, NodeId self, uint64_t entropy,
+                             uint32_t first_counter)
+    : self_(self), next_{keys.sending, entropy & TagParameters::kSessionMask, first_counter} {
+  for (int number = 0; number < KeyRing::kNumbers; ++number) {
+    const std::optional<FabricKey>& key = keys.accepted[number];
+    if (key) derivers_[number].emplace(key->derive("packets").bytes);
+  }
+  WEFT_CHECK(derivers_.at(keys.sending).has_value());
 }
 
-uint64_t Authenticator::tag(const Words& context, std::span<const std::byte> bytes) {
-  const AesBlock digest = primitives_->hash.digest(bytes);  // It covers their length too.
-  return primitives_->for_digests.cbc_mac(
-      std::array{context[0], context[1], context[2], context[3], digest[0], digest[1]});
+// NIST SP 800-108 in counter mode, with CMAC.
+void Authenticator::derive(SessionKey& key, NodeId source, const TagParameters& parameters) {
+  AesBlock input;
+  ByteWriter writer(input.data());
+  writer.put(uint8_t{1});  // The first block of output, and the only one.
+  writer.put_text("W2");   // The label.
+  writer.put(uint8_t{0});
+  writer.put(source.bits());
+  writer.put(parameters.session);
+  writer.put(uint16_t{8 * sizeof(AesBlock)});
+  key.gmac.set_key(derivers_[parameters.key_number]->of(input));
+  key.source = source;
+  key.key_number = parameters.key_number;
+  key.session = parameters.session;
+  ++keys_derived_;
+}
+
+TagParameters Authenticator::next_parameters() {
+  const TagParameters parameters = next_;
+  // At 400 Gb/s the counter runs out every six minutes.
+  if (++next_.counter == 0) next_.session = (next_.session + 1) & TagParameters::kSessionMask;
+  return parameters;
+}
+
+Tag Authenticator::tag(const TagParameters& parameters, NodeId destination,
+                       std::span<const std::byte> header, std::span<const std::byte> body) {
+  if (!own_.is_for(self_, parameters)) derive(own_, self_, parameters);
+  return own_.gmac.tag(nonce_of(self_, destination, parameters.counter), header, body);
+}
+
+bool Authenticator::verify(const Tag& tag, const TagParameters& parameters, NodeId source,
+                           std::span<const std::byte> header, std::span<const std::byte> body) {
+  if (!derivers_.at(parameters.key_number)) return false;
+  const auto is_made_with = [&](SessionKey& key) {
+    return are_equal(tag, key.gmac.tag(nonce_of(source, self_, parameters.counter), header, body));
+  };
+  const size_t index = source.index() % kMostCachedKeys;
+  if (index < cache_.size() && cache_[index] && cache_[index]->is_for(source, parameters)) {
+    return is_made_with(*cache_[index]);
+  }
+
+  // Derivations are not rationed, because a stranger could then use up the ration and shut out a
+  // peer that has just restarted.
+  if (!candidate_) candidate_ = std::make_unique<SessionKey>();
+  if (!candidate_->is_for(source, parameters)) derive(*candidate_, source, parameters);
+  if (!is_made_with(*candidate_)) return false;
+  if (index >= cache_.size()) cache_.resize(index + 1);
+  std::swap(cache_[index], candidate_);
+  return true;
 }
 
 }  // namespace weft

@@ -16,6 +16,38 @@ constexpr Number in_network_order(Number number) {
   return static_cast<Number>(__builtin_bswap64(number) >> (64 - 8 * sizeof(Number)));
 }
 
+// A number as the network orders it, at any alignment: a field of a struct that mirrors a header.
+template <typename Number>
+class BigEndian {
+ public:
+  BigEndian() = default;
+  BigEndian(Number value) {
+    const Number ordered = in_network_order(value);
+    std::memcpy(bytes_, &ordered, sizeof(bytes_));
+  }
+
+  operator Number() const {
+    Number ordered = 0;
+    std::memcpy(&ordered, bytes_, sizeof(bytes_));
+    return in_network_order(ordered);
+  }
+
+ private:
+  std::byte bytes_[sizeof(Number)] = {};
+};
+
+template <typename Layout>
+Layout load(const std::byte* bytes) {
+  Layout layout;
+  std::memcpy(&layout, bytes, sizeof(layout));
+  return layout;
+}
+
+template <typename Layout>
+void store(const Layout& layout, std::byte* bytes) {
+  std::memcpy(bytes, &layout, sizeof(layout));
+}
+
 // Writes big-endian fields into memory that the caller has sized.
 class ByteWriter {
  public:

@@ -1,60 +1,48 @@
 #pragma once
 
 #include <cstddef>
-#include <optional>
 #include <span>
-#include <vector>
 
 #include "core/wire/authenticator.h"
-#include "core/wire/control_message.h"
-#include "core/wire/fabric_key.h"
 #include "core/wire/packet.h"
 
 namespace weft {
 
-// On the wire a packet is its prefix and then its body(). The prefix is the header and, if there is
-// a payload, the payload's tag: so two pieces of memory make a packet, and no payload is copied.
-inline constexpr int kLongestPrefix = kHeaderBytes + kPayloadTagBytes;
-
-// What sealing adds to the body of a control message.
-inline constexpr int kControlOverhead = 12;
+// All that goes before a packet's body(). Two pieces of memory make a packet, so no payload is
+// copied to be sent.
+using HeaderBytes = std::array<std::byte, kHeaderBytes>;
 
 enum class Decoded : uint8_t {
   kAccepted,
-  kMalformed,      // Not a packet of ours, or cut short.
-  kBadHeaderTag,   // Forged, corrupted, or from a fabric with another key.
-  kBadPayloadTag,  // The header is genuine.
+  kMalformed,  // Not a packet of this version of Weft, cut short, or addressed to another host.
+  kBadTag,     // Forged, corrupted, or made with a key that this host does not hold.
 };
 
-// Turns packets into authenticated IPv6 and back; docs/wire-format.md has the layout. It keeps
-// nothing between calls, so one codec can serve many nodes, but only one thread at a time.
+// Turns one host's packets into authenticated IPv6 and UDP, and back. docs/wire-format.md has the
+// layout. One thread at a time may use it.
 class Codec {
  public:
-  explicit Codec(const FabricKey& key);
+  // `entropy` must come from the operating system's generator, afresh for each object.
+  Codec(const KeyRing& keys, NodeId self, uint64_t entropy)
+      : self_(self), authenticator_(keys, self, entropy) {}
 
-  // Writes what goes before packet.body(), and returns its size. The tags are made if `sender` is
-  // the packet's source; a switch passes on those that the packet came with.
-  size_t encode_prefix(const Packet& packet, NodeId sender,
-                       std::span<std::byte, kLongestPrefix> prefix);
+  // The packet's source must be this host. Each call uses a new nonce, even for the same packet.
+  HeaderBytes encode_header(const Packet& packet);
 
-  // Writes the whole packet, which is packet.size() bytes.
-  void encode(const Packet& packet, NodeId sender, std::span<std::byte> output);
+  // `packet` means something only if it is accepted. Its payload then points into `bytes` and holds
+  // `block`, or is borrowed if `block` is null.
+  Decoded decode(std::span<const std::byte> bytes, Block* block, Packet& packet);
 
-  // Reads the first packet of `datagram`, and moves `datagram` past it: to its end if its length
-  // is impossible. `packet` means something only if it is accepted. Its payload then points
-  // into `datagram` and holds `block`, or is borrowed if `block` is null.
-  //
-  // Every node checks the header's tag. Switches leave the tags of hosts' payloads to hosts.
-  Decoded decode(std::span<const std::byte>& datagram, Block* block, NodeId receiver,
+  // For a packet in two pieces. It sets every field but the payload.
+  Decoded decode(std::span<const std::byte, kHeaderBytes> header, std::span<const std::byte> body,
                  Packet& packet);
 
-  // Datagrams of the management network. They are authentic, but may be replays.
-  std::vector<std::byte> seal(const ControlMessage& message);
-  std::optional<ControlMessage> open(std::span<const std::byte> datagram);
-
  private:
-  Authenticator packets_;
-  Authenticator control_;
+  NodeId self_;
+  Authenticator authenticator_;
 };
+
+// What an encoded packet says that it is, unchecked. For meters, which hold no key.
+PacketKind claimed_kind(std::span<const std::byte, kHeaderBytes> header);
 
 }  // namespace weft

@@ -7,23 +7,23 @@ namespace {
 
 constexpr size_t kOpenBytes = 39;
 constexpr size_t kAckBytes = 34;
-constexpr size_t kReceiptBytes = 10;
+constexpr size_t kReceiptBytes = 8;
 constexpr size_t kAbortBytes = 11;
 constexpr size_t kWarningBytes = 10;
 constexpr size_t kProgressBytes = 24;
-constexpr size_t kNoticeBytes = 29;
-constexpr size_t kLinkStateBytes = 14;
 
-// A receipt packs its spine, attempt and trim flag into 16 bits.
-constexpr uint16_t kSpineMask = 0x0fff;
+// A receipt packs its kind, attempt and path into 16 bits.
+constexpr uint16_t kPathMask = 0x07ff;
 constexpr uint16_t kAttemptMask = 7;
-constexpr int kAttemptShift = 12;
-constexpr int kTrimmedShift = 15;
+constexpr int kAttemptShift = 11;
+constexpr int kKindShift = 14;
 
 // An acknowledgement's first byte has the standing, and says which optional fields follow.
 constexpr uint8_t kStandingMask = 0x0f;
 constexpr uint8_t kHasIncarnation = 0x80;
 constexpr uint8_t kHasShare = 0x40;
+constexpr uint8_t kHasEcho = 0x20;
+constexpr uint8_t kIsBusy = 0x10;
 constexpr float kWholeLink = 65536;
 
 // No stream has this many slots, and sums below it cannot overflow.
@@ -95,18 +95,19 @@ Packet Ack::to_packet() const {
   Packet packet;
   const bool has_incarnation = incarnation != 0;
   const bool has_share = share < 1;
-  const size_t optional_bytes =
-      (has_incarnation ? sizeof incarnation : 0) + (has_share ? sizeof(uint16_t) : 0);
+  const size_t optional_bytes = (has_incarnation ? sizeof incarnation : 0) +
+                                (has_share ? sizeof(uint16_t) : 0) + (echo ? sizeof echo->bits : 0);
   ByteWriter writer =
       start_body(packet, PacketKind::kAck,
                  kAckBytes + optional_bytes + bitmap.size() + receipts.size() * kReceiptBytes);
   writer.put<uint8_t>(static_cast<uint8_t>(standing) | (has_incarnation ? kHasIncarnation : 0) |
-                      (has_share ? kHasShare : 0));
+                      (has_share ? kHasShare : 0) | (echo ? kHasEcho : 0) |
+                      (is_busy ? kIsBusy : 0));
   writer.put(stream_id);
   writer.put(serial);
   writer.put(contenders);
   writer.put(number);
-  writer.put(previous_spine);
+  writer.put(previous_path);
   packet.offset = saved;
   writer.put(received);
   writer.put(static_cast<uint32_t>(limit - received));
@@ -114,13 +115,14 @@ Packet Ack::to_packet() const {
   writer.put(static_cast<uint16_t>(receipts.size()));
   if (has_incarnation) writer.put(incarnation);
   if (has_share) writer.put(static_cast<uint16_t>(share * kWholeLink));
+  if (echo) writer.put(echo->bits);
   writer.put_bytes(bitmap);
   for (const Receipt& receipt : receipts) {
     writer.put(static_cast<uint16_t>(receipt.slot - received));
-    writer.put<uint16_t>((receipt.spine & kSpineMask) |
+    writer.put<uint16_t>((receipt.path & kPathMask) |
                          (receipt.attempt & kAttemptMask) << kAttemptShift |
-                         receipt.trimmed << kTrimmedShift);
-    for (Stamp stamp : receipt.stamps) writer.put(stamp.bits);
+                         static_cast<int>(receipt.of) << kKindShift);
+    writer.put(receipt.one_way_delay.bits);
   }
   return packet;
 }
@@ -130,11 +132,12 @@ std::optional<Ack> Ack::from(const Packet& packet, std::span<Receipt, kMostRecei
   Ack ack;
   const auto flags = reader.get<uint8_t>();
   ack.standing = static_cast<Standing>(flags & kStandingMask);
+  ack.is_busy = (flags & kIsBusy) != 0;
   ack.stream_id = reader.get<uint64_t>();
   ack.serial = reader.get<uint32_t>();
   ack.contenders = reader.get<uint16_t>();
   ack.number = reader.get<uint8_t>();
-  ack.previous_spine = reader.get<uint16_t>();
+  ack.previous_path = reader.get<uint16_t>();
   ack.saved = packet.offset;
   ack.received = reader.get<uint64_t>();
   ack.limit = ack.received + reader.get<uint32_t>();
@@ -144,6 +147,7 @@ std::optional<Ack> Ack::from(const Packet& packet, std::span<Receipt, kMostRecei
   if ((flags & kHasShare) != 0) {
     ack.share = std::max<float>(reader.get<uint16_t>(), 1) / kWholeLink;
   }
+  if ((flags & kHasEcho) != 0) ack.echo = Timestamp{reader.get<uint32_t>()};
   ack.bitmap = reader.get_bytes(bitmap_bytes);
   if (!reader.ok() || ack.standing > Standing::kCompleted || ack.saved > ack.received ||
       ack.received >= kSlotBound || bitmap_bytes > kMostBitmapBytes || count > kMostReceipts ||
@@ -153,10 +157,11 @@ std::optional<Ack> Ack::from(const Packet& packet, std::span<Receipt, kMostRecei
   for (Receipt& receipt : receipts.first(count)) {
     receipt.slot = ack.received + static_cast<int16_t>(reader.get<uint16_t>());
     const auto packed = reader.get<uint16_t>();
-    receipt.spine = (packed & kSpineMask) == kSpineMask ? kNoSpine : packed & kSpineMask;
+    receipt.path = (packed & kPathMask) == kPathMask ? kNoPath : packed & kPathMask;
     receipt.attempt = packed >> kAttemptShift & kAttemptMask;
-    receipt.trimmed = (packed >> kTrimmedShift) != 0;
-    for (Stamp& stamp : receipt.stamps) stamp.bits = reader.get<uint16_t>();
+    receipt.of = static_cast<Receipt::Of>(packed >> kKindShift);
+    receipt.one_way_delay = {reader.get<uint32_t>()};
+    if (receipt.of > Receipt::Of::kReference) return std::nullopt;
   }
   ack.receipts = receipts.first(count);
   return ack;
@@ -239,57 +244,6 @@ std::optional<ProgressReport> ProgressReport::from(const Packet& packet) {
   report->has_succeeded = has_succeeded == 1;
   report->asked_at = Instant(Duration(asked_at));
   return report;
-}
-
-Packet Notice::to_packet() const {
-  Packet packet;
-  ByteWriter writer =
-      start_body(packet, PacketKind::kNotice, kNoticeBytes + states.size() * kLinkStateBytes);
-  writer.put(incarnation);
-  writer.put(your_incarnation);
-  writer.put(after);
-  writer.put(up_to);
-  writer.put(acknowledged);
-  writer.put<uint8_t>(complete | wants_answer << 1);
-  for (const LinkState& state : states) {
-    writer.put(state.link.from.bits());
-    writer.put(state.link.to.bits());
-    writer.put(state.version);
-    writer.put(static_cast<uint8_t>(state.condition));
-    writer.put(state.relapses);
-    writer.put(state.loss_in_ten_thousand);
-    writer.put(state.witness.bits());
-  }
-  return packet;
-}
-
-std::optional<Notice> Notice::from(const Packet& packet) {
-  ByteReader reader(packet.body());
-  Notice notice;
-  notice.incarnation = reader.get<uint64_t>();
-  notice.your_incarnation = reader.get<uint64_t>();
-  notice.after = reader.get<uint32_t>();
-  notice.up_to = reader.get<uint32_t>();
-  notice.acknowledged = reader.get<uint32_t>();
-  const auto flags = reader.get<uint8_t>();
-  notice.complete = (flags & 1) != 0;
-  notice.wants_answer = (flags & 2) != 0;
-  const size_t count = reader.left() / kLinkStateBytes;
-  if (!reader.ok() || reader.left() % kLinkStateBytes != 0 || count > kMostStates) {
-    return std::nullopt;
-  }
-  notice.states.resize(count);
-  for (LinkState& state : notice.states) {
-    state.link.from = get_node(reader);
-    state.link.to = get_node(reader);
-    state.version = reader.get<uint32_t>();
-    state.condition = static_cast<Condition>(reader.get<uint8_t>());
-    state.relapses = reader.get<uint8_t>();
-    state.loss_in_ten_thousand = reader.get<uint16_t>();
-    state.witness = get_node(reader);
-    if (state.condition > Condition::kDark) return std::nullopt;
-  }
-  return notice;
 }
 
 }  // namespace weft

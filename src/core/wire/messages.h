@@ -9,7 +9,6 @@
 
 #include "core/base/result.h"
 #include "core/base/time.h"
-#include "core/topology/link_state.h"
 #include "core/wire/packet.h"
 
 // The bodies of the packets that have one, data apart. None is longer than 1,024 bytes.
@@ -34,16 +33,19 @@ struct Open {
   static std::optional<Open> from(const Packet& packet);
 };
 
-// How one data packet fared.
+// How one packet fared.
 struct Receipt {
-  static constexpr uint8_t kLastAttempt = 6;  // After which they count from 1 again.
-  static constexpr uint8_t kScout = 7;        // In place of an attempt.
+  enum class Of : uint8_t { kData, kScout, kReference };
+  static constexpr uint8_t kLastAttempt = 7;  // After which they count from 1 again.
 
+  Of of = Of::kData;
   uint64_t slot = 0;
-  SpineId spine = kNoSpine;
+  PathId path = kNoPath;
   uint8_t attempt = 0;
-  bool trimmed = false;
-  std::array<Stamp, kHops> stamps;
+
+  // Its arrival on the receiver's clock less its sending on the sender's, and less the time that
+  // its bytes take at each hop, so that packets of all sizes can be compared.
+  Timestamp one_way_delay;
 };
 
 // Each acknowledgement is a whole picture of its stream, so losing one loses only delay samples.
@@ -59,18 +61,20 @@ struct Ack {
   };
 
   Standing standing = Standing::kOpen;
-  uint64_t stream_id = 0;   // The receiver's, for data to carry. A new one means a restart.
-  uint32_t serial = 0;      // Of the latest open.
-  uint16_t contenders = 0;  // How many streams want the receiver's link.
-  uint8_t number = 0;       // Counts the stream's acknowledgements.
-  SpineId previous_spine = kNoSpine;  // The path of the one before.
-  uint64_t saved = 0;                 // All below would survive a crash.
-  uint64_t received = 0;              // All below have arrived.
-  uint64_t limit = 0;                 // None at or above may be sent.
+  uint64_t stream_id = 0;          // The receiver's, for data to carry. A new one means a restart.
+  uint32_t serial = 0;             // Of the latest open.
+  uint16_t contenders = 0;         // How many streams want the receiver's link.
+  bool is_busy = false;            // Whether that link has lately been full.
+  uint8_t number = 0;              // Counts the stream's acknowledgements.
+  PathId previous_path = kNoPath;  // The path of the one before.
+  uint64_t saved = 0;              // All below would survive a crash.
+  uint64_t received = 0;           // All below have arrived.
+  uint64_t limit = 0;              // None at or above may be sent.
 
-  // These two take room on the wire only when they have something to say.
+  // These take room on the wire only when they have something to say.
   uint64_t incarnation = 0;  // Of the receiver's ranks, until data shows that the sender knows it.
   float share = 1;           // The most of the receiver's link that this stream may use.
+  std::optional<Timestamp> echo;  // When a reference that has just arrived was sent.
 
   // Bit n tells of slot n, counted from `received` rounded down to a multiple of 8.
   std::span<const std::byte> bitmap;
@@ -121,34 +125,6 @@ struct ProgressReport {
 
   Packet to_packet() const;
   static std::optional<ProgressReport> from(const Packet& packet);
-};
-
-// Asks a prober to try a link. It has no body: the link is in the header's offset.
-struct Suspicion {
-  Link link;
-
-  Packet to_packet() const { return {.kind = PacketKind::kSuspicion, .offset = link.bits()}; }
-  static Suspicion from(const Packet& packet) {
-    return {Link::from_bits(static_cast<uint32_t>(packet.offset))};
-  }
-};
-
-// One side of the conversation by which two neighbours keep their link tables equal. Each numbers
-// the changes to its own table, and repeats them until the other has acknowledged.
-struct Notice {
-  static constexpr size_t kMostStates = 64;
-
-  uint64_t incarnation = 0;
-  uint64_t your_incarnation = 0;
-  uint32_t after = 0;         // `states` holds every change after this one...
-  uint32_t up_to = 0;         // ...up to this one.
-  uint32_t acknowledged = 0;  // Of the other's changes.
-  bool complete = false;      // There are no more, and the sender has itself caught up.
-  bool wants_answer = false;
-  std::vector<LinkState> states;
-
-  Packet to_packet() const;
-  static std::optional<Notice> from(const Packet& packet);
 };
 
 }  // namespace weft

@@ -67,6 +67,13 @@ class Payload {
     if (block_ != nullptr) block_->let_go();
   }
 
+  // The same memory, from so many bytes further on.
+  Payload advanced_by(ptrdiff_t bytes) const {
+    Payload payload = *this;
+    payload.data_ += bytes;
+    return payload;
+  }
+
   const std::byte* data() const { return data_; }
   uint64_t word() const { return reinterpret_cast<uint64_t>(data_); }
   bool is_borrowed() const { return block_ == nullptr; }

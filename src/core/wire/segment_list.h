@@ -17,6 +17,9 @@ struct SegmentList {
   NodeId current() const { return nodes[0]; }
   NodeId next() const { return nodes[1]; }
 
+  // Whether the address is now that of `node` alone, with nothing left to shift.
+  bool has_arrived_at(NodeId node) const { return *this == SegmentList{{node}}; }
+
   // What a switch does on seeing its own segment first.
   void shift() {
     // Written in the two pieces in which it is next copied, or that copy stalls the processor.

@@ -2,12 +2,13 @@
 
 #include <endian.h>
 
+#include <algorithm>
+#include <bit>
 #include <cstdint>
 #include <cstring>
 #include <span>
 
 #include "core/base/time.h"
-#include "core/wire/stamp.h"
 
 // A datagram between neighbours is one or more IPv6 packets, a Marker for each, and a Footer.
 //
@@ -16,9 +17,26 @@
 // woke to send it. They come last so that any decoder finds an IPv6 packet first.
 namespace weft::datagram {
 
+// A duration in 16 bits: nanoseconds, as a 5-bit shift and a 10-bit number. One format serves the
+// 85 ns packets of 400 Gb/s and the 8 ms packets of 4 Mb/s.
+struct Age {
+  uint16_t bits = 0;
+
+  static constexpr Age of(Duration age) {
+    constexpr int64_t kLongest = (int64_t{1} << 41) - 1;
+    const auto nanoseconds = static_cast<uint64_t>(std::clamp<int64_t>(age / 1ns, 0, kLongest));
+    const int shift = std::max(static_cast<int>(std::bit_width(nanoseconds)) - 10, 0);
+    return {static_cast<uint16_t>(shift << 10 | nanoseconds >> shift)};
+  }
+
+  constexpr Duration delay() const {
+    return std::chrono::nanoseconds(int64_t{bits & 0x3ff} << (bits >> 10 & 0x1f));
+  }
+};
+
 struct [[gnu::packed]] Marker {
   uint16_t size;
-  uint16_t age;  // A Stamp: how long before Footer::sent its last bit arrived.
+  uint16_t age;  // A Age: how long before Footer::sent its last bit arrived.
 };
 
 struct [[gnu::packed]] Footer {
@@ -31,7 +49,7 @@ inline constexpr int kLongest = 65507;  // UDP's limit.
 inline constexpr int kLeastFraming = sizeof(Marker) + sizeof(Footer);
 
 inline Marker marker(size_t size, Duration age) {
-  return {htobe16(static_cast<uint16_t>(size)), htobe16(Stamp::of(age).bits)};
+  return {htobe16(static_cast<uint16_t>(size)), htobe16(Age::of(age).bits)};
 }
 
 inline Footer footer(Instant sent, int packets) {
@@ -57,7 +75,7 @@ bool for_each_packet(std::span<const std::byte> bytes, Visitor visit) {
     std::memcpy(&marker, markers + index * sizeof(marker), sizeof(marker));
     const size_t size = be16toh(marker.size);
     if (size > bytes.size()) return false;
-    visit(bytes.first(size), sent, Stamp{be16toh(marker.age)}.delay());
+    visit(bytes.first(size), sent, Age{be16toh(marker.age)}.delay());
     bytes = bytes.subspan(size);
   }
   return bytes.empty();

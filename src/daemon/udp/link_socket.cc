@@ -33,7 +33,7 @@ class Batch {
     std::byte* const framing = framing_.data() + framing_size_;
     size_t size = 0;
     for (const Frame& frame : frames) {
-      size += add_piece(frame.prefix.data(), frame.prefix_size);
+      size += add_piece(frame.header.data(), frame.header.size());
       size += add_piece(frame.body.data(), frame.body_size);
       add_framing(datagram::marker(frame.size(), now - frame.arrival));
     }
@@ -130,7 +130,7 @@ int largest_payload(const ClusterPlan& plan) {
     if (mtu > 0) least_mtu = std::min(least_mtu, mtu);
   }
   const int family = plan.machines.front().address.family();
-  return (least_mtu - udp_overhead(family) - datagram::kLeastFraming - kLongestPrefix) / 8 * 8;
+  return (least_mtu - udp_overhead(family) - datagram::kLeastFraming - kHeaderBytes) / 8 * 8;
 }
 
 Status check_mtu(const Cluster& cluster) {
@@ -141,15 +141,6 @@ Status check_mtu(const Cluster& cluster) {
                            "machines; write payload = \"{}B\" under [fabric] in every copy of {}",
                            cluster.settings().payload_bytes, most,
                            (cluster.directory() / "cluster.toml").string())};
-}
-
-Frame Frame::of(const Packet& packet, Codec& codec, NodeId sender, Instant arrival) {
-  Frame frame;
-  frame.arrival = arrival;
-  frame.prefix_size = static_cast<uint16_t>(codec.encode_prefix(packet, sender, frame.prefix));
-  frame.body_size = static_cast<uint16_t>(packet.body().size());
-  frame.body = packet.payload;
-  return frame;
 }
 
 Result<LinkSocket> LinkSocket::open(const Address& local, const Address& remote,

@@ -10,17 +10,18 @@
 
 namespace weft {
 
-// An encoded packet: its prefix, and then its body.
+// An encoded packet: its header, and then its body.
 struct Frame {
-  static Frame of(const Packet& packet, Codec& codec, NodeId sender, Instant arrival);
+  static Frame of(const HeaderBytes& header, const Packet& packet, Instant arrival) {
+    return {arrival, packet.length, packet.payload, header};
+  }
 
   Instant arrival;  // When its last bit reaches the far end.
-  uint16_t prefix_size = 0;
   uint16_t body_size = 0;
   Payload body;
-  std::array<std::byte, kLongestPrefix> prefix;
+  HeaderBytes header;
 
-  size_t size() const { return size_t{prefix_size} + body_size; }
+  size_t size() const { return header.size() + body_size; }
 };
 
 // What one system call received: datagrams of `each` bytes, though the last may be shorter.

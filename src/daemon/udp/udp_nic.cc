@@ -1,6 +1,7 @@
 #include "daemon/udp/udp_nic.h"
 
 #include "daemon/udp/udp_link.h"
+#include "io/clock.h"
 
 namespace weft {
 namespace {
@@ -12,15 +13,14 @@ class UdpNic final : public Nic {
  public:
   UdpNic(EventLoop& loop, NodeId self, const FabricKey& key, UdpLink link)
       : loop_(loop),
-        self_(self),
-        codec_(key),
+        codec_(KeyRing::of(key), self, fresh_seed()),
         link_(std::move(link)),
         wake_on_arrival_(loop, link_.descriptor(), [](uint32_t) {}) {}
 
   void receive(const Receiver& receiver) override {
     const auto decode = [&](std::span<const std::byte> bytes, Instant arrived_at) {
       Packet packet;
-      if (codec_.decode(bytes, pool_.block(), self_, packet) != Decoded::kAccepted) return;
+      if (codec_.decode(bytes, pool_.block(), packet) != Decoded::kAccepted) return;
       receiver(packet, arrived_at);
     };
     for (int reads = 0; reads < kMostReadsAtOnce && link_.receive(loop_, pool_, decode); ++reads) {
@@ -32,14 +32,13 @@ class UdpNic final : public Nic {
   }
 
   void send(const Packet& packet, Instant start) override {
-    link_.enqueue(Frame::of(packet, codec_, self_, start));
+    link_.enqueue(Frame::of(codec_.encode_header(packet), packet, start));
   }
 
   Instant flush() override { return link_.flush(loop_.refresh_now()); }
 
  private:
   EventLoop& loop_;
-  NodeId self_;
   Codec codec_;
   ReceivePool pool_;
   UdpLink link_;

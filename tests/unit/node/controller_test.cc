@@ -3,7 +3,9 @@
 #include <fmt/core.h>
 #include <gmock/gmock.h>
 
+#include "core/base/hash.h"
 #include "core/control/encoding.h"
+#include "core/topology/planner.h"
 #include "unit/node/management_network.h"
 
 namespace weft {
@@ -39,7 +41,7 @@ class ControllerTest : public testing::Test {
     }
   }
 
-  MemoryControlStore store;
+  MemoryControlStore store{ControlStore::kNewFabric};
   ManagementNetwork network{kShape};
 };
 
@@ -59,8 +61,12 @@ TEST_F(ControllerTest, HandsOutThePlannedPathsAndFallsSilent) {
 TEST_F(ControllerTest, AnAbsentHostIsNoMemberUntilItJoins) {
   bring_up({NodeId::host(5)});
   network.run_for(1s);
-  EXPECT_TRUE(network.is_quiet());
-  EXPECT_FALSE(network.paths(0)->members[5]);
+  network.messages = 0;
+  network.tap = [](const ControlMessage& message) { EXPECT_EQ(message.to, NodeId::host(5)); };
+  network.run_for(1min);
+  network.tap = nullptr;
+  EXPECT_EQ(network.messages, 60) << "it is polled once a second, and nothing else is said";
+  EXPECT_FALSE(network.paths(0)->members[5] || network.paths(0)->may_be_old);
   network.start(NodeId::host(5));
   network.run_for(5ms);
   EXPECT_TRUE(network.paths(0)->members[5]);
@@ -88,7 +94,8 @@ TEST_F(ControllerTest, WithTheControllerDownAHostCatchesUpWhateverItsDiskHolds) 
   drain_a_link();
   std::string torn_disk = network.nodes[kHost0].disk;
   torn_disk.back() ^= 1;
-  const PathSet before = *network.paths(0);
+  PathSet before = *network.paths(0);
+  before.may_be_old = true;  // Only a controller can say that nobody has joined since.
   network.kill(kController);
   for (const std::string& disk : {std::string(), old_disk, torn_disk}) {
     network.nodes[kHost0].disk = disk;
@@ -108,6 +115,88 @@ TEST_F(ControllerTest, AHostAndItsLeafCanBothLoseEverything) {
   network.start(NodeId::leaf(0));
   network.run_for(10ms);
   expect_drained_everywhere({kDrained});
+}
+
+TEST_F(ControllerTest, NeedsNoSwitchToAnswer) {
+  network.tap = [](const ControlMessage& message) { EXPECT_FALSE(message.to.is_switch()); };
+  network.start_controller(store);
+  for (const NodeId host : network.topology.hosts()) network.start(host);
+  network.run_for(20ms);
+  drain_a_link();
+  network.kill(kController);
+  network.nodes[kHost0].disk.clear();
+  network.start(kHost0);
+  network.run_for(1ms);
+  expect_drained_everywhere({kDrained});
+}
+
+TEST_F(ControllerTest, AHostThatRestartsFromAnOldPeerRefusesNoLaterMember) {
+  bring_up({NodeId::host(5)});
+  network.cut_off = {NodeId::host(1)};
+  network.start(NodeId::host(5));
+  network.run_for(10ms);
+  ASSERT_TRUE(network.paths(0)->members[5]);
+  network.cut_off = {kController, NodeId::host(2), NodeId::host(3), NodeId::host(4),
+                     NodeId::host(5)};
+  network.nodes[kHost0].disk.clear();
+  network.start(kHost0);
+  network.run_for(10ms);
+  ASSERT_FALSE(network.paths(0)->members[5]);
+  EXPECT_TRUE(network.paths(0)->may_be_old);
+}
+
+TEST_F(ControllerTest, ANewTopologyReplacesThePathsOfRunningHosts) {
+  bring_up();
+  network.topology.remove_cable(NodeId::leaf(1), NodeId::spine(2));
+  network.start_controller(store);
+  network.run_for(20ms);
+  EXPECT_TRUE(network.controller().state().is_up(6));
+  EXPECT_EQ(network.paths(0)->to_leaf[1].size(), 2);
+  EXPECT_EQ(network.paths(0)->to_leaf[2].size(), 3);
+  ASSERT_TRUE(network.drain("spine0"));
+  EXPECT_THAT(network.drain("spine1").error().message, HasSubstr("from leaf0 to leaf1"));
+}
+
+TEST_F(ControllerTest, AHostKeepsItsPathsRatherThanTakeABadPlan) {
+  bring_up();
+  const PathSet before = *network.paths(0);
+  const PathPlan good = make_plan(network.topology, kShape);
+  const auto offer = [&](const PathPlan& plan) {
+    const std::string bytes = write_plan(plan);
+    FabricConfig config = network.term().config();
+    ++config.version;
+    config.plan_digest = hash_of(bytes);
+    const uint64_t incarnation = network.term().poller().state_of(kHost0).incarnation;
+    std::vector<pb::Envelope> envelopes = plan_pages(bytes, config, incarnation);
+    pb::PeerConfig& last = *envelopes.emplace_back().mutable_peer_config();
+    last.set_incarnation(incarnation);
+    write_config(config, *last.mutable_config());
+    for (const pb::Envelope& one : envelopes) network.inject(wrap(one, NodeId::host(1), kHost0));
+    network.run_for(1ms);
+  };
+  const std::function<void(PathPlan&)> flaws[] = {
+      [](PathPlan& plan) { plan.routes[0].via = {NodeId::spine(3)}; },
+      [](PathPlan& plan) { plan.routes[0].via = {NodeId::host(1)}; },
+      [](PathPlan& plan) { plan.routes[0].via.clear(); },
+      [](PathPlan& plan) { plan.routes[0].id = plan.routes[1].id; },
+      [](PathPlan& plan) { plan.leaves[0].routes[0] = 3; },
+      [](PathPlan& plan) {
+        plan.leaves[0].first_row = {0, 0, 1};
+      },
+      [](PathPlan& plan) { plan.leaves[1].hosts.push_back(0); },
+      [](PathPlan& plan) { plan.leaves[1].hosts.push_back(6); },
+      [](PathPlan& plan) { plan.leaves[0].hosts = {1}; },
+      [](PathPlan& plan) { plan.leaves.pop_back(); }};
+  for (const auto& spoil : flaws) {
+    PathPlan plan = good;
+    spoil(plan);
+    offer(plan);
+    EXPECT_EQ(network.paths(0), before) << &spoil - flaws;
+  }
+  PathPlan other = good;
+  other.routes[0].reaches[1] = false;
+  offer(other);
+  EXPECT_EQ(network.paths(0)->to_leaf[1].size(), 2) << "a sound plan is taken in the same way";
 }
 
 TEST_F(ControllerTest, ComesBackWithAnOldOrEmptyDiskAndForgetsNothing) {
@@ -143,6 +232,36 @@ TEST_F(ControllerTest, SaysNothingWhileItIsCutOff) {
   network.cut_off = {};
   network.run_for(2s);
   EXPECT_TRUE(network.controller().state().is_up(6));
+}
+
+TEST_F(ControllerTest, FindsTheMembersAfterItWasCutOffWithAnEmptyDisk) {
+  bring_up();
+  drain_a_link();
+  network.cut_off = {kController};
+  store = {};
+  network.start_controller(store);
+  network.run_for(1min);
+  network.cut_off = {};
+  network.run_for(2s);
+  EXPECT_TRUE(network.controller().state().is_up(6));
+  expect_drained_everywhere({kDrained});
+}
+
+TEST_F(ControllerTest, RefusesNobodyWhileEveryRecordOfTheMembersIsOutOfReach) {
+  bring_up({NodeId::host(5)});
+  for (int host = 1; host < 5; ++host) network.kill(NodeId::host(host));
+  store = {};
+  network.start_controller(store);
+  network.nodes[kHost0].disk.clear();
+  network.start(kHost0);
+  network.run_for(1s);
+  ASSERT_TRUE(network.controller().state().is_up(1));
+  EXPECT_TRUE(network.paths(0)->may_be_old);
+
+  network.start(NodeId::host(1));
+  network.run_for(1s);
+  EXPECT_THAT(network.paths(0)->members, ElementsAre(true, true, true, true, true, false));
+  EXPECT_FALSE(network.paths(0)->may_be_old);
 }
 
 TEST_F(ControllerTest, LearnsFromTheOnlyDiskLeftEvenIfItAnswersLate) {
@@ -349,6 +468,32 @@ TEST(ControllerScaleTest, ACrowdJoiningOneByOneCostsFewMessagesEach) {
   EXPECT_TRUE(network.controller().state().is_up(2048));
   EXPECT_LT(network.messages, 5 * 2048);
   fmt::print("restart: {} messages, {} bytes\n", network.messages, network.bytes);
+}
+
+TEST(ControllerScaleTest, AHostWithAnEmptyDiskFindsTheOnlyOtherOneThatRuns) {
+  ManagementNetwork network({.leaves = 64, .spines = 32, .hosts_per_leaf = 32});
+  MemoryControlStore store;
+  network.start_controller(store);
+  network.start(kHost0);
+  network.start(NodeId::host(1234));
+  network.run_for(1s);
+  const PathSet before = *network.paths(0);
+  const size_t plan_bytes = write_plan(make_plan(network.topology, network.settings.shape)).size();
+  fmt::print("plan: {} bytes\n", plan_bytes);
+  EXPECT_LT(plan_bytes, 6000);
+  network.kill(kController);
+  network.loss = 0.1;
+  for (const bool knows_its_partner : {true, false}) {
+    network.nodes[kHost0].disk.clear();
+    network.start(kHost0);
+    for (Duration spent{}; spent < (knows_its_partner ? 1s : 1h) && !network.paths(0);
+         spent += 1ms) {
+      if (knows_its_partner) network.nodes[kHost0].client->suggest_peer(1234);
+      network.run_for(1ms);
+    }
+    ASSERT_TRUE(network.paths(0));
+    EXPECT_EQ(network.paths(0)->to_leaf, before.to_leaf);
+  }
 }
 
 TEST(ControllerScaleTest, EightThousandHostsFitOrdinaryPackets) {

@@ -7,6 +7,9 @@
 namespace weft {
 namespace {
 
+using testing::ElementsAre;
+using testing::StartsWith;
+
 class DiagnosisTest : public testing::Test {
  protected:
   void SetUp() override {
@@ -35,7 +38,24 @@ class DiagnosisTest : public testing::Test {
     return operations.empty() ? "" : describe_wait(operations.front());
   }
 
-  size_t problems() { return diagnose(network.term(), network.settings.shape, network.now).size(); }
+  size_t problems() { return diagnose(network.term(), network.now).size(); }
+
+  std::vector<std::string> sentences() {
+    refresh();
+    std::vector<std::string> texts;
+    for (const Problem& one : diagnose(network.term(), network.now)) texts.push_back(one.text);
+    return texts;
+  }
+
+  // As host0 would after it had tested the link.
+  void report_dead(Link link) {
+    pb::Telemetry::LinkState& state = *telemetry(NodeId::host(0)).add_links();
+    state.set_from(link.from.bits());
+    state.set_to(link.to.bits());
+    state.set_version(7);
+    state.set_condition(static_cast<uint32_t>(Condition::kBlackholed));
+    state.set_witness(NodeId::host(0).bits());
+  }
 
   MemoryControlStore store;
   ManagementNetwork network{{.leaves = 2, .spines = 2, .hosts_per_leaf = 2}};
@@ -66,7 +86,8 @@ TEST_F(DiagnosisTest, BlamesNoNodeForTheControllersOwnStall) {
 }
 
 TEST_F(DiagnosisTest, OneStallDoesNotMakeALinkSlow) {
-  pb::Telemetry::Port& port = *telemetry(NodeId::spine(0)).mutable_ports(1);
+  pb::Telemetry::Port& port = *telemetry(NodeId::spine(0)).add_ports();
+  port.set_neighbour(NodeId::leaf(1).bits());
   const auto send_a_megabyte_in = [&](int microseconds) {
     port.set_backlog_bytes(port.backlog_bytes() + 1'000'000);
     port.set_backlog_microseconds(port.backlog_microseconds() + microseconds);
@@ -82,16 +103,48 @@ TEST_F(DiagnosisTest, OneStallDoesNotMakeALinkSlow) {
 }
 
 TEST_F(DiagnosisTest, ForgetsAFailureThatARestartedFabricNoLongerKnowsOf) {
-  pb::Telemetry::LinkState& state = *telemetry(NodeId::leaf(0)).add_links();
-  state.set_from(NodeId::leaf(0).bits());
-  state.set_to(NodeId::spine(1).bits());
-  state.set_version(7);
-  state.set_condition(static_cast<uint32_t>(Condition::kDark));
+  report_dead(Link::up(0, 1));
   refresh();
   EXPECT_EQ(problems(), 1);
-  telemetry(NodeId::leaf(0)).clear_links();
+  telemetry(NodeId::host(0)).clear_links();
   refresh();
   EXPECT_EQ(problems(), 0);
+}
+
+TEST_F(DiagnosisTest, NamesLinksThatAreUnwellButStillInUse) {
+  report_dead(Link::up(0, 0));
+  report_dead(Link::up(0, 1));
+  auto& links = *telemetry(NodeId::host(0)).mutable_links();
+  links[0].set_condition(static_cast<uint32_t>(Condition::kSlow));
+  links[0].set_rate_in_percent(40);
+  links[1].set_condition(static_cast<uint32_t>(Condition::kGray));
+  links[1].set_loss_in_ten_thousand(20);
+  EXPECT_THAT(sentences(),
+              ElementsAre("leaf0>spine1 loses 0.20%, seen by host0, still in use",
+                          "leaf0>spine0 runs at 40% of its rate, seen by host0, still in use"));
+}
+
+TEST_F(DiagnosisTest, KeepsAFailureThatALongReportHadNoRoomFor) {
+  report_dead(Link::up(0, 1));
+  refresh();
+  telemetry(NodeId::host(0)).clear_links();
+  telemetry(NodeId::host(0)).set_has_more_links(true);
+  EXPECT_THAT(sentences(), ElementsAre(StartsWith("leaf0>spine1 loses every packet")));
+}
+
+TEST_F(DiagnosisTest, ASwitchsLightShowsAnUnusedCableAndExplainsAFailedOne) {
+  telemetry(NodeId::spine(1)).add_dark_links(Link::up(0, 1).bits());
+  EXPECT_THAT(sentences(), ElementsAre("leaf0>spine1 has no light"));
+  report_dead(Link::up(0, 1));
+  EXPECT_THAT(sentences(), ElementsAre("leaf0>spine1 has no light, seen by host0, out of use"));
+}
+
+TEST_F(DiagnosisTest, BlamesASwitchForItsDeadLinksOnlyIfItDoesNotAnswer) {
+  report_dead(Link::up(0, 1));
+  report_dead(Link::up(1, 1));
+  EXPECT_THAT(sentences(), ElementsAre(StartsWith("leaf0>spine1"), StartsWith("leaf1>spine1")));
+  network.kill(NodeId::spine(1));
+  EXPECT_THAT(sentences(), ElementsAre(StartsWith("spine1 has gone silent")));
 }
 
 }  // namespace

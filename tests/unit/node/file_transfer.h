@@ -6,6 +6,7 @@
 #include <functional>
 
 #include "core/node/host.h"
+#include "core/topology/planner.h"
 #include "lab/sim/memory_disk.h"
 
 namespace weft {
@@ -15,7 +16,7 @@ inline constexpr HostId kSender = 0;
 inline constexpr HostId kReceiver = 1;
 inline constexpr char kReceivedName[] = "received/folder/name";
 
-// Two hosts, joined by a leaf that is no more than a cable and a greeting. One step is one packet.
+// Two hosts, joined by a leaf that is no more than a cable. One step is one packet.
 class FileTransfer : public testing::Test, private Observer {
  protected:
   FileTransfer() {
@@ -27,7 +28,6 @@ class FileTransfer : public testing::Test, private Observer {
     end.host = std::make_unique<Host>(settings_, id, ++lives_, static_cast<Observer&>(*this),
                                       end.disk, now_);
     end.host->install(plan_paths(settings_.shape, id), now_);
-    end.leaf.emplace(NodeId::leaf(0), NodeId::host(id), 1, links_, timing_);
   }
   void kill(HostId id) { ends_[id].host.reset(); }
   void cut_power(HostId id) {
@@ -73,9 +73,19 @@ class FileTransfer : public testing::Test, private Observer {
     return completion.value_or(FileCompletion{.status = Error{}});
   }
 
+  // A restarted sender may also finish, once more, a transfer whose journal it had not removed.
+  FileCompletion finish(const FileRequest& request) {
+    FileCompletion completion = finish();
+    while (completion.status &&
+           (completion.id != request.id || completion.action != request.action)) {
+      completion = finish();
+    }
+    return completion;
+  }
+
   FileCompletion send(const FileRequest& request) {
     const Status taken = sender().send(request, now_);
-    return taken ? finish() : FileCompletion{.status = taken};
+    return taken ? finish(request) : FileCompletion{.status = taken};
   }
 
   FilePhase ask() {
@@ -84,7 +94,7 @@ class FileTransfer : public testing::Test, private Observer {
   }
 
   void expect_delivery() {
-    const Status status = finish().status;
+    const Status status = finish(request_).status;
     ASSERT_TRUE(status) << status.error().message;
     ASSERT_NE(received(), nullptr);
     EXPECT_TRUE(*received() == contents_);
@@ -108,7 +118,6 @@ class FileTransfer : public testing::Test, private Observer {
   struct End {
     MemoryDisk disk;
     std::unique_ptr<Host> host;
-    std::optional<Neighbour> leaf;
   };
 
   void stream_acknowledged(const OperationId&, int, uint64_t offset) override {
@@ -122,18 +131,15 @@ class FileTransfer : public testing::Test, private Observer {
       if (!end.host) continue;
       if (end.host->deadline() <= now_) end.host->expire(now_);
       EXPECT_FALSE(end.host->take_completion());
-      if (const auto notice = end.leaf->transmit(true, now_)) deliver(*notice);
       const std::optional<Packet> packet = end.host->transmit(now_);
       if (!packet) continue;
       if (packet->kind == PacketKind::kMessage && &end == &ends_[kSender]) {
         messages_.push_back(*packet);
       }
-      if (!end.leaf->receive(*packet, now_)) deliver(*packet);
+      deliver(*packet);
     }
   }
 
-  const Timing timing_{settings_};
-  LinkTable links_{settings_.shape, timing_, NodeId::leaf(0), *this};
   Random random_{1};
   uint64_t lives_ = 0;
   std::array<End, 2> ends_;

@@ -7,17 +7,20 @@
 
 #include "core/base/random.h"
 #include "core/control/control_client.h"
+#include "core/control/encoding.h"
 #include "core/control/leader_term.h"
 #include "core/node/controller.h"
 
 namespace weft {
 
-// Controllers and control clients in simulated time, with no data plane. It checks all along that
-// no host ever installs a version older than one that it has had in the same incarnation.
+// Controllers, hosts' control clients and switches' counters in simulated time, with no data plane.
+// It checks all along that no host ever installs a version older than one that it has had in the
+// same incarnation.
 class ManagementNetwork {
  public:
   struct Node : Reporter {
-    std::unique_ptr<ControlClient> client;
+    bool is_running = false;
+    std::unique_ptr<ControlClient> client;  // Only a host has one.
     std::optional<PathSet> paths;
     std::string disk;
     pb::Telemetry telemetry;
@@ -27,21 +30,24 @@ class ManagementNetwork {
 
   explicit ManagementNetwork(Shape shape, uint64_t seed = 1) : random(seed) {
     settings.shape = shape;
+    topology = Topology::fully_cabled(shape);
     settings.link_rate = Rate::from_bits_per_second(8e9);
   }
 
   void start(NodeId id) {
     Node& node = nodes[id];
-    node.client = std::make_unique<ControlClient>(settings, id, random.next(), node.disk, now);
+    node.is_running = true;
+    if (id.is_switch()) return;
+    node.client =
+        std::make_unique<ControlClient>(settings, id.index(), random.next(), node.disk, now);
     node.paths.reset();
-    while (node.telemetry.ports_size() < settings.shape.ports(id)) node.telemetry.add_ports();
     settle(id);
   }
 
   void start_controller(ControlStore& store, int index = 0, Duration telemetry_period = 0s) {
     const NodeId id = NodeId::controller(index);
-    controllers[id] =
-        std::make_unique<Controller>(settings, id, random.next(), store, telemetry_period, now);
+    controllers[id] = std::make_unique<Controller>(settings, topology, id, random.next(), store,
+                                                   telemetry_period, now);
     settle(id);
   }
 
@@ -53,7 +59,9 @@ class ManagementNetwork {
 
   void kill(NodeId id) {
     controllers.erase(id);
-    if (!id.is_controller()) nodes[id].client.reset();
+    if (id.is_controller()) return;
+    nodes[id].is_running = false;
+    nodes[id].client.reset();
   }
 
   Controller& controller(int index = 0) { return *controllers.at(NodeId::controller(index)); }
@@ -69,16 +77,16 @@ class ManagementNetwork {
 
   void run_for(Duration duration) {
     const Instant end = now + duration;
-    while (!poll_queue_.empty() && poll_queue_.begin()->first <= end) {
-      auto entry = poll_queue_.extract(poll_queue_.begin());
+    while (!events_.empty() && events_.begin()->first <= end) {
+      auto entry = events_.extract(events_.begin());
       now = entry.key();
       deliver(entry.mapped());
     }
     now = end;
   }
 
-  void inject(const ControlMessage& message) { poll_queue_.emplace(now, message); }
-  bool is_quiet() const { return poll_queue_.empty(); }
+  void inject(const ControlMessage& message) { events_.emplace(now, message); }
+  bool is_quiet() const { return events_.empty(); }
 
   // Sends what a node has to send, and sets its alarm.
   void settle(NodeId id) {
@@ -94,10 +102,11 @@ class ManagementNetwork {
     Instant& alarm = alarms_.try_emplace(id, kNever).first->second;
     if (std::max(deadline, now) >= alarm) return;
     alarm = std::max(deadline, now);
-    poll_queue_.emplace(alarm, ControlMessage{.to = id});
+    events_.emplace(alarm, ControlMessage{.to = id});
   }
 
   Settings settings;
+  Topology topology;
   Random random;
   Instant now;
   std::map<NodeId, Node> nodes;
@@ -118,7 +127,7 @@ class ManagementNetwork {
  private:
   void install_paths(NodeId id) {
     Node& node = nodes[id];
-    std::optional<PathSet> paths = id.is_host() ? node.client->take_paths() : std::nullopt;
+    std::optional<PathSet> paths = node.client->take_paths();
     if (!paths) return;
     WEFT_CHECK(!node.paths || node.paths->version <= paths->version);
     node.paths = std::move(paths);
@@ -133,8 +142,17 @@ class ManagementNetwork {
     if (cut_off.contains(message.from) || cut_off.contains(message.to)) return;
     if (random.chance(loss)) return;
     do {
-      poll_queue_.emplace(now + delay + scaled(jitter, random.unit()), message);
+      events_.emplace(now + delay + scaled(jitter, random.unit()), message);
     } while (random.chance(repeats));
+  }
+
+  void send_counters(const ControlMessage& request) {
+    pb::Envelope envelope;
+    pb::SwitchCounters& counters = *envelope.mutable_switch_counters();
+    counters.set_serial(unwrap(request)->read_counters().serial());
+    *counters.mutable_telemetry() = nodes[request.to].telemetry;
+    counters.mutable_telemetry()->set_uptime_seconds(to_seconds(now - Instant()));
+    send(wrap(envelope, request.to, request.from));
   }
 
   // A message from nobody is an alarm.
@@ -150,12 +168,13 @@ class ManagementNetwork {
       Node& node = nodes[id];
       is_alarm ? node.client->expire(now) : node.client->receive(message, node, now);
     } else {
+      if (id.is_switch() && nodes[id].is_running) send_counters(message);
       return;
     }
     settle(id);
   }
 
-  std::multimap<Instant, ControlMessage> poll_queue_;
+  std::multimap<Instant, ControlMessage> events_;
   std::map<NodeId, Instant> alarms_;
 };
 

@@ -51,16 +51,34 @@ TEST(Ideal, ALossyLinkCountsOnlyWhereNothingElseIsLeft) {
                    4);
 }
 
+TEST(Ideal, BackgroundTrafficLeavesTheRestOfALink) {
+  EXPECT_DOUBLE_EQ(
+      ideal_of(kShift, R"(fault = [{kind = "background", link = "leaf0>spine0", share = 0.75}])"),
+      2 / 1.25);
+}
+
+TEST(Ideal, OfAnyAllReduceNeedsASlowHostToCarryTheTensorOnlyOnce) {
+  const auto with_share = [](const std::string& share) {
+    return ideal_of(R"(job = [{kind = "allreduce", size = "1MB"}])",
+                    R"(fault = [{kind = "degrade", link = "leaf0>host1", share = )" + share + "}]");
+  };
+  EXPECT_DOUBLE_EQ(with_share("0.75"), 6 / 3.75);
+  EXPECT_DOUBLE_EQ(with_share("0.25"), 4);
+}
+
 Verdict verdict(Link link, Condition condition, NodeId witness, Duration time = 0s) {
   return {{.link = link, .version = 1, .condition = condition, .witness = witness}, time};
 }
 
-TEST(Blame, NamesASwitchOnlyWhenAllItsNeighboursFoundItSilent) {
+TEST(Blame, ListsASpineInPlaceOfAllItsLinksAndKeepsNamedLinksApart) {
   const Shape shape{2, 1, 2};
-  std::vector verdicts = {verdict(Link::down(0, 0), Condition::kSilent, NodeId::leaf(0))};
-  verdicts.push_back(verdict(Link::up(1, 0), Condition::kHealthy, NodeId::leaf(1)));
+  std::vector verdicts = {verdict(Link::down(0, 0), Condition::kBlackholed, NodeId::host(0)),
+                          verdict(Link::up(1, 0), Condition::kGray, NodeId::host(2))};
   EXPECT_THAT(blamed(shape, verdicts), ElementsAre("spine0>leaf0"));
-  verdicts.push_back(verdict(Link::down(0, 1), Condition::kSilent, NodeId::leaf(1)));
+  EXPECT_THAT(named(verdicts), ElementsAre("leaf1>spine0"));
+  for (const Link link : shape.links_at(NodeId::spine(0))) {
+    verdicts.push_back(verdict(link, Condition::kBlackholed, NodeId::host(0)));
+  }
   EXPECT_THAT(blamed(shape, verdicts), ElementsAre("spine0"));
 }
 
@@ -68,7 +86,7 @@ TEST(ScenarioResult, ReportsEveryStepAndFault) {
   const Scenario scenario = on_small_fabric(kShift + R"(
     fault = [{kind = "blackhole", link = "leaf0>spine0", at = "2s", until = "3s"},
              {kind = "blackhole", link = "leaf0>spine0", at = "4s"}])");
-  Record record{.mode = "sim", .jobs = {{}}, .faults = {{}, {7, 4200ms}}};
+  Record record{.mode = "sim", .jobs = {{}}, .faults = {{}, {7, 5, 4200ms}}};
   record.jobs[0].steps = {{0s, 1100ms}, {1100ms, 5s, Error{ErrorCode::kRefused, "who is host3?"}}};
   record.verdicts = {verdict(Link::up(0, 0), Condition::kBlackholed, NodeId::host(0), 4100ms)};
 

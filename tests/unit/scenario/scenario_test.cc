@@ -52,7 +52,12 @@ TEST(Scenario, ReadsEveryFileOfTheProject) {
     std::ostringstream text;
     text << std::ifstream(entry.path()).rdbuf();
     const Result<Scenario> scenario = parse_scenario(text.str(), entry.path().string());
-    EXPECT_TRUE(scenario.ok()) << scenario.error().message;
+    if (entry.path().stem().string().starts_with("run-kernel")) {
+      ASSERT_FALSE(scenario.ok());
+      EXPECT_THAT(scenario.error().message, HasSubstr("no kernel switches"));
+    } else {
+      EXPECT_TRUE(scenario.ok()) << scenario.error().message;
+    }
   }
 }
 
@@ -96,6 +101,20 @@ TEST(Scenario, ErrorsNameTheFileTheLineAndTheMend) {
               says(13, "after 2s"));
   EXPECT_THAT(error_of("[tuning]\nnonsense = 1"), says(10, "nonsense"));
   EXPECT_THAT(parse_scenario("", "bad.toml").error().message, says(1, "[fabric]"));
+}
+
+TEST(Scenario, RefusesARoughWorldThatCannotBe) {
+  const std::string fault = "[[fault]]\nlink = 'leaf0>spine0'\nshare = 0.1\n";
+  EXPECT_THAT(error_of(fault + "kind = 'loss'\nburst = '0us'"), says(13, "longer than zero"));
+  EXPECT_THAT(error_of(fault + "kind = 'loss'\nburst = '1us'\nby_size = true"),
+              says(13, "remove by_size"));
+  EXPECT_THAT(error_of(fault + "kind = 'corrupt'\nburst = '1us'"), says(13, "of kind corrupt"));
+  EXPECT_THAT(parse_scenario(kSmallFabric + "link_delay_max = '500ns'\n" +
+                                 "[[job]]\nkind = 'incast'\nsize = '1MB'",
+                             "bad.toml")
+                  .error()
+                  .message,
+              says(6, "write 1us or more"));
 }
 
 }  // namespace

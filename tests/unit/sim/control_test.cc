@@ -33,7 +33,7 @@ class OperatedFabric : public Watcher {
       at(when, [](LeaderTerm& term, Instant now) { term.refresh(now); });
     }
     at(time + 2ms, [this](LeaderTerm& term, Instant now) {
-      for (const Problem& problem : diagnose(term, scenario_.settings.shape, now)) {
+      for (const Problem& problem : diagnose(term, now)) {
         problems.push_back(problem.text);
       }
     });
@@ -70,7 +70,11 @@ class OperatedFabric : public Watcher {
     return true;
   }
 
-  bool control_sent(const ControlMessage&, Instant now) override {
+  bool control_sent(const ControlMessage& message, Instant now) override {
+    if (message.to.is_switch()) ++requests_to_switches_;
+    if (message.from.is_switch()) {
+      EXPECT_GE(--requests_to_switches_, 0) << message.from.name() << " spoke unasked";
+    }
     control_messages += origin_ != kNever && now > origin_ + 1ms;
     return true;
   }
@@ -78,6 +82,7 @@ class OperatedFabric : public Watcher {
   Scenario scenario_;
   Simulation simulation_;
   Instant origin_ = kNever;
+  int requests_to_switches_ = 0;
   std::vector<std::pair<Duration, std::function<void(LeaderTerm&, Instant)>>> actions_;
   std::vector<Duration> arrivals_;
 };
@@ -95,7 +100,7 @@ TEST(ControlPlane, ADrainedSpineIsRepairedWithoutLosingAPacket) {
   fabric.drain_at(1ms, "spine2", true);
   fabric.drain_at(8ms, "spine2", false);
   const ScenarioResult result = fabric.run();
-  EXPECT_EQ(result["retransmitted_packets"], result["trimmed_packets"]);
+  EXPECT_EQ(result["retransmitted_packets"], 0);
   EXPECT_GT(fabric.packets_between(0ms, 1ms), 0);
   EXPECT_EQ(fabric.packets_between(1600us, 8ms), 0);
   EXPECT_GT(fabric.packets_between(8ms, 1s), 0);
@@ -129,6 +134,95 @@ TEST(ControlPlane, ARestartedControllerLearnsWhatFailedWithoutIt) {
   });
   fabric.run();
   EXPECT_GT(fabric.control_messages, 0);
+}
+
+// Counts packets on cables that the controller was told do not exist. The simulator has them all.
+class MissingCables : public Watcher {
+ public:
+  explicit MissingCables(const Topology& topology) : topology_(topology) {}
+
+  int trespasses = 0;
+  std::set<Link> carried_data;
+
+ private:
+  bool packet_sent(Link link, const Packet& packet, const Passage&, Instant) override {
+    if (packet.kind == PacketKind::kData) carried_data.insert(link);
+    trespasses += !topology_.has_cable(link.from, link.to);
+    return true;
+  }
+
+  const Topology& topology_;
+};
+
+// The leaves have 4, 1, 3 and 4 hosts, and three cables are missing.
+Topology uneven_topology() {
+  Topology topology = Topology::fully_cabled({.leaves = 4, .spines = 4, .hosts_per_leaf = 4});
+  for (const HostId host : {5, 6, 7, 9}) {
+    topology.remove_cable(NodeId::host(host), topology.leaf_of(host));
+  }
+  for (const Link link : {Link::up(0, 1), Link::up(2, 1), Link::up(2, 3)}) {
+    topology.remove_cable(link.from, link.to);
+  }
+  return topology;
+}
+
+constexpr char kAbsentHosts[] = R"(
+    {kind = 'absent', node = 'host5'}, {kind = 'absent', node = 'host6'},
+    {kind = 'absent', node = 'host7'}, {kind = 'absent', node = 'host9'})";
+
+TEST(ControlPlane, HostsUseEveryCableOfAnUnevenFabricAndNoOther) {
+  const Topology topology = uneven_topology();
+  MissingCables watcher(topology);
+  const std::string job =
+      "job = [{name = 'all', kind = 'alltoall', size = '3MiB', steps = 2, "
+      "hosts = '0-4,8,10-15'}]";
+  const std::string text = fmt::format("{}{}\nfault = [{}]", kSixteenHosts, job, kAbsentHosts);
+  const ScenarioResult result = simulate(text, {.watcher = &watcher, .topology = topology});
+  expect_every_step_ok(result);
+  EXPECT_EQ(watcher.trespasses, 0);
+  EXPECT_EQ(watcher.carried_data.size(), 2 * (12 + 13));
+  EXPECT_THAT(result["blamed"], testing::IsEmpty());
+}
+
+// host4 has no leaf-mate, and host8 has a missing cable that no arithmetic would tell it of.
+TEST(ControlPlane, AHostWithAnEmptyDiskGetsItsPathsFromAnotherWhileTheControllerIsDown) {
+  const Topology topology = uneven_topology();
+  MissingCables watcher(topology);
+  const std::string text = fmt::format(R"({}
+      job = [{{name = 'pair', kind = 'allreduce', size = '16MiB', steps = 6, hosts = '4,8'}}]
+      fault = [{}, {{kind = 'kill', node = 'controller'}},
+        {{kind = 'kill', node = 'host4', at = '200us', until = '400us', disk = 'empty'}},
+        {{kind = 'kill', node = 'host8', at = '2ms', until = '2200us', disk = 'empty'}}])",
+                                       kSixteenHosts, kAbsentHosts);
+  expect_every_step_ok(simulate(text, {.watcher = &watcher, .topology = topology}));
+  EXPECT_EQ(watcher.trespasses, 0);
+}
+
+TEST(ControlPlane, HostsOfAnUnevenFabricFindAFailedLinkAndProbeNoMissingOne) {
+  const Topology topology = uneven_topology();
+  MissingCables watcher(topology);
+  const std::string text = fmt::format(R"({}
+      job = [{{name = 'all', kind = 'alltoall', size = '3MiB', steps = 8, hosts = '0-4,8,10-15'}}]
+      fault = [{}, {{kind = 'blackhole', link = 'spine0>leaf2', at = '200us'}}])",
+                                       kSixteenHosts, kAbsentHosts);
+  const ScenarioResult result = simulate(text, {.watcher = &watcher, .topology = topology});
+  expect_every_step_ok(result);
+  EXPECT_EQ(watcher.trespasses, 0);
+  ASSERT_EQ(result["blamed"].size(), 1) << result["blamed"];
+  EXPECT_THAT(result["blamed"].dump(), HasSubstr("spine0>leaf2"));
+}
+
+TEST(ControlPlane, LeavesWithNoSpineInCommonFailTheirTransferAndSendNothing) {
+  Topology topology = Topology::fully_cabled({.leaves = 2, .spines = 2, .hosts_per_leaf = 1});
+  topology.remove_cable(NodeId::leaf(0), NodeId::spine(0));
+  topology.remove_cable(NodeId::leaf(1), NodeId::spine(1));
+  MissingCables watcher(topology);
+  const ScenarioResult result = simulate(R"(
+      fabric = {leaves = 2, spines = 2, hosts_per_leaf = 1, link_rate = '400Gbps'}
+      job = [{name = 'pair', kind = 'allreduce', size = '1MiB', timeout = '20ms'}])",
+                                         {.watcher = &watcher, .topology = topology});
+  EXPECT_NE(result["jobs"][0]["steps"][0]["outcome"], "ok");
+  EXPECT_EQ(watcher.trespasses, 0);
 }
 
 }  // namespace

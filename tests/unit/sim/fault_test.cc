@@ -65,10 +65,11 @@ INSTANTIATE_TEST_SUITE_P(, FailedLink,
                                          Case{"Corrupt", "kind = 'corrupt', share = 0.02"}),
                          testing::PrintToStringParamName());
 
-TEST(Faults, SwitchesAreToldOfLostLightAfterTheNoticeTime) {
+TEST(Faults, DataLeavesADarkLinkWithinTheTimeThatASwitchTakesToSeeIt) {
   const ScenarioResult result =
       simulate_ring("kind = 'down', link = 'leaf1-spine2', at = '50us'", 1);
-  EXPECT_LE(result["faults"][0]["detected_s"], 150e-6);
+  EXPECT_LE(result["faults"][0]["last_packet_s"].get<double>(), 150e-6);
+  EXPECT_THAT(result["blamed"], testing::ElementsAre("leaf1>spine2", "spine2>leaf1"));
 }
 
 TEST(Faults, StepsDoNotWaitForTheController) {

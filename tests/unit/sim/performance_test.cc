@@ -7,8 +7,8 @@ namespace {
 constexpr double kPromisedSlowdown = 1.3;
 constexpr double kPromisedOverloadMs = 2;
 
-// A full packet takes 4,222 bytes of a link to carry 4,096.
-constexpr double kHeaderFloor = 4222.0 / 4096;
+// A full packet takes 4,230 bytes of a link to carry 4,096.
+constexpr double kHeaderFloor = 4230.0 / 4096;
 
 TEST(Performance, AHealthyRingRunsNearTheHeaderFloor) {
   const ScenarioResult result = simulate(kSixteenHosts + ring_job(2));

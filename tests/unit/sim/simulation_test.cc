@@ -68,7 +68,7 @@ TEST(Simulation, EachHopTakesThePacketsLengthAndTheLinkDelay) {
   ASSERT_EQ(stopwatch.left.size(), 4);
   ASSERT_EQ(stopwatch.arrived.size(), 3);
   for (int hop = 0; hop < 3; ++hop) {
-    EXPECT_NEAR(to_seconds(stopwatch.arrived[hop] - stopwatch.left[hop]), 1e-6 + 84.44e-9, 1e-10);
+    EXPECT_NEAR(to_seconds(stopwatch.arrived[hop] - stopwatch.left[hop]), 1e-6 + 84.6e-9, 1e-10);
   }
 }
 

@@ -5,6 +5,7 @@
 #include <map>
 #include <set>
 
+#include "core/transport/delay_meter.h"
 #include "example_fabric.h"
 
 namespace weft {
@@ -18,13 +19,16 @@ class Paths : public testing::Test {
   void start(int paths_in_use) {
     settings_.paths_in_use = paths_in_use;
     policy_ = make_policy({settings_, timing_, 0, random_});
-    group_.emplace(settings_, 0, 1, policy_->chooser_for(1), 0);
-    group_->set_order({});
+    group_.emplace(settings_, timing_, policy_->chooser_for(1), 0);
+    std::vector<Path> paths;
+    for (PathId id = 0; id < 8; ++id)
+      paths.push_back({id, {NodeId::leaf(0), NodeId::spine(id), NodeId::leaf(1)}});
+    group_->set_paths(paths);
     group_->review(links_, {});
   }
 
   void judge(Link link, Condition condition) {
-    links_.judge(link, condition, 0, {});
+    links_.judge({.link = link, .condition = condition}, {});
     group_->review(links_, {});
   }
 
@@ -38,7 +42,7 @@ class Paths : public testing::Test {
   Timing timing_{settings_};
   Random random_{1};
   Observer observer_;
-  LinkTable links_{settings_.shape, timing_, NodeId::host(0), observer_};
+  LinkTable links_{timing_, NodeId::host(0), observer_};
   std::unique_ptr<PathPolicy> policy_;
   std::optional<PathGroup> group_;
 };
@@ -50,29 +54,40 @@ TEST_F(Paths, AreUsedExactlyInTurnWhileNothingIsKnown) {
   EXPECT_THAT(packets, testing::Each(100));
 }
 
-TEST_F(Paths, GiveWayToSparesWhenTheyFailOrRest) {
+TEST_F(Paths, GiveWayToSparesWhenTheyFailOrAreSuspended) {
   start(2);
   judge(Link::down(0, 1), Condition::kLossy);
-  group_->set_resting(1, true);
+  group_->suspend(1, {});
   EXPECT_THAT(spines_used(), ElementsAre(2, 3));
 }
 
 TEST_F(Paths, IgnoreAFailureInTheOtherDirection) {
   start(2);
-  judge(Link::down(0, 0), Condition::kDark);
+  judge(Link::down(0, 0), Condition::kBlackholed);
   EXPECT_THAT(spines_used(), ElementsAre(0, 1));
 }
 
-TEST_F(Paths, FallBackOnTheLeastBadAndEndOnlyInDarkness) {
+TEST_F(Paths, FallBackOnTheLeastBadAndNeverRunOut) {
   start(0);
-  for (int spine = 2; spine < 8; ++spine) judge(Link::up(0, spine), Condition::kDark);
-  judge(Link::up(0, 0), Condition::kBlackholed);
+  for (int spine = 2; spine < 8; ++spine) judge(Link::up(0, spine), Condition::kBlackholed);
+  judge(Link::up(0, 0), Condition::kCrawling);
   judge(Link::up(0, 1), Condition::kLossy);
-  EXPECT_THAT(spines_used(), ElementsAre(1));
-  judge(Link::up(0, 1), Condition::kDark);
   EXPECT_THAT(spines_used(), ElementsAre(0));
-  judge(Link::up(0, 0), Condition::kDark);
-  EXPECT_FALSE(group_->is_reachable());
+  judge(Link::up(0, 0), Condition::kBlackholed);
+  EXPECT_THAT(spines_used(), ElementsAre(1));
+  judge(Link::up(0, 1), Condition::kBlackholed);
+  EXPECT_THAT(spines_used(), testing::SizeIs(8));
+}
+
+TEST_F(Paths, ThatAreProvenCarryDataOnlyWhenNoneIsSound) {
+  start(0);
+  for (int spine = 1; spine < 8; ++spine) judge(Link::up(0, spine), Condition::kBlackholed);
+  group_->prove(1, std::array<PathId, 1>{5});
+  EXPECT_THAT(spines_used(), ElementsAre(0));
+  EXPECT_EQ(group_->choose_for_control(), 5);
+  judge(Link::up(0, 0), Condition::kLossy);
+  group_->prove(1, std::array<PathId, 1>{5});
+  EXPECT_THAT(spines_used(), ElementsAre(5));
 }
 
 // Spine 0 runs at a quarter of the others' rate, and together they can just carry the load.
@@ -82,16 +97,27 @@ TEST_F(Paths, SettleOnTheSharesThatTheLinksCanCarry) {
   std::vector<Instant> free_at(8);
   std::multimap<Instant, PathSample> returning;
   int on_the_slow_link = 0;
+  DelayMeter delays(timing_);
   Instant now;
   for (int packet = 0; packet < 60'000; ++packet, now += timing_.packet) {
     for (; !returning.empty() && returning.begin()->first <= now;
          returning.erase(returning.begin())) {
-      group_->learn(returning.begin()->second, now);
+      PathSample sample = returning.begin()->second;
+      sample.excess = sample.delay - delays.mean_delay();
+      sample.age = timing_.round_trip + delays.mean_delay();
+      sample.jump = sample.delay - delays.latest_delay();
+      group_->learn(sample, now);
+      if (!sample.is_scout) delays.add_delay(sample.delay, static_cast<int>(returning.size()));
+    }
+    if (const std::optional<PathId> scouted = group_->take_scout(now)) {
+      const Instant start = std::max(free_at[*scouted], now);
+      returning.insert(
+          {start + timing_.round_trip, {.path = *scouted, .delay = start - now, .is_scout = true}});
     }
     const SpineId spine = group_->choose_for_data(8, now);
     const Instant start = std::max(free_at[spine], now);
     free_at[spine] = start + service * (spine == 0 ? 4 : 1);
-    returning.insert({start + timing_.round_trip, {spine, start - now, {}}});
+    returning.insert({start + timing_.round_trip, {spine, start - now}});
     on_the_slow_link += packet >= 31'000 && spine == 0 ? 1 : 0;
   }
   EXPECT_NEAR(on_the_slow_link, 1000, 20);

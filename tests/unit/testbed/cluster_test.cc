@@ -85,7 +85,7 @@ TEST_F(ClusterTest, AKeyThatOthersCanReadIsRefused) {
 TEST_F(ClusterTest, AnOrdinaryNetworkGetsASmallerPayload) {
   ClusterPlan plan = plan_of({1, 1, 2}, 1);
   plan.network.mtu = 1500;
-  EXPECT_EQ(largest_payload(plan), 1368);
+  EXPECT_EQ(largest_payload(plan), 1360);
 }
 
 }  // namespace

@@ -4,17 +4,19 @@
 
 #include "daemon/udp/datagram.h"
 #include "io/udp_socket.h"
+#include "lab/network/transit.h"
 #include "lab/testbed/nodes/planning.h"
 
 namespace weft {
 namespace {
 
 constexpr NodeId kHost = NodeId::host(0);
+constexpr NodeId kReceiver = NodeId::host(1);
 constexpr NodeId kLeaf = NodeId::leaf(0);
 constexpr Rate kRate = Rate::from_bits_per_second(100e6);
 
 Packet numbered_packet(int number, int length) {
-  Packet packet{.source = kHost, .destination = NodeId::host(1)};
+  Packet packet{.segments = {{kLeaf, kReceiver}}, .source = kHost, .destination = kReceiver};
   packet.offset = number;
   packet.length = static_cast<uint16_t>(length);
   packet.payload = Payload::copy_of(std::vector(length, static_cast<std::byte>(number)));
@@ -42,6 +44,15 @@ class PortsTest : public testing::TestWithParam<NetworkOptions> {
       while (leaf_->receive(arrivals_)) {
       }
     }
+    // The leaf passes damage on, so go on to do what the receiving host would.
+    Codec codec(KeyRing::of(*cluster_.read_key()), kReceiver, fresh_seed());
+    for (Arrival& arrival : std::exchange(arrivals_, {})) {
+      Packet& packet = arrival.packet;
+      packet.segments.shift();
+      if (codec.decode(header_in_transit(packet), packet.body(), packet) == Decoded::kAccepted) {
+        arrivals_.push_back(std::move(arrival));
+      }
+    }
   }
 
   EventLoop loop_;
@@ -53,7 +64,7 @@ class PortsTest : public testing::TestWithParam<NetworkOptions> {
 
 TEST_P(PortsTest, ALateSenderLosesNoLinkTimeAndNeverBeatsTheRate) {
   constexpr int kPackets = 100;
-  const auto length_of = [](int number) { return number % 7 == 6 ? number : 1368; };
+  const auto length_of = [](int number) { return number % 7 == 6 ? number : 1360; };
   const Instant since = loop_.refresh_now() - 5ms;
   for (int number = 0; number < kPackets; ++number) {
     host_->send(0, numbered_packet(number, length_of(number)), host_->next_start(0, since));
@@ -84,15 +95,15 @@ TEST_P(PortsTest, ACorruptedPacketCostsNoneOfThoseBundledWithIt) {
   deliver(200);
   const auto was_spared = [](const Arrival& arrival) { return arrival.packet.offset % 2 == 1; };
   EXPECT_EQ(std::ranges::count_if(arrivals_, was_spared), 100);
-  EXPECT_GT(leaf_->forged_packets(), 50);
+  EXPECT_LT(arrivals_.size(), 150);
 }
 
 TEST_P(PortsTest, AStrangerWithTheKeyIsNotHeard) {
   const Address target = cluster_.link_address(kLeaf, 0);
   Result<LinkSocket> stranger = LinkSocket::open(target.with_port(0), target, GetParam());
   Frame frame{.arrival = clock_now()};
-  frame.prefix_size = static_cast<uint16_t>(
-      Codec(*cluster_.read_key()).encode_prefix(numbered_packet(1, 0), kHost, frame.prefix));
+  frame.header = Codec(KeyRing::of(*cluster_.read_key()), kHost, fresh_seed())
+                     .encode_header(numbered_packet(1, 0));
   ASSERT_EQ(stranger->send({&frame, 1}, frame.arrival), 1);
   host_->send(0, numbered_packet(2, 0), loop_.now());
   deliver(1);

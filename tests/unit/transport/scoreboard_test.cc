@@ -21,11 +21,12 @@ class Sent : public testing::Test {
   }
 
   // Returns the spines of the packets that are then held to be lost.
-  std::vector<int> acknowledge(std::vector<int> slots, bool trimmed = false) {
+  std::vector<int> acknowledge(std::vector<int> slots) {
     std::vector<Receipt> receipts;
     for (int slot : slots) {
-      receipts.push_back({static_cast<uint64_t>(slot), static_cast<SpineId>(slot % 4), 0, trimmed});
-      if (!trimmed) bitmap_[slot / 8] |= std::byte{1} << slot % 8;
+      receipts.push_back(
+          {.slot = static_cast<uint64_t>(slot), .path = static_cast<PathId>(slot % 4)});
+      bitmap_[slot / 8] |= std::byte{1} << slot % 8;
     }
     board_.apply({.bitmap = bitmap_, .receipts = receipts});
     return losses();
@@ -52,12 +53,11 @@ TEST_F(Sent, APacketOvertakenOnItsOwnPathIsLost) {
   EXPECT_EQ(board_.next_repeat(), 1U);
 }
 
-TEST_F(Sent, ATrimmedHeaderIsRepeatedAndBlamesNothing) {
-  EXPECT_THAT(acknowledge({17}, /*trimmed=*/true), IsEmpty());
-  EXPECT_EQ(board_.next_repeat(), 17U);
-  EXPECT_EQ(board_.record_send(17, 2, Instant(30us)), 1);
-  acknowledge({17}, /*trimmed=*/true);
-  EXPECT_EQ(board_.next_repeat(), std::nullopt) << "that news was of the first attempt";
+TEST_F(Sent, ALateReceiptForTheFirstAttemptAccusesNothing) {
+  ASSERT_THAT(acknowledge({5}), ElementsAre(1));
+  ASSERT_EQ(board_.record_send(1, 1, Instant(30us)), 1);
+  EXPECT_THAT(acknowledge({1}), IsEmpty()) << "it says nothing of what was sent since";
+  EXPECT_EQ(board_.next_repeat(), std::nullopt);
 }
 
 TEST_F(Sent, APathThatDeliversNothingIsFoundByTime) {

@@ -23,7 +23,7 @@ struct Shares {
 // Senders join one link one after another. Gives their parts of a fair share once all are there.
 Shares share_one_link(int senders, bool know_their_number = false) {
   constexpr int kTicks = 120'000;
-  std::vector<Window> windows(senders, Window(kLaw, kLaw.largest, senders));
+  std::vector<Window> windows(senders, Window(kLaw, 1, senders));
   Random random(1);
   for (Window& window : windows) window.start_among(know_their_number ? senders : 1, random, {});
   for (Window& window : windows) window.set_floor(senders);
@@ -40,8 +40,8 @@ Shares share_one_link(int senders, bool know_their_number = false) {
       delivered[sender] += tick >= kTicks / 2 ? 1 : 0;
     }
     for (int sender = 0; sender < senders && sender * kTicks / 8 <= tick * senders; ++sender) {
-      if (!windows[sender].has_room() || windows[sender].opens_at() > now) continue;
-      windows[sender].packet_sent(now);
+      if (windows[sender].opens_at() > now) continue;
+      windows[sender].packet_sent(random, now);
       const Instant start = std::max(free_at, now);
       free_at = start + kTiming.packet;
       returning.insert({start + kTiming.round_trip, {sender, start - now}});
@@ -51,12 +51,12 @@ Shares share_one_link(int senders, bool know_their_number = false) {
   return {std::ranges::min(delivered) / fair, std::ranges::max(delivered) / fair, free_at - now};
 }
 
-TEST(Window, SharesALinkFairlyAndKeepsItFullBelowTheTrimThreshold) {
+TEST(Window, SharesALinkFairlyAndKeepsItFullWithRoomLeftInItsBuffer) {
   for (int senders : {1, 2, 3, 8}) {
     const Shares shares = share_one_link(senders);
     EXPECT_GT(shares.least, 0.93) << senders;
     EXPECT_LT(shares.most, 1.07) << senders;
-    EXPECT_LT(shares.queue, kSettings.link_rate.time_for(trim_threshold(kSettings))) << senders;
+    EXPECT_LT(shares.queue, kTiming.full_queue * 3 / 4) << senders;
   }
 }
 
@@ -66,12 +66,12 @@ TEST(Window, StarvesNobodyAmongMoreSendersThanARoundTripHasPackets) {
 
 int room_in(Window window) {
   int packets = 0;
-  for (; window.has_room(); ++packets) window.add_in_flight(1);
+  for (; window.opens_at() != kNever; ++packets) window.add_in_flight(1);
   return packets;
 }
 
 TEST(Window, FollowsTheReceiversCountAtOnce) {
-  Window window(kLaw, kLaw.largest, 32);
+  Window window(kLaw, 1, 32);
   const int alone = room_in(window);
   window.follow_contenders(8);
   EXPECT_LT(8 * room_in(window), alone);

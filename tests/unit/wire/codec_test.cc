@@ -3,8 +3,11 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <set>
 
 #include "core/base/random.h"
+#include "core/wire/control_codec.h"
+#include "core/wire/ip_header.h"
 
 namespace weft {
 namespace {
@@ -13,7 +16,12 @@ using Bytes = std::vector<std::byte>;
 
 constexpr NodeId kSender = NodeId::host(5);
 constexpr NodeId kReceiver = NodeId::host(70);
-constexpr NodeId kLeaf = NodeId::leaf(0);
+constexpr size_t kChecksumAt = 46;
+constexpr size_t kTagAt = 84;
+
+KeyRing test_keys() {
+  return KeyRing::of(FabricKey{}.derive("test"));
+}
 
 Bytes random_bytes(size_t size, uint64_t seed) {
   Random random(seed);
@@ -24,13 +32,13 @@ Bytes random_bytes(size_t size, uint64_t seed) {
 
 Packet data_packet(uint16_t length) {
   Packet packet;
-  packet.segments = {{kLeaf, NodeId::spine(7), NodeId::leaf(2), kReceiver}};
-  packet.stamps = {Stamp::of(1us), Stamp::of(2ms), Stamp::of(3s)};
+  packet.segments = {{kReceiver}};
+  packet.sent_at = {0x1234'5678};
   packet.attempt = 3;
   packet.wants_ack = true;
   packet.source = kSender;
   packet.destination = kReceiver;
-  packet.spine = 7;
+  packet.path = 7;
   packet.length = length;
   packet.stream_id = 0x0123456789abcdef;
   packet.offset = uint64_t{5} << 40;
@@ -44,17 +52,19 @@ void flip(Bytes& bytes, size_t bit) {
 
 class CodecTest : public testing::Test {
  protected:
-  Bytes encode(const Packet& packet, NodeId sender = kSender) {
-    Bytes bytes(packet.size());
-    codec_.encode(packet, sender, bytes);
+  Bytes encode(const Packet& packet) {
+    const HeaderBytes header = sender_.encode_header(packet);
+    Bytes bytes(header.begin(), header.end());
+    bytes.insert(bytes.end(), packet.body().begin(), packet.body().end());
     return bytes;
   }
 
-  Decoded decode(std::span<const std::byte> bytes, NodeId receiver = kReceiver) {
-    return codec_.decode(bytes, nullptr, receiver, decoded_);
+  Decoded decode(std::span<const std::byte> bytes) {
+    return receiver_.decode(bytes, nullptr, decoded_);
   }
 
-  Codec codec_{FabricKey{}.derive("test")};
+  Codec sender_{test_keys(), kSender, 1};
+  Codec receiver_{test_keys(), kReceiver, 2};
   Packet decoded_;
 };
 
@@ -64,135 +74,135 @@ TEST_F(CodecTest, KeepsEveryField) {
     const Bytes bytes = encode(sent);
     ASSERT_EQ(decode(bytes), Decoded::kAccepted) << length;
     const auto fields = [](const Packet& packet) {
-      return std::tie(packet.segments, packet.stamps, packet.hop_limit, packet.trimmed, packet.kind,
+      return std::tie(packet.segments, packet.sent_at, packet.hop_limit, packet.kind,
                       packet.attempt, packet.wants_ack, packet.source, packet.destination,
-                      packet.spine, packet.length, packet.stream_id, packet.offset);
+                      packet.path, packet.length, packet.stream_id, packet.offset);
     };
     EXPECT_TRUE(fields(decoded_) == fields(sent));
     EXPECT_TRUE(std::ranges::equal(decoded_.body(), sent.body()));
   }
 }
 
-TEST_F(CodecTest, ABitErrorCannotMarkAProbeAsHavingMetAnOverload) {
-  Packet probe = data_packet(0);
-  probe.kind = PacketKind::kProbe;
-  const Bytes genuine = encode(probe);
-  ASSERT_EQ(decode(genuine), Decoded::kAccepted);
-  for (size_t bit = 0; bit < genuine.size() * 8; ++bit) {
-    Bytes bytes = genuine;
-    flip(bytes, bit);
-    EXPECT_FALSE(decode(bytes) == Decoded::kAccepted && decoded_.trimmed) << "bit " << bit;
-  }
-}
-
-TEST_F(CodecTest, OnlyHintsCanChangeUnnoticed) {
+TEST_F(CodecTest, OnlyTheNetworksFieldsAndTheChecksumCanChangeUnnoticed) {
   const Bytes genuine = encode(data_packet(100));
   for (size_t bit = 0; bit < genuine.size() * 8; ++bit) {
     const size_t byte = bit / 8;
-    const bool is_segment = byte >= 28 && byte < 40;
-    const bool is_stamp = byte >= 42 && byte < 48;
-    const bool lowers_hop_limit = byte == 7 && 1 << bit % 8 == kHopLimit;
+    const bool is_ip_version = byte == 0 && bit >= 4;
+    const bool is_class_or_label = byte < 4 && !is_ip_version;
+    const bool is_checksum = byte == kChecksumAt || byte == kChecksumAt + 1;
     Bytes bytes = genuine;
     flip(bytes, bit);
-    EXPECT_EQ(decode(bytes) == Decoded::kAccepted, is_segment || is_stamp || lowers_hop_limit)
+    EXPECT_EQ(decode(bytes) == Decoded::kAccepted, is_class_or_label || byte == 7 || is_checksum)
         << "bit " << bit;
   }
 }
 
-TEST_F(CodecTest, SurvivesForwardingAndTrimming) {
-  const Bytes sent = encode(data_packet(4096));
-  for (bool trim : {false, true}) {
-    ASSERT_EQ(decode(sent, kLeaf), Decoded::kAccepted);
-    Packet packet = decoded_;
-    packet.segments.shift();
-    packet.stamps[kUplink] = Stamp::of(9us);
-    --packet.hop_limit;
-    if (trim) packet.trim();
-    ASSERT_EQ(decode(encode(packet, kLeaf)), Decoded::kAccepted);
-    EXPECT_EQ(decoded_.trimmed, trim);
-    EXPECT_EQ(decoded_.length, 4096);
-  }
-}
-
-TEST_F(CodecTest, ASwitchDoesNotLaunderADamagedPayload) {
-  Bytes bytes = encode(data_packet(64));
-  flip(bytes, bytes.size() * 8 - 1);
-  ASSERT_EQ(decode(bytes, kLeaf), Decoded::kAccepted);
-  EXPECT_EQ(decode(encode(decoded_, kLeaf)), Decoded::kBadPayloadTag);
-}
-
-TEST_F(CodecTest, ASwitchChecksWhatItReadsOrWouldSign) {
-  for (auto [kind, source] : {std::pair{PacketKind::kNotice, kSender}, {PacketKind::kAck, kLeaf}}) {
-    Packet packet = data_packet(64);
+TEST_F(CodecTest, TheClassTravelsInTheDscp) {
+  Packet packet = data_packet(0);
+  for (const PacketKind kind : {PacketKind::kData, PacketKind::kAck}) {
     packet.kind = kind;
-    packet.source = source;
-    Bytes bytes = encode(packet, source);
-    EXPECT_EQ(decode(bytes, kLeaf), Decoded::kAccepted);
-    flip(bytes, bytes.size() * 8 - 1);
-    EXPECT_EQ(decode(bytes, kLeaf), Decoded::kBadPayloadTag);
+    const Bytes bytes = encode(packet);
+    Packet seen;
+    ASSERT_TRUE(read_network_fields(std::span(bytes).first<kIpv6Bytes>(), bytes.size(), seen));
+    EXPECT_EQ(seen.traffic_class, (kind == PacketKind::kAck ? 48 : 26) << 2);
+    EXPECT_EQ(seen.is_urgent(), kind == PacketKind::kAck);
   }
 }
 
-TEST_F(CodecTest, APayloadCannotMoveUnderAnotherHeader) {
-  Packet other = data_packet(64);
-  other.offset += 64;
-  Bytes spliced = encode(data_packet(64));
-  std::copy_n(encode(other).begin(), kHeaderBytes, spliced.begin());
-  EXPECT_EQ(decode(spliced), Decoded::kBadPayloadTag);
-}
-
-// An eavesdropper sees two equal header tags after about 2^32 packets. These two stream ids were
-// found by such a search, so a change to the header's tag needs a new pair.
-TEST_F(CodecTest, APayloadCannotMoveUnderAHeaderWithTheSameTag) {
-  FabricKey key;
-  for (size_t index = 0; index < key.bytes.size(); ++index) {
-    key.bytes[index] = static_cast<std::byte>(index * 7 + 1);
+// The sum is made here as RFC 768 and RFC 8200 describe it, a word at a time.
+TEST_F(CodecTest, TheUdpChecksumIsRightOnceTheSegmentsAreUsedUp) {
+  for (uint16_t length : {0, 1, 15, 16, 17, 1401, 4096, 65000}) {
+    Packet packet = data_packet(length);
+    if (length == 65000) packet.payload = Payload::copy_of(Bytes(length, std::byte{0xff}));
+    packet.segments = {{NodeId::leaf(0), kReceiver}};
+    Bytes bytes = encode(packet);
+    packet.segments.shift();
+    write_network_fields(packet, std::span(bytes).first<kIpv6Bytes>());
+    uint64_t sum = 17 + bytes.size() - kIpv6Bytes;
+    for (size_t at = 8; at < bytes.size(); ++at) {
+      sum += std::to_integer<uint64_t>(bytes[at]) << (at % 2 == 0 ? 8 : 0);
+    }
+    EXPECT_EQ(sum % 0xffff, 0) << length;
+    EXPECT_EQ(decode(bytes), Decoded::kAccepted);
   }
-  codec_ = Codec(key);
-  const auto packet_with = [this](uint64_t stream_id) {
-    Packet packet;
-    packet.source = NodeId::host(0);
-    packet.destination = NodeId::host(7);
-    packet.spine = 1;
-    packet.length = 4096;
-    packet.stream_id = stream_id;
-    packet.payload = Payload::copy_of(random_bytes(packet.length, stream_id));
-    return encode(packet, packet.source);
-  };
-  const Bytes first = packet_with(0x7cdc8cfc9cf0ab09);
-  Bytes second = packet_with(0xb9196179116b26c9);
-  ASSERT_EQ(decode(first), Decoded::kAccepted);
-  const uint64_t header_tag = decoded_.header_tag;
-  ASSERT_EQ(decode(second), Decoded::kAccepted);
-  ASSERT_EQ(decoded_.header_tag, header_tag);
-
-  std::copy_n(first.begin(), kHeaderBytes, second.begin());
-  EXPECT_EQ(decode(second), Decoded::kBadPayloadTag);
 }
 
-// With a bare polynomial hash the tags of a, b, c and a^b^c would cancel.
-TEST_F(CodecTest, PayloadTagsAreNotLinear) {
-  uint64_t sum = 0;
-  for (int value = 0; value < 4; ++value) {
-    Packet packet = data_packet(1);
-    packet.payload = Payload::copy_of(Bytes{static_cast<std::byte>(value)});
-    ASSERT_EQ(decode(encode(packet)), Decoded::kAccepted);
-    sum ^= decoded_.payload_tag;
-  }
-  EXPECT_NE(sum, 0);
-}
-
-TEST_F(CodecTest, OnlyDataCanBeTrimmed) {
+TEST_F(CodecTest, APacketSteeredToAnotherHostFailsThere) {
   Packet packet = data_packet(64);
-  packet.kind = PacketKind::kAck;
-  packet.trim();
-  EXPECT_EQ(decode(encode(packet)), Decoded::kMalformed);
+  packet.destination = NodeId::host(71);
+  EXPECT_EQ(decode(encode(packet)), Decoded::kBadTag);
 }
 
-TEST_F(CodecTest, RefusesAnotherFabricsKeyEvenInTransit) {
-  const Bytes bytes = encode(data_packet(64));
-  codec_ = Codec(FabricKey{}.derive("another"));
-  EXPECT_EQ(decode(bytes, kLeaf), Decoded::kBadHeaderTag);
+// An earlier format had a tag for the header and another for the payload, and an eavesdropper who
+// saw two headers with equal tags could exchange their payloads. Now one tag covers both, so no
+// splice of two genuine packets passes, wherever it is cut. These two even share their key and
+// their nonce.
+TEST_F(CodecTest, NoSpliceOfTwoGenuinePacketsIsAccepted) {
+  const Bytes first = encode(data_packet(64));
+  Packet other = data_packet(64);
+  other.stream_id = 9;
+  other.payload = Payload::copy_of(random_bytes(64, 2));
+  sender_ = Codec(test_keys(), kSender, 1);
+  const Bytes second = encode(other);
+  const auto covered = [](const Bytes& bytes) {
+    return Bytes(bytes.begin() + kChecksumAt + 2, bytes.end());
+  };
+  for (size_t cut = 0; cut <= first.size(); ++cut) {
+    Bytes spliced = second;
+    std::copy_n(first.begin(), cut, spliced.begin());
+    const bool is_genuine =
+        covered(spliced) == covered(first) || covered(spliced) == covered(second);
+    EXPECT_EQ(decode(spliced) == Decoded::kAccepted, is_genuine) << cut;
+  }
+}
+
+TEST_F(CodecTest, NeitherARetransmissionNorARestartRepeatsANonceUnderAKey) {
+  std::set<Bytes> nonces;
+  std::set<Bytes> tags;
+  for (uint64_t start = 0; start < 10; ++start) {
+    sender_ = Codec(test_keys(), kSender, mix(start));
+    for (int attempt = 0; attempt < 10; ++attempt) {
+      const Bytes bytes = encode(data_packet(8));
+      ASSERT_EQ(decode(bytes), Decoded::kAccepted);
+      nonces.emplace(&bytes[48], &bytes[60]);
+      tags.emplace(&bytes[kTagAt], &bytes[kHeaderBytes]);
+    }
+  }
+  EXPECT_EQ(nonces.size(), 100);
+  EXPECT_EQ(tags.size(), 100);
+}
+
+TEST_F(CodecTest, PaddingIsUnderTheTag) {
+  for (uint16_t length : {0, 10}) {
+    Packet probe = data_packet(length);
+    probe.kind = PacketKind::kProbe;
+    probe.pad_to(4096);
+    Bytes bytes = encode(probe);
+    ASSERT_EQ(decode(bytes), Decoded::kAccepted);
+    ASSERT_EQ(decoded_.length, 4096);
+    EXPECT_TRUE(std::ranges::equal(decoded_.body().first(length), random_bytes(length, 1)));
+    flip(bytes, bytes.size() * 8 - 1);
+    EXPECT_EQ(decode(bytes), Decoded::kBadTag);
+  }
+}
+
+TEST_F(CodecTest, AKeyIsAcceptedOnlyUnderItsNumberAndWhileItIsHeld) {
+  const FabricKey next_key = FabricKey{}.derive("next");
+  const Bytes under_old_key = encode(data_packet(8));
+  KeyRing both = test_keys();
+  both.accepted[3] = next_key;
+  both.sending = 3;
+  sender_ = Codec(both, kSender, 1);
+  const Bytes under_next_key = encode(data_packet(8));
+  EXPECT_EQ(decode(under_next_key), Decoded::kBadTag);
+
+  receiver_ = Codec(both, kReceiver, 3);
+  EXPECT_EQ(decode(under_old_key), Decoded::kAccepted);
+  EXPECT_EQ(decode(under_next_key), Decoded::kAccepted);
+
+  receiver_ = Codec(KeyRing::of(next_key), kReceiver, 4);
+  EXPECT_EQ(decode(under_old_key), Decoded::kBadTag);
+  EXPECT_EQ(decode(under_next_key), Decoded::kBadTag);
 }
 
 TEST_F(CodecTest, RefusesEveryTruncation) {
@@ -202,24 +212,38 @@ TEST_F(CodecTest, RefusesEveryTruncation) {
   }
 }
 
-TEST_F(CodecTest, ReadsOnPastADamagedPacket) {
-  Bytes datagram;
-  for (uint16_t length : {33, 100, 0}) {
-    std::ranges::copy(encode(data_packet(length)), std::back_inserter(datagram));
-  }
-  flip(datagram, (data_packet(33).size() + 60) * 8);
-  std::vector<Decoded> outcomes;
-  for (std::span<const std::byte> rest = datagram; !rest.empty();) {
-    outcomes.push_back(codec_.decode(rest, nullptr, kReceiver, decoded_));
-  }
-  EXPECT_EQ(outcomes,
-            (std::vector{Decoded::kAccepted, Decoded::kBadHeaderTag, Decoded::kAccepted}));
+TEST(AuthenticatorTest, MovesToANewKeyWhenTheCounterRunsOut) {
+  Authenticator sender(test_keys(), kSender, 7, UINT32_MAX);
+  Authenticator receiver(test_keys(), kReceiver, 0);
+  const TagParameters last = sender.next_parameters();
+  const Tag last_tag = sender.tag(last, kReceiver, {}, {});
+  const TagParameters first = sender.next_parameters();
+  const Tag first_tag = sender.tag(first, kReceiver, {}, {});
+  EXPECT_EQ(first.counter, 0);
+  EXPECT_NE(first.session, last.session);
+  // Packets of the two sessions may overtake each other.
+  EXPECT_TRUE(receiver.verify(first_tag, first, kSender, {}, {}));
+  EXPECT_TRUE(receiver.verify(last_tag, last, kSender, {}, {}));
+  EXPECT_FALSE(receiver.verify(first_tag, {.session = last.session}, kSender, {}, {}));
 }
 
-TEST_F(CodecTest, EveryBitOfAControlMessageIsAuthenticated) {
+TEST(AuthenticatorTest, ForgeriesEvictNoKeyAndCostOneDerivationEach) {
+  Authenticator sender(test_keys(), kSender, 7);
+  Authenticator receiver(test_keys(), kReceiver, 0);
+  const TagParameters genuine = sender.next_parameters();
+  const Tag tag = sender.tag(genuine, kReceiver, {}, {});
+  for (uint64_t forged = 0; forged < 1000; ++forged) {
+    ASSERT_TRUE(receiver.verify(tag, genuine, kSender, {}, {}));
+    ASSERT_FALSE(receiver.verify(tag, {.session = 100 + forged}, kSender, {}, {}));
+  }
+  EXPECT_EQ(receiver.keys_derived(), 1 + 1000);
+}
+
+TEST(ControlCodecTest, EveryBitIsAuthenticated) {
+  ControlCodec codec(FabricKey{});
   const ControlMessage message{NodeId::controller(), kReceiver, random_bytes(50, 2)};
-  const Bytes sealed = codec_.seal(message);
-  const std::optional opened = codec_.open(sealed);
+  const Bytes sealed = codec.seal(message);
+  const std::optional opened = codec.open(sealed);
   ASSERT_TRUE(opened);
   EXPECT_EQ(opened->from, message.from);
   EXPECT_EQ(opened->to, message.to);
@@ -227,8 +251,26 @@ TEST_F(CodecTest, EveryBitOfAControlMessageIsAuthenticated) {
   for (size_t bit = 0; bit < sealed.size() * 8; ++bit) {
     Bytes bytes = sealed;
     flip(bytes, bit);
-    EXPECT_FALSE(codec_.open(bytes));
-    EXPECT_FALSE(codec_.open(std::span(sealed).first(bit / 8)));
+    EXPECT_FALSE(codec.open(bytes));
+    EXPECT_FALSE(codec.open(std::span(sealed).first(bit / 8)));
+  }
+}
+
+TEST(ControlCodecTest, TheSwitchesSecretIsGoodOnlyBetweenASwitchAndAController) {
+  const FabricKey secret = ControlCodec::secret_for_switches({});
+  ControlCodec of_switch = ControlCodec::for_switch(secret);
+  ControlCodec of_others(FabricKey{});
+  EXPECT_TRUE(of_others.open(of_switch.seal({NodeId::leaf(0), NodeId::controller()})));
+  EXPECT_TRUE(of_switch.open(of_others.seal({NodeId::controller(), NodeId::leaf(0)})));
+
+  Cmac stolen(secret.bytes);
+  for (const auto& [from, to] : {std::pair{NodeId::leaf(0), NodeId::controller()},
+                                 {NodeId::controller(), kReceiver},
+                                 {NodeId::leaf(0), kReceiver},
+                                 {kSender, NodeId::controller()}}) {
+    Bytes datagram = of_others.seal({from, to});
+    std::copy_n(stolen.of(std::span(datagram).first(4)).begin(), sizeof(Tag), &datagram[4]);
+    EXPECT_EQ(of_others.open(datagram).has_value(), from.is_switch() && to.is_controller());
   }
 }
 

@@ -2,15 +2,19 @@
 
 #include <gtest/gtest.h>
 
+#include "core/wire/health_messages.h"
+
 namespace weft {
 namespace {
 
-TEST(Stamp, KeepsThreeDigitsFromNanosecondsToMinutesOfEitherSign) {
-  for (Duration delay = 1ns; delay < 20min; delay = delay * 7 + 1ns) {
-    EXPECT_NEAR(ratio(Stamp::of(delay).delay(), delay), 1, 0.002);
-    EXPECT_EQ(Stamp::of(-delay).delay(), -Stamp::of(delay).delay());
+TEST(Timestamp, GivesTheDifferenceOfTwoDelaysWhateverTheClocksRead) {
+  for (const Duration offset : {0s, 68s, -1000s, 86'400s}) {
+    const auto delay = [&](Instant sent, Duration taken) {
+      return Timestamp::of(sent + offset + taken).minus(Timestamp::of(sent));
+    };
+    const Duration difference = delay(Instant(69s), 25us).since(delay(Instant(2s), 5us));
+    EXPECT_LT(std::chrono::abs(difference - 20us), 3 * Timestamp::kUnit);
   }
-  EXPECT_GT(Stamp::of(24h).delay(), 30min);
 }
 
 Ack sample_ack(std::span<const Receipt> receipts) {
@@ -28,8 +32,8 @@ Ack sample_ack(std::span<const Receipt> receipts) {
 
 TEST(Ack, CarriesReceiptsOnBothSidesOfTheFirstGap) {
   const uint64_t gap = sample_ack({}).received;
-  const Receipt sent[] = {{gap - 100, 31, 6, true, {Stamp::of(1us), Stamp::of(-2us), {}}},
-                          {gap + 9, kNoSpine, 0, false, {}}};
+  const Receipt sent[] = {{Receipt::Of::kData, gap - 100, 31, 7, {0xfedc'ba98}},
+                          {Receipt::Of::kReference, gap + 9, kNoPath, 0, {}}};
   const Packet packet = sample_ack(sent).to_packet();
 
   std::array<Receipt, Ack::kMostReceipts> room;
@@ -42,10 +46,10 @@ TEST(Ack, CarriesReceiptsOnBothSidesOfTheFirstGap) {
   ASSERT_EQ(ack->receipts.size(), 2U);
   for (size_t index = 0; index < 2; ++index) {
     EXPECT_EQ(ack->receipts[index].slot, sent[index].slot);
-    EXPECT_EQ(ack->receipts[index].spine, sent[index].spine);
+    EXPECT_EQ(ack->receipts[index].path, sent[index].path);
     EXPECT_EQ(ack->receipts[index].attempt, sent[index].attempt);
-    EXPECT_EQ(ack->receipts[index].trimmed, sent[index].trimmed);
-    EXPECT_EQ(ack->receipts[index].stamps, sent[index].stamps);
+    EXPECT_EQ(ack->receipts[index].of, sent[index].of);
+    EXPECT_EQ(ack->receipts[index].one_way_delay, sent[index].one_way_delay);
   }
 }
 

@@ -15,17 +15,17 @@ class Flowlet final : public PlainChooser {
       : PlainChooser(context, leaf),
         gap_(scaled(context.timing.packet, context.settings.tuning.flowlet_gap)) {}
 
-  SpineId choose(HostId destination, Instant now) override {
+  PathId choose(HostId destination, Instant now) override {
     const auto [entry, is_new] = flows_.try_emplace(destination);
     Flow& flow = entry->second;
-    if (is_new || now - flow.sent_at > gap_ || !is_in_use(flow.spine)) flow.spine = any_spine();
+    if (is_new || now - flow.sent_at > gap_ || !is_in_use(flow.path)) flow.path = any_path();
     flow.sent_at = now;
-    return flow.spine;
+    return flow.path;
   }
 
  private:
   struct Flow {
-    SpineId spine = 0;
+    PathId path = 0;
     Instant sent_at;
   };
 

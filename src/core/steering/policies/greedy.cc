@@ -1,5 +1,5 @@
-// The least loaded path by the switches' reports, which all hosts share. This is the obvious way to
-// use telemetry, and it herds: everyone sees the same quiet link, and by the time that the next
+// The least loaded path by the switches' counters, which all hosts share. This is the obvious way
+// to use telemetry, and it herds: everyone sees the same quiet link, and by the time that the next
 // report arrives they have all filled it.
 //
 // It has every advantage that leaves it greedy. Hosts break ties each in its own way, and failed
@@ -26,23 +26,23 @@ class Greedy final : public PlainChooser {
         leaves_(context.settings.shape.leaves),
         most_chosen_(static_cast<size_t>(context.settings.tuning.greedy_paths)) {}
 
-  void use(std::span<const SpineId> in_use, std::span<const SpineId> spares) override {
+  void use(std::span<const PathId> in_use, std::span<const PathId> spares) override {
     PlainChooser::use(in_use, spares);
     choose_the_best();
   }
 
-  SpineId choose(HostId, Instant) override {
+  PathId choose(HostId, Instant) override {
     if (edition_ != latest_.edition) choose_the_best();
     if (++next_ >= best_.size()) next_ = 0;
     return best_[next_];
   }
 
-  double weight_of(SpineId spine) const override {
+  double weight_of(PathId spine) const override {
     return std::ranges::find(best_, spine) != best_.end() ? 1 : 0;
   }
 
  private:
-  int load_at(SpineId spine) const {
+  int load_at(PathId spine) const {
     if (latest_.edition == 0) return 0;
     return std::max(latest_.loads.uplinks[spine], latest_.loads.downlinks[spine * leaves_ + leaf_]);
   }
@@ -50,8 +50,8 @@ class Greedy final : public PlainChooser {
   // Ties keep the controller's order, which differs from host to host.
   void choose_the_best() {
     edition_ = latest_.edition;
-    best_ = spines_;
-    std::ranges::stable_sort(best_, {}, [this](SpineId spine) { return load_at(spine); });
+    best_ = paths_;
+    std::ranges::stable_sort(best_, {}, [this](PathId spine) { return load_at(spine); });
     best_.resize(std::min(most_chosen_, best_.size()));
   }
 
@@ -60,7 +60,7 @@ class Greedy final : public PlainChooser {
   int leaves_;
   size_t most_chosen_;
   uint64_t edition_ = 0;
-  std::vector<SpineId> best_;
+  std::vector<PathId> best_;
   size_t next_ = 0;
 };
 

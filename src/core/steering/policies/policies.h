@@ -20,16 +20,16 @@ class PlainChooser : public PathChooser {
  public:
   PlainChooser(const PolicyContext& context, LeafId) : random_(context.random) {}
 
-  void use(std::span<const SpineId> in_use, std::span<const SpineId>) override {
-    spines_.assign(in_use.begin(), in_use.end());
+  void use(std::span<const PathId> in_use, std::span<const PathId>) override {
+    paths_.assign(in_use.begin(), in_use.end());
   }
 
  protected:
-  SpineId any_spine() { return spines_[random_.below(spines_.size())]; }
-  bool is_in_use(SpineId spine) const { return std::ranges::find(spines_, spine) != spines_.end(); }
+  PathId any_path() { return paths_[random_.below(paths_.size())]; }
+  bool is_in_use(PathId path) const { return std::ranges::find(paths_, path) != paths_.end(); }
 
   Random& random_;
-  std::vector<SpineId> spines_;
+  std::vector<PathId> paths_;
 };
 
 // For a policy whose choosers share nothing.

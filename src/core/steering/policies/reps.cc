@@ -14,24 +14,26 @@ class Reps final : public PlainChooser {
  public:
   Reps(const PolicyContext& context, LeafId leaf)
       : PlainChooser(context, leaf),
-        mark_above_(scaled(context.timing.queue_unit, context.settings.tuning.reps_mark)) {}
+        timing_(context.timing),
+        mark_(context.settings.tuning.reps_mark) {}
 
-  SpineId choose(HostId, Instant) override {
+  PathId choose(HostId, Instant) override {
     while (!earned_.empty()) {
-      if (const SpineId spine = earned_.pop(); is_in_use(spine)) return spine;
+      if (const PathId path = earned_.pop(); is_in_use(path)) return path;
     }
-    return any_spine();
+    return any_path();
   }
 
   void learn(const PathSample& sample, Instant) override {
-    if (std::max(sample.uplink_delay, sample.downlink_delay) > mark_above_) return;
+    if (sample.delay > scaled(timing_.queue_unit, mark_)) return;
     if (earned_.size() == kMostRemembered) earned_.pop();
-    earned_.push(sample.spine);
+    earned_.push(sample.path);
   }
 
  private:
-  Duration mark_above_;
-  Ring<SpineId> earned_;
+  const Timing& timing_;
+  double mark_;
+  Ring<PathId> earned_;
 };
 
 }  // namespace

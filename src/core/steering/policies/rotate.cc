@@ -10,9 +10,9 @@ class Rotate final : public PlainChooser {
  public:
   using PlainChooser::PlainChooser;
 
-  SpineId choose(HostId, Instant) override {
-    if (++next_ >= spines_.size()) next_ = 0;
-    return spines_[next_];
+  PathId choose(HostId, Instant) override {
+    if (++next_ >= paths_.size()) next_ = 0;
+    return paths_[next_];
   }
 
  private:

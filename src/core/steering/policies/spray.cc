@@ -10,7 +10,7 @@ class Spray final : public PlainChooser {
  public:
   using PlainChooser::PlainChooser;
 
-  SpineId choose(HostId, Instant) override { return any_spine(); }
+  PathId choose(HostId, Instant) override { return any_path(); }
 };
 
 }  // namespace

@@ -8,6 +8,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <map>
 
 #include "core/steering/policies/policies.h"
 
@@ -20,7 +21,8 @@ constexpr float kLeastShare = -5.0F;
 constexpr float kMostWeight = 2.0F;
 constexpr float kReturningWeight = -1.0F;  // The foot of the ramp for a path that was out of use.
 
-constexpr double kLeastSaving = 0.1;  // For a swap, in round trips.
+constexpr float kBackOff = 1.0F;
+constexpr float kLongestDelay = 4.0F;  // In round trips. A longer one says nothing more.
 
 // What a host has learnt of one link. Delays are in round trips.
 struct Gauge {
@@ -30,21 +32,25 @@ struct Gauge {
 
 class WeightedRotation final : public PathChooser {
  public:
-  WeightedRotation(const PolicyContext& context, std::vector<Gauge>& uplinks)
+  WeightedRotation(const PolicyContext& context, std::map<Link, Gauge>& uplinks)
       : tuning_(context.settings.tuning),
+        timing_(context.timing),
         random_(context.random),
-        units_per_tick_(1.0F / static_cast<float>(context.timing.feedback.count())),
-        round_trips_per_packet_(
-            static_cast<float>(ratio(context.timing.packet, context.timing.feedback))),
-        uplinks_(uplinks),
-        downlinks_(uplinks.size()) {}
+        all_uplinks_(uplinks) {}
 
-  void use(std::span<const SpineId> in_use, std::span<const SpineId> spares) override {
+  void describe(std::span<const Path> paths) override {
+    for (const Path& path : paths) {
+      if (path.id >= gauges_.size()) gauges_.resize(path.id + 1);
+      gauges_[path.id].uplink = &all_uplinks_[path.uplink()];
+    }
+  }
+
+  void use(std::span<const PathId> in_use, std::span<const PathId> spares) override {
     std::vector<Turn> turns;
-    for (SpineId spine : in_use) {
-      const auto known = std::ranges::find(turns_, spine, &Turn::spine);
+    for (PathId path : in_use) {
+      const auto known = std::ranges::find(turns_, path, &Turn::path);
       turns.push_back(known != turns_.end() ? *known
-                                            : Turn{spine, 1, static_cast<float>(random_.unit())});
+                                            : Turn{path, 1, static_cast<float>(random_.unit())});
     }
     turns_ = std::move(turns);
     spares_.assign(spares.begin(), spares.end());
@@ -53,12 +59,18 @@ class WeightedRotation final : public PathChooser {
     set_shares();
   }
 
-  void welcome_back(SpineId spine) override {
-    uplinks_[spine].delay = 0;
-    downlinks_[spine] = {0, kReturningWeight - uplinks_[spine].weight};
+  bool avoids_queues() const override { return true; }
+
+  void back_off(PathId path) override {
+    set_weight(path, std::max(weight_at(path) - kBackOff, kLeastWeight));
   }
 
-  SpineId choose(HostId, Instant) override {
+  void welcome_back(PathId path) override {
+    gauges_[path].onward.delay = -gauges_[path].uplink->delay;
+    set_weight(path, kReturningWeight);
+  }
+
+  PathId choose(HostId, Instant) override {
     ++packets_since_scout_;
     while (true) {
       if (next_ == turns_.size()) start_lap();
@@ -66,21 +78,26 @@ class WeightedRotation final : public PathChooser {
       turn.credit += turn.share;
       if (turn.credit >= 1) {
         turn.credit -= 1;
-        return turn.spine;
+        return turn.path;
       }
     }
   }
 
   void learn(const PathSample& sample, Instant) override {
-    uplinks_[sample.spine].delay =
-        static_cast<float>(sample.uplink_delay.count()) * units_per_tick_;
-    downlinks_[sample.spine].delay =
-        static_cast<float>(sample.downlink_delay.count()) * units_per_tick_;
+    // One sample cannot say which link it waited at. But what is laid to the uplink adds up over
+    // destinations if it belongs there, and cancels if it does not.
+    Gauges& gauges = gauges_[sample.path];
+    loop_ = std::max(timing_.feedback, sample.age);
+    const auto excess = static_cast<float>(ratio(sample.excess, loop_));
+    const float surprise =
+        std::clamp(excess, -kLongestDelay, kLongestDelay) - delay_at(sample.path);
+    gauges.uplink->delay += static_cast<float>(tuning_.uplink_part) * surprise;
+    gauges.onward.delay += static_cast<float>(1 - tuning_.uplink_part) * surprise;
     ++samples_;
-    if (sample.is_scout) consider_swap(sample.spine);
+    if (sample.is_scout) consider_swap(sample.path);
   }
 
-  std::optional<SpineId> take_scout() override {
+  std::optional<PathId> take_scout() override {
     if (static_cast<double>(packets_since_scout_) < tuning_.scout_every) return std::nullopt;
     packets_since_scout_ = 0;
     return spares_[++scouts_ % spares_.size()];
@@ -89,50 +106,62 @@ class WeightedRotation final : public PathChooser {
   std::optional<Swap> take_swap() override {
     if (swap_) {
       // The newcomer takes over the load of the path that it replaces.
-      downlinks_[swap_->spare].weight =
-          std::max(weight_at(swap_->in_use), kReturningWeight) - uplinks_[swap_->spare].weight;
+      set_weight(swap_->spare, std::max(weight_at(swap_->in_use), kReturningWeight));
     }
     return std::exchange(swap_, std::nullopt);
   }
 
-  double weight_of(SpineId spine) const override {
-    const auto turn = std::ranges::find(turns_, spine, &Turn::spine);
+  double weight_of(PathId path) const override {
+    const auto turn = std::ranges::find(turns_, path, &Turn::path);
     return turn == turns_.end() ? 0 : turn->share;
   }
 
  private:
   struct Turn {
-    SpineId spine;
+    PathId path;
     float share;   // The chance of being used on a lap; the greatest is 1.
     float credit;  // Makes that chance exact. Its random start is the host's own phase.
   };
 
-  float weight_at(SpineId spine) const { return uplinks_[spine].weight + downlinks_[spine].weight; }
-  float delay_at(SpineId spine) const { return uplinks_[spine].delay + downlinks_[spine].delay; }
+  struct Gauges {
+    Gauge* uplink = nullptr;  // Shared, as the uplink is, by all destinations.
+    Gauge onward;
+  };
+
+  float weight_at(PathId path) const {
+    return gauges_[path].uplink->weight + gauges_[path].onward.weight;
+  }
+  float delay_at(PathId path) const {
+    return gauges_[path].uplink->delay + gauges_[path].onward.delay;
+  }
+  void set_weight(PathId path, float weight) {
+    gauges_[path].onward.weight = weight - gauges_[path].uplink->weight;
+  }
 
   void start_lap() {
     next_ = 0;
     if (samples_ == 0) return;
     // Gains count in round trips' worth of samples, so a slow sender, who matters less, moves less.
-    const float round_trips =
-        std::min(static_cast<float>(std::exchange(samples_, 0)) * round_trips_per_packet_, 1.0F);
-    integrate(uplinks_, round_trips);
-    integrate(downlinks_, round_trips);
+    const auto round_trips = static_cast<float>(
+        std::min(ratio(std::exchange(samples_, 0) * timing_.packet, loop_), 1.0));
+    integrate([&](PathId path) -> Gauge& { return *gauges_[path].uplink; }, round_trips);
+    integrate([&](PathId path) -> Gauge& { return gauges_[path].onward; }, round_trips);
     set_shares();
   }
 
-  void integrate(std::vector<Gauge>& gauges, float round_trips) {
+  template <typename GaugeOf>
+  void integrate(GaugeOf gauge_of, float round_trips) {
     Gauge mean;
     for (const Turn& turn : turns_) {
-      mean.delay += gauges[turn.spine].delay;
-      mean.weight += gauges[turn.spine].weight;
+      mean.delay += gauge_of(turn.path).delay;
+      mean.weight += gauge_of(turn.path).weight;
     }
     const auto paths = static_cast<float>(turns_.size());
     mean = {mean.delay / paths, mean.weight / paths};
     const float gain = static_cast<float>(tuning_.weight_gain) * round_trips;
     const float kept = 1 - static_cast<float>(tuning_.weight_leak) * round_trips;
     for (const Turn& turn : turns_) {
-      Gauge& gauge = gauges[turn.spine];
+      Gauge& gauge = gauge_of(turn.path);
       gauge.weight =
           std::clamp((gauge.weight - mean.weight) * kept - gain * (gauge.delay - mean.delay),
                      kLeastWeight, kMostWeight);
@@ -143,7 +172,7 @@ class WeightedRotation final : public PathChooser {
     float greatest = -INFINITY;
     for (Turn& turn : turns_) {
       turn.share =
-          weight_at(turn.spine) - static_cast<float>(tuning_.share_gain) * delay_at(turn.spine);
+          weight_at(turn.path) - static_cast<float>(tuning_.share_gain) * delay_at(turn.path);
       greatest = std::max(greatest, turn.share);
     }
     // Even the worst path carries a trickle, or nobody would learn that it has recovered.
@@ -153,27 +182,32 @@ class WeightedRotation final : public PathChooser {
   // A swap upsets four links that had found their balance, and eager swapping feeds on the noise
   // that it makes. So only the least used path goes, rarely, and by chance, lest everyone who has
   // seen an idle link take it at once.
-  void consider_swap(SpineId spare) {
+  void consider_swap(PathId spare) {
     if (std::ranges::find(spares_, spare) == spares_.end()) return;
-    float total = 0;
-    for (const Turn& turn : turns_) total += turn.share;
     const Turn least = std::ranges::min(turns_, {}, &Turn::share);
-    const double cost = kLeastSaving + tuning_.swap_cost * least.share / total;
-    const double saving = delay_at(least.spine) - delay_at(spare) - cost;
-    if (random_.chance(saving * tuning_.swap_rate)) swap_ = Swap{least.spine, spare};
+    const double saving =
+        (delay_at(least.path) - delay_at(spare)) * ratio(loop_, timing_.feedback) -
+        tuning_.swap_cost;
+
+    // With more paths, the weights alone can do more of the work.
+    const auto paths = static_cast<double>(turns_.size());
+    if (random_.chance(saving * tuning_.swap_rate / (paths * paths)))
+      swap_ = Swap{least.path, spare};
   }
 
   const Tuning& tuning_;
+  const Timing& timing_;
   Random& random_;
-  float units_per_tick_;
-  float round_trips_per_packet_;
-  std::vector<Gauge>& uplinks_;   // By spine. Shared, as the uplinks are, by all destinations.
-  std::vector<Gauge> downlinks_;  // By spine.
+  std::map<Link, Gauge>& all_uplinks_;
+  std::vector<Gauges> gauges_;  // By path.
+
   std::vector<Turn> turns_;
   size_t next_ = 0;
+  Duration
+      loop_{};  // The unit of delays and of time, so that later feedback is acted on more gently.
   int samples_ = 0;  // Since the lap began.
 
-  std::vector<SpineId> spares_;
+  std::vector<PathId> spares_;
   int64_t packets_since_scout_ = 0;  // Without spares it grows for as long as the daemon runs.
   size_t scouts_ = 0;
   std::optional<Swap> swap_;
@@ -181,8 +215,7 @@ class WeightedRotation final : public PathChooser {
 
 class WeightedRotationPolicy final : public PathPolicy {
  public:
-  explicit WeightedRotationPolicy(const PolicyContext& context)
-      : context_(context), uplinks_(context.settings.shape.spines) {}
+  explicit WeightedRotationPolicy(const PolicyContext& context) : context_(context) {}
 
   std::unique_ptr<PathChooser> chooser_for(LeafId) override {
     return std::make_unique<WeightedRotation>(context_, uplinks_);
@@ -190,7 +223,7 @@ class WeightedRotationPolicy final : public PathPolicy {
 
  private:
   PolicyContext context_;
-  std::vector<Gauge> uplinks_;
+  std::map<Link, Gauge> uplinks_;
 };
 
 }  // namespace

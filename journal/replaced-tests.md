@@ -1,0 +1,42 @@
+# Were the replaced fault tests as strict?
+
+**The problem.** The new layout and the move to plain switches changed many fault tests together with the
+code that they judge. Somebody who had written none of it compared each with its form at `fcc8199`.
+"Tightened" means that it had become weaker without cause, and no longer is.
+
+| test or checker | verdict |
+|---|---|
+| soak: completion | **Tightened.** Causes are matched more closely than before, and either end of a cut is fair, since neither can tell. But it read only `Error::culprit`: the message must again name that host. |
+| soak: nothing hangs | Sound. [Files](../docs/files.md) count delivered bytes as progress, and the count is a high-water mark, so repeats earn no time. |
+| soak: just blame | **Tightened.** Stricter about directions, and a link at a tenth of its rate may be blamed. But two slowdowns that never overlapped were multiplied into that excuse. |
+| soak: detection | Sound. A packet no larger than `over` is not swallowed; a planted bug shows that larger ones still count. |
+| soak: healing | Sound. Its one new excuse is a cable that still crawls. |
+| soak: reaction | Unchanged but for names. |
+| soak: partitions | Stricter. A link that is merely held to be dark no longer excuses a timeout. |
+| planted bugs of failure detection | As strict. Each old one has a successor, one is new, and all seven are caught within 87 seeds. |
+| `fault_test`: a dark link | **Tightened.** Detection within 100 us relied on a switch's word, and now takes 118 us. Data must leave within the 100 us, but a time of `null` would have passed. |
+| `health_test` | New. It covers the old warden's cases but a link's return, which the soak's *healing* checks. |
+| channel fuzzer | Stricter. It fails at once if the channel ignores its key. |
+| audit: `external_faults.py` | As strict. All eleven old promises have a checker, there or in `files.py` and `groups.py`. |
+| `test_audit.py` | **Tightened.** A false verdict must again be caught by the checker of blame, and not just by any. |
+| `power_cut_test`, `watermark_test` | Stricter: every old assertion, and a few more. |
+| `test_intruders.py`: forgeries | The old expectation was wrong, as switches hold no key. More bytes are forged, and no host may answer. |
+| `test_intruders.py`: hop limit | The old expectation was wrong, as a stock switch accepts 255. The loop shows that six segments bound the journey. |
+| `codec_test` | Stricter: segments can no longer change unnoticed, and every splice is tried. Damage within a bundle is left to `ports_test`. |
+| codec fuzzer | **Tightened.** It no longer compared the accepted bytes, so it missed a tag that was checked only in part. |
+| outsider and insider fuzzers | As strict. Stamps and trimming are gone; the traffic class, any hop limit and the time of sending are new. |
+| `ports_test` | As strict. The same bounds hold at the host in place of the switch. |
+| `ABlackholeDropsEveryPacket…` | The old expectation was wrong: a blackhole spares nothing. |
+| `WithTheControllerDownAHostCatchesUp…` | The old expectation was wrong: a peer can be behind, and trusting it refused a true member. The paths must still be equal. |
+| `AnAbsentHostIsNoMember…` | **Tightened.** Silence became one poll a second, since no switch remembers the members now. Those polls must all go to the absent host. |
+| the controller tests' new-fabric store | Sound. The tests of a lost disk, and the random restarts, still use an empty store. |
+| two diagnosis tests | As strict. Only the source of the evidence changed. |
+| `FileTransfer`, matching by id | Stricter. Another request's success no longer passes for this one's, and any failure still shows. |
+| `ADrainedSpineIsRepaired…` | Stricter: no retransmission at all. |
+| `Paths.SettleOnTheShares…` | As strict: the same load and bounds. |
+| scoreboard: a trimmed header | **Tightened.** Trimming is gone, but this was also the only unit test of a receipt for an earlier attempt, which has its own now. |
+| `test_layers.py` | Sound. `OSSL_PARAM_*` and `CRYPTO_memcmp` touch only memory. |
+| `hold_out_the_link_of` | **Tightened.** With one failure the cable was back in use after 1.1 s, before the 3 s timeout, so two tests showed nothing. It fails five times, and must still be held out at the end. |
+
+**Left open.** `neighbour_test` went with the switches' notices, and the hosts' gossip has no unit test in its
+place. Lost, replayed and recorded notices, and catching up after a restart, are tried only by whole fabrics.

@@ -1,0 +1,54 @@
+#include "lab/network/background_traffic.h"
+
+#include <algorithm>
+
+namespace weft {
+
+Packet background_packet(const Settings& settings) {
+  Packet packet;
+  packet.kind = PacketKind::kData;
+  packet.hop_limit = 0;
+  packet.length = static_cast<uint16_t>(settings.payload_bytes);
+  return packet;
+}
+
+BackgroundTraffic::BackgroundTraffic(const Settings& settings, NodeId self, uint64_t seed)
+    : shape_(settings.shape),
+      self_(self),
+      seed_(mix(seed, self.bits())),
+      packet_(background_packet(settings)),
+      packet_time_(settings.link_rate.time_for(packet_.link_bytes())) {}
+
+void BackgroundTraffic::set_faults(const InjectedFaults& faults) {
+  sources_.clear();
+  for (const auto& [id, fault, at, until] : faults) {
+    if (fault.kind != FaultKind::kBackground) continue;
+    for (const Link link : fault.links) {
+      if (link.from != self_) continue;
+      const Instant from = std::max(at, last_taken_);
+      Source source{.port = shape_.port_towards(self_, link.to),
+                    .until = until,
+                    .mean_gap = scaled(packet_time_, 1 / fault.share),
+                    .random = Random(mix(mix(seed_, id), from.time_since_epoch().count())),
+                    .next = from};
+      source.step();
+      sources_.push_back(source);
+    }
+  }
+  find_next_arrival();
+}
+
+Port BackgroundTraffic::take() {
+  Source& source = *std::ranges::min_element(sources_, {}, &Source::due);
+  last_taken_ = source.next;
+  source.step();
+  find_next_arrival();
+  return source.port;
+}
+
+void BackgroundTraffic::find_next_arrival() {
+  next_arrival_ = kNever;
+  for (const Source& source : sources_) next_arrival_ = std::min(next_arrival_, source.due());
+}
+
+}  // namespace weft

@@ -1,0 +1,327 @@
+#include "core/health/cable_test.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace weft {
+namespace {
+
+// The least that a suspicion buys: enough small probes to convict a blackhole, and enough full ones
+// to meet a wrong MTU.
+constexpr int kScreeningProbes = 160;
+constexpr int kLeastFullProbes = 8;
+constexpr int kPatrolProbes = 8;  // Small ones: two round each kind of loop.
+
+// The first few reports of loss each buy enough small ones, in haste, to meet a loss of 2%.
+constexpr int kReportsScreened = 3;
+constexpr int kScreeningProbesAfterLoss = 1024;
+
+// Each reported loss buys more than the last, so a link that keeps losing data is soon watched
+// without a break, which is what it takes to meet a burst or a rare loss.
+constexpr int kFullProbesPerReport = 64;
+constexpr int kMostReportsPaid = 32;
+constexpr int kSmallPerFull = 8;
+constexpr int kSmallPerFullForBursts = 128;  // Dense enough for one burst to convict.
+
+// Data lost to or from this many other leaves points to this link and not to theirs.
+constexpr size_t kWitnessesOfGray = 4;
+constexpr size_t kFewestWitnesses = 3;  // In a fabric that has no more.
+
+constexpr double kMostLossInBursts = 0.99;
+
+// A tenth, with room for the error of measuring.
+constexpr double kCrawlingBelow = 0.108;
+
+constexpr int kRoundTripsOfCredit = 400;
+constexpr int kRoundTripsBetweenRateTests = 50;
+constexpr int kRoundTripsRemembered = 4000;
+
+bool was_slow(const LinkState& state) {
+  return state.condition == Condition::kSlow || state.condition == Condition::kCrawling;
+}
+
+}  // namespace
+
+CableTest::CableTest(const Settings& settings, const Timing& timing, const FabricMap& map,
+                     const LinkTable& links, Random& random, Link up, Instant now)
+    : settings_(settings),
+      timing_(timing),
+      self_(map.self()),
+      random_(random),
+      up_(up),
+      witnesses_of_gray_(std::clamp(map.leaves() - 1, kFewestWitnesses, kWitnessesOfGray)),
+      loops_(map.loops_through(up)),
+      states_{links.state_of(up), links.state_of(up.reversed())} {
+  restart(now);
+}
+
+void CableTest::restart(Instant now) {
+  losses_.clear();
+  for (const int length : {0, settings_.slot_bytes()}) {
+    const bool is_thrifty = length > 0 || probation_since_ != kNever;
+    losses_.emplace_back(loops_, timing_, length, is_thrifty, random_.next(), now);
+  }
+  losses_stand_at_ = kNever;
+  screening_ = probation_since_ == kNever ? kScreeningProbes : 0;
+  credit_ = std::max(credit_, kLeastFullProbes);
+  active_at_ = now;
+}
+
+void CableTest::start_rate_test(Instant now) {
+  // A host's own cable has no control to tell its rate from the host's jitter.
+  if (up_.touches_host() || settings_.rate_is_nominal || (rate_ && !rate_->is_over())) return;
+  rate_.emplace(loops_, timing_, settings_.slot_bytes(), random_.next(), now);
+  rate_tested_at_ = now;
+}
+
+void CableTest::suspect(const Suspicion& suspicion, Instant now) {
+  active_at_ = suspected_at_ = now;
+  if (rate_tested_at_ < now - kRoundTripsBetweenRateTests * timing_.round_trip) {
+    start_rate_test(now);
+  }
+  if (!suspicion.is_new_loss && suspicion.age > timing_.probe_return) pursued_at_ = now;
+  if (suspicion.is_new_loss && std::exchange(is_only_patrol_, false)) screening_ = kScreeningProbes;
+  int full = is_only_patrol_ ? 1 : kLeastFullProbes;
+  if (suspicion.is_new_loss) {
+    const Direction direction = suspicion.link == up_ ? Loops::kUp : Loops::kDown;
+    reported_losses_[direction] = std::min(reported_losses_[direction] + 1, kMostReportsPaid);
+    std::set<NodeId>& leaves = far_leaves_[direction];
+    if (suspicion.far_leaf.is_leaf()) leaves.insert(suspicion.far_leaf);
+    if (reported_losses_[direction] <= kReportsScreened) screening_ = kScreeningProbesAfterLoss;
+    // A link that is known to lose a little is watched only for getting worse.
+    full = kFullProbesPerReport * (states_[direction].is_named() ? 1 : reported_losses_[direction]);
+  }
+  credit_ = std::max(credit_, full);
+}
+
+// Hosts patrol without cause, and a slow or busy peer raises doubts without end. So these must cost
+// next to nothing, even on a slow cable. One lost probe raises the alarm, and buys the rest.
+void CableTest::limit_to_patrol() {
+  is_only_patrol_ = true;
+  screening_ = kPatrolProbes;
+  credit_ = 1;
+}
+
+void CableTest::drop_credit() {
+  credit_ = std::min(credit_, kLeastFullProbes);
+  screening_ = std::min(screening_, kScreeningProbes);
+  reported_losses_ = {};
+}
+
+void CableTest::start_probation(Instant now) {
+  // It would wipe out the evidence against the other direction, which a host is still asking about.
+  const bool is_pursued = pursued_at_ > now - 2 * timing_.probe_patience;
+  if (probation_since_ != kNever || losses_stand_at_ != kNever || is_pursued) return;
+  probation_since_ = now;
+  restart(now);
+  if (was_slow(states_[0]) || was_slow(states_[1])) start_rate_test(now);
+}
+
+bool CableTest::has_cleared(Link link, Instant time) const {
+  return !is_alarming(kSmall) && !is_alarming(kFull) &&
+         losses_[kFull].crossed_at(link == up_ ? Loops::kUp : Loops::kDown) >= time;
+}
+
+bool CableTest::is_control_alarming() const {
+  return std::ranges::any_of(losses_, &LossTest::is_control_alarming);
+}
+
+bool CableTest::is_alarming(Size size) const {
+  return std::ranges::any_of(Loops::kDirections, [&](Direction direction) {
+    return !states_[direction].failed() &&
+           losses_[size].is_alarming(direction, is_reverse_sound(direction));
+  });
+}
+
+CableTest::Haste CableTest::haste_of(Size size) const {
+  if (rate_ && rate_->is_in_doubt()) return Haste::kNone;
+  // While a verdict waits, the control has more chances to show that the fault is this host's.
+  if (losses_stand_at_ != kNever) {
+    if (size == kFull) return Haste::kNone;
+    return screening_ > 0 ? Haste::kUrgent : Haste::kRoutine;
+  }
+  if (size == kSmall && screening_ > 0) return Haste::kUrgent;
+  if (is_alarming(size)) return Haste::kUrgent;
+  // Where data keeps being lost too, a run of returns is no reason to slow down.
+  const bool loses_data = credit_ > 0 && std::ranges::max(reported_losses_) > kReportsScreened;
+  if (loses_data && is_reverse_sound(Loops::kUp) && is_reverse_sound(Loops::kDown) &&
+      losses_[size].may_fail()) {
+    return Haste::kUrgent;
+  }
+  return credit_ > 0 || probation_since_ != kNever ? Haste::kRoutine : Haste::kNone;
+}
+
+CableTest::Haste CableTest::haste(Instant now) const {
+  const Haste loss = std::max(haste_of(kSmall), haste_of(kFull));
+  if (!rate_ || !rate_->has_probe(now)) return loss;
+  return rate_->is_in_doubt() ? Haste::kUrgent : std::max(loss, Haste::kRoutine);
+}
+
+int CableTest::small_per_full() const {
+  const bool is_on_probation = probation_since_ != kNever;
+  if (is_on_probation && (states_[0].spares_small_packets || states_[1].spares_small_packets)) {
+    return 1;
+  }
+  return is_on_probation || losses_[kSmall].has_met_burst() ? kSmallPerFullForBursts
+                                                            : kSmallPerFull;
+}
+
+Packet CableTest::next_probe(Instant now) {
+  active_at_ = now;
+  const Haste small = haste_of(kSmall);
+  const Haste full = haste_of(kFull);
+  if (is_mid_train() ||
+      (rate_ && rate_->has_probe(now) && std::max(small, full) < Haste::kUrgent)) {
+    return rate_->next_probe(self_, now);
+  }
+  // Where small probes can settle it, they do so at a fraction of the cost.
+  const bool is_small =
+      small != full ? small > full : small == Haste::kUrgent || small_in_a_row_ < small_per_full();
+  small_in_a_row_ = is_small ? small_in_a_row_ + 1 : 0;
+  const Size size = is_small ? kSmall : kFull;
+  if (!is_small && full == Haste::kRoutine) credit_ = std::max(credit_ - 1, 0);
+  screening_ = std::max(screening_ - is_small, 0);
+  Packet probe = losses_[size].next_probe(self_, now);
+  probe.sent_at = Timestamp::of(now);
+  return probe;
+}
+
+void CableTest::probe_returned(const Packet& probe, Instant arrived_at, Instant now) {
+  if (rate_ && rate_->id() == probe.stream_id) {
+    return rate_->probe_returned(probe.offset, arrived_at, now);
+  }
+  const auto test = std::ranges::find(losses_, probe.stream_id, &LossTest::id);
+  if (test == losses_.end() || test->probe_returned(probe.offset, now)) return;
+  // Slowness is not loss. The test starts again, and waits longer.
+  lateness_ = std::clamp(Timestamp::of(now).since(probe.sent_at), lateness_,
+                         std::max(lateness_, 2 * timing_.probe_patience));
+  restart(now);
+}
+
+double CableTest::in_flight() const {
+  const double small =
+      std::max(0.125, static_cast<double>(kHeaderBytes) / (kHeaderBytes + settings_.slot_bytes()));
+  return static_cast<double>(losses_[kSmall].in_flight()) * small +
+         static_cast<double>(losses_[kFull].in_flight());
+}
+
+Instant CableTest::deadline(Instant now) const {
+  const Instant oldest =
+      std::min(losses_[kSmall].oldest_sent_at(), losses_[kFull].oldest_sent_at());
+  const Instant train = rate_ && !rate_->has_probe(now) ? rate_->deadline() : kNever;
+  return std::min({losses_stand_at_, train, oldest == kNever ? kNever : oldest + overdue_after()});
+}
+
+void CableTest::expire(Instant now) {
+  for (LossTest& test : losses_) test.count(now - overdue_after(), now);
+  if (rate_) rate_->expire(now);
+  if (suspected_at_ < now - kRoundTripsOfCredit * timing_.round_trip) {
+    credit_ = std::min(credit_, kLeastFullProbes);
+  }
+}
+
+bool CableTest::is_over(Instant now) const {
+  const int remembered = reported_losses_[0] + reported_losses_[1] > 0
+                             ? kRoundTripsRemembered
+                             : kRoundTripsBetweenRateTests;
+  return now > active_at_ + remembered * timing_.round_trip && haste(now) == Haste::kNone &&
+         deadline(now) == kNever;
+}
+
+std::optional<LinkState> CableTest::find_loss(Direction direction, Instant now) const {
+  if (states_[direction].failed()) return std::nullopt;
+  LinkState state{.link = link_of(direction)};
+  const bool is_most_reported =
+      2 * reported_losses_[direction] >= std::ranges::max(reported_losses_);
+  // A name ends the close watch, which a link that loses in bursts must have until it fails.
+  const bool may_name = is_most_reported && !losses_[kSmall].has_met_burst() &&
+                        states_[direction].condition == Condition::kHealthy &&
+                        !states_[0].failed() && !states_[1].failed() && !is_alarming(kSmall) &&
+                        !is_alarming(kFull);
+  // In the midst of a burst a link looks dead, and would get too short a probation.
+  const bool is_bursty = losses_[kSmall].has_outlived_burst();
+  for (const LossTest& test : losses_) {
+    double loss = 0;
+    if (test.has_failed(direction, is_reverse_sound(direction), now)) {
+      loss = is_bursty ? std::min(test.loss_in_all(), kMostLossInBursts) : test.loss(direction);
+      state.condition = loss == 1 ? Condition::kBlackholed : Condition::kLossy;
+    } else if (may_name && test.is_gray(far_leaves_[direction].size() >= witnesses_of_gray_)) {
+      loss = test.loss_in_all();
+      state.condition = Condition::kGray;
+    } else {
+      continue;
+    }
+    state.loss_in_ten_thousand = static_cast<uint16_t>(std::ceil(loss * 10'000));
+    state.spares_small_packets = test.length() > 0 && !is_bursty;
+    return state;
+  }
+  return std::nullopt;
+}
+
+std::optional<LinkState> CableTest::find_rate(Direction direction) const {
+  const double share = rate_ ? rate_->share(direction).value_or(1) : 1;
+  const Condition condition = share < kCrawlingBelow ? Condition::kCrawling : Condition::kSlow;
+  if (share == 1 || condition <= states_[direction].condition) return std::nullopt;
+  return LinkState{.link = link_of(direction),
+                   .condition = condition,
+                   .rate_in_percent = static_cast<uint8_t>(std::lround(100 * share))};
+}
+
+bool CableTest::may_recover(Direction direction) const {
+  const Condition condition = states_[direction].condition;
+  if (condition == Condition::kHealthy) return false;
+  if (was_slow(states_[direction]) && rate_ && rate_->is_over() &&
+      rate_->share(direction).value_or(0) < (is_failure(condition) ? kCrawlingBelow : 1)) {
+    return false;
+  }
+  return std::ranges::none_of(losses_, [&](const LossTest& test) {
+    return condition == Condition::kGray ? test.lost_in_all() > 0
+                                         : test.is_troubled(direction, is_reverse_sound(direction));
+  });
+}
+
+bool CableTest::has_recovered(Direction direction, Instant now) const {
+  const LinkState& state = states_[direction];
+  const LossTest& decisive = losses_[state.spares_small_packets ? kFull : kSmall];
+  return decisive.is_sound_since(direction, now - timing_.probation(state)) &&
+         losses_[kFull].crossed_at(direction) >= probation_since_ && (!rate_ || rate_->is_over());
+}
+
+// Probes are given up early, to keep the test moving. So a verdict waits for any that were only
+// late.
+bool CableTest::have_losses_stood(Instant now) {
+  if (losses_stand_at_ == kNever) {
+    screening_ = kScreeningProbes;  // They show whether it was only a burst.
+    const bool is_flowing = std::ranges::all_of(losses_, &LossTest::is_flowing);
+    losses_stand_at_ = now + timing_.probe_patience - timing_.probe_return + lateness_ -
+                       (is_flowing ? settings_.stall_allowance : 0s);
+  }
+  if (now < losses_stand_at_) return false;
+  // With no control, one moment's overflow of a queue or a socket could convict a host's cable.
+  if (!up_.touches_host() || std::exchange(is_second_opinion_, true)) return true;
+  restart(now);
+  return false;
+}
+
+std::vector<LinkState> CableTest::take_findings(Instant now) {
+  std::vector<LinkState> findings;
+  for (const Direction direction : Loops::kDirections) {
+    if (const auto found = find_loss(direction, now)) findings.push_back(*found);
+  }
+  if (!findings.empty()) return have_losses_stood(now) ? findings : std::vector<LinkState>();
+  losses_stand_at_ = kNever;
+
+  // Any finding ends the test, so a link that has passed its probation waits for the other.
+  std::vector<LinkState> recovered;
+  size_t on_probation = 0;
+  for (const Direction direction : Loops::kDirections) {
+    if (const auto found = find_rate(direction)) findings.push_back(*found);
+    if (probation_since_ == kNever || !may_recover(direction)) continue;
+    ++on_probation;
+    if (has_recovered(direction, now)) recovered.push_back({.link = link_of(direction)});
+  }
+  if (on_probation == 0) probation_since_ = kNever;
+  return findings.empty() && recovered.size() == on_probation ? recovered : findings;
+}
+
+}  // namespace weft

@@ -1,0 +1,160 @@
+#include "core/health/fabric_map.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace weft {
+namespace {
+
+constexpr size_t kLongestOutbox = 4096;
+constexpr size_t kMostLinksNamed = 4;
+
+// Enough that faults elsewhere are unlikely to spoil them all.
+constexpr size_t kMostDetours = 36;
+
+}  // namespace
+
+void FabricMap::install(const PathSet& paths) {
+  paths_ = &paths;
+  hosts_.assign(paths.to_leaf.size(), {});
+  for (size_t host = 0; host < paths.leaf_of.size(); ++host) {
+    if (knows(host) && (paths.members[host] || host == self_)) {
+      hosts_[paths.leaf_of[host]].push_back(host);
+    }
+  }
+  uplinks_.clear();
+  for (const std::vector<Path>& to_leaf : paths.to_leaf) {
+    for (const Path& path : to_leaf) {
+      const auto place = std::ranges::lower_bound(uplinks_, path.uplink());
+      if (place == uplinks_.end() || *place != path.uplink()) uplinks_.insert(place, path.uplink());
+    }
+  }
+}
+
+bool FabricMap::knows(Link link) const {
+  const auto [leaf, other] = link.from.is_leaf() ? link : link.reversed();
+  if (!leaf.is_leaf() || leaf.index() >= leaves()) return false;
+  return other.is_host() ? knows(other.index()) && leaf_of(other.index()) == leaf.index()
+                         : other.is_spine();
+}
+
+HostId FabricMap::prober_of(Link link, int turn) const {
+  const auto [leaf, other] = link.from.is_leaf() ? link : link.reversed();
+  if (other.is_host()) return other.index();
+  const std::span<const HostId> hosts = hosts_on(leaf.index());
+  return hosts.empty() ? self_ : hosts[(other.index() + turn) % hosts.size()];
+}
+
+std::optional<Link> FabricMap::own_cable_of(Link link) const {
+  for (const Link up : {link, link.reversed()}) {
+    if (up == cable_of(self_) || std::ranges::binary_search(uplinks_, up)) return up;
+  }
+  return std::nullopt;
+}
+
+Loops FabricMap::loops_through(Link up) const {
+  const NodeId leaf = NodeId::leaf(own_leaf());
+  const SegmentList to_leaf{{leaf, self()}};
+  if (up.touches_host()) return {{{{}, {}, {to_leaf}, {}}}};
+  return {{{detours(up, true), detours(up, false), {{{leaf, up.to, leaf, self()}}}, {to_leaf}}}};
+}
+
+// Those over links that are believed to work come first. The others follow, as labels can be wrong.
+std::vector<SegmentList> FabricMap::detours(Link up, bool goes_up) const {
+  std::vector<std::pair<NodeId, NodeId>> turns;  // A far leaf, and another spine.
+  for (const std::vector<Path>& paths : paths_->to_leaf) {
+    if (std::ranges::find(paths, up, &Path::uplink) == paths.end()) continue;
+    for (const Path& path : paths) {
+      if (path.uplink() != up) turns.emplace_back(path.switches[2], path.switches[1]);
+    }
+  }
+  std::vector<SegmentList> sound;
+  std::vector<SegmentList> doubtful;
+  for (size_t left = turns.size(); left > 0 && sound.size() < kMostDetours; --left) {
+    std::swap(turns[left - 1], turns[random_.below(left)]);
+    const auto [far, other] = turns[left - 1];
+    const auto [out, home] = goes_up ? std::pair(up.to, other) : std::pair(other, up.to);
+    const bool is_sound = !links_.has_failed(Link{out, far}) &&
+                          !links_.has_failed(Link{far, home}) &&
+                          !links_.has_failed(goes_up ? Link{home, up.from} : Link{up.from, out});
+    (is_sound ? sound : doubtful).push_back({{up.from, out, far, home, up.from, self()}});
+  }
+  doubtful.resize(std::min(doubtful.size(), kMostDetours - sound.size()));
+  sound.insert(sound.end(), doubtful.begin(), doubtful.end());
+  return sound;
+}
+
+const Path* FabricMap::any_path_to(LeafId leaf) const {
+  const std::span<const Path> paths = paths_to(leaf);
+  return paths.empty() ? nullptr : &paths[random_.below(paths.size())];
+}
+
+const Path* FabricMap::sound_path_to(LeafId leaf, const Path* other_than) const {
+  const std::span<const Path> paths = paths_to(leaf);
+  const auto is_drained = [this](const Path& path) {
+    return !paths_->drained.empty() &&
+           std::ranges::find_first_of(paths_->drained, path.links()) != paths_->drained.end();
+  };
+  const uint64_t first = random_.below(paths.size());
+  for (size_t step = 0; step < paths.size(); ++step) {
+    const Path& path = paths[(first + step) % paths.size()];
+    if (&path != other_than && !links_.has_failed(path) && !is_drained(path)) return &path;
+  }
+  return any_path_to(leaf);
+}
+
+void FabricMap::send(Packet packet, HostId to, const Path* path) {
+  if (outbox_.size() == kLongestOutbox || (path == nullptr && leaf_of(to) != own_leaf())) return;
+  packet.source = self();
+  packet.destination = NodeId::host(to);
+  packet.segments = {{NodeId::leaf(own_leaf()), packet.destination}};
+  if (path != nullptr) {
+    packet.path = path->id;
+    std::ranges::copy(path->switches, packet.segments.nodes.begin());
+    packet.segments.nodes[path->length()] = packet.destination;
+  }
+  outbox_.push(std::move(packet));
+}
+
+std::string FabricMap::explain_cut(HostId far, bool own_cable_works) const {
+  if (!knows(far)) return {};
+  for (const bool outwards : {true, false}) {
+    if (std::string cut = explain_cut_of_leaf(leaf_of(far), outwards); !cut.empty()) return cut;
+  }
+  for (const HostId host : {far, self_}) {
+    // A host's only link carries its packets even while it is on probation.
+    if (host == self_ && own_cable_works) continue;
+    for (const Link link : {cable_of(host), cable_of(host).reversed()}) {
+      if (links_.has_failed(link)) return describe(link);
+    }
+  }
+  return {};
+}
+
+std::string FabricMap::explain_cut_of_leaf(LeafId leaf, bool outwards) const {
+  std::vector<Link> failed;
+  for (const Path& path : paths_to(leaf)) {
+    const size_t before = failed.size();
+    for (const Link out : path.links()) {
+      const Link link = outwards ? out : out.reversed();
+      if (failed.size() == before && links_.has_failed(link)) failed.push_back(link);
+    }
+    if (failed.size() == before) return {};
+  }
+  if (failed.empty()) return {};
+  std::ranges::sort(failed);
+  std::vector<std::string> named;
+  for (const Link link : failed) {
+    if (named.size() < kMostLinksNamed) named.push_back(describe(link));
+  }
+  const size_t others = failed.size() - named.size();
+  if (others > 0) named.push_back(fmt::format("and {} more", others));
+  return fmt::format("every path has failed: {}", fmt::join(named, ", "));
+}
+
+std::string FabricMap::describe(Link link) const {
+  return fmt::format("{} is {}", link.name(), name_of(links_.condition_of(link)));
+}
+
+}  // namespace weft

@@ -1,0 +1,91 @@
+#pragma once
+
+#include <array>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "core/base/random.h"
+#include "core/base/ring.h"
+#include "core/health/link_table.h"
+#include "core/topology/path_set.h"
+#include "core/wire/packet.h"
+
+namespace weft {
+
+// The routes by which probes test one cable. Each starts and ends at the probing host, so no other
+// host need be awake.
+struct Loops {
+  // A detour has the number of the direction that it crosses.
+  enum Kind : uint8_t {
+    kUp,       // Up the cable, and home by another leaf and another spine.
+    kDown,     // The same, backwards.
+    kCable,    // To the far end and straight back: both directions, and no other cable.
+    kControl,  // To the leaf and back: what all the others have in common.
+  };
+  static constexpr int kKinds = 4;
+  static constexpr std::array<Kind, 2> kDirections = {kUp, kDown};
+  static constexpr Kind reverse_of(Kind direction) { return direction == kUp ? kDown : kUp; }
+
+  // By kind. There may be no detours, and a host's own cable has no control either.
+  std::array<std::vector<SegmentList>, kKinds> routes;
+};
+
+// The fabric as one host's path set shows it, and the way to any other host for small messages.
+// It is empty until there is a path set.
+class FabricMap {
+ public:
+  FabricMap(HostId self, const LinkTable& links, Random& random)
+      : self_(self), links_(links), random_(random) {}
+
+  // `paths` must live until the next call.
+  void install(const PathSet& paths);
+  bool knows(HostId host) const {
+    return paths_ != nullptr && host < paths_->leaf_of.size() && leaf_of(host) != kNoLeaf;
+  }
+  bool knows(Link link) const;
+
+  NodeId self() const { return NodeId::host(self_); }
+  LeafId own_leaf() const { return leaf_of(self_); }
+  LeafId leaf_of(HostId host) const { return paths_->leaf_of[host]; }
+  Link cable_of(HostId host) const { return {NodeId::host(host), NodeId::leaf(leaf_of(host))}; }
+  size_t leaves() const { return hosts_.size(); }
+  std::span<const HostId> hosts_on(LeafId leaf) const { return hosts_[leaf]; }
+  std::span<const Link> uplinks() const { return uplinks_; }
+  std::span<const Path> paths_to(LeafId leaf) const { return paths_->to_leaf[leaf]; }
+
+  // Who tests a link. All who suspect it ask the same host first, and then the same successors, so
+  // it is tested once and the work is spread over the leaf.
+  HostId prober_of(Link link, int turn) const;
+
+  // The upward direction of a link's cable, if this host can test it.
+  std::optional<Link> own_cable_of(Link link) const;
+  Loops loops_through(Link up) const;
+
+  // A path that is believed to work, if there is one, and else any. Null within this host's leaf.
+  const Path* sound_path_to(LeafId leaf, const Path* other_than = nullptr) const;
+  const Path* any_path_to(LeafId leaf) const;
+
+  // Queues a message. It is dropped if the queue is full: all that matters is sent again.
+  void send(Packet packet, HostId to, const Path* path);
+  void send(Packet packet, HostId to) { send(std::move(packet), to, sound_path_to(leaf_of(to))); }
+  std::optional<Packet> transmit() { return outbox_.try_pop(); }
+
+  // The failed links that cut this host off from another, in words; empty if none does.
+  std::string explain_cut(HostId far, bool own_cable_works) const;
+
+ private:
+  std::vector<SegmentList> detours(Link up, bool goes_up) const;
+  std::string explain_cut_of_leaf(LeafId leaf, bool outwards) const;
+  std::string describe(Link link) const;
+
+  HostId self_;
+  const LinkTable& links_;
+  Random& random_;
+  const PathSet* paths_ = nullptr;
+  std::vector<std::vector<HostId>> hosts_;  // The members, by leaf.
+  std::vector<Link> uplinks_;
+  Ring<Packet> outbox_;
+};
+
+}  // namespace weft

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <set>
+#include <vector>
+
+#include "core/health/fabric_map.h"
+#include "core/wire/health_messages.h"
+
+namespace weft {
+
+// Keeps all hosts' link tables equal.
+//
+// A verdict reaches everybody in two steps: its witness announces it to two hosts on each leaf, by
+// different spines, and each of those tells its neighbours. Whoever still misses it, or has just
+// started, finds out by comparing digests with hosts drawn at random.
+class Gossip {
+ public:
+  Gossip(const Timing& timing, FabricMap& map, LinkTable& links, Random& random)
+      : timing_(timing), map_(map), links_(links), random_(random) {}
+
+  // There is a path set, so others can be asked what this host has missed.
+  void start(Instant now);
+
+  // Whether another host has told it all that it knows, or none has answered for long.
+  bool has_caught_up() const { return has_caught_up_; }
+
+  void announce(std::vector<LinkState> verdicts, Instant now);
+  void compare_tables();
+
+  // Tables differ most often just after a change, so comparisons are then frequent for a while.
+  void link_changed(Instant now);
+
+  void receive(const Notice& notice, HostId from, Instant now);
+
+  Instant deadline() const;
+  void expire(Instant now);
+
+ private:
+  struct Announcement {
+    Notice notice;
+    std::set<LeafId> unconfirmed;
+    int attempts = 0;
+    Instant due_at;
+  };
+
+  void send(Announcement& announcement, Instant now);
+  void tell_neighbours(std::vector<LinkState> states);
+  void send_table(HostId to, Notice::Purpose last_part);
+
+  const Timing& timing_;
+  FabricMap& map_;
+  LinkTable& links_;
+  Random& random_;
+
+  std::vector<Announcement> announcements_;
+  uint32_t last_relayed_ = 0;
+  uint32_t queries_ = 0;
+  bool has_caught_up_ = false;
+  Instant next_query_at_ = kNever;
+  Duration query_pause_{};
+  Instant gives_up_at_ = kNever;
+};
+
+}  // namespace weft

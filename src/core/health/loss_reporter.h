@@ -1,0 +1,70 @@
+#pragma once
+
+#include <array>
+#include <map>
+
+#include "core/health/prober.h"
+
+namespace weft {
+
+// Turns one host's signs of trouble on a path into suspicions of the path's links, and pursues each
+// until a prober has cleared the link or it has failed. It judges nothing itself.
+class LossReporter {
+ public:
+  enum class Sign : uint8_t {
+    kLoss,   // A packet has vanished, and congestion does not explain it.
+    kDoubt,  // One is late or unanswered, which more often has another cause.
+  };
+
+  LossReporter(const Timing& timing, FabricMap& map, const LinkTable& links, Prober& prober,
+               Random& random)
+      : timing_(timing), map_(map), links_(links), prober_(prober), random_(random) {}
+
+  // The packet went to `peer` if `outwards`, and otherwise came from it.
+  void report(Sign sign, HostId peer, PathId path, bool outwards, Instant now);
+
+  void receive_answer(Link link, bool is_cleared, Instant now);
+
+  void link_changed(const LinkState& state);
+
+  Instant deadline() const { return deadline_; }
+  void expire(Instant now);
+
+ private:
+  struct Inquiry {
+    Instant trouble_at;
+    bool is_only_doubt = true;
+    bool has_new_loss = false;
+    bool is_loss_unheard = false;  // One has been reported, perhaps to a dead host.
+    NodeId far_leaf;
+    HostId near_host = 0;  // The end of the troubled path that hangs on the link's leaf.
+
+    bool is_cleared = false;  // It is then kept until it is due, to hold further doubts back.
+    Instant due_at;
+    int asks = 0;
+    int unanswered = 0;
+    int turn = 0;  // Of the prober being asked.
+  };
+
+  bool suspects_host_cables(Sign sign, PathId path);
+  void inquire(Link link, Sign sign, HostId near_host, NodeId far_leaf, Instant now);
+
+  void clear(Inquiry& inquiry, Instant now) const;
+
+  // Returns whether the inquiry goes on.
+  bool ask(Link link, Inquiry& inquiry, Instant now);
+
+  const Timing& timing_;
+  FabricMap& map_;
+  const LinkTable& links_;
+  Prober& prober_;
+  Random& random_;
+
+  std::map<Link, Inquiry> inquiries_;
+  Instant deadline_ = kNever;
+  Instant next_doubt_at_ = Instant::min();
+  std::array<PathId, 2> last_lossy_paths_ = {kNoPath, kNoPath};
+  uint32_t signs_ = 0;
+};
+
+}  // namespace weft

@@ -1,0 +1,185 @@
+#include "core/health/loss_test.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "core/wire/health_messages.h"
+
+namespace weft {
+namespace {
+
+constexpr size_t kMostGivenUp = 256;
+
+// If the prober's own cable is at fault, the control loses as often as the rest. So a cable must
+// lose this many more than a multiple of the control's losses. Small probes can afford more proof.
+constexpr int kMarginWhenFull = 10;
+constexpr int kMarginWhenSmall = 20;
+constexpr int kMarginForNaming = 12;  // Rare losses come singly, so each counts in full.
+constexpr int kLossesPerControlLoss = 4;
+
+// A direction is spared once its detours have gone without loss for as long as the cable takes to
+// lose this many.
+constexpr double kLossesToSpare = 6;
+
+// A little above the rate at which the evidence neither rises nor falls.
+constexpr double kMayFailAbove = 0.006;
+
+// A name ends the haste, so it waits for a run that a link which loses 1% seldom has.
+constexpr int kReturnsBeforeNaming = 512;
+
+constexpr size_t kMostDetoursWhenFull = 8;
+constexpr int kLossesInABurst = 3;
+constexpr int kLossesInABlackhole = 8;
+
+// Losses older than this many round trips convict nothing: the fault may have ended.
+constexpr int kFreshness = 100;
+
+}  // namespace
+
+LossTest::LossTest(const Loops& loops, const Timing& timing, int length, bool is_thrifty,
+                   uint64_t id, Instant now)
+    : loops_(loops), timing_(timing), length_(length), is_thrifty_(is_thrifty), id_(id) {
+  evidence_.fill(LossEvidence(now));
+  returned_sent_at_.fill(Instant::min());
+  for (const Direction direction : Loops::kDirections) restore_detours(direction);
+}
+
+void LossTest::restore_detours(Direction direction) {
+  std::vector<uint8_t>& unspoilt = detours_[direction].unspoilt;
+  const size_t routes = loops_.routes[direction].size();
+  unspoilt.resize(length_ > 0 ? std::min(routes, kMostDetoursWhenFull) : routes);
+  std::iota(unspoilt.begin(), unspoilt.end(), 0);
+}
+
+bool LossTest::is_in_use(Loops::Kind loop) const {
+  if (loops_.routes[loop].empty()) return false;
+  if (loop == Loops::kCable || !is_thrifty_) return true;
+  return lost_in_all_ > 0 && (loop == Loops::kControl || evidence_[Loops::kCable].is_alarming());
+}
+
+Packet LossTest::next_probe(NodeId self, Instant now) {
+  Probe probe{.sent_at = now, .has_control = !is_thrifty_ || lost_in_all_ > 0};
+  do {
+    probe.loop = static_cast<Loops::Kind>(turn_ = (turn_ + 1) % Loops::kKinds);
+  } while (!is_in_use(probe.loop));
+  if (probe.loop < Loops::kCable) {
+    Detours& detours = detours_[probe.loop];
+    probe.route = detours.unspoilt[detours.turn++ % detours.unspoilt.size()];
+  }
+  probes_.push(probe);
+  ++in_flight_;
+  return make_probe(self, loops_.routes[probe.loop][probe.route], id_,
+                    counted_ + probes_.size() - 1, length_);
+}
+
+bool LossTest::probe_returned(uint64_t number, Instant now) {
+  if (number - counted_ >= probes_.size()) return !given_up_.contains(number);
+  Probe& probe = probes_[number - counted_];
+  if (std::exchange(probe.has_returned, true)) return true;
+  --in_flight_;
+  if (probe.loop == Loops::kCable) {
+    quickest_ = std::min(quickest_, now - probe.sent_at);
+    slowest_ = std::max(slowest_, now - probe.sent_at);
+  }
+  count(Instant::min(), now);
+  return true;
+}
+
+void LossTest::count(Instant overdue, Instant now) {
+  for (; !probes_.empty() && (probes_.front().has_returned || probes_.front().sent_at <= overdue);
+       ++counted_) {
+    const Probe probe = probes_.pop();
+    count(probe, now);
+    if (probe.has_returned) continue;
+    --in_flight_;
+    given_up_.insert(counted_);
+    if (given_up_.size() > kMostGivenUp) given_up_.erase(std::prev(given_up_.end(), 2));
+  }
+}
+
+void LossTest::count(const Probe& probe, Instant now) {
+  const bool is_lost = !probe.has_returned;
+  // Without a control, one loss is reason to start one, and more prove no more.
+  if (is_lost && !probe.has_control && lost_in_all_ > 0) {
+    has_met_burst_ = true;
+    return;
+  }
+  evidence_[probe.loop].count(is_lost, now);
+  if (!is_lost) returned_sent_at_[probe.loop] = probe.sent_at;
+  if (probe.loop < Loops::kCable) return count_detour(probe, now);
+  has_met_burst_ |= evidence_[Loops::kCable].lost_in_a_row() >= kLossesInABurst;
+  has_outlived_burst_ |= has_met_burst_ && probe.loop == Loops::kCable && !is_lost;
+  sent_in_all_ += probe.loop == Loops::kCable;
+  (probe.loop == Loops::kCable ? lost_in_all_ : lost_by_control_) += is_lost;
+}
+
+void LossTest::count_detour(const Probe& probe, Instant now) {
+  Detours& detours = detours_[probe.loop];
+  if (probe.has_returned) return;
+  std::erase(detours.unspoilt, probe.route);
+  if (!detours.unspoilt.empty()) return;
+  detours.all_lost_at = now;
+  restore_detours(probe.loop);
+}
+
+bool LossTest::beats_control(int lost, int lost_by_control) const {
+  return lost >= (length_ > 0 ? kMarginWhenFull : kMarginWhenSmall) +
+                     kLossesPerControlLoss * lost_by_control;
+}
+
+// A cable whose other direction has failed always loses, so then only the detours can raise alarm.
+bool LossTest::is_alarming(Direction direction, bool reverse_is_sound) const {
+  const LossEvidence& detours = evidence_[direction];
+  return evidence_[Loops::kCable].is_alarming() && !evidence_[Loops::kControl].has_failed() &&
+         (!has_detours() || detours.is_alarming() || (reverse_is_sound && detours.is_in_doubt()));
+}
+
+bool LossTest::has_failed(Direction direction, bool reverse_is_sound, Instant now) const {
+  const Instant fresh = now - kFreshness * timing_.round_trip;
+  const auto convicts = [&](const LossEvidence& evidence) {
+    return evidence.has_failed() && evidence.lost_at() > fresh;
+  };
+  const LossEvidence& cable = evidence_[Loops::kCable];
+  if (!convicts(cable) || !beats_control(cable.lost(), evidence_[Loops::kControl].lost())) {
+    return false;
+  }
+  if (!has_detours()) return true;
+  const LossEvidence& reverse = evidence_[Loops::reverse_of(direction)];
+  // A flapping link has long clean runs too, so the reverse must have a clean record.
+  const bool is_reverse_spared = reverse_is_sound && !reverse.is_troubled() &&
+                                 reverse.returned_in_a_row() * cable.loss() >= kLossesToSpare;
+  return convicts(evidence_[direction]) &&
+         (is_reverse_spared || detours_[direction].all_lost_at > fresh);
+}
+
+bool LossTest::may_fail() const {
+  return lost_in_all_ > 0 && loss_in_all() > kMayFailAbove && !is_control_alarming();
+}
+
+bool LossTest::is_gray(bool has_witnesses) const {
+  if (evidence_[Loops::kCable].returned_in_a_row() < kReturnsBeforeNaming || may_fail()) {
+    return false;
+  }
+  // A flood of control packets can fill even the priority queue, and so explain a few losses.
+  const bool has_met_full_queue = slowest_ - quickest_ > timing_.full_queue * 3 / 4;
+  return lost_in_all_ >= kMarginForNaming + kLossesPerControlLoss * lost_by_control_ ||
+         (has_witnesses && !has_met_full_queue && lost_in_all_ > 0 && lost_by_control_ == 0);
+}
+
+bool LossTest::is_troubled(Direction direction, bool reverse_is_sound) const {
+  return (evidence_[Loops::kCable].is_troubled() || has_met_burst_) &&
+         (reverse_is_sound || !has_detours() || detours_[direction].all_lost_at != Instant::min());
+}
+
+bool LossTest::is_sound_since(Direction direction, Instant time) const {
+  return evidence_[Loops::kCable].is_sound_since(time) || evidence_[direction].is_sound_since(time);
+}
+
+double LossTest::loss(Direction direction) const {
+  const LossEvidence& cable = evidence_[Loops::kCable];
+  const LossEvidence& own = has_detours() ? evidence_[direction] : cable;
+  if (std::min(cable.lost_in_a_row(), own.lost_in_a_row()) >= kLossesInABlackhole) return 1;
+  return std::min(cable.loss(), own.loss());
+}
+
+}  // namespace weft

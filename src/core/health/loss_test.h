@@ -1,0 +1,112 @@
+#pragma once
+
+#include <array>
+#include <set>
+#include <vector>
+
+#include "core/base/ring.h"
+#include "core/health/fabric_map.h"
+#include "core/health/loss_evidence.h"
+
+namespace weft {
+
+// A stream of probes of one size, taking a cable's loops in turn, and what their fates show.
+// Probes travel in the priority class, where congestion does not reach, so a loss is a fault.
+class LossTest {
+ public:
+  using Direction = Loops::Kind;
+
+  // A thrifty test sends probes round the control and the detours only after a loss.
+  LossTest(const Loops& loops, const Timing& timing, int length, bool is_thrifty, uint64_t id,
+           Instant now);
+
+  uint64_t id() const { return id_; }
+  int length() const { return length_; }
+  size_t in_flight() const { return in_flight_; }
+
+  Packet next_probe(NodeId self, Instant now);
+
+  // Returns false if the probe had been counted as lost: the evidence is then worthless.
+  bool probe_returned(uint64_t number, Instant now);
+
+  // Counts the probes that have returned, and as lost those that were sent by `overdue`.
+  void count(Instant overdue, Instant now);
+  Instant oldest_sent_at() const { return probes_.empty() ? kNever : probes_.front().sent_at; }
+
+  // Worth probing in haste.
+  bool is_alarming(Direction direction, bool reverse_is_sound) const;
+
+  bool has_failed(Direction direction, bool reverse_is_sound, Instant now) const;
+
+  // Loses probes, at whatever rate. `has_witnesses` says that lost data points to this cable alone.
+  bool is_gray(bool has_witnesses) const;
+
+  // For a probation. The first is proof that it loses too much to come back.
+  bool is_troubled(Direction direction, bool reverse_is_sound) const;
+  bool is_sound_since(Direction direction, Instant time) const;
+
+  // When the latest probe left that is known to have crossed this direction.
+  Instant crossed_at(Direction direction) const {
+    return std::max(returned_sent_at_[direction], returned_sent_at_[Loops::kCable]);
+  }
+
+  // Whether the cable is carrying probes, so that no switch on it can merely be stalled.
+  bool is_flowing() const { return evidence_[Loops::kCable].lost_in_a_row() == 0; }
+  // Whether the cable has so far lost enough that it may yet fail.
+  bool may_fail() const;
+  bool has_met_burst() const { return has_met_burst_; }
+  bool has_outlived_burst() const { return has_outlived_burst_; }
+  bool is_control_alarming() const { return evidence_[Loops::kControl].is_troubled(); }
+  int lost_in_all() const { return lost_in_all_; }
+  double loss_in_all() const { return static_cast<double>(lost_in_all_) / sent_in_all_; }
+  double loss(Direction direction) const;
+
+ private:
+  struct Probe {
+    Instant sent_at;
+    Loops::Kind loop;
+    uint8_t route;
+    bool has_control = false;  // Whether the control was being probed alongside.
+    bool has_returned = false;
+  };
+
+  // A detour crosses other cables too. One that loses is set aside, so probes gather on any that is
+  // sound. Only when all have lost is it shown that the direction which they share is at fault.
+  struct Detours {
+    std::vector<uint8_t> unspoilt;
+    size_t turn = 0;
+    Instant all_lost_at = Instant::min();
+  };
+
+  bool is_in_use(Loops::Kind loop) const;
+  bool has_detours() const { return !loops_.routes[Loops::kUp].empty(); }
+  bool beats_control(int lost, int lost_by_control) const;
+  void count(const Probe& probe, Instant now);
+  void count_detour(const Probe& probe, Instant now);
+  void restore_detours(Direction direction);
+
+  const Loops& loops_;
+  const Timing& timing_;
+  int length_;
+  bool is_thrifty_;
+  uint64_t id_;
+
+  Ring<Probe> probes_;  // Not yet counted. The first has the number `counted_`.
+  uint64_t counted_ = 0;
+  size_t in_flight_ = 0;
+  std::set<uint64_t> given_up_;
+  int turn_ = 0;
+
+  std::array<LossEvidence, Loops::kKinds> evidence_;
+  std::array<Instant, Loops::kKinds> returned_sent_at_;
+  std::array<Detours, 2> detours_;
+  int sent_in_all_ = 0;  // These two on the cable's own loop.
+  int lost_in_all_ = 0;
+  int lost_by_control_ = 0;
+  bool has_met_burst_ = false;
+  bool has_outlived_burst_ = false;
+  Duration quickest_ = Duration::max();  // Of the returns on the cable's own loop.
+  Duration slowest_{};
+};
+
+}  // namespace weft

@@ -1,0 +1,98 @@
+#include "core/health/rate_test.h"
+
+#include <algorithm>
+
+#include "core/wire/health_messages.h"
+
+namespace weft {
+namespace {
+
+// A slow train is spread this many times as far as the control, and by some packets more: at each
+// hop a data packet may slip into it.
+constexpr double kSlowAbove = 1.25;
+constexpr int kPacketsOfSlack = 6;
+constexpr int kRounds = 12;
+
+// No jitter explains this much, and every round on such a link takes long.
+constexpr double kObviousAbove = 5;
+constexpr int kRoundsWhenObvious = 3;
+
+// Of the cable's trains. A link that loses them is for the loss tests to judge.
+constexpr int kMostSpoiltTrains = 2;
+
+// Two hosts that test one cable in step would each see half its rate. So trains are a random time
+// apart: up to this many times their length, which is more than the budget makes them wait.
+constexpr int kLongestPause = 16;
+
+}  // namespace
+
+RateTest::RateTest(const Loops& loops, const Timing& timing, int length, uint64_t seed, Instant now)
+    : loops_(loops),
+      timing_(timing),
+      length_(length),
+      random_(seed),
+      id_(random_.next()),
+      deadline_(now) {
+  quickest_.fill(Duration::max());
+}
+
+Packet RateTest::next_probe(NodeId self, Instant now) {
+  deadline_ = now + timing_.probe_patience;
+  const std::vector<SegmentList>& routes = loops_.routes[loop_];
+  return make_probe(self, routes[rounds_ % routes.size()], id_,
+                    trains_ * timing_.probe_train + sent_++, length_);
+}
+
+// A train that returns out of order measures nothing, and is left to time out.
+void RateTest::probe_returned(uint64_t number, Instant arrived_at, Instant now) {
+  if (is_over_ || std::cmp_not_equal(number, trains_ * timing_.probe_train + returned_)) return;
+  deadline_ = now + timing_.probe_patience;
+  if (returned_++ == 0) first_arrival_ = last_arrival_ = arrived_at;
+  longest_gap_ = std::max(longest_gap_, arrived_at - std::exchange(last_arrival_, arrived_at));
+  if (returned_ < timing_.probe_train) return;
+
+  // A slow link spreads a train evenly. One long gap is a stall, or a probe that was held back.
+  Duration spread = arrived_at - first_arrival_;
+  if (loop_ != Loops::kControl && 2 * longest_gap_ > spread) {
+    spread = (spread - longest_gap_) * (returned_ - 1) / (returned_ - 2);
+  }
+  quickest_[loop_] = std::min(quickest_[loop_], spread);
+  if (loop_ == Loops::kControl) slowest_control_ = std::max(slowest_control_, spread);
+  end_train(now);
+}
+
+void RateTest::expire(Instant now) {
+  if (is_over_ || sent_ == 0 || now < deadline_) return;
+  spoilt_trains_ += loop_ >= Loops::kCable;
+  end_train(now);
+}
+
+void RateTest::end_train(Instant now) {
+  ++trains_;
+  sent_ = returned_ = 0;
+  longest_gap_ = {};
+  deadline_ = now + scaled(kLongestPause * nominal(), random_.unit());
+  if (quickest_[Loops::kCable] != Duration::max()) {
+    do {
+      loop_ = static_cast<Loops::Kind>((loop_ + 1) % Loops::kKinds);
+    } while (loops_.routes[loop_].empty());
+    rounds_ += loop_ == Loops::kCable;
+  }
+  const Duration cable = quickest_[Loops::kCable];
+  const bool is_obvious = cable > scaled(std::max(nominal(), slowest_control_), kObviousAbove);
+  is_over_ = !is_slow(cable) || spoilt_trains_ == kMostSpoiltTrains ||
+             rounds_ >= (is_obvious ? kRoundsWhenObvious : kRounds);
+}
+
+bool RateTest::is_slow(Duration spread) const {
+  return spread > scaled(std::max(nominal(), slowest_control_), kSlowAbove) +
+                      kPacketsOfSlack * timing_.packet;
+}
+
+std::optional<double> RateTest::share(Loops::Kind direction) const {
+  if (!is_over_ || spoilt_trains_ == kMostSpoiltTrains) return std::nullopt;
+  const Duration spread = std::min(quickest_[Loops::kCable], quickest_[direction]);
+  return is_slow(spread) ? ratio(nominal(), spread) : 1;
+}
+
+}  // namespace weft

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <array>
+
+#include "core/base/random.h"
+#include "core/health/fabric_map.h"
+
+namespace weft {
+
+// Measures a cable's rate by trains of full-size probes. A train leaves back to back and overtakes
+// all data, so it returns spread out by the slowest link that it crossed and by nothing else.
+// Hosts' jitter spreads it too, so a link is slow only if its quickest train is slower than the
+// control's slowest. One quick train ends the test.
+class RateTest {
+ public:
+  RateTest(const Loops& loops, const Timing& timing, int length, uint64_t seed, Instant now);
+
+  uint64_t id() const { return id_; }
+  bool is_over() const { return is_over_; }
+  bool is_in_doubt() const { return !is_over_ && quickest_[Loops::kCable] != Duration::max(); }
+  bool is_mid_train() const { return sent_ > 0 && sent_ < timing_.probe_train; }
+  bool has_probe(Instant now) const { return !is_over_ && sent_ == 0 && now >= deadline_; }
+
+  Packet next_probe(NodeId self, Instant now);
+  void probe_returned(uint64_t number, Instant arrived_at, Instant now);
+
+  Instant deadline() const { return is_over_ ? kNever : deadline_; }
+  void expire(Instant now);
+
+  // Of the nominal rate, once it is over: 1 unless it is clearly less. None if trains were lost.
+  std::optional<double> share(Loops::Kind direction) const;
+
+ private:
+  Duration nominal() const { return (timing_.probe_train - 1) * timing_.packet; }
+  bool is_slow(Duration spread) const;
+  void end_train(Instant now);
+
+  const Loops& loops_;
+  const Timing& timing_;
+  int length_;
+  Random random_;
+  uint64_t id_;
+  Instant deadline_;  // For the next train to start, or for this one's next probe to return.
+
+  int trains_ = 0;
+  int rounds_ = 0;  // Of one train on each loop.
+  Loops::Kind loop_ = Loops::kCable;
+  int sent_ = 0;
+  int returned_ = 0;
+  Instant first_arrival_;
+  Instant last_arrival_;
+  Duration longest_gap_{};
+
+  std::array<Duration, Loops::kKinds> quickest_;
+  Duration slowest_control_{};
+  int spoilt_trains_ = 0;
+  bool is_over_ = false;
+};
+
+}  // namespace weft

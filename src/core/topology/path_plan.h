@@ -1,0 +1,52 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "core/topology/path_set.h"
+
+namespace weft {
+
+// Every host's paths to every leaf, in each host's order of preference, in one table. Listed in
+// full they would be four million paths at 2,048 hosts. The table is 5 KB, so every host holds all
+// of it, and any host can give another its paths while the controller is down.
+struct PathPlan {
+  // The middle of a path, which many pairs of leaves share.
+  struct Route {
+    PathId id = 0;
+    std::vector<NodeId> via;    // The switches between the two leaves.
+    std::vector<bool> reaches;  // By leaf: whether the route can end there.
+
+    bool operator==(const Route&) const = default;
+  };
+
+  // The orders of a leaf's hosts are the rows of a Latin square. The nth host's ith choice is
+  // `routes[(first_row[i] + n) % routes.size()]`, skipping routes that miss the destination.
+  struct Leaf {
+    std::vector<HostId> hosts;
+    std::vector<uint16_t> routes;  // Those that start here, as indices into PathPlan::routes.
+    std::vector<uint16_t> first_row;
+
+    bool operator==(const Leaf&) const = default;
+  };
+
+  std::vector<Route> routes;
+  std::vector<Leaf> leaves;
+
+  // Whether it is consistent, and names only nodes and links that `shape` has numbers for. The
+  // functions below need that.
+  bool is_valid(const Shape& shape) const;
+
+  bool has_host(HostId host) const;
+
+  // The paths between two leaves, in the order of the source's `row`th host.
+  std::vector<Path> paths_between(LeafId from, LeafId to, size_t row = 0) const;
+
+  // Reads one host's paths out of the table, with no members and no drains. The plan must have
+  // that host.
+  PathSet paths_of(HostId host, const Shape& shape) const;
+
+  bool operator==(const PathPlan&) const = default;
+};
+
+}  // namespace weft

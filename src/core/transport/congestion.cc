@@ -1,0 +1,58 @@
+#include "core/transport/congestion.h"
+
+#include <algorithm>
+
+namespace weft {
+namespace {
+
+constexpr int kDelaysInMean = 16;
+
+// The uplinks serve all destinations at once, so their window may be this many times one's.
+constexpr float kFabricWindows = 2;
+
+}  // namespace
+
+Congestion::Congestion(const Settings& settings, Timing& timing)
+    : settings_(settings),
+      timing_(timing),
+      round_trip_(timing),
+      law_(settings, timing),
+      fabric_(law_, kFabricWindows, settings.shape.hosts_per_leaf),
+      pacer_(settings, timing) {}
+
+Destination& Congestion::destination(HostId host, bool crosses_spines) {
+  const Destination fresh{host, crosses_spines, Window(law_, 1, settings_.shape.hosts()),
+                          DelayMeter(timing_)};
+  return destinations_.try_emplace(host, fresh).first->second;
+}
+
+void Congestion::start_measuring(Destination& to) const {
+  to.delays.reset(to.crosses_spines ? fabric_delay_ : Duration());
+  to.packets_until_reference = 0;
+}
+
+void Congestion::learn_delay(Destination& to, Duration delay) {
+  delay = to.delays.add_delay(delay, to.window.in_flight());
+  const Duration least = std::min(delay, to.delays.least_delay());
+  const Duration common = least + scaled(delay - least, settings_.tuning.excess_part);
+  to.window.learn(common, delay);
+  if (!to.crosses_spines) return;
+  const Duration in_fabric = to.is_crowded ? Duration() : common;
+  fabric_delay_ += (in_fabric - fabric_delay_) / kDelaysInMean;
+  fabric_.learn(in_fabric, delay);
+}
+
+void Congestion::learn_round_trip(const Destination& to, Duration sample) {
+  if (round_trip_.add(sample, to.crosses_spines)) law_ = WindowLaw(settings_, timing_);
+}
+
+bool Congestion::is_congested(const Destination& to) const {
+  return to.delays.mean_delay() > timing_.full_queue / (to.is_crowded ? 4 : 2);
+}
+
+void Congestion::learn_drop(Destination& to) {
+  to.window.shrink_for_drop();
+  if (to.crosses_spines && !to.is_crowded) fabric_.shrink_for_drop();
+}
+
+}  // namespace weft

@@ -1,0 +1,129 @@
+#include "core/wire/health_messages.h"
+
+#include <algorithm>
+
+#include "core/wire/bytes.h"
+
+namespace weft {
+namespace {
+
+constexpr size_t kSuspicionBytes = 15;
+constexpr size_t kNoticeBytes = 6;
+constexpr size_t kLinkStateBytes = 16;
+constexpr size_t kSurveyBytes = 7;
+
+ByteWriter start_zeroed_body(Packet& packet, PacketKind kind, size_t size) {
+  std::byte* bytes = nullptr;
+  packet.kind = kind;
+  packet.length = static_cast<uint16_t>(size);
+  packet.payload = Payload::allocate(size, bytes);
+  std::fill_n(bytes, size, std::byte{});
+  return ByteWriter(bytes);
+}
+
+}  // namespace
+
+Packet make_probe(NodeId self, const SegmentList& loop, uint64_t test_id, uint64_t number,
+                  int length) {
+  Packet packet;
+  packet.kind = PacketKind::kProbe;
+  packet.source = packet.destination = self;
+  packet.segments = loop;
+  packet.stream_id = test_id;
+  packet.offset = number;
+  packet.pad_to(static_cast<uint16_t>(length));
+  return packet;
+}
+
+Packet Suspicion::to_packet() const {
+  Packet packet;
+  ByteWriter writer = start_zeroed_body(packet, PacketKind::kSuspicion, kSuspicionBytes);
+  writer.put(link.bits());
+  writer.put<uint8_t>(is_new_loss);
+  writer.put(far_leaf.bits());
+  writer.put(static_cast<uint64_t>(age.count()));
+  return packet;
+}
+
+std::optional<Suspicion> Suspicion::from(const Packet& packet) {
+  ByteReader reader(packet.body());
+  Suspicion suspicion;
+  suspicion.link = Link::from_bits(reader.get<uint32_t>());
+  suspicion.is_new_loss = reader.get<uint8_t>() != 0;
+  suspicion.far_leaf = NodeId::from_bits(reader.get<uint16_t>());
+  const auto ticks = reader.get<uint64_t>();
+  if (!reader.ok() || reader.left() != 0 || ticks > INT64_MAX / 2) return std::nullopt;
+  suspicion.age = Duration(static_cast<int64_t>(ticks));
+  return suspicion;
+}
+
+Packet Notice::to_packet() const {
+  Packet packet;
+  ByteWriter writer = start_zeroed_body(packet, PacketKind::kNotice,
+                                        kNoticeBytes + states.size() * kLinkStateBytes);
+  writer.put(static_cast<uint8_t>(purpose));
+  writer.put(subject);
+  writer.put<uint8_t>(has_caught_up);
+  for (const LinkState& state : states) {
+    writer.put(state.link.bits());
+    writer.put(state.version);
+    writer.put(static_cast<uint8_t>(state.condition));
+    writer.put(state.relapses);
+    writer.put(state.loss_in_ten_thousand);
+    writer.put(state.witness.bits());
+    writer.put(state.rate_in_percent);
+    writer.put<uint8_t>(state.spares_small_packets);
+  }
+  return packet;
+}
+
+std::optional<Notice> Notice::from(const Packet& packet) {
+  ByteReader reader(packet.body());
+  Notice notice;
+  notice.purpose = static_cast<Purpose>(reader.get<uint8_t>());
+  notice.subject = reader.get<uint32_t>();
+  notice.has_caught_up = reader.get<uint8_t>() != 0;
+  const size_t count = reader.left() / kLinkStateBytes;
+  if (!reader.ok() || reader.left() % kLinkStateBytes != 0 || count > kMostStates ||
+      notice.purpose > Purpose::kCleared) {
+    return std::nullopt;
+  }
+  notice.states.resize(count);
+  for (LinkState& state : notice.states) {
+    state.link = Link::from_bits(reader.get<uint32_t>());
+    state.version = reader.get<uint32_t>();
+    state.condition = static_cast<Condition>(reader.get<uint8_t>());
+    state.relapses = reader.get<uint8_t>();
+    state.loss_in_ten_thousand = reader.get<uint16_t>();
+    state.witness = NodeId::from_bits(reader.get<uint16_t>());
+    state.rate_in_percent = reader.get<uint8_t>();
+    state.spares_small_packets = reader.get<uint8_t>() != 0;
+    if (state.condition > Condition::kBlackholed) return std::nullopt;
+  }
+  return notice;
+}
+
+Packet Survey::to_packet() const {
+  const size_t count = std::min(heard.size(), kMostPaths);
+  Packet packet;
+  ByteWriter writer = start_zeroed_body(
+      packet, PacketKind::kSurvey, std::max<size_t>(length, kSurveyBytes + count * sizeof(PathId)));
+  writer.put(id);
+  writer.put(step);
+  writer.put(static_cast<uint16_t>(count));
+  for (const PathId path : std::span(heard).first(count)) writer.put(path);
+  return packet;
+}
+
+std::optional<Survey> Survey::from(const Packet& packet) {
+  ByteReader reader(packet.body());
+  Survey survey{
+      .id = reader.get<uint32_t>(), .step = reader.get<uint8_t>(), .length = packet.length};
+  const size_t count = reader.get<uint16_t>();
+  if (count > kMostPaths || survey.step >= kSteps) return std::nullopt;
+  survey.heard.resize(count);
+  for (PathId& path : survey.heard) path = reader.get<uint16_t>();
+  return reader.ok() ? std::optional(survey) : std::nullopt;
+}
+
+}  // namespace weft

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "core/base/time.h"
+#include "core/topology/link_state.h"
+#include "core/wire/packet.h"
+
+// The packets by which hosts find failed links and tell each other. docs/protocol.md has the
+// layouts.
+namespace weft {
+
+// Comes back to the host that sent it. Its body is `length` bytes of padding.
+Packet make_probe(NodeId self, const SegmentList& loop, uint64_t test_id, uint64_t number,
+                  int length);
+
+// Asks a host to test a link of its leaf. It is repeated until a notice clears or fails the link.
+struct Suspicion {
+  Link link;
+  bool is_new_loss = false;  // A packet has been lost there since the last time of asking.
+  NodeId far_leaf;           // The other end of that packet's path, where that is evidence.
+  Duration age{};            // Since the latest sign of trouble.
+
+  Packet to_packet() const;
+  static std::optional<Suspicion> from(const Packet& packet);
+};
+
+// Link states from one host to another. Whatever its purpose, the receiver merges them.
+struct Notice {
+  static constexpr size_t kMostStates = 60;
+
+  enum class Purpose : uint8_t {
+    kUpdate,        // Nothing more is asked.
+    kAnnouncement,  // Pass them on to your leaf, and confirm. The subject numbers the announcement.
+    kConfirmation,  // Of the announcement with that number.
+    kQuery,         // Send your table, unless the subject is its digest.
+    kTable,         // The last part of the answer, with the table's digest as its subject.
+    kUnderTest,     // Answers a suspicion of the link that is the subject.
+    kCleared,       // The same, once probes have crossed that link since the trouble.
+  };
+
+  Purpose purpose = Purpose::kUpdate;
+  uint32_t subject = 0;
+  bool has_caught_up = false;  // The sender has, since it last started.
+  std::vector<LinkState> states;
+
+  Packet to_packet() const;
+  static std::optional<Notice> from(const Packet& packet);
+};
+
+// Goes down every path to a host that does not answer, to find those that still deliver.
+struct Survey {
+  static constexpr uint8_t kSteps = 3;
+  static constexpr size_t kMostPaths = 512;
+
+  uint32_t id = 0;            // The same in all its steps.
+  uint8_t step = 0;           // 0 asks, 1 answers and asks the same, and 2 answers that.
+  std::vector<PathId> heard;  // The paths on which the step before arrived.
+  uint16_t length = 0;        // The body is padded to at least this.
+
+  Packet to_packet() const;
+  static std::optional<Survey> from(const Packet& packet);
+};
+
+}  // namespace weft

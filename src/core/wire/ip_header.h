@@ -1,0 +1,37 @@
+#pragma once
+
+#include <cstddef>
+#include <optional>
+#include <span>
+
+#include "core/wire/packet.h"
+
+// The IPv6 and UDP headers in front of ours. Nothing here needs a key.
+namespace weft {
+
+inline constexpr int kIpv6Bytes = 40;
+inline constexpr int kUdpBytes = 8;
+inline constexpr uint16_t kUdpPort = 22342;  // "WF", at both ends. IANA has not assigned it to us.
+
+// Writes both headers into `header`, the rest of which must already hold ours. `body` is needed
+// only for the checksum.
+//
+// The checksum is computed over the address that the packet will have when it arrives (RFC 8200,
+// section 8.1), so the receiver's kernel accepts it though switches shift the address on the way.
+void write_ip_and_udp(const Packet& packet, std::span<std::byte, kHeaderBytes> header,
+                      std::span<const std::byte> body);
+
+// Reads what a switch needs of a packet of `size` bytes: the segments, the hop limit and the
+// traffic class. Returns false if a switch would drop it, because it is not IPv6, is not of the
+// length that it claims, or is addressed outside the fabric.
+bool read_network_fields(std::span<const std::byte, kIpv6Bytes> header, size_t size,
+                         Packet& packet);
+
+// Puts those three fields back, and leaves the rest of the header as it is.
+void write_network_fields(const Packet& packet, std::span<std::byte, kIpv6Bytes> header);
+
+// The sender of a packet of `size` bytes, if it is UDP between Weft's ports and comes from a node's
+// address. The checksum is left to the kernel or the NIC: the tag notices all that it would.
+std::optional<NodeId> read_udp_source(std::span<const std::byte, kHeaderBytes> header, size_t size);
+
+}  // namespace weft

@@ -1,0 +1,96 @@
+#include "core/wire/mac.h"
+
+#include <openssl/core_names.h>
+#include <openssl/crypto.h>
+#include <openssl/evp.h>
+#include <openssl/modes.h>
+
+#include <string>
+
+#include "core/base/check.h"
+
+namespace weft {
+namespace {
+
+template <typename Object>
+using Owned = std::unique_ptr<Object, void (*)(Object*)>;
+
+const unsigned char* raw(std::span<const std::byte> bytes) {
+  return reinterpret_cast<const unsigned char*>(bytes.data());
+}
+
+void encrypt_block(const unsigned char* input, unsigned char* output, const void* aes) {
+  auto* context = static_cast<EVP_CIPHER_CTX*>(const_cast<void*>(aes));
+  WEFT_CHECK(EVP_Cipher(context, output, input, sizeof(AesBlock)) > 0);
+}
+
+}  // namespace
+
+bool are_equal(const Tag& one, const Tag& other) {
+  return CRYPTO_memcmp(one.data(), other.data(), one.size()) == 0;
+}
+
+// This is OpenSSL's low-level interface to GCM. Its EVP_MAC interface gives the same tags, and
+// spends about 250 ns more on each (journal/authentication.md).
+struct Gmac::State {
+  Owned<EVP_CIPHER_CTX> aes{EVP_CIPHER_CTX_new(), EVP_CIPHER_CTX_free};
+  Owned<GCM128_CONTEXT> gcm{nullptr, CRYPTO_gcm128_release};
+};
+
+Gmac::Gmac() : state_(std::make_unique<State>()) {
+  EVP_CIPHER_CTX* aes = state_->aes.get();
+  WEFT_CHECK(EVP_EncryptInit_ex(aes, EVP_aes_128_ecb(), nullptr, raw(AesBlock{}), nullptr) == 1);
+  state_->gcm.reset(CRYPTO_gcm128_new(aes, encrypt_block));
+  WEFT_CHECK(state_->gcm != nullptr);
+}
+
+Gmac::Gmac(Gmac&&) noexcept = default;
+Gmac& Gmac::operator=(Gmac&&) noexcept = default;
+Gmac::~Gmac() = default;
+
+void Gmac::set_key(const AesBlock& key) {
+  WEFT_CHECK(EVP_EncryptInit_ex(state_->aes.get(), nullptr, nullptr, raw(key), nullptr) == 1);
+  CRYPTO_gcm128_init(state_->gcm.get(), state_->aes.get(), encrypt_block);
+}
+
+Tag Gmac::tag(const Nonce& nonce, std::span<const std::byte> header,
+              std::span<const std::byte> body) {
+  GCM128_CONTEXT* gcm = state_->gcm.get();
+  CRYPTO_gcm128_setiv(gcm, raw(nonce), nonce.size());
+  CRYPTO_gcm128_aad(gcm, raw(header), header.size());
+  if (!body.empty()) CRYPTO_gcm128_aad(gcm, raw(body), body.size());
+  Tag tag;
+  CRYPTO_gcm128_tag(gcm, reinterpret_cast<unsigned char*>(tag.data()), tag.size());
+  return tag;
+}
+
+struct Cmac::State {
+  Owned<EVP_MAC> algorithm{EVP_MAC_fetch(nullptr, "CMAC", nullptr), EVP_MAC_free};
+  Owned<EVP_MAC_CTX> context{EVP_MAC_CTX_new(algorithm.get()), EVP_MAC_CTX_free};
+};
+
+Cmac::Cmac(std::span<const std::byte, 32> key) : state_(std::make_unique<State>()) {
+  std::string cipher = "AES-256-CBC";
+  const std::array parameters{
+      OSSL_PARAM_construct_utf8_string(OSSL_MAC_PARAM_CIPHER, cipher.data(), 0),
+      OSSL_PARAM_construct_end()};
+  WEFT_CHECK(EVP_MAC_init(state_->context.get(), raw(key), key.size(), parameters.data()) == 1);
+}
+
+Cmac::Cmac(Cmac&&) noexcept = default;
+Cmac& Cmac::operator=(Cmac&&) noexcept = default;
+Cmac::~Cmac() = default;
+
+AesBlock Cmac::of(std::span<const std::byte> header, std::span<const std::byte> body) {
+  EVP_MAC_CTX* context = state_->context.get();
+  AesBlock result;
+  size_t size = 0;
+  WEFT_CHECK(EVP_MAC_init(context, nullptr, 0, nullptr) == 1);  // Keeps the key.
+  WEFT_CHECK(EVP_MAC_update(context, raw(header), header.size()) == 1);
+  WEFT_CHECK(EVP_MAC_update(context, raw(body), body.size()) == 1);
+  WEFT_CHECK(EVP_MAC_final(context, reinterpret_cast<unsigned char*>(result.data()), &size,
+                           result.size()) == 1);
+  return result;
+}
+
+}  // namespace weft

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <memory>
+#include <span>
+
+// Two standard message authentication codes, computed by OpenSSL. One thread at a time may use an
+// object of either class.
+namespace weft {
+
+using AesBlock = std::array<std::byte, 16>;
+
+// Tags are cut to 96 bits. A shorter GMAC tag leaks its key to a patient forger (NIST SP 800-38D,
+// appendix C).
+using Tag = std::array<std::byte, 12>;
+
+// Takes the same time wherever the tags differ, so timing tells a forger nothing.
+bool are_equal(const Tag& one, const Tag& other);
+
+// AES-128-GMAC (NIST SP 800-38D). It is fast, but two messages under one key and one nonce let an
+// eavesdropper forge under that key.
+class Gmac {
+ public:
+  using Nonce = std::array<std::byte, 12>;
+
+  Gmac();
+  Gmac(Gmac&&) noexcept;
+  Gmac& operator=(Gmac&&) noexcept;
+  ~Gmac();
+
+  void set_key(const AesBlock& key);
+
+  // The tag of `header` followed by `body`.
+  Tag tag(const Nonce& nonce, std::span<const std::byte> header, std::span<const std::byte> body);
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+// AES-256-CMAC (NIST SP 800-38B). It needs no nonce, and takes several times as long for each byte.
+class Cmac {
+ public:
+  explicit Cmac(std::span<const std::byte, 32> key);
+  Cmac(Cmac&&) noexcept;
+  Cmac& operator=(Cmac&&) noexcept;
+  ~Cmac();
+
+  AesBlock of(std::span<const std::byte> header, std::span<const std::byte> body = {});
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace weft

@@ -1,0 +1,55 @@
+#include "core/topology/planner.h"
+
+#include <gmock/gmock.h>
+
+namespace weft {
+namespace {
+
+TEST(Planner, LoadsALeafsUplinksEvenlyHoweverFewPathsAreInUse) {
+  constexpr Shape kShape{.leaves = 6, .spines = 8, .hosts_per_leaf = 16};
+  for (int in_use = 1; in_use <= kShape.spines; ++in_use) {
+    std::vector<int> users(kShape.spines);
+    for (int position = 0; position < kShape.hosts_per_leaf; ++position) {
+      const PathSet paths = plan_paths(kShape, kShape.host_at(0, position));
+      const int destination = 1 + position % 5;
+      for (int index = 0; index < in_use; ++index) ++users[paths.to_leaf[destination][index].id];
+    }
+    EXPECT_THAT(users, testing::Each(2 * in_use));
+  }
+}
+
+std::vector<PathId> ids_of(const std::vector<Path>& paths) {
+  std::vector<PathId> ids;
+  for (const Path& path : paths) ids.push_back(path.id);
+  return ids;
+}
+
+TEST(Planner, NamesEverySpineOnceForEachOtherLeaf) {
+  const PathSet paths = plan_paths({.leaves = 2, .spines = 5, .hosts_per_leaf = 3}, 4);
+  EXPECT_THAT(ids_of(paths.to_leaf[0]), testing::UnorderedElementsAre(0, 1, 2, 3, 4));
+  EXPECT_THAT(paths.to_leaf[1], testing::IsEmpty());
+}
+
+TEST(Planner, FollowsTheCablesAndBalancesTheUplinksThatAreLeft) {
+  constexpr Shape kShape{.leaves = 3, .spines = 4, .hosts_per_leaf = 4};
+  Topology topology = Topology::fully_cabled(kShape);
+  topology.remove_cable(NodeId::leaf(0), NodeId::spine(1));
+  topology.remove_cable(NodeId::leaf(1), NodeId::spine(3));
+  for (const HostId host : {8, 11}) {
+    topology.remove_cable(NodeId::host(host), NodeId::leaf(2));
+    topology.add_cable(NodeId::host(host), NodeId::leaf(0));
+  }
+  const PathPlan plan = make_plan(topology, kShape);
+
+  std::vector<int> first_choices(kShape.spines);
+  for (const HostId host : {0, 1, 2, 3, 8, 11}) {
+    const PathSet paths = plan.paths_of(host, kShape);
+    EXPECT_EQ(paths.leaf_of[11], 0);
+    EXPECT_THAT(ids_of(paths.to_leaf[1]), testing::UnorderedElementsAre(0, 2));
+    ++first_choices[paths.to_leaf[2].front().id];
+  }
+  EXPECT_THAT(first_choices, testing::ElementsAre(2, 0, 2, 2));
+}
+
+}  // namespace
+}  // namespace weft

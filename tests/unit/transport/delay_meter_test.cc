@@ -1,0 +1,74 @@
+#include "core/transport/delay_meter.h"
+
+#include <gtest/gtest.h>
+
+#include "core/base/random.h"
+#include "core/transport/round_trip_meter.h"
+#include "example_fabric.h"
+
+namespace weft {
+namespace {
+
+// A receiver whose clock is far off and drifts, and which is 3 to 4 us late with every packet.
+class Delays : public testing::Test {
+ protected:
+  Timestamp one_way(Duration queued) {
+    const Duration taken = 7us + queued + 3us + scaled(1us, random_.unit());
+    const Instant arrival = now_ + taken + offset_ + scaled(now_.time_since_epoch(), 100e-6);
+    return Timestamp::of(arrival).minus(Timestamp::of(now_));
+  }
+
+  void send_references(int count, Duration apart = 3us, Duration held_up = 0s) {
+    for (int sent = 0; sent < count; ++sent, now_ += apart)
+      meter_.add_reference(one_way(held_up), 0s);
+  }
+
+  double error_in_microseconds(Duration queued) {
+    return ratio(std::chrono::abs(meter_.queueing_delay(one_way(queued), 0s) - queued), 1us);
+  }
+
+  Timing timing_{example_fabric()};
+  DelayMeter meter_{timing_};
+  Random random_{1};
+  Instant now_;
+  Duration offset_ = 1000s;
+};
+
+TEST_F(Delays, LeaveOutTheOffsetTheCablesAndTheReceiversLateness) {
+  send_references(20);
+  EXPECT_LT(error_in_microseconds(0us), 1);
+  EXPECT_LT(error_in_microseconds(12us), 1);
+}
+
+TEST_F(Delays, FollowTheDriftOfTheClocks) {
+  send_references(100'000, 100us);
+  EXPECT_LT(error_in_microseconds(5us), 1);
+}
+
+TEST_F(Delays, AreNotHiddenByOneStall) {
+  send_references(20);
+  send_references(1, 3us, 50ms);
+  EXPECT_LT(error_in_microseconds(5us), 1.5);
+}
+
+TEST_F(Delays, RecoverFromAStepOfTheClockInEitherDirection) {
+  for (const Duration step : {0s, 1s, -3s}) {
+    offset_ += step;
+    send_references(20);
+    EXPECT_LT(error_in_microseconds(5us), 1);
+  }
+}
+
+TEST(RoundTrip, IsMeasuredWhateverWasConfigured) {
+  for (const Duration real : {Duration(4us), Duration(300us)}) {
+    Timing timing(example_fabric());
+    RoundTripMeter meter(timing);
+    for (int sample = 0; sample < 200; ++sample) meter.add(real, /*crosses_spines=*/true);
+    meter.add(2us, /*crosses_spines=*/false);
+    meter.add(1s, /*crosses_spines=*/true);
+    EXPECT_NEAR(ratio(timing.round_trip, real), 1, 0.15);
+  }
+}
+
+}  // namespace
+}  // namespace weft
