@@ -38,5 +38,5 @@ code that they judge. Somebody who had written none of it compared each with its
 | `test_layers.py` | Sound. `OSSL_PARAM_*` and `CRYPTO_memcmp` touch only memory. |
 | `hold_out_the_link_of` | **Tightened.** With one failure the cable was back in use after 1.1 s, before the 3 s timeout, so two tests showed nothing. It fails five times, and must still be held out at the end. |
 
-**Left open.** `neighbour_test` went with the switches' notices, and the hosts' gossip has no unit test in its
-place. Lost, replayed and recorded notices, and catching up after a restart, are tried only by whole fabrics.
+`neighbour_test` went with the switches' notices. `gossip_test` has taken its place, with lost and replayed notices,
+dead relays, digests, and catching up after a restart. Each of twelve rules taken out of `gossip.cc` in turn fails it.
