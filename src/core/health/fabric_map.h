@@ -52,7 +52,11 @@ class FabricMap {
   size_t leaves() const { return hosts_.size(); }
   std::span<const HostId> hosts_on(LeafId leaf) const { return hosts_[leaf]; }
   std::span<const Link> uplinks() const { return uplinks_; }
-  std::span<const Path> paths_to(LeafId leaf) const { return paths_->to_leaf[leaf]; }
+
+  // Empty for kNoLeaf: a new path set may drop a host to which a message is still owed.
+  std::span<const Path> paths_to(LeafId leaf) const {
+    return leaf == kNoLeaf ? std::span<const Path>() : paths_->to_leaf[leaf];
+  }
 
   // Who tests a link. All who suspect it ask the same host first, and then the same successors, so
   // it is tested once and the work is spread over the leaf.
