@@ -22,27 +22,67 @@ auto signed_fields(const Packet& packet) {
                   packet.path, packet.length, packet.stream_id, packet.offset, packet.sent_at);
 }
 
+// Two of the four key numbers are in use, as while a fabric changes its key.
+KeyRing keys_sending_under(size_t number) {
+  const FabricKey first;
+  return {.accepted = {first, first.derive("next")}, .sending = static_cast<uint8_t>(number)};
+}
+
+Packet some_packet(Input& input) {
+  Packet packet;
+  packet.kind = static_cast<PacketKind>(input.below(kPacketKinds));
+  packet.source = kSender;
+  packet.destination = kReceiver;
+  packet.segments = {{kReceiver}};
+  packet.attempt = input.number<uint8_t>();
+  packet.wants_ack = input.below(2) == 1;
+  packet.path = input.number<PathId>();
+  packet.sent_at = input.number<Timestamp>();
+  packet.stream_id = input.number<uint64_t>();
+  packet.offset = input.number<uint64_t>();
+  const std::span body = input.bytes(input.below(200));
+  packet.length = static_cast<uint16_t>(body.size());
+  packet.payload = Payload::copy_of(body);
+  if (input.below(4) == 1) packet.pad_to(static_cast<uint16_t>(body.size() + input.below(9000)));
+  return packet;
+}
+
+Bytes encode(Codec& sender, const Packet& packet) {
+  const HeaderBytes header = sender.encode_header(packet);
+  Bytes bytes(header.begin(), header.end());
+  bytes.insert(bytes.end(), packet.body().begin(), packet.body().end());
+  return bytes;
+}
+
+// A packet that was meant for another host, with the receiver's address put in its place.
+Bytes steered_astray(Codec& sender, Packet packet) {
+  packet.destination = NodeId::host(2);
+  return encode(sender, packet);
+}
+
 }  // namespace
 
 void fuzz(Input input) {
   // The sender is new each time, so that an input alone decides the bytes.
-  Codec sender(KeyRing::of({}), kSender, input.below(4));
-  static Codec receiver(KeyRing::of({}), kReceiver, 0);
+  const KeyRing keys = keys_sending_under(input.below(2));
+  Codec sender(keys, kSender, input.below(4));
+  static Codec receiver(keys, kReceiver, 0);
   static ControlCodec control(FabricKey{});
-  Packet genuine;
-  genuine.kind = static_cast<PacketKind>(input.below(kPacketKinds));
-  genuine.source = kSender;
-  genuine.destination = kReceiver;
-  genuine.segments = {{kReceiver}};
-  genuine.offset = input.number<uint64_t>();
-  const std::span body = input.bytes(input.below(200));
-  genuine.length = static_cast<uint16_t>(body.size());
-  genuine.payload = Payload::copy_of(body);
+  const Packet genuine = some_packet(input);
+  const std::span body = genuine.body();
+  const Bytes original = encode(sender, genuine);
+  const Bytes astray = steered_astray(sender, genuine);
+  Packet unchanged;
+  WEFT_CHECK(receiver.decode(original, nullptr, unchanged) == Decoded::kAccepted);
+  WEFT_CHECK(receiver.decode(astray, nullptr, unchanged) == Decoded::kBadTag);
 
-  const HeaderBytes header = sender.encode_header(genuine);
-  Bytes datagram(header.begin(), header.end());
-  datagram.insert(datagram.end(), body.begin(), body.end());
-  const Bytes original = datagram;
+  // An eavesdropper can splice what it has seen, which no random change would come upon.
+  Bytes datagram = original;
+  if (input.below(2) == 1) {
+    const size_t first = input.below(kHeaderBytes);
+    const size_t count = std::min(input.below(kHeaderBytes), datagram.size() - first);
+    std::copy_n(&astray[first], count, &datagram[first]);
+  }
   if (input.below(2) == 1) datagram.resize(input.below(600));
   while (!input.empty() && !datagram.empty()) {
     const size_t place = input.below(datagram.size());

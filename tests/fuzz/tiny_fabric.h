@@ -32,6 +32,8 @@ class TinyFabric : private Observer {
   // replays an old packet anywhere, with other hints.
   void meddle(Input& input);
 
+  Link any_link(Input& input) const;
+
   // What was ever sent, and what will arrive with the next step.
   std::vector<Crossing> past_packets, packets;
   std::vector<ControlMessage> past_messages, messages;
@@ -78,7 +80,6 @@ class TinyFabric : private Observer {
   void deliver(Crossing crossing);
   void deliver(const ControlMessage& message);
   void send(NodeId node, Port port, Packet packet);
-  Link any_link(Input& input) const;
   void change_hints(Crossing& crossing, Input& input) const;
   void note(const Status& status);
   Instant next_deadline() const;
