@@ -38,5 +38,12 @@ code that they judge. Somebody who had written none of it compared each with its
 | `test_layers.py` | Sound. `OSSL_PARAM_*` and `CRYPTO_memcmp` touch only memory. |
 | `hold_out_the_link_of` | **Tightened.** With one failure the cable was back in use after 1.1 s, before the 3 s timeout, so two tests showed nothing. It fails five times, and must still be held out at the end. |
 
+## Changed since that review
+
+| test or checker | change |
+|---|---|
+| audit: the reading of captures (`cluster.py`) | It still read the old header, and so found no data. That failed `hosts_leave_a_failed_link`, and left `resumes_from_the_acknowledged_offset` with nothing to object to. It reads the new one, and takes the spine from the address. The second checker now also fails if no acknowledgement was captured. |
+| codec fuzzer | Stricter. It varies every field under the tag, the key number and the size, splices two genuine packets, and demands that a genuine packet is accepted and one meant for another host is not. Its one seed is the same change in the new input's layout. |
+
 `neighbour_test` went with the switches' notices. `gossip_test` has taken its place, with lost and replayed notices,
 dead relays, digests, and catching up after a restart. Each of twelve rules taken out of `gossip.cc` in turn fails it.

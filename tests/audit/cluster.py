@@ -17,6 +17,18 @@ from history import Recorder, log_events
 
 DATA, ACK = 0, 2
 PAYLOAD = 4096
+IPV6_BYTES, HEADER_BYTES = 40, 96
+HOST, SPINE = 0x8000, 0x2000
+
+
+def read_header(frame):
+    """By docs/wire-format.md, for a packet that still has all its segments. The spine is the one
+    in the address, which is what the switches go by."""
+    ip_length, source, *segments, kind, offset = struct.unpack_from("!4xH6xH14x6H20xB11xQ", frame)
+    spines = [each - SPINE for each in segments if each & 0xf000 == SPINE]
+    return {"from": source - HOST, "to": next(each - HOST for each in segments if each >= HOST),
+            "kind": kind & 0x1f, "spine": spines[0] if spines else None,
+            "length": IPV6_BYTES + ip_length - HEADER_BYTES, "offset": offset}
 
 
 class Stuck(Exception):
@@ -120,17 +132,15 @@ class Cluster:
         """Gives a list, which afterwards holds the headers that these hosts sent to their leaves."""
         path, headers = self.history / "capture.pcapng", []
         links = [f"host{host}>{self.leaf_of(host)}" for host in hosts]
-        process = self.fabric.start("capture", *links, "--snap", 88, "--write", path)
+        process = self.fabric.start("capture", *links, "--snap", HEADER_BYTES, "--write", path)
         process.stderr.readline()
         yield headers
         process.send_signal(signal.SIGINT)
         process.communicate(timeout=PATIENCE)
         with RawPcapNgReader(str(path)) as reader:
             for frame, about in reader:
-                source, kind, to, spine, length, offset = struct.unpack_from("!12xH34xBxHHH8xQ", frame)
                 headers.append({"time": (about.tshigh << 32 | about.tslow) / about.tsresol,
-                                "from": source & 0x7fff, "to": to & 0x7fff, "kind": kind & 0x7f,
-                                "spine": spine, "length": length, "offset": offset})
+                                **read_header(frame)})
         path.unlink()
 
     def record_logs(self):

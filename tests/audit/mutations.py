@@ -116,6 +116,7 @@ MUTATIONS[INJECTED] = COMMON | {
                                     change("controller back", {"dead": "x", "paths": {"x": "in use"}})],
     "resumes_from_the_acknowledged_offset": [
         change("resumed", {"first_offset": 0}, lambda _, each: each["acknowledged"]),
+        change("resumed", {"acknowledged": 0}),
         change("resumed", {"whole": False})],
     "blame_is_exact": [drop("fault"), change("silent link", {"blamed": []})],
     "hosts_leave_a_failed_link": [change("silent link", {"last_crossing": 2e10})],

@@ -104,6 +104,9 @@ def resumes_from_the_acknowledged_offset(history):
     for resumed in history.all("resumed"):
         if not resumed["whole"]:
             yield "it did not arrive whole", resumed
+        # The sender had been told of progress before the restart, so the capture must show some.
+        if not resumed["acknowledged"]:
+            yield "no acknowledgement was captured", resumed
         if resumed["first_offset"] is not None and resumed["first_offset"] < resumed["acknowledged"]:
             yield "acknowledged bytes were sent again", resumed
 
