@@ -3,7 +3,7 @@ groups:
   - name: weft
     rules:
       - alert: WeftLinkFailed
-        expr: weft_link_failed == 1
+        expr: weft_link_failed == 1 unless weft_link_of_failed_switch
         for: 1m
         labels: {severity: warning}
         annotations:
@@ -29,8 +29,15 @@ groups:
         annotations:
           summary: "{{ $labels.link }} runs at {{ $value | humanizePercentage }} of its rate."
 
+      - alert: WeftSwitchFailed
+        expr: weft_switch_failed == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.node }} has failed, with all its links. Restart or replace it."
+
       - alert: WeftNodeSilent
-        expr: weft_node_up == 0
+        expr: weft_node_up == 0 unless weft_switch_failed
         for: 1m
         labels: {severity: critical}
         annotations:

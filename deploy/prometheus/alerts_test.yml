@@ -16,6 +16,23 @@ tests:
             exp_annotations:
               summary: leaf3>spine7 is out of use. See weft status; drain it before the repair.
 
+  - name: a dead spine is one alert
+    interval: 1m
+    input_series:
+      - {series: 'weft_link_failed{link="leaf3>spine7"}', values: 1x3}
+      - {series: 'weft_link_of_failed_switch{link="leaf3>spine7"}', values: 1x3}
+      - {series: 'weft_node_up{node="spine7"}', values: 0x3}
+      - {series: 'weft_switch_failed{node="spine7"}', values: 1x3}
+    alert_rule_test:
+      - {eval_time: 3m, alertname: WeftLinkFailed, exp_alerts: []}
+      - {eval_time: 3m, alertname: WeftNodeSilent, exp_alerts: []}
+      - eval_time: 3m
+        alertname: WeftSwitchFailed
+        exp_alerts:
+          - exp_labels: {severity: critical, node: spine7}
+            exp_annotations:
+              summary: spine7 has failed, with all its links. Restart or replace it.
+
   - name: a standby is no leader
     interval: 1m
     input_series:

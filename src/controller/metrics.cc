@@ -98,6 +98,18 @@ void write_links(Exposition& out, const LeaderTerm& term) {
   }
 }
 
+void write_failed_switches(Exposition& out, const LeaderTerm& term, Instant now) {
+  const std::map<NodeId, Instant> failed = failed_switches(term, now);
+  out.family("switch_failed", "1 for each switch that is silent and whose links hosts avoid.");
+  for (const auto& [node, since] : failed) out.sample(labels_of(node), 1);
+  out.family("link_of_failed_switch", "1 for each failed link that such a switch explains.");
+  for (const auto& [link, seen] : term.telemetry().links()) {
+    if (seen.state.failed() && (failed.contains(link.from) || failed.contains(link.to))) {
+      out.sample(labels_of(link), 1);
+    }
+  }
+}
+
 void write_nodes(Exposition& out, const LeaderTerm& term, Instant now) {
   using Counters = pb::Telemetry::Transport;
   const Counter<Counters> counters[] = {
@@ -167,6 +179,7 @@ std::string write_metrics(Controller& controller, const Settings& settings, Inst
   out.single("link_rate_bytes_per_second", "The nominal rate of every link.",
              settings.link_rate.bytes_per_second());
   write_links(out, *term);
+  write_failed_switches(out, *term, now);
   write_nodes(out, *term, now);
   write_operations(out, *term, settings.shape, now);
   return out.take();

@@ -11,26 +11,30 @@ namespace weft {
 namespace {
 
 constexpr size_t kMostAwaited = 16;
-constexpr size_t kAwaitedInText = 3;
+constexpr size_t kHostsInText = 3;
 
-// Hosts know only of links. A switch counts as failed if it has not answered its last poll, and
-// hosts have given up on most of its cables to other switches, or on any if it has long been
-// silent.
-std::map<NodeId, Instant> failed_switches(const LeaderTerm& term, Instant now) {
-  std::map<NodeId, std::map<NodeId, Instant>> dead_cables;  // By one end, then by the other.
-  for (const auto& [link, seen] : term.telemetry().links()) {
-    if (!carries_nothing(seen.state) || link.touches_host()) continue;
-    dead_cables[link.from][link.to] = dead_cables[link.to][link.from] = seen.since;
+// The other ends of a switch's cables that carry nothing, and since when.
+using DeadCables = std::map<NodeId, Instant>;
+
+// Whether they are most of the switch's cables to one kind of node.
+bool are_most(const DeadCables& dead, const std::set<NodeId>& neighbours, bool to_hosts) {
+  const auto counts = [&](NodeId node) { return node.is_host() == to_hosts; };
+  return 2 * std::ranges::count_if(dead, counts, &DeadCables::value_type::first) >
+         std::ranges::count_if(neighbours, counts);
+}
+
+std::string describe_failed_switch(const Topology& topology, NodeId node) {
+  std::vector<std::string> hosts;
+  for (const NodeId other : topology.neighbours(node)) {
+    if (other.is_host()) hosts.push_back(other.name());
   }
-  std::map<NodeId, Instant> failed;
-  for (const auto& [node, dead] : dead_cables) {
-    if (!term.topology().contains(node) || term.liveness(node).unanswered_polls == 0) continue;
-    const auto cables = std::ranges::count_if(term.topology().neighbours(node), &NodeId::is_switch);
-    if (2 * std::ssize(dead) > cables || term.liveness(node).is_silent(now)) {
-      failed[node] = dead.begin()->second;
-    }
+  const std::string text = node.name() + " has gone silent, seen by the hosts, ";
+  if (hosts.empty()) return text + "out of use";
+  if (hosts.size() > kHostsInText) {
+    return text + fmt::format("and has cut off its {} hosts, {} to {},", hosts.size(),
+                              hosts.front(), hosts.back());
   }
-  return failed;
+  return text + fmt::format("and has cut off {}", fmt::join(hosts, ", "));
 }
 
 void find_silent_nodes(const LeaderTerm& term, const std::map<NodeId, Instant>& failed, Instant now,
@@ -192,18 +196,43 @@ std::string_view name_of(WaitReason reason) {
   return kNames[static_cast<int>(reason)];
 }
 
+std::map<NodeId, Instant> failed_switches(const LeaderTerm& term, Instant now) {
+  std::map<NodeId, DeadCables> dead_cables;
+  for (const auto& [link, seen] : term.telemetry().links()) {
+    if (!carries_nothing(seen.state)) continue;
+    dead_cables[link.from][link.to] = dead_cables[link.to][link.from] = seen.since;
+  }
+  std::map<NodeId, Instant> failed;
+  for (const auto& [node, dead] : dead_cables) {
+    if (!node.is_switch() || !term.topology().contains(node)) continue;
+    if (term.liveness(node).unanswered_polls == 0) continue;
+    const std::set<NodeId>& neighbours = term.topology().neighbours(node);
+    const bool has_lost_a_switch =
+        std::ranges::any_of(dead, &NodeId::is_switch, &DeadCables::value_type::first);
+    if (are_most(dead, neighbours, /*to_hosts=*/false) ||
+        are_most(dead, neighbours, /*to_hosts=*/true) ||
+        (has_lost_a_switch && term.liveness(node).is_silent(now))) {
+      failed[node] = std::ranges::min_element(dead, {}, &DeadCables::value_type::second)->second;
+    }
+  }
+  return failed;
+}
+
 std::vector<Problem> diagnose(const LeaderTerm& term, Instant now) {
   const TelemetryStore& telemetry = term.telemetry();
   std::vector<Problem> problems;
   const std::map<NodeId, Instant> switches = failed_switches(term, now);
   for (const auto& [node, since] : switches) {
     problems.push_back({ProblemKind::kFailedSwitch, node.name(),
-                        node.name() + " has gone silent, seen by the hosts, out of use", since});
+                        describe_failed_switch(term.topology(), node), since});
   }
   find_silent_nodes(term, switches, now, problems);
   find_unwell_links(telemetry, switches, problems);
   find_slow_links(telemetry, problems);
-  find_latecomers(telemetry, now, problems);
+  // Beside a slow cable, hosts do not finish together, and an early finisher would seem late.
+  if (std::ranges::count(problems, ProblemKind::kSlowHost, &Problem::kind) == 0) {
+    find_latecomers(telemetry, now, problems);
+  }
   std::ranges::stable_sort(problems, {}, &Problem::kind);
   return problems;
 }
@@ -242,7 +271,7 @@ std::string describe_wait(const OpenOperation& operation) {
     return "is under way";
   }
   std::vector<std::string> parts;
-  for (size_t index = 0; index < std::min(list.size(), kAwaitedInText); ++index) {
+  for (size_t index = 0; index < std::min(list.size(), kHostsInText); ++index) {
     const Awaited& one = list[index];
     std::string who = NodeId::host(one.host).name();
     if (!one.ranks.empty()) {
@@ -252,7 +281,7 @@ std::string describe_wait(const OpenOperation& operation) {
     parts.push_back(fmt::format("{} ({})", who, name_of(one.reason)));
   }
   return fmt::format("waits for {}{}", fmt::join(parts, ", "),
-                     list.size() > kAwaitedInText ? " and more" : "");
+                     list.size() > kHostsInText ? " and more" : "");
 }
 
 }  // namespace weft

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <set>
 #include <string>
@@ -29,6 +30,11 @@ struct Problem {
   std::string text;  // Reads on with "since" and the time, if there is one.
   std::optional<Instant> since;
 };
+
+// Hosts know only of links. A switch counts as failed if it has not answered its last poll, and
+// hosts have given up on most of its cables to other switches, or on most of those to themselves.
+// Once it has long been silent, one dead cable to another switch is enough.
+std::map<NodeId, Instant> failed_switches(const LeaderTerm& term, Instant now);
 
 std::vector<Problem> diagnose(const LeaderTerm& term, Instant now);
 

@@ -9,7 +9,6 @@
 namespace weft {
 namespace {
 
-constexpr size_t kMostEvents = 200;
 constexpr size_t kMostSteps = 240;
 constexpr size_t kMostLossyLinks = 256;
 constexpr int kPacketsToTellSpeed = 32;
@@ -70,7 +69,8 @@ TelemetryStore::TelemetryStore(const Settings& settings)
       link_rate_(settings.link_rate),
       rate_is_known_(!settings.rate_is_nominal),
       bytes_to_tell_speed_(static_cast<uint64_t>(settings.payload_bytes) * kPacketsToTellSpeed),
-      nodes_(shape_) {}
+      nodes_(shape_),
+      events_(shape_) {}
 
 void TelemetryStore::take_answer(NodeId node, pb::Answer&& answer, Instant now) {
   NodeView& view = nodes_[node];
@@ -161,9 +161,33 @@ void TelemetryStore::take_links(NodeId node, const pb::Telemetry& fresh, Instant
     const bool taken_back = known.reporter == node && known.state.supersedes(view.state);
     if (!is_new && !view.state.supersedes(known.state) && !taken_back) continue;
     const bool same_condition = !is_new && known.state.condition == view.state.condition;
-    if (!same_condition) note(link.name() + " " + describe_failure(view.state), view.since);
+    if (!same_condition) note_change(view);
+    if (!same_condition && view.state.condition == Condition::kHealthy) forget_speed(link);
     known = view;
   }
+}
+
+void TelemetryStore::note_change(const LinkView& view) {
+  const LinkState& state = view.state;
+  Incident incident{view.since, state.link.name() + " " + describe_failure(state)};
+  if (state.condition == Condition::kHealthy) {
+    events_.note(state.link, EventLog::LinkChange::kHealed, std::move(incident));
+  } else if (carries_nothing(state) && !state.spares_small_packets) {
+    events_.note(state.link, EventLog::LinkChange::kDied, std::move(incident));
+  } else {
+    events_.note(std::move(incident));
+  }
+}
+
+// A port can tell its speed only while packets wait, which on a mended link may be seldom. So what
+// it measured before the hosts cleared the link no longer counts.
+void TelemetryStore::forget_speed(Link link) {
+  const auto found = nodes_[link.from].ports.find(link.to);
+  if (found == nodes_[link.from].ports.end()) return;
+  PortView& port = found->second;
+  port.speed = port.last_measured_speed = 1;
+  port.backlog_bytes = port.counters.backlog_bytes();
+  port.backlog_microseconds = port.counters.backlog_microseconds();
 }
 
 void TelemetryStore::take_losses(NodeId node, const pb::Telemetry& fresh, Instant now) {
@@ -204,12 +228,6 @@ void TelemetryStore::take_steps(NodeId node, const pb::Telemetry& fresh, Instant
     steps_.erase(
         std::ranges::min_element(steps_, {}, [](const auto& entry) { return entry.second.ended; }));
   }
-}
-
-void TelemetryStore::note(std::string text, Instant time) {
-  const auto place = std::ranges::upper_bound(events_, time, {}, &Incident::time);
-  events_.insert(place, {time, std::move(text)});
-  if (events_.size() > kMostEvents) events_.pop_front();
 }
 
 const PortView* TelemetryStore::port(Link link) const {

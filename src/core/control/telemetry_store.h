@@ -1,6 +1,5 @@
 #pragma once
 
-#include <deque>
 #include <map>
 #include <optional>
 #include <set>
@@ -8,6 +7,7 @@
 #include <utility>
 #include <vector>
 
+#include "core/control/event_log.h"
 #include "core/control/messages.pb.h"
 #include "core/control/node_table.h"
 #include "core/settings/settings.h"
@@ -63,11 +63,6 @@ struct StepView {
   int hosts = 0;
 };
 
-struct Incident {
-  Instant time;
-  std::string text;
-};
-
 // The latest telemetry of every node, and what follows from it, for operators. No host or switch
 // acts on it, so it may be late.
 class TelemetryStore {
@@ -78,7 +73,7 @@ class TelemetryStore {
 
   void take_answer(NodeId node, pb::Answer&& answer, Instant now);
   void take_counters(NodeId node, const pb::Telemetry& fresh, Instant now);  // A switch's.
-  void note(std::string text, Instant time);
+  void note(std::string text, Instant time) { events_.note({time, std::move(text)}); }
 
   const NodeView& node(NodeId node) const { return nodes_[node]; }
   const PortView* port(Link link) const;
@@ -95,12 +90,14 @@ class TelemetryStore {
 
   std::vector<const StepView*> steps_in_order() const;
   const StepView* step(const StepKey& key) const;
-  const std::deque<Incident>& events() const { return events_; }
+  std::vector<Incident> events() const { return events_.incidents(); }
 
  private:
   void take_ports(NodeId node, const pb::Telemetry& fresh, Instant now);
   void measure_speed(PortView& port) const;
   void take_links(NodeId node, const pb::Telemetry& fresh, Instant now);
+  void note_change(const LinkView& view);
+  void forget_speed(Link link);
   void take_losses(NodeId node, const pb::Telemetry& fresh, Instant now);
   void take_steps(NodeId node, const pb::Telemetry& fresh, Instant now);
 
@@ -112,7 +109,7 @@ class TelemetryStore {
   NodeTable<NodeView> nodes_;
   std::map<Link, LinkView> links_;
   std::map<StepKey, StepView> steps_;
-  std::deque<Incident> events_;
+  EventLog events_;
 };
 
 // Whether a link is out of use because it delivers no packets at all, not merely too few.

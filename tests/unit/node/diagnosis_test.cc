@@ -57,6 +57,35 @@ class DiagnosisTest : public testing::Test {
     state.set_witness(NodeId::host(0).bits());
   }
 
+  std::vector<std::string> events() {
+    refresh();
+    std::vector<std::string> texts;
+    for (const Incident& one : network.term().telemetry().events()) {
+      if (one.text.find("link") != std::string::npos || one.text.find('>') != std::string::npos) {
+        texts.push_back(one.text);
+      }
+    }
+    return texts;
+  }
+
+  void report_all_healed() {
+    for (pb::Telemetry::LinkState& state : *telemetry(NodeId::host(0)).mutable_links()) {
+      state.set_version(state.version() + 1);
+      state.set_condition(static_cast<uint32_t>(Condition::kHealthy));
+    }
+  }
+
+  // Its port measures it twice, at a quarter of its rate.
+  void report_slow(Link link) {
+    pb::Telemetry::Port& port = *telemetry(link.from).add_ports();
+    port.set_neighbour(link.to.bits());
+    for (int count = 1; count <= 2; ++count) {
+      port.set_backlog_bytes(count * uint64_t{1'000'000});
+      port.set_backlog_microseconds(count * uint64_t{4000});
+      refresh();
+    }
+  }
+
   MemoryControlStore store;
   ManagementNetwork network{{.leaves = 2, .spines = 2, .hosts_per_leaf = 2}};
 };
@@ -145,6 +174,62 @@ TEST_F(DiagnosisTest, BlamesASwitchForItsDeadLinksOnlyIfItDoesNotAnswer) {
   EXPECT_THAT(sentences(), ElementsAre(StartsWith("leaf0>spine1"), StartsWith("leaf1>spine1")));
   network.kill(NodeId::spine(1));
   EXPECT_THAT(sentences(), ElementsAre(StartsWith("spine1 has gone silent")));
+}
+
+TEST_F(DiagnosisTest, ADeadLeafIsOneProblemThatNamesItsHosts) {
+  network.kill(NodeId::leaf(1));
+  report_dead({NodeId::host(2), NodeId::leaf(1)});
+  EXPECT_THAT(sentences(), ElementsAre("leaf1 has not answered", StartsWith("host2>leaf1 loses")));
+  report_dead({NodeId::host(3), NodeId::leaf(1)});
+  EXPECT_THAT(
+      sentences(),
+      ElementsAre("leaf1 has gone silent, seen by the hosts, and has cut off host2, host3"));
+}
+
+TEST_F(DiagnosisTest, ADeadSpineIsOneEventAndSoIsItsReturn) {
+  report_dead(Link::up(0, 0));
+  report_dead(Link::up(0, 1));
+  report_dead(Link::down(1, 0));
+  EXPECT_THAT(events(),
+              ElementsAre("leaf0>spine0 loses every packet", "leaf0>spine1 loses every packet",
+                          "spine1>leaf0 loses every packet"));
+  report_dead(Link::up(1, 1));
+  report_dead(Link::down(1, 1));
+  refresh();
+  report_all_healed();
+  EXPECT_THAT(events(),
+              ElementsAre("leaf0>spine0 loses every packet", "4 links of spine1 lose every packet",
+                          "leaf0>spine0 is healthy again", "4 links of spine1 are healthy again"));
+}
+
+TEST_F(DiagnosisTest, FailuresOfASpinesLinksThatAreFarApartAreToldApart) {
+  report_dead(Link::up(0, 1));
+  refresh();
+  network.run_for(1min);
+  report_dead(Link::up(1, 1));
+  EXPECT_THAT(events(), ElementsAre(StartsWith("leaf0>spine1"), StartsWith("leaf1>spine1")));
+}
+
+TEST_F(DiagnosisTest, ALinkThatHostsHaveClearedIsNotSlowByAnOldMeasurement) {
+  report_slow(Link::up(0, 1));
+  EXPECT_THAT(sentences(), ElementsAre("leaf0>spine1 runs at 25% of its rate"));
+  report_dead(Link::up(0, 1));
+  refresh();
+  report_all_healed();
+  EXPECT_THAT(sentences(), ElementsAre());
+}
+
+TEST_F(DiagnosisTest, AHostThatFinishesEarlyBesideASlowCableIsNotCalledLate) {
+  for (int sequence = 0; sequence < 4; ++sequence) {
+    for (const int host : {0, 2}) {
+      pb::Telemetry::Finished& step = *telemetry(NodeId::host(host)).add_finished();
+      step.set_sequence(sequence);
+      step.set_seconds(host == 0 ? 1 : 2);
+    }
+  }
+  EXPECT_THAT(sentences(), ElementsAre(StartsWith("host0 is slow: it entered 4 of")));
+  report_slow({NodeId::leaf(1), NodeId::host(2)});
+  EXPECT_THAT(sentences(), ElementsAre(StartsWith("host2 is slow: leaf1>host2 runs at")));
 }
 
 }  // namespace

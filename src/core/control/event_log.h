@@ -1,0 +1,51 @@
+#pragma once
+
+#include <deque>
+#include <string>
+#include <vector>
+
+#include "core/base/time.h"
+#include "core/topology/shape.h"
+
+namespace weft {
+
+struct Incident {
+  Instant time;
+  std::string text;
+};
+
+// The fabric's recent events, for operators.
+//
+// Hosts know only of links, so a dead spine arrives as two reports for each leaf. When most of a
+// switch's cables die together, or come back together, that is told as one event.
+class EventLog {
+ public:
+  enum class LinkChange : uint8_t { kDied, kHealed };
+
+  explicit EventLog(const Shape& shape) : shape_(shape) {}
+
+  void note(Incident incident);
+
+  // `incident` is what is told unless the link turns out to be one of many.
+  void note(Link link, LinkChange change, Incident incident);
+
+  // The oldest first.
+  std::vector<Incident> incidents() const;
+
+ private:
+  // One incident, or the same change on several of a switch's links.
+  struct Entry {
+    std::vector<Incident> incidents;
+    NodeId common_end;
+    LinkChange change = LinkChange::kDied;
+    std::vector<Link> links;
+  };
+
+  Entry& add_entry();
+  bool covers_most_cables(const Entry& entry) const;
+
+  Shape shape_;
+  std::deque<Entry> entries_;
+};
+
+}  // namespace weft
