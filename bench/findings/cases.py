@@ -1,5 +1,7 @@
 """The simulations behind docs/findings.md, study by study."""
 import json
+import random
+import re
 import tomllib
 from dataclasses import dataclass, field
 from itertools import product
@@ -15,7 +17,13 @@ TARGET_COLUMNS = [*COLUMNS[:5], DEEP, *COLUMNS[5:]]
 PLACEMENTS = ["random", "striped", "packed"]
 REAL_FILES = ["run-healthy", "run-half-down", "run-four-faults", "run-timing"]
 HTSIM_MICROSECONDS = {"healthy": 426, "dead": 585, "lossy": 460}
-SHARE_GAIN, WEIGHT_GAIN = 0.5, 0.15  # The defaults, which the stability sweeps multiply.
+ECMP_FLOWS = [1, 2, 4, 8, 16, 32]  # For each pair of hosts. The default is 8: one for each accelerator.
+
+# Cables of up to 500 m, and hosts that are up to 4 us late. Simulated clocks always drift.
+ROUGH_FABRIC = {"link_delay_max": "2500ns", "host_jitter": "4us"}
+
+# Other traffic takes this much of one in so many of every leaf's uplinks.
+BACKGROUND_SHARE, UPLINKS_PER_BACKGROUND = 0.7, 8
 
 CONDITIONS = {
     "healthy": "healthy",
@@ -27,6 +35,9 @@ CONDITIONS = {
     "few-faults": "few paths, 4 mixed faults",
     "stale": "stale telemetry",
     "tenants": "uneven tenants",
+    "background": "background traffic",
+    "rough": "rough world",
+    "rough-faults": "rough world, 4 faults",
 }
 
 # What is tried for each rival: its own settings, and the windows' that it shares with Weft.
@@ -75,10 +86,24 @@ class Case:
         return hosts * size * job.get("steps", 1) * (2 if job["kind"] == "allreduce" else 1) / 4096
 
 
+def default_of(setting):
+    """As the program has it, so that a sweep's "x1" is always what ships."""
+    header = (ROOT / "src/core/settings/settings.h").read_text()
+    return float(re.search(rf"double {setting} =\s*([0-9.]+);", header)[1])
+
+
 def shape_for(hosts):
     """Twice as many leaves as spines, and as many hosts on a leaf as it has uplinks."""
     spines = round((hosts / 2) ** 0.5)
     return {"leaves": 2 * spines, "spines": spines, "hosts_per_leaf": spines}
+
+
+def background_for(leaves, spines):
+    """As hashing would spread it: unevenly, and differently on each leaf."""
+    draws = random.Random(1)
+    return [{"kind": "background", "link": f"leaf{leaf}>spine{spine}", "share": BACKGROUND_SHARE}
+            for leaf in range(leaves)
+            for spine in draws.sample(range(spines), max(spines // UPLINKS_PER_BACKGROUND, 1))]
 
 
 def faults_for(condition, spines, seconds):
@@ -99,6 +124,8 @@ def faults_for(condition, spines, seconds):
                  for count, cable in enumerate(cables, 1)],
         "silent": [blackhole, loss, corrupt, last | {"kind": "blackhole"}],
         "few-faults": [blackhole, loss, corrupt, last | {"kind": "down"}],
+        "rough-faults": [blackhole | {"over": "1500B"}, loss | {"by_size": True},
+                         corrupt | {"by_size": True}, last | {"kind": "down"}],
         "one-slow": [{"kind": "degrade", "link": cables[0], "share": 0.5}],
         "slow": [{"kind": "degrade", "link": cable, "share": 0.25} for cable in cables],
         "stale": [{"kind": "stale", "delay": "50ms"},
@@ -114,18 +141,22 @@ def write_tables(tables):
 
 
 def scenario_for(hosts, work, mebibytes, condition, placement="random", **fabric):
-    """`work` is "shift", which is a ring's traffic without its waits, or an all-reduce algorithm."""
+    """`work` is an all-reduce algorithm, or "permutation": each host sends to one other, and sums nothing."""
     fabric = shape_for(hosts) | {"link_rate": "400Gbps"} | fabric
     if condition.startswith("few"):
         fabric.setdefault("paths", max(fabric["spines"] // 4, 2))
-    kind = {"kind": "permutation"} if work == "shift" else {"kind": "allreduce", "algorithm": work}
+    if condition.startswith("rough"):
+        fabric |= ROUGH_FABRIC
+    kind = {"kind": work} if work == "permutation" else {"kind": "allreduce", "algorithm": work}
     jobs = [{"name": "train", **kind, "placement": placement, "size": f"{mebibytes}MiB"}]
-    sent = mebibytes * MEBIBYTE * (1 if work == "shift" else 2)
+    sent = mebibytes * MEBIBYTE * (1 if work == "permutation" else 2)
     if condition == "tenants":
         jobs[0]["hosts"] = f"0-{hosts - 2}/2"
         jobs.append({"name": "shuffle", "kind": "transfers", "hosts": f"1-{hosts - 1}/2",
                      "count": 2 * hosts, "zipf": 0.5, "min_size": "256KiB", "size": f"{sent // 2}B"})
     faults = faults_for(condition, fabric["spines"], sent / BYTES_PER_SECOND)
+    if condition == "background":
+        faults = background_for(fabric["leaves"], fabric["spines"])
     return write_tables([("[fabric]", fabric), *(("[[job]]", job) for job in jobs),
                          *(("[[fault]]", fault) for fault in faults)])
 
@@ -133,9 +164,9 @@ def scenario_for(hosts, work, mebibytes, condition, placement="random", **fabric
 class Studies:
     """Each public method yields the cases of one study. The quick size only shows that all runs."""
 
-    def __init__(self, quick):
+    def __init__(self, quick, seeds):
         self._quick = quick
-        self._seeds = [1] if quick else [1, 2, 3]
+        self._seeds = range(1, 2 if quick else seeds + 1)
 
     def _case(self, hosts, work, mebibytes, condition, policy, seed, placement="random",
               fabric=None, **options):
@@ -149,12 +180,12 @@ class Studies:
         path = ROOT / "scenarios" / f"{name}.toml"
         scenario = path.read_text() + extra if extra else path
         if self._quick:
-            scenario, options["is_judged"] = scenario_for(32, "shift", 1, "silent"), False
+            scenario, options["is_judged"] = scenario_for(32, "permutation", 1, "silent"), False
         return Case({"file": path.stem} | (labels or {}), scenario, **options)
 
     def target(self):
         for (work, mebibytes), condition, policy, seed in product(
-                [("shift", 128), ("halving-doubling", 64)], CONDITIONS, TARGET_COLUMNS,
+                [("permutation", 128), ("halving-doubling", 64)], CONDITIONS, TARGET_COLUMNS,
                 self._seeds):
             yield self._case(2048, work, mebibytes, condition, policy, seed)
 
@@ -167,12 +198,20 @@ class Studies:
         counts = [2, 4] if self._quick else [2, 4, 8, 16, 32]
         for paths, condition, policy, seed in product(counts, ["few", "few-faults"],
                                                       ["weft", "rotate", GENTLE, "reps"], self._seeds):
-            yield self._case(2048, "shift", 128, condition, policy, seed, fabric={"paths": paths})
+            yield self._case(2048, "permutation", 128, condition, policy, seed, fabric={"paths": paths})
+
+    def flows(self):
+        for flows, (work, mebibytes), seed in product(
+                ECMP_FLOWS, [("permutation", 128), ("halving-doubling", 64)], self._seeds):
+            case = self._case(2048, work, mebibytes, "healthy", "ecmp", seed,
+                              settings={"ecmp_flows": flows})
+            case.labels |= {"flows": flows}
+            yield case
 
     def scale(self):
         for hosts, condition, policy, seed in product(
                 [128, 512, 2048, 8192], ["silent", "slow"], [*COLUMNS[:5], "ecmp"], self._seeds):
-            yield self._case(hosts, "shift", 64, condition, policy, seed)
+            yield self._case(hosts, "permutation", 64, condition, policy, seed)
 
     def stability(self):
         """Both gains at once against the feedback's age and the hosts, then each gain alone."""
@@ -188,8 +227,9 @@ class Studies:
                 sorted(points), ["healthy", "slow"], self._seeds):
             if hosts == 8192 and seed > 1:
                 continue
-            case = self._case(hosts, "shift", 64, condition, "weft", seed, settings={
-                "share_gain": share * SHARE_GAIN, "weight_gain": weight * WEIGHT_GAIN,
+            case = self._case(hosts, "permutation", 64, condition, "weft", seed, settings={
+                "share_gain": share * default_of("share_gain"),
+                "weight_gain": weight * default_of("weight_gain"),
                 "feedback_age": age})
             case.labels |= {"share": share, "weight": weight, "age": age}
             yield case
@@ -201,14 +241,14 @@ class Studies:
             changes = [{}, *({name: value} for name in tried
                              for value in tried[name][:1 if self._quick else None])]
             for settings, (work, mebibytes), condition in product(
-                    changes, [("shift", 64), ("halving-doubling", 32)], ["healthy", "slow", "few"]):
+                    changes, [("permutation", 64), ("halving-doubling", 32)], ["healthy", "slow", "few"]):
                 yield self._case(512, work, mebibytes, condition, policy, 9, settings=settings)
 
     def pictures(self):
         for policy in ("weft", "greedy"):
-            yield self._case(2048, "shift", 256, "healthy", policy, 1, keeps_loads=True)
+            yield self._case(2048, "permutation", 256, "healthy", policy, 1, keeps_loads=True)
         for condition in ("blackhole", "loss"):
-            yield self._case(2048, "shift", 64, condition, "weft", 1, keeps_loads=True)
+            yield self._case(2048, "permutation", 64, condition, "weft", 1, keeps_loads=True)
 
     def tail(self):
         slow_link = write_tables([("[[fault]]", {"kind": "degrade", "link": "leaf7-spine3",

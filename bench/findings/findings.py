@@ -23,6 +23,7 @@ def parse_arguments():
     parser.add_argument("--only", nargs="+", choices=STUDIES, metavar="STUDY",
                         default=[study for study in STUDIES if study != "real"],
                         help=f"of: {', '.join(STUDIES)}. The last runs only when named")
+    parser.add_argument("--seeds", type=int, default=3, help="for each case (default 3)")
     parser.add_argument("--quick", action="store_true",
                         help="tiny cases, whose figures mean nothing, into build/findings/")
     step = parser.add_mutually_exclusive_group()
@@ -44,7 +45,7 @@ def run(arguments):
     index, count = map(int, (arguments.shard or "0/1").split("/"))
     if not 0 <= index < count:
         sys.exit(f"--shard counts from 0/{count} to {count - 1}/{count}")
-    studies = Studies(arguments.quick)
+    studies = Studies(arguments.quick, arguments.seeds)
     work = shard_of([(study, case) for study in arguments.only
                      for case in getattr(studies, study)()], index, count)
     for done, row in enumerate(run_all(arguments.weft, work, arguments.cores), 1):
@@ -82,7 +83,7 @@ def main():
     rows = list(run(arguments)) if arguments.merge is None else read_rows(arguments.merge)
     if errors := [row for row in rows if "error" in row]:
         sys.exit(f"{len(errors)} cases gave no result, among them {errors[0]}")
-    keep(rows, results, Studies(arguments.quick))
+    keep(rows, results, Studies(arguments.quick, arguments.seeds))
     kept = Results(read_rows(sorted(results.glob("*.jsonl"))))
     document.write_text(fill_tables(document.read_text(), kept))
     draw_pictures(kept, document.parent / "findings")

@@ -8,7 +8,7 @@ from cases import (COLUMNS, CONDITIONS, DEEP, GENTLE, HTSIM_MICROSECONDS, PLACEM
                    REAL_FILES, TARGET_COLUMNS)
 
 PROMISED_OVERLOAD_MS = 2
-WORKS = {"shift": "ring traffic", "halving-doubling": "buckets"}
+WORKS = {"permutation": "permutation", "halving-doubling": "buckets"}
 
 
 class Results:
@@ -57,11 +57,17 @@ def table(header, rows):
     return "".join("| " + " | ".join(map(str, line)) + " |\n" for line in lines)
 
 
+def conditions_of(results, study):
+    """A study that has not been run again lacks the conditions that were added since."""
+    return [(name, words) for name, words in CONDITIONS.items()
+            if results.where(study, condition=name)]
+
+
 def policy_table(results, study, **labels):
     columns = [column for column in TARGET_COLUMNS if results.where(study, column=column)]
     return table(["", *columns], [
         [words, *(cell(results.where(study, condition=condition, column=column, **labels))
-                  for column in columns)] for condition, words in CONDITIONS.items()])
+                  for column in columns)] for condition, words in conditions_of(results, study)])
 
 
 def verdict(results):
@@ -76,12 +82,12 @@ def verdict(results):
               for word in (f"{words}: weft", "no feedback", "time saved", "reps")]
     return table(["", *header], [
         [words, *(figure for work in WORKS for figure in figures(condition, work))]
-        for condition, words in CONDITIONS.items()])
+        for condition, words in conditions_of(results, "target")])
 
 
 def resent(results):
     def share(condition, column):
-        rows = results.where("target", work="shift", condition=condition, column=column)
+        rows = results.where("target", work="permutation", condition=condition, column=column)
         return f"{max(row['retransmitted_packets'] / row['data_packets'] for row in rows):.2%}"
 
     return table(["packets sent again", *COLUMNS], [
@@ -102,6 +108,13 @@ def paths(results):
                                                     paths=count)) for count in counts)]
         for condition, words in (("few", "healthy"), ("few-faults", "4 mixed faults"))
         for column in COLUMNS if results.where("paths", column=column)])
+
+
+def ecmp_flows(results):
+    counts = results.values("flows", "flows")
+    return table(["ECMP's flows for each pair of hosts", *counts], [
+        [words, *(cell(results.where("flows", work=work, flows=count)) for count in counts)]
+        for work, words in WORKS.items()])
 
 
 def stability_cell(results, **labels):
@@ -194,9 +207,9 @@ def against_real(results):
 
 
 TABLES = {
-    **{make.__name__: make for make in (verdict, resent, other_tenant, paths, gains_by_age,
-                                        gains_by_hosts, each_gain, rivals, htsim, judged,
-                                        against_real)},
+    **{make.__name__: make for make in (verdict, resent, other_tenant, paths, ecmp_flows,
+                                        gains_by_age, gains_by_hosts, each_gain, rivals, htsim,
+                                        judged, against_real)},
     **{work: lambda results, work=work: policy_table(results, "target", work=work)
        for work in WORKS},
     **{name: lambda results, name=name: policy_table(results, "placement", placement=name)
