@@ -40,6 +40,9 @@ miss the 5 ms. A switch that sends news of a link also sends an empty datagram t
 the neighbour's rest, and no node rests just after its view has changed (9e7c99c). Even with a tick of 2.2 ms, the last packet on
 a dark link left 2.4 to 3.4 ms after the light went.
 
+That was while switches relayed notices. A plain switch cannot tell a notice from an acknowledgement, so the empty datagram is gone,
+and a notice waits for each busy switch's tick like any packet. A host still does not rest just after its view has changed.
+
 **The scheduler.**
 
 - Nodes ask Linux for short turns, so that one that wakes need not wait for another's to end. On an idle machine this changed

@@ -53,7 +53,6 @@ class Switch {
   std::optional<ControlMessage> take_control() { return telemetry_.take_answer(); }
 
   const PortCounters& counters(Port port) const { return queues_[port].counters(); }
-  uint64_t stray_packets() const { return stray_packets_; }
 
  private:
   const Settings settings_;
@@ -62,7 +61,6 @@ class Switch {
   PacketPool pool_;
   std::vector<EgressQueue> queues_;  // By port.
   std::vector<Port> woken_ports_;
-  uint64_t stray_packets_ = 0;
 };
 
 }  // namespace weft

@@ -57,11 +57,6 @@ void ManagementSocket::send(const ControlMessage& message) {
   sendto(socket_.get(), datagram.data(), datagram.size(), 0, to->raw(), to->size());
 }
 
-void ManagementSocket::wake(NodeId node) {
-  const Address to = cluster_.management_address(node);
-  sendto(socket_.get(), nullptr, 0, 0, to.raw(), to.size());
-}
-
 void ManagementSocket::receive() {
   std::array<std::byte, 65536> datagram;
   ssize_t bytes = 0;

@@ -28,10 +28,6 @@ class ManagementSocket {
 
   void send(const ControlMessage& message);
 
-  // Sends an empty datagram, which says nothing but wakes a node that is asleep.
-  void wake(NodeId node);
-  int descriptor() const { return socket_.get(); }
-
  private:
   ManagementSocket(EventLoop& loop, const Cluster& cluster, ControlCodec codec, NodeId self,
                    Descriptor socket, Handler handler);

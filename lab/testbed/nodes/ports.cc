@@ -3,20 +3,9 @@
 #include <algorithm>
 
 #include "core/wire/bytes.h"
-#include "core/wire/health_messages.h"
 #include "lab/network/transit.h"
 
 namespace weft {
-namespace {
-
-// A notice about a link, as opposed to a mere keepalive.
-bool is_news(const Packet& packet) {
-  if (packet.kind != PacketKind::kNotice || packet.source.is_none()) return false;
-  const std::optional<Notice> notice = Notice::from(packet);
-  return notice && !notice->states.empty();
-}
-
-}  // namespace
 
 Result<std::unique_ptr<Ports>> Ports::open(EventLoop& loop, const Cluster& cluster, NodeId self) {
   std::unique_ptr<Ports> ports(new Ports(loop, cluster, self));
@@ -89,7 +78,6 @@ void Ports::send(Port port, const Packet& packet, Instant start) {
   Frame frame = encode(packet, passage);
   for (int copy = 1; copy < passage.copies; ++copy) ends_[port].link.enqueue(frame);
   ends_[port].link.enqueue(std::move(frame));
-  if (is_news(packet)) news_.emplace_back(port, passage.arrival);
 }
 
 Frame Ports::encode(const Packet& packet, const Passage& passage) {
@@ -103,21 +91,11 @@ Frame Ports::encode(const Packet& packet, const Passage& passage) {
 }
 
 Instant Ports::flush() {
-  flushed_at_ = loop_.refresh_now();
+  const Instant now = loop_.refresh_now();
   Instant next = kNever;
-  for (End& end : ends_) next = std::min(next, end.link.flush(flushed_at_));
+  for (End& end : ends_) next = std::min(next, end.link.flush(now));
   meter_offers();
   return next;
-}
-
-std::vector<Port> Ports::take_ports_with_news() {
-  std::vector<Port> ports;
-  std::erase_if(news_, [&](const auto& notice) {
-    const auto [port, arrival] = notice;
-    if (arrival <= flushed_at_ && std::ranges::count(ports, port) == 0) ports.push_back(port);
-    return arrival <= flushed_at_;
-  });
-  return ports;
 }
 
 void Ports::offer(Port egress, const Packet& packet, Instant time) {

@@ -44,9 +44,6 @@ class Ports {
   // again. Borrowed payloads must last until this call.
   Instant flush();
 
-  // The ports on which flush() has sent news of a link since the last call.
-  std::vector<Port> take_ports_with_news();
-
   // For the load meter: a switch is about to be given this packet for `egress`.
   void offer(Port egress, const Packet& packet, Instant time);
 
@@ -91,9 +88,7 @@ class Ports {
   Tap tap_;
   std::vector<End> ends_;
   std::vector<Port> readable_;
-  std::vector<std::pair<Port, Instant>> news_;  // Each notice's port and time of arrival.
-  std::priority_queue<Offer> offers_;           // Since the horizon: an earlier one may yet come.
-  Instant flushed_at_{};
+  std::priority_queue<Offer> offers_;  // Since the horizon: an earlier one may yet come.
   uint64_t rejected_packets_ = 0;
 };
 

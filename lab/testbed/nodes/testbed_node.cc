@@ -109,15 +109,9 @@ void TestbedNode::publish(int members, const TransportCounters& counters) {
 bool TestbedNode::wait(Instant deadline) {
   while (due_at(outbox_) <= loop_.now()) management_->send(outbox_.pop().message);
 
-  // News of a link must not wait for a switch's next tick, so the switch is woken. A host need not
-  // be, since it reads its socket before it next sends.
-  for (const Port port : ports_->take_ports_with_news()) {
-    const NodeId neighbour = settings_.shape.neighbour(self_, port);
-    if (neighbour.is_switch()) management_->wake(neighbour);
-  }
-  // Nor does this node sleep while it may still be passing such news on.
+  // A host does not sleep while it may still be passing on news of a link.
   if (loop_.now() > recorder_->last_link_change() + settings_.hop_delay + settings_.packet_time()) {
-    wake_limiter_.sleep(self_.is_switch() ? management_->descriptor() : -1);
+    wake_limiter_.sleep();
   }
   loop_.run_once(std::min({deadline, due_at(inbox_), due_at(outbox_)}));
   return !loop_.is_stopped();

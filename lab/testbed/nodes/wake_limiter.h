@@ -14,14 +14,13 @@ class WakeLimiter {
  public:
   explicit WakeLimiter(Duration tick) : tick_(tick) {}
 
-  // Call before each wait. It returns early if `interrupt`, a descriptor, has something to read.
-  void sleep(int interrupt) {
+  // Call before each wait.
+  void sleep() {
     const Instant now = clock_now();
     next_wake_ = std::clamp(next_wake_ + tick_, now - kSavedWakes * tick_, now + tick_);
     if (next_wake_ <= now) return;
-    pollfd readable{.fd = interrupt, .events = POLLIN};
     const timespec timeout = to_timespec(next_wake_ - now);
-    ppoll(&readable, interrupt < 0 ? 0 : 1, &timeout, nullptr);
+    ppoll(nullptr, 0, &timeout, nullptr);
   }
 
  private:

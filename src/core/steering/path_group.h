@@ -24,7 +24,6 @@ class PathGroup {
   void set_paths(std::span<const Path> paths);
   bool contains(PathId path) const { return path < states_.size() && states_[path].exists; }
   const Path& path(PathId path) const { return states_[path].path; }
-  size_t id_bound() const { return states_.size(); }
 
   // Reads the state of each path's links again.
   void review(const LinkTable& links, std::span<const Link> drained);
