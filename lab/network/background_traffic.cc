@@ -31,11 +31,34 @@ void BackgroundTraffic::set_faults(const InjectedFaults& faults) {
                     .mean_gap = scaled(packet_time_, 1 / fault.share),
                     .random = Random(mix(mix(seed_, id), from.time_since_epoch().count())),
                     .next = from};
+      for (const InjectedFault& other : faults) {
+        const bool goes_first =
+            other.fault.kind == FaultKind::kDegrade ||
+            (other.fault.kind == FaultKind::kBackground && self_.is_host() && other.id < id);
+        if (goes_first && other.covers(link)) source.slowdowns.push_back(other);
+      }
       source.step();
       sources_.push_back(source);
     }
   }
   find_next_arrival();
+}
+
+double BackgroundTraffic::Source::share_of_rate() const {
+  double share = 1;
+  for (const InjectedFault& slowdown : slowdowns) {
+    if (!slowdown.is_active(next)) continue;
+    const Fault& fault = slowdown.fault;
+    share *= fault.kind == FaultKind::kDegrade ? fault.share : 1 - fault.share;
+  }
+  return share;
+}
+
+// A Poisson process of which each arrival is kept by chance is a slower Poisson process.
+void BackgroundTraffic::Source::step() {
+  do {
+    next += scaled(mean_gap, exponential(random));
+  } while (next < until && !slowdowns.empty() && !random.chance(share_of_rate()));
 }
 
 Port BackgroundTraffic::take() {

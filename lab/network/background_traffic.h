@@ -18,7 +18,9 @@ inline bool is_background(const Packet& packet) {
 }
 
 // When the packets of `background` faults arrive at one node's ports: a Poisson process for each
-// fault and port, which takes no notice of delay or loss.
+// fault and port, which takes no notice of delay or loss. Its share is of the rate that
+// `degrade` leaves the link, as the ideal reckons it. Several sources add up at a switch, which
+// drops the excess. A host's link can drop nothing, so there each takes a share of what is left.
 class BackgroundTraffic {
  public:
   BackgroundTraffic(const Settings& settings, NodeId self, uint64_t seed);
@@ -41,9 +43,11 @@ class BackgroundTraffic {
     Duration mean_gap;
     Random random;
     Instant next;
+    InjectedFaults slowdowns;  // Those that take a share of its link first.
 
     Instant due() const { return next < until ? next : kNever; }
-    void step() { next += scaled(mean_gap, exponential(random)); }
+    double share_of_rate() const;
+    void step();
   };
 
   void find_next_arrival();

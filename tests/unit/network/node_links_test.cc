@@ -253,5 +253,18 @@ TEST(HostLinks, CarryWhatBackgroundTrafficOrDegradationLeaves) {
   }
 }
 
+// The ideal multiplies the shares.
+TEST(HostLinks, BackgroundTrafficTakesItsShareOfWhatOtherFaultsLeave) {
+  NodeLinks links(kSettings, NodeId::host(0), 1);
+  links.inject(0, fault_of("link = 'host0>leaf0'\nkind = 'background'\nshare = 0.6"), kStart);
+  links.inject(1, fault_of("link = 'host0>leaf0'\nkind = 'degrade'\nshare = 0.25"), kStart);
+  links.inject(2, fault_of("link = 'host0>leaf0'\nkind = 'background'\nshare = 0.5"), kStart);
+  int packets = 0;
+  for (; links.port(0).free_at() < kStart + 20ms; ++packets) {
+    links.send(0, data_through(0), links.port(0).free_at());
+  }
+  EXPECT_NEAR(packets / ratio(20ms, kSettings.packet_time()), 0.4 * 0.25 * 0.5, 0.003);
+}
+
 }  // namespace
 }  // namespace weft
