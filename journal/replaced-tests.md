@@ -45,6 +45,7 @@ code that they judge. Somebody who had written none of it compared each with its
 | audit: the reading of captures (`cluster.py`) | It still read the old header, and so found no data. That failed `hosts_leave_a_failed_link`, and left `resumes_from_the_acknowledged_offset` with nothing to object to. It reads the new one, and takes the spine from the address. The second checker now also fails if no acknowledgement was captured. |
 | codec fuzzer | Stricter. It varies every field under the tag, the key number and the size, splices two genuine packets, and demands that a genuine packet is accepted and one meant for another host is not. Its one seed is the same change in the new input's layout. |
 | `background` on a degraded link, or twice on a host's link | The model took its share of the nominal rate, so 0.7 on a host's cable at a tenth queued seven times what the cable carried, without bound, and cut the host off until long after the fault. The ideal, ours and the judge's, multiplies the shares, and now the model does too. Sources on a switch's link still add up. |
+| the simulator's wait for a fabric to come up | It allowed 100 ms and 100 round trips whatever the `stall_allowance`, though a fabric with an absent host waits out three stalls by design (seed 12017069). The 100 ms are now three stalls if that is longer. Without a stall allowance over 33 ms nothing changes. |
 
 `neighbour_test` went with the switches' notices. `gossip_test` has taken its place, with lost and replayed notices,
 dead relays, digests, and catching up after a restart. Each of twelve rules taken out of `gossip.cc` in turn fails it.

@@ -73,7 +73,10 @@ Status Simulation::bring_up() {
   const SimulatedDelays& delays = context_.delays;
   const Duration longest_round_trip =
       context_.settings.base_round_trip() + 8 * delays.link_delay_spread + 2 * delays.host_jitter;
-  const Duration patience = 100ms + 100 * (delays.control_delay + longest_round_trip);
+  // By design the controller waits out two stalls for a host that is absent, and hosts that start
+  // together wait out one for anybody who knows more than they do.
+  const Duration patience = std::max<Duration>(100ms, 3 * context_.settings.stall_allowance) +
+                            100 * (delays.control_delay + longest_round_trip);
   while (fabric_.next_event() < Instant(patience)) {
     fabric_.run_window();
     if (is_up(started)) return {};

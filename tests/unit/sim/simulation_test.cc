@@ -119,5 +119,16 @@ INSTANTIATE_TEST_SUITE_P(
         Case{"Files", "kind = 'transfers', count = 9, min_size = '1B', durable = true"}),
     testing::PrintToStringParamName());
 
+TEST(Simulation, WaitsOutTheStallsThatAFabricIsToldToAllowAsItComesUp) {
+  Scenario scenario = *parse_scenario(R"(
+    fabric = {leaves = 1, spines = 1, hosts_per_leaf = 4, link_rate = '400Gbps'}
+    job = [{name = 'a', kind = 'permutation', hosts = '0-2', size = '4KiB'}]
+    fault = [{kind = 'absent', node = 'host3', until = '1ms'}]
+  )",
+                                      "test");
+  scenario.settings.stall_allowance = 100ms;
+  EXPECT_TRUE(Simulation(scenario, {}).run());
+}
+
 }  // namespace
 }  // namespace weft::sim
