@@ -19,19 +19,19 @@ void PathSurvey::report_trouble(HostId peer, Instant now) {
   const int doublings = goes_on ? std::min(trouble.doublings + 1, kMostDoublings) : 0;
   trouble = {0, doublings, now + pause * (1 << doublings)};
 
-  const bool has_sound_path =
-      std::ranges::any_of(map_.paths_to(map_.leaf_of(peer)),
-                          [this](const Path& path) { return !links_.has_failed(path); });
-  // Data will follow the result only if no path is sound, and then its size matters.
-  const auto length = static_cast<uint16_t>(has_sound_path ? 0 : settings_.slot_bytes());
-
-  send({.id = static_cast<uint32_t>(mix(peer, now.time_since_epoch().count())), .length = length},
-       peer);
+  send({.id = static_cast<uint32_t>(mix(peer, now.time_since_epoch().count()))}, peer);
 }
 
-void PathSurvey::send(const Survey& survey, HostId peer) {
+// Data will follow the result only if no path is sound, and then its size matters. That depends on
+// the direction, so each host pads its own packets, whichever began the survey.
+void PathSurvey::send(Survey survey, HostId peer) {
+  const std::span<const Path> paths = map_.paths_to(map_.leaf_of(peer));
+  const bool is_for_data =
+      survey.step + 1 < Survey::kSteps &&
+      std::ranges::all_of(paths, [this](const Path& path) { return links_.has_failed(path); });
+  survey.length = static_cast<uint16_t>(is_for_data ? settings_.slot_bytes() : 0);
   const Packet packet = survey.to_packet();
-  for (const Path& path : map_.paths_to(map_.leaf_of(peer))) map_.send(packet, peer, &path);
+  for (const Path& path : paths) map_.send(packet, peer, &path);
 }
 
 void PathSurvey::receive(const Survey& survey, HostId peer, PathId path, Instant now) {
@@ -41,8 +41,7 @@ void PathSurvey::receive(const Survey& survey, HostId peer, PathId path, Instant
   if (survey.step + 1 == Survey::kSteps) return;
 
   // The answer waits for the copies on the other paths.
-  const Survey next{
-      .id = survey.id, .step = static_cast<uint8_t>(survey.step + 1), .length = survey.length};
+  const Survey next{.id = survey.id, .step = static_cast<uint8_t>(survey.step + 1)};
   Answer& answer =
       answers_.try_emplace({peer, next.step}, Answer{next, now + timing_.round_trip}).first->second;
   if (std::ranges::count(answer.survey.heard, path) == 0) answer.survey.heard.push_back(path);

@@ -32,7 +32,7 @@ class PathSurvey {
     Instant due_at;
   };
 
-  void send(const Survey& survey, HostId peer);
+  void send(Survey survey, HostId peer);
 
   const Settings& settings_;
   const Timing& timing_;

@@ -1,0 +1,57 @@
+#include "core/steering/path_survey.h"
+
+#include <gtest/gtest.h>
+
+#include "core/topology/planner.h"
+
+namespace weft {
+namespace {
+
+// Host 0, which is asked by host 1 on the other leaf.
+class SurveyedHost : public testing::Test {
+ protected:
+  SurveyedHost() {
+    paths_.install(plan_paths(settings_.shape, 0));
+    map_.install(paths_.path_set());
+  }
+
+  void fail_uplink(SpineId spine) {
+    links_.judge({.link = Link::up(0, spine), .condition = Condition::kLossy}, {});
+  }
+
+  // The size of the packets with which it answers.
+  int answer(const Survey& question) {
+    survey_.receive(question, 1, 0, {});
+    survey_.expire(survey_.deadline());
+    int length = -1;
+    while (const std::optional<Packet> packet = map_.transmit()) length = packet->length;
+    return length;
+  }
+
+  Settings settings_{.shape = {.leaves = 2, .spines = 2, .hosts_per_leaf = 1},
+                     .link_rate = Rate::from_bits_per_second(400e9)};
+  Timing timing_{settings_};
+  Random random_{1};
+  Observer observer_;
+  LinkTable links_{timing_, NodeId::host(0), observer_};
+  PathTable paths_{settings_, timing_, 0, links_, random_};
+  FabricMap map_{0, links_, random_};
+  PathSurvey survey_{settings_, timing_, map_, links_, paths_};
+};
+
+// Small packets would prove a path with a wrong MTU, and data would then keep to it.
+TEST_F(SurveyedHost, AnswersAtFullSizeIfItsDataWillFollowTheResult) {
+  fail_uplink(0);
+  fail_uplink(1);
+  EXPECT_EQ(answer({.id = 1}), settings_.slot_bytes());
+}
+
+TEST_F(SurveyedHost, AnswersBrieflyWhileItHasASoundPath) {
+  fail_uplink(0);
+  const int length = answer({.id = 1, .length = static_cast<uint16_t>(settings_.slot_bytes())});
+  EXPECT_GT(length, 0);
+  EXPECT_LT(length, 100);
+}
+
+}  // namespace
+}  // namespace weft
