@@ -43,8 +43,9 @@ void Host::receive(const Packet& packet, Instant now, Instant arrived_at) {
 
 std::optional<Packet> Host::transmit(Instant now, Instant start) {
   steering_.note_link_free(start);
-  std::optional<Packet> packet = arbiter_.next([&] { return steering_.transmit(now); },
-                                               [&] { return next_from_transport(now, start); });
+  std::optional<Packet> packet =
+      arbiter_.next([&] { return steering_.transmit(now); },
+                    [&] { return next_from_transport(now, start); }, start);
   packets_in_a_row_ = packet ? packets_in_a_row_ + 1 : 0;
   if (packet) backlog_.count(packet->link_bytes(), packets_in_a_row_ > kLongestBurst, now);
   return packet;

@@ -109,7 +109,7 @@ class Host : private Reporter {
   OperationLog log_;
   BacklogMeter backlog_;
   uint64_t packets_in_a_row_ = 0;
-  LinkArbiter arbiter_{2 * timing_.probe_train};
+  LinkArbiter arbiter_{timing_};
   Instant last_event_;  // The time given to the next completion in the log.
   const RankDirectory* ranks_ = nullptr;
 };
