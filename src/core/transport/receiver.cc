@@ -60,7 +60,7 @@ AckNeed Receiver::receive_data(const Packet& packet, Instant now) {
   }
 
   const bool is_duplicate = has_arrived(slot);
-  add_receipt(packet, Receipt::Of::kData, slot);
+  add_receipt(packet, is_duplicate ? Receipt::Of::kCopy : Receipt::Of::kData, slot);
   if (is_duplicate) {
     ++context_.counters.duplicate_packets;
   } else {

@@ -27,7 +27,8 @@ uint8_t Scoreboard::record_send(uint64_t slot, PathId path, Instant now) {
 
 void Scoreboard::apply(const Ack& ack) {
   for (const Receipt& receipt : ack.receipts) {
-    if (receipt.of != Receipt::Of::kData || !holds(receipt.slot)) continue;
+    const bool is_of_data = receipt.of == Receipt::Of::kData || receipt.of == Receipt::Of::kCopy;
+    if (!is_of_data || !holds(receipt.slot)) continue;
     const Entry& entry = entries_[receipt.slot - first_];
     if (entry.attempt != receipt.attempt || entry.path != receipt.path) {
       continue;

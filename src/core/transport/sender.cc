@@ -11,6 +11,9 @@ constexpr int kExtraReferencesAtFirst = 4;
 // However slow the stream. Clocks drift apart by a thousandth of a round trip in this time.
 constexpr int kRoundTripsBetweenReferences = 64;
 
+// A sender that hears nothing asks, and repeats what was lost, about this often before it gives up.
+constexpr int kWaitsPerTimeout = 16;
+
 }  // namespace
 
 Sender::Sender(Context& context, const Request& request, int index, std::span<const uint64_t> saved,
@@ -25,6 +28,7 @@ Sender::Sender(Context& context, const Request& request, int index, std::span<co
       paths_(context.steering.paths().to_host(stream_.peer)),
       destination_(context.congestion.destination(stream_.peer, paths_ != nullptr)),
       stream_id_(stream_id),
+      echoed_at_(now),
       waiting_since_(now),
       moved_at_(now) {}
 
@@ -181,8 +185,7 @@ Result<bool> Sender::receive(const Ack& ack, Instant now) {
     context_.steering.report_lost_ack(peer(), *path, now);
   }
   for (const Receipt& receipt : ack.receipts) learn(receipt, now);
-  if (ack.echo)
-    context_.congestion.learn_round_trip(destination_, Timestamp::of(now).since(*ack.echo));
+  if (ack.echo) learn_round_trip(*ack.echo, now);
   find_losses(now);
   charge_windows(scoreboard_.in_flight());
 
@@ -230,6 +233,7 @@ void Sender::learn(const Receipt& receipt, Instant now) {
 
   const Duration delay = delays.queueing_delay(receipt.one_way_delay, extra_length);
   const Duration jump = delay - delays.latest_delay();
+  // A copy may be a replay of any age, and must not pass for a queue that all paths share.
   if (receipt.of == Receipt::Of::kData)
     context_.congestion.learn_delay(destination_, std::max(delay, Duration()));
   const PathSample sample{receipt.path,
@@ -249,6 +253,21 @@ void Sender::learn_reference(const Receipt& receipt, Duration extra_length) {
   if (paths_ != nullptr && was_settled) paths_->correct_length(receipt.path, error);
 }
 
+// Only an echo of a later reference than the last counts. Any other is of a repeated or replayed
+// packet, and would say that the round trip is as long as that packet is old.
+void Sender::learn_round_trip(Timestamp echo, Instant now) {
+  const Duration sample = Timestamp::of(now).since(echo);
+  if (now - sample <= echoed_at_ + Timestamp::kUnit || sample <= 0s) return;
+  echoed_at_ = now - sample;
+  context_.congestion.learn_round_trip(destination_, sample);
+}
+
+// Delays are measured only while data arrives, so one that was long stays long once all that is in
+// flight has been lost. Waiting for such a queue must not use up much of the timeout.
+Duration Sender::allowance_for(Duration queueing_delay) const {
+  return std::clamp(2 * queueing_delay, Duration(), request_.timeout / kWaitsPerTimeout);
+}
+
 void Sender::find_losses(Instant now) {
   const Timing& timing = context_.timing;
   scoreboard_.find_losses(
@@ -256,9 +275,9 @@ void Sender::find_losses(Instant now) {
         if (paths_ == nullptr) return timing.reordering;
         // Another path may be empty. Beyond one buffer's worth, sending again is the quicker way.
         return timing.reordering +
-               std::clamp(2 * paths_->queueing_delay(path), Duration(), timing.full_queue);
+               std::min(allowance_for(paths_->queueing_delay(path)), timing.full_queue);
       },
-      2 * queueing_delay(),
+      allowance_for(queueing_delay()),
       [&](PathId path, Duration overdue) { learn_loss(path, overdue > Duration(), now); });
 }
 
@@ -291,8 +310,8 @@ Instant Sender::open_due_at() {
   // A repeat starts the wait afresh. If repeats lead nowhere, the questions after each may be what
   // fills the fabric, so they too grow rarer.
   const Duration fruitless = std::min((waiting_since_ - moved_at_) / 8, request_.timeout / 64);
-  const Duration usual =
-      std::max(fruitless, timing.round_trip * 3 / 2 + timing.ack_delay + 2 * queueing_delay());
+  const Duration usual = std::max(
+      fruitless, timing.round_trip * 3 / 2 + timing.ack_delay + allowance_for(queueing_delay()));
   if (open_sent_at_ <= waiting_since_) return waiting_since_ + usual;
 
   // Ask less often the longer the wait. A receiver that has answered will speak up by itself when
@@ -300,7 +319,7 @@ Instant Sender::open_due_at() {
   const Duration waited = open_sent_at_ - waiting_since_;
   const bool is_urgent = unanswered_opens_ > 0 || scoreboard_.in_flight() > 0;
   const Duration interval = std::max(usual, is_urgent ? waited / 4 : waited);
-  return open_sent_at_ + std::min(interval, std::max(usual, request_.timeout / 16));
+  return open_sent_at_ + std::min(interval, std::max(usual, request_.timeout / kWaitsPerTimeout));
 }
 
 Packet Sender::make_open(Instant now) {

@@ -66,8 +66,10 @@ class Sender {
   bool take_measuring_packet(Packet& packet, Instant now);
   void learn(const Receipt& receipt, Instant now);
   void learn_reference(const Receipt& receipt, Duration extra_length);
+  void learn_round_trip(Timestamp echo, Instant now);
   void learn_loss(PathId path, bool is_overdue, Instant now);
   Duration queueing_delay() const { return destination_.delays.mean_delay(); }
+  Duration allowance_for(Duration queueing_delay) const;
   void find_losses(Instant now);
   void charge_windows(int packets);
   void release_windows() { charge_windows(0); }
@@ -100,6 +102,7 @@ class Sender {
   int unanswered_opens_ = 0;
   PathId open_path_ = kNoPath;
   Instant open_sent_at_;
+  Instant echoed_at_;      // When the latest reference that has been echoed was sent.
   Instant waiting_since_;  // The last news, or the last packet that called for some.
   Instant moved_at_;       // When a new slot last left, arrived or was granted.
 };

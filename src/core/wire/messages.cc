@@ -161,7 +161,6 @@ std::optional<Ack> Ack::from(const Packet& packet, std::span<Receipt, kMostRecei
     receipt.attempt = packed >> kAttemptShift & kAttemptMask;
     receipt.of = static_cast<Receipt::Of>(packed >> kKindShift);
     receipt.one_way_delay = {reader.get<uint32_t>()};
-    if (receipt.of > Receipt::Of::kReference) return std::nullopt;
   }
   ack.receipts = receipts.first(count);
   return ack;

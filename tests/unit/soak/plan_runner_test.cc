@@ -63,6 +63,13 @@ TEST(Soak, KeepsEveryPromiseOnSeedsWithSlowLinksOrMisplacedBlame) {
   }
 }
 
+TEST(Soak, KeepsEveryPromiseOnSeedsWhoseEstimatesOnceOutlastedATimeout) {
+  for (const uint64_t seed : {479, 833, 7863, 8620}) {
+    const std::optional<Violation> violation = run_plan(draw_plan(seed)).violation;
+    EXPECT_FALSE(violation) << "weft soak --replay " << seed << ": " << violation->what;
+  }
+}
+
 TEST(Soak, ASeedGivesTheSameTraceEveryTime) {
   const auto trace = [](uint64_t seed) {
     std::string text;
