@@ -3,7 +3,7 @@ groups:
   - name: weft
     rules:
       - alert: WeftLinkFailed
-        expr: weft_link_failed == 1 unless weft_link_of_failed_switch
+        expr: weft_link_failed == 1 unless weft_link_of_failed_switch == 1
         for: 1m
         labels: {severity: warning}
         annotations:
@@ -37,7 +37,7 @@ groups:
           summary: "{{ $labels.node }} has failed, with all its links. Restart or replace it."
 
       - alert: WeftNodeSilent
-        expr: weft_node_up == 0 unless weft_switch_failed
+        expr: weft_node_up == 0 unless weft_switch_failed == 1
         for: 1m
         labels: {severity: critical}
         annotations:

@@ -8,6 +8,7 @@ tests:
     input_series:
       - {series: 'weft_link_failed{link="leaf3>spine7"}', values: 0 1 1 1}
       - {series: 'weft_link_failed{link="leaf1>spine2"}', values: 0 0 1 0}
+      - {series: 'weft_link_of_failed_switch{link="leaf3>spine7"}', values: 0x3}
     alert_rule_test:
       - eval_time: 3m
         alertname: WeftLinkFailed
