@@ -29,6 +29,9 @@ void print(const json& trace) {
                fmt::format("{:.1f}%", 100 * path["share"].get<double>()),
                rounded_seconds(path["delay_s"]), path["lost_packets"].get<uint64_t>(), state);
   }
+  if (trace["cut"] != "") {
+    fmt::print("None of them delivers: {}. See weft status.\n", trace["cut"].get<std::string>());
+  }
   if (!trace["destination_is_member"]) {
     fmt::print("{} has not joined, so requests to reach it are refused.\n",
                trace["to"].get<std::string>());
@@ -37,7 +40,7 @@ void print(const json& trace) {
 
 bool is_reachable(const json& trace) {
   const json& paths = trace["paths"];
-  return trace["destination_is_member"] &&
+  return trace["destination_is_member"] && trace["cut"] == "" &&
          std::any_of(paths.begin(), paths.end(), [](const json& path) {
            return path["state"] != "failed" && path["state"] != "drained";
          });

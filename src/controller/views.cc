@@ -137,6 +137,19 @@ std::string_view name_of_path_status(uint32_t status) {
   return "unknown";
 }
 
+// Hosts have no other way round such a link, so they go on trying it, and do not call paths failed.
+std::string cut_between(const LeaderTerm& term, HostId from, HostId to) {
+  const Link first{NodeId::host(from), term.topology().leaf_of(from)};
+  const Link last{term.topology().leaf_of(to), NodeId::host(to)};
+  for (const Link link : {first, last}) {
+    const auto seen = term.telemetry().links().find(link);
+    if (seen != term.telemetry().links().end() && carries_nothing(seen->second.state)) {
+      return link.name() + " " + describe_failure(seen->second.state);
+    }
+  }
+  return "";
+}
+
 json path_view(const std::vector<NodeId>& nodes) {
   json segments = json::array();
   std::string address = fmt::format("{:x}:{:x}:", kAddressBlock >> 16, kAddressBlock & 0xffff);
@@ -224,6 +237,7 @@ json trace_view(const LeaderTerm& term, HostId from, HostId to) {
   return {{"from", NodeId::host(from).name()},
           {"to", NodeId::host(to).name()},
           {"destination_is_member", term.config().has_member(to)},
+          {"cut", cut_between(term, from, to)},
           {"paths", std::move(paths)}};
 }
 

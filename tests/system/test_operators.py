@@ -77,6 +77,17 @@ def test_status_names_a_slow_link_until_it_is_mended(fabric, link, kind, subject
         wait_for_status(fabric, lambda status: not status["problems"], "the repair")
 
 
+def test_a_dead_leaf_is_one_problem_and_cuts_off_its_hosts(fabric):
+    fabric.run("fault", "kill", "leaf1")
+    assert "has cut off host2, host3" in wait_for_problem(fabric, "failed_switch", "leaf1")
+    assert [problem["subject"] for problem in status_of(fabric)["problems"]] == ["leaf1"]
+    assert total(fabric, r'weft_switch_failed\{node="leaf1"') == 1
+    assert "leaf1>host2 loses every packet" in fabric.run("trace", "host0", "host2", status=1).stdout
+    fabric.run("fault", "heal")
+    wait_for_status(fabric, lambda status: not status["problems"], "the repair")
+    fabric.run("trace", "host0", "host2")
+
+
 def test_status_names_a_host_that_is_always_late(fabric):
     job = Job(fabric, STRIPED, count=1024)
     job.lateness = {3: 0.3}
