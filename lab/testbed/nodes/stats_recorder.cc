@@ -48,8 +48,9 @@ void StatsRecorder::publish(int members, const TransportCounters& counters, uint
   measured.longest_overload = measures.longest_overload;
   measured.peak_load = measures.peak_load;
   for (const auto& [id, packets] : measures.packets_hit) measured.packets_hit[id] = packets;
-  for (const auto& [id, packets] : measures.data_packets_hit)
+  for (const auto& [id, packets] : measures.data_packets_hit) {
     measured.data_packets_hit[id] = packets;
+  }
   for (const auto& [id, time] : measures.last_packet) {
     measured.last_packet[id] = time.time_since_epoch();
   }

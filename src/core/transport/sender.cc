@@ -168,8 +168,9 @@ Result<bool> Sender::receive(const Ack& ack, Instant now) {
   destination_.contenders = std::max<int>(ack.contenders, 1);
   destination_.is_crowded = ack.is_busy && ack.contenders > 1;
   share_ = ack.share;
-  if (is_sending_ && !ack.receipts.empty())
+  if (is_sending_ && !ack.receipts.empty()) {
     destination_.window.follow_contenders(destination_.contenders);
+  }
   limit_ = std::max(limit_, ack.limit);
   received_ = std::max(received_, ack.received);
   request_.storage->delivered(index_, received_ * context_.slot_bytes);
@@ -234,8 +235,9 @@ void Sender::learn(const Receipt& receipt, Instant now) {
   const Duration delay = delays.queueing_delay(receipt.one_way_delay, extra_length);
   const Duration jump = delay - delays.latest_delay();
   // A copy may be a replay of any age, and must not pass for a queue that all paths share.
-  if (receipt.of == Receipt::Of::kData)
+  if (receipt.of == Receipt::Of::kData) {
     context_.congestion.learn_delay(destination_, std::max(delay, Duration()));
+  }
   const PathSample sample{receipt.path,
                           delay,
                           delay - delays.mean_delay(),

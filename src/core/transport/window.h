@@ -57,10 +57,10 @@ class Window {
   // the queue once in each period. So the spacing of a window under one packet is drawn at random.
   void packet_sent(Random& random, Instant now) {
     ++in_flight_;
-    if (is_small())
-      opens_at_ =
-          now + scaled(spacing(),
-                       size_ < 1 ? kLeastSpacing + 2 * (1 - kLeastSpacing) * random.unit() : 1);
+    if (is_small()) {
+      const double part = size_ < 1 ? kLeastSpacing + 2 * (1 - kLeastSpacing) * random.unit() : 1;
+      opens_at_ = now + scaled(spacing(), part);
+    }
     has_sent_since_cut_ = size_ < 1;
   }
   void add_in_flight(int packets) { in_flight_ += packets; }

@@ -191,8 +191,9 @@ class WeightedRotation final : public PathChooser {
 
     // With more paths, the weights alone can do more of the work.
     const auto paths = static_cast<double>(turns_.size());
-    if (random_.chance(saving * tuning_.swap_rate / (paths * paths)))
+    if (random_.chance(saving * tuning_.swap_rate / (paths * paths))) {
       swap_ = Swap{least.path, spare};
+    }
   }
 
   const Tuning& tuning_;
