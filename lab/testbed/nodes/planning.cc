@@ -104,13 +104,10 @@ void set_tick(ClusterPlan& plan, Duration tick) {
 }
 
 void fit_window_to_sockets(ClusterPlan& plan) {
-  const Settings& settings = plan.settings;
-  const double in_a_round_trip = settings.link_rate.bytes_in(Timing(settings).round_trip);
-  const double round_trips = 0.6 * granted_link_buffer() / in_a_round_trip;
   const bool is_set = std::ranges::any_of(
-      plan.tuning, [](const auto& value) { return value.first == "largest_window"; });
-  if (is_set || round_trips >= settings.tuning.largest_window) return;
-  plan.tuning.emplace_back("largest_window", round_trips);
+      plan.tuning, [](const auto& value) { return value.first == "most_packets"; });
+  const int packets = granted_link_buffer() / 5 * 3 / plan.settings.slot_bytes();
+  if (!is_set) plan.tuning.emplace_back("most_packets", std::max(packets, 1));
 }
 
 Address draw_loopback_address(int port) {

@@ -16,7 +16,8 @@ ClusterPlan plan_cluster(const Settings& settings, const std::vector<Address>& a
 void set_tick(ClusterPlan& plan, Duration tick);
 
 // Without shaping, packets queue in sockets, where no link's clock times them. So this keeps the
-// window within what one socket holds.
+// window within what one socket holds. The bound is in packets and not in round trips: a socket has
+// no priority class, so the round trip that hosts measure grows with its queue.
 void fit_window_to_sockets(ClusterPlan& plan);
 
 // One of the 16 million, so that fabrics run side by side without agreeing on ports.

@@ -35,6 +35,7 @@ constexpr Knob kKnobs[] = {
     {"drop_pause", &Tuning::drop_pause, 0, 10000},
     {"window_floor", &Tuning::window_floor, 0.001, 1},
     {"largest_window", &Tuning::largest_window, 0.01, 100},
+    {"most_packets", &Tuning::most_packets, 1, 1e9},
     {"incast_allowance", &Tuning::incast_allowance, 0, 100},
     {"pacing_gain", &Tuning::pacing_gain, 1, 100},
     {"ack_every", &Tuning::ack_every, 1, 48},

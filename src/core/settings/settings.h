@@ -43,6 +43,7 @@ struct Tuning {
   double window_floor = 0.75;   // The least part of its fair share that a window keeps.
   double largest_window = 3;    // In round trips at full rate.
   double incast_allowance = 2;  // The same, shared by new senders to one receiver.
+  double most_packets = 1e9;    // In any window, however long the round trip turns out to be.
 
   // How many times its delivered rate a host may send at, beyond its share of the paths left.
   double pacing_gain = 1.02;

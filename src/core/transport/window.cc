@@ -26,7 +26,9 @@ WindowLaw::WindowLaw(const Settings& settings, const Timing& timing)
       drop_cut(static_cast<float>(settings.tuning.drop_cut)),
       drop_pause(static_cast<int>(settings.tuning.drop_pause)),
       full_rate(round_trip / ticks(timing.packet)),
-      largest(ticks(timing.feedback, settings.tuning.largest_window) / ticks(timing.packet)),
+      largest(
+          std::min(ticks(timing.feedback, settings.tuning.largest_window) / ticks(timing.packet),
+                   static_cast<float>(settings.tuning.most_packets))),
       incast_allowance(static_cast<float>(settings.tuning.incast_allowance) * full_rate),
       incast_target(static_cast<float>(settings.tuning.incast_target)),
       buffer(ticks(timing.full_queue) / ticks(timing.packet)),

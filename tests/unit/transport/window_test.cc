@@ -79,5 +79,19 @@ TEST(Window, FollowsTheReceiversCountAtOnce) {
   EXPECT_EQ(room_in(window), alone);
 }
 
+TEST(Window, KeepsToItsBoundInPacketsWhenTheRoundTripGrows) {
+  Settings settings = kSettings;
+  settings.tuning.most_packets = 100;
+  Timing timing(settings);
+  timing.set_round_trip(10 * timing.round_trip, 0s);
+  const WindowLaw law(settings, timing);
+  Window window(law, 1, 1);
+  for (int receipt = 0; receipt < 1000; ++receipt) window.learn(0s, 0s);
+  window.add_in_flight(99);
+  EXPECT_NE(window.opens_at(), kNever);
+  window.add_in_flight(1);
+  EXPECT_EQ(window.opens_at(), kNever);
+}
+
 }  // namespace
 }  // namespace weft
