@@ -101,8 +101,9 @@ void write_links(Exposition& out, const LeaderTerm& term) {
 void write_failed_switches(Exposition& out, const LeaderTerm& term, Instant now) {
   const std::map<NodeId, Instant> failed = failed_switches(term, now);
   out.family("switch_failed", "1 while a switch is silent and hosts have given up on its links.");
-  for (const NodeId node : term.topology().switches())
+  for (const NodeId node : term.topology().switches()) {
     out.sample(labels_of(node), failed.contains(node));
+  }
   out.family("link_of_failed_switch", "1 while a failed switch explains a link's failure.");
   for (const auto& [link, seen] : term.telemetry().links()) {
     out.sample(labels_of(link), failed.contains(link.from) || failed.contains(link.to));
