@@ -146,6 +146,12 @@ void PathGroup::select() {
   for_control_.clear();
   std::ranges::copy_if(std::ranges::any_of(usable, is_proven) ? usable : order_,
                        std::back_inserter(for_control_), is_proven);
+  // A lost open or grant costs round trips, and they need so little room that they can be choosy.
+  if (for_control_.empty()) {
+    std::ranges::copy_if(usable, std::back_inserter(for_control_), [this](PathId id) {
+      return states_[id].condition == Condition::kHealthy;
+    });
+  }
   if (for_control_.empty()) for_control_ = usable;
 
   // Among paths that are all thought dead, there is no telling which few to try.

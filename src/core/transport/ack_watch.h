@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 
@@ -11,10 +12,12 @@ namespace weft {
 // only sign of a fault on a link that carries no data.
 class AckWatch {
  public:
-  // Returns the path of one that has now been missing for `patience`.
+  // Returns the path of one that has now been missing for `patience`. Numbers wrap, so one that
+  // says less than another has said is never taken for a later one.
   std::optional<PathId> receive(const Ack& ack, Duration patience, Instant now) {
     if (missing_ && ack.number == missing_->number) missing_.reset();
-    const auto ahead = static_cast<int8_t>(ack.number - newest_);
+    const int ahead = ack.received < received_ ? 0 : static_cast<int8_t>(ack.number - newest_);
+    received_ = std::max(received_, ack.received);
     if (ahead > 1 && !missing_) {
       missing_ = {static_cast<uint8_t>(ack.number - 1), ack.previous_path, now};
     }
@@ -25,6 +28,7 @@ class AckWatch {
 
   void restart_at(const Ack& ack) {
     newest_ = ack.number;
+    received_ = ack.received;
     missing_.reset();
   }
 
@@ -36,6 +40,7 @@ class AckWatch {
   };
 
   uint8_t newest_ = 0;
+  uint64_t received_ = 0;
   std::optional<Missing> missing_;
 };
 

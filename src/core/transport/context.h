@@ -27,6 +27,7 @@ struct Context {
   Instant start;
   Instant arrived_at;
 
+  Instant lost_at = Instant::min();  // The latest loss that congestion did not explain.
   Contenders contenders{timing};
 };
 

@@ -45,14 +45,21 @@ uint64_t Receiver::limit() {
 
 AckNeed Receiver::receive_data(const Packet& packet, Instant now) {
   sender_knows_id_ = true;
+  const uint64_t slot = packet.offset / context_.slot_bytes;
   if (packet.kind != PacketKind::kData) {
-    if (packet.kind == PacketKind::kReference) echo_ = packet.sent_at;
-    add_receipt(packet,
-                packet.kind == PacketKind::kScout ? Receipt::Of::kScout : Receipt::Of::kReference,
-                received_);
+    if (packet.kind == PacketKind::kReference) {
+      echo_ = packet.sent_at;
+      add_receipt(packet, Receipt::Of::kReference, received_);
+    } else if (!packet.wants_ack) {
+      add_receipt(packet, Receipt::Of::kScout, received_);
+    } else if (slot < granted_ && !has_arrived(slot)) {
+      add_receipt(packet, Receipt::Of::kChaser, slot);
+      return AckNeed::kNow;
+    } else {
+      return AckNeed::kNone;
+    }
     return AckNeed::kSoon;
   }
-  const uint64_t slot = packet.offset / context_.slot_bytes;
   if (slot >= granted_ || slot * context_.slot_bytes != packet.offset ||
       map_.piece(slot).length != packet.length) {
     ++context_.counters.rejected_packets;

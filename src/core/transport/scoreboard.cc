@@ -1,6 +1,7 @@
 #include "core/transport/scoreboard.h"
 
 #include <bit>
+#include <utility>
 
 namespace weft {
 
@@ -9,11 +10,12 @@ void Scoreboard::restart_at(uint64_t slot) {
   entries_.clear();
   repeats_.clear();
   in_flight_ = arrived_beyond_gap_ = 0;
-  newest_by_path_.resize(spines_ + 1);
+  paths_.resize(spines_ + 1);
 }
 
 uint8_t Scoreboard::record_send(uint64_t slot, PathId path, Instant now) {
   ++in_flight_;
+  record_of(path).last_slot = slot;
   if (slot == next_new()) {
     entries_.push({now, path, 0, State::kInFlight});
     return 0;
@@ -25,16 +27,31 @@ uint8_t Scoreboard::record_send(uint64_t slot, PathId path, Instant now) {
   return attempt;
 }
 
+std::optional<Scoreboard::Sent> Scoreboard::take_last_on_a_path() {
+  for (PathRecord& record : paths_) {
+    const uint64_t slot = std::exchange(record.last_slot, kNoSlot);
+    if (!holds(slot)) continue;
+    const Entry& entry = entries_[slot - first_];
+    if (entry.state == State::kInFlight) return Sent{slot, entry.path, entry.attempt};
+  }
+  return std::nullopt;
+}
+
 void Scoreboard::apply(const Ack& ack) {
   for (const Receipt& receipt : ack.receipts) {
-    const bool is_of_data = receipt.of == Receipt::Of::kData || receipt.of == Receipt::Of::kCopy;
-    if (!is_of_data || !holds(receipt.slot)) continue;
+    if (receipt.of == Receipt::Of::kScout || receipt.of == Receipt::Of::kReference ||
+        !holds(receipt.slot)) {
+      continue;
+    }
     const Entry& entry = entries_[receipt.slot - first_];
     if (entry.attempt != receipt.attempt || entry.path != receipt.path) {
       continue;
     }
-    newest_arrived_ = std::max(newest_arrived_, entry.sent_at);
-    newest_on_path(entry.path) = std::max(newest_on_path(entry.path), entry.sent_at);
+    // A chaser stands for a packet that left just after the one that it names.
+    const Instant sent_at = entry.sent_at + Duration(receipt.of == Receipt::Of::kChaser ? 1 : 0);
+    newest_arrived_ = std::max(newest_arrived_, sent_at);
+    Instant& on_path = record_of(entry.path).newest_arrived;
+    on_path = std::max(on_path, sent_at);
   }
 
   for (; first_ < ack.received && !entries_.empty(); ++first_) {

@@ -34,6 +34,14 @@ class Scoreboard {
   // `slot` is next_repeat() or next_new(). Returns how often it was sent before.
   uint8_t record_send(uint64_t slot, PathId path, Instant now);
 
+  struct Sent {
+    uint64_t slot;
+    PathId path;
+    uint8_t attempt;
+  };
+  // A packet in flight that no other has followed on its path. Each is returned once.
+  std::optional<Sent> take_last_on_a_path();
+
   void apply(const Ack& ack);
 
   // An open that was sent at this time has been answered.
@@ -51,7 +59,7 @@ class Scoreboard {
       Entry& entry = entries_[index];
       if (entry.attempt == 0 && entry.sent_at >= newest) break;
       if (entry.state != State::kInFlight) continue;
-      const bool is_overtaken = entry.sent_at < newest_on_path(entry.path);
+      const bool is_overtaken = entry.sent_at < record_of(entry.path).newest_arrived;
       if (is_overtaken || newest - entry.sent_at > allowance(entry.path)) {
         mark_for_repeat(first_ + index);
         on_loss(entry.path, is_overtaken ? Duration() : newest - entry.sent_at);
@@ -60,6 +68,8 @@ class Scoreboard {
   }
 
  private:
+  static constexpr uint64_t kNoSlot = UINT64_MAX;
+
   enum class State : uint8_t { kInFlight, kArrived, kToRepeat };
 
   struct Entry {
@@ -73,9 +83,11 @@ class Scoreboard {
   bool needs_repeat(uint64_t slot) const {
     return holds(slot) && entries_[slot - first_].state == State::kToRepeat;
   }
-  Instant& newest_on_path(PathId path) {
-    return newest_by_path_[std::min<size_t>(path, newest_by_path_.size() - 1)];
-  }
+  struct PathRecord {
+    Instant newest_arrived;
+    uint64_t last_slot = kNoSlot;
+  };
+  PathRecord& record_of(PathId path) { return paths_[std::min<size_t>(path, paths_.size() - 1)]; }
   void mark_arrived(Entry& entry);
   void mark_for_repeat(uint64_t slot);
 
@@ -88,7 +100,7 @@ class Scoreboard {
 
   // When the latest-sent packet that is known to have arrived whole was sent.
   Instant newest_arrived_;
-  std::vector<Instant> newest_by_path_;  // By path; the last is for kNoPath.
+  std::vector<PathRecord> paths_;  // The last is for kNoPath.
   Instant answered_;
 };
 

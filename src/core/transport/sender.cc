@@ -14,6 +14,9 @@ constexpr int kRoundTripsBetweenReferences = 64;
 // A sender that hears nothing asks, and repeats what was lost, about this often before it gives up.
 constexpr int kWaitsPerTimeout = 16;
 
+// After a loss that congestion does not explain, others are expected for this long.
+constexpr int kRoundTripsOfCaution = 256;
+
 }  // namespace
 
 Sender::Sender(Context& context, const Request& request, int index, std::span<const uint64_t> saved,
@@ -33,12 +36,10 @@ Sender::Sender(Context& context, const Request& request, int index, std::span<co
       moved_at_(now) {}
 
 bool Sender::transmit(Packet& packet, Instant now, Instant& paced_until) {
+  if (is_unanswered() || unknown_there_ || has_no_path()) return false;
   const std::optional<uint64_t> repeat = scoreboard_.next_repeat();
   const uint64_t slot = repeat.value_or(scoreboard_.next_new());
-  if (slot >= limit_ || (!repeat && !has_new_data()) || is_unanswered() || unknown_there_) {
-    return false;
-  }
-  if (has_no_path()) return false;
+  if (slot >= limit_ || (!repeat && !has_new_data())) return wants_chasers_ && take_chaser(packet);
   const Piece piece = map_.piece(slot);
   if (!request_.storage->prepare_read(piece.range, piece.at, piece.length)) return false;
 
@@ -74,6 +75,7 @@ bool Sender::transmit(Packet& packet, Instant now, Instant& paced_until) {
   if (paths_ != nullptr) pace(packet);
   --destination_.packets_until_reference;
   ++charged_;
+  wants_chasers_ = (repeat || piece.at + piece.length == piece.range.length) && expects_losses(now);
   if (share_ < 1) {
     // A sender that wakes late may make up for a little of it.
     share_opens_at_ = std::max(share_opens_at_, now - context_.timing.ack_delay) +
@@ -93,6 +95,26 @@ void Sender::pace(const Packet& packet) {
   const double length =
       static_cast<double>(packet.length) / static_cast<double>(context_.slot_bytes);
   pacer.packet_sent(length, share, context_.start);
+}
+
+bool Sender::expects_losses(Instant now) const {
+  return context_.lost_at > now - kRoundTripsOfCaution * context_.timing.round_trip;
+}
+
+// A loss shows when a later packet on its path arrives, and the last packets of a burst have none.
+// Asking takes three round trips longer. So while packets are being lost, a header follows each.
+bool Sender::take_chaser(Packet& packet) {
+  const std::optional<Scoreboard::Sent> last = scoreboard_.take_last_on_a_path();
+  wants_chasers_ = last.has_value();
+  if (!last) return false;
+  packet.kind = PacketKind::kScout;
+  packet.wants_ack = true;
+  packet.stream_id = receiver_id_;
+  packet.sent_at = Timestamp::of(context_.start);
+  packet.offset = last->slot * context_.slot_bytes;
+  packet.attempt = last->attempt;
+  context_.steering.paths().address(packet, peer(), last->path);
+  return true;
 }
 
 // A reference or a scout, if one is due ahead of the next data packet.
@@ -226,6 +248,7 @@ void Sender::adopt_receiver(const Ack& ack, Instant now) {
 }
 
 void Sender::learn(const Receipt& receipt, Instant now) {
+  if (receipt.of == Receipt::Of::kChaser) return;
   if (paths_ != nullptr && !paths_->contains(receipt.path)) return;
   const Duration extra_length = paths_ != nullptr ? paths_->extra_length(receipt.path) : Duration();
   if (receipt.of == Receipt::Of::kReference) return learn_reference(receipt, extra_length);
@@ -294,6 +317,7 @@ void Sender::learn_loss(PathId path, bool is_overdue, Instant now) {
     context_.steering.report_delay(peer(), path, now);
   } else {
     ++context_.counters.lost_packets;
+    context_.lost_at = now;
     context_.steering.report_loss(peer(), path, now);
   }
 }
@@ -318,8 +342,9 @@ Instant Sender::open_due_at() {
 
   // Ask less often the longer the wait. A receiver that has answered will speak up by itself when
   // it has news, so asking again is only a guard against that one packet being lost.
-  const Duration waited = open_sent_at_ - waiting_since_;
-  const bool is_urgent = unanswered_opens_ > 0 || scoreboard_.in_flight() > 0;
+  const Duration waited = open_sent_at_ - asking_since_;
+  const bool is_urgent =
+      unanswered_opens_ > 0 || scoreboard_.in_flight() > 0 || expects_losses(open_sent_at_);
   const Duration interval = std::max(usual, is_urgent ? waited / 4 : waited);
   return open_sent_at_ + std::min(interval, std::max(usual, request_.timeout / kWaitsPerTimeout));
 }
@@ -343,6 +368,7 @@ Packet Sender::make_open(Instant now) {
   packet.attempt = static_cast<uint8_t>(std::min(unanswered_opens_++, UINT8_MAX));
   context_.steering.paths().address_control(packet, peer());
   open_path_ = packet.path;
+  if (open_sent_at_ <= waiting_since_) asking_since_ = now;
   open_sent_at_ = now;
   return packet;
 }

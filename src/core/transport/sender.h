@@ -63,6 +63,8 @@ class Sender {
   void adopt_receiver(const Ack& ack, Instant now);
   void finish();
   void pace(const Packet& packet);
+  bool expects_losses(Instant now) const;
+  bool take_chaser(Packet& packet);
   bool take_measuring_packet(Packet& packet, Instant now);
   void learn(const Receipt& receipt, Instant now);
   void learn_reference(const Receipt& receipt, Duration extra_length);
@@ -92,6 +94,7 @@ class Sender {
   uint64_t received_ = 0;
   uint64_t acknowledged_ = 0;
   bool finished_ = false;
+  bool wants_chasers_ = false;
   bool unknown_there_ = false;
   bool is_sending_ = false;  // Whether the last-hop window has been set up for this stream.
   float share_ = 1;  // Of the receiver's link. Less than the whole while heavier groups want it.
@@ -103,6 +106,7 @@ class Sender {
   PathId open_path_ = kNoPath;
   Instant open_sent_at_;
   Instant echoed_at_;      // When the latest reference that has been echoed was sent.
+  Instant asking_since_;   // When the first open left that has brought no news.
   Instant waiting_since_;  // The last news, or the last packet that called for some.
   Instant moved_at_;       // When a new slot last left, arrived or was granted.
 };

@@ -13,10 +13,10 @@ constexpr size_t kWarningBytes = 10;
 constexpr size_t kProgressBytes = 24;
 
 // A receipt packs its kind, attempt and path into 16 bits.
-constexpr uint16_t kPathMask = 0x07ff;
+constexpr uint16_t kPathMask = 0x03ff;
 constexpr uint16_t kAttemptMask = 7;
-constexpr int kAttemptShift = 11;
-constexpr int kKindShift = 14;
+constexpr int kAttemptShift = 10;
+constexpr int kKindShift = 13;
 
 // An acknowledgement's first byte has the standing, and says which optional fields follow.
 constexpr uint8_t kStandingMask = 0x0f;
@@ -161,6 +161,7 @@ std::optional<Ack> Ack::from(const Packet& packet, std::span<Receipt, kMostRecei
     receipt.attempt = packed >> kAttemptShift & kAttemptMask;
     receipt.of = static_cast<Receipt::Of>(packed >> kKindShift);
     receipt.one_way_delay = {reader.get<uint32_t>()};
+    if (receipt.of > Receipt::Of::kChaser) return std::nullopt;
   }
   ack.receipts = receipts.first(count);
   return ack;

@@ -25,6 +25,7 @@ enum class PacketKind : uint8_t {
   kProgressQuery,   // An idle host asks a peer that it waits for whether anything is advancing.
   kProgressReport,  // The answer.
   kScout,           // Waits in the data class like data, to measure a path that carries none.
+                    // With wants_ack it is a chaser, and names the packet that it follows.
   kReference,       // Skips the queues, to show how long a stream's packets take without them.
   kSurvey,          // Goes down every path to a silent host, to find those that deliver.
 };
