@@ -61,7 +61,7 @@ Packet some_notice(const TinyFabric& fabric, Input& input) {
 
 Packet some_suspicion(const TinyFabric& fabric, Input& input) {
   return Suspicion{.link = some_link(fabric, input),
-                   .is_new_loss = input.below(2) == 1,
+                   .losses = static_cast<uint8_t>(input.below(256)),
                    .far_leaf = some_link(fabric, input).from,
                    .age = Duration(mostly_below<int64_t>(256, input))}
       .to_packet();

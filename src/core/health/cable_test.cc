@@ -16,9 +16,13 @@ constexpr int kPatrolProbes = 8;  // Small ones: two round each kind of loop.
 constexpr int kReportsScreened = 3;
 constexpr int kScreeningProbesAfterLoss = 1024;
 
+// The first full-size probe that is lost buys these, to see whether small ones are lost too.
+constexpr int kScreeningProbesForSize = 2048;
+
 // Each reported loss buys more than the last, so a link that keeps losing data is soon watched
 // without a break, which is what it takes to meet a burst or a rare loss.
 constexpr int kFullProbesPerReport = 64;
+constexpr int kFullProbesWhenGray = 16;
 constexpr int kMostReportsPaid = 32;
 constexpr int kSmallPerFull = 8;
 constexpr int kSmallPerFullForBursts = 128;  // Dense enough for one burst to convict.
@@ -79,19 +83,39 @@ void CableTest::suspect(const Suspicion& suspicion, Instant now) {
   if (rate_tested_at_ < now - kRoundTripsBetweenRateTests * timing_.round_trip) {
     start_rate_test(now);
   }
-  if (!suspicion.is_new_loss && suspicion.age > timing_.probe_return) pursued_at_ = now;
-  if (suspicion.is_new_loss && std::exchange(is_only_patrol_, false)) screening_ = kScreeningProbes;
-  int full = is_only_patrol_ ? 1 : kLeastFullProbes;
-  if (suspicion.is_new_loss) {
-    const Direction direction = suspicion.link == up_ ? Loops::kUp : Loops::kDown;
-    reported_losses_[direction] = std::min(reported_losses_[direction] + 1, kMostReportsPaid);
-    std::set<NodeId>& leaves = far_leaves_[direction];
-    if (suspicion.far_leaf.is_leaf()) leaves.insert(suspicion.far_leaf);
-    if (reported_losses_[direction] <= kReportsScreened) screening_ = kScreeningProbesAfterLoss;
-    // A link that is known to lose a little is watched only for getting worse.
-    full = kFullProbesPerReport * (states_[direction].is_named() ? 1 : reported_losses_[direction]);
+  if (suspicion.losses == 0) {
+    if (suspicion.age > timing_.probe_return) pursued_at_ = now;
+    credit_ = std::max(credit_, is_only_patrol_ ? 1 : kLeastFullProbes);
+    return;
   }
-  credit_ = std::max(credit_, full);
+  if (std::exchange(is_only_patrol_, false)) screening_ = kScreeningProbes;
+  const Direction direction = suspicion.link == up_ ? Loops::kUp : Loops::kDown;
+  weigh_data(direction, suspicion.losses, now);
+  Reports& reports = reports_[direction];
+  reports.count = std::min(reports.count + 1, kMostReportsPaid);
+  if (suspicion.far_leaf.is_leaf()) reports.far_leaves.insert(suspicion.far_leaf);
+  // A link that is known to lose a little is watched only for getting worse.
+  const bool is_gray = states_[direction].condition == Condition::kGray;
+  if (reports.count <= kReportsScreened && !is_gray) screening_ = kScreeningProbesAfterLoss;
+  credit_ = std::max(credit_, is_gray ? kFullProbesWhenGray : kFullProbesPerReport * reports.count);
+}
+
+// Nobody counts the packets that cross a link, but they cannot outnumber what it could have
+// carried. So this is the least that the loss can be, and close to the truth when it matters most.
+void CableTest::weigh_data(Direction direction, int losses, Instant now) {
+  Reports& reports = reports_[direction];
+  reports.evidence.count_batch(losses,
+                               ratio(now - std::exchange(reports.weighed_at, now), timing_.packet));
+  if (reports.evidence.has_failed()) reports.heavy_since = std::min(reports.heavy_since, now);
+  if (!reports.evidence.is_in_doubt()) reports.heavy_since = kNever;
+}
+
+// A blackhole anywhere on a spine takes much of the data of all its links. So full-size probes wait
+// until small ones have had time to find it.
+bool CableTest::loses_data(Direction direction, Size size, Instant now) const {
+  const Instant since = reports_[direction].heavy_since;
+  if (size == kSmall) return since != kNever;
+  return since < now - timing_.probe_patience && !is_loss_of_any_size();
 }
 
 // Hosts patrol without cause, and a slow or busy peer raises doubts without end. So these must cost
@@ -105,7 +129,7 @@ void CableTest::limit_to_patrol() {
 void CableTest::drop_credit() {
   credit_ = std::min(credit_, kLeastFullProbes);
   screening_ = std::min(screening_, kScreeningProbes);
-  reported_losses_ = {};
+  reports_ = {};
 }
 
 void CableTest::start_probation(Instant now) {
@@ -133,26 +157,31 @@ bool CableTest::is_alarming(Size size) const {
   });
 }
 
-CableTest::Haste CableTest::haste_of(Size size) const {
+CableTest::Haste CableTest::haste_of(Size size, Instant now) const {
   if (rate_ && rate_->is_in_doubt()) return Haste::kNone;
-  // While a verdict waits, the control has more chances to show that the fault is this host's.
-  if (losses_stand_at_ != kNever) {
-    if (size == kFull) return Haste::kNone;
-    return screening_ > 0 ? Haste::kUrgent : Haste::kRoutine;
-  }
   if (size == kSmall && screening_ > 0) return Haste::kUrgent;
-  if (is_alarming(size)) return Haste::kUrgent;
-  // Where data keeps being lost too, a run of returns is no reason to slow down.
-  const bool loses_data = credit_ > 0 && std::ranges::max(reported_losses_) > kReportsScreened;
-  if (loses_data && is_reverse_sound(Loops::kUp) && is_reverse_sound(Loops::kDown) &&
-      losses_[size].may_fail()) {
-    return Haste::kUrgent;
-  }
+  // While a verdict waits, the control has more chances to show that the fault is this host's.
+  if (losses_stand_at_ != kNever) return size == kSmall ? Haste::kRoutine : Haste::kNone;
+  if (size == kSmall && wants_small_probes()) return Haste::kSoon;
+  if (size == kFull && wants_full_probes(now)) return Haste::kUrgent;
   return credit_ > 0 || probation_since_ != kNever ? Haste::kRoutine : Haste::kNone;
 }
 
+bool CableTest::wants_small_probes() const {
+  if (!is_whole()) return is_alarming(kSmall);
+  // They stand in for full-size ones, so a chance loss among them must soon be shown up as that.
+  const bool stands_in = credit_ > 0 && !is_gray() && is_loss_of_any_size();
+  return stands_in || losses_[kSmall].may_fail(false, is_gray());
+}
+
+bool CableTest::wants_full_probes(Instant now) const {
+  if (!is_whole()) return is_alarming(kFull);
+  const bool is_heavy = loses_data(Loops::kUp, kFull, now) || loses_data(Loops::kDown, kFull, now);
+  return !is_loss_of_any_size() && losses_[kFull].may_fail(is_heavy, is_gray());
+}
+
 CableTest::Haste CableTest::haste(Instant now) const {
-  const Haste loss = std::max(haste_of(kSmall), haste_of(kFull));
+  const Haste loss = std::max(haste_of(kSmall, now), haste_of(kFull, now));
   if (!rate_ || !rate_->has_probe(now)) return loss;
   return rate_->is_in_doubt() ? Haste::kUrgent : std::max(loss, Haste::kRoutine);
 }
@@ -168,15 +197,15 @@ int CableTest::small_per_full() const {
 
 Packet CableTest::next_probe(Instant now) {
   active_at_ = now;
-  const Haste small = haste_of(kSmall);
-  const Haste full = haste_of(kFull);
-  if (is_mid_train() ||
-      (rate_ && rate_->has_probe(now) && std::max(small, full) < Haste::kUrgent)) {
+  const Haste small = haste_of(kSmall, now);
+  const Haste full = haste_of(kFull, now);
+  if (is_mid_train() || (rate_ && rate_->has_probe(now) && std::max(small, full) < Haste::kSoon)) {
     return rate_->next_probe(self_, now);
   }
   // Where small probes can settle it, they do so at a fraction of the cost.
-  const bool is_small =
-      small != full ? small > full : small == Haste::kUrgent || small_in_a_row_ < small_per_full();
+  const int along = full == Haste::kUrgent ? 1 : small_per_full();
+  const bool is_small = small >= std::max(full, Haste::kSoon) || full == Haste::kNone ||
+                        (small != Haste::kNone && small_in_a_row_ < along);
   small_in_a_row_ = is_small ? small_in_a_row_ + 1 : 0;
   const Size size = is_small ? kSmall : kFull;
   if (!is_small && full == Haste::kRoutine) credit_ = std::max(credit_ - 1, 0);
@@ -213,17 +242,19 @@ Instant CableTest::deadline(Instant now) const {
 }
 
 void CableTest::expire(Instant now) {
+  const bool had_lost = losses_[kFull].lost_in_all() > 0;
   for (LossTest& test : losses_) test.count(now - overdue_after(), now);
+  if (!had_lost && losses_[kFull].lost_in_all() > 0) screening_ = kScreeningProbesForSize;
   if (rate_) rate_->expire(now);
+  for (const Direction direction : Loops::kDirections) weigh_data(direction, 0, now);
   if (suspected_at_ < now - kRoundTripsOfCredit * timing_.round_trip) {
     credit_ = std::min(credit_, kLeastFullProbes);
   }
 }
 
 bool CableTest::is_over(Instant now) const {
-  const int remembered = reported_losses_[0] + reported_losses_[1] > 0
-                             ? kRoundTripsRemembered
-                             : kRoundTripsBetweenRateTests;
+  const int remembered = reports_[0].count + reports_[1].count > 0 ? kRoundTripsRemembered
+                                                                   : kRoundTripsBetweenRateTests;
   return now > active_at_ + remembered * timing_.round_trip && haste(now) == Haste::kNone &&
          deadline(now) == kNever;
 }
@@ -232,20 +263,22 @@ std::optional<LinkState> CableTest::find_loss(Direction direction, Instant now) 
   if (states_[direction].failed()) return std::nullopt;
   LinkState state{.link = link_of(direction)};
   const bool is_most_reported =
-      2 * reported_losses_[direction] >= std::ranges::max(reported_losses_);
+      2 * reports_[direction].count >= reports_[Loops::reverse_of(direction)].count;
   // A name ends the close watch, which a link that loses in bursts must have until it fails.
   const bool may_name = is_most_reported && !losses_[kSmall].has_met_burst() &&
-                        states_[direction].condition == Condition::kHealthy &&
-                        !states_[0].failed() && !states_[1].failed() && !is_alarming(kSmall) &&
-                        !is_alarming(kFull);
+                        states_[direction].condition == Condition::kHealthy && is_whole() &&
+                        losses_[kSmall].is_mild() &&
+                        (losses_[kFull].is_mild() || is_loss_of_any_size());
   // In the midst of a burst a link looks dead, and would get too short a probation.
   const bool is_bursty = losses_[kSmall].has_outlived_burst();
   for (const LossTest& test : losses_) {
     double loss = 0;
-    if (test.has_failed(direction, is_reverse_sound(direction), now)) {
+    const bool needs_only_locating = loses_data(direction, test.length() > 0 ? kFull : kSmall, now);
+    if (test.has_failed(direction, is_reverse_sound(direction), needs_only_locating, now)) {
       loss = is_bursty ? std::min(test.loss_in_all(), kMostLossInBursts) : test.loss(direction);
       state.condition = loss == 1 ? Condition::kBlackholed : Condition::kLossy;
-    } else if (may_name && test.is_gray(far_leaves_[direction].size() >= witnesses_of_gray_)) {
+    } else if (may_name &&
+               test.is_gray(reports_[direction].far_leaves.size() >= witnesses_of_gray_)) {
       loss = test.loss_in_all();
       state.condition = Condition::kGray;
     } else {

@@ -25,7 +25,7 @@ namespace weft {
 class CableTest {
  public:
   // How soon the next probe is wanted.
-  enum class Haste : uint8_t { kNone, kRoutine, kUrgent };
+  enum class Haste : uint8_t { kNone, kRoutine, kSoon, kUrgent };
 
   CableTest(const Settings& settings, const Timing& timing, const FabricMap& map,
             const LinkTable& links, Random& random, Link up, Instant now);
@@ -71,11 +71,21 @@ class CableTest {
   bool is_reverse_sound(Direction direction) const {
     return !states_[Loops::reverse_of(direction)].failed();
   }
+  bool is_whole() const { return !states_[0].failed() && !states_[1].failed(); }
+  bool is_gray() const {
+    return states_[0].condition == Condition::kGray || states_[1].condition == Condition::kGray;
+  }
+  // If so, small probes can judge the cable for a thirtieth of the cost.
+  bool is_loss_of_any_size() const { return losses_[kSmall].accounts_for(losses_[kFull]); }
   Duration overdue_after() const { return timing_.probe_return + 2 * lateness_; }
-  Haste haste_of(Size size) const;
+  Haste haste_of(Size size, Instant now) const;
+  bool wants_small_probes() const;
+  bool wants_full_probes(Instant now) const;
   int small_per_full() const;
   bool is_alarming(Size size) const;
   void start_rate_test(Instant now);
+  void weigh_data(Direction direction, int losses, Instant now);
+  bool loses_data(Direction direction, Size size, Instant now) const;
 
   std::optional<LinkState> find_loss(Direction direction, Instant now) const;
   std::optional<LinkState> find_rate(Direction direction) const;
@@ -102,8 +112,14 @@ class CableTest {
   Duration lateness_{};  // The longest that a probe has taken, if one was wrongly given up.
 
   // What suspicions have said, by direction.
-  std::array<int, 2> reported_losses_{};
-  std::array<std::set<NodeId>, 2> far_leaves_;
+  struct Reports {
+    int count = 0;
+    std::set<NodeId> far_leaves;
+    LossEvidence evidence;
+    Instant weighed_at;
+    Instant heavy_since = kNever;
+  };
+  std::array<Reports, 2> reports_;
 
   Instant suspected_at_ = Instant::min();
   Instant pursued_at_ = Instant::min();

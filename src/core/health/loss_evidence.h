@@ -12,10 +12,23 @@ namespace weft {
 // fault, and a burst counts in full.
 class LossEvidence {
  public:
-  explicit LossEvidence(Instant now = {}) : troubled_at_(now) {}
+  // The loss at which the sum neither rises nor falls. The higher one tells a failed link from a
+  // cable that loses 0.3% each way, but needs over twice the evidence against a loss of just 1%.
+  static constexpr double kQuick = 0.0058;
+  static constexpr double kStrict = 0.008;
+
+  LossEvidence() : LossEvidence(kQuick, {}) {}
+  LossEvidence(double break_even, Instant now)
+      : per_return_(-kPerLoss * break_even / (1 - break_even)), troubled_at_(now) {}
+
+  // For data, whose losses are reported in batches, and whose deliveries are only estimated.
+  void count_batch(int lost, double delivered) {
+    score_ = std::max(score_ + delivered * per_return_, 0.0);
+    score_ = std::min(score_ + lost * kPerLoss, kHighest);
+  }
 
   void count(bool is_lost, Instant now) {
-    const double step = is_lost ? kPerLoss : kPerReturn;
+    const double step = is_lost ? kPerLoss : per_return_;
     score_ = std::clamp(score_ + step, 0.0, kHighest);
     since_trouble_ += step;
     sent_ = score_ > 0 ? sent_ + 1 : 0;
@@ -54,7 +67,6 @@ class LossEvidence {
 
  private:
   static constexpr double kPerLoss = 1.204;
-  static constexpr double kPerReturn = -0.00705;
   static constexpr double kAlarm = 2;
   static constexpr double kTrouble = 3.5;
   static constexpr double kFailure = 10.5;
@@ -65,6 +77,7 @@ class LossEvidence {
   // over.
   static constexpr int kReturnsThatCalm = 256;
 
+  double per_return_;
   double score_ = kAlarm;
   double since_trouble_ = 0;
   int sent_ = 0;

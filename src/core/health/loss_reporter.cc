@@ -32,17 +32,18 @@ void LossReporter::report(Sign sign, HostId peer, PathId path_id, bool outwards,
   links.push_back(map_.cable_of(peer).reversed());
   for (Link& link : links) link = outwards ? link : link.reversed();
   // A link that is known to lose explains a loss, but need not be the only one at fault.
-  const bool is_explained = std::ranges::any_of(links, [&](Link link) {
+  const auto is_known_to_lose = [this](Link link) {
     return links_.has_failed(link) || links_.condition_of(link) == Condition::kGray;
-  });
-  if (is_explained) sign = Sign::kDoubt;
+  };
+  const Sign for_others = std::ranges::any_of(links, is_known_to_lose) ? Sign::kDoubt : sign;
 
   const NodeId own_leaf = NodeId::leaf(map_.own_leaf());
   const NodeId peers_leaf = NodeId::leaf(map_.leaf_of(peer));
-  if (!suspects_host_cables(sign, path_id)) links.resize(between_switches);
+  if (!suspects_host_cables(for_others, path_id)) links.resize(between_switches);
   for (const Link link : links) {
     const bool is_near = link.from == own_leaf || link.to == own_leaf;
-    inquire(link, sign, is_near ? self : peer, is_near ? peers_leaf : own_leaf, now);
+    inquire(link, is_known_to_lose(link) ? sign : for_others, is_near ? self : peer,
+            is_near ? peers_leaf : own_leaf, now);
   }
 }
 
@@ -64,7 +65,7 @@ void LossReporter::inquire(Link link, Sign sign, HostId near_host, NodeId far_le
   if (!is_new && !was_cleared && sign == Sign::kDoubt) return;
   inquiry.trouble_at = now;
   inquiry.is_only_doubt &= sign == Sign::kDoubt;
-  inquiry.has_new_loss = sign == Sign::kLoss;
+  inquiry.new_losses += sign == Sign::kLoss && inquiry.new_losses < UINT8_MAX;
   inquiry.far_leaf = far_leaf;
   inquiry.near_host = near_host;
 }
@@ -91,8 +92,10 @@ bool LossReporter::ask(Link link, Inquiry& inquiry, Instant now) {
   const HostId prober = map_.prober_of(link, inquiry.turn);
   // The prober's own cable would explain such a loss as well as the link does.
   const bool is_witness = inquiry.near_host != prober;
-  inquiry.is_loss_unheard |= std::exchange(inquiry.has_new_loss, false);
-  const Suspicion suspicion{link, inquiry.is_loss_unheard, is_witness ? inquiry.far_leaf : NodeId(),
+  const auto losses =
+      std::max<uint8_t>(std::exchange(inquiry.new_losses, 0), inquiry.is_loss_unheard ? 1 : 0);
+  inquiry.is_loss_unheard = losses > 0;
+  const Suspicion suspicion{link, losses, is_witness ? inquiry.far_leaf : NodeId(),
                             now - inquiry.trouble_at};
   inquiry.due_at = now + timing_.probe_return * (1 + inquiry.asks / kAsksPerBackoff);
   if (prober == map_.self().index()) {
@@ -114,7 +117,7 @@ void LossReporter::receive_answer(Link link, bool is_cleared, Instant now) {
   if (found == inquiries_.end()) return;
   found->second.unanswered = 0;
   found->second.is_loss_unheard = false;
-  if (is_cleared && !found->second.has_new_loss) clear(found->second, now);
+  if (is_cleared && found->second.new_losses == 0) clear(found->second, now);
 }
 
 void LossReporter::link_changed(const LinkState& state) {

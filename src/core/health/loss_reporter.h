@@ -34,7 +34,7 @@ class LossReporter {
   struct Inquiry {
     Instant trouble_at;
     bool is_only_doubt = true;
-    bool has_new_loss = false;
+    uint8_t new_losses = 0;
     bool is_loss_unheard = false;  // One has been reported, perhaps to a dead host.
     NodeId far_leaf;
     HostId near_host = 0;  // The end of the troubled path that hangs on the link's leaf.

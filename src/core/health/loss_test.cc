@@ -21,11 +21,12 @@ constexpr int kLossesPerControlLoss = 4;
 // lose this many.
 constexpr double kLossesToSpare = 6;
 
-// A little above the rate at which the evidence neither rises nor falls.
-constexpr double kMayFailAbove = 0.006;
+// Where data is being lost too, these are enough to say that it is lost here.
+constexpr int kLossesToLocate = 4;
+constexpr int kLossesToOrient = 2;
 
-// A name ends the haste, so it waits for a run that a link which loses 1% seldom has.
-constexpr int kReturnsBeforeNaming = 512;
+// A link that loses 1% has a run this long once in a thousand.
+constexpr int kLongRun = 700;
 
 constexpr size_t kMostDetoursWhenFull = 8;
 constexpr int kLossesInABurst = 3;
@@ -39,7 +40,7 @@ constexpr int kFreshness = 100;
 LossTest::LossTest(const Loops& loops, const Timing& timing, int length, bool is_thrifty,
                    uint64_t id, Instant now)
     : loops_(loops), timing_(timing), length_(length), is_thrifty_(is_thrifty), id_(id) {
-  evidence_.fill(LossEvidence(now));
+  evidence_.fill(LossEvidence(break_even(), now));
   returned_sent_at_.fill(Instant::min());
   for (const Direction direction : Loops::kDirections) restore_detours(direction);
 }
@@ -54,7 +55,8 @@ void LossTest::restore_detours(Direction direction) {
 bool LossTest::is_in_use(Loops::Kind loop) const {
   if (loops_.routes[loop].empty()) return false;
   if (loop == Loops::kCable || !is_thrifty_) return true;
-  return lost_in_all_ > 0 && (loop == Loops::kControl || evidence_[Loops::kCable].is_alarming());
+  return lost_in_all_ > 0 &&
+         (loop == Loops::kControl || evidence_[Loops::kCable].has_lost_lately());
 }
 
 Packet LossTest::next_probe(NodeId self, Instant now) {
@@ -134,17 +136,25 @@ bool LossTest::is_alarming(Direction direction, bool reverse_is_sound) const {
          (!has_detours() || detours.is_alarming() || (reverse_is_sound && detours.is_in_doubt()));
 }
 
-bool LossTest::has_failed(Direction direction, bool reverse_is_sound, Instant now) const {
+bool LossTest::has_failed(Direction direction, bool reverse_is_sound, bool loses_data,
+                          Instant now) const {
   const Instant fresh = now - kFreshness * timing_.round_trip;
   const auto convicts = [&](const LossEvidence& evidence) {
     return evidence.has_failed() && evidence.lost_at() > fresh;
   };
   const LossEvidence& cable = evidence_[Loops::kCable];
+  const LossEvidence& reverse = evidence_[Loops::reverse_of(direction)];
+  const int proof = length_ > 0 ? 1 : 2;  // Small probes can afford more.
+  if (loses_data && has_detours() && lost_by_control_ == 0 &&
+      cable.lost() >= proof * kLossesToLocate && cable.lost_at() > fresh &&
+      evidence_[direction].lost() >= proof * kLossesToOrient &&
+      (reverse.lost_at() == Instant::min() || detours_[direction].all_lost_at > fresh)) {
+    return true;
+  }
   if (!convicts(cable) || !beats_control(cable.lost(), evidence_[Loops::kControl].lost())) {
     return false;
   }
   if (!has_detours()) return true;
-  const LossEvidence& reverse = evidence_[Loops::reverse_of(direction)];
   // A flapping link has long clean runs too, so the reverse must have a clean record.
   const bool is_reverse_spared = reverse_is_sound && !reverse.is_troubled() &&
                                  reverse.returned_in_a_row() * cable.loss() >= kLossesToSpare;
@@ -152,14 +162,24 @@ bool LossTest::has_failed(Direction direction, bool reverse_is_sound, Instant no
          (is_reverse_spared || detours_[direction].all_lost_at > fresh);
 }
 
-bool LossTest::may_fail() const {
-  return lost_in_all_ > 0 && loss_in_all() > kMayFailAbove && !is_control_alarming();
+bool LossTest::may_fail(bool loses_data, bool is_known_gray) const {
+  const LossEvidence& cable = evidence_[Loops::kCable];
+  if (evidence_[Loops::kControl].has_failed()) return false;
+  if (loses_data) return cable.returned_in_a_row() < kLongRun && !is_control_alarming();
+  return cable.has_lost_lately() && (is_known_gray ? cable.is_troubled() : cable.lost() > 0);
+}
+
+bool LossTest::is_mild() const {
+  return sent_in_all_ >= kLongRun && lost_in_all_ <= break_even() * sent_in_all_ &&
+         !evidence_[Loops::kCable].is_troubled();
+}
+
+bool LossTest::accounts_for(const LossTest& other) const {
+  return lost_in_all_ > 0 && loss_in_all() > break_even() / 4 &&
+         other.lost_in_all_ < kLossesToLocate + 2 * loss_in_all() * other.sent_in_all_;
 }
 
 bool LossTest::is_gray(bool has_witnesses) const {
-  if (evidence_[Loops::kCable].returned_in_a_row() < kReturnsBeforeNaming || may_fail()) {
-    return false;
-  }
   // A flood of control packets can fill even the priority queue, and so explain a few losses.
   const bool has_met_full_queue = slowest_ - quickest_ > timing_.full_queue * 3 / 4;
   return lost_in_all_ >= kMarginForNaming + kLossesPerControlLoss * lost_by_control_ ||

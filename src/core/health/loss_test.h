@@ -36,7 +36,8 @@ class LossTest {
   // Worth probing in haste.
   bool is_alarming(Direction direction, bool reverse_is_sound) const;
 
-  bool has_failed(Direction direction, bool reverse_is_sound, Instant now) const;
+  // With `loses_data`, how much is lost is known already, and probes need only show where.
+  bool has_failed(Direction direction, bool reverse_is_sound, bool loses_data, Instant now) const;
 
   // Loses probes, at whatever rate. `has_witnesses` says that lost data points to this cable alone.
   bool is_gray(bool has_witnesses) const;
@@ -52,8 +53,12 @@ class LossTest {
 
   // Whether the cable is carrying probes, so that no switch on it can merely be stalled.
   bool is_flowing() const { return evidence_[Loops::kCable].lost_in_a_row() == 0; }
-  // Whether the cable has so far lost enough that it may yet fail.
-  bool may_fail() const;
+  // Whether the cable has lately lost enough that more probes could well convict it.
+  bool may_fail(bool loses_data, bool is_known_gray) const;
+  // Whether it has carried many probes, and lost too few to fail.
+  bool is_mild() const;
+  // Whether this cable loses so often that `other`, a test with larger probes, shows nothing new.
+  bool accounts_for(const LossTest& other) const;
   bool has_met_burst() const { return has_met_burst_; }
   bool has_outlived_burst() const { return has_outlived_burst_; }
   bool is_control_alarming() const { return evidence_[Loops::kControl].is_troubled(); }
@@ -78,6 +83,7 @@ class LossTest {
     Instant all_lost_at = Instant::min();
   };
 
+  double break_even() const { return length_ > 0 ? LossEvidence::kQuick : LossEvidence::kStrict; }
   bool is_in_use(Loops::Kind loop) const;
   bool has_detours() const { return !loops_.routes[Loops::kUp].empty(); }
   bool beats_control(int lost, int lost_by_control) const;

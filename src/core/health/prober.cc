@@ -5,11 +5,12 @@
 namespace weft {
 namespace {
 
-// The budget. Over any longer time than Timing::probe_burst, probes take a tenth of the host's
-// link, or a fortieth if they are routine and it has data to carry.
-constexpr int kCost = 10;
+// The budget. Over any longer time than Timing::probe_burst, probes take one part in so many of the
+// host's link.
+constexpr int kUrgentCost = 4;  // Only for full-size probes, which are the slow way to a verdict.
+constexpr int kPlainCost = 10;  // For small ones in haste, and for any while there is no data.
+constexpr int kSoonCost = 20;
 constexpr int kRoutineCost = 40;
-constexpr int kRoutineBurstsPerUrgent = 4;
 
 // Of the host's link. A probe that seems to take longer to leave has met a stall.
 constexpr int kMostSlowdown = 16;
@@ -36,11 +37,11 @@ CableTest& Prober::test_of(Link up, Instant now) {
 bool Prober::suspect(const Suspicion& suspicion, Instant now) {
   const std::optional<Link> up = map_.own_cable_of(suspicion.link);
   if (!up || links_.has_failed(suspicion.link)) return false;
-  const bool is_mere_doubt = !suspicion.is_new_loss && !tests_.contains(*up);
+  const bool is_mere_doubt = suspicion.losses == 0 && !tests_.contains(*up);
   CableTest& test = test_of(*up, now);
   if (is_mere_doubt) test.limit_to_patrol();
   const bool is_cleared = test.has_cleared(suspicion.link, now - suspicion.age);
-  if (!is_cleared || suspicion.is_new_loss) test.suspect(suspicion, now);
+  if (!is_cleared || suspicion.losses > 0) test.suspect(suspicion, now);
   return is_cleared;
 }
 
@@ -108,13 +109,12 @@ void Prober::distrust_probes(Instant now) {
 
 Instant Prober::may_send_at(Haste haste) const {
   if (haste == Haste::kNone) return kNever;
-  const Duration allowance = kCost * timing_.probe_burst;
+  const Duration allowance = kUrgentCost * timing_.probe_burst;
   // Routine probes keep an account of their own too. If they waited for all haste to be paid off,
   // the watch would lapse after each burst of loss, just when the next must be met.
-  return haste == Haste::kUrgent
+  return haste > Haste::kRoutine
              ? paid_until_ - allowance
-             : std::max(paid_until_ - allowance,
-                        routine_paid_until_ - allowance / kRoutineBurstsPerUrgent);
+             : std::max(paid_until_ - allowance, routine_paid_until_ - allowance);
 }
 
 // Probes are clocked by their returns, so that they cannot overflow a slow link's queue.
@@ -144,21 +144,28 @@ std::optional<Packet> Prober::transmit(Instant now) {
   if (std::exchange(last_served_, chosen->first) != chosen->first) bytes_this_turn_ = 0;
   Packet probe = chosen->second.next_probe(now);
   bytes_this_turn_ += probe.size();
-  const bool yields = haste == Haste::kRoutine && traffic_at_ > now - timing_.probe_return;
-  leaving_ = {settings_.link_rate.time_for(probe.link_bytes()), yields};
-  pay(leaving_->nominal_time, yields, now);
+  const int cost = cost_of(haste, probe, now);
+  leaving_ = {settings_.link_rate.time_for(probe.link_bytes()), cost};
+  pay(leaving_->nominal_time, cost, now);
   return probe;
 }
 
-void Prober::pay(Duration link_time, bool yields, Instant now) {
-  paid_until_ = std::max(paid_until_, now) + kCost * link_time;
-  if (yields) routine_paid_until_ = std::max(routine_paid_until_, now) + kRoutineCost * link_time;
+int Prober::cost_of(Haste haste, const Packet& probe, Instant now) const {
+  if (haste == Haste::kUrgent) return probe.length > 0 ? kUrgentCost : kPlainCost;
+  if (traffic_at_ <= now - timing_.probe_return) return kPlainCost;
+  return haste == Haste::kSoon ? kSoonCost : kRoutineCost;
+}
+
+void Prober::pay(Duration link_time, int cost, Instant now) {
+  const bool is_routine = cost == kRoutineCost;
+  paid_until_ = std::max(paid_until_, now) + (is_routine ? kUrgentCost : cost) * link_time;
+  if (is_routine) routine_paid_until_ = std::max(routine_paid_until_, now) + cost * link_time;
 }
 
 // The budget is a share of the link as it really is, or probes would fill a slow cable.
 void Prober::pay_for_slowness(Instant left_at) {
-  const auto [nominal, yields] = *std::exchange(leaving_, std::nullopt);
-  pay(std::clamp(left_at - link_free_at_ - nominal, Duration(), kMostSlowdown * nominal), yields,
+  const auto [nominal, cost] = *std::exchange(leaving_, std::nullopt);
+  pay(std::clamp(left_at - link_free_at_ - nominal, Duration(), kMostSlowdown * nominal), cost,
       Instant::min());
 }
 

@@ -47,7 +47,8 @@ class Prober {
 
   CableTest& test_of(Link up, Instant now);
   Instant may_send_at(Haste haste) const;
-  void pay(Duration link_time, bool yields, Instant now);
+  int cost_of(Haste haste, const Packet& probe, Instant now) const;
+  void pay(Duration link_time, int cost, Instant now);
   void pay_for_slowness(Instant left_at);
   bool is_window_full() const;
   Duration probation_turn(Link up) const;
@@ -70,7 +71,7 @@ class Prober {
   Instant routine_paid_until_;
   struct Leaving {
     Duration nominal_time;
-    bool yields;
+    int cost;
   };
   std::optional<Leaving> leaving_;  // The probe that is on the host's link.
   Instant link_free_at_;

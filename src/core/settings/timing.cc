@@ -35,7 +35,7 @@ Timing::Timing(const Settings& settings)
   set_round_trip(configured_round_trip_, 0s);
 
   // At most a tenth of the 2 ms for which a link may be overloaded, but some packets' worth.
-  probe_burst = std::max(std::min<Duration>(20 * round_trip, 200us), 4 * packet);
+  probe_burst = std::max(std::min<Duration>(round_trip, 200us), 4 * packet);
   // Several hosts' probes must fit in one queue, and a link at a tenth of its rate must pass them
   // on long before they are given up.
   const int64_t window =

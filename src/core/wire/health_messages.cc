@@ -39,7 +39,7 @@ Packet Suspicion::to_packet() const {
   Packet packet;
   ByteWriter writer = start_zeroed_body(packet, PacketKind::kSuspicion, kSuspicionBytes);
   writer.put(link.bits());
-  writer.put<uint8_t>(is_new_loss);
+  writer.put(losses);
   writer.put(far_leaf.bits());
   writer.put(static_cast<uint64_t>(age.count()));
   return packet;
@@ -49,7 +49,7 @@ std::optional<Suspicion> Suspicion::from(const Packet& packet) {
   ByteReader reader(packet.body());
   Suspicion suspicion;
   suspicion.link = Link::from_bits(reader.get<uint32_t>());
-  suspicion.is_new_loss = reader.get<uint8_t>() != 0;
+  suspicion.losses = reader.get<uint8_t>();
   suspicion.far_leaf = NodeId::from_bits(reader.get<uint16_t>());
   const auto ticks = reader.get<uint64_t>();
   if (!reader.ok() || reader.left() != 0 || ticks > INT64_MAX / 2) return std::nullopt;
