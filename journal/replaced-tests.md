@@ -43,6 +43,7 @@ code that they judge. Somebody who had written none of it compared each with its
 | test or checker | change |
 |---|---|
 | audit: the reading of captures (`cluster.py`) | It still read the old header, and so found no data. That failed `hosts_leave_a_failed_link`, and left `resumes_from_the_acknowledged_offset` with nothing to object to. It reads the new one, and takes the spine from the address. The second checker now also fails if no acknowledgement was captured. |
+| audit: `blame_is_exact` | Hosts now also call links slow, and the checker would have objected when a degraded link was rightly so called. That verdict is now explained by a `degrade` of that cable and by nothing else. A `degrade` still excuses no other verdict. |
 | codec fuzzer | Stricter. It varies every field under the tag, the key number and the size, splices two genuine packets, and demands that a genuine packet is accepted and one meant for another host is not. Its one seed is the same change in the new input's layout. |
 | `background` on a degraded link, or twice on a host's link | The model took its share of the nominal rate, so 0.7 on a host's cable at a tenth queued seven times what the cable carried, without bound, and cut the host off until long after the fault. The ideal, ours and the judge's, multiplies the shares, and now the model does too. Sources on a switch's link still add up. |
 | the simulator's wait for a fabric to come up | It allowed 100 ms and 100 round trips whatever the `stall_allowance`, though a fabric with an absent host waits out three stalls by design (seed 12017069). The 100 ms are now three stalls if that is longer. Without a stall allowance over 33 ms nothing changes. |

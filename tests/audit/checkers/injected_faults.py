@@ -111,8 +111,10 @@ def resumes_from_the_acknowledged_offset(history):
             yield "acknowledged bytes were sent again", resumed
 
 
-def explains(fault, link):
-    ends = set(link.split(">"))
+def explains(fault, verdict):
+    ends = set(verdict["link"].split(">"))
+    if verdict["condition"] == "slow":
+        return fault["kind"] == "degrade" and set(re.split("[>-]", fault["target"])) == ends
     if fault["kind"] in ("kill", "pause"):
         return fault["target"] in ends and not fault["target"].startswith("host")
     return (fault["kind"] in ("down", "flap", "blackhole", "loss", "corrupt")
@@ -124,7 +126,7 @@ def blame_is_exact(history):
     """Always the right cable; and the right direction, where other paths are there to show it."""
     for verdict in history.all("verdict"):
         faults = history.faults(verdict["time"] - VERDICT_SLACK, verdict["time"])
-        explained = any(explains(each, verdict["link"]) for each in faults)
+        explained = any(explains(each, verdict) for each in faults)
         if verdict["condition"] != "healthy" and not explained:
             yield "nothing was wrong with that link", verdict
     for found in history.all("silent link"):
