@@ -45,7 +45,9 @@ Packet RateTest::next_probe(NodeId self, Instant now) {
 
 // A train that returns out of order measures nothing, and is left to time out.
 void RateTest::probe_returned(uint64_t number, Instant arrived_at, Instant now) {
-  if (is_over_ || std::cmp_not_equal(number, trains_ * timing_.probe_train + returned_)) return;
+  const uint64_t expected = trains_ * timing_.probe_train + returned_;
+  copies_ += returned_ > 0 && number == expected - 1;
+  if (is_over_ || number != expected) return;
   deadline_ = now + timing_.probe_patience;
   if (returned_++ == 0) first_arrival_ = last_arrival_ = arrived_at;
   longest_gap_ = std::max(longest_gap_, arrived_at - std::exchange(last_arrival_, arrived_at));
@@ -56,6 +58,8 @@ void RateTest::probe_returned(uint64_t number, Instant arrived_at, Instant now) 
   if (loop_ != Loops::kControl && 2 * longest_gap_ > spread) {
     spread = (spread - longest_gap_) * (returned_ - 1) / (returned_ - 2);
   }
+  // A link that repeats packets is not slow, but each copy takes its time on the links after it.
+  spread = spread * (returned_ - 1) / (returned_ - 1 + copies_);
   quickest_[loop_] = std::min(quickest_[loop_], spread);
   if (loop_ == Loops::kControl) slowest_control_ = std::max(slowest_control_, spread);
   end_train(now);
@@ -69,7 +73,7 @@ void RateTest::expire(Instant now) {
 
 void RateTest::end_train(Instant now) {
   ++trains_;
-  sent_ = returned_ = 0;
+  sent_ = returned_ = copies_ = 0;
   longest_gap_ = {};
   deadline_ = now + scaled(kLongestPause * nominal(), random_.unit());
   if (quickest_[Loops::kCable] != Duration::max()) {
@@ -80,8 +84,12 @@ void RateTest::end_train(Instant now) {
   }
   const Duration cable = quickest_[Loops::kCable];
   const bool is_obvious = cable > scaled(std::max(nominal(), slowest_control_), kObviousAbove);
+  // A direction whose detours have all lost their trains would be blamed for the other's rate.
+  const bool has_both = std::ranges::all_of(Loops::kDirections, [this](Loops::Kind direction) {
+    return loops_.routes[direction].empty() || quickest_[direction] != Duration::max();
+  });
   is_over_ = !is_slow(cable) || spoilt_trains_ == kMostSpoiltTrains ||
-             rounds_ >= (is_obvious ? kRoundsWhenObvious : kRounds);
+             rounds_ >= (is_obvious && has_both ? kRoundsWhenObvious : kRounds);
 }
 
 bool RateTest::is_slow(Duration spread) const {

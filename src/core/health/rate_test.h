@@ -47,6 +47,7 @@ class RateTest {
   Loops::Kind loop_ = Loops::kCable;
   int sent_ = 0;
   int returned_ = 0;
+  int copies_ = 0;  // Of those that have returned.
   Instant first_arrival_;
   Instant last_arrival_;
   Duration longest_gap_{};

@@ -1,0 +1,62 @@
+#include "core/health/rate_test.h"
+
+#include <gtest/gtest.h>
+
+#include <array>
+
+namespace weft {
+namespace {
+
+const Settings kSettings{.link_rate = Rate::from_bits_per_second(400e9)};
+
+// What a route does to a train.
+struct Route {
+  int slowdown = 1;
+  int copies = 1;  // Of each probe. None if they are lost.
+};
+
+// Runs a test whose loops have these routes, and returns the share of the link's rate that it
+// finds.
+std::optional<double> measure(const std::array<std::vector<Route>, Loops::kKinds>& routes,
+                              Loops::Kind direction) {
+  Loops loops;
+  for (size_t kind = 0; kind < routes.size(); ++kind) {
+    for (size_t index = 0; index < routes[kind].size(); ++index) {
+      loops.routes[kind].push_back({{NodeId::leaf(kind), NodeId::spine(index), NodeId::host(0)}});
+    }
+  }
+  const Timing timing(kSettings);
+  Instant now;
+  RateTest test(loops, timing, kSettings.slot_bytes(), 1, now);
+  while (!test.is_over()) {
+    now = test.deadline();
+    test.expire(now);
+    if (!test.has_probe(now)) continue;
+    do {
+      const Packet probe = test.next_probe(NodeId::host(0), now);
+      const Route& route = routes[probe.segments.nodes[0].index()][probe.segments.nodes[1].index()];
+      for (int copy = 0; copy < route.copies; ++copy) {
+        now += route.slowdown * timing.packet;
+        test.probe_returned(probe.offset, now, now);
+      }
+    } while (test.is_mid_train());
+  }
+  return test.share(direction);
+}
+
+TEST(RateTest, ALinkThatRepeatsPacketsIsNotSlow) {
+  const Route repeats{.copies = 2};
+  EXPECT_EQ(measure({{{repeats}, {repeats}, {repeats}, {Route{}}}}, Loops::kUp), 1);
+}
+
+TEST(RateTest, OnlyTheSlowDirectionIsBlamedThoughMostDetoursOfTheOtherLoseTheirTrains) {
+  const Route slow{.slowdown = 10};
+  const Route dead{.copies = 0};
+  const std::array<std::vector<Route>, Loops::kKinds> routes = {
+      {{slow}, {dead, dead, dead, dead, Route{}}, {slow}, {Route{}}}};
+  EXPECT_NEAR(measure(routes, Loops::kUp).value_or(0), 0.1, 0.001);
+  EXPECT_EQ(measure(routes, Loops::kDown), 1);
+}
+
+}  // namespace
+}  // namespace weft
