@@ -54,7 +54,8 @@ void Gossip::send(Announcement& announcement, Instant now) {
     if (announcement.attempts > 0) {
       for (const Path& path : map_.paths_to(leaf)) paths.push_back(&path);
     }
-    uint64_t relay = random_.next() >> 1;
+    // Each attempt gives each path the next relay, so that one dead host cannot spoil them all.
+    uint64_t relay = (mix(announcement.notice.subject, leaf) >> 1) + announcement.attempts;
     for (const Path* path : paths) {
       if (!hosts.empty()) map_.send(packet, hosts[relay++ % hosts.size()], path);
     }

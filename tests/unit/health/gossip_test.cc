@@ -226,5 +226,17 @@ TEST_P(GossipTest, AHostThatNobodyAnswersStartsWithoutThem) {
   EXPECT_TRUE(network.host(13).gossip.has_caught_up());
 }
 
+TEST_P(GossipTest, RepeatsByTheOnlyWorkingPathTryEachRelayInTurn) {
+  for (int host = 0; host < kShape.hosts(); ++host) {
+    if (host % kShape.hosts_per_leaf != 0) network.kill(host);
+  }
+  drop_queries_and([](const Packet& packet, const Notice&) {
+    return packet.path != kNoPath && packet.source.index() == kWitness && !crosses(packet, kLink);
+  });
+  network.announce(kWitness, {kLink});
+  network.run_for(16 * network.timing().probe_return);  // Four repeats.
+  EXPECT_THAT(network.hosts_using(kLink), IsEmpty());
+}
+
 }  // namespace
 }  // namespace weft
