@@ -107,6 +107,12 @@ Status DurableValue::advance(Instant now) {
   return {};
 }
 
+std::function<Status(Directory&)> DurableValue::copy_job(std::string value) const {
+  WEFT_CHECK(is_saved());
+  return [name = file_name(name_, spare_), slot = Slot{serial_, std::move(value)}](
+             Directory& directory) { return write_slot(directory, name, slot); };
+}
+
 DiskTaskOf<std::monostate> DurableValue::erase(Instant now) {
   waiting_.reset();
   writing_.reset();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <string>
 
@@ -45,6 +46,10 @@ class DurableValue {
 
   // Whether the last value is durable, and with it all that was written to the disk before it.
   bool is_saved() const { return !sync_ && !waiting_ && !failed_; }
+
+  // A job that puts a last value, once it is saved, into the other file too. Damage to one file
+  // then no longer brings back the value before. It needs no sync, and nothing may be stored after.
+  std::function<Status(Directory&)> copy_job(std::string value) const;
 
   // Gives up the value, and removes both files. A sync must follow to make that durable.
   [[nodiscard]] DiskTaskOf<std::monostate> erase(Instant now);

@@ -115,16 +115,7 @@ uint64_t PartialFile::saved(int) const {
 
 // Goes on from a journal that is durable, or from the first offer.
 Status PartialFile::resume(Instant now) {
-  if (outcome() != Journal::NONE) {
-    const auto remove_bytes = [key = key_](Directory& directory) {
-      std::ignore = directory.remove(partial_path(key));  // Or else the garbage collector will.
-      return Status();
-    };
-    return take_step(now, remove_bytes, [this](std::monostate, Instant) {
-      stage_ = Stage::kConcluded;
-      return Status();
-    });
-  }
+  if (outcome() != Journal::NONE) return tidy_up(now);
   if (journal_.is_checked()) return recover_checked_file(now);
   if (is_cancelled_) return conclude(Journal::CANCELLED, now);
 
@@ -137,6 +128,21 @@ Status PartialFile::resume(Instant now) {
   return take_step(now, test, [this, is_new](bool is_allowed, Instant then) {
     if (!is_allowed) return look_under_name(Journal::SUPERSEDED, then);
     return is_new ? start_over(then) : open_or_start_over(then);
+  });
+}
+
+// The entry before the outcome says "checked". If it stayed in the journal's other file, the loss
+// of the newer file would put a settled outcome in doubt again.
+Status PartialFile::tidy_up(Instant now) {
+  const auto tidy = [key = key_, is_new = stage_ == Stage::kConcluding,
+                     copy = record_.copy_job(journal_.SerializeAsString())](Directory& directory) {
+    if (is_new) std::ignore = copy(directory);          // The outcome is durable without it.
+    std::ignore = directory.remove(partial_path(key));  // Or else the garbage collector will.
+    return Status();
+  };
+  return take_step(now, tidy, [this](std::monostate, Instant) {
+    stage_ = Stage::kConcluded;
+    return Status();
   });
 }
 

@@ -80,6 +80,7 @@ class PartialFile final : public Storage {
  private:
   Status follow_stored(const StoredTransfer& found, Instant now);
   Status resume(Instant now);
+  Status tidy_up(Instant now);
   Status recover_checked_file(Instant now);
   Status look_under_name(Outcome otherwise, Instant now);
   Status open_or_start_over(Instant now);

@@ -101,5 +101,21 @@ TEST_F(FileTampering, ThatNeverStopsEndsInAnError) {
   EXPECT_THAT(completion->status.error().message, HasSubstr("keeps removing"));
 }
 
+TEST_F(FileTampering, TheLossOfOneOfARecordsTwoFilesLeavesASavedFileSaved) {
+  for (const size_t lost : {0, 1}) {
+    ASSERT_TRUE(send_with(Harm::kRemoveBytes, Stop::kNone, 0s));
+    kill(kReceiver);
+    inflict(Harm::kTakeDelivery);
+    const std::vector<std::string> files = receivers_files("transfers/records");
+    ASSERT_EQ(files.size(), 2);
+    ASSERT_TRUE(disk(kReceiver).remove("transfers/records/" + files[lost]));
+    start(kReceiver);
+    begin(kMegabyte);
+    const Status again = finish().status;
+    EXPECT_TRUE(again) << again.error().message;
+    EXPECT_FALSE(has_appeared());
+  }
+}
+
 }  // namespace
 }  // namespace weft
