@@ -271,7 +271,7 @@ void OutgoingFile::follow(const files::Answer& answer, Instant now) {
   progress_.phase = FilePhase::kSending;
   if (stream_.is_running(answer.group()) || source_step_.is_pending()) return;
   if (!source_) return open_source(now);
-  if (!buffer_) buffer_.emplace(context_, *source_);
+  if (!buffer_) buffer_.emplace(context_, *source_, timeout());
   stream_.start(answer.group(), progress_.bytes_in_all, scaled(timeout(), kStreamsShareOfTimeout),
                 now, journal_.id());
 }

@@ -11,6 +11,7 @@ namespace {
 
 // Nothing of a read can be sent until all of it is done, and other sources wait their turn.
 constexpr uint64_t kMostChunksInARead = 64;
+constexpr int kQuickReadsPerTimeout = 16;
 
 }  // namespace
 
@@ -53,6 +54,9 @@ Status ReadAhead::advance(Instant now) {
     reading_.reset();
     if (!read->ok()) return read->error();
     for (Chunk& chunk : **read) chunks_.push_back(std::move(chunk));
+    const bool was_quick = now - reading_since_ < timeout_ / kQuickReadsPerTimeout;
+    chunks_in_a_read_ = std::clamp<uint64_t>(
+        was_quick ? 2 * chunks_in_a_read_ : chunks_in_a_read_ / 2, 1, kMostChunksInARead);
     if (std::exchange(has_kept_link_waiting_, false)) {
       distance_ = std::min(2 * distance_, BufferBudget::kMostEach);
     }
@@ -74,7 +78,7 @@ uint64_t ReadAhead::chunks_to_read() const {
   if (end() >= wanted_ + distance / 2) return 0;
   const uint64_t until = std::min({wanted_ + distance, begin_ + allowance, source_.size()});
   if (until <= end()) return 0;
-  return std::min(divide_up(until - end(), kChunkBytes), kMostChunksInARead);
+  return std::min(divide_up(until - end(), kChunkBytes), chunks_in_a_read_);
 }
 
 void ReadAhead::ask_to_advance() {

@@ -13,10 +13,12 @@ namespace weft {
 // a retransmission never waits for the disk, to somewhat beyond the last byte sent.
 //
 // It reads further ahead each time the link has had to wait, as far as the host's budget allows.
+// Reads start small and grow only while they are quick, since a slow one is no progress for any
+// transfer on its disk.
 class ReadAhead {
  public:
-  ReadAhead(FileContext& context, SourceFile source)
-      : context_(context), source_(std::move(source)), share_(context.buffers) {}
+  ReadAhead(FileContext& context, SourceFile source, Duration timeout)
+      : context_(context), source_(std::move(source)), timeout_(timeout), share_(context.buffers) {}
 
   // For the transport: see Storage.
   bool prepare_read(uint64_t offset, uint64_t length);
@@ -38,11 +40,13 @@ class ReadAhead {
 
   FileContext& context_;
   SourceFile source_;
+  Duration timeout_;
   BufferBudget::Share share_;
   uint64_t begin_ = 0;  // Of the first chunk.
   std::deque<Chunk> chunks_;
   uint64_t wanted_ = 0;  // The end of the furthest slot that the sender has asked for.
   uint64_t distance_ = BufferBudget::kLeastEach;  // How far beyond that to read.
+  uint64_t chunks_in_a_read_ = 1;
   bool has_kept_link_waiting_ = false;
   DiskTaskOf<Chunks> reading_;  // Always of the chunks that follow end().
   Instant reading_since_;
