@@ -75,6 +75,7 @@ Status OfferExchange::offer(files::Offer content, Instant now) {
   if (transport.is_ready()) send_datagram(context_, receiver_, datagram, offer.is_repeat(), now);
   test_own_link(offer.is_repeat(), now);
 
+  absence_.note_timer(next_offer_, now);
   next_offer_ = now + gap_;
   const Duration longest =
       std::min(longest_offer_gap(context_.settings), timeout_ / kOffersInATimeout);
@@ -85,13 +86,11 @@ Status OfferExchange::offer(files::Offer content, Instant now) {
 // To a host whose own link is out, every receiver seems silent. So while offers go unanswered, it
 // also sends a datagram to itself, by way of its leaf.
 void OfferExchange::test_own_link(bool is_unanswered, Instant now) {
-  const bool may_not_have_left = context_.transport.is_backlogged(now);
-  if (!is_unanswered || may_not_have_left || context_.echo_heard_at >= echo_sent_at_) {
-    echoes_lost_ = 0;
-  }
+  if (!is_unanswered || context_.echo_heard_at >= echo_sent_at_) echoes_lost_ = 0;
   const bool is_ready = context_.transport.is_ready();
   if (!is_ready || echoes_lost_ >= kEchoesLostOnADeadLink) cut_off_at_ = now;
-  if (!is_ready || !is_unanswered) return;
+  const bool may_not_have_left = context_.transport.sent_through(now) < echo_sent_at_;
+  if (!is_ready || !is_unanswered || may_not_have_left) return;
   files::Datagram echo;
   echo.set_echo(context_.cookie);
   send_datagram(context_, context_.self, echo, /*is_repeat=*/false, now);
@@ -104,6 +103,7 @@ bool OfferExchange::accept(HostId from, const files::Answer& answer, Instant now
   if (from != receiver_ || answer.nonce().session() != session_) return false;
   if (serial < last_answered_ || serial > last_offered_) return false;
   last_answered_ = serial;
+  absence_ = {};
   if (answer.state() != files::Answer::STALE_COOKIE) return true;
   if (cookie_ != answer.cookie()) {
     cookie_ = answer.cookie();
@@ -117,6 +117,9 @@ bool OfferExchange::was_cut_off(Instant now) const {
 }
 
 Error OfferExchange::silence(Instant now) const {
+  Absence absence = absence_;
+  absence.note_timer(next_offer_, now);
+  if (std::optional<Error> error = absence.explain(context_.self, timeout_)) return *error;
   if (was_cut_off(now)) {
     return {ErrorCode::kTimedOut,
             fmt::format("host{} could not reach host{} in {:g} s, because it was itself cut off; "

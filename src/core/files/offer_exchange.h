@@ -6,6 +6,7 @@
 #include "core/files/file_context.h"
 #include "core/files/file_request.h"
 #include "core/files/messages.pb.h"
+#include "core/transport/absence.h"
 
 namespace weft {
 
@@ -62,6 +63,7 @@ class OfferExchange {
   uint64_t cookie_ = 0;
   Duration gap_{};
   Instant next_offer_ = kNever;
+  Absence absence_;  // Since the last answer.
   Instant echo_sent_at_;
   int echoes_lost_ = 0;  // In a row, counting the one that is on its way.
   std::optional<Instant> cut_off_at_;

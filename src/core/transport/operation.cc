@@ -18,6 +18,7 @@ constexpr int kLocalSlotsPerTurn = 64;
 
 // A stalled operation asks after all its peers this often in a timeout, to learn whom to name.
 constexpr int kRollCalls = 8;
+constexpr int kQueriesPerRollCall = 4;  // To a peer that does not answer.
 
 // It asks this many of the peers that it waits for whether anything advances, and others next time.
 constexpr size_t kMostAskedAtOnce = 32;
@@ -262,6 +263,8 @@ bool Operation::transmit(Packet& packet, Instant now, Instant& paced_until) {
 
 Status Operation::expire(Instant now) {
   if (now < deadline_) return {};
+  absence_.note_timer(deadline_, now);
+  absence_.count_from(progress_.anywhere(), now);
 
   const Instant name_at = progress_.anywhere() + scaled(timeout_, kPatienceWithACulprit);
   const Instant give_up_at = progress_.anywhere() + timeout_;
@@ -279,6 +282,8 @@ Status Operation::expire(Instant now) {
     roll_call_at_ = now;
     ask_about_progress(now);
   }
+  if (now >= ask_again_at_) ask_again(now);
+  deadline_ = std::min(deadline_, ask_again_at_);
   deadline_ = std::min(deadline_, std::max(progress_.here(), roll_call_at_) + between_roll_calls);
 
   // On a link that control packets fill, an open is unanswered because it has not left yet. To
@@ -309,6 +314,25 @@ void Operation::ask_about_progress(Instant now) {
     send(query, peer, request_.id);
     unanswered_since_.try_emplace(peer, now);
   }
+  ask_again_at_ = now + between_queries();
+}
+
+Duration Operation::between_queries() const {
+  return std::max(timeout_ / (kRollCalls * kQueriesPerRollCall), context_.timing.probe_return);
+}
+
+// Two lost packets would otherwise make a peer the culprit.
+void Operation::ask_again(Instant now) {
+  ask_again_at_ = kNever;
+  if (progress_.here() > roll_call_at_) return;
+  const Packet query = ProgressQuery{request_.id.group, request_.id.sequence, now}.to_packet();
+  size_t asked = 0;
+  for (const HostId peer : awaited_peers()) {
+    if (asked == kMostAskedAtOnce || !unanswered_since_.contains(peer)) continue;
+    ++asked;
+    if (!outbox_.is_backlogged(now)) send(query, peer, request_.id);
+  }
+  if (asked > 0) ask_again_at_ = now + between_queries();
 }
 
 void Operation::note_answer_from(HostId peer, Instant asked_at) {

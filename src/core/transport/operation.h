@@ -6,6 +6,7 @@
 #include <optional>
 #include <vector>
 
+#include "core/transport/absence.h"
 #include "core/transport/outbox.h"
 #include "core/transport/progress.h"
 #include "core/transport/receiver.h"
@@ -39,6 +40,9 @@ class Operation {
 
   // An error if it has been without progress for too long.
   Status expire(Instant now);
+
+  // Who holds it up, if it has stalled for half its timeout and can tell.
+  std::optional<Warning> find_hold_up(Instant now) const;
 
   // What the group should now be told about this stall, if anything.
   std::optional<Warning> warning_due(Instant now) const;
@@ -77,13 +81,14 @@ class Operation {
   void incoming_advanced(Receiver& receiver, Instant now);
   void do_local_work(Instant now);
   void ask_about_progress(Instant now);
+  void ask_again(Instant now);
+  Duration between_queries() const;
   void send(Packet packet, HostId peer, const OperationId& subject);
   Receiver* find_receiver(HostId peer, uint16_t lane);
   std::vector<Suspect> suspects(Instant now) const;
   bool is_waiting_too(HostId peer, Instant now) const;
   std::vector<HostId> awaited_peers() const;
   std::string explain_cut(HostId peer) const;
-  std::optional<Warning> pass_on_warning(Instant now) const;
   bool hears_no_peer(Instant now) const;
   bool is_cut_off(Instant now) const;
   Error blame(HostId awaited, ErrorCode code, std::string message, Instant now) const;
@@ -116,10 +121,12 @@ class Operation {
 
   Warnings warnings_;
   Progress progress_;
+  Absence absence_;
   size_t peers_asked_ = 0;
   std::map<HostId, Instant> unanswered_since_;  // The first query that a peer has left open.
   std::map<HostId, Instant> answered_at_;  // When the last query that it has answered was sent.
   Instant roll_call_at_;
+  Instant ask_again_at_ = kNever;
   Duration timeout_;
   Instant deadline_;
 };

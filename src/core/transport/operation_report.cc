@@ -87,29 +87,24 @@ bool Operation::awaits_bytes_from(HostId peer) const {
   });
 }
 
-std::optional<Warning> Operation::warning_due(Instant now) const {
-  if (!started_ || now < progress_.anywhere() + timeout_ / 2) {
-    return std::nullopt;
+std::optional<Warning> Operation::find_hold_up(Instant now) const {
+  if (!started_ || now < progress_.anywhere() + timeout_ / 2) return std::nullopt;
+  if (const std::vector<Suspect> found = suspects(now); !found.empty()) {
+    return Warning{context_.self, found.front().host, found.front().symptom, now};
   }
-  const std::vector<Suspect> found = suspects(now);
-  if (found.empty()) return pass_on_warning(now);
-  if (!warnings_.is_news(context_.self, found.front().host, now - timeout_ / 4)) {
-    return std::nullopt;
-  }
-  if (is_cut_off(now)) {
-    return Warning{context_.self, context_.self, "does not hear its own echo; check its link", now};
-  }
-  return Warning{context_.self, found.front().host, found.front().symptom, now};
+  // A host that only waits for others who wait has nobody to name, and repeats what it has heard.
+  const Warning* cause = warnings_.cause_behind(context_.self, context_.self, now - timeout_ / 2);
+  if (cause == nullptr) return std::nullopt;
+  return Warning{context_.self, cause->culprit, cause->symptom, now};
 }
 
-// A host that only waits for others who wait has nobody to name. If it is taken for the culprit, it
-// repeats the cause that it has heard of.
-std::optional<Warning> Operation::pass_on_warning(Instant now) const {
-  const Warning* cause = warnings_.cause_behind(context_.self, context_.self, now - timeout_ / 2);
-  if (cause == nullptr || !warnings_.is_news(context_.self, cause->culprit, now - timeout_ / 4)) {
+std::optional<Warning> Operation::warning_due(Instant now) const {
+  std::optional<Warning> warning = find_hold_up(now);
+  if (!warning || !warnings_.is_news(context_.self, warning->culprit, now - timeout_ / 4)) {
     return std::nullopt;
   }
-  return Warning{context_.self, cause->culprit, cause->symptom, now};
+  if (!is_cut_off(now)) return warning;
+  return Warning{context_.self, context_.self, "does not hear its own echo; check its link", now};
 }
 
 bool Operation::hears_no_peer(Instant now) const {
@@ -120,18 +115,20 @@ bool Operation::hears_no_peer(Instant now) const {
 // To a deaf host every peer seems silent, and the whole group would believe it.
 bool Operation::is_cut_off(Instant now) const {
   const Duration patience = std::max(2 * context_.timing.round_trip, timeout_ / 8);
-  return !outbox_.is_backlogged(now) && hears_no_peer(now) &&
-         warnings_.is_unechoed(progress_.anywhere(), now - patience);
+  // On a link that control packets fill, an echo is overdue only once its warning has left.
+  const Instant said_by = outbox_.sent_through(now) - patience;
+  return hears_no_peer(now) && warnings_.is_unechoed(progress_.anywhere(), said_by);
 }
 
 std::string Operation::explain_cut(HostId peer) const {
   return context_.steering.explain_cut(peer, warnings_.has_heard(progress_.anywhere()));
 }
 
-// Blames `awaited`, unless its own warning says that another host holds it up.
+// Blames `awaited`, unless a warning says that another host holds it up.
 Error Operation::blame(HostId awaited, ErrorCode code, std::string message, Instant now) const {
   const Warning* cause = warnings_.cause_behind(context_.self, awaited, now - timeout_ / 2);
-  if (cause == nullptr) return {code, std::move(message), awaited};
+  if (cause == nullptr) cause = warnings_.before_losing_touch(progress_.anywhere());
+  if (cause == nullptr || cause->culprit == awaited) return {code, std::move(message), awaited};
   return {code,
           fmt::format("{}; but first, host{} is held up: host{} {}", message, cause->witness,
                       cause->culprit, cause->symptom),
@@ -142,6 +139,10 @@ Error Operation::explain_timeout(const std::vector<Suspect>& suspects, Instant n
   const std::string stalled =
       fmt::format("{} made no progress on host{} for {:.3g} s", request_.description, context_.self,
                   to_seconds(now - progress_.anywhere()));
+  if (std::optional<Error> error = absence_.explain(context_.self, timeout_)) {
+    error->message = fmt::format("{}: {}", stalled, error->message);
+    return *error;
+  }
   if (!started_) {
     const PathTable& paths = context_.steering.paths();
     if (!paths.has_path_set()) {

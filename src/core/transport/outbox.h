@@ -47,6 +47,10 @@ class Outbox {
   std::optional<Packet> pop(Instant now) {
     const bool is_empty = acks_.empty() && packets_.empty();
     busy_since_ = is_empty ? kNever : std::min(busy_since_, now);
+    if (packets_popped_ >= mark_.position) {
+      sent_through_ = packets_.empty() ? now : mark_.time;
+      mark_ = {packets_popped_ + packets_.size(), now};
+    }
     // Otherwise acknowledgements alone could fill a slow link, and no stream would ever open.
     if (is_backlogged(now) && std::exchange(ack_was_last_, false) && !packets_.empty()) {
       return pop_packet();
@@ -65,6 +69,9 @@ class Outbox {
   // Whether control packets have been waiting for the link for a whole round trip.
   bool is_backlogged(Instant now) const { return busy_since_ <= now - timing_.round_trip; }
 
+  // All that was queued before this time has left.
+  Instant sent_through(Instant now) const { return is_backlogged(now) ? sent_through_ : now; }
+
   Instant deadline() const { return delayed_.empty() ? kNever : delayed_.front().due_at; }
 
   void expire(Instant now) {
@@ -81,6 +88,12 @@ class Outbox {
   struct Queued {
     Packet packet;
     std::optional<Topic> topic;
+  };
+
+  // The end of the queue as it was at some time.
+  struct Mark {
+    uint64_t position = 0;
+    Instant time;
   };
 
   struct Delayed {
@@ -113,6 +126,8 @@ class Outbox {
   bool ack_was_last_ = false;
   Ring<Queued> packets_;
   uint64_t packets_popped_ = 0;
+  Mark mark_;
+  Instant sent_through_;
   std::map<Topic, uint64_t> positions_;  // Counted from the first packet ever queued.
   Ring<uint64_t> acks_;
   Ring<Delayed> delayed_;

@@ -43,7 +43,11 @@ class Progress {
     std::erase_if(askers_, [&](const auto& entry) {
       return now - entry.second.asked_at > timeout_ / kQueryLifetimesPerTimeout;
     });
-    const Duration least_news = is_last ? Duration() : timeout_ / kMostReportsPerTimeout;
+    // Once all has come to a stop, small news matters: it adds up along a chain of hosts.
+    const bool has_stopped = now - anywhere() > timeout_ / kMostReportsPerTimeout * 4;
+    const Duration least_news =
+        is_last ? Duration()
+                : timeout_ / (has_stopped ? kLastNewsPerTimeout : kMostReportsPerTimeout);
     for (auto& [key, asker] : askers_) {
       if (asker.told && anywhere() - *asker.told <= least_news) continue;
       asker.told = anywhere();
@@ -56,6 +60,7 @@ class Progress {
  private:
   static constexpr int kQueryLifetimesPerTimeout = 2;
   static constexpr int kMostReportsPerTimeout = 16;
+  static constexpr int kLastNewsPerTimeout = 128;
 
   struct Asker {
     ProgressQuery query;

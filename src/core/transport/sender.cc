@@ -288,9 +288,12 @@ void Sender::learn_round_trip(Timestamp echo, Instant now) {
 }
 
 // Delays are measured only while data arrives, so one that was long stays long once all that is in
-// flight has been lost. Waiting for such a queue must not use up much of the timeout.
+// flight has been lost. Waiting for such a queue must not use up much of the timeout, nor of that
+// of another stream in the same windows: beyond two buffers' worth, asking again is the quicker
+// way.
 Duration Sender::allowance_for(Duration queueing_delay) const {
-  return std::clamp(2 * queueing_delay, Duration(), request_.timeout / kWaitsPerTimeout);
+  return std::clamp(2 * queueing_delay, Duration(),
+                    std::min(request_.timeout / kWaitsPerTimeout, 2 * context_.timing.full_queue));
 }
 
 void Sender::find_losses(Instant now) {

@@ -10,6 +10,14 @@ namespace {
 // Each after four times as long as the one before.
 constexpr int kAnnouncements = 4;
 
+// Its answer is dated early by as long as it took to arrive, which must not include its wait here.
+void date_query(Packet& packet, Instant now) {
+  std::optional<ProgressQuery> query = ProgressQuery::from(packet);
+  WEFT_CHECK(query.has_value());
+  query->sent_at = now;
+  packet.payload = query->to_packet().payload;
+}
+
 }  // namespace
 
 Transport::Transport(const Settings& settings, Timing& timing, HostId self, uint64_t seed,
@@ -232,6 +240,18 @@ void Transport::warn(const Request& request, const Warning& warning) {
   for (HostId host : request.hosts) send(packet, host, OperationId{request.id.group});
 }
 
+// The asker may have missed the warnings, or take this host for the culprit because its ranks wait
+// in another of the group's queues.
+void Transport::explain_stall(GroupId group, HostId asker, Instant now) {
+  for (const Operation* operation : operations_of(group)) {
+    const std::optional<Warning> cause = operation->find_hold_up(now);
+    if (!cause || cause->culprit == asker) continue;
+    send(StallWarning{group, cause->culprit, cause->symptom}.to_packet(), asker,
+         OperationId{group});
+    return;
+  }
+}
+
 // Of the operations up to the one asked about, that which advanced last answers. With none, this
 // host's ranks are late, and that is what a timeout is for.
 void Transport::receive_query(const ProgressQuery& query, HostId asker, Instant now) {
@@ -246,6 +266,7 @@ void Transport::receive_query(const ProgressQuery& query, HostId asker, Instant 
     send(Abort{asked.group, *failure}.to_packet(), asker, OperationId{asked.group});
     return;
   }
+  explain_stall(asked.group, asker, now);
   const auto first =
       operations_.lower_bound({asked.group, queue_of(asked.sequence) << kSendNumberBits});
   if (first == operations_.end() || first->first > asked) return;
@@ -352,6 +373,7 @@ std::optional<Packet> Transport::transmit(Instant now, Instant start) {
   }
   if (std::optional<Packet> control = outbox_.pop(now)) {
     bytes_owed_to_data_ = std::min(bytes_owed_to_data_, 0) + control->link_bytes();
+    if (control->kind == PacketKind::kProgressQuery) date_query(*control, now);
     return control;
   }
   return is_datas_turn ? std::nullopt : transmit_data(now);

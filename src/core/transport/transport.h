@@ -39,7 +39,7 @@ class Transport {
   bool is_ready() const {
     return context_.steering.paths().has_path_set() && context_.steering.has_caught_up();
   }
-  bool is_backlogged(Instant now) const { return outbox_.is_backlogged(now); }
+  Instant sent_through(Instant now) const { return outbox_.sent_through(now); }
   bool is_member(HostId host) const { return context_.steering.paths().is_member(host); }
 
   // The error for a request to reach a host that is not a member.
@@ -90,6 +90,7 @@ class Transport {
   void announce(Instant now);
   void warn(const Request& request, const Warning& warning);
   void receive_warning(const StallWarning& warning, HostId witness, Instant now);
+  void explain_stall(GroupId group, HostId asker, Instant now);
   void receive_query(const ProgressQuery& query, HostId asker, Instant now);
   void receive_report(const ProgressReport& report, HostId peer, Instant now);
   Operation* next_in_queue(const OperationId& id) const;

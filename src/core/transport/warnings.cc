@@ -19,14 +19,18 @@ void Warnings::hear(const Warning& warning) {
   heard_at_ = warning.heard_at;
   if (said_ && warning.witness == said_->witness) {
     unechoed_since_ = kNever;
-    echoed_ = said_->heard_at;
+    echoed_ = said_;
   }
   keep(warning);
 }
 
 bool Warnings::is_unechoed(Instant since, Instant until) const {
-  if (echoed_ && *echoed_ > since) return false;
+  if (echoed_ && echoed_->heard_at > since) return false;
   return said_ && said_->heard_at > since && unechoed_since_ < until;
+}
+
+const Warning* Warnings::before_losing_touch(Instant since) const {
+  return unechoed_since_ != kNever && echoed_ && echoed_->heard_at > since ? &*echoed_ : nullptr;
 }
 
 void Warnings::keep(const Warning& warning) {

@@ -30,6 +30,9 @@ class Warnings {
   // times, and none has come back. Others' warnings still reach a host that only cannot send.
   bool is_unechoed(Instant since, Instant until) const;
 
+  // If this host's last warning has had no echo, the one before that had, if it was said `since`.
+  const Warning* before_losing_touch(Instant since) const;
+
   // Whether a warning from `self` would tell the group something that it has not heard `since`.
   bool is_news(HostId self, HostId culprit, Instant since) const;
 
@@ -45,7 +48,7 @@ class Warnings {
   std::vector<Warning> heard_;  // One for each witness, the oldest first.
   std::optional<Warning> said_;
   std::optional<Instant> heard_at_;
-  std::optional<Instant> echoed_;  // When the last warning that has come back was said.
+  std::optional<Warning> echoed_;  // The last that has come back, as it was said.
   Instant unechoed_since_ = kNever;
 };
 

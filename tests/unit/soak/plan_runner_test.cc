@@ -70,6 +70,27 @@ TEST(Soak, KeepsEveryPromiseOnSeedsWhoseEstimatesOnceOutlastedATimeout) {
   }
 }
 
+TEST(Soak, KeepsEveryPromiseOnSeedsThatOnceTimedOutEarlyOrNamedTheWrongHost) {
+  const uint64_t seeds[] = {
+      17036,   // A host that was cut off, on a slow link, never missed its echo.
+      193607,  // Nor did a file's sender.
+      95794,   // A host that lost touch late forgot the culprit that it had found.
+      101497,  // Two answers in a row were lost, and their sender was blamed.
+      51281,   // A host that came back had missed the warnings.
+      77933,   // A peer that was held up in another queue was blamed for being late.
+      197590,  // A host that woke from a pause blamed a peer.
+      220990,  // So did a file's sender.
+      127565,  // Queries waited for a slow link, and their answers were dated that much too early.
+      88999,   // Small news of progress did not get along a chain of hosts.
+      132158,  // Packets long lost held the window against a group with a shorter timeout.
+      227512,  // One read from a slow disk outlasted the timeout.
+  };
+  for (const uint64_t seed : seeds) {
+    const std::optional<Violation> violation = run_plan(draw_plan(seed)).violation;
+    EXPECT_FALSE(violation) << "weft soak --replay " << seed << ": " << violation->what;
+  }
+}
+
 TEST(Soak, ASeedGivesTheSameTraceEveryTime) {
   const auto trace = [](uint64_t seed) {
     std::string text;

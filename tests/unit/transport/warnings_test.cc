@@ -23,5 +23,16 @@ TEST(Warnings, AHostWithManyStalledOperationsWarnsOnce) {
   EXPECT_TRUE(warnings.is_news(0, 2, kStart + 6s));
 }
 
+TEST(Warnings, AHostThatLosesTouchRemembersWhatItKnewBefore) {
+  Warnings warnings;
+  warnings.say({0, 2, "does not answer", kStart + 5s});
+  warnings.hear({0, 2, "does not answer", kStart + 5s});
+  EXPECT_EQ(warnings.before_losing_touch(kStart), nullptr);
+  warnings.say({0, 1, "does not answer", kStart + 8s});
+  ASSERT_NE(warnings.before_losing_touch(kStart), nullptr);
+  EXPECT_EQ(warnings.before_losing_touch(kStart)->culprit, 2);
+  EXPECT_EQ(warnings.before_losing_touch(kStart + 6s), nullptr) << "there was progress since";
+}
+
 }  // namespace
 }  // namespace weft
