@@ -170,7 +170,8 @@ CableTest::Haste CableTest::haste_of(Size size, Instant now) const {
 bool CableTest::wants_small_probes() const {
   if (!is_whole()) return is_alarming(kSmall);
   // They stand in for full-size ones, so a chance loss among them must soon be shown up as that.
-  const bool stands_in = credit_ > 0 && !is_gray() && is_loss_of_any_size();
+  // They spend no credit, so only the part of it that expires may keep them going.
+  const bool stands_in = credit_ > kLeastFullProbes && !is_gray() && is_loss_of_any_size();
   return stands_in || losses_[kSmall].may_fail(false, is_gray());
 }
 
