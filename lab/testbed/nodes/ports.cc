@@ -71,9 +71,16 @@ Instant Ports::next_start(Port port, Instant since) const {
   return std::max({since, horizon(), is_shaped_ ? links_.port(port).free_at() : since});
 }
 
-void Ports::send(Port port, const Packet& packet, Instant start) {
+void Ports::send(Port port, const Packet& packet, Instant start, Instant offered_at) {
   Passage passage = links_.send(port, packet, start, std::max(start, loop_.now()));
-  if (!is_shaped_) passage.arrival -= links_.port(port).free_at() - start;
+  const Duration length = links_.port(port).free_at() - start;
+  if (!is_shaped_) {
+    passage.arrival -= length;
+  } else if (packet.is_urgent()) {
+    const Instant true_start = std::max({start, offered_at, ends_[port].urgent_free_at});
+    ends_[port].urgent_free_at = true_start + length;
+    passage.arrival += true_start - start;
+  }
   if (passage.copies == 0) return;
   Frame frame = encode(packet, passage);
   for (int copy = 1; copy < passage.copies; ++copy) ends_[port].link.enqueue(frame);

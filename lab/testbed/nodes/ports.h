@@ -38,7 +38,9 @@ class Ports {
   // full.
   Instant next_start(Port port, Instant since) const;
 
-  void send(Port port, const Packet& packet, Instant start);
+  // A packet of the priority class may take its turn on the link before it was `offered_at`, lest
+  // it overtake data that is late. It is then still delivered as if it had left at its true time.
+  void send(Port port, const Packet& packet, Instant start, Instant offered_at = {});
 
   // Hands the kernel the packets that have crossed their links by now, and returns when to call it
   // again. Borrowed payloads must last until this call.
@@ -57,6 +59,7 @@ class Ports {
     UdpLink link;
     std::unique_ptr<Watch> watch;
     bool is_readable = false;
+    Instant urgent_free_at{};  // When the last packet of that class would truly have left.
   };
 
   struct Offer {

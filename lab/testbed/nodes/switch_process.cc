@@ -1,6 +1,7 @@
 #include <algorithm>
 #include <limits>
 
+#include "core/base/ring.h"
 #include "lab/network/switch.h"
 #include "lab/testbed/nodes/node_process.h"
 #include "lab/testbed/nodes/testbed_node.h"
@@ -8,6 +9,9 @@
 
 namespace weft {
 namespace {
+
+// Data may come to its last hop having waited `max_lag` already, and a tick since.
+constexpr double kLastHopLag = 4.0 / 3;
 
 // Replays, in the links' own time, all that has happened since it last woke. So the switch sees the
 // queues that it would have had if it never slept.
@@ -19,8 +23,9 @@ class SwitchProcess {
         shape_(settings.shape),
         self_(self),
         switch_(settings, self, node.loop().refresh_now()),
-        watermark_(ports_.count(), settings.packet_time(), max_lag),
-        last_queued_(ports_.count()) {}
+        to_switches_{Watermark(ports_.count(), settings.packet_time(), max_lag)},
+        to_hosts_{Watermark(ports_.count(), settings.packet_time(), scaled(max_lag, kLastHopLag))},
+        egresses_(ports_.count()) {}
 
   void run() {
     Instant next_flush;
@@ -41,23 +46,48 @@ class SwitchProcess {
   }
 
  private:
+  // A leaf keeps its two directions apart. If data on its way up waited for the spines, which wait
+  // for the leaves, each would wait for the other.
+  struct Direction {
+    Watermark watermark;
+    Instant reported = kNever;  // Both as of this wake.
+    Instant mark = kNever;
+    Instant next_release = kNever;  // Of the data that is held.
+  };
+
+  struct Egress {
+    Instant last_queued;
+    Ring<Instant> urgent_offers;  // When each packet in the priority queue truly came.
+  };
+
+  Direction& direction_of(const Packet& packet) {
+    return packet.segments.next().is_switch() ? to_switches_ : to_hosts_;
+  }
+
   void forward() {
     const size_t held = arrivals_.size();
     for (int reads = 0; reads < ports_.reads_per_wake() && ports_.receive(arrivals_); ++reads) {
     }
     for (const Arrival& arrival : std::span(arrivals_).subspan(held)) {
-      if (can_wait(arrival.packet)) watermark_.note_data(arrival.port, arrival.time);
+      if (arrival.packet.is_urgent()) continue;
+      direction_of(arrival.packet).watermark.note_data(arrival.port, arrival.time);
     }
     order_.clear();
     for (Arrival& arrival : arrivals_) order_.emplace_back(arrival.time, &arrival);
     std::ranges::sort(order_);
 
-    reported_ = watermark_.reported(node_.loop().now());
-    mark_ = watermark_.at(node_.loop().now());
-    const Instant replay_until = std::min(mark_, node_.loop().now());
+    const Instant now = node_.loop().now();
+    for (Direction* direction : {&to_switches_, &to_hosts_}) {
+      direction->reported = direction->watermark.reported(now);
+      direction->mark = direction->watermark.at(now);
+      direction->next_release = kNever;
+    }
+    const Instant replay_until = std::min({to_switches_.mark, to_hosts_.mark, now});
     for (const auto& [time, arrival] : order_) {
       admit_background(std::min(time, replay_until));
-      if (time > mark_ && can_wait(arrival->packet)) {
+      Direction& direction = direction_of(arrival->packet);
+      if (time > direction.mark && !arrival->packet.is_urgent()) {
+        direction.next_release = std::min(direction.next_release, direction.watermark.passes(time));
         held_.push_back(std::move(*arrival));
       } else {
         admit(*arrival);
@@ -68,22 +98,27 @@ class SwitchProcess {
     std::swap(arrivals_, held_);
   }
 
-  // Data on its last hop need not: a burst there can overload nothing further.
-  static bool can_wait(const Packet& packet) {
-    return !packet.is_urgent() && packet.segments.next().is_switch();
-  }
-
   void admit(Arrival& arrival) {
     const Port egress = switch_.egress_of(arrival.packet);
-    Instant time = node_.loop().now();
-    if (egress != kNoPort) {
-      ports_.offer(egress, arrival.packet, arrival.time);
-      time = arrival.packet.is_urgent() ? std::min(arrival.time, reported_) : arrival.time;
-      // A neighbour that woke late may bring a packet from before those already queued.
-      time = last_queued_[egress] = std::max(last_queued_[egress], time);
-      advance(egress, time);
-    }
+    if (egress == kNoPort) return switch_.receive(std::move(arrival.packet), node_.loop().now());
+    ports_.offer(egress, arrival.packet, arrival.time);
+    const bool is_urgent = arrival.packet.is_urgent();
+    const Instant latest = is_urgent ? direction_of(arrival.packet).reported : kNever;
+    const Instant time = reach(egress, std::min(arrival.time, latest));
+    const uint64_t drops = switch_.counters(egress).packets_dropped;
     switch_.receive(std::move(arrival.packet), time);
+    if (is_urgent && switch_.counters(egress).packets_dropped == drops) {
+      egresses_[egress].urgent_offers.push(arrival.time);
+    }
+  }
+
+  // Runs a port up to the time at which a packet that came at `time` can join its queue. That is
+  // later if a neighbour that woke late has brought it from before those already queued.
+  Instant reach(Port port, Instant time) {
+    Instant& last_queued = egresses_[port].last_queued;
+    last_queued = std::max(last_queued, time);
+    advance(port, last_queued);
+    return last_queued;
   }
 
   // Nobody waits for background traffic, so the process does not wake for it.
@@ -92,15 +127,15 @@ class SwitchProcess {
     for (Instant time; (time = background.next_arrival()) <= until;) {
       const Port egress = background.take();
       ports_.offer(egress, background.packet(), time);
-      time = last_queued_[egress] = std::max(last_queued_[egress], time);
-      advance(egress, time);
-      switch_.enqueue(egress, Packet(background.packet()), time);
+      switch_.enqueue(egress, Packet(background.packet()), reach(egress, time));
     }
   }
 
   void advance(Port port, Instant until) {
     for (Instant start; (start = next_start(port)) <= until;) {
-      ports_.send(port, switch_.transmit(port, start), start);
+      const Packet packet = switch_.transmit(port, start);
+      const Instant offered_at = packet.is_urgent() ? egresses_[port].urgent_offers.pop() : start;
+      ports_.send(port, packet, start, offered_at);
     }
   }
 
@@ -111,10 +146,8 @@ class SwitchProcess {
   }
 
   Instant deadline() const {
-    Instant earliest = ports_.links().next_light_change();
-    if (!arrivals_.empty()) {
-      earliest = std::min(earliest, watermark_.passes(arrivals_.front().time));
-    }
+    Instant earliest = std::min(
+        {ports_.links().next_light_change(), to_switches_.next_release, to_hosts_.next_release});
     for (Port port = 0; port < ports_.count(); ++port) {
       earliest = std::min(earliest, next_start(port));
     }
@@ -135,11 +168,10 @@ class SwitchProcess {
   Shape shape_;
   NodeId self_;
   Switch switch_;
-  Watermark watermark_;
-  Instant reported_ = kNever;  // Both as of this wake.
-  Instant mark_ = kNever;
-  std::vector<Instant> last_queued_;  // By egress port.
-  std::vector<Arrival> arrivals_;     // Between wakes, those beyond the watermark.
+  Direction to_switches_;
+  Direction to_hosts_;
+  std::vector<Egress> egresses_;   // By port.
+  std::vector<Arrival> arrivals_;  // Between wakes, those beyond the watermark.
   std::vector<Arrival> held_;
   std::vector<std::pair<Instant, Arrival*>> order_;
 };

@@ -11,9 +11,10 @@
 // A late process catches up by dating its packets in the past. If the next switch has already sent
 // later packets, these can only follow as one burst, which no real link would have delivered. So:
 //
-// - A switch forwards data to another switch only up to its watermark: the time up to which all its
-//   busy neighbours have reported, but no further behind the clock than `max_lag`. Control packets
-//   must not wait, so they are dated at that last report, where they overtake no data.
+// - A switch forwards data only up to its watermark: the time up to which all its busy neighbours
+//   have reported, but no further behind the clock than `max_lag`. Packets of the priority class
+//   must not wait, so they take their link's time at that last report, where they overtake no data.
+//   They keep their true times all the same, since hosts measure queues against them.
 // - A host dates its packets no further back than its leaf may be waiting. A longer stall costs it
 //   link time instead.
 //

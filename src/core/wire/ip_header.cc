@@ -96,6 +96,12 @@ bool read_network_fields(std::span<const std::byte, kIpv6Bytes> header, size_t s
          size_t{kIpv6Bytes} + ip.payload_length == size && ip.destination.block == kAddressBlock;
 }
 
+bool has_priority(std::span<const std::byte> bytes) {
+  if (bytes.size() < kIpv6Bytes) return false;
+  const uint32_t first_word = be32toh(load<uint32_t>(bytes.data()));
+  return static_cast<uint8_t>(first_word >> kTrafficClassShift) >> 2 == kPriorityDscp;
+}
+
 void write_network_fields(const Packet& packet, std::span<std::byte, kIpv6Bytes> header) {
   auto ip = load<Ipv6Header>(header.data());
   ip.first_word = (ip.first_word & ~(uint32_t{0xff} << kTrafficClassShift)) |

@@ -27,6 +27,9 @@ void write_ip_and_udp(const Packet& packet, std::span<std::byte, kHeaderBytes> h
 bool read_network_fields(std::span<const std::byte, kIpv6Bytes> header, size_t size,
                          Packet& packet);
 
+// Whether the bytes, which need not be a whole packet, start with a header of the priority class.
+bool has_priority(std::span<const std::byte> bytes);
+
 // Puts those three fields back, and leaves the rest of the header as it is.
 void write_network_fields(const Packet& packet, std::span<std::byte, kIpv6Bytes> header);
 

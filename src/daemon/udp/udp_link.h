@@ -1,8 +1,10 @@
 #pragma once
 
+#include <array>
 #include <optional>
 #include <vector>
 
+#include "core/wire/ip_header.h"
 #include "daemon/udp/datagram.h"
 #include "daemon/udp/far_clock.h"
 #include "daemon/udp/link_socket.h"
@@ -43,8 +45,8 @@ class UdpLink {
   LinkSocket socket_;
   std::optional<FarClock> far_clock_;  // Only for a neighbour on another machine.
   Duration oldest_age_{};
-  Instant last_arrival_{};
-  std::vector<Frame> outgoing_;  // In order of arrival.
+  std::array<Instant, 2> last_arrivals_{};  // By class: data, then priority.
+  std::vector<Frame> outgoing_;             // In order of arrival.
   bool is_blocked_ = false;
   uint64_t malformed_datagrams_ = 0;
 };
@@ -58,9 +60,11 @@ bool UdpLink::receive(EventLoop& loop, ReceivePool& pool, Visitor visit) {
 
   const auto take_packet = [&](std::span<const std::byte> bytes, Instant sent, Duration age) {
     if (far_clock_) sent = far_clock_->translate(sent, now);
-    // Ages are rounded, and a cable must keep its packets in order all the same.
-    last_arrival_ = std::clamp(sent - age, std::max(last_arrival_, now - oldest_age_), now);
-    visit(bytes, last_arrival_);
+    // Ages are rounded, and a cable must keep its packets in order all the same. Only within a
+    // class, though: a process hands on priority packets before data that it is still holding.
+    Instant& last = last_arrivals_[has_priority(bytes)];
+    last = std::clamp(sent - age, std::max(last, now - oldest_age_), now);
+    visit(bytes, last);
   };
   for (std::span rest = datagrams->bytes; !rest.empty();) {
     const size_t size = std::min(datagrams->each, rest.size());
