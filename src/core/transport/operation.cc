@@ -31,6 +31,10 @@ constexpr double kTimeoutSpread = 0.01;
 // than the name of a neighbour who was only waiting too.
 constexpr double kPatienceWithACulprit = 0.97;
 
+// News of progress is dated early by one query's trip at each host that passes it on, so a long
+// chain would cut a short timeout shorter. Hosts allow for that, by up to this part of the timeout.
+constexpr double kMostMisdating = 0.025;
+
 // A sender that starts to wait is looked at within this time, and says when to look again.
 constexpr int kRoundTripsUntilReview = 2;
 
@@ -266,8 +270,11 @@ Status Operation::expire(Instant now) {
   absence_.note_timer(deadline_, now);
   absence_.count_from(progress_.anywhere(), now);
 
-  const Instant name_at = progress_.anywhere() + scaled(timeout_, kPatienceWithACulprit);
-  const Instant give_up_at = progress_.anywhere() + timeout_;
+  const Duration misdating = std::min(std::ssize(request_.hosts) * context_.timing.round_trip / 2,
+                                      scaled(timeout_, kMostMisdating));
+  const Instant stalled_at = progress_.anywhere() + misdating;
+  const Instant name_at = stalled_at + scaled(timeout_, kPatienceWithACulprit);
+  const Instant give_up_at = stalled_at + timeout_;
   if (now >= name_at) {
     const std::vector<Suspect> found = suspects(now);
     if (!found.empty() || now >= give_up_at) return explain_timeout(found, now);
