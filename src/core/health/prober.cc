@@ -151,7 +151,11 @@ std::optional<Packet> Prober::transmit(Instant now) {
 }
 
 int Prober::cost_of(Haste haste, const Packet& probe, Instant now) const {
-  if (haste == Haste::kUrgent) return probe.length > 0 ? kUrgentCost : kPlainCost;
+  if (haste == Haste::kUrgent) {
+    // Probes return on top of data, so they take more only if its senders can soon make room.
+    const auto safe = static_cast<int>(kPlainCost * std::min(timing_.sluggishness(), 1.0));
+    return probe.length > 0 ? std::max(safe, kUrgentCost) : kPlainCost;
+  }
   if (traffic_at_ <= now - timing_.probe_return) return kPlainCost;
   return haste == Haste::kSoon ? kSoonCost : kRoutineCost;
 }

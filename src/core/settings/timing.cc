@@ -9,7 +9,22 @@ namespace {
 
 constexpr int kDeviationsOfReordering = 4;
 
+// The promise: no link is offered more than it can carry for longer than this.
+constexpr Duration kLongestOverload = 2ms;
+constexpr int kRoundTripsToCorrect = 4;
+
+// Delays differ by a few packets' time by chance. Over this many packets, which is about a round
+// trip at 400 Gb/s, that moves a path's share by a few percent.
+constexpr int kPacketsInCalmSteering = 112;
+
+// Each host's weights stray by chance, and the more hosts share a link, the more of that cancels.
+constexpr double kImbalancePerNeighbour = 0.02;
+
 }  // namespace
+
+double Timing::sluggishness() const {
+  return ratio(kRoundTripsToCorrect * feedback, kLongestOverload);
+}
 
 void Timing::set_round_trip(Duration measured, Duration deviation) {
   round_trip = measured;
@@ -23,6 +38,14 @@ void Timing::set_round_trip(Duration measured, Duration deviation) {
   // On slow links a round trip is only a few packets, fewer than meet in a queue by chance.
   feedback = std::max(round_trip, 32 * packet);
   queue_unit = std::min(feedback, longest_unit);
+
+  const double caution = std::max(sluggishness(), 1.0);
+  steering_loop =
+      std::max(feedback, std::min(scaled(feedback, caution), kPacketsInCalmSteering * packet));
+  // A queue that drains an eighth faster than the next link lasts eight times its length. And by
+  // chance alone, a packet may find one from each neighbour ahead of it.
+  harmless_queue = std::max(scaled(kLongestOverload / 8, 1 / caution), neighbours_ * packet);
+  harmless_imbalance = std::max(1 / sluggishness(), 1 + kImbalancePerNeighbour * neighbours_);
 }
 
 Timing::Timing(const Settings& settings)
@@ -30,18 +53,21 @@ Timing::Timing(const Settings& settings)
       batch(scaled(packet, settings.tuning.ack_every)),
       full_queue(settings.link_rate.time_for(settings.buffer_bytes)),
       longest_unit(scaled(full_queue, settings.tuning.buffer_part)),
+      neighbours_(std::max(settings.shape.hosts_per_leaf - 1, 2)),
       stall_allowance_(settings.stall_allowance),
       configured_round_trip_(settings.base_round_trip() + batch) {
   set_round_trip(configured_round_trip_, 0s);
 
-  // At most a tenth of the 2 ms for which a link may be overloaded, but some packets' worth.
-  probe_burst = std::max(std::min<Duration>(round_trip, 200us), 4 * packet);
+  // Probes return on top of data, whose senders make room for them only as fast as they hear of it.
+  const Duration burst = std::min(round_trip, kLongestOverload / 10);
+  probe_burst = std::max(scaled(burst, 1 / std::max(sluggishness(), 1.0)), packet);
   // Several hosts' probes must fit in one queue, and a link at a tenth of its rate must pass them
   // on long before they are given up.
   const int64_t window =
       std::min(settings.buffer_bytes / 6 / settings.slot_bytes(), round_trip / packet / 3);
   probe_window = static_cast<int>(std::clamp<int64_t>(window, 4, 64));
-  probe_train = static_cast<int>(std::min<int64_t>({probe_window, probe_burst / packet, 24}));
+  probe_train =
+      std::min(probe_window, static_cast<int>(std::clamp<int64_t>(probe_burst / packet, 4, 24)));
   idle_patrol = std::max<Duration>(1s, 100 * round_trip);
 }
 

@@ -18,6 +18,10 @@ struct Timing {
   // [5 ms, or 12 ms if it was lossy; 0.5 s, or 1.2 s]
   Duration probation(const LinkState& state) const;
 
+  // For how long a wrong rate lasts before feedback has put it right, as a multiple of the longest
+  // overload that is promised. Above 1, hosts keep that promise only by not making the mistake.
+  double sluggishness() const;
+
   Duration packet;        // A full packet on one link. [85 ns, 135 us]
   Duration batch;         // The packets that one acknowledgement covers.
   Duration round_trip;    // On an empty fabric, with an acknowledgement's batch. [10 us, 5 ms]
@@ -27,15 +31,21 @@ struct Timing {
   Duration ack_delay;     // The longest that a packet waits to be acknowledged.
   Duration feedback;      // The time scale of steering: a round trip, but no fewer than 32 packets.
   Duration queue_unit;    // The scale of queues: the same, if the buffers allow.
+  Duration steering_loop;  // The least time over which path weights answer a delay. [10 us, 15 ms]
+
+  // What the pacer lets pass, as too small to overload a link for long or to be told from chance.
+  Duration harmless_queue;    // A standing queue. [250 us, 1 ms]
+  double harmless_imbalance;  // The busiest path's load over the mean. [50, 1.14]
 
   Duration probe_return;    // After this a probe or a message is probably lost...
   Duration probe_patience;  // ...and after this, surely enough to blame a link. [100 us, 150 ms]
-  Duration probe_burst;     // For how long probes may take all of a link. [10 us, 0.5 ms]
+  Duration probe_burst;     // For how long probes may take all of a link. [10 us, 135 us]
   Duration idle_patrol;     // Between a host's routine checks while it has no traffic.
   int probe_window;         // The most full-size probes in flight. [38, 12]
   int probe_train;          // Probes that leave back to back, to measure a rate. [24, 4]
 
  private:
+  int neighbours_;  // The other hosts that share a leaf's links, but no fewer than two.
   Duration stall_allowance_;
   Duration configured_round_trip_;
 };

@@ -137,7 +137,7 @@ void PathGroup::select() {
   std::vector<PathId> usable;
   std::ranges::copy_if(order_, std::back_inserter(usable),
                        [&](PathId id) { return tier_of(id) == best; });
-  fair_share_ = static_cast<double>(std::clamp<size_t>(usable.size(), 1, paths_for_full_rate_)) /
+  fair_share_ = static_cast<double>(std::max<size_t>(usable.size(), 1)) /
                 static_cast<double>(paths_for_full_rate_);
 
   // The label of a usable path may be wrong too. So control packets keep to those that were proven,

@@ -9,6 +9,7 @@
 #include "core/health/link_table.h"
 #include "core/steering/path_policy.h"
 #include "core/steering/path_report.h"
+#include "core/steering/path_room.h"
 #include "core/steering/sample_line.h"
 #include "core/topology/path.h"
 
@@ -36,9 +37,7 @@ class PathGroup {
   // False only when the path set has no path.
   bool is_reachable() const { return !in_use_.empty(); }
 
-  // The part of its own link's rate that each host of the leaf can have on the usable paths, if
-  // all want them at once. It is 1 while enough are left, or none is missing.
-  double fair_share() const { return fair_share_; }
+  PathRoom room() const { return {fair_share_, chooser_->evenness()}; }
 
   PathId choose_for_data(HostId destination, Instant now) {
     return chooser_->choose(destination, now);

@@ -58,6 +58,9 @@ class PathChooser {
   virtual std::optional<PathId> take_scout() { return std::nullopt; }
   virtual std::optional<Swap> take_swap() { return std::nullopt; }
 
+  // See PathRoom::evenness. A rival that does not keep count is paced as if it were even.
+  virtual double evenness() const { return 1; }
+
   // For operators: the path's share relative to the others, on any scale.
   virtual double weight_of(PathId /*path*/) const { return 1; }
 };

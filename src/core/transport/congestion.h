@@ -18,7 +18,7 @@ struct Destination {
   int contenders = 1;  // The hosts that are sending there, as it last said.
   bool is_crowded =
       false;  // Several are, and its link is full: a queue on the way may be that link's.
-  double fair_share = 1;  // PathGroup::fair_share(), when the latest packet was sent.
+  double fair_share = 1;  // PathRoom::share, when the latest packet was sent.
   int packets_until_reference = 0;
   Instant reference_sent_at = Instant::min();
 };
@@ -53,6 +53,9 @@ class Congestion {
   // A stream starts where no packets are in flight, so what was known of delays there is old.
   void start_measuring(Destination& to) const;
   void learn_delay(Destination& to, Duration delay);
+  void learn_delivered(const Destination& to, int packets, Instant now) {
+    pacer_.packets_delivered(packets, to.is_crowded ? Duration() : to.delays.mean_delay(), now);
+  }
   void learn_round_trip(const Destination& to, Duration sample);
 
   // Whether the queues on the way to it are long enough for a buffer to have overflowed.

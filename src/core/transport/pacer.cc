@@ -1,6 +1,7 @@
 #include "core/transport/pacer.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace weft {
 namespace {
@@ -16,45 +17,65 @@ constexpr double kPacketsOfSlack = 0.5;
 // part of how far it has got.
 constexpr double kBoldness = 0.2;
 
+// The most that is given up for a standing queue, which is reached at twice Timing::harmless_queue.
+constexpr double kDeepestDrain = 0.04;
+
+// It is taken back by this much in each period. The queue has shown that the neighbours want their
+// shares, and hosts that at once tried for more again would overload the link in every cycle.
+constexpr double kDrainFade = 0.001;
+
+// The most acknowledgements that one period may hand on to the next, as missing or as surplus.
+constexpr double kLateBatches = 2;
+constexpr double kEarlyBatches = 1;
+
 }  // namespace
 
 Pacer::Pacer(const Settings& settings, const Timing& timing)
     : timing_(timing), gain_(settings.tuning.pacing_gain) {}
 
-void Pacer::packet_sent(double length, double fair_share, Instant start) {
+void Pacer::packet_sent(double length, PathRoom room, Instant start) {
   // After a pause the other hosts may be starting again too, as they do at every step.
   if (start - last_start_ > timing_.feedback) forget();
   last_start_ = start;
 
-  fair_share_ = fair_share;
-  rate_ = std::max(fair_share, allowed_);
+  evenness_ = std::min(room.evenness * timing_.harmless_imbalance, 1.0);
+  fair_share_ = std::min(room.share * evenness_, 1.0);
+  rate_ = std::max(fair_share_ * (1 - drain_), allowed_ * evenness_);
   if (rate_ >= 1) return;
   opens_at_ = std::max(opens_at_, start - scaled(timing_.packet, kPacketsOfSlack)) +
               scaled(timing_.packet, length / rate_);
 }
 
-void Pacer::packets_delivered(int packets, Instant now) {
+void Pacer::packets_delivered(int packets, Duration queue, Instant now) {
+  const double drain =
+      kDeepestDrain * std::clamp(ratio(queue, timing_.harmless_queue) - 1, 0.0, 1.0);
+  drain_ = std::max(drain_, drain);
   if (counting_since_ == kNever) {
     counting_since_ = now;
     return;
   }
   delivered_ += packets;
-  const Duration elapsed = now - counting_since_;
-  if (elapsed < kRoundTripsInRate * timing_.feedback) return;
+  if (now - counting_since_ < kRoundTripsInRate * timing_.feedback) return;
+  const double slots = ratio(now - std::exchange(counting_since_, now), timing_.packet);
 
   // Acknowledgements that are held up and then come together make one rate low and the next high.
-  const double measured = ratio(delivered_ * timing_.packet, elapsed);
+  // So the rate moves by small steps, and what a step leaves unexplained counts towards the next.
+  // If that were dropped, the steps would be a random walk that ends far above what is delivered.
   const double most = std::min(rate_, 1.0);
-  const double proven = std::clamp(measured, most / (gain_ * gain_), most);
-  allowed_ = proven * std::max(gain_, 1 + kBoldness * (proven / fair_share_ - 1));
-  counting_since_ = now;
-  delivered_ = 0;
+  const double proven = std::clamp(delivered_ / slots, most / (gain_ * gain_), most);
+  const double batch = ratio(timing_.batch, timing_.packet);
+  delivered_ =
+      std::clamp(delivered_ - proven * slots, -kLateBatches * batch, kEarlyBatches * batch);
+
+  const double boldness = proven * gain_ < most ? 0 : kBoldness * (proven / fair_share_ - 1);
+  const double growth = drain_ > 0 ? 1 - drain : std::max(gain_, 1 + boldness);
+  allowed_ = proven * growth / evenness_;
+  drain_ = std::max(drain_ - kDrainFade, drain);
 }
 
 void Pacer::forget() {
-  allowed_ = 0;
+  allowed_ = drain_ = delivered_ = 0;
   counting_since_ = kNever;
-  delivered_ = 0;
 }
 
 }  // namespace weft

@@ -90,11 +90,11 @@ bool Sender::transmit(Packet& packet, Instant now, Instant& paced_until) {
 
 void Sender::pace(const Packet& packet) {
   Pacer& pacer = context_.congestion.pacer();
-  const double share = paths_->fair_share();
-  if (share < std::exchange(destination_.fair_share, share)) pacer.forget();
+  const PathRoom room = paths_->room();
+  if (room.share < std::exchange(destination_.fair_share, room.share)) pacer.forget();
   const double length =
       static_cast<double>(packet.length) / static_cast<double>(context_.slot_bytes);
-  pacer.packet_sent(length, share, context_.start);
+  pacer.packet_sent(length, room, context_.start);
 }
 
 bool Sender::expects_losses(Instant now) const {
@@ -201,7 +201,7 @@ Result<bool> Sender::receive(const Ack& ack, Instant now) {
   scoreboard_.apply(ack);
   if (const int delivered = in_flight - scoreboard_.in_flight();
       delivered > 0 && paths_ != nullptr) {
-    context_.congestion.pacer().packets_delivered(delivered, context_.arrived_at);
+    context_.congestion.learn_delivered(destination_, delivered, context_.arrived_at);
   }
   if (ack.serial == serial_) scoreboard_.record_answer(open_sent_at_);
   if (const auto path = ack_watch_.receive(ack, context_.timing.probe_return, now)) {

@@ -3,7 +3,9 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <utility>
 
+#include "core/base/random.h"
 #include "example_fabric.h"
 
 namespace weft {
@@ -17,22 +19,45 @@ class PacerTest : public testing::Test {
     const Instant began = now_;
     int packets = 0;
     for (; now_ < began + round_trips * timing_.feedback; ++packets) {
-      pacer_.packet_sent(1, fair_share, now_);
+      pacer_.packet_sent(1, {fair_share, evenness_}, now_);
       arrival_ = std::max(now_, arrival_ + scaled(timing_.packet, 1 / capacity));
-      pacer_.packets_delivered(1, arrival_);
+      // Acknowledgements cover a batch, and come late by a random time.
+      if (++unacknowledged_ == 8) {
+        heard_ = std::max(heard_, arrival_ + scaled(timing_.feedback, jitter_ * random_.unit()));
+        pacer_.packets_delivered(std::exchange(unacknowledged_, 0), queue_, heard_);
+      }
       now_ = std::max(now_ + timing_.packet, pacer_.opens_at());
     }
     return ratio(packets * timing_.packet, now_ - began);
   }
 
   void pause() { now_ += 2 * timing_.feedback; }
+  void find_queue(double harmless_queues) {
+    queue_ = scaled(timing_.harmless_queue, harmless_queues);
+  }
+  void use_paths_unevenly(double evenness) { evenness_ = evenness; }
+  void delay_acknowledgements(double round_trips) { jitter_ = round_trips; }
 
  private:
-  Settings settings_ = example_fabric();
+  // Its round trip is about as long as the longest overload that is promised.
+  static Settings slow_fabric() {
+    Settings settings = example_fabric();
+    settings.shape = {3, 4, 3};
+    settings.link_rate = Rate::from_bits_per_second(600'000'000);
+    return settings;
+  }
+
+  Settings settings_ = slow_fabric();
   Timing timing_{settings_};
   Pacer pacer_{settings_, timing_};
   Instant now_{1s};
   Instant arrival_;
+  Instant heard_;
+  Duration queue_{};
+  double evenness_ = 1;
+  double jitter_ = 0;
+  int unacknowledged_ = 0;
+  Random random_{1};
 };
 
 TEST_F(PacerTest, DoesNothingWhileNoPathIsMissing) {
@@ -48,6 +73,35 @@ TEST_F(PacerTest, ALoneSenderClimbsToItsFullRateAndStartsFromItsShareAfterAPause
   EXPECT_NEAR(send(2, 0.5, 1), 1, 0.01);
   pause();
   EXPECT_NEAR(send(2, 0.5, 1), 0.5, 0.01);
+}
+
+TEST_F(PacerTest, ComesBackDownWhenItsNeighboursReturn) {
+  send(100, 0.5, 1);
+  send(200, 0.5, 0.5);
+  EXPECT_NEAR(send(20, 0.5, 0.5), 0.51, 0.01);
+}
+
+TEST_F(PacerTest, IsNotCarriedUpwardsByIrregularAcknowledgements) {
+  delay_acknowledgements(0.5);
+  EXPECT_NEAR(send(2000, 0.5, 0.5), 0.51, 0.01);
+}
+
+TEST_F(PacerTest, SendsUnderItsShareWhileAQueueStandsAndForAWhileAfter) {
+  find_queue(1);
+  EXPECT_NEAR(send(20, 1, 1), 1, 0.001);
+  find_queue(2);
+  send(10, 1, 1);
+  EXPECT_NEAR(send(20, 1, 1), 0.96, 0.005);
+  find_queue(0);
+  EXPECT_LT(send(20, 1, 1), 0.98);
+  send(100, 1, 1);
+  EXPECT_NEAR(send(20, 1, 1), 1, 0.001);
+}
+
+TEST_F(PacerTest, DoesNotHandOnePathsLoadToTheOthersAtOnce) {
+  const double before = send(20, 2.0 / 3, 2.0 / 3);
+  use_paths_unevenly(0.75);  // One of two paths gets half as much as the other.
+  EXPECT_LT(send(2, 2.0 / 3, 2.0 / 3) / 0.75, 1.08 * before);
 }
 
 }  // namespace

@@ -87,7 +87,7 @@ class WeightedRotation final : public PathChooser {
     // One sample cannot say which link it waited at. But what is laid to the uplink adds up over
     // destinations if it belongs there, and cancels if it does not.
     Gauges& gauges = gauges_[sample.path];
-    loop_ = std::max(timing_.feedback, sample.age);
+    loop_ = std::max(timing_.steering_loop, sample.age);
     const auto excess = static_cast<float>(ratio(sample.excess, loop_));
     const float surprise =
         std::clamp(excess, -kLongestDelay, kLongestDelay) - delay_at(sample.path);
@@ -110,6 +110,8 @@ class WeightedRotation final : public PathChooser {
     }
     return std::exchange(swap_, std::nullopt);
   }
+
+  double evenness() const override { return evenness_; }
 
   double weight_of(PathId path) const override {
     const auto turn = std::ranges::find(turns_, path, &Turn::path);
@@ -176,7 +178,12 @@ class WeightedRotation final : public PathChooser {
       greatest = std::max(greatest, turn.share);
     }
     // Even the worst path carries a trickle, or nobody would learn that it has recovered.
-    for (Turn& turn : turns_) turn.share = std::exp(std::max(turn.share - greatest, kLeastShare));
+    float total = 0;
+    for (Turn& turn : turns_) {
+      turn.share = std::exp(std::max(turn.share - greatest, kLeastShare));
+      total += turn.share;
+    }
+    evenness_ = total / static_cast<float>(turns_.size());
   }
 
   // A swap upsets four links that had found their balance, and eager swapping feeds on the noise
@@ -204,6 +211,7 @@ class WeightedRotation final : public PathChooser {
 
   std::vector<Turn> turns_;
   size_t next_ = 0;
+  float evenness_ = 1;
   Duration
       loop_{};  // The unit of delays and of time, so that later feedback is acted on more gently.
   int samples_ = 0;  // Since the lap began.
