@@ -37,6 +37,8 @@ void PathGroup::set_paths(std::span<const Path> paths) {
 
 void PathGroup::review(const LinkTable& links, std::span<const Link> drained) {
   bool has_changed = false;
+  bool had_sound_path = false;
+  bool has_sound_path = false;
   for (const PathId id : order_) {
     State& state = states_[id];
     const bool was_failed = is_failed(id);
@@ -49,8 +51,13 @@ void PathGroup::review(const LinkTable& links, std::span<const Link> drained) {
     }
     if (is_failed(id)) state.suspended = false;
     if (was_failed && !is_failed(id)) chooser_->welcome_back(id);
-    has_changed |= was_failed != is_failed(id) || was_drained != state.drained;
+    if (!was_failed && is_failed(id)) state.proven = false;
+    had_sound_path |= !was_failed;
+    has_sound_path |= !is_failed(id);
+    has_changed |= (was_failed && !is_failed(id)) || was_drained != state.drained;
   }
+  // Surveys are small while any path is sound, so they prove nothing for data once none is.
+  has_changed |= had_sound_path && !has_sound_path;
   for (State& state : states_) state.proven &= !has_changed;
   select();
 }

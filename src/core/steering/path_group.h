@@ -31,7 +31,7 @@ class PathGroup {
   bool is_failed(PathId path) const { return is_failure(states_[path].condition); }
 
   // A survey has shown that these paths deliver. That outranks their labels while no sound path
-  // does, and until a label changes.
+  // does, and until their own label changes or another path comes back.
   void prove(uint32_t survey, std::span<const PathId> paths);
 
   // False only when the path set has no path.
