@@ -103,7 +103,7 @@ bool OfferExchange::accept(HostId from, const files::Answer& answer, Instant now
   if (from != receiver_ || answer.nonce().session() != session_) return false;
   if (serial < last_answered_ || serial > last_offered_) return false;
   last_answered_ = serial;
-  absence_ = {};
+  absence_ = Absence(timeout_);
   if (answer.state() != files::Answer::STALE_COOKIE) return true;
   if (cookie_ != answer.cookie()) {
     cookie_ = answer.cookie();
@@ -119,7 +119,7 @@ bool OfferExchange::was_cut_off(Instant now) const {
 Error OfferExchange::silence(Instant now) const {
   Absence absence = absence_;
   absence.note_timer(next_offer_, now);
-  if (std::optional<Error> error = absence.explain(context_.self, timeout_)) return *error;
+  if (std::optional<Error> error = absence.explain(context_.self, now)) return *error;
   if (was_cut_off(now)) {
     return {ErrorCode::kTimedOut,
             fmt::format("host{} could not reach host{} in {:g} s, because it was itself cut off; "

@@ -63,7 +63,7 @@ class OfferExchange {
   uint64_t cookie_ = 0;
   Duration gap_{};
   Instant next_offer_ = kNever;
-  Absence absence_;  // Since the last answer.
+  Absence absence_{timeout_};  // Since the last answer.
   Instant echo_sent_at_;
   int echoes_lost_ = 0;  // In a row, counting the one that is on its way.
   std::optional<Instant> cut_off_at_;

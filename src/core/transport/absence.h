@@ -16,14 +16,22 @@ namespace weft {
 // seem silent.
 class Absence {
  public:
-  void note_timer(Instant due, Instant now) { total_ += now - std::min(due, now); }
+  explicit Absence(Duration timeout) : timeout_(timeout) {}
+
+  void note_timer(Instant due, Instant now) {
+    if (due > now - timeout_ / kShortestStopsPerTimeout) return;
+    total_ += now - due;
+    ended_at_ = now;
+  }
 
   // The wait now counts from this time, and no more than all of it can have been missed.
   void count_from(Instant since, Instant now) { total_ = std::min(total_, now - since); }
 
-  // The error for a timeout, if this is its main cause.
-  std::optional<Error> explain(HostId self, Duration timeout) const {
-    if (total_ < scaled(timeout, kMainCause)) return std::nullopt;
+  // The error for a timeout, if this is its main cause and there has been no time since to find
+  // another.
+  std::optional<Error> explain(HostId self, Instant now) const {
+    if (total_ < scaled(timeout_, kMainCause) || ended_at_ < now - timeout_ / 4)
+      return std::nullopt;
     return Error{ErrorCode::kTimedOut,
                  fmt::format("host{} was itself stopped for {:.3g} s; check what pauses or starves "
                              "its daemon",
@@ -34,8 +42,11 @@ class Absence {
  private:
   // Less than half, since a stop begins some time before the timer that it delays.
   static constexpr double kMainCause = 0.4;
+  static constexpr int kShortestStopsPerTimeout = 32;
 
+  Duration timeout_;
   Duration total_{};
+  Instant ended_at_;
 };
 
 }  // namespace weft

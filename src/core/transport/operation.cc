@@ -48,6 +48,7 @@ Operation::Operation(Context& context, StreamTable& streams, Outbox& outbox, Req
       request_(std::move(request)),
       saved_(request_.schedule.incoming.size()),
       progress_(request_.timeout, now),
+      absence_(request_.timeout),
       roll_call_at_(now),
       timeout_(scaled(request_.timeout, 1 - kTimeoutSpread * context.random.unit())),
       deadline_(now + timeout_) {

@@ -139,7 +139,7 @@ Error Operation::explain_timeout(const std::vector<Suspect>& suspects, Instant n
   const std::string stalled =
       fmt::format("{} made no progress on host{} for {:.3g} s", request_.description, context_.self,
                   to_seconds(now - progress_.anywhere()));
-  if (std::optional<Error> error = absence_.explain(context_.self, timeout_)) {
+  if (std::optional<Error> error = absence_.explain(context_.self, now)) {
     error->message = fmt::format("{}: {}", stalled, error->message);
     return *error;
   }
@@ -178,10 +178,11 @@ Error Operation::explain_timeout(const std::vector<Suspect>& suspects, Instant n
   const Suspect& first = suspects.front();
   std::string message = fmt::format("{}: host{} {}", stalled, peer,
                                     cut.empty() ? first.symptom : "is cut off: " + cut);
-  // If several peers have fallen silent together, a later fault has probably hit this host, and
-  // what it heard before that says more than their silence.
+  // If several peers, or its own echo too, have fallen silent, a later fault has probably hit this
+  // host, and what it heard before that says more than their silence.
   const bool has_lost_touch =
-      first.code == ErrorCode::kTimedOut && answered_at_.size() > 1 && hears_no_peer(now);
+      first.code == ErrorCode::kTimedOut && hears_no_peer(now) &&
+      (answered_at_.size() > 1 || warnings_.before_losing_touch(progress_.anywhere()) != nullptr);
   const bool is_held_up = first.may_be_held_up && warnings_.is_waiting(peer, now - timeout_ / 2);
   if (is_held_up || has_lost_touch) return blame(peer, first.code, std::move(message), now);
   return {first.code, std::move(message), peer};
