@@ -204,8 +204,11 @@ Packet CableTest::next_probe(Instant now) {
     return rate_->next_probe(self_, now);
   }
   // Where small probes can settle it, they do so at a fraction of the cost.
-  const int along = full == Haste::kUrgent ? 1 : small_per_full();
-  const bool is_small = small >= std::max(full, Haste::kSoon) || full == Haste::kNone ||
+  // Only a full-size one can clear the link, though, so those are never left out for long.
+  const int along = full == Haste::kUrgent  ? 1
+                    : small == Haste::kSoon ? kSmallPerFullForBursts
+                                            : small_per_full();
+  const bool is_small = small == Haste::kUrgent || full == Haste::kNone ||
                         (small != Haste::kNone && small_in_a_row_ < along);
   small_in_a_row_ = is_small ? small_in_a_row_ + 1 : 0;
   const Size size = is_small ? kSmall : kFull;
@@ -245,7 +248,11 @@ Instant CableTest::deadline(Instant now) const {
 void CableTest::expire(Instant now) {
   const bool had_lost = losses_[kFull].lost_in_all() > 0;
   for (LossTest& test : losses_) test.count(now - overdue_after(), now);
-  if (!had_lost && losses_[kFull].lost_in_all() > 0) screening_ = kScreeningProbesForSize;
+  if (!had_lost && losses_[kFull].lost_in_all() > 0 && is_whole()) {
+    screening_ = kScreeningProbesForSize;
+  }
+  // What was lost while this host was itself cut off would outweigh all later evidence.
+  if (std::ranges::any_of(losses_, &LossTest::has_outlived_outage)) restart(now);
   if (rate_) rate_->expire(now);
   for (const Direction direction : Loops::kDirections) weigh_data(direction, 0, now);
   if (suspected_at_ < now - kRoundTripsOfCredit * timing_.round_trip) {
@@ -322,9 +329,10 @@ bool CableTest::has_recovered(Direction direction, Instant now) const {
 }
 
 // Probes are given up early, to keep the test moving. So a verdict waits for any that were only
-// late.
-bool CableTest::have_losses_stood(Instant now) {
-  if (losses_stand_at_ == kNever) {
+// late, and waits anew if the second direction joins the first.
+bool CableTest::have_losses_stood(size_t directions, Instant now) {
+  if (losses_stand_at_ == kNever || directions > directions_waiting_) {
+    directions_waiting_ = directions;
     screening_ = kScreeningProbes;  // They show whether it was only a burst.
     const bool is_flowing = std::ranges::all_of(losses_, &LossTest::is_flowing);
     losses_stand_at_ = now + timing_.probe_patience - timing_.probe_return + lateness_ -
@@ -342,7 +350,8 @@ std::vector<LinkState> CableTest::take_findings(Instant now) {
   for (const Direction direction : Loops::kDirections) {
     if (const auto found = find_loss(direction, now)) findings.push_back(*found);
   }
-  if (!findings.empty()) return have_losses_stood(now) ? findings : std::vector<LinkState>();
+  if (!findings.empty())
+    return have_losses_stood(findings.size(), now) ? findings : std::vector<LinkState>();
   losses_stand_at_ = kNever;
 
   // Any finding ends the test, so a link that has passed its probation waits for the other.

@@ -91,7 +91,7 @@ class CableTest {
   std::optional<LinkState> find_rate(Direction direction) const;
   bool may_recover(Direction direction) const;
   bool has_recovered(Direction direction, Instant now) const;
-  bool have_losses_stood(Instant now);
+  bool have_losses_stood(size_t directions, Instant now);
 
   const Settings& settings_;
   const Timing& timing_;
@@ -125,6 +125,7 @@ class CableTest {
   Instant pursued_at_ = Instant::min();
   Instant probation_since_ = kNever;
   Instant losses_stand_at_ = kNever;
+  size_t directions_waiting_ = 0;
   bool is_second_opinion_ = false;
   Instant active_at_;
 };

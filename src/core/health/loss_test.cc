@@ -31,6 +31,7 @@ constexpr int kLongRun = 700;
 constexpr size_t kMostDetoursWhenFull = 8;
 constexpr int kLossesInABurst = 3;
 constexpr int kLossesInABlackhole = 8;
+constexpr int kReturnsAfterOutage = 8;
 
 // Losses older than this many round trips convict nothing: the fault may have ended.
 constexpr int kFreshness = 100;
@@ -110,6 +111,7 @@ void LossTest::count(const Probe& probe, Instant now) {
   if (!is_lost) returned_sent_at_[probe.loop] = probe.sent_at;
   if (probe.loop < Loops::kCable) return count_detour(probe, now);
   has_met_burst_ |= evidence_[Loops::kCable].lost_in_a_row() >= kLossesInABurst;
+  has_met_outage_ |= evidence_[Loops::kControl].lost_in_a_row() >= kLossesInABurst;
   has_outlived_burst_ |= has_met_burst_ && probe.loop == Loops::kCable && !is_lost;
   sent_in_all_ += probe.loop == Loops::kCable;
   (probe.loop == Loops::kCable ? lost_in_all_ : lost_by_control_) += is_lost;
@@ -169,13 +171,18 @@ bool LossTest::may_fail(bool loses_data, bool is_known_gray) const {
   return cable.has_lost_lately() && (is_known_gray ? cable.is_troubled() : cable.lost() > 0);
 }
 
+bool LossTest::has_outlived_outage() const {
+  return has_met_outage_ && evidence_[Loops::kControl].returned_in_a_row() >= kReturnsAfterOutage;
+}
+
 bool LossTest::is_mild() const {
   return sent_in_all_ >= kLongRun && lost_in_all_ <= break_even() * sent_in_all_ &&
          !evidence_[Loops::kCable].is_troubled();
 }
 
 bool LossTest::accounts_for(const LossTest& other) const {
-  return lost_in_all_ > 0 && loss_in_all() > break_even() / 4 &&
+  // What the control loses too is lost by the prober's own cable, and says nothing of this one.
+  return lost_in_all_ > 2 * lost_by_control_ && loss_in_all() > break_even() / 4 &&
          other.lost_in_all_ < kLossesToLocate + 2 * loss_in_all() * other.sent_in_all_;
 }
 

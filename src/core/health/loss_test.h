@@ -61,6 +61,8 @@ class LossTest {
   bool accounts_for(const LossTest& other) const;
   bool has_met_burst() const { return has_met_burst_; }
   bool has_outlived_burst() const { return has_outlived_burst_; }
+  // Whether the control has lost everything for a time, and has since been returning again.
+  bool has_outlived_outage() const;
   bool is_control_alarming() const { return evidence_[Loops::kControl].is_troubled(); }
   int lost_in_all() const { return lost_in_all_; }
   double loss_in_all() const { return static_cast<double>(lost_in_all_) / sent_in_all_; }
@@ -109,6 +111,7 @@ class LossTest {
   int sent_in_all_ = 0;  // These two on the cable's own loop.
   int lost_in_all_ = 0;
   int lost_by_control_ = 0;
+  bool has_met_outage_ = false;
   bool has_met_burst_ = false;
   bool has_outlived_burst_ = false;
   Duration quickest_ = Duration::max();  // Of the returns on the cable's own loop.

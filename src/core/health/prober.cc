@@ -12,6 +12,8 @@ constexpr int kPlainCost = 10;  // For small ones in haste, and for any while th
 constexpr int kSoonCost = 20;
 constexpr int kRoutineCost = 40;
 
+constexpr uint32_t kProbesPerFairChoice = 4;
+
 // Of the host's link. A probe that seems to take longer to leave has met a stall.
 constexpr int kMostSlowdown = 16;
 
@@ -117,29 +119,52 @@ Instant Prober::may_send_at(Haste haste) const {
              : std::max(paid_until_ - allowance, routine_paid_until_ - allowance);
 }
 
-// Probes are clocked by their returns, so that they cannot overflow a slow link's queue.
+// Probes are clocked by their returns, so that they cannot overflow a slow link's queue. A dead
+// cable returns none and so fills the window, but each test may always have its part of it.
+bool Prober::has_room(const CableTest& test, bool is_window_full) const {
+  return !is_window_full ||
+         test.in_flight() * static_cast<double>(tests_.size()) < timing_.probe_window;
+}
+
 bool Prober::is_window_full() const {
   double probes = 0;
   for (const auto& [up, test] : tests_) probes += test.in_flight();
   return probes >= timing_.probe_window;
 }
 
+// The first of the most urgent tests that may send, going round from `next`. A fair choice takes
+// the first that may send at all.
+std::pair<Prober::Tests::iterator, CableTest::Haste> Prober::choose(Tests::iterator next,
+                                                                    bool is_fair, Instant now) {
+  const bool is_full = is_window_full();
+  std::pair chosen(tests_.end(), Haste::kNone);
+  for (size_t left = tests_.size(); left > 0; --left, ++next) {
+    if (next == tests_.end()) next = tests_.begin();
+    const Haste haste = next->second.haste(now);
+    if (haste <= chosen.second || now < may_send_at(haste) || !has_room(next->second, is_full))
+      continue;
+    chosen = {next, haste};
+    if (is_fair) break;
+  }
+  return chosen;
+}
+
 std::optional<Packet> Prober::transmit(Instant now) {
   auto chosen = tests_.find(last_served_);
   Haste haste = Haste::kUrgent;
   if (chosen == tests_.end() || !chosen->second.is_mid_train()) {
-    if (now < may_send_at(Haste::kUrgent) || is_window_full()) return std::nullopt;
-    // The most urgent go first, and equals take turns of a full packet's bytes.
-    haste = Haste::kNone;
-    auto next = bytes_this_turn_ < settings_.slot_bytes() ? tests_.lower_bound(last_served_)
-                                                          : tests_.upper_bound(last_served_);
-    for (size_t left = tests_.size(); left > 0; --left, ++next) {
-      if (next == tests_.end()) next = tests_.begin();
-      if (const Haste its = next->second.haste(now); its > haste) {
-        std::tie(chosen, haste) = std::pair(next, its);
-      }
-    }
-    if (now < may_send_at(haste)) return std::nullopt;
+    if (now < may_send_at(Haste::kUrgent)) return std::nullopt;
+    // The most urgent go first, and equals take turns of a full packet's bytes. Some faults keep a
+    // test urgent for good, so now and then all take turns, or no probation would ever end.
+    const bool is_fair = probes_ % kProbesPerFairChoice == 0;
+    const bool is_turn_over = bytes_this_turn_ >= settings_.slot_bytes();
+    const auto first = is_fair        ? tests_.upper_bound(last_served_fairly_)
+                       : is_turn_over ? tests_.upper_bound(last_served_)
+                                      : tests_.lower_bound(last_served_);
+    std::tie(chosen, haste) = choose(first, is_fair, now);
+    if (chosen == tests_.end()) return std::nullopt;
+    ++probes_;
+    if (is_fair) last_served_fairly_ = chosen->first;
   }
   if (std::exchange(last_served_, chosen->first) != chosen->first) bytes_this_turn_ = 0;
   Packet probe = chosen->second.next_probe(now);

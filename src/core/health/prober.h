@@ -44,6 +44,7 @@ class Prober {
 
  private:
   using Haste = CableTest::Haste;
+  using Tests = std::map<Link, CableTest>;
 
   CableTest& test_of(Link up, Instant now);
   Instant may_send_at(Haste haste) const;
@@ -51,6 +52,8 @@ class Prober {
   void pay(Duration link_time, int cost, Instant now);
   void pay_for_slowness(Instant left_at);
   bool is_window_full() const;
+  std::pair<Tests::iterator, Haste> choose(Tests::iterator next, bool is_fair, Instant now);
+  bool has_room(const CableTest& test, bool is_window_full) const;
   Duration probation_turn(Link up) const;
   void schedule_probation(Link up, Instant now);
 
@@ -61,9 +64,11 @@ class Prober {
   Random& random_;
 
   // Each by the cable's upward direction.
-  std::map<Link, CableTest> tests_;
+  Tests tests_;
   std::map<Link, Instant> next_probation_;
   Link last_served_;
+  Link last_served_fairly_;
+  uint32_t probes_ = 0;
   int64_t bytes_this_turn_ = 0;
   uint32_t patrols_ = 0;
 

@@ -91,6 +91,20 @@ TEST(Soak, KeepsEveryPromiseOnSeedsThatOnceTimedOutEarlyOrNamedTheWrongHost) {
   }
 }
 
+TEST(Soak, KeepsEveryPromiseOnSeedsWhoseProbesOnceWentAstray) {
+  const uint64_t seeds[] = {
+      1546,   // A test that stayed urgent starved a probation.
+      3496,   // Tests of dead cables filled the window for probes.
+      14646,  // So did one that had learnt to wait long, from a paused switch.
+      7353,   // Losses during the prober's own outage hid a wrong MTU.
+      5563,   // A second direction joined a verdict without waiting for late probes.
+  };
+  for (const uint64_t seed : seeds) {
+    const std::optional<Violation> violation = run_plan(draw_plan(seed)).violation;
+    EXPECT_FALSE(violation) << "weft soak --replay " << seed << ": " << violation->what;
+  }
+}
+
 TEST(Soak, ASeedGivesTheSameTraceEveryTime) {
   const auto trace = [](uint64_t seed) {
     std::string text;
