@@ -83,6 +83,7 @@ bool LossTest::probe_returned(uint64_t number, Instant now) {
   if (probe.loop == Loops::kCable) {
     quickest_ = std::min(quickest_, now - probe.sent_at);
     slowest_ = std::max(slowest_, now - probe.sent_at);
+    if (now - probe.sent_at > timing_.probe_overflow) overflowed_at_ = now;
   }
   count(Instant::min(), now);
   return true;
@@ -102,6 +103,9 @@ void LossTest::count(Instant overdue, Instant now) {
 
 void LossTest::count(const Probe& probe, Instant now) {
   const bool is_lost = !probe.has_returned;
+  // The control packets of many hosts can fill even the priority queue of an uplink that they
+  // share.
+  if (is_lost && probe.sent_at < overflowed_at_) return;
   // Without a control, one loss is reason to start one, and more prove no more.
   if (is_lost && !probe.has_control && lost_in_all_ > 0) {
     has_met_burst_ = true;

@@ -11,7 +11,8 @@
 namespace weft {
 
 // A stream of probes of one size, taking a cable's loops in turn, and what their fates show.
-// Probes travel in the priority class, where congestion does not reach, so a loss is a fault.
+// Probes travel in the priority class, where data does not reach, so a loss among short delays is a
+// fault.
 class LossTest {
  public:
   using Direction = Loops::Kind;
@@ -116,6 +117,7 @@ class LossTest {
   bool has_outlived_burst_ = false;
   Duration quickest_ = Duration::max();  // Of the returns on the cable's own loop.
   Duration slowest_{};
+  Instant overflowed_at_ = Instant::min();  // When one last came through a full queue.
 };
 
 }  // namespace weft

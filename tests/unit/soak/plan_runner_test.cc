@@ -117,6 +117,17 @@ TEST(Soak, ASeedGivesTheSameTraceEveryTime) {
   }
 }
 
+TEST(Soak, DrawsEveryRoughnessOfTheWorld) {
+  std::set<std::string> kinds;
+  for (uint64_t seed = 1; seed <= 300; ++seed) {
+    for (const std::string& kind : kinds_of_faults(draw_plan(seed))) kinds.insert(kind);
+  }
+  for (const char* kind : {"unequal cables", "jittery hosts", "background", "loss by size",
+                           "loss in bursts", "corrupt by size", "blackhole of large packets"}) {
+    EXPECT_TRUE(kinds.contains(kind)) << kind;
+  }
+}
+
 TEST(Soak, DrawsEveryKindOfFaultAndOfCollective) {
   std::set<FaultKind> faults;
   std::set<CollectiveKind> collectives;
