@@ -74,7 +74,8 @@ void CableTest::restart(Instant now) {
 void CableTest::start_rate_test(Instant now) {
   // A host's own cable has no control to tell its rate from the host's jitter.
   if (up_.touches_host() || settings_.rate_is_nominal || (rate_ && !rate_->is_over())) return;
-  rate_.emplace(loops_, timing_, settings_.slot_bytes(), random_.next(), now);
+  const int known = std::min(states_[0].rate_in_percent, states_[1].rate_in_percent);
+  rate_.emplace(loops_, timing_, settings_.slot_bytes(), known / 100.0, random_.next(), now);
   rate_tested_at_ = now;
 }
 
@@ -158,7 +159,7 @@ bool CableTest::is_alarming(Size size) const {
 }
 
 CableTest::Haste CableTest::haste_of(Size size, Instant now) const {
-  if (rate_ && rate_->is_in_doubt()) return Haste::kNone;
+  if (rate_ && rate_->may_be_crawling()) return Haste::kNone;
   if (size == kSmall && screening_ > 0) return Haste::kUrgent;
   // While a verdict waits, the control has more chances to show that the fault is this host's.
   if (losses_stand_at_ != kNever) return size == kSmall ? Haste::kRoutine : Haste::kNone;
@@ -184,7 +185,8 @@ bool CableTest::wants_full_probes(Instant now) const {
 CableTest::Haste CableTest::haste(Instant now) const {
   const Haste loss = std::max(haste_of(kSmall, now), haste_of(kFull, now));
   if (!rate_ || !rate_->has_probe(now)) return loss;
-  return rate_->is_in_doubt() ? Haste::kUrgent : std::max(loss, Haste::kRoutine);
+  // A link that is merely slow stays in use, so there is no hurry to name it.
+  return rate_->may_be_crawling() ? Haste::kUrgent : std::max(loss, Haste::kRoutine);
 }
 
 int CableTest::small_per_full() const {
@@ -200,7 +202,7 @@ Packet CableTest::next_probe(Instant now) {
   active_at_ = now;
   const Haste small = haste_of(kSmall, now);
   const Haste full = haste_of(kFull, now);
-  if (is_mid_train() || (rate_ && rate_->has_probe(now) && std::max(small, full) < Haste::kSoon)) {
+  if (is_mid_train() || (rate_ && rate_->has_probe(now) && small < Haste::kUrgent)) {
     return rate_->next_probe(self_, now);
   }
   // Where small probes can settle it, they do so at a fraction of the cost.

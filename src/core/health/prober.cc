@@ -151,7 +151,7 @@ std::pair<Prober::Tests::iterator, CableTest::Haste> Prober::choose(Tests::itera
 
 std::optional<Packet> Prober::transmit(Instant now) {
   auto chosen = tests_.find(last_served_);
-  Haste haste = Haste::kUrgent;
+  Haste& haste = last_haste_;  // A train is all paid for as its first probe is.
   if (chosen == tests_.end() || !chosen->second.is_mid_train()) {
     if (now < may_send_at(Haste::kUrgent)) return std::nullopt;
     // The most urgent go first, and equals take turns of a full packet's bytes. Some faults keep a

@@ -69,6 +69,7 @@ class Prober {
   Link last_served_;
   Link last_served_fairly_;
   uint32_t probes_ = 0;
+  Haste last_haste_ = Haste::kNone;
   int64_t bytes_this_turn_ = 0;
   uint32_t patrols_ = 0;
 

@@ -14,8 +14,9 @@ constexpr int kPacketsOfSlack = 6;
 constexpr int kRounds = 12;
 
 // No jitter explains this much, and every round on such a link takes long.
-constexpr double kObviousAbove = 5;
+constexpr double kObviousAbove = 3;
 constexpr int kRoundsWhenObvious = 3;
+constexpr double kMayCrawlAbove = 6;
 
 // Of the cable's trains. A link that loses them is for the loss tests to judge.
 constexpr int kMostSpoiltTrains = 2;
@@ -26,10 +27,12 @@ constexpr int kLongestPause = 16;
 
 }  // namespace
 
-RateTest::RateTest(const Loops& loops, const Timing& timing, int length, uint64_t seed, Instant now)
+RateTest::RateTest(const Loops& loops, const Timing& timing, int length, double known_share,
+                   uint64_t seed, Instant now)
     : loops_(loops),
       timing_(timing),
       length_(length),
+      known_share_(known_share),
       random_(seed),
       id_(random_.next()),
       deadline_(now) {
@@ -88,8 +91,17 @@ void RateTest::end_train(Instant now) {
   const bool has_both = std::ranges::all_of(Loops::kDirections, [this](Loops::Kind direction) {
     return loops_.routes[direction].empty() || quickest_[direction] != Duration::max();
   });
-  is_over_ = !is_slow(cable) || spoilt_trains_ == kMostSpoiltTrains ||
+  is_over_ = !is_slow(cable) || is_as_known(cable) || spoilt_trains_ == kMostSpoiltTrains ||
              rounds_ >= (is_obvious && has_both ? kRoundsWhenObvious : kRounds);
+}
+
+bool RateTest::may_be_crawling() const {
+  return is_in_doubt() && quickest_[Loops::kCable] > scaled(nominal(), kMayCrawlAbove);
+}
+
+bool RateTest::is_as_known(Duration spread) const {
+  const double error = ratio(spread, nominal()) * known_share_;
+  return known_share_ < 1 && error < kSlowAbove && error > 1 / kSlowAbove;
 }
 
 bool RateTest::is_slow(Duration spread) const {
@@ -99,6 +111,7 @@ bool RateTest::is_slow(Duration spread) const {
 
 std::optional<double> RateTest::share(Loops::Kind direction) const {
   if (!is_over_ || spoilt_trains_ == kMostSpoiltTrains) return std::nullopt;
+  if (is_as_known(quickest_[Loops::kCable])) return std::nullopt;
   const Duration spread = std::min(quickest_[Loops::kCable], quickest_[direction]);
   return is_slow(spread) ? ratio(nominal(), spread) : 1;
 }

@@ -10,14 +10,17 @@ namespace weft {
 // Measures a cable's rate by trains of full-size probes. A train leaves back to back and overtakes
 // all data, so it returns spread out by the slowest link that it crossed and by nothing else.
 // Hosts' jitter spreads it too, so a link is slow only if its quickest train is slower than the
-// control's slowest. One quick train ends the test.
+// control's slowest. One quick train ends the test, and so does one that shows nothing new.
 class RateTest {
  public:
-  RateTest(const Loops& loops, const Timing& timing, int length, uint64_t seed, Instant now);
+  // `known_share` is the part of the nominal rate at which the cable is already held to run.
+  RateTest(const Loops& loops, const Timing& timing, int length, double known_share, uint64_t seed,
+           Instant now);
 
   uint64_t id() const { return id_; }
   bool is_over() const { return is_over_; }
   bool is_in_doubt() const { return !is_over_ && quickest_[Loops::kCable] != Duration::max(); }
+  bool may_be_crawling() const;
   bool is_mid_train() const { return sent_ > 0 && sent_ < timing_.probe_train; }
   bool has_probe(Instant now) const { return !is_over_ && sent_ == 0 && now >= deadline_; }
 
@@ -27,17 +30,20 @@ class RateTest {
   Instant deadline() const { return is_over_ ? kNever : deadline_; }
   void expire(Instant now);
 
-  // Of the nominal rate, once it is over: 1 unless it is clearly less. None if trains were lost.
+  // Of the nominal rate, once it is over: 1 unless it is clearly less. None if trains were lost,
+  // or nothing has changed.
   std::optional<double> share(Loops::Kind direction) const;
 
  private:
   Duration nominal() const { return (timing_.probe_train - 1) * timing_.packet; }
+  bool is_as_known(Duration spread) const;
   bool is_slow(Duration spread) const;
   void end_train(Instant now);
 
   const Loops& loops_;
   const Timing& timing_;
   int length_;
+  double known_share_;
   Random random_;
   uint64_t id_;
   Instant deadline_;  // For the next train to start, or for this one's next probe to return.

@@ -18,7 +18,7 @@ struct Route {
 // Runs a test whose loops have these routes, and returns the share of the link's rate that it
 // finds.
 std::optional<double> measure(const std::array<std::vector<Route>, Loops::kKinds>& routes,
-                              Loops::Kind direction) {
+                              Loops::Kind direction, double known_share = 1) {
   Loops loops;
   for (size_t kind = 0; kind < routes.size(); ++kind) {
     for (size_t index = 0; index < routes[kind].size(); ++index) {
@@ -27,7 +27,7 @@ std::optional<double> measure(const std::array<std::vector<Route>, Loops::kKinds
   }
   const Timing timing(kSettings);
   Instant now;
-  RateTest test(loops, timing, kSettings.slot_bytes(), 1, now);
+  RateTest test(loops, timing, kSettings.slot_bytes(), known_share, 1, now);
   while (!test.is_over()) {
     now = test.deadline();
     test.expire(now);
@@ -47,6 +47,14 @@ std::optional<double> measure(const std::array<std::vector<Route>, Loops::kKinds
 TEST(RateTest, ALinkThatRepeatsPacketsIsNotSlow) {
   const Route repeats{.copies = 2};
   EXPECT_EQ(measure({{{repeats}, {repeats}, {repeats}, {Route{}}}}, Loops::kUp), 1);
+}
+
+TEST(RateTest, OnlyAChangeOfRateIsNews) {
+  const Route slow{.slowdown = 4};
+  const std::array<std::vector<Route>, Loops::kKinds> routes = {
+      {{slow}, {slow}, {slow}, {Route{}}}};
+  EXPECT_EQ(measure(routes, Loops::kUp, 0.25), std::nullopt);
+  EXPECT_NEAR(measure(routes, Loops::kUp, 0.5).value_or(0), 0.25, 0.001);
 }
 
 TEST(RateTest, OnlyTheSlowDirectionIsBlamedThoughMostDetoursOfTheOtherLoseTheirTrains) {

@@ -40,6 +40,26 @@ INSTANTIATE_TEST_SUITE_P(, OneWayFault,
                                          Case{"FlapsEvery3ms", "kind = 'flap', period = '3ms'"}),
                          testing::PrintToStringParamName());
 
+// Probes alone would need 8 ms, since the link carries only a quarter as many of them.
+TEST(Health, LostDataHastensTheVerdictOnBitErrors) {
+  for (int seed = 1; seed <= 3; ++seed) {
+    const ScenarioResult result = simulate(fmt::format("seed = {}\n", seed) + ring_job(3) + R"(
+      fabric = {leaves = 4, spines = 4, hosts_per_leaf = 4, link_rate = '100Gbps'}
+      fault = [{kind = 'loss', link = 'spine2>leaf1', at = '1ms', share = 0.02, by_size = true}])");
+    EXPECT_THAT(result["blamed"], ElementsAre("spine2>leaf1"));
+    EXPECT_LT(cleared_after(result), 4e-3);
+  }
+}
+
+// One host's probes hold up the whole ring, so they must be few once the link has its name.
+TEST(Health, WatchingAGrayLinkCostsLittle) {
+  const ScenarioResult result = simulate(ring_job(8) + R"(
+    fabric = {leaves = 4, spines = 6, hosts_per_leaf = 4, link_rate = '400Gbps'}
+    fault = [{link = 'leaf1-spine2', kind = 'loss', share = 0.003}])");
+  EXPECT_THAT(result["named"], testing::Not(IsEmpty()));
+  EXPECT_LT(result["jobs"][0]["p50_slowdown"], 1.13);
+}
+
 TEST(Health, BurstsOfLossAreBlamed) {
   const ScenarioResult result =
       ring_with("{kind = 'loss', link = 'leaf1>spine2', share = 0.02, burst = '20us'}", 60);
