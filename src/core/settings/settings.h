@@ -16,8 +16,8 @@ namespace weft {
 // set by name only so that they can be swept; journal/ has the sweeps.
 struct Tuning {
   // Path weights. Delays are in round trips (Timing::feedback).
-  double share_gain = 0.6;    // How much a path's present delay takes from its share.
-  double weight_gain = 0.15;  // How much a round trip of it takes from its lasting weight.
+  double share_gain = 0.9;    // How much a path's present delay takes from its share.
+  double weight_gain = 0.25;  // How much a round trip of it takes from its lasting weight.
   double weight_leak = 0.02;  // How far weights return to even in a round trip.
   double uplink_part =
       0.5;  // The part of a surprise that is laid to the uplink, which all destinations share.
@@ -26,7 +26,7 @@ struct Tuning {
   // Spares.
   double scout_every = 16;  // Data packets for each scout.
   double swap_rate =
-      0.06;  // The chance of a swap, for each unit of delay saved, were one path in use.
+      0.1;  // The chance of a swap, for each unit of delay saved, were one path in use.
   double swap_cost = 0.35;  // The least saving that is worth one.
 
   // Windows. Delays are in Timing::queue_unit, which is the same unless buffers are shallow.
@@ -37,7 +37,7 @@ struct Tuning {
   double excess_part = 0.3;    // How much a window heeds delay that only some of its paths have.
   double incast_target =
       0.45;  // What is left of the target among more senders than a buffer has packets.
-  double window_gain = 0.5;     // The part of the error that one round trip corrects.
+  double window_gain = 0.35;    // The part of the error that one round trip corrects.
   double drop_cut = 0.25;       // Packets taken from a window for each one that a full queue drops.
   double drop_pause = 32;       // Receipts after a drop before the window may grow again.
   double window_floor = 0.75;   // The least part of its fair share that a window keeps.

@@ -8,7 +8,7 @@ namespace weft {
 namespace {
 
 constexpr float kLongestStep = 0.5F;
-constexpr float kLeastResponsiveness = 0.1F;
+constexpr float kLeastResponsiveness = 0.14F;
 
 float ticks(Duration duration, double factor = 1) {
   return static_cast<float>(static_cast<double>(duration.count()) * factor);
