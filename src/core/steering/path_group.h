@@ -28,6 +28,7 @@ class PathGroup {
 
   // Reads the state of each path's links again.
   void review(const LinkTable& links, std::span<const Link> drained);
+  bool is_slow(PathId path) const { return states_[path].condition == Condition::kSlow; }
   bool is_failed(PathId path) const { return is_failure(states_[path].condition); }
 
   // A survey has shown that these paths deliver. That outranks their labels while no sound path
