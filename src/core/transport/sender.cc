@@ -183,8 +183,7 @@ Result<bool> Sender::receive(const Ack& ack, Instant now) {
 
   const uint64_t arrived = scoreboard_.arrived();
   const bool has_advanced = ack.received > received_ || ack.saved > acknowledged_;
-  if (has_advanced || ack.limit > limit_ || !ack.receipts.empty()) waiting_since_ = now;
-  if (has_advanced || ack.limit > limit_) moved_at_ = now;
+  if (has_advanced || ack.limit > limit_) waiting_since_ = moved_at_ = now;
   unanswered_opens_ = 0;
   unknown_there_ = false;
   destination_.contenders = std::max<int>(ack.contenders, 1);
@@ -199,6 +198,7 @@ Result<bool> Sender::receive(const Ack& ack, Instant now) {
 
   const int in_flight = scoreboard_.in_flight();
   scoreboard_.apply(ack);
+  if (scoreboard_.arrived() > arrived) waiting_since_ = moved_at_ = now;
   if (const int delivered = in_flight - scoreboard_.in_flight();
       delivered > 0 && paths_ != nullptr) {
     context_.congestion.learn_delivered(destination_, delivered, context_.arrived_at);
@@ -317,6 +317,9 @@ void Sender::learn_loss(PathId path, bool is_overdue, Instant now) {
       (paths_ != nullptr && paths_->queueing_delay(path) > context_.timing.full_queue / 2)) {
     ++context_.counters.dropped_packets;
     context_.congestion.learn_drop(destination_);
+    context_.steering.report_delay(peer(), path, now);
+  } else if (is_overdue && paths_ != nullptr && paths_->is_slow(path)) {
+    // It is most likely still on its way, and probes would only make the link slower.
     context_.steering.report_delay(peer(), path, now);
   } else {
     ++context_.counters.lost_packets;
