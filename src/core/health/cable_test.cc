@@ -173,13 +173,16 @@ bool CableTest::wants_small_probes() const {
   // They stand in for full-size ones, so a chance loss among them must soon be shown up as that.
   // They spend no credit, so only the part of it that expires may keep them going.
   const bool stands_in = credit_ > kLeastFullProbes && !is_gray() && is_loss_of_any_size();
-  return stands_in || losses_[kSmall].may_fail(false, is_gray());
+  return stands_in || losses_[kSmall].may_fail(0, is_gray());
 }
 
 bool CableTest::wants_full_probes(Instant now) const {
   if (!is_whole()) return is_alarming(kFull);
-  const bool is_heavy = loses_data(Loops::kUp, kFull, now) || loses_data(Loops::kDown, kFull, now);
-  return !is_loss_of_any_size() && losses_[kFull].may_fail(is_heavy, is_gray());
+  double data_loss = 0;
+  for (const Direction direction : Loops::kDirections) {
+    if (loses_data(direction, kFull, now)) data_loss += reports_[direction].evidence.loss();
+  }
+  return !is_loss_of_any_size() && losses_[kFull].may_fail(data_loss, is_gray());
 }
 
 CableTest::Haste CableTest::haste(Instant now) const {

@@ -24,6 +24,8 @@ class LossEvidence {
   // For data, whose losses are reported in batches, and whose deliveries are only estimated.
   void count_batch(int lost, double delivered) {
     score_ = std::max(score_ + delivered * per_return_, 0.0);
+    sent_ = (score_ > 0 ? sent_ + delivered : 0) + lost;
+    lost_ = (score_ > 0 ? lost_ : 0) + lost;
     score_ = std::min(score_ + lost * kPerLoss, kHighest);
   }
 
@@ -59,7 +61,7 @@ class LossEvidence {
 
   // These count from when the sum last left zero.
   int lost() const { return lost_; }
-  double loss() const { return static_cast<double>(lost_) / std::max(sent_, 1); }
+  double loss() const { return lost_ / std::max(sent_, 1.0); }
 
   int returned_in_a_row() const { return returned_in_a_row_; }
   int lost_in_a_row() const { return lost_in_a_row_; }
@@ -80,7 +82,7 @@ class LossEvidence {
   double per_return_;
   double score_ = kAlarm;
   double since_trouble_ = 0;
-  int sent_ = 0;
+  double sent_ = 0;
   int lost_ = 0;
   int lost_in_a_row_ = 0;
   int returned_in_a_row_ = 0;

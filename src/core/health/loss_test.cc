@@ -25,7 +25,7 @@ constexpr double kLossesToSpare = 6;
 constexpr int kLossesToLocate = 4;
 constexpr int kLossesToOrient = 2;
 
-// A link that loses 1% has a run this long once in a thousand.
+// In this many probes a link that loses 1% all but surely loses some.
 constexpr int kLongRun = 700;
 
 constexpr size_t kMostDetoursWhenFull = 8;
@@ -168,10 +168,11 @@ bool LossTest::has_failed(Direction direction, bool reverse_is_sound, bool loses
          (is_reverse_spared || detours_[direction].all_lost_at > fresh);
 }
 
-bool LossTest::may_fail(bool loses_data, bool is_known_gray) const {
+bool LossTest::may_fail(double data_loss, bool is_known_gray) const {
   const LossEvidence& cable = evidence_[Loops::kCable];
   if (evidence_[Loops::kControl].has_failed()) return false;
-  if (loses_data) return cable.returned_in_a_row() < kLongRun && !is_control_alarming();
+  if (cable.returned_in_a_row() * data_loss < kLossesToSpare && data_loss > 0)
+    return !is_control_alarming();
   return cable.has_lost_lately() && (is_known_gray ? cable.is_troubled() : cable.lost() > 0);
 }
 

@@ -54,8 +54,9 @@ class LossTest {
 
   // Whether the cable is carrying probes, so that no switch on it can merely be stalled.
   bool is_flowing() const { return evidence_[Loops::kCable].lost_in_a_row() == 0; }
-  // Whether the cable has lately lost enough that more probes could well convict it.
-  bool may_fail(bool loses_data, bool is_known_gray) const;
+  // Whether the cable has lately lost enough that more probes could well convict it, or not yet
+  // carried enough to rule out `data_loss`.
+  bool may_fail(double data_loss, bool is_known_gray) const;
   // Whether it has carried many probes, and lost too few to fail.
   bool is_mild() const;
   // Whether this cable loses so often that `other`, a test with larger probes, shows nothing new.
