@@ -170,9 +170,10 @@ bool LossTest::has_failed(Direction direction, bool reverse_is_sound, bool loses
 
 bool LossTest::may_fail(double data_loss, bool is_known_gray) const {
   const LossEvidence& cable = evidence_[Loops::kCable];
-  if (evidence_[Loops::kControl].has_failed()) return false;
-  if (cable.returned_in_a_row() * data_loss < kLossesToSpare && data_loss > 0)
-    return !is_control_alarming();
+  // If the prober's own cable loses, every loop does.
+  if (lost_by_control_ > 0 && kLossesPerControlLoss * lost_by_control_ >= lost_in_all_)
+    return false;
+  if (data_loss > 0 && cable.returned_in_a_row() * data_loss < kLossesToSpare) return true;
   return cable.has_lost_lately() && (is_known_gray ? cable.is_troubled() : cable.lost() > 0);
 }
 
