@@ -147,6 +147,10 @@ bool CableTest::has_cleared(Link link, Instant time) const {
          losses_[kFull].crossed_at(link == up_ ? Loops::kUp : Loops::kDown) >= time;
 }
 
+bool CableTest::is_passing_probation() const {
+  return probation_since_ != kNever && losses_[kSmall].lost_in_all() == 0;
+}
+
 bool CableTest::is_control_alarming() const {
   return std::ranges::any_of(losses_, &LossTest::is_control_alarming);
 }
@@ -233,6 +237,7 @@ void CableTest::probe_returned(const Packet& probe, Instant arrived_at, Instant 
   // Slowness is not loss. The test starts again, and waits longer.
   lateness_ = std::clamp(Timestamp::of(now).since(probe.sent_at), lateness_,
                          std::max(lateness_, 2 * timing_.probe_patience));
+  if (probation_failed_at_ > now - timing_.probe_patience) probation_since_ = now;
   restart(now);
 }
 
@@ -368,7 +373,9 @@ std::vector<LinkState> CableTest::take_findings(Instant now) {
     ++on_probation;
     if (has_recovered(direction, now)) recovered.push_back({.link = link_of(direction)});
   }
-  if (on_probation == 0) probation_since_ = kNever;
+  if (on_probation == 0 && std::exchange(probation_since_, kNever) != kNever) {
+    probation_failed_at_ = now;
+  }
   return findings.empty() && recovered.size() == on_probation ? recovered : findings;
 }
 

@@ -45,6 +45,7 @@ class CableTest {
   // Whether full-size probes have crossed the link since `time`, with no cause for alarm.
   bool has_cleared(Link link, Instant time) const;
   bool is_control_alarming() const;
+  bool is_passing_probation() const;
 
   Haste haste(Instant now) const;
   bool is_mid_train() const { return rate_ && rate_->is_mid_train(); }
@@ -124,6 +125,7 @@ class CableTest {
   Instant suspected_at_ = Instant::min();
   Instant pursued_at_ = Instant::min();
   Instant probation_since_ = kNever;
+  Instant probation_failed_at_ = Instant::min();
   Instant losses_stand_at_ = kNever;
   size_t directions_waiting_ = 0;
   bool is_second_opinion_ = false;

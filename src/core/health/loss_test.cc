@@ -8,7 +8,10 @@
 namespace weft {
 namespace {
 
-constexpr size_t kMostGivenUp = 256;
+// Of the probes that were given up, it remembers the first few, which a paused switch may still
+// hold, and the latest, which may only be late.
+constexpr size_t kMostGivenUp = 1024;
+constexpr int kFirstGivenUp = 16;
 
 // If the prober's own cable is at fault, the control loses as often as the rest. So a cable must
 // lose this many more than a multiple of the control's losses. Small probes can afford more proof.
@@ -97,7 +100,8 @@ void LossTest::count(Instant overdue, Instant now) {
     if (probe.has_returned) continue;
     --in_flight_;
     given_up_.insert(counted_);
-    if (given_up_.size() > kMostGivenUp) given_up_.erase(std::prev(given_up_.end(), 2));
+    if (given_up_.size() > kMostGivenUp)
+      given_up_.erase(std::next(given_up_.begin(), kFirstGivenUp));
   }
 }
 

@@ -132,19 +132,21 @@ bool Prober::is_window_full() const {
   return probes >= timing_.probe_window;
 }
 
-// The first of the most urgent tests that may send, going round from `next`. A fair choice takes
-// the first that may send at all.
+// The first of the most urgent tests that may send, going round from `next`. A fair choice ignores
+// urgency, but prefers a probation that is going well, since that will soon be over.
 std::pair<Prober::Tests::iterator, CableTest::Haste> Prober::choose(Tests::iterator next,
                                                                     bool is_fair, Instant now) {
   const bool is_full = is_window_full();
   std::pair chosen(tests_.end(), Haste::kNone);
+  int best = -1;
   for (size_t left = tests_.size(); left > 0; --left, ++next) {
     if (next == tests_.end()) next = tests_.begin();
-    const Haste haste = next->second.haste(now);
-    if (haste <= chosen.second || now < may_send_at(haste) || !has_room(next->second, is_full))
-      continue;
+    const CableTest& test = next->second;
+    const Haste haste = test.haste(now);
+    const int rank = is_fair ? int{test.is_passing_probation()} : static_cast<int>(haste);
+    if (rank <= best || now < may_send_at(haste) || !has_room(test, is_full)) continue;
     chosen = {next, haste};
-    if (is_fair) break;
+    best = rank;
   }
   return chosen;
 }

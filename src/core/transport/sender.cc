@@ -60,7 +60,11 @@ bool Sender::transmit(Packet& packet, Instant now, Instant& paced_until) {
 
   packet.stream_id = receiver_id_;
   packet.sent_at = Timestamp::of(context_.start);
-  if (take_measuring_packet(packet, now)) return true;
+  // On a slow link a scout is due at every turn, so data must follow each.
+  if (!std::exchange(has_just_scouted_, false) && take_measuring_packet(packet, now)) {
+    has_just_scouted_ = packet.kind == PacketKind::kScout;
+    return true;
+  }
 
   if (scoreboard_.in_flight() == 0) waiting_since_ = now;
   if (!repeat) moved_at_ = now;

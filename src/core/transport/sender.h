@@ -94,6 +94,7 @@ class Sender {
   uint64_t received_ = 0;
   uint64_t acknowledged_ = 0;
   bool finished_ = false;
+  bool has_just_scouted_ = false;
   bool wants_chasers_ = false;
   bool unknown_there_ = false;
   bool is_sending_ = false;  // Whether the last-hop window has been set up for this stream.

@@ -98,6 +98,10 @@ TEST(Soak, KeepsEveryPromiseOnSeedsWhoseProbesOnceWentAstray) {
       14646,  // So did one that had learnt to wait long, from a paused switch.
       7353,   // Losses during the prober's own outage hid a wrong MTU.
       5563,   // A second direction joined a verdict without waiting for late probes.
+      47790,  // A dead direction's probes pushed the other's late ones out of memory.
+      47076,  // A probation that was going well got too few turns to end.
+      48790,  // Late probes ended every probation.
+      28028,  // Scouts took all of a stream's turns on a slow link.
   };
   for (const uint64_t seed : seeds) {
     const std::optional<Violation> violation = run_plan(draw_plan(seed)).violation;
