@@ -387,9 +387,9 @@ std::optional<Packet> Transport::transmit_data(Instant now) {
   packet.emplace();
   Instant paced_until = kNever;
   const bool has_packet = turns_.offer([&](Operation& operation) {
-    if (!operation.transmit(*packet, now, paced_until)) return false;
+    if (!operation.transmit(*packet, now, paced_until)) return Turns::Use::kDeclined;
     deadline_ = std::min(deadline_, operation.deadline());
-    return true;
+    return packet->kind == PacketKind::kData ? Turns::Use::kSentData : Turns::Use::kMeasured;
   });
   paced_until_ = has_packet ? kNever : paced_until;
   if (has_packet) {

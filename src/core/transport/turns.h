@@ -22,14 +22,19 @@ class Turns {
   void remove(const Operation& operation, const Request& request);
   bool empty() const { return classes_.empty(); }
 
-  // Offers the link to operations until `transmit(operation)` returns true. Those that decline keep
+  // A scout or a reference does not use up a turn, as on a slow link the next may be long in
+  // coming.
+  enum class Use : uint8_t { kDeclined, kMeasured, kSentData };
+
+  // Offers the link to operations until `transmit(operation)` takes it. Those that decline keep
   // their place in line. Otherwise one that always comes right after another to the same host would
   // always find their shared window just closed.
   template <typename Transmit>
   bool offer(Transmit transmit) {
     for (auto each = classes_.begin(); each != classes_.end(); ++each) {
-      if (!each->offer(transmit)) continue;
-      charge(each);
+      const Use use = each->offer(transmit);
+      if (use == Use::kDeclined) continue;
+      if (use == Use::kSentData) charge(each);
       return true;
     }
     return false;
@@ -43,13 +48,13 @@ class Turns {
     std::list<Operation*> operations;  // The next in line first.
 
     template <typename Transmit>
-    bool offer(Transmit& transmit) {
+    Use offer(Transmit& transmit) {
       for (auto each = operations.begin(); each != operations.end(); ++each) {
-        if (!transmit(**each)) continue;
-        operations.splice(operations.end(), operations, each);
-        return true;
+        const Use use = transmit(**each);
+        if (use == Use::kSentData) operations.splice(operations.end(), operations, each);
+        if (use != Use::kDeclined) return use;
       }
-      return false;
+      return Use::kDeclined;
     }
   };
   using Classes = std::list<Class>;
