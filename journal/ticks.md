@@ -8,7 +8,7 @@ its packet a few. So the thing to save is wake-ups and datagrams, not instructio
 **What we do.** A node may wake once a tick on average, and can save up 32 wake-ups. A quiet node therefore wakes the moment a
 packet comes, which helps a lone small all-reduce. A busy one sleeps through a tick and then handles everything at once;
 [virtual time](virtual-time.md) keeps that from costing link time. The tick is chosen so that wake-ups and datagrams take about
-a quarter of the machine, between 400 us and 1.5 ms plus one and a half packets.
+a quarter of the machine, between 400 us and 1.5 ms plus two packets.
 
 All figures are from an otherwise idle VM of 32 cores; [docs/data/ticks.txt](../docs/data/ticks.txt) has every run.
 

@@ -71,7 +71,7 @@ void suit_to_processes(ClusterPlan& plan, int cores) {
     most_nodes = std::max(most_nodes, machine.nodes.size());
   }
   // On slow links a tick of a few packets already costs too much time.
-  const Duration longest = settings.packet_time() * 3 / 2 + 1500us;
+  const Duration longest = settings.packet_time() * 2 + 1500us;
   const Duration affordable = scaled(dearest_tick, 1 / (kShareOfCoresForThese * cores));
   const Duration shortest = has_bursts(plan) ? kShortestTickOnFastLinks : kUsualShortestTick;
   set_tick(plan, whole_microseconds(std::clamp(affordable, shortest, longest)));
