@@ -73,6 +73,8 @@ The soak and the rough scenarios found each of these.
 
 ## The soak
 
+These were the first figures. [The causes were later traced](soak-on-plain-switches.md).
+
 Seeds 4065546, 3065148, 3097347 and 71049972 pass, though the soak now draws other faults for them.
 Of 20,000 from 12,000,001, which were not used for mending, at one time **15 failed.** None gave a wrong answer.
 

@@ -30,8 +30,9 @@ class Absence {
   // The error for a timeout, if this is its main cause and there has been no time since to find
   // another.
   std::optional<Error> explain(HostId self, Instant now) const {
-    if (total_ < scaled(timeout_, kMainCause) || ended_at_ < now - timeout_ / 4)
+    if (total_ < scaled(timeout_, kMainCause) || ended_at_ < now - timeout_ / 4) {
       return std::nullopt;
+    }
     return Error{ErrorCode::kTimedOut,
                  fmt::format("host{} was itself stopped for {:.3g} s; check what pauses or starves "
                              "its daemon",

@@ -1,0 +1,44 @@
+# The soak on plain switches
+
+**The problem.** With switches that only forward, 55 of the first 40,000 seeds failed. None gave a wrong answer.
+Most were timeouts without a cause. We had put them down to slow host cables, since nearly every such seed has one.
+That was a wrong guess: a slow cable is only how the soak makes a group with a short timeout, of 60 to 100 round trips.
+
+## What each class was
+
+| symptom, and a seed | mechanism | mend |
+|---|---|---|
+| timeout, 8620 | Replayed packets passed for round trips of 4 to 7 times the true one and queues of 10 to 38 round trips. With all in flight lost, nothing corrected them. | A second copy moves no window, and an echo counts only if it is newer than the last. |
+| timeout, 132158 | A pause at the receiver left the same stale delay, and lost packets held a shared window. | No allowance for a queue exceeds two buffers, or a sixteenth of the timeout. |
+| timeout, 12004357 | The lab gave background traffic its share of the nominal rate: seven times what a degraded cable carried. | The model multiplies shares, as the ideal does. See [replaced-tests](replaced-tests.md). |
+| timeout, 8324 | A peer's survey of small packets proved a path with a wrong MTU. | Each host pads its own half. |
+| timeout, 28028 | On a slow link a scout is due at every turn, and took it. Notices did the same to the whole transport. | Measuring uses up no turn. A round trip of notices is a burst. |
+| timeout, 227512 | Reads of a source doubled until one outlasted the timeout. | They grow only while they are quick. |
+| wrong host named, 101497, 77933 | Queries and warnings were sent once, so two lost packets made a culprit. | Queries are repeated, and answered with the warning. |
+| wrong host named, 197590, 17036 | A host that was paused, or cut off behind a slow link, found all its peers silent. | It measures its own timers, and misses an echo once that has left. |
+| early timeout, 127565 | News of progress is dated early by a query's trip, which included its wait for a slow link. | Queries are dated as they leave. |
+| link still out, 1546, 3496 | Strict priority among tests, and one window that a dead cable's probes filled. | Every fourth probe is shared out, and each test has its part of the window. |
+| link still out, 48790; sound link blamed, 47790, 5563 | Late probes did not undo what they had caused. | They resume a probation, are remembered for longer, and each direction waits for them. |
+| wrong MTU missed, 7353 | The control had lost hundreds in the prober's own outage, and the cable had to lose four times that. | The test starts afresh. |
+| sound link blamed, 3093964 | Four hosts' control packets filled their one uplink's priority queue. | Losses among probes that come through a full queue do not count. |
+| sound link called slow, 34897 | Duplicates spread a train. | Their time is taken off. |
+| saved file in doubt, 103552 | With the newer of a journal's two files removed, the older said "checked". The old design had this too. | The outcome goes into both. |
+| no fabric, 12017069 | The simulator's patience left out the stall allowance. | See [replaced-tests](replaced-tests.md). |
+
+The first and third rows and the survey took those 55 failures to 14. The rest were one seed in 20,000 to 250,000 each.
+To find them we ran only the fifth of the seeds that have a short timeout.
+
+## What we tried and dropped
+
+- Bounding every wait by the timeout, the round trip included. It cured no more than bounding the queues' part.
+- Letting two sources of background traffic share a switch's link by turns. A test rightly wants them to add up and overflow it.
+- A planted bug that lets a restarted host send before it has caught up. No checker sees it in 4,000 seeds, since
+  *reaction* excuses a host that was down after the verdict. `gossip_test` covers it.
+
+## What is left
+
+- **A cable slowed several times over.** In 37747 three faults leave 0.4% of it, or five packets in a timeout, and in
+  169167 two. No protocol can finish there, but the checkers allow no timeout. We did not loosen them.
+- **A disk that is slow beside the timeout.** In 117878 one sync of a backlog outlasts it, and in 190214 and 242651 a file
+  seems to wait behind other files' reads.
+- **A dead path that is not yet labelled** is preferred to a lossy one, until its prober has decided (177710).
