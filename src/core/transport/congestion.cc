@@ -47,7 +47,7 @@ void Congestion::learn_round_trip(const Destination& to, Duration sample) {
 }
 
 bool Congestion::is_congested(const Destination& to) const {
-  return to.delays.mean_delay() > timing_.full_queue / (to.is_crowded ? 4 : 2);
+  return expected_delay(to) > timing_.full_queue / (to.is_crowded ? 4 : 2);
 }
 
 void Congestion::learn_drop(Destination& to) {

@@ -58,6 +58,12 @@ class Congestion {
   }
   void learn_round_trip(const Destination& to, Duration sample);
 
+  // A short stream may end before it has measured any delay, but its packets meet the same uplinks
+  // as those of the others.
+  Duration expected_delay(const Destination& to) const {
+    return std::max(to.delays.mean_delay(), to.crosses_spines ? fabric_delay_ : Duration());
+  }
+
   // Whether the queues on the way to it are long enough for a buffer to have overflowed.
   bool is_congested(const Destination& to) const;
   void learn_drop(Destination& to);

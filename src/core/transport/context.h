@@ -27,7 +27,7 @@ struct Context {
   Instant start;
   Instant arrived_at;
 
-  Instant lost_at = Instant::min();  // The latest loss that congestion did not explain.
+  Instant lost_at = Instant::min();  // When any data packet was last found to be lost.
   Contenders contenders{timing};
 };
 

@@ -14,7 +14,7 @@ constexpr int kRoundTripsBetweenReferences = 64;
 // A sender that hears nothing asks, and repeats what was lost, about this often before it gives up.
 constexpr int kWaitsPerTimeout = 16;
 
-// After a loss that congestion does not explain, others are expected for this long.
+// After one loss, others are expected for this long.
 constexpr int kRoundTripsOfCaution = 256;
 
 }  // namespace
@@ -39,7 +39,7 @@ bool Sender::transmit(Packet& packet, Instant now, Instant& paced_until) {
   if (is_unanswered() || unknown_there_ || has_no_path()) return false;
   const std::optional<uint64_t> repeat = scoreboard_.next_repeat();
   const uint64_t slot = repeat.value_or(scoreboard_.next_new());
-  if (slot >= limit_ || (!repeat && !has_new_data())) return wants_chasers_ && take_chaser(packet);
+  if (slot >= limit_ || (!repeat && !has_new_data())) return false;
   const Piece piece = map_.piece(slot);
   if (!request_.storage->prepare_read(piece.range, piece.at, piece.length)) return false;
 
@@ -108,6 +108,9 @@ bool Sender::expects_losses(Instant now) const {
 // A loss shows when a later packet on its path arrives, and the last packets of a burst have none.
 // Asking takes three round trips longer. So while packets are being lost, a header follows each.
 bool Sender::take_chaser(Packet& packet) {
+  if (!wants_chasers_ || is_unanswered() || unknown_there_) return false;
+  if (scoreboard_.next_repeat() || (scoreboard_.next_new() < limit_ && has_new_data()))
+    return false;
   const std::optional<Scoreboard::Sent> last = scoreboard_.take_last_on_a_path();
   wants_chasers_ = last.has_value();
   if (!last) return false;
@@ -315,6 +318,7 @@ void Sender::find_losses(Instant now) {
 
 // A loss among long delays is congestion, and one among short delays is a fault.
 void Sender::learn_loss(PathId path, bool is_overdue, Instant now) {
+  context_.lost_at = now;
   const bool all_are_long = context_.congestion.is_congested(destination_);
   if (paths_ != nullptr && is_overdue && !all_are_long) paths_->suspend(path, now);
   if (all_are_long ||
@@ -327,7 +331,6 @@ void Sender::learn_loss(PathId path, bool is_overdue, Instant now) {
     context_.steering.report_delay(peer(), path, now);
   } else {
     ++context_.counters.lost_packets;
-    context_.lost_at = now;
     context_.steering.report_loss(peer(), path, now);
   }
 }

@@ -29,6 +29,9 @@ class Sender {
   // `paced_until` forward to when it will not.
   bool transmit(Packet& packet, Instant now, Instant& paced_until);
 
+  // A header that follows the last packet on one of its paths, if the stream has paused there.
+  bool take_chaser(Packet& packet);
+
   // Returns whether the receiver has got further, or an error if it speaks for other ranks than
   // those that this stream is for.
   Result<bool> receive(const Ack& ack, Instant now);
@@ -64,13 +67,12 @@ class Sender {
   void finish();
   void pace(const Packet& packet);
   bool expects_losses(Instant now) const;
-  bool take_chaser(Packet& packet);
   bool take_measuring_packet(Packet& packet, Instant now);
   void learn(const Receipt& receipt, Instant now);
   void learn_reference(const Receipt& receipt, Duration extra_length);
   void learn_round_trip(Timestamp echo, Instant now);
   void learn_loss(PathId path, bool is_overdue, Instant now);
-  Duration queueing_delay() const { return destination_.delays.mean_delay(); }
+  Duration queueing_delay() const { return context_.congestion.expected_delay(destination_); }
   Duration allowance_for(Duration queueing_delay) const;
   void find_losses(Instant now);
   void charge_windows(int packets);
