@@ -13,10 +13,11 @@ and commits, why one won, and what we guessed wrong. If you read three, read the
 | [rival-policies](rival-policies.md) | Rotation was losing to our windows, not to our weights. Tuning it cut a claimed gain from 23% to 5%. |
 | [finding-silent-faults](finding-silent-faults.md) | Guilt is decided on the shortest loop; long ones would condemn 63 innocent links. |
 | [failure-from-hosts-alone](failure-from-hosts-alone.md) | The same over switches that only forward: probes of two sizes, one test, one budget, and news from host to host. |
+| [what-probes-cost](what-probes-cost.md) | One host's probes hold up every host. Lost data now says how much a link loses, and probes only where. |
+| [losses-at-the-tail](losses-at-the-tail.md) | A header behind the last packet on each path repairs it in one round trip, and not four. |
 | [streams-and-tickets](streams-and-tickets.md) | No connections and no retransmission timer. One packet is handshake, tail probe and recovery. |
 | [overload-on-real-processes](overload-on-real-processes.md) | Holding 2 ms when a round trip takes 4. |
 | [prior-work](prior-work.md) | What Weft takes from MRC, Ultra Ethernet, REPS and the rest, and how well we know each. |
-| [plain-switches-so-far](plain-switches-so-far.md) | The design for switches that only forward is in the history, with the limits that it still misses. |
 
 **Collectives and clients**
 

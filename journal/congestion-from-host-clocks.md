@@ -59,6 +59,20 @@ Gains of 0.35 and 0.1 then gave 1.082, twice those 1.069, and late feedback 1.13
 Windows at first heeded every packet's delay, and so slowed down for an imbalance that the weights were
 about to mend. Heeding the lower delays and 0.3 of the rest gained 0.01 to 0.05 (`excess_part`).
 
+We later raised them to 0.9 and 0.25, and lowered the windows' gain from 0.5 to 0.35. The case was a rough
+halving-doubling of 48 MiB on 512 hosts with 8 paths, where each round starts blind and fills a buffer within a round trip:
+
+| share, weight, window | four seeds | a healthy permutation at twice the first two (1.06 at the defaults) |
+|---|---|---|
+| 0.6, 0.15, 0.5 | 1.23 to 1.29 | |
+| 0.9, 0.25, 0.5 | 1.20 to 1.28 | |
+| 0.6, 0.15, 0.35 | 1.22 to 1.33 | |
+| 0.7, 0.22, 0.35 | 1.16 to 1.36 | 1.10 |
+| **0.9, 0.25, 0.35** | 1.17 to 1.25 | 1.17 |
+
+So the margin at twice the gains is the price of room under the promise, and we paid it. Laying a drop on one path to
+that path's weight, and not to the windows, seemed right and gained nothing (1.27 to 1.30 at the old gains).
+
 ## Two paths: the real loss
 
 Idle credit told a host which spare had room. An empty queue does not: the link may be 95% full.

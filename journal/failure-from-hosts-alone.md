@@ -48,7 +48,7 @@ the window, and on processes would cost a `stall_allowance` for each round. Now 
 **The budget, against the 1% boundary.** A link that loses just 1% of full packets needs some 7,000
 full-size probes, and often misses 5 ms. We tried a budget with twice the burst and a test of 0.8% against
 0.2%. Nine seeds of 24 still missed, and the worst 0.7 ms step of a 16-host ring went from 1.22 to 1.47 times
-its ideal. We kept the smaller budget.
+its ideal. We kept the smaller budget, and later [let lost data do half of the work](what-probes-cost.md).
 
 **Digests travel in packets of their own.** A field in acknowledgements would reach only hosts that
 have traffic, and a host that has restarted in an idle fabric must also learn that it is the prober.
