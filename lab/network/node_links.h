@@ -43,6 +43,9 @@ class NodeLinks {
     return ports_[port].link.send(packet, start);
   }
 
+  // For a host whose link is not this object's to run.
+  void note_departure(const Packet& packet, Instant time) { reaction_.note(packet, time); }
+
   // A switch is about to be given a packet that it will queue or drop at `port`.
   void offer(Port port, const Packet& packet, Instant now) {
     offer(port, packet.link_bytes(), now);

@@ -16,7 +16,6 @@ namespace {
 constexpr std::string_view kJobKinds[] = {"allreduce", "alltoall", "permutation", "incast",
                                           "transfers"};
 constexpr std::string_view kPlacements[] = {"packed", "striped", "random"};
-constexpr std::string_view kSwitchKinds[] = {"process", "kernel"};
 constexpr std::string_view kDiskFates[] = {"kept", "empty", "old"};
 
 constexpr int kMostRanksPerHost = 64;
@@ -26,10 +25,7 @@ constexpr int kMostTransfers = 1'000'000;
 void read_fabric(TableReader& table, Scenario& scenario) {
   Settings& settings = scenario.settings;
   read_fabric_settings(table, settings);
-  table.choice("switches", scenario.switches, kSwitchKinds);
-  if (scenario.switches == SwitchKind::kKernel) {
-    table.fail("switches", "this version has no kernel switches; write \"process\"");
-  }
+  table.choice("switches", scenario.switches, kSwitchKindNames);
 
   SimulatedDelays& delays = scenario.delays;
   table.parsed("link_delay", delays.link_delay, parse_duration);
@@ -172,10 +168,6 @@ Fault read_fault(TableReader& table, const Shape& shape) {
 }
 
 }  // namespace
-
-std::string_view name_of(SwitchKind kind) {
-  return kSwitchKinds[static_cast<size_t>(kind)];
-}
 
 std::string_view name_of(JobKind kind) {
   return kJobKinds[static_cast<size_t>(kind)];

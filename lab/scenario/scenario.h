@@ -7,6 +7,7 @@
 #include <utility>
 #include <vector>
 
+#include "config/fabric_table.h"
 #include "core/base/result.h"
 #include "core/collective/collective.h"
 #include "core/settings/settings.h"
@@ -16,10 +17,8 @@ namespace weft {
 
 enum class JobKind : uint8_t { kAllReduce, kAllToAll, kPermutation, kIncast, kTransfers };
 enum class Placement : uint8_t { kPacked, kStriped, kRandom };
-enum class SwitchKind : uint8_t { kProcess, kKernel };
 
 std::string_view name_of(JobKind kind);
-std::string_view name_of(SwitchKind kind);
 
 // A [[job]], as written. Workload makes the random choices, from the seed.
 struct Job {

@@ -16,7 +16,10 @@ namespace {
 
 constexpr Duration kPollPeriod = 20ms;
 
-Status check_limits(const Scenario& scenario) {
+Status check_limits(const Scenario& scenario, bool is_shaped) {
+  for (const Fault& fault : scenario.faults) {
+    if (Status suits = check_fault_suits(fault, scenario.switches, is_shaped); !suits) return suits;
+  }
   for (const Job& job : scenario.jobs) {
     if (job.algorithm <= Algorithm::kHalvingDoubling) continue;
     return Error{
@@ -48,6 +51,13 @@ Status check_fit(const Scenario& scenario, const Cluster& cluster) {
                              describe(scenario.settings), cluster.directory().string(),
                              describe(cluster.settings()))};
   }
+  if (scenario.switches != cluster.plan().switches) {
+    return Error{ErrorCode::kInvalid,
+                 fmt::format("the scenario asks for {0} switches, but the fabric in {1} has {2} "
+                             "ones; write switches = \"{2}\" under [fabric]",
+                             name_of(scenario.switches), cluster.directory().string(),
+                             name_of(cluster.plan().switches))};
+  }
   if (!scenario.tuning.empty() && scenario.tuning != cluster.plan().tuning) {
     return Error{ErrorCode::kInvalid,
                  "a running fabric keeps its own tuning; move [tuning] to its cluster.toml"};
@@ -57,7 +67,7 @@ Status check_fit(const Scenario& scenario, const Cluster& cluster) {
                  "no host is absent from a fabric that is running; leave out --fabric, or use "
                  "kind = \"kill\""};
   }
-  return check_limits(scenario);
+  return check_limits(scenario, cluster.plan().network.shaped);
 }
 
 // How far ahead a step must be announced to reach every process in time. Waking each process of a
@@ -215,7 +225,11 @@ SignalWatch fail_on_interrupt(EventLoop& loop, std::function<void(const Error&)>
 
 Result<Record> run_on_new_fabric(const Scenario& scenario, const Progress& progress,
                                  const std::filesystem::path& kept) {
-  if (Status fits = check_limits(scenario); !fits) return fits.error();
+  if (scenario.switches == SwitchKind::kExternal) {
+    return Error{ErrorCode::kInvalid,
+                 "external switches cannot be started here; name their fabric with --fabric"};
+  }
+  if (Status fits = check_limits(scenario, true); !fits) return fits.error();
   const Instant began = clock_now();
   raise_descriptor_limit();
   EventLoop loop;
@@ -225,7 +239,7 @@ Result<Record> run_on_new_fabric(const Scenario& scenario, const Progress& progr
 
   const auto directory = ScratchDirectory::make();
   if (!directory) return directory.error();
-  ClusterPlan plan = plan_local_cluster(scenario.settings);
+  ClusterPlan plan = plan_local_cluster(scenario.settings, scenario.switches);
   plan.tuning = scenario.tuning;
   const Result<Cluster> cluster =
       Cluster::create(kept.empty() ? (*directory)->path() / "fabric" : kept, plan);

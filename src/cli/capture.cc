@@ -59,6 +59,13 @@ void announce(const std::vector<NodeId>& absent) {
 Result<CaptureSummary> run(Options options) {
   const Result<Cluster> cluster = Cluster::load(options.fabric);
   if (!cluster) return cluster.error();
+  if (cluster->plan().is_native()) {
+    return Error{ErrorCode::kInvalid,
+                 fmt::format("this fabric's packets cross real interfaces, so capture them with "
+                             "tshark or tcpdump. On kernel switches, run that under `nsenter "
+                             "--net={}/NODE/netns`",
+                             cluster->state_root().string())};
+  }
   const Result<std::vector<Link>> links = links_at(options.places, cluster->settings().shape);
   if (!links) return links.error();
   options.request.links = *links;

@@ -60,7 +60,11 @@ Result<std::string> check_fault(const Options& options, const Cluster& cluster) 
     return Error{ErrorCode::kInvalid,
                  fault.error().message + " (`weft fault --help` shows each key's option)"};
   }
-  if (fault->is_on_node() && !cluster.contains(fault->node)) {
+  const ClusterPlan& plan = cluster.plan();
+  if (Status suits = check_fault_suits(*fault, plan.switches, plan.network.shaped); !suits) {
+    return suits.error();
+  }
+  if (fault->is_on_node() && !fault->node.is_switch() && !cluster.contains(fault->node)) {
     return Error{ErrorCode::kInvalid,
                  fmt::format("this fabric has no {}; name another node", fault->where())};
   }

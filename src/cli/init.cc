@@ -31,6 +31,18 @@ ExitStatus init(const Options& options) {
   if (!cluster) return report(cluster.error());
 
   const Settings& settings = cluster->settings();
+  if (plan->switches == SwitchKind::kExternal) {
+    fmt::print(
+        "Wrote {0}: {1} hosts on {2} machines, {3} of data in a packet.\n"
+        "Configure each switch with what `weft export` prints. Copy that directory to every\n"
+        "machine, and run on each:\n"
+        "  sudo weft setup --fabric {0} --interface NAME\n"
+        "  weftd --fabric {0}\n"
+        "Run weft-controller on the last.\n",
+        cluster->directory().string(), settings.shape.hosts(), cluster->machines().size(),
+        format_size(settings.payload_bytes));
+    return kSucceeded;
+  }
   fmt::print(
       "Wrote {0}: {1} hosts and {2} switches on {3} machines, {4} of data in a packet.\n"
       "Copy that directory to every machine, and run on each, in any order:\n"

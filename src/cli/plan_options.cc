@@ -53,6 +53,12 @@ void PlanOptions::declare(CLI::App& command) {
   group.add_option("--payload", payload_, "Most data in a packet (default 4096B, or what fits)");
   group.add_option("--policy", policy_, "How hosts choose paths (default weft)");
   group
+      .add_option("--switches", switches_,
+                  "process (the default); kernel, for network namespaces on this machine, which "
+                  "needs root; or external, for a real SRv6 network")
+      ->check(CLI::IsMember(
+          std::vector<std::string>(std::begin(kSwitchKindNames), std::end(kSwitchKindNames))));
+  group
       .add_option("--controllers", controllers_, "How many controllers; more than one needs --etcd")
       ->check(count);
   group.add_option("--etcd", etcd_, "Endpoints, such as http://10.0.0.9:2379")->delimiter(',');
@@ -69,6 +75,23 @@ void PlanOptions::declare(CLI::App& command) {
   group.add_flag("!--unshaped", network_.shaped, "Let links run as fast as the machine can");
   group.add_flag("!--no-offload", network_.offload, "Do without GSO and GRO");
   group.add_flag("!--no-bundling", network_.bundling, "Put one packet in each datagram");
+}
+
+Status PlanOptions::choose_switches(SwitchKind& switches, bool is_local) const {
+  if (switches_) {
+    const auto* name = std::ranges::find(kSwitchKindNames, *switches_);
+    switches = static_cast<SwitchKind>(name - std::begin(kSwitchKindNames));
+  }
+  if (switches != SwitchKind::kExternal) return {};
+  if (is_local) {
+    return Error{
+        ErrorCode::kInvalid,
+        "external switches cannot be started here; describe their fabric with `weft init`"};
+  }
+  if (link_rate_ || !scenario_.empty() || !network_.shaped) return {};
+  return Error{
+      ErrorCode::kInvalid,
+      "hosts pace themselves by the rate of the network's links; give it with --link-rate"};
 }
 
 Result<ClusterPlan> PlanOptions::plan(const std::vector<std::string>& machines) const {
@@ -94,6 +117,7 @@ Result<ClusterPlan> PlanOptions::plan(const std::vector<std::string>& machines) 
   settings.paths_in_use = paths_.value_or(settings.paths_in_use);
   settings.controllers = controllers_;
   Status status = override_scenario(scenario, policy_, std::nullopt);
+  if (status) status = choose_switches(scenario.switches, machines.empty());
   if (status) status = apply(link_rate_, parse_rate, settings.link_rate);
   if (status) status = apply(payload_, parse_size, settings.payload_bytes);
   if (!status) return status.error();
@@ -106,14 +130,18 @@ Result<ClusterPlan> PlanOptions::plan(const std::vector<std::string>& machines) 
   }
   if (machines.empty()) addresses = {draw_loopback_address(port_.value_or(kDefaultPort))};
 
-  ClusterPlan plan = plan_cluster(settings, addresses, cores_.value_or(usable_cores()));
+  ClusterPlan plan =
+      plan_cluster(settings, addresses, cores_.value_or(usable_cores()), scenario.switches);
   plan.tuning = scenario.tuning;
   Duration tick = plan.network.tick;
   status = apply(tick_, parse_duration, tick);
   plan.network = network_;
   plan.etcd = etcd_;
   plan.state_root = state_root_;
-  if (!payload_) {
+  if (!payload_ && plan.is_native() && network_.mtu > 0) {
+    plan.settings.payload_bytes =
+        std::min(settings.payload_bytes, (network_.mtu - kHeaderBytes) / 8 * 8);
+  } else if (!payload_ && !plan.is_native()) {
     plan.settings.payload_bytes = std::min(settings.payload_bytes, largest_payload(plan));
   }
   set_tick(plan, tick);

@@ -19,6 +19,8 @@ class PlanOptions {
   Result<ClusterPlan> plan(const std::vector<std::string>& machines) const;
 
  private:
+  Status choose_switches(SwitchKind& switches, bool is_local) const;
+
   CLI::App* group_ = nullptr;
   std::string scenario_;
   std::optional<int> leaves_;
@@ -28,6 +30,7 @@ class PlanOptions {
   std::optional<std::string> link_rate_;
   std::optional<std::string> payload_;
   std::optional<std::string> policy_;
+  std::optional<std::string> switches_;
   std::optional<std::string> tick_;
   std::optional<std::string> hop_delay_;
   std::optional<std::string> telemetry_;

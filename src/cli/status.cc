@@ -28,10 +28,14 @@ void print_heading(const json& status) {
   const json& fabric = status["fabric"];
   const int leaves = fabric["leaves"];
   const int spines = fabric["spines"];
-  fmt::print(
-      "Fabric      {} leaves, {} spines, {} links; {} of {} hosts and {} of {} switches answer\n",
-      leaves, spines, text_of(fabric["link_rate"]), fabric["hosts_answering"].get<int>(),
-      fabric["hosts"].get<int>(), fabric["switches_answering"].get<int>(), leaves + spines);
+  const std::string switches =
+      fabric["switches_polled"]
+          ? fmt::format("and {} of {} switches answer", fabric["switches_answering"].get<int>(),
+                        leaves + spines)
+          : "answer; switches are not polled";
+  fmt::print("Fabric      {} leaves, {} spines, {} links; {} of {} hosts {}\n", leaves, spines,
+             text_of(fabric["link_rate"]), fabric["hosts_answering"].get<int>(),
+             fabric["hosts"].get<int>(), switches);
   const json& controller = status["controller"];
   if (controller["serving"]) {
     fmt::print("Controller  {} serves epoch {}; live page at {}\n", text_of(controller["name"]),

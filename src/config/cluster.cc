@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <fstream>
+#include <functional>
 #include <sstream>
 
 #include "config/cluster_file.h"
@@ -86,8 +87,9 @@ int Machine::ports_needed(const Shape& shape) const {
   return ports;
 }
 
-std::vector<NodeId> all_nodes(const Settings& settings) {
+std::vector<NodeId> all_nodes(const Settings& settings, SwitchKind switches) {
   std::vector<NodeId> nodes = settings.shape.nodes();
+  if (switches != SwitchKind::kProcess) std::erase_if(nodes, std::mem_fn(&NodeId::is_switch));
   for (int index = 0; index < settings.controllers; ++index) {
     nodes.push_back(NodeId::controller(index));
   }
@@ -142,6 +144,10 @@ Result<Cluster> Cluster::arrange(const fs::path& directory, ClusterPlan plan) {
   for (int machine = 0; machine < std::ssize(plan.machines); ++machine) {
     int port = plan.machines[machine].address.port() + 1;
     for (const NodeId node : plan.machines[machine].nodes) {
+      if (node.is_switch() && plan.is_native()) {
+        return refuse(fmt::format("{} switches run on no machine; remove {} from `nodes`",
+                                  name_of(plan.switches), node.name()));
+      }
       if (!cluster.places_.emplace(node, Place{machine, port}).second) {
         return refuse(node.name() + " is listed twice; give it to one machine");
       }
@@ -154,12 +160,17 @@ Result<Cluster> Cluster::arrange(const fs::path& directory, ClusterPlan plan) {
                       machine, port));
     }
   }
-  const std::vector<NodeId> nodes = all_nodes(plan.settings);
+  const std::vector<NodeId> nodes = all_nodes(plan.settings, plan.switches);
   for (const NodeId node : nodes) {
     if (!cluster.contains(node)) return refuse(node.name() + " runs nowhere; add it to a machine");
   }
   if (nodes.size() != cluster.places_.size()) {
     return refuse("more controllers are listed than [fabric] has; raise `controllers`");
+  }
+  if (plan.switches == SwitchKind::kKernel && plan.machines.size() > 1) {
+    return refuse(
+        "kernel switches join the hosts of one machine only; list one, or write "
+        "switches = \"process\"");
   }
   cluster.plan_ = std::move(plan);
   return cluster;

@@ -6,6 +6,7 @@
 #include <utility>
 #include <vector>
 
+#include "config/fabric_table.h"
 #include "core/base/result.h"
 #include "core/settings/settings.h"
 #include "core/wire/fabric_key.h"
@@ -25,11 +26,12 @@ struct Machine {
   int ports_needed(const Shape& shape) const;
 };
 
-// The switches, the controllers and the hosts, in that order.
-std::vector<NodeId> all_nodes(const Settings& settings);
+// The nodes that are processes: the switches if they are, the controllers and the hosts, in that
+// order.
+std::vector<NodeId> all_nodes(const Settings& settings, SwitchKind switches = SwitchKind::kProcess);
 
 // How packets cross the real network. The protocol never sees these, and `weftd` ignores
-// the three that concern emulated links: shaped, tick and max_lag.
+// the two that concern emulated links: tick and max_lag.
 struct NetworkOptions {
   bool shaped = true;     // If not, link_rate only sizes the windows.
   bool offload = true;    // Use GSO and GRO where the kernel has them.
@@ -43,6 +45,7 @@ struct NetworkOptions {
 struct ClusterPlan {
   Settings settings;
   std::vector<std::pair<std::string, double>> tuning;  // Applied to `settings` on loading.
+  SwitchKind switches = SwitchKind::kProcess;
   NetworkOptions network;
   std::vector<Machine> machines;
 
@@ -51,6 +54,9 @@ struct ClusterPlan {
 
   // Where the nodes keep their state, logs and sockets. Empty means the fabric's directory.
   std::filesystem::path state_root;
+
+  // Whether hosts put their packets straight on an interface, and not in a tunnel to a process.
+  bool is_native() const { return switches != SwitchKind::kProcess; }
 };
 
 // A fabric, as every command and node finds it: a directory with cluster.toml, the key and the

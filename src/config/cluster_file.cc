@@ -53,6 +53,8 @@ std::string format_nodes(const std::vector<NodeId>& nodes) {
 void read_fabric(TableReader& table, ClusterPlan& plan) {
   Settings& settings = plan.settings;
   read_fabric_settings(table, settings);
+  table.choice("switches", plan.switches, kSwitchKindNames);
+  settings.polls_switches = !plan.is_native();
   table.integer("controllers", settings.controllers, 1, 16);
   table.parsed("hop_delay", settings.hop_delay, parse_duration);
   table.parsed("stall_allowance", settings.stall_allowance, parse_duration);
@@ -103,6 +105,7 @@ buffer = "{}"
 paths = {}
 policy = "{}"
 controllers = {}
+switches = "{}"
 hop_delay = "{}"  # What crossing one process adds to a packet's time. Windows follow from it.
 stall_allowance = "{}"  # A shorter silence is never blamed on anything.
 )";
@@ -160,11 +163,12 @@ std::string format_cluster_file(const ClusterPlan& plan) {
   std::string text = "# A Weft fabric. Every machine needs this file, `key` and `token`.\n";
   if (!plan.state_root.empty()) text += "state_root = " + quoted(plan.state_root.string()) + "\n";
   text += "\n";
-  text += fmt::format(kSettingsText, shape.leaves, shape.spines, shape.hosts_per_leaf,
-                      format_rate(settings.link_rate), format_size(settings.payload_bytes),
-                      format_size(settings.buffer_bytes), settings.paths(), settings.policy,
-                      settings.controllers, format_duration(settings.hop_delay),
-                      format_duration(settings.stall_allowance));
+  text +=
+      fmt::format(kSettingsText, shape.leaves, shape.spines, shape.hosts_per_leaf,
+                  format_rate(settings.link_rate), format_size(settings.payload_bytes),
+                  format_size(settings.buffer_bytes), settings.paths(), settings.policy,
+                  settings.controllers, name_of(plan.switches), format_duration(settings.hop_delay),
+                  format_duration(settings.stall_allowance));
   if (!plan.tuning.empty()) text += "\n[tuning]\n";
   for (const auto& [name, value] : plan.tuning) text += fmt::format("{} = {}\n", name, value);
   const NetworkOptions& network = plan.network;

@@ -12,6 +12,18 @@ namespace weft {
 
 using TuningValues = std::vector<std::pair<std::string, double>>;
 
+// What forwards a fabric's packets.
+enum class SwitchKind : uint8_t {
+  kProcess,   // Programs, joined by UDP.
+  kKernel,    // This machine's Linux, in a network namespace for each switch.
+  kExternal,  // An SRv6 network that its owner has configured.
+};
+inline constexpr std::string_view kSwitchKindNames[] = {"process", "kernel", "external"};
+
+inline std::string_view name_of(SwitchKind kind) {
+  return kSwitchKindNames[static_cast<size_t>(kind)];
+}
+
 // The shape, link_rate, paths, payload and buffer of a [fabric] table.
 void read_fabric_settings(TableReader& table, Settings& settings);
 

@@ -10,9 +10,7 @@
 #include "io/node_log.h"
 
 namespace weft {
-namespace {
 
-// The node called `name`, or without a name the only one that the cluster file puts here.
 Result<NodeId> choose_node(const Cluster& cluster, const std::string& name, const char* role) {
   const std::string file = (cluster.directory() / "cluster.toml").string();
   if (!name.empty()) {
@@ -35,6 +33,8 @@ Result<NodeId> choose_node(const Cluster& cluster, const std::string& name, cons
                fmt::format("{} puts {} {}s on this machine; name the one to run, such as {}", file,
                            here.size(), role, here.front().name())};
 }
+
+namespace {
 
 Status load_and_run(const std::string& directory, const std::string& name,
                     const NodeProgram& program) {

@@ -10,6 +10,10 @@ using NodeBody = Status (*)(const Cluster& cluster, NodeId self);
 // Makes the node's state directory, sets up the log, and calls `body`.
 Status run_as_node(const Cluster& cluster, NodeId self, NodeBody body);
 
+// The node called `name`, or without a name the only one that the cluster file puts on this
+// machine. `role` is how its name must begin, such as "host".
+Result<NodeId> choose_node(const Cluster& cluster, const std::string& name, const char* role);
+
 // A program that is one node of a fabric.
 struct NodeProgram {
   const char* name;

@@ -118,6 +118,7 @@ json fabric_view(const LeaderTerm& term, const Settings& settings, Instant now) 
           {"link_rate", format_rate(settings.link_rate)},
           {"policy", settings.policy},
           {"hosts_answering", hosts},
+          {"switches_polled", term.polls_switches()},
           {"switches_answering", switches}};
 }
 

@@ -3,6 +3,7 @@
 #include "config/management_socket.h"
 #include "config/node_main.h"
 #include "daemon/host_daemon.h"
+#include "daemon/native/native_nic.h"
 #include "daemon/udp/udp_nic.h"
 #include "daemon/verdict_logger.h"
 #include "io/disk/directory_disk.h"
@@ -10,12 +11,19 @@
 namespace weft {
 namespace {
 
+Result<std::unique_ptr<Nic>> open_nic(EventLoop& loop, const Cluster& cluster, NodeId self) {
+  if (!cluster.plan().is_native()) return open_udp_nic(loop, cluster, self);
+  Result<std::unique_ptr<NativeNic>> nic = NativeNic::open(loop, cluster, self);
+  if (!nic) return nic.error();
+  return std::unique_ptr<Nic>(std::move(*nic));
+}
+
 Status run_daemon(const Cluster& cluster, NodeId self) {
   EventLoop loop;
   const SignalWatch signals(loop, {SIGTERM, SIGINT}, [&](int) { loop.stop(); });
 
   // The ports come first: a second daemon for this host fails here, before it touches any file.
-  const Result<std::unique_ptr<Nic>> nic = open_udp_nic(loop, cluster, self);
+  const Result<std::unique_ptr<Nic>> nic = open_nic(loop, cluster, self);
   if (!nic) return nic.error();
   HostDaemon* receiver = nullptr;
   const auto management = ManagementSocket::open(

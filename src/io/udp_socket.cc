@@ -27,6 +27,10 @@ Result<Descriptor> open_udp_socket(const Address& local, int buffer_bytes) {
   return system_error("cannot listen on " + local.text());
 }
 
+bool set_socket_option(const Descriptor& socket, int level, int option, int value) {
+  return setsockopt(socket.get(), level, option, &value, sizeof(value)) == 0;
+}
+
 int granted_link_buffer() {
   const Descriptor socket(::socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
   int bytes = kLinkBufferBytes;

@@ -8,6 +8,9 @@ namespace weft {
 // A socket that never blocks, with buffers as large as the system allows up to `buffer_bytes`.
 Result<Descriptor> open_udp_socket(const Address& local, int buffer_bytes);
 
+// Returns whether the kernel took it.
+bool set_socket_option(const Descriptor& socket, int level, int option, int value);
+
 inline constexpr int kLinkBufferBytes = 4 << 20;
 
 // How much a socket that asks for that can really hold, the kernel's own overhead included.

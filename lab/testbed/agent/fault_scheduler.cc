@@ -79,6 +79,7 @@ void FaultScheduler::advance() {
   }
   std::erase_if(entries_, [now](const auto& entry) { return entry.second.until <= now; });
   for (NodeId node : concerned) note(update_node(node, now));
+  note(launcher_.apply_kernel_faults());
   timer_.set(next);
 }
 

@@ -324,6 +324,10 @@ int MachineAgent::first_free_fault_id() const {
 Status MachineAgent::inject(const Inject& request) {
   const Result<Fault> fault = parse_fault(request.fault(), cluster_.settings().shape);
   if (!fault) return fault.error();
+  const ClusterPlan& plan = cluster_.plan();
+  if (Status suits = check_fault_suits(*fault, plan.switches, plan.network.shaped); !suits) {
+    return suits;
+  }
   if (request.id() < first_free_fault_id() || request.id() >= Launcher::kMostFaults ||
       faults_.entries().contains(request.id())) {
     return Error{

@@ -1,11 +1,40 @@
 #include "daemon/host_daemon.h"
 #include "io/disk/directory_disk.h"
+#include "lab/testbed/kernel/kernel_fabric.h"
+#include "lab/testbed/nodes/metered_nic.h"
 #include "lab/testbed/nodes/node_process.h"
 #include "lab/testbed/nodes/power_cut/power_cut.h"
 #include "lab/testbed/nodes/shaped_nic.h"
 #include "lab/testbed/nodes/testbed_node.h"
 
 namespace weft {
+namespace {
+
+Result<std::unique_ptr<Nic>> open_nic(TestbedNode& node, const Cluster& cluster, NodeId self) {
+  std::unique_ptr<Nic> nic;
+  if (!cluster.plan().is_native()) {
+    nic = std::make_unique<ShapedNic>(node.loop(), node.ports(), cluster.plan());
+    return nic;
+  }
+  const auto open_native = [&]() -> Status {
+    Result<std::unique_ptr<NativeNic>> native = NativeNic::open(node.loop(), cluster, self);
+    if (!native) return native.error();
+    nic = std::make_unique<MeteredNic>(std::move(*native), node.ports());
+    return {};
+  };
+  Status status;
+  if (cluster.plan().switches == SwitchKind::kKernel) {
+    // Only the NIC is in the host's namespace. The management network is the machine's loopback.
+    const auto own = NetworkNamespace::open(KernelFabric::namespace_path(cluster, self));
+    status = own ? own->enter(open_native) : own.error();
+  } else {
+    status = open_native();
+  }
+  if (!status) return status.error();
+  return nic;
+}
+
+}  // namespace
 
 // The same daemon as in `weftd`, given the testbed's devices.
 Status run_host(const Cluster& cluster, NodeId self) {
@@ -17,10 +46,11 @@ Status run_host(const Cluster& cluster, NodeId self) {
   const std::unique_ptr<Disk> disk =
       with_power_cuts(std::move(*real_disk), cluster.state_directory(self));
 
-  ShapedNic nic(node.loop(), node.ports(), cluster.plan());
+  const Result<std::unique_ptr<Nic>> nic = open_nic(node, cluster, self);
+  if (!nic) return nic.error();
   const auto send_control = [&](const ControlMessage& message) { node.send_control(message); };
   const auto started = HostDaemon::start(node.loop(), cluster, self.index(),
-                                         {nic, *disk, node.recorder(), send_control});
+                                         {**nic, *disk, node.recorder(), send_control});
   if (!started) return started.error();
   HostDaemon& daemon = **started;
   const Host& host = daemon.host();

@@ -53,7 +53,8 @@ void raise_to(std::optional<double>& highest, double value) {
 
 void add(Readings& readings, const Measurements& measured, const Cluster& cluster) {
   readings.add(measured.counts);
-  if (cluster.plan().network.shaped && LoadMeter::is_meaningful(cluster.settings())) {
+  const ClusterPlan& plan = cluster.plan();
+  if (!plan.is_native() && plan.network.shaped && LoadMeter::is_meaningful(cluster.settings())) {
     raise_to(readings.overload_ms, ratio(measured.longest_overload, 1ms));
     raise_to(readings.peak_load_2ms, measured.peak_load);
   }
@@ -116,7 +117,19 @@ Result<std::unique_ptr<Launcher>> Launcher::open(const Cluster& cluster, int mac
   if (!tables) return tables.error();
   launcher->tables_ = std::move(*tables);
   launcher->tables_->fault_table().switch_secret = ControlCodec::secret_for_switches(*key);
+  if (Status built = launcher->build_kernel_switches(); !built) return built.error();
   return launcher;
+}
+
+Status Launcher::build_kernel_switches() {
+  if (cluster_.plan().switches != SwitchKind::kKernel) return {};
+  Result<std::unique_ptr<KernelFabric>> fabric = KernelFabric::build(cluster_);
+  if (!fabric) return fabric.error();
+  kernel_fabric_ = std::move(*fabric);
+  auto faults = KernelFaults::open(cluster_, *kernel_fabric_, kMostFaults);
+  if (!faults) return faults.error();
+  kernel_faults_ = std::move(*faults);
+  return {};
 }
 
 Launcher::~Launcher() {
@@ -250,6 +263,7 @@ void Launcher::inject(int id, const Fault& fault, Instant origin) {
     table.faults[id] = FaultEntry::of(fault, origin);
     table.faults_used = std::max(table.faults_used, id + 1);
   });
+  if (kernel_faults_) kernel_faults_->set(InjectedFault::of(id, fault, origin));
   notify_nodes();
 }
 
@@ -257,7 +271,12 @@ void Launcher::heal(int id) {
   WEFT_CHECK(id >= 0 && id < kMostFaults);
   Duration& until = tables_->fault_table().faults[id].until;
   amend(tables_->fault_table(), [&] { until = std::min(until, clock_now().time_since_epoch()); });
+  if (kernel_faults_) kernel_faults_->heal(id);
   notify_nodes();
+}
+
+Status Launcher::apply_kernel_faults() {
+  return kernel_faults_ ? kernel_faults_->apply(clock_now()) : Status();
 }
 
 void Launcher::notify_nodes() {
@@ -312,6 +331,7 @@ Readings Launcher::read() {
 
   Readings readings = settled_;
   readings.cpu_seconds -= cpu_seconds_at_reset_;
+  if (kernel_faults_) kernel_faults_->add_hits(readings.faults);
   for (const auto& [node, child] : children_) {
     const Usage usage = child.process ? child.process->usage() : Usage{};
     add(readings, tables_->stats(child.slot).measured, cluster_);
@@ -338,6 +358,7 @@ void Launcher::reset() {
     table.faults_used = 0;
     table.faults.fill({});
   });
+  if (kernel_faults_) kernel_faults_->reset();
   const double cpu_seconds = read().cpu_seconds;
   cpu_seconds_at_reset_ += cpu_seconds;
   const double of_the_dead = settled_.cpu_seconds;

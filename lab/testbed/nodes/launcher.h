@@ -10,6 +10,7 @@
 #include "io/descriptor.h"
 #include "lab/scenario/fault.h"
 #include "lab/scenario/record.h"
+#include "lab/testbed/kernel/kernel_faults.h"
 #include "lab/testbed/nodes/child_process.h"
 
 namespace weft {
@@ -82,6 +83,10 @@ class Launcher {
   void inject(int id, const Fault& fault, Instant origin);
   void heal(int id);
 
+  // Nodes apply faults by themselves, but kernel switches do not. Call this after inject() and
+  // heal(), and whenever a fault begins or ends.
+  Status apply_kernel_faults();
+
   // Call it now and then, or on SIGCHLD.
   std::vector<NodeCrash> take_crashes();
 
@@ -104,6 +109,7 @@ class Launcher {
 
   Launcher(const Cluster& cluster, int machine);
 
+  Status build_kernel_switches();
   void reap(Child& child);
   void take_verdicts(Child& child);
   void notify_nodes();
@@ -113,6 +119,8 @@ class Launcher {
   int machine_;
   Descriptor lock_;
   std::unique_ptr<SharedTables> tables_;
+  std::unique_ptr<KernelFabric> kernel_fabric_;  // Both are null for other kinds of switch.
+  std::unique_ptr<KernelFaults> kernel_faults_;
   std::map<NodeId, Child> children_;
   Readings settled_;  // From processes that have ended, and all verdicts.
   double cpu_seconds_at_reset_ = 0;

@@ -55,6 +55,15 @@ Duration whole_microseconds(Duration duration) {
   return std::chrono::round<std::chrono::microseconds>(duration);
 }
 
+// Only the two hosts of a round trip's eight hops wait for a tick, and only if the lab runs them.
+// Each also keeps four hops' worth of packets in its kernel, to carry it over to its next wake.
+void set_native_tick(ClusterPlan& plan, Duration tick) {
+  constexpr Duration kHopOfAWakingProcess = 50us;
+  const bool has_ticks = plan.switches == SwitchKind::kKernel && plan.network.shaped;
+  plan.network.tick = has_ticks ? tick : 0s;
+  plan.settings.hop_delay = whole_microseconds(kHopOfAWakingProcess + plan.network.tick / 2);
+}
+
 // journal/ticks.md has the measurements behind these figures.
 void suit_to_processes(ClusterPlan& plan, int cores) {
   constexpr Duration kCostOfAWake = 70us;
@@ -82,18 +91,24 @@ void suit_to_processes(ClusterPlan& plan, int cores) {
 
 }  // namespace
 
-ClusterPlan plan_cluster(const Settings& settings, const std::vector<Address>& addresses,
-                         int cores) {
-  ClusterPlan plan{.settings = settings};
+ClusterPlan plan_cluster(const Settings& settings, const std::vector<Address>& addresses, int cores,
+                         SwitchKind switches) {
+  ClusterPlan plan{.settings = settings, .switches = switches};
   for (const Address& address : addresses) plan.machines.push_back({address});
-  for (const NodeId node : all_nodes(settings)) {
-    plan.machines[place(node, settings, static_cast<int>(addresses.size()))].nodes.push_back(node);
+  for (const NodeId node : all_nodes(settings, switches)) {
+    const auto machines = static_cast<int>(addresses.size());
+    const size_t machine = plan.is_native() && node.is_host()
+                               ? machine_for(node.index(), settings.shape.hosts(), 0, machines)
+                               : place(node, settings, machines);
+    plan.machines[machine].nodes.push_back(node);
   }
   suit_to_processes(plan, cores);
   return plan;
 }
 
 void set_tick(ClusterPlan& plan, Duration tick) {
+  if (plan.is_native()) return set_native_tick(plan, tick);
+
   // A packet waits half a tick at each process, and a little more for the process to run.
   plan.network.tick = tick;
   plan.settings.hop_delay = whole_microseconds(std::min<Duration>(tick, tick / 2 + 600us));
@@ -117,8 +132,8 @@ Address draw_loopback_address(int port) {
   return *Address::resolve(ip, port);
 }
 
-ClusterPlan plan_local_cluster(const Settings& settings) {
-  return plan_cluster(settings, {draw_loopback_address(kDefaultPort)}, usable_cores());
+ClusterPlan plan_local_cluster(const Settings& settings, SwitchKind switches) {
+  return plan_cluster(settings, {draw_loopback_address(kDefaultPort)}, usable_cores(), switches);
 }
 
 int usable_cores() {

@@ -9,8 +9,8 @@ namespace weft {
 
 // Spreads the nodes evenly, and keeps each leaf with its hosts while there are few enough machines.
 // Sets the tick, hop_delay and stall_allowance to suit processes on machines of `cores` cores.
-ClusterPlan plan_cluster(const Settings& settings, const std::vector<Address>& addresses,
-                         int cores);
+ClusterPlan plan_cluster(const Settings& settings, const std::vector<Address>& addresses, int cores,
+                         SwitchKind switches = SwitchKind::kProcess);
 
 // Also sets the hop_delay and max_lag that follow from it, and from the size of a packet.
 void set_tick(ClusterPlan& plan, Duration tick);
@@ -24,7 +24,8 @@ void fit_window_to_sockets(ClusterPlan& plan);
 Address draw_loopback_address(int port);
 
 // Everything on this machine, on such an address.
-ClusterPlan plan_local_cluster(const Settings& settings);
+ClusterPlan plan_local_cluster(const Settings& settings,
+                               SwitchKind switches = SwitchKind::kProcess);
 
 // How many cores this process may use.
 int usable_cores();

@@ -9,6 +9,7 @@ namespace weft {
 
 Result<std::unique_ptr<Ports>> Ports::open(EventLoop& loop, const Cluster& cluster, NodeId self) {
   std::unique_ptr<Ports> ports(new Ports(loop, cluster, self));
+  if (cluster.plan().is_native()) return ports;
   if (self.is_host()) {
     const Result<FabricKey> key = cluster.read_key();
     if (!key) return key.error();
@@ -129,7 +130,7 @@ uint64_t Ports::forged_packets() const {
 }
 
 uint64_t Ports::socket_overflows() const {
-  uint64_t overflows = 0;
+  uint64_t overflows = native_overflows_;
   for (const End& end : ends_) overflows += end.link.overflows();
   return overflows;
 }

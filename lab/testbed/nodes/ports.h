@@ -49,6 +49,12 @@ class Ports {
   // For the load meter: a switch is about to be given this packet for `egress`.
   void offer(Port egress, const Packet& packet, Instant time);
 
+  // On a native fabric there are no ends here, and the host's NIC does this counting.
+  void set_native_counts(uint64_t rejected_packets, uint64_t socket_overflows) {
+    rejected_packets_ = rejected_packets;
+    native_overflows_ = socket_overflows;
+  }
+
   NodeLinks& links() { return links_; }
   LinkMeasures measures();
   uint64_t forged_packets() const;
@@ -93,6 +99,7 @@ class Ports {
   std::vector<Port> readable_;
   std::priority_queue<Offer> offers_;  // Since the horizon: an earlier one may yet come.
   uint64_t rejected_packets_ = 0;
+  uint64_t native_overflows_ = 0;
 };
 
 }  // namespace weft

@@ -205,7 +205,8 @@ std::map<NodeId, Instant> failed_switches(const LeaderTerm& term, Instant now) {
   std::map<NodeId, Instant> failed;
   for (const auto& [node, dead] : dead_cables) {
     if (!node.is_switch() || !term.topology().contains(node)) continue;
-    if (term.liveness(node).unanswered_polls == 0) continue;
+    // Where switches are not polled, the hosts' word is all that there is.
+    if (term.polls_switches() && term.liveness(node).unanswered_polls == 0) continue;
     const std::set<NodeId>& neighbours = term.topology().neighbours(node);
     const bool has_lost_a_switch =
         std::ranges::any_of(dead, &NodeId::is_switch, &DeadCables::value_type::first);

@@ -134,7 +134,7 @@ void LeaderTerm::refresh(Instant now) {
 }
 
 std::vector<NodeId> LeaderTerm::expected_nodes() const {
-  std::vector<NodeId> nodes = topology_.switches();
+  std::vector<NodeId> nodes = polls_switches() ? topology_.switches() : std::vector<NodeId>();
   for (const NodeId host : poller_.hosts()) {
     if (config().has_member(host.index())) nodes.push_back(host);
   }

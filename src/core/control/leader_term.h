@@ -40,13 +40,15 @@ class LeaderTerm {
   }
   const Topology& topology() const { return topology_; }
 
-  // The nodes that ought to answer: the switches, and the hosts that have joined.
+  // The nodes that ought to answer: the switches if they are polled, and the hosts that have
+  // joined.
   std::vector<NodeId> expected_nodes() const;
 
   // For a host or a switch of the topology.
   const Liveness& liveness(NodeId node) const;
   bool awaits_telemetry_from(NodeId node) const;
 
+  bool polls_switches() const { return switch_poller_.is_enabled(); }
   const Poller& poller() const { return poller_; }
   const TelemetryStore& telemetry() const { return telemetry_; }
   const Status& last_save() const { return last_save_; }

@@ -7,11 +7,15 @@ namespace weft {
 
 SwitchPoller::SwitchPoller(const Settings& settings, const std::vector<NodeId>& switches,
                            NodeId self, uint64_t seed)
-    : timing_(settings), self_(self), serial_(mix(seed) >> 1) {
+    : timing_(settings),
+      self_(self),
+      is_enabled_(settings.polls_switches),
+      serial_(mix(seed) >> 1) {
   for (const NodeId node : switches) states_[node].last_serial = serial_;
 }
 
 void SwitchPoller::poll_all(Instant now) {
+  if (!is_enabled_) return;
   for (auto& [node, state] : states_) {
     state.due = now;
     state.retry = {};

@@ -20,6 +20,9 @@ class SwitchPoller {
   // Polls every switch, and repeats that for each until it has answered.
   void poll_all(Instant now);
 
+  // If not, no switch is ever polled, awaited or held to be silent.
+  bool is_enabled() const { return is_enabled_; }
+
   // False if the answer is stale or replayed.
   bool accept_answer(NodeId node, uint64_t serial);
 
@@ -39,6 +42,7 @@ class SwitchPoller {
 
   const ControlTiming timing_;
   const NodeId self_;
+  const bool is_enabled_;
   std::map<NodeId, State> states_;
   uint64_t serial_;
   Instant deadline_ = kNever;

@@ -79,6 +79,9 @@ struct Settings {
   std::string policy = "weft";
   int controllers = 1;  // More than one means standbys.
 
+  // Whether the controller reads the switches' counters and light. Only the lab's switches answer.
+  bool polls_switches = true;
+
   // What crossing one link adds to a packet's own length: light in a cable, or a process's waking.
   Duration hop_delay = 1us;
 

@@ -11,7 +11,6 @@ constexpr uint64_t kProtocolVersion = 2;
 constexpr int kVersionShift = 60;
 constexpr int kKeyNumberShift = 6;
 constexpr uint8_t kWantsAck = 0x20;
-constexpr uint8_t kKindMask = 0x1f;
 static_assert(kPacketKinds <= kKindMask + 1);
 
 // Our header, which follows UDP's. All of it is under the tag, and the tag follows it.
@@ -27,8 +26,8 @@ struct Fields {
 };
 
 constexpr size_t kFieldsAt = kIpv6Bytes + kUdpBytes;
-constexpr size_t kTagAt = kFieldsAt + sizeof(Fields);
-static_assert(kTagAt + sizeof(Tag) == kHeaderBytes);
+static_assert(kFieldsAt + offsetof(Fields, key_flag_and_kind) == kKindAt);
+static_assert(sizeof(Fields) + sizeof(Tag) == sizeof(OwnHeaderBytes));
 
 Fields fields_of(const Packet& packet, const TagParameters& parameters) {
   return {.version_and_session = kProtocolVersion << kVersionShift | parameters.session,
@@ -58,13 +57,20 @@ TagParameters read_fields(const Fields& fields, Packet& packet) {
 
 }  // namespace
 
-HeaderBytes Codec::encode_header(const Packet& packet) {
+OwnHeaderBytes Codec::encode_own_header(const Packet& packet) {
   WEFT_CHECK(packet.source == self_);
-  HeaderBytes header;
+  OwnHeaderBytes header;
   const TagParameters parameters = authenticator_.next_parameters();
-  store(fields_of(packet, parameters), &header[kFieldsAt]);
-  const auto fields = std::span(header).subspan(kFieldsAt, sizeof(Fields));
-  store(authenticator_.tag(parameters, packet.destination, fields, packet.body()), &header[kTagAt]);
+  store(fields_of(packet, parameters), header.data());
+  const auto fields = std::span(header).first(sizeof(Fields));
+  store(authenticator_.tag(parameters, packet.destination, fields, packet.body()),
+        &header[sizeof(Fields)]);
+  return header;
+}
+
+HeaderBytes Codec::encode_header(const Packet& packet) {
+  HeaderBytes header;
+  store(encode_own_header(packet), &header[kFieldsAt]);
   write_ip_and_udp(packet, header, packet.body());
   return header;
 }
@@ -86,17 +92,29 @@ Decoded Codec::decode(std::span<const std::byte, kHeaderBytes> header,
       !packet.segments.has_arrived_at(self_)) {
     return Decoded::kMalformed;
   }
-  const auto fields = load<Fields>(&header[kFieldsAt]);
+  return decode_own_header(*source, header.subspan(kFieldsAt), body, packet);
+}
+
+Decoded Codec::decode_datagram(NodeId source, std::span<const std::byte> bytes, Packet& packet) {
+  if (bytes.size() < sizeof(OwnHeaderBytes)) return Decoded::kMalformed;
+  const std::span body = bytes.subspan(sizeof(OwnHeaderBytes));
+  packet.payload = Payload::borrow(body.data());
+  return decode_own_header(source, bytes.first(sizeof(OwnHeaderBytes)), body, packet);
+}
+
+Decoded Codec::decode_own_header(NodeId source, std::span<const std::byte> header,
+                                 std::span<const std::byte> body, Packet& packet) {
+  const auto fields = load<Fields>(header.data());
   const TagParameters parameters = read_fields(fields, packet);
   if (fields.version_and_session >> kVersionShift != kProtocolVersion ||
       static_cast<int>(packet.kind) >= kPacketKinds) {
     return Decoded::kMalformed;
   }
-  if (!authenticator_.verify(load<Tag>(&header[kTagAt]), parameters, *source,
-                             header.subspan(kFieldsAt, sizeof(Fields)), body)) {
+  if (!authenticator_.verify(load<Tag>(&header[sizeof(Fields)]), parameters, source,
+                             header.first(sizeof(Fields)), body)) {
     return Decoded::kBadTag;
   }
-  packet.source = *source;
+  packet.source = source;
   packet.destination = self_;
   packet.length = static_cast<uint16_t>(body.size());
   return Decoded::kAccepted;

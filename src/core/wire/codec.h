@@ -4,6 +4,7 @@
 #include <span>
 
 #include "core/wire/authenticator.h"
+#include "core/wire/ip_header.h"
 #include "core/wire/packet.h"
 
 namespace weft {
@@ -11,6 +12,9 @@ namespace weft {
 // All that goes before a packet's body(). Two pieces of memory make a packet, so no payload is
 // copied to be sent.
 using HeaderBytes = std::array<std::byte, kHeaderBytes>;
+
+// The part of that which follows UDP's header, for a driver whose kernel writes the rest.
+using OwnHeaderBytes = std::array<std::byte, kHeaderBytes - kIpv6Bytes - kUdpBytes>;
 
 enum class Decoded : uint8_t {
   kAccepted,
@@ -28,6 +32,7 @@ class Codec {
 
   // The packet's source must be this host. Each call uses a new nonce, even for the same packet.
   HeaderBytes encode_header(const Packet& packet);
+  OwnHeaderBytes encode_own_header(const Packet& packet);
 
   // `packet` means something only if it is accepted. Its payload then points into `bytes` and holds
   // `block`, or is borrowed if `block` is null.
@@ -37,12 +42,23 @@ class Codec {
   Decoded decode(std::span<const std::byte, kHeaderBytes> header, std::span<const std::byte> body,
                  Packet& packet);
 
+  // For what a UDP socket has received from the address of `source`. The payload is borrowed, and
+  // the fields that belong to the network are left for the caller.
+  Decoded decode_datagram(NodeId source, std::span<const std::byte> bytes, Packet& packet);
+
  private:
+  Decoded decode_own_header(NodeId source, std::span<const std::byte> header,
+                            std::span<const std::byte> body, Packet& packet);
+
   NodeId self_;
   Authenticator authenticator_;
 };
 
 // What an encoded packet says that it is, unchecked. For meters, which hold no key.
 PacketKind claimed_kind(std::span<const std::byte, kHeaderBytes> header);
+
+// Where it says so, for meters that run in the kernel.
+inline constexpr int kKindAt = 60;
+inline constexpr uint8_t kKindMask = 0x1f;
 
 }  // namespace weft

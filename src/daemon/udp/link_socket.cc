@@ -134,6 +134,7 @@ int largest_payload(const ClusterPlan& plan) {
 }
 
 Status check_mtu(const Cluster& cluster) {
+  if (cluster.plan().is_native()) return {};  // There is no tunnel.
   const int most = largest_payload(cluster.plan());
   if (cluster.settings().payload_bytes <= most) return {};
   return Error{ErrorCode::kInvalid,

@@ -52,12 +52,7 @@ TEST(Scenario, ReadsEveryFileOfTheProject) {
     std::ostringstream text;
     text << std::ifstream(entry.path()).rdbuf();
     const Result<Scenario> scenario = parse_scenario(text.str(), entry.path().string());
-    if (entry.path().stem().string().starts_with("run-kernel")) {
-      ASSERT_FALSE(scenario.ok());
-      EXPECT_THAT(scenario.error().message, HasSubstr("no kernel switches"));
-    } else {
-      EXPECT_TRUE(scenario.ok()) << scenario.error().message;
-    }
+    EXPECT_TRUE(scenario.ok()) << scenario.error().message;
   }
 }
 

@@ -1,0 +1,95 @@
+#include "lab/testbed/kernel/kernel_fabric.h"
+
+#include <fmt/core.h>
+
+#include "io/shell.h"
+#include "lab/testbed/kernel/filters.h"
+#include "srv6/host_setup.h"
+#include "srv6/switch_config.h"
+
+namespace weft {
+
+namespace fs = std::filesystem;
+
+Result<std::unique_ptr<KernelFabric>> KernelFabric::build(const Cluster& cluster) {
+  std::unique_ptr<KernelFabric> fabric(new KernelFabric(cluster));
+  const Status status = fabric->assemble();
+  if (status) return fabric;
+  return Error{ErrorCode::kUnavailable,
+               fmt::format("kernel switches need root, iproute2, and a kernel with network "
+                           "namespaces, IPv6, veth, htb and tc-bpf ({}); the default, switches = "
+                           "\"process\", needs none of these",
+                           status.error().message)};
+}
+
+KernelFabric::~KernelFabric() {
+  for (const auto& [node, unused] : namespaces_) unlink(namespace_path(cluster_, node).c_str());
+}
+
+fs::path KernelFabric::namespace_path(const Cluster& cluster, NodeId node) {
+  return cluster.node_directory(node) / "netns";
+}
+
+Status KernelFabric::assemble() {
+  const std::vector<NodeId> nodes = cluster_.settings().shape.nodes();
+  for (const NodeId node : nodes) {
+    if (Status added = add_namespace(node); !added) return added;
+  }
+  // Leaves come first, and every cable has one end on a leaf.
+  for (const NodeId node : nodes) {
+    Status status = namespace_of(node).enter([&] {
+      if (node.is_host()) return configure_host(node);
+      const Status cabled = node.is_leaf() ? lay_cables(node) : Status();
+      return cabled ? configure_switch(node) : cabled;
+    });
+    if (!status) return status;
+  }
+  return {};
+}
+
+Status KernelFabric::add_namespace(NodeId node) {
+  Result<NetworkNamespace> made = NetworkNamespace::create();
+  if (!made) return made.error();
+  const fs::path link = namespace_path(cluster_, node);
+  std::error_code error;
+  fs::create_directories(link.parent_path(), error);
+  fs::remove(link, error);
+  fs::create_symlink(made->path(), link, error);
+  if (error)
+    return system_error("cannot make " + link.string(), ErrorCode::kStorage, error.value());
+  namespaces_.emplace(node, std::move(*made));
+  return {};
+}
+
+Status KernelFabric::lay_cables(NodeId leaf) const {
+  const Shape& shape = cluster_.settings().shape;
+  std::string commands;
+  for (Port port = 0; port < shape.ports(leaf); ++port) {
+    const NodeId far = shape.neighbour(leaf, port);
+    commands += fmt::format("link add name {} type veth peer name {} netns {}\n", far.name(),
+                            leaf.name(), namespace_of(far).path().string());
+  }
+  return run_shell("ip -batch -", commands);
+}
+
+Status KernelFabric::configure_switch(NodeId node) const {
+  const srv6::PortNames ports = srv6::ports_named_after_neighbours(cluster_.settings().shape, node);
+  Status status = run_shell("sh", srv6::linux_config_without_sid(cluster_.plan(), node, ports));
+  if (!status) return status;
+  const Result<Descriptor> program = load_shift_program(node);
+  if (!program) return program.error();
+  for (const std::string& port : ports) {
+    if (status) status = shift_filter(port).attach(*program);
+  }
+  return status;
+}
+
+// A host's interface has one queue, as the native NIC expects.
+Status KernelFabric::configure_host(NodeId node) const {
+  const std::string port = cluster_.settings().shape.neighbour(node, 0).name();
+  Status status = srv6::set_up_host(cluster_.plan(), node, port);
+  if (!status || !cluster_.plan().network.shaped) return status;
+  return run_shell("tc -batch -", srv6::queue_commands(cluster_.settings(), port, false));
+}
+
+}  // namespace weft

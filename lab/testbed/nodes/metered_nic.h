@@ -1,0 +1,35 @@
+#pragma once
+
+#include <memory>
+
+#include "daemon/native/native_nic.h"
+#include "lab/testbed/nodes/ports.h"
+
+namespace weft {
+
+// The testbed's NIC where switches are not processes: the product's own, with the meters that are
+// taken where packets leave a host.
+class MeteredNic final : public Nic {
+ public:
+  MeteredNic(std::unique_ptr<NativeNic> nic, Ports& ports) : nic_(std::move(nic)), ports_(ports) {}
+
+  void receive(const Receiver& receiver) override {
+    nic_->receive(receiver);
+    ports_.set_native_counts(nic_->rejected_packets(), nic_->socket_overflows());
+  }
+
+  Instant next_start(Instant ready_at) const override { return nic_->next_start(ready_at); }
+
+  void send(const Packet& packet, Instant start) override {
+    ports_.links().note_departure(packet, nic_->leaves_at(start));
+    nic_->send(packet, start);
+  }
+
+  Instant flush() override { return nic_->flush(); }
+
+ private:
+  std::unique_ptr<NativeNic> nic_;
+  Ports& ports_;
+};
+
+}  // namespace weft

@@ -1,0 +1,78 @@
+#include <fmt/core.h>
+
+#include <fstream>
+#include <memory>
+
+#include "cli/command.h"
+#include "cli/fabric_option.h"
+#include "config/node_main.h"
+#include "io/udp_socket.h"
+#include "srv6/addresses.h"
+#include "srv6/host_setup.h"
+
+namespace weft::cli {
+namespace {
+
+struct Options {
+  std::string directory;
+  std::string host;
+  std::string interface;
+};
+
+// A container cannot change these limits, and a daemon that finds them low says so in its log.
+void allow_large_socket_buffers() {
+  for (const char* path : {"/proc/sys/net/core/rmem_max", "/proc/sys/net/core/wmem_max"}) {
+    int64_t limit = 0;
+    if (std::ifstream(path) >> limit && limit < kLinkBufferBytes) {
+      std::ofstream(path) << kLinkBufferBytes;
+    }
+  }
+}
+
+Status set_up(const Options& options) {
+  const Result<Cluster> cluster = Cluster::load(options.directory);
+  if (!cluster) return cluster.error();
+  if (cluster->plan().switches != SwitchKind::kExternal) {
+    return Error{
+        ErrorCode::kInvalid,
+        fmt::format("a fabric of {} switches needs no set-up; for a real network, write one "
+                    "with `weft init --switches external`",
+                    name_of(cluster->plan().switches))};
+  }
+  const Result<NodeId> host = choose_node(*cluster, options.host, "host");
+  if (!host) return host.error();
+  if (geteuid() != 0) {
+    return Error{
+        ErrorCode::kUnavailable,
+        "changing an interface needs root; run this again with sudo. The daemon needs none"};
+  }
+  if (Status done = srv6::set_up_host(cluster->plan(), *host, options.interface); !done)
+    return done;
+  allow_large_socket_buffers();
+  if (const Result<int> checked = srv6::check_host(*cluster, *host); !checked)
+    return checked.error();
+  fmt::print("{} is ready for {}, as {}, until this machine restarts. Start weftd, as any user.\n",
+             options.interface, host->name(), srv6::address_text(*host));
+  return {};
+}
+
+Action declare(CLI::App& command) {
+  const auto options = std::make_shared<Options>();
+  declare_fabric_option(command, options->directory);
+  command.add_option("host", options->host, "Such as host5 (default: found by its address)");
+  command.add_option("--interface", options->interface, "The one that is cabled to the leaf")
+      ->required();
+  command.footer(
+      "Gives the interface the host's addresses, a route to its leaf, a large enough MTU and a\n"
+      "filter that corrects UDP checksums, and raises the limits on socket buffers to 4 MiB.\n"
+      "It needs root, and may be run again at any time.");
+  return [options] {
+    const Status status = set_up(*options);
+    return status ? kSucceeded : report(status.error());
+  };
+}
+
+const Command command("setup", "Prepare this host's interface for a real SRv6 network", declare);
+
+}  // namespace
+}  // namespace weft::cli

@@ -1,0 +1,165 @@
+#include "daemon/native/native_nic.h"
+
+#include <fmt/core.h>
+#include <netinet/udp.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <system_error>
+
+#include "io/udp_socket.h"
+#include "srv6/addresses.h"
+#include "srv6/host_setup.h"
+
+namespace weft {
+namespace {
+
+// A fast sender can keep the socket from ever running dry, and acknowledgements must still leave.
+constexpr size_t kMostPacketsAtOnce = 128;
+
+constexpr Duration kRetryFullSocket = 100us;
+constexpr Duration kComplaintPeriod = 10s;
+
+// On a link this fast the processor sets the pace, so packets are grouped by path to spare it. On a
+// slower one, a group would only be a burst for its path.
+constexpr Duration kLongestPacketToGroup = 4us;
+
+// A round trip is reckoned as eight hops, and has a queue like this at each end.
+Duration longest_queue(const Settings& settings) {
+  return std::max(4 * settings.hop_delay, 4 * settings.packet_time());
+}
+
+// What the kernel may hold for the link. It is only reached if the link is slower than its rate.
+int send_buffer_bytes(const ClusterPlan& plan) {
+  if (!plan.network.shaped) return kLinkBufferBytes;
+  const double queue = plan.settings.link_rate.bytes_in(longest_queue(plan.settings));
+  return static_cast<int>(std::min<double>(2 * queue, kLinkBufferBytes));
+}
+
+Result<Descriptor> open_socket(const ClusterPlan& plan, NodeId self, int interface) {
+  const Result<Address> local = Address::resolve(srv6::address_text(self), kUdpPort);
+  if (!local) return local.error();
+  Descriptor socket(::socket(AF_INET6, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  set_socket_option(socket, SOL_SOCKET, SO_BINDTOIFINDEX, interface);
+  if (bind(socket.get(), local->raw(), local->size()) != 0) {
+    if (errno != EADDRINUSE) return system_error("cannot listen on " + local->text());
+    return Error{ErrorCode::kUnavailable,
+                 fmt::format("UDP port {} is in use; stop what holds it (`ss -ulpn` shows what)",
+                             local->text())};
+  }
+  set_socket_option(socket, SOL_IPV6, IPV6_UNICAST_HOPS, kHopLimit);
+  set_socket_option(socket, SOL_IPV6, IPV6_AUTOFLOWLABEL, 0);
+  // Never fragment, whatever ICMP says: a link with a wrong MTU is a fault, to be found and named.
+  set_socket_option(socket, SOL_IPV6, IPV6_MTU_DISCOVER, IPV6_PMTUDISC_INTERFACE);
+  set_socket_option(socket, SOL_SOCKET, SO_SNDBUF, send_buffer_bytes(plan));
+  if (!set_socket_option(socket, SOL_SOCKET, SO_RCVBUFFORCE, kLinkBufferBytes)) {
+    set_socket_option(socket, SOL_SOCKET, SO_RCVBUF, kLinkBufferBytes);
+    if (granted_link_buffer() < kLinkBufferBytes) {
+      spdlog::warn("event=small_socket_buffer advice=\"as root: sysctl net.core.rmem_max={}\"",
+                   kLinkBufferBytes);
+    }
+  }
+  ReceiveBatch::prepare(socket, plan.network.offload);
+  return socket;
+}
+
+bool measures_delay(PacketKind kind) {
+  return kind == PacketKind::kData || kind == PacketKind::kScout || kind == PacketKind::kReference;
+}
+
+}  // namespace
+
+Result<std::unique_ptr<NativeNic>> NativeNic::open(EventLoop& loop, const Cluster& cluster,
+                                                   NodeId self) {
+  const Result<FabricKey> key = cluster.read_key();
+  if (!key) return key.error();
+  const Result<int> interface = srv6::check_host(cluster, self);
+  if (!interface) return interface.error();
+  Result<Descriptor> socket = open_socket(cluster.plan(), self, *interface);
+  if (!socket) return socket.error();
+  return std::unique_ptr<NativeNic>(
+      new NativeNic(loop, cluster.plan(), self, *key, std::move(*socket)));
+}
+
+bool NativeNic::may_group(const ClusterPlan& plan) {
+  return plan.network.offload &&
+         (!plan.network.shaped || plan.settings.packet_time() < kLongestPacketToGroup);
+}
+
+NativeNic::NativeNic(EventLoop& loop, const ClusterPlan& plan, NodeId self, const FabricKey& key,
+                     Descriptor socket)
+    : loop_(loop),
+      self_(self),
+      codec_(KeyRing::of(key), self, fresh_seed()),
+      socket_(std::move(socket)),
+      wake_on_arrival_(loop, socket_.get(), [](uint32_t) {}),
+      outgoing_(may_group(plan) && set_socket_option(socket_, SOL_UDP, UDP_SEGMENT, 0)),
+      longest_queue_(longest_queue(plan.settings)) {
+  if (plan.network.shaped) rate_ = plan.settings.link_rate;
+}
+
+void NativeNic::receive(const Receiver& receiver) {
+  for (size_t packets = 0; packets < kMostPacketsAtOnce;) {
+    const std::span messages = incoming_.read(socket_);
+    if (!messages.empty()) loop_.refresh_now();
+    for (const ReceiveBatch::Message& message : messages) packets += deliver(message, receiver);
+    if (messages.size() < ReceiveBatch::kMostMessages) return;
+  }
+}
+
+size_t NativeNic::deliver(const ReceiveBatch::Message& message, const Receiver& receiver) {
+  const std::optional<NodeId> source = srv6::node_at(message.from);
+  // Packets that different processors took in may be stamped a little out of order.
+  last_arrival_ = std::max(last_arrival_, message.arrived_at);
+  size_t packets = 0;
+  std::span rest = message.bytes;
+  do {
+    const size_t size = std::min(message.each, rest.size());
+    Packet packet{.segments = {{self_}}, .hop_limit = static_cast<uint8_t>(message.hop_limit)};
+    if (source && codec_.decode_datagram(*source, rest.first(size), packet) == Decoded::kAccepted) {
+      receiver(packet, last_arrival_);
+    } else {
+      ++rejected_packets_;
+    }
+    rest = rest.subspan(size);
+    ++packets;
+  } while (!rest.empty());
+  return packets;
+}
+
+Instant NativeNic::next_start(Instant ready_at) const {
+  return is_blocked_ ? kNever : std::max({ready_at, refill_at_, loop_.now()});
+}
+
+void NativeNic::send(const Packet& packet, Instant start) {
+  if (!rate_) return outgoing_.push(codec_.encode_own_header(packet), packet);
+
+  // The wait in our own queue is no sign of congestion, so the stamp says when that will end.
+  Packet stamped = packet;
+  if (measures_delay(packet.kind)) stamped.sent_at = Timestamp::of(leaves_at(start));
+  outgoing_.push(codec_.encode_own_header(stamped), stamped);
+
+  // A full queue is left to shrink by a quarter, so that each wake sends several packets.
+  drained_at_ = leaves_at(start) + rate_->time_for(packet.link_bytes());
+  if (drained_at_ > start + longest_queue_) refill_at_ = drained_at_ - longest_queue_ * 3 / 4;
+}
+
+Instant NativeNic::flush() {
+  if (outgoing_.empty()) return kNever;
+  if (const int refusal = outgoing_.flush(socket_); refusal != 0) complain(refusal);
+  is_blocked_ = !outgoing_.empty();
+  return is_blocked_ ? loop_.refresh_now() + kRetryFullSocket : kNever;
+}
+
+// The interface was in order at the start, so somebody has changed it since. Sending resumes by
+// itself once it has been mended.
+void NativeNic::complain(int refusal) {
+  if (loop_.now() < next_complaint_) return;
+  next_complaint_ = loop_.now() + kComplaintPeriod;
+  spdlog::error(
+      "event=cannot_send error=\"{}\" advice=\"the interface has lost its address, route or MTU; "
+      "as root, run `weft setup` again\"",
+      std::generic_category().message(refusal));
+}
+
+}  // namespace weft

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <algorithm>
+#include <memory>
+#include <optional>
+
+#include "config/cluster.h"
+#include "daemon/native/receive_batch.h"
+#include "daemon/native/send_queue.h"
+#include "daemon/nic.h"
+#include "io/event_loop.h"
+
+namespace weft {
+
+// A NIC for a real SRv6 network: one ordinary UDP socket, on an interface that `weft setup` has
+// prepared. Each packet is sent to the address that spells its path.
+//
+// A process cannot wake in time for every packet, so it keeps a short queue in the kernel, and
+// works out from the link's rate how long that queue is.
+class NativeNic final : public Nic {
+ public:
+  // The socket belongs to the calling thread's network namespace. Needs no privilege.
+  static Result<std::unique_ptr<NativeNic>> open(EventLoop& loop, const Cluster& cluster,
+                                                 NodeId self);
+
+  void receive(const Receiver& receiver) override;
+  Instant next_start(Instant ready_at) const override;
+  void send(const Packet& packet, Instant start) override;
+  Instant flush() override;
+
+  // When a packet that is sent at `start` will have waited out the kernel's queue.
+  Instant leaves_at(Instant start) const { return std::max(drained_at_, start); }
+
+  // Whether hosts may hand the kernel several packets as one.
+  static bool may_group(const ClusterPlan& plan);
+
+  uint64_t rejected_packets() const { return rejected_packets_; }  // Forged or damaged.
+  uint64_t socket_overflows() const { return incoming_.overflows(); }
+
+ private:
+  NativeNic(EventLoop& loop, const ClusterPlan& plan, NodeId self, const FabricKey& key,
+            Descriptor socket);
+
+  size_t deliver(const ReceiveBatch::Message& message, const Receiver& receiver);
+  void complain(int refusal);
+
+  EventLoop& loop_;
+  NodeId self_;
+  Codec codec_;
+  Descriptor socket_;
+  Watch wake_on_arrival_;
+  ReceiveBatch incoming_;
+  SendQueue outgoing_;
+
+  std::optional<Rate> rate_;  // Empty if the link is unshaped.
+  Duration longest_queue_;
+  Instant drained_at_{};  // When the link will have sent all that it has been given.
+  Instant refill_at_{};
+  bool is_blocked_ = false;  // The socket is full: the link is slower than its rate.
+
+  Instant last_arrival_{};
+  Instant next_complaint_{};
+  uint64_t rejected_packets_ = 0;
+};
+
+}  // namespace weft

@@ -1,0 +1,123 @@
+#include "daemon/native/send_queue.h"
+
+#include <netinet/udp.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <cstring>
+
+#include "srv6/addresses.h"
+
+namespace weft {
+namespace {
+
+// The kernel's limits for one message.
+constexpr size_t kMostSegments = 64;
+constexpr size_t kMostBytes = 65535 - kIpv6Bytes - kUdpBytes - kEthernetBytes;
+
+template <typename Value>
+void add_option(msghdr& message, int level, int type, Value value) {
+  auto* option = reinterpret_cast<cmsghdr*>(static_cast<std::byte*>(message.msg_control) +
+                                            message.msg_controllen);
+  option->cmsg_len = CMSG_LEN(sizeof(value));
+  option->cmsg_level = level;
+  option->cmsg_type = type;
+  std::memcpy(CMSG_DATA(option), &value, sizeof(value));
+  message.msg_controllen += CMSG_SPACE(sizeof(value));
+}
+
+size_t packets_in(const mmsghdr& message) {
+  return message.msg_hdr.msg_iovlen / 2;
+}
+
+}  // namespace
+
+void SendQueue::push(const OwnHeaderBytes& header, const Packet& packet) {
+  entries_.push_back(
+      {header, packet.segments, packet.traffic_class_on_wire(), packet.length, packet.payload, 0});
+}
+
+void SendQueue::bring_groups_together() {
+  for (Entry& entry : entries_) {
+    const auto first = std::ranges::find_if(entries_, [&](const Entry& other) {
+      return other.segments == entry.segments && other.traffic_class == entry.traffic_class;
+    });
+    entry.group = first - entries_.begin();
+  }
+  std::ranges::stable_sort(entries_, {}, &Entry::group);
+}
+
+// How many entries can share a message. All but the last must be of one size.
+size_t SendQueue::run_from(size_t first) const {
+  const size_t each = entries_[first].size();
+  const size_t most = groups_ ? std::min(kMostSegments, kMostBytes / each) : 1;
+  size_t end = first + 1;
+  while (end < std::min(entries_.size(), first + most) &&
+         entries_[end].group == entries_[first].group && entries_[end - 1].size() == each &&
+         entries_[end].size() <= each) {
+    ++end;
+  }
+  return end - first;
+}
+
+void SendQueue::add_message(size_t first, size_t count) {
+  const Entry& entry = entries_[first];
+  Envelope& envelope = envelopes_[messages_.size()];
+  envelope.to = {.sin6_family = AF_INET6,
+                 .sin6_port = htons(kUdpPort),
+                 .sin6_addr = srv6::address_of(entry.segments)};
+  msghdr message{.msg_name = &envelope.to,
+                 .msg_namelen = sizeof(envelope.to),
+                 .msg_iov = &pieces_[2 * first],
+                 .msg_iovlen = 2 * count,
+                 .msg_control = envelope.control.data()};
+  add_option(message, SOL_IPV6, IPV6_TCLASS, int{entry.traffic_class});
+  if (count > 1) add_option(message, SOL_UDP, UDP_SEGMENT, static_cast<uint16_t>(entry.size()));
+  messages_.push_back({.msg_hdr = message});
+}
+
+void SendQueue::lay_out() {
+  if (groups_) bring_groups_together();
+  pieces_.clear();
+  for (Entry& entry : entries_) {
+    pieces_.push_back({entry.header.data(), entry.header.size()});
+    pieces_.push_back({const_cast<std::byte*>(entry.body.data()), entry.length});
+  }
+  messages_.clear();
+  envelopes_.resize(std::max(envelopes_.size(), entries_.size()));
+  for (size_t first = 0; first < entries_.size(); first += packets_in(messages_.back())) {
+    add_message(first, run_from(first));
+  }
+}
+
+int SendQueue::flush(const Descriptor& socket) {
+  lay_out();
+  int refusal = 0;
+  size_t done = 0;
+  bool tries_singly = false;
+  for (std::span rest = messages_; !rest.empty();) {
+    const int sent = sendmmsg(socket.get(), rest.data(), rest.size(), 0);
+    if (sent < 0 && errno == EAGAIN) break;
+    // Before Linux 6.11, GSO needs an interface that computes checksums.
+    tries_singly = sent < 0 && errno == EIO && packets_in(rest.front()) > 1;
+    if (tries_singly) break;
+    if (sent < 0) refusal = errno;
+    for (const mmsghdr& message : rest.first(std::max(sent, 1))) done += packets_in(message);
+    rest = rest.subspan(std::max(sent, 1));
+  }
+  entries_.erase(entries_.begin(), entries_.begin() + static_cast<ptrdiff_t>(done));
+  if (tries_singly) {
+    spdlog::warn("event=offload_refused errno={}", EIO);
+    groups_ = false;
+    return flush(socket);
+  }
+
+  // A borrowed payload is an application's memory, which may be gone by the next call.
+  for (Entry& entry : entries_) {
+    if (entry.length == 0 || !entry.body.is_borrowed()) continue;
+    entry.body = Payload::copy_of({entry.body.data(), entry.length});
+  }
+  return refusal;
+}
+
+}  // namespace weft

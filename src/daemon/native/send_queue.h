@@ -1,0 +1,59 @@
+#pragma once
+
+#include <netinet/in.h>
+#include <sys/socket.h>
+
+#include <vector>
+
+#include "core/wire/codec.h"
+#include "io/descriptor.h"
+
+namespace weft {
+
+// Packets on their way into a UDP socket, each addressed to its own segment list. A flush is one
+// system call, and copies no payload.
+class SendQueue {
+ public:
+  // With `groups`, packets for one path are brought together, and go to the kernel as one message
+  // that it cuts up as late as it can (GSO). Each path keeps its order.
+  explicit SendQueue(bool groups) : groups_(groups) {}
+
+  void push(const OwnHeaderBytes& header, const Packet& packet);
+
+  // Keeps whatever a full socket will not take. A packet that the kernel refuses for any other
+  // reason is lost, as on a cable that leads nowhere. Returns the last such errno, or 0.
+  int flush(const Descriptor& socket);
+
+  bool empty() const { return entries_.empty(); }
+
+ private:
+  struct Entry {
+    OwnHeaderBytes header;
+    SegmentList segments;
+    uint8_t traffic_class;
+    uint16_t length;
+    Payload body;
+    size_t group;  // The place of the first entry that has the same path and class.
+
+    size_t size() const { return header.size() + length; }
+  };
+
+  // What a message points to, apart from its bytes.
+  struct Envelope {
+    sockaddr_in6 to;
+    alignas(cmsghdr) std::array<std::byte, 2 * CMSG_SPACE(sizeof(int))> control;
+  };
+
+  void bring_groups_together();
+  size_t run_from(size_t first) const;
+  void lay_out();
+  void add_message(size_t first, size_t count);
+
+  bool groups_;
+  std::vector<Entry> entries_;
+  std::vector<mmsghdr> messages_;
+  std::vector<Envelope> envelopes_;
+  std::vector<iovec> pieces_;  // Two for each entry.
+};
+
+}  // namespace weft

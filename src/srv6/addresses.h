@@ -1,0 +1,30 @@
+#pragma once
+
+#include <netinet/in.h>
+
+#include <optional>
+#include <string>
+
+#include "config/cluster.h"
+#include "core/wire/segment_list.h"
+
+// How a fabric's nodes are addressed on an SRv6 network. All of it follows from their names.
+namespace weft::srv6 {
+
+in6_addr address_of(const SegmentList& segments);
+
+// The node whose own address this is, if any.
+std::optional<NodeId> node_at(const in6_addr& address);
+
+std::string block_prefix();             // "fcbb:bb00::/32", which holds every segment list.
+std::string address_text(NodeId node);  // "fcbb:bb00:8005::"
+std::string locator(NodeId node);       // "fcbb:bb00:1003::/48": lists that begin with the node.
+std::string link_local(NodeId node);    // "fe80::1003": the next hop, on each of its ports.
+
+// The MTU that every port needs: enough for a full packet, and never below Ethernet's usual one.
+int least_mtu(const Settings& settings);
+
+// What ports are set to: that, or the cluster file's `mtu` if it is larger.
+int port_mtu(const ClusterPlan& plan);
+
+}  // namespace weft::srv6

@@ -1,0 +1,148 @@
+#include "srv6/host_setup.h"
+
+#include <fmt/core.h>
+#include <ifaddrs.h>
+#include <net/if.h>
+#include <sys/ioctl.h>
+
+#include <memory>
+#include <optional>
+
+#include "core/wire/ip_header.h"
+#include "io/shell.h"
+#include "srv6/addresses.h"
+#include "srv6/bpf_assembler.h"
+#include "srv6/tc_filter.h"
+
+namespace weft::srv6 {
+namespace {
+
+using enum BpfAssembler::Register;
+
+TcFilter checksum_filter(const std::string& interface) {
+  return {interface, TcFilter::kEgress, kUdpPort};
+}
+
+// The kernel sums the address that a packet is sent to, which is the whole segment list. The
+// receiver sums what is left of it: the host's segment. So this takes the switches' segments back
+// out of the checksum. It needs no table of paths (journal/native-checksum.md).
+std::vector<bpf_insn> checksum_program() {
+  constexpr int kDestinationPortAt = kUdpAt + 2;
+  constexpr int kChecksumAt = kUdpAt + 6;
+  BpfAssembler program;
+  program.skip_rest_unless_in_block();
+  program.load_from_packet(BPF_B, kNextHeaderAt);
+  program.skip_rest_if(BPF_JNE, kResult, IPPROTO_UDP);
+  program.load_from_packet(BPF_H, kDestinationPortAt);
+  program.skip_rest_if(BPF_JNE, kResult, kUdpPort);
+
+  program.apply(BPF_MOV, kSaved, 0);
+  for (int segment = 0; segment < std::ssize(SegmentList().nodes); ++segment) {
+    program.load_from_packet(BPF_H, kSegmentsAt + 2 * segment);
+    program.unless(BPF_JGE, kResult, NodeId::host(0).bits(),
+                   [&] { program.apply(BPF_ADD, kSaved, kResult); });
+  }
+  program.to_network_order(kSaved);
+  program.apply(BPF_MOV, kArgument1, kPacket);
+  program.apply(BPF_MOV, kArgument2, kChecksumAt);
+  program.apply(BPF_MOV, kArgument3, kSaved);  // These four bytes were summed,
+  program.apply(BPF_MOV, kArgument4, 0);       // and these should have been.
+  program.apply(BPF_MOV, kArgument5, BPF_F_PSEUDO_HDR | BPF_F_MARK_MANGLED_0 | 4);
+  program.call(BPF_FUNC_l4_csum_replace);
+  return program.finish();
+}
+
+struct InterfaceState {
+  int mtu = 0;
+  bool is_up = false;
+};
+
+std::optional<InterfaceState> state_of(const std::string& interface) {
+  const Descriptor socket(::socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  ifreq request{};
+  if (interface.size() >= IFNAMSIZ) return std::nullopt;
+  interface.copy(request.ifr_name, IFNAMSIZ - 1);
+  if (ioctl(socket.get(), SIOCGIFMTU, &request) != 0) return std::nullopt;
+  const int mtu = request.ifr_mtu;
+  if (ioctl(socket.get(), SIOCGIFFLAGS, &request) != 0) return std::nullopt;
+  return InterfaceState{mtu, (request.ifr_flags & IFF_UP) != 0};
+}
+
+std::optional<std::string> interface_of(NodeId host) {
+  ifaddrs* first = nullptr;
+  if (getifaddrs(&first) != 0) return std::nullopt;
+  const std::unique_ptr<ifaddrs, void (*)(ifaddrs*)> owner(first, freeifaddrs);
+  for (const ifaddrs* entry = first; entry != nullptr; entry = entry->ifa_next) {
+    if (entry->ifa_addr == nullptr || entry->ifa_addr->sa_family != AF_INET6) continue;
+    const in6_addr& address = reinterpret_cast<const sockaddr_in6*>(entry->ifa_addr)->sin6_addr;
+    if (node_at(address) == host) return entry->ifa_name;
+  }
+  return std::nullopt;
+}
+
+// Only a route by that interface counts: a default route to the management network would not do.
+bool has_route(NodeId host, NodeId leaf, int interface) {
+  const Descriptor socket(::socket(AF_INET6, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  setsockopt(socket.get(), SOL_SOCKET, SO_BINDTOIFINDEX, &interface, sizeof(interface));
+  const sockaddr_in6 loop{.sin6_family = AF_INET6,
+                          .sin6_port = htons(kUdpPort),
+                          .sin6_addr = address_of({{leaf, host}})};
+  return connect(socket.get(), reinterpret_cast<const sockaddr*>(&loop), sizeof(loop)) == 0;
+}
+
+}  // namespace
+
+Status set_up_host(const ClusterPlan& plan, NodeId host, const std::string& interface) {
+  const std::optional<InterfaceState> state = state_of(interface);
+  if (!state) {
+    return Error{ErrorCode::kInvalid,
+                 fmt::format("there is no interface {}; `ip link` lists them", interface)};
+  }
+  const Result<Descriptor> program = load_tc_program("weft_checksum", checksum_program());
+  if (!program) return program.error();
+
+  const std::string commands = fmt::format(
+      "link set dev {0} mtu {1} up\n"
+      "address replace {2}/64 dev {0} nodad\n"
+      "address replace {3}/128 dev {0} nodad\n"
+      "route replace {4} via {5} dev {0}\n",
+      interface, std::max(state->mtu, port_mtu(plan)), link_local(host), address_text(host),
+      block_prefix(), link_local(plan.settings.shape.neighbour(host, 0)));
+  if (Status done = run_shell("ip -batch -", commands); !done) return done;
+  return checksum_filter(interface).attach(*program);
+}
+
+Result<int> check_host(const Cluster& cluster, NodeId host) {
+  const std::optional<std::string> interface = interface_of(host);
+  const auto refuse = [&](const std::string& lack, const std::string& other_mend = "") {
+    return Error{ErrorCode::kUnavailable,
+                 fmt::format("{}; as root, run `weft setup {} --interface {} --fabric {}`{}", lack,
+                             host.name(), interface.value_or("NAME"), cluster.directory().string(),
+                             other_mend)};
+  };
+  if (!interface) {
+    return refuse(
+        fmt::format("no interface has the address of {}, {}", host.name(), address_text(host)),
+        ", with the name of the one that is cabled to its leaf");
+  }
+  const InterfaceState state = state_of(*interface).value_or(InterfaceState());
+  if (!state.is_up) return refuse(*interface + " is down");
+  if (const int needed = cluster.settings().payload_bytes + kHeaderBytes; state.mtu < needed) {
+    return refuse(fmt::format("the MTU of {} is {}, and a full packet needs {}", *interface,
+                              state.mtu, needed),
+                  fmt::format(", or write payload = \"{}B\" in every copy of cluster.toml",
+                              (state.mtu - kHeaderBytes) / 8 * 8));
+  }
+  const auto index = static_cast<int>(if_nametoindex(interface->c_str()));
+  if (!has_route(host, cluster.settings().shape.neighbour(host, 0), index)) {
+    return refuse(fmt::format("there is no route to {} by {}", block_prefix(), *interface));
+  }
+  if (!checksum_filter(*interface).is_attached()) {
+    return refuse(
+        *interface +
+        " lacks the filter that corrects UDP checksums, so every packet would be dropped");
+  }
+  return index;
+}
+
+}  // namespace weft::srv6
