@@ -23,7 +23,7 @@ class Nic {
   virtual void receive(const Receiver& receiver) = 0;
 
   // When the link is free for a packet that has been ready since `ready_at`; kNever if it cannot
-  // tell yet. A NIC that emulates a link may name a time in the past, to make up for a late wake.
+  // tell yet. It may name a time in the past, to make up for a late wake.
   virtual Instant next_start(Instant ready_at) const = 0;
 
   // `start` is what next_start() has just said, and is not in the future. A borrowed payload must

@@ -21,7 +21,7 @@ class MeteredNic final : public Nic {
   Instant next_start(Instant ready_at) const override { return nic_->next_start(ready_at); }
 
   void send(const Packet& packet, Instant start) override {
-    ports_.links().note_departure(packet, nic_->leaves_at(start));
+    ports_.links().note_departure(packet, nic_->next_departure());
     nic_->send(packet, start);
   }
 

@@ -127,21 +127,19 @@ size_t NativeNic::deliver(const ReceiveBatch::Message& message, const Receiver& 
   return packets;
 }
 
+// A start may be in the past, so that a sender that paces itself makes up for a late wake.
 Instant NativeNic::next_start(Instant ready_at) const {
-  return is_blocked_ ? kNever : std::max({ready_at, refill_at_, loop_.now()});
+  if (is_blocked_) return kNever;
+  return std::max({ready_at, last_start_, next_departure() - longest_queue_});
 }
 
 void NativeNic::send(const Packet& packet, Instant start) {
-  if (!rate_) return outgoing_.push(codec_.encode_own_header(packet), packet);
-
   // The wait in our own queue is no sign of congestion, so the stamp says when that will end.
   Packet stamped = packet;
-  if (measures_delay(packet.kind)) stamped.sent_at = Timestamp::of(leaves_at(start));
+  if (measures_delay(packet.kind)) stamped.sent_at = Timestamp::of(next_departure());
   outgoing_.push(codec_.encode_own_header(stamped), stamped);
-
-  // A full queue is left to shrink by a quarter, so that each wake sends several packets.
-  drained_at_ = leaves_at(start) + rate_->time_for(packet.link_bytes());
-  if (drained_at_ > start + longest_queue_) refill_at_ = drained_at_ - longest_queue_ * 3 / 4;
+  last_start_ = start;
+  if (rate_) drained_at_ = next_departure() + rate_->time_for(packet.link_bytes());
 }
 
 Instant NativeNic::flush() {

@@ -28,8 +28,8 @@ class NativeNic final : public Nic {
   void send(const Packet& packet, Instant start) override;
   Instant flush() override;
 
-  // When a packet that is sent at `start` will have waited out the kernel's queue.
-  Instant leaves_at(Instant start) const { return std::max(drained_at_, start); }
+  // When a packet that is sent now will have waited out the kernel's queue.
+  Instant next_departure() const { return std::max(drained_at_, loop_.now()); }
 
   // Whether hosts may hand the kernel several packets as one.
   static bool may_group(const ClusterPlan& plan);
@@ -55,7 +55,7 @@ class NativeNic final : public Nic {
   std::optional<Rate> rate_;  // Empty if the link is unshaped.
   Duration longest_queue_;
   Instant drained_at_{};  // When the link will have sent all that it has been given.
-  Instant refill_at_{};
+  Instant last_start_{};
   bool is_blocked_ = false;  // The socket is full: the link is slower than its rate.
 
   Instant last_arrival_{};
