@@ -1,9 +1,10 @@
 #!/usr/bin/python3
-"""Times a checked all-reduce under Weft, Gloo and Open MPI, on one shape, rate, placement and
-fault. Needs root, for network namespaces. See README.md."""
+"""Times a checked all-reduce under Weft, Gloo and Open MPI, through the same kernel switches.
+Needs root, for network namespaces. See README.md."""
 import argparse
 import dataclasses
 import json
+import math
 import re
 import signal
 import statistics
@@ -19,6 +20,7 @@ from measures import busy_cores, floor_seconds, payload_bytes
 
 ROOT = Path(__file__).resolve().parents[2]
 ROW = "{:>9}  {:<17} {:>3}  {:<7} {:>10} {:>10} {:>8} {:>9} {:>7}"
+NOMINAL_MBPS = 20_000  # On unshaped links it only sizes Weft's windows.
 
 
 def size_in_bytes(text):
@@ -36,6 +38,7 @@ def parse_options():
     add("--sizes", nargs="+", type=size_in_bytes, default=[16 << 20], help="such as 4KiB 1MiB")
     add("--placement", choices=["striped", "random", "packed"], default="striped", help="of ranks")
     add("--fault", choices=["loss", "blackhole", "spine", "daemon"], help="see README.md")
+    add("--unshaped", action="store_true", help="let links run as fast as the machine can")
     add("--congestion-control", default="cubic", help="TCP's")
     add("--rehash", action="store_true", help="let TCP draw a new path after a timeout")
     add("--weft", type=Path, default=ROOT / "build/weft", help="the program")
@@ -43,10 +46,14 @@ def parse_options():
     for name, default, meaning in [
             ("leaves", 8, "leaves"), ("spines", 8, "spines"), ("hosts-per-leaf", 8, "one rank each"),
             ("mbps", 250, "the rate of every link"), ("down", 0, "uplinks of leaf0 that are down"),
-            ("steps", 6, "timed steps, after one warm-up"), ("repeat", 1, "runs of each, in turn"),
+            ("steps", 6, "timed steps, after one warm-up"), ("repeat", 3, "runs of each, in turn"),
             ("seed", 1, "of the first run"), ("patience", 20, "seconds until a step has hung")]:
         add(f"--{name}", type=int, default=default, help=meaning)
     options = parser.parse_args()
+    if options.unshaped and options.fault:
+        parser.error("faults are timed by the links' rate, so leave out --unshaped")
+    if options.unshaped:
+        options.mbps = NOMINAL_MBPS
     options.contenders = list(dict.fromkeys(["weft-ring", *options.contenders]))
     if options.fault == "daemon":
         options.contenders = [name for name in options.contenders if name in weft_run.VARIANTS]
@@ -58,7 +65,8 @@ def describe(options, size, outcome):
     if outcome.status != "ok":
         return row
     row.update(p50_s=statistics.median(outcome.steps_s), worst_s=max(outcome.steps_s))
-    row["p50_over_floor"] = row["p50_s"] / floor_seconds(options, size)
+    if not options.unshaped:
+        row["p50_over_floor"] = row["p50_s"] / floor_seconds(options, size)
     if sum(outcome.steps_s) >= 1:  # The kernel's CPU counters are too coarse for less.
         sent = payload_bytes(options, size) * options.leaves * options.hosts_per_leaf
         row["cpu_s_per_gb"] = outcome.cpu_s / (sent * options.steps / 1e9)
@@ -72,6 +80,13 @@ def show(row):
     print(ROW.format(row["bytes"], row["contender"], row["seed"], row["status"],
                      figure("p50_s", 2, 1e3), figure("worst_s", 2, 1e3), figure("p50_over_floor", 2),
                      figure("cpu_s_per_gb", 1), figure("busy_cores_before", 1)), flush=True)
+
+
+def show_worst(rows):
+    print("\nThe worst run of each:")
+    for key in dict.fromkeys((row["bytes"], row["contender"]) for row in rows):
+        show(max((row for row in rows if (row["bytes"], row["contender"]) == key),
+                 key=lambda row: row.get("p50_s", math.inf)))
 
 
 def one_round(options, size, seed, programs):
@@ -100,6 +115,7 @@ def main():
                 for row in one_round(options, size, seed, Path(programs)):
                     show(row)
                     rows.append(row)
+    show_worst(rows)
     if options.json:
         options.json.write_text(json.dumps({"arguments": sys.argv[1:], "runs": rows}, indent=1))
     return any(row["status"] == "wrong" for row in rows)

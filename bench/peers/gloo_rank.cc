@@ -1,4 +1,4 @@
-// One Gloo rank. Usage: gloo_rank DIR BYTES STEPS RANK SIZE ring|hd
+// One Gloo rank. Usage: gloo_rank DIR BYTES STEPS RANK SIZE ring|hd ADDRESS
 #include <gloo/allreduce.h>
 #include <gloo/allreduce_halving_doubling.h>
 #include <gloo/barrier.h>
@@ -9,13 +9,13 @@
 #include "steps.h"
 
 int main(int argc, char** argv) {
-  if (argc != 7) return 2;
+  if (argc != 8) return 2;
   const std::string dir = argv[1], algorithm = argv[6];
   std::vector<float> tensor(std::stoul(argv[2]) / sizeof(float));
   const int steps = std::stoi(argv[3]), rank = std::stoi(argv[4]), size = std::stoi(argv[5]);
 
   gloo::transport::tcp::attr attr;
-  attr.iface = "eth0";
+  attr.hostname = argv[7];
   attr.ai_family = AF_INET;
   auto device = gloo::transport::tcp::CreateDevice(attr);
   gloo::rendezvous::FileStore store(dir);

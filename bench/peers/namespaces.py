@@ -1,15 +1,12 @@
-"""A leaf-spine fabric of network namespaces: kernel routing, ECMP and shaped links."""
+"""The kernel switches of `weft up`, with what TCP needs on top: IPv4 addresses and ECMP routes."""
 import contextlib
 import json
 import os
 import signal
 import subprocess
-
-PREFIX = f"peers{os.getpid()}-"
-
-# The same as Weft's defaults: about 4 KiB of data in a packet, and 1 MiB for each queue.
-MTU = 4200
-SHAPER = "burst 64k limit 1024k"
+import sys
+import tempfile
+from pathlib import Path
 
 
 def run(*command, stdin=None):
@@ -17,99 +14,94 @@ def run(*command, stdin=None):
                           stdout=subprocess.PIPE).stdout
 
 
-def inside(node, *command):
-    return ["ip", "netns", "exec", PREFIX + node, *map(str, command)]
+def towards(node):
+    """The next hop that Weft's own routes use."""
+    tier = node.rstrip("0123456789")
+    segment = {"leaf": 0x1000, "spine": 0x2000, "host": 0x8000}[tier] + int(node[len(tier):])
+    return f"via inet6 fe80::{segment:x} dev {node}"
 
 
 class Fabric:
-    """Nodes are leaf<l>, spine<s> and hosts, which are named by address: 10.<leaf>.<index>.2."""
+    """Host h of leaf l has the address 10.<l>.<h within the leaf>.2."""
 
-    def __init__(self, options):
+    def __init__(self, options, policy="weft"):
         self.options = options
-        self.hosts = [f"10.{leaf}.{index}.2" for leaf in range(options.leaves)
-                      for index in range(options.hosts_per_leaf)]
-        self.scripts = {}
+        self.policy = policy
+        self.addresses = [f"10.{leaf}.{index}.2" for leaf in range(options.leaves)
+                          for index in range(options.hosts_per_leaf)]
 
     def __enter__(self):
-        try:
-            self.build()
-        except BaseException:
-            self.__exit__()
-            raise
+        options = self.options
+        with contextlib.ExitStack() as stack:
+            self.directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
+            launcher = stack.enter_context(subprocess.Popen(map(str, [
+                "setpriv", "--pdeathsig", "TERM", options.weft, "up", "--foreground", "--switches", "kernel",
+                "--fabric", self.directory, "--leaves", options.leaves, "--spines", options.spines,
+                "--hosts-per-leaf", options.hosts_per_leaf, "--link-rate", f"{options.mbps}Mbps",
+                "--policy", self.policy, *["--unshaped"] * options.unshaped]), stdout=subprocess.PIPE))
+            stack.callback(launcher.terminate)
+            if not launcher.stdout.readline():
+                sys.exit("the fabric did not come up")
+            stack.callback(self.stop_processes)
+            self.cleanup = stack.pop_all()
         return self
 
     def __exit__(self, *_):
-        self.stop_processes()
-        for node in self.scripts:
-            subprocess.run(["ip", "netns", "del", PREFIX + node], check=False)
+        self.cleanup.close()
 
-    def build(self):
-        for spine in range(self.options.spines):
-            self.add_node(f"spine{spine}")
-        for leaf in range(self.options.leaves):
-            self.add_leaf(leaf)
-        for node, lines in self.scripts.items():
-            run(*inside(node, "sh", "-e"), stdin="\n".join(lines))
+    def inside(self, node, *command):
+        return ["nsenter", f"--net={self.directory / node / 'netns'}", *map(str, command)]
 
-    def add_node(self, node):
-        run("ip", "netns", "add", PREFIX + node)
-        self.scripts[node] = [
+    def configure(self, node, *commands):
+        run(*self.inside(node, "sh", "-e"), stdin="\n".join([
             "ip link set lo up",
-            "sysctl -q net.ipv4.ip_forward=1 net.ipv4.conf.all.rp_filter=0"
-            " net.ipv4.conf.default.rp_filter=0 net.ipv4.fib_multipath_hash_policy=1"
-            f" net.core.txrehash={int(self.options.rehash)}"]
+            "sysctl -q net.ipv4.ip_forward=1 net.ipv4.fib_multipath_hash_policy=1"
+            f" net.core.txrehash={int(self.options.rehash)}",
+            "for filter in /proc/sys/net/ipv4/conf/*/rp_filter; do echo 0 >$filter; done", *commands]))
 
-    def add_leaf(self, leaf):
-        name = f"leaf{leaf}"
-        self.add_node(name)
-        for index in range(self.options.hosts_per_leaf):
-            subnet = f"10.{leaf}.{index}"
-            host = f"{subnet}.2"
-            self.add_node(host)
-            self.add_link(subnet, (name, f"host{index}"), (host, "eth0"))
-            self.scripts[host].append(
-                f"ip route add default via {subnet}.1 congctl {self.options.congestion_control}")
-        for spine in self.spines_between(leaf):
-            subnet = f"10.{128 + spine}.{leaf}"
-            self.add_link(subnet, (f"spine{spine}", name), (name, f"spine{spine}"))
-            self.scripts[f"spine{spine}"].append(f"ip route add 10.{leaf}.0.0/16 via {subnet}.2")
-        for other in set(range(self.options.leaves)) - {leaf}:
-            hops = " ".join(f"nexthop via 10.{128 + spine}.{leaf}.1"
-                            for spine in self.spines_between(leaf, other))
-            self.scripts[name].append(f"ip route add 10.{other}.0.0/16 {hops}")
+    def add_ecmp(self):
+        leaves = range(self.options.leaves)
+        for spine in range(self.options.spines):
+            self.configure(f"spine{spine}", *(f"ip route add 10.{leaf}.0.0/16 {towards(f'leaf{leaf}')}"
+                                              for leaf in leaves))
+        for leaf in leaves:
+            commands = [f"ip address add 10.{leaf}.255.1/32 dev lo"]  # mpirun runs on a leaf.
+            for other in set(leaves) - {leaf}:
+                hops = (f"nexthop {towards(f'spine{spine}')}" for spine in self.spines_between(leaf, other))
+                commands.append(f"ip route add 10.{other}.0.0/16 {' '.join(hops)}")
+            for index in range(self.options.hosts_per_leaf):
+                host = leaf * self.options.hosts_per_leaf + index
+                commands.append(f"ip route add {self.addresses[host]} {towards(f'host{host}')}")
+                self.add_host(host, f"leaf{leaf}")
+            self.configure(f"leaf{leaf}", *commands)
 
-    def add_link(self, subnet, upper, lower):
-        """Each end is a node and the name of its device."""
-        run("ip", "link", "add", "name", upper[1], "netns", PREFIX + upper[0], "type", "veth",
-            "peer", "name", lower[1], "netns", PREFIX + lower[0])
-        for end, (node, device) in enumerate((upper, lower), start=1):
-            self.scripts[node] += [
-                f"ip addr add {subnet}.{end}/24 dev {device}",
-                f"ip link set dev {device} mtu {MTU} gso_max_segs 4 up",
-                f"tc qdisc add dev {device} root tbf rate {self.options.mbps}mbit {SHAPER}"]
+    def add_host(self, host, leaf):
+        # On a slow link, 64 KiB that cross as one packet would be nothing like a real wire.
+        limit = [] if self.options.unshaped else [f"ip link set {leaf} gso_max_segs 4"]
+        self.configure(f"host{host}", f"ip address add {self.addresses[host]}/24 dev {leaf}", *limit,
+                       f"ip route add default {towards(leaf)} congctl {self.options.congestion_control}")
 
     def spines_between(self, *leaves):
         return range(self.options.down if 0 in leaves else 0, self.options.spines)
 
     def stop_processes(self):
-        for node in self.scripts:
-            for process in run("ip", "netns", "pids", PREFIX + node).split():
-                with contextlib.suppress(ProcessLookupError):
-                    os.kill(int(process), signal.SIGKILL)
+        """Those that were started inside this fabric's namespaces, where mpirun leaves daemons."""
+        ours = {link.stat().st_ino for link in self.directory.glob("*/netns") if link.exists()}
+        for namespace in Path("/proc").glob("[0-9]*"):
+            with contextlib.suppress(OSError):
+                if (namespace / "ns/net").stat().st_ino in ours:
+                    os.kill(int(namespace.name), signal.SIGKILL)
 
     def spine_in_use(self):
         """The first spine that leaf0 sends data through: a fault elsewhere might hit nothing."""
-        queues = json.loads(run("tc", "-n", PREFIX + "leaf0", "-s", "-j", "qdisc"))
-        sent = {queue["dev"]: queue["bytes"] for queue in queues if "spine" in queue["dev"]}
+        links = json.loads(run(*self.inside("leaf0", "ip", "-stats", "-json", "link")))
+        sent = {link["ifname"]: link["stats64"]["tx"]["bytes"] for link in links if "spine" in link["ifname"]}
         return next(spine for spine, size in sent.items() if size >= max(sent.values()) / 10)
 
     def inject(self, fault):
         spine = self.spine_in_use()
-        victims = {"loss": "iifname leaf0 numgen random mod 100 < 2", "blackhole": "iifname leaf0",
-                   "spine": ""}[fault]
-        # Segment on this link, so that the rule sees single packets and not GSO bundles.
-        run(*inside("leaf0", "ip", "link", "set", "dev", spine, "gso_max_segs", 1))
-        run(*inside(spine, "nft", "-f", "-"), stdin=f"""table ip fault {{ chain drops {{
-            type filter hook prerouting priority 0
-            {victims} drop
-        }}; }}""")
+        # Segment on this link, so that the fault meets single packets and not GSO bundles.
+        run(*self.inside("leaf0", "ip", "link", "set", "dev", spine, "gso_max_segs", 1))
+        run(self.options.weft, "fault", "--fabric", self.directory,
+            *{"loss": ["loss", f"leaf0>{spine}", "--share", 0.02],
+              "blackhole": ["blackhole", f"leaf0>{spine}"], "spine": ["kill", spine]}[fault])

@@ -6,7 +6,7 @@ import time
 from pathlib import Path
 
 from measures import Outcome, busy_cpu_seconds, floor_seconds
-from namespaces import PREFIX, Fabric, inside, run
+from namespaces import Fabric, run
 
 HERE = Path(__file__).resolve().parent
 
@@ -22,9 +22,10 @@ MPI = {"mpi-default": {}, "mpi-ring": MPI_RING, "mpi-ring-eager": MPI_RING | MPI
 NAMES = [*GLOO, *MPI]
 
 # What mpirun uses in place of ssh: it enters the host's namespace, under a host name of its own.
-ENTER_HOST = f"""#!/bin/sh
+# Beside it lies a link to each namespace, named by the host's address.
+ENTER_HOST = """#!/bin/sh
 host=$1; shift
-exec ip netns exec {PREFIX}$host unshare --uts sh -c "hostname h$(echo $host | tr . -); $*"
+exec nsenter --net="$(dirname "$0")/$host" unshare --uts sh -c "hostname h$(echo $host | tr . -); $*"
 """
 
 
@@ -34,20 +35,23 @@ def compile_ranks(folder):
     run("mpicxx", *flags, HERE / "mpi_rank.cc", "-DOMPI_SKIP_MPICXX", "-o", folder / "mpi_rank")
 
 
-def commands(name, hosts, programs, work, arguments):
+def commands(name, fabric, hosts, programs, work, arguments):
     if name in GLOO:
-        return [inside(host, programs / "gloo_rank", *arguments, rank, len(hosts), GLOO[name])
-                for rank, host in enumerate(hosts)]
+        return [fabric.inside(f"host{host}", programs / "gloo_rank", *arguments, rank, len(hosts),
+                              GLOO[name], fabric.addresses[host]) for rank, host in enumerate(hosts)]
+    for host in hosts:
+        (work / fabric.addresses[host]).symlink_to(fabric.directory / f"host{host}" / "netns")
     (work / "enter").write_text(ENTER_HOST)
     (work / "enter").chmod(0o755)
-    (work / "hosts").write_text("".join(f"{host} slots=1\n" for host in hosts))
+    (work / "hosts").write_text("".join(f"{fabric.addresses[host]} slots=1\n" for host in hosts))
+    interfaces = ",".join(f"leaf{leaf}" for leaf in range(fabric.options.leaves))
     settings = {"plm_rsh_agent": work / "enter", "plm_rsh_no_tree_spawn": 1, "routed": "direct",
                 "orte_tmpdir_base": work, "rtc": "^hwloc", "pml": "ob1", "btl": "tcp,self",
-                "oob_tcp_if_include": "10.0.0.0/9", "btl_tcp_if_include": "eth0",
+                "oob_tcp_if_include": "10.0.0.0/9", "btl_tcp_if_include": interfaces,
                 "mpi_yield_when_idle": 1, **MPI[name]}
     words = [word for setting in settings.items() for word in ("--mca", *setting)]
-    return [inside("leaf0", "mpirun", "--allow-run-as-root", "--bind-to", "none", "--hostfile",
-                   work / "hosts", "-n", len(hosts), *words, programs / "mpi_rank", *arguments)]
+    return [fabric.inside("leaf0", "mpirun", "--allow-run-as-root", "--bind-to", "none", "--hostfile",
+                          work / "hosts", "-n", len(hosts), *words, programs / "mpi_rank", *arguments)]
 
 
 def finished_steps(work, ranks):
@@ -65,7 +69,7 @@ def follow(options, size, fabric, processes, work):
     while len(steps) <= options.steps and outcome.status == "ok":
         time.sleep(0.05)
         failed = any(process.poll() for process in processes)
-        before, steps = len(steps), finished_steps(work, len(fabric.hosts))
+        before, steps = len(steps), finished_steps(work, len(fabric.addresses))
         if len(steps) > before:
             if before == 0:
                 cpu_after_warm_up = busy_cpu_seconds()
@@ -89,11 +93,11 @@ def measure(name, options, size, ranks, programs):
     """One run, with new connections and so new hashes. `ranks` lists host numbers in rank order."""
     with tempfile.TemporaryDirectory() as folder, Fabric(options) as fabric:
         work = Path(folder)
-        hosts = [fabric.hosts[host] for host in ranks]
+        fabric.add_ecmp()
         with open(work / "log", "w") as log:
             processes = [
                 subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
-                for command in commands(name, hosts, programs, work, [work, size, options.steps])]
+                for command in commands(name, fabric, ranks, programs, work, [work, size, options.steps])]
         outcome = follow(options, size, fabric, processes, work)
         fabric.stop_processes()
         for process in processes:

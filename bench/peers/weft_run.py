@@ -6,6 +6,7 @@ import tempfile
 from pathlib import Path
 
 from measures import Outcome, busy_cpu_seconds, floor_seconds
+from namespaces import Fabric
 
 # Each is an algorithm and a policy.
 VARIANTS = {"weft-ring": ("ring", "weft"), "weft-auto": ("auto", "weft"),
@@ -30,12 +31,13 @@ def faults(options, size):
     return chosen + [dict(kind="down", link=f"leaf0-spine{down}") for down in range(options.down)]
 
 
-def run(name, options, size, seed, steps):
+def run(fabric, name, options, size, seed, steps):
     """The job's part of the result, and the whole machine's CPU seconds."""
     algorithm, policy = VARIANTS[name]
     scenario = "\n".join([
         table("[fabric]", leaves=options.leaves, spines=options.spines,
-              hosts_per_leaf=options.hosts_per_leaf, link_rate=f"{options.mbps}Mbps"),
+              hosts_per_leaf=options.hosts_per_leaf, link_rate=f"{options.mbps}Mbps",
+              switches="kernel"),
         table("[[job]]", name="peers", kind="allreduce", algorithm=algorithm, size=f"{size}B",
               placement=options.placement, steps=steps, timeout=f"{options.patience}s"),
         *(table("[[fault]]", **fault) for fault in faults(options, size))])
@@ -44,7 +46,8 @@ def run(name, options, size, seed, steps):
         path.write_text(scenario)
         cpu_before = busy_cpu_seconds()
         done = subprocess.run([options.weft, "run", path, "--policy", policy, "--seed", str(seed),
-                               "--json", result], capture_output=True, text=True, check=False)
+                               "--fabric", fabric.directory, "--json", result],
+                              capture_output=True, text=True, check=False)
         if not result.exists():
             sys.exit(f"weft run gave no result: {done.stderr}")
         return json.loads(result.read_text())["jobs"][0], busy_cpu_seconds() - cpu_before
@@ -53,8 +56,9 @@ def run(name, options, size, seed, steps):
 def measure(name, options, size, seed):
     """The outcome, and the hosts in rank order."""
     # Starting and warming up are not counted for the others, so take a run of just that away.
-    _, cpu_of_warm_up = run(name, options, size, seed, 1)
-    job, cpu = run(name, options, size, seed, options.steps + 1)
+    with Fabric(options, VARIANTS[name][1]) as fabric:
+        _, cpu_of_warm_up = run(fabric, name, options, size, seed, 1)
+        job, cpu = run(fabric, name, options, size, seed, options.steps + 1)
     good = [step["seconds"] for step in job["steps"][1:] if step["outcome"] == "ok"]
     status = "wrong" if job["wrong"] else "ok" if len(good) == options.steps else "failed"
     return Outcome(status, good, cpu - cpu_of_warm_up if status == "ok" else None), job["ranks"]

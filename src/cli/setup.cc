@@ -1,5 +1,8 @@
 #include <fmt/core.h>
+#include <linux/capability.h>
+#include <sys/syscall.h>
 
+#include <array>
 #include <fstream>
 #include <memory>
 
@@ -18,6 +21,14 @@ struct Options {
   std::string host;
   std::string interface;
 };
+
+// Root in a container often may not, so the user's id does not tell.
+bool may_configure_networks() {
+  __user_cap_header_struct header{.version = _LINUX_CAPABILITY_VERSION_3};
+  std::array<__user_cap_data_struct, _LINUX_CAPABILITY_U32S_3> sets{};
+  return syscall(SYS_capget, &header, sets.data()) == 0 &&
+         (sets[0].effective & CAP_TO_MASK(CAP_NET_ADMIN)) != 0;
+}
 
 // A container cannot change these limits, and a daemon that finds them low says so in its log.
 void allow_large_socket_buffers() {
@@ -41,7 +52,7 @@ Status set_up(const Options& options) {
   }
   const Result<NodeId> host = choose_node(*cluster, options.host, "host");
   if (!host) return host.error();
-  if (geteuid() != 0) {
+  if (!may_configure_networks()) {
     return Error{
         ErrorCode::kUnavailable,
         "changing an interface needs root; run this again with sudo. The daemon needs none"};

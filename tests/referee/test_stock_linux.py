@@ -14,6 +14,7 @@ from fabrics import wait_for
 from linux_fabric import (CABLES, HOSTS, SPINES, LinuxFabric, bytes_sent, checksum_errors, inside,
                           lay_cables, run, set_checksum_offload)
 from operating import Job, path_states, wait_for_status
+from scenarios import TRAIN, outcomes, run_scenario, write_scenario
 
 STRIPED = [0, 2, 1, 3]  # Every neighbour in the ring is on the other leaf.
 COUNT = 1 << 16
@@ -121,6 +122,17 @@ def test_batches_of_packets_arrive_with_right_checksums(installed, offload):
         fabric.send_file(source, 0, 3)
         assert fabric.received(3, "weights").read_bytes() == source.read_bytes()
     assert [checksum_errors(host) for host in HOSTS] == [0] * len(HOSTS)
+
+
+def test_a_scenario_runs_on_external_switches(installed):
+    with contextlib.closing(LinuxFabric(installed, installed.with_name("lab"), "--link-rate", "10Mbps")) as fabric:
+        fabric.set_up()
+        for place in [[], *map(inside, HOSTS)]:
+            fabric.spawn(*place, installed, "start")
+        scenario = write_scenario(fabric.directory, [TRAIN | {"size": "256KiB", "steps": 2}], spines=SPINES,
+                                  link_rate="10Mbps", switches="external")
+        result = run_scenario(installed, scenario, "--fabric", fabric.directory)
+    assert (outcomes(result), result["jobs"][0]["wrong"]) == (["ok", "ok"], 0)
 
 
 def test_this_network_would_notice_a_wrong_checksum(installed):

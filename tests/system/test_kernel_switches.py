@@ -1,0 +1,145 @@
+"""Fabrics in which this machine's kernel forwards."""
+import json
+import re
+import signal
+import subprocess
+
+import pytest
+
+from c_api import check_sum
+from fabrics import PATIENCE, wait_for
+from namespaces import WITHOUT_PRIVILEGE, namespace_of, needs_root, new_namespace
+from operating import Job, status_of, wait_for_status
+from scenarios import TRAIN, outcomes, run_scenario, write_scenario
+
+STRIPED = [0, 2, 1, 3]
+
+
+def run_on_kernel(program, folder, faults, job=TRAIN, **fabric):
+    result = run_scenario(program, write_scenario(folder, [job], faults, switches="kernel", **fabric))
+    assert outcomes(result) == ["ok"] * job["steps"]
+    assert (result["fabric"]["switches"], result["jobs"][0]["wrong"]) == ("kernel", 0)
+    return result
+
+
+def packets_sent(namespace, port):
+    """A batch that crosses whole counts as one."""
+    return json.loads(namespace.run(f"ip -json -stats link show {port}"))[0]["stats64"]["tx"]["packets"]
+
+
+@needs_root
+@pytest.mark.parametrize("fault, blamed", [
+    ({"kind": "down", "link": "leaf0-spine1"}, {"leaf0>spine1", "spine1>leaf0"}),
+    ({"kind": "blackhole", "link": "spine1>leaf0"}, {"spine1>leaf0"}),
+    ({"kind": "blackhole", "link": "leaf1>spine0", "over": "1500B"}, {"leaf1>spine0"}),
+    ({"kind": "loss", "link": "leaf0>spine2", "share": 0.2}, {"leaf0>spine2"}),
+    ({"kind": "kill", "node": "spine2"}, {"spine2"})], ids=str)
+def test_a_fault_is_blamed_exactly(program, tmp_path, fault, blamed):
+    result = run_on_kernel(program, tmp_path, [fault | {"at": "100ms"}], TRAIN | {"steps": 16}, spines=3)
+    assert set(result["blamed"]) == blamed
+    seen = result["faults"][0]
+    assert 0 < seen["data_packets_hit"] < seen["packets_hit"]
+    assert seen["detected_s"] > 0.1 and seen["last_packet_s"] is not None
+
+
+@needs_root
+def test_links_keep_to_their_rate_and_a_degraded_one_to_its_share(program, tmp_path):
+    fault = {"kind": "degrade", "link": "leaf0>host1", "share": 0.25}
+    healthy, degraded = (run_on_kernel(program, tmp_path, faults)["jobs"][0]["steps"] for faults in ([], [fault]))
+    assert degraded[0]["ideal_s"] == pytest.approx(4 * healthy[0]["ideal_s"], rel=0.01)
+    assert all(step["seconds"] >= step["ideal_s"] for step in healthy + degraded)
+
+
+@needs_root
+def test_a_degraded_link_gets_its_rate_back(make_fabric):
+    fabric = make_fabric("--switches", "kernel")
+
+    def ceilings():
+        return set(re.findall(r"ceil (\w+)", namespace_of(fabric, "spine1").run("tc class show dev leaf0")))
+
+    fabric.run("fault", "degrade", "spine1>leaf0", "--share", 0.25)
+    assert ceilings() == {"25Mbit"}
+    fabric.run("fault", "heal")
+    assert ceilings() == {"100Mbit"}
+
+
+@needs_root
+def test_a_job_outlasts_a_flapping_cable_to_a_host_and_a_killed_daemon(program, tmp_path):
+    """There is no way round that cable, so the job ends only if it is up for some of the time."""
+    result = run_on_kernel(program, tmp_path, [
+        {"kind": "flap", "link": "host0-leaf0", "period": "200ms", "at": "50ms"},
+        {"kind": "kill", "node": "host3", "at": "100ms", "until": "300ms"}], TRAIN | {"steps": 2})
+    assert result["faults"][0]["packets_hit"] > 0
+
+
+@needs_root
+def test_status_names_a_dead_spine_though_no_switch_answers(make_fabric):
+    fabric = make_fabric("--switches", "kernel", spines=3)
+    assert "4 of 4 hosts answer; switches are not polled" in fabric.run("status", status=None).stdout
+    with Job(fabric, STRIPED):
+        fabric.run("fault", "kill", "spine1")
+        wait_for_status(fabric, lambda status: ("failed_switch", "spine1") in [
+            (problem["kind"], problem["subject"]) for problem in status["problems"]], "the spine")
+        fabric.run("fault", "heal")
+    wait_for_status(fabric, lambda status: not status["problems"], "the repair")
+    assert status_of(fabric)["fabric"]["switches_polled"] is False
+    assert "nsenter --net=" in fabric.run("capture", "leaf0", status=2).stderr
+
+
+@needs_root
+def test_batches_cross_whole_unless_a_link_is_faulty_and_have_right_checksums(make_fabric, library):
+    fabric = make_fabric("--switches", "kernel", "--unshaped")
+    leaf0, leaf1 = namespace_of(fabric, "leaf0"), namespace_of(fabric, "leaf1")
+    host2 = namespace_of(fabric, "host2")
+    leaf1.run("ethtool -K host2 tx off")
+    host2.run("ethtool -K leaf1 rx off")
+    ranks = library.form(fabric, [0, 2])
+    count = 1 << 21
+    packets = 8 * count // 4096
+
+    def messages_to_host0():
+        before = packets_sent(leaf0, "host0")
+        check_sum(ranks, count)
+        return packets_sent(leaf0, "host0") - before
+
+    assert messages_to_host0() < packets
+    fabric.run("fault", "loss", "leaf0>host0", "--share", 0.001)
+    assert messages_to_host0() > packets
+    assert host2.counter("Udp6InCsumErrors") == 0
+
+
+@needs_root
+@pytest.mark.parametrize("ending", [signal.SIGTERM, signal.SIGKILL])
+def test_nothing_is_left_behind(make_fabric, ending):
+    fabric = make_fabric("--switches", "kernel")
+    fabric.run("fault", "down", "leaf0-spine0")
+    nodes = [link.parent.name for link in fabric.directory.glob("*/netns")]
+    assert len(nodes) == 8
+    with new_namespace() as witness:
+        # A veth vanishes when the namespace at its other end does.
+        for node in nodes:
+            witness.run(f"ip link add {node} type veth peer name witness netns {fabric.directory}/{node}/netns")
+        fabric.launcher.send_signal(ending)
+        wait_for(lambda: "veth" not in witness.run("ip -details link"), "the namespaces to go")
+    fabric.launcher.wait(PATIENCE)
+    fabric.up()
+
+
+@pytest.mark.parametrize("command", ["run", "up"])
+def test_without_root_it_says_so_and_names_the_default(program, tmp_path, command):
+    scenario = write_scenario(tmp_path, [TRAIN], switches="kernel")
+    arguments = [scenario] if command == "run" else ["--scenario", scenario, "--fabric", tmp_path / "fabric"]
+    done = subprocess.run([*WITHOUT_PRIVILEGE, program, command, *arguments], capture_output=True,
+                          text=True, timeout=PATIENCE)
+    assert done.returncode == 1
+    assert "kernel switches need root" in done.stderr
+    assert 'the default, switches = "process"' in done.stderr
+
+
+@pytest.mark.parametrize("fault", [{"kind": "corrupt", "share": 0.1},
+                                   {"kind": "loss", "share": 0.1, "burst": "1ms"}], ids=str)
+def test_other_faults_are_refused(program, tmp_path, fault):
+    scenario = write_scenario(tmp_path, [TRAIN], [fault | {"link": "leaf0>spine0"}], switches="kernel")
+    done = subprocess.run([program, "run", scenario], capture_output=True, text=True, timeout=PATIENCE)
+    assert done.returncode == 2
+    assert f'"{fault["kind"]} leaf0>spine0" cannot be made: kernel switches take only' in done.stderr
