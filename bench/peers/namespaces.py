@@ -62,16 +62,16 @@ class Fabric:
     def add_ecmp(self):
         leaves = range(self.options.leaves)
         for spine in range(self.options.spines):
-            self.configure(f"spine{spine}", *(f"ip route add 10.{leaf}.0.0/16 {towards(f'leaf{leaf}')}"
+            self.configure(f"spine{spine}", *(f"ip -4 route add 10.{leaf}.0.0/16 {towards(f'leaf{leaf}')}"
                                               for leaf in leaves))
         for leaf in leaves:
-            commands = [f"ip address add 10.{leaf}.255.1/32 dev lo"]  # mpirun runs on a leaf.
+            commands = [f"ip address add 10.{leaf}.255.1/32 dev spine0"]  # mpirun runs on a leaf.
             for other in set(leaves) - {leaf}:
                 hops = (f"nexthop {towards(f'spine{spine}')}" for spine in self.spines_between(leaf, other))
-                commands.append(f"ip route add 10.{other}.0.0/16 {' '.join(hops)}")
+                commands.append(f"ip -4 route add 10.{other}.0.0/16 {' '.join(hops)}")
             for index in range(self.options.hosts_per_leaf):
                 host = leaf * self.options.hosts_per_leaf + index
-                commands.append(f"ip route add {self.addresses[host]} {towards(f'host{host}')}")
+                commands.append(f"ip -4 route add {self.addresses[host]} {towards(f'host{host}')}")
                 self.add_host(host, f"leaf{leaf}")
             self.configure(f"leaf{leaf}", *commands)
 
@@ -79,7 +79,7 @@ class Fabric:
         # On a slow link, 64 KiB that cross as one packet would be nothing like a real wire.
         limit = [] if self.options.unshaped else [f"ip link set {leaf} gso_max_segs 4"]
         self.configure(f"host{host}", f"ip address add {self.addresses[host]}/24 dev {leaf}", *limit,
-                       f"ip route add default {towards(leaf)} congctl {self.options.congestion_control}")
+                       f"ip -4 route add default {towards(leaf)} congctl {self.options.congestion_control}")
 
     def spines_between(self, *leaves):
         return range(self.options.down if 0 in leaves else 0, self.options.spines)

@@ -44,10 +44,9 @@ def commands(name, fabric, hosts, programs, work, arguments):
     (work / "enter").write_text(ENTER_HOST)
     (work / "enter").chmod(0o755)
     (work / "hosts").write_text("".join(f"{fabric.addresses[host]} slots=1\n" for host in hosts))
-    interfaces = ",".join(f"leaf{leaf}" for leaf in range(fabric.options.leaves))
     settings = {"plm_rsh_agent": work / "enter", "plm_rsh_no_tree_spawn": 1, "routed": "direct",
                 "orte_tmpdir_base": work, "rtc": "^hwloc", "pml": "ob1", "btl": "tcp,self",
-                "oob_tcp_if_include": "10.0.0.0/9", "btl_tcp_if_include": interfaces,
+                "oob_tcp_if_include": "10.0.0.0/9", "btl_tcp_if_include": "10.0.0.0/9",
                 "mpi_yield_when_idle": 1, **MPI[name]}
     words = [word for setting in settings.items() for word in ("--mca", *setting)]
     return [fabric.inside("leaf0", "mpirun", "--allow-run-as-root", "--bind-to", "none", "--hostfile",

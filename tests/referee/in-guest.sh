@@ -30,7 +30,7 @@ mkdir -m 1777 /run/tmp
 cd ${PWD@Q} && ${*@Q}
 echo "The guest's command exited with status \$?."
 echo o >/proc/sysrq-trigger
-sleep infinity
+while true; do :; done
 END
 cat >"$work/initrd/init" <<'END'
 #!/bin/busybox sh
