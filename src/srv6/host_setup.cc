@@ -101,13 +101,16 @@ Status set_up_host(const ClusterPlan& plan, NodeId host, const std::string& inte
   const Result<Descriptor> program = load_tc_program("weft_checksum", checksum_program());
   if (!program) return program.error();
 
+  // Each host has a metric of its own, so that the routes of two on one machine can stand together.
+  constexpr int kUsualMetric = 1024;
   const std::string commands = fmt::format(
       "link set dev {0} mtu {1} up\n"
       "address replace {2}/64 dev {0} nodad\n"
       "address replace {3}/128 dev {0} nodad\n"
-      "route replace {4} via {5} dev {0}\n",
+      "route replace {4} via {5} dev {0} metric {6}\n",
       interface, std::max(state->mtu, port_mtu(plan)), link_local(host), address_text(host),
-      block_prefix(), link_local(plan.settings.shape.neighbour(host, 0)));
+      block_prefix(), link_local(plan.settings.shape.neighbour(host, 0)),
+      kUsualMetric + host.index());
   if (Status done = run_shell("ip -batch -", commands); !done) return done;
   return checksum_filter(interface).attach(*program);
 }

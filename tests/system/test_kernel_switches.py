@@ -43,11 +43,24 @@ def test_a_fault_is_blamed_exactly(program, tmp_path, fault, blamed):
 
 
 @needs_root
-def test_links_keep_to_their_rate_and_a_degraded_one_to_its_share(program, tmp_path):
-    fault = {"kind": "degrade", "link": "leaf0>host1", "share": 0.25}
-    healthy, degraded = (run_on_kernel(program, tmp_path, faults)["jobs"][0]["steps"] for faults in ([], [fault]))
-    assert degraded[0]["ideal_s"] == pytest.approx(4 * healthy[0]["ideal_s"], rel=0.01)
-    assert all(step["seconds"] >= step["ideal_s"] for step in healthy + degraded)
+@pytest.mark.parametrize("degraded", [[], ["leaf0>host1"], ["host1>leaf0"]], ids=str)
+def test_links_keep_to_their_rate_and_a_degraded_one_to_its_share(program, tmp_path, degraded):
+    """A host whose own link is slow finds its socket full, and must hold its packets back."""
+    faults = [{"kind": "degrade", "link": link, "share": 0.25} for link in degraded]
+    steps = run_on_kernel(program, tmp_path, faults)["jobs"][0]["steps"]
+    at_full_rate = 1.5 * (1 << 20) * 8 / 50e6
+    assert min(step["seconds"] for step in steps) >= at_full_rate * (4 if degraded else 1)
+
+
+@needs_root
+def test_a_daemon_that_loses_its_route_says_so_and_goes_on_when_it_is_back(make_fabric):
+    fabric = make_fabric("--switches", "kernel")
+    host0 = namespace_of(fabric, "host0")
+    with Job(fabric, STRIPED) as job:
+        host0.run("ip -6 route del fcbb:bb00::/32")
+        wait_for(lambda: "run `weft setup` again" in (fabric.directory / "host0/log").read_text(), "advice")
+        host0.run("ip -6 route add fcbb:bb00::/32 via fe80::1000 dev leaf0")
+        job.advance()
 
 
 @needs_root

@@ -1,0 +1,31 @@
+# Kernel switches, and a referee that we did not write
+
+**The problem.** Weft had met only its own switch. That proves nothing about SRv6, and made every comparison with Gloo or MPI one between
+different networks. No one kernel served both ends. The build machines' is fast, but has no SRv6 and no netem. Debian's has both, but
+runs there only under emulation, at about 14,000 packets a second. So there are two fabrics, built from the same exported configuration.
+The referee uses all of it. Kernel switches swap its one SID for a BPF filter.
+
+**Leaving nothing behind.** `ip netns add` makes a mount that outlives its maker, so something would have to sweep up after a SIGKILL. Ours have
+no names: the launcher holds a descriptor for each, and a host holds a socket. The kernel frees them when those close. A test ties a veth from
+each namespace to one of its own, kills the launcher, and watches them vanish. Only a host's socket is in its namespace, so the management
+network stays on loopback, and needs no bridge.
+
+**Faults are filters that read the clock.** Running `tc` or `nft` when a fault is due would start it late by however long the launcher and that
+command took, which is as long as the reaction that we measure. A filter with the times built in is attached beforehand. It sits at the
+receiving end, so that a lost packet has used its link, and the sending veth is told to cut batches up, so that a loss takes one packet and not
+fifteen. Only `degrade` runs a command when it is due. `down` leaves the carrier alone: nothing on this fabric reads light, and Linux drops a
+port's routes when the port is set down.
+
+**Switches know their neighbours' Ethernet addresses.** Neighbour discovery needs both directions of a cable, so in time it would turn a one-way
+blackhole into a two-way one. Hosts' cables do use it, since a host with one dead direction is cut off anyway, and then `weft setup` need not
+change a NIC's address. The SONiC and FRR configurations use it throughout, because we cannot know their addresses.
+
+**Two classes from htb.** The build machines have no `prio`, and a veth has no rate of its own for a queue to form behind. One htb class is the link.
+Two below it are promised 8 bits a second, and borrow the rest in order of priority.
+
+**The controller** used to take a switch that did not answer for a dead one. Where switches are not processes it now asks none, and calls a
+switch failed on the hosts' word alone.
+
+**What it costs.** `run-kernel-four-faults`, 64 hosts at 250 Mb/s, keeps about 12 cores busy: 40 us for each packet. Half of the samples are in the
+kernel's forwarding, and over half of those start from a shaper's timer. With the machine's 32 cores shared with other work, the median step took
+1.09 to 1.11 times the ideal and the worst 1.28 to 1.46. Blame was exact in every run.
