@@ -24,11 +24,11 @@ The chosen filter knows nothing of the fabric. The two sums differ by exactly th
 bit, so it subtracts them. That works as well on the partial sum that the kernel leaves for a NIC or for GSO to finish. The referee checks
 both forms, and that a packet which the filter skips is dropped.
 
-**What it costs.** All the BPF filters on a packet's way, the three switches' shifts included, are under 1% of a busy daemon's samples.
+**What it costs.** All the BPF filters on a packet's way, the three switches' shifts included, are 1.2% of a busy daemon's samples.
 
 **What is not known.** A NIC that ignores the partial sum, and adds up the addresses itself, would undo the correction. The flow label has the
 same weakness. The guide gives the symptom and the mend, which is to turn that offload off. We have had no NIC to try.
 
-**The filters are assembled by a hundred lines of C++,** not compiled. There are three, of a few dozen instructions each. Writing them in C would
+**The filters are assembled by a small C++ class,** not compiled. There are three, of a few dozen instructions each. Writing them in C would
 have made clang a need of every build, for BPF alone, and their constants would have needed maps. libbpf loads and attaches them. We
 preferred tc to nftables because a daemon without privilege can ask tc whether its filter is there, and say so if it is not.

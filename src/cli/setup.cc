@@ -57,11 +57,13 @@ Status set_up(const Options& options) {
         ErrorCode::kUnavailable,
         "changing an interface needs root; run this again with sudo. The daemon needs none"};
   }
-  if (Status done = srv6::set_up_host(cluster->plan(), *host, options.interface); !done)
+  if (Status done = srv6::set_up_host(cluster->plan(), *host, options.interface); !done) {
     return done;
+  }
   allow_large_socket_buffers();
-  if (const Result<int> checked = srv6::check_host(*cluster, *host); !checked)
+  if (const Result<int> checked = srv6::check_host(*cluster, *host); !checked) {
     return checked.error();
+  }
   fmt::print("{} is ready for {}, as {}, until this machine restarts. Start weftd, as any user.\n",
              options.interface, host->name(), srv6::address_text(*host));
   return {};

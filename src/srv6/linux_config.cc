@@ -99,8 +99,9 @@ std::string linux_config_without_sid(const ClusterPlan& plan, NodeId node, const
     text += port_commands(plan, shape.link_from(node, port), ports[port]);
   }
   text += "END\n";
-  if (!plan.network.shaped)
+  if (!plan.network.shaped) {
     return text + "\n# The fabric is unshaped, so ports keep their queues.\n";
+  }
   text += fmt::format(
       "\n# Two classes at the link's rate. DSCP {} goes first, and each drops at its tail.\n"
       "tc -batch - <<END\n",

@@ -29,14 +29,14 @@ def packets_sent(namespace, port):
 
 @needs_root
 @pytest.mark.parametrize("fault, blamed", [
-    ({"kind": "down", "link": "leaf0-spine1"}, {"leaf0>spine1", "spine1>leaf0"}),
-    ({"kind": "blackhole", "link": "spine1>leaf0"}, {"spine1>leaf0"}),
-    ({"kind": "blackhole", "link": "leaf1>spine0", "over": "1500B"}, {"leaf1>spine0"}),
-    ({"kind": "loss", "link": "leaf0>spine2", "share": 0.2}, {"leaf0>spine2"}),
-    ({"kind": "kill", "node": "spine2"}, {"spine2"})], ids=str)
+    ({"kind": "down", "link": "leaf0-spine1"}, ["leaf0>spine1", "spine1>leaf0"]),
+    ({"kind": "blackhole", "link": "spine1>leaf0"}, ["spine1>leaf0"]),
+    ({"kind": "blackhole", "link": "leaf1>spine0", "over": "1500B"}, ["leaf1>spine0"]),
+    ({"kind": "loss", "link": "leaf0>spine2", "share": 0.2}, ["leaf0>spine2"]),
+    ({"kind": "kill", "node": "spine2"}, ["spine2"])], ids=str)
 def test_a_fault_is_blamed_exactly(program, tmp_path, fault, blamed):
     result = run_on_kernel(program, tmp_path, [fault | {"at": "100ms"}], TRAIN | {"steps": 16}, spines=3)
-    assert set(result["blamed"]) == blamed
+    assert sorted(result["blamed"]) == blamed
     seen = result["faults"][0]
     assert 0 < seen["data_packets_hit"] < seen["packets_hit"]
     assert seen["detected_s"] > 0.1 and seen["last_packet_s"] is not None

@@ -6,8 +6,9 @@ use_python tests tests/requirements.txt
 
 # Prints the packages for the guest, with the kernel that the metapackage now stands for.
 guest_packages() {
-  local package
-  for package in $(sed -n 's/^guest //p' tools/packages.txt); do
+  local package listed
+  listed=$(sed -n 's/^guest //p' tools/packages.txt)
+  for package in $listed; do
     [[ $package != linux-image-* ]] ||
       package=$(apt-cache depends "$package" 2>/dev/null | awk '/Depends: linux-image/ { print $2; exit }')
     [[ -n $package ]] || return

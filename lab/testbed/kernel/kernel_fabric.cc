@@ -55,8 +55,9 @@ Status KernelFabric::add_namespace(NodeId node) {
   fs::create_directories(link.parent_path(), error);
   fs::remove(link, error);
   fs::create_symlink(made->path(), link, error);
-  if (error)
+  if (error) {
     return system_error("cannot make " + link.string(), ErrorCode::kStorage, error.value());
+  }
   namespaces_.emplace(node, std::move(*made));
   return {};
 }
