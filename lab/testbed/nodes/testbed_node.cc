@@ -48,7 +48,8 @@ Result<std::unique_ptr<TestbedNode>> TestbedNode::open(const Cluster& cluster, N
 
   // A switch does the work of many hosts. If cores run short and it gets no more time than one of
   // them, its packets look lost; a host that is starved merely sends less.
-  const bool yields = self.is_host() && std::ssize(local) > kCrowdedNodesPerCore * usable_cores();
+  const bool yields = self.is_host() && !cluster.plan().is_native() &&
+                      std::ssize(local) > kCrowdedNodesPerCore * usable_cores();
   ask_for_short_slices(self.is_switch() ? kSwitchSlice : kHostSlice, yields ? kHostNiceness : 0);
   std::unique_ptr<TestbedNode> node(new TestbedNode(cluster, self, std::move(*tables)));
   Result<std::unique_ptr<Ports>> ports = Ports::open(node->loop_, cluster, self);
