@@ -26,6 +26,9 @@ Two below it are promised 8 bits a second, and borrow the rest in order of prior
 **The controller** used to take a switch that did not answer for a dead one. Where switches are not processes it now asks none, and calls a
 switch failed on the hosts' word alone.
 
-**What it costs.** `run-kernel-four-faults`, 64 hosts at 250 Mb/s, keeps about 12 cores busy: 40 us for each packet. Half of the samples are in the
-kernel's forwarding, and over half of those start from a shaper's timer. With the machine's 32 cores shared with other work, the median step took
-1.09 to 1.11 times the ideal and the worst 1.28 to 1.46. Blame was exact in every run.
+**What it costs.** `run-kernel-four-faults`, 64 hosts at 250 Mb/s, takes 200 to 300 s of CPU, or 40 to 60 us for each packet. Switch processes take
+130 s for the like, since they move a tick's packets at once, and the kernel sets a timer for each. Half of the samples are in the kernel's
+forwarding, and over half of those start from a shaper's timer. So kernel switches are the faster way only for unshaped links and small messages.
+
+All our runs so far shared the machine's 32 cores with other work. In ten of them the worst step took 1.21, 1.23, 1.28, 1.46, 1.59, 2.0, 2.2, 3.4, 3.5 and 3.7
+times the ideal. No sum was wrong, and wherever we looked at the blame it was exact.
