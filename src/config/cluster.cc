@@ -172,6 +172,7 @@ Result<Cluster> Cluster::arrange(const fs::path& directory, ClusterPlan plan) {
         "kernel switches join the hosts of one machine only; list one, or write "
         "switches = \"process\"");
   }
+  plan.settings.rate_is_nominal = !plan.network.shaped;
   cluster.plan_ = std::move(plan);
   return cluster;
 }

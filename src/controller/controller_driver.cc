@@ -50,8 +50,7 @@ Result<std::unique_ptr<ControllerDriver>> ControllerDriver::start(const Cluster&
   }
 
   const Duration period = self == kReadOnlyController ? 0s : cluster.plan().telemetry_period;
-  Settings settings = cluster.settings();
-  settings.rate_is_nominal = !cluster.plan().network.shaped;
+  const Settings& settings = cluster.settings();
   made.controller_ =
       std::make_unique<Controller>(settings, Topology::fully_cabled(settings.shape), self,
                                    fresh_seed(), *made.store_, period, clock_now());
