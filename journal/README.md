@@ -17,6 +17,8 @@ and commits, why one won, and what we guessed wrong. If you read three, read the
 | [losses-at-the-tail](losses-at-the-tail.md) | A header behind the last packet on each path repairs it in one round trip, and not four. |
 | [streams-and-tickets](streams-and-tickets.md) | No connections and no retransmission timer. One packet is handshake, tail probe and recovery. |
 | [overload-on-real-processes](overload-on-real-processes.md) | Holding 2 ms when a round trip takes 4. |
+| [nine-packets-in-a-bin](nine-packets-in-a-bin.md) | Five causes of overload on slow links, and how a trace told them apart. |
+| [the-crowd-over-plain-switches](the-crowd-over-plain-switches.md) | 2,048 processes keep their limit on a warm machine, and still miss it on a fresh one. |
 | [prior-work](prior-work.md) | What Weft takes from MRC, Ultra Ethernet, REPS and the rest, and how well we know each. |
 
 **Collectives and clients**

@@ -20,6 +20,9 @@ On an idle machine of 32 cores, `bench/real_runs.py build/weft scenarios/run-tim
 The likely reason why the second row fails: data that a leaf has held for `max_lag` reaches the spine from behind the spine's own
 watermark, so an acknowledgement dated there still overtakes it.
 
+Since hosts measure queues against priority packets, those now [keep their true times](nine-packets-in-a-bin.md), and a leaf has a
+second watermark for its last hops.
+
 **Why it is not always on.** We tried it at every link rate, to be rid of the threshold. Large steps did not notice: run-healthy
 took 1.05 of the ideal either way, and run-crowd 1.18 to 1.28 against 1.19 to 1.30. But rings that are bound by latency did, on 64
 hosts at 250 Mb/s. One of 512 KiB took 20% longer, because switches waited, and one of 4 KiB 22% longer, because hosts could catch up

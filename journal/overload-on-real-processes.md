@@ -1,8 +1,8 @@
 # The 2 ms promise on real processes: a pacer, and switches that wait
 
 No link may be offered more than it can carry for longer than 2 ms. At 400 Gb/s a round trip is 10 us, and windows end any overload
-long before that. In run-timing, on processes at 600 Mb/s, a round trip is 2 to 4 ms. **Over plain switches its longest overload is
-1.8 to 5.9 ms on an idle machine, so most runs miss the limit.** Without the pacer it was 22 ms on a busy one.
+long before that. In run-timing, on processes at 600 Mb/s, a round trip is 2 to 4 ms. **With only what this page describes, its longest overload over
+plain switches was 1.8 to 5.9 ms.** Without the pacer it was 22 ms on a busy machine. [The last causes](nine-packets-in-a-bin.md) were found later.
 
 ## The law was at fault, not the processes
 
@@ -15,7 +15,7 @@ acknowledgement are too many, and five such bins in a row miss the limit.
 | 0 0 **12 12 11 12 12 11** | an uplink, as a link fails or a step starts | Three hosts send at full rate on two paths until their windows fill. | `transport/pacer.h` |
 | 0 0 **11 11 10 11 10** | one uplink of four, as a step starts | With no queue to correct them, weights add up a tiny error in a path's base delay. | `weight_leak` from 0.001 to 0.02 |
 | 8 **9 9 10 13 9** | a last hop | A train of 8 probes returns on top of data at full rate. | Trains on slow links are 4 probes. |
-| 8 5 8 **9 9 9 9 9** | a full uplink, at any time | Not established. Many follow a dip; weights, probes and hosts catching up may all add to it. | none yet |
+| 8 5 8 **9 9 9 9 9** | a full uplink, at any time | Not established. Many follow a dip; weights, probes and hosts catching up may all add to it. | [since found](nine-packets-in-a-bin.md) |
 
 The pacer is one rule for every driver and rate. While paths are missing, a host may send at its share of those left, and faster only
 by a little more than was just delivered for it. Unlike the throttle below it reads no delay and never goes under that share, so the
@@ -38,7 +38,7 @@ On an idle VM of 32 cores, with the pacer in every row:
 | 247 | 1.02 | 0.05 | trains of 4 | 2.7, 2.3, 1.8, 4.1 |
 | 247 | 1.02 | 0.05, `share_gain` 0.25 | trains of 4 | 3.2, 17.6, 2.3, 4.1 |
 
-The row in bold has today's defaults. Steps took 1.05 to 1.10 of the ideal. A run of 15 s has up to a dozen overloads longer than
+The row in bold has the defaults of that time. Steps took 1.05 to 1.10 of the ideal. A run of 15 s has up to a dozen overloads longer than
 2 ms, and often one or two. The tick matters little: 100 us was no better than 400 and used 2.4 times the CPU. Fast links now get
 200 us where there are cores for it. Halving the probes' budget gained nothing clear and slowed the naming of lossy links, so it was
 not kept. The throttle kept full links free of queues and a little under their rate, and that margin is what is missing now.

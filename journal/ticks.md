@@ -23,7 +23,8 @@ runs at once, and no spine falls so far behind that its packets look lost. The f
 another sixth of the CPU, but lengthens the round trip that every timeout and every healing follows.
 
 For the crowd, where a packet takes 8.4 ms, the trade is real. One step took 1.221 at 25 ms (16.7 CPU-s/GB), 1.265 at 18 ms (23.9)
-and 1.171 at 14 ms (26.3), one run each at 9e7c99c. The formula gives 14 ms.
+and 1.171 at 14 ms (26.3), one run each at 9e7c99c. The formula gave 14 ms then, and
+[gives 18 ms now](the-crowd-over-plain-switches.md).
 
 **What it costs.** Saved wake-ups do not last through a run of small all-reduces on 64 hosts: a leaf hears from 16 ports, and is soon
 ticking. A 4 KiB all-reduce then takes 20 ms, against Gloo's 9 to 11, and a ring of 64 KiB takes 2.6 ms a round. Silent faults are

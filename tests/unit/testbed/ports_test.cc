@@ -84,6 +84,22 @@ TEST_P(PortsTest, ALateSenderLosesNoLinkTimeAndNeverBeatsTheRate) {
   EXPECT_GE(loop_.now(), expected);
 }
 
+TEST_P(PortsTest, APriorityPacketThatGoesEarlyKeepsItsTrueTimeAndDelaysNoData) {
+  const Instant since = loop_.refresh_now() - 50ms;
+  const Instant offered_at = since + 20ms;
+  Packet reference = numbered_packet(0, 0);
+  reference.kind = PacketKind::kReference;
+  host_->send(0, reference, host_->next_start(0, since), offered_at);
+  host_->flush();
+  host_->send(0, numbered_packet(1, 1360), host_->next_start(0, since));
+  deliver(2);
+
+  ASSERT_EQ(arrivals_.size(), 2);
+  const Duration rounding = (loop_.now() - since) / 500 + 1ms;
+  EXPECT_LE(std::chrono::abs(arrivals_[0].time - offered_at), rounding);
+  EXPECT_LE(std::chrono::abs(arrivals_[1].time - since), rounding);
+}
+
 TEST_P(PortsTest, ACorruptedPacketCostsNoneOfThoseBundledWithIt) {
   const Instant since = loop_.refresh_now() - 50ms;
   const Fault corrupt{.kind = FaultKind::kCorrupt, .links = {{kHost, kLeaf}}, .share = 1};

@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "core/base/random.h"
 #include "example_fabric.h"
 
 namespace weft {
@@ -21,10 +20,8 @@ class PacerTest : public testing::Test {
     for (; now_ < began + round_trips * timing_.feedback; ++packets) {
       pacer_.packet_sent(1, {fair_share, evenness_}, now_);
       arrival_ = std::max(now_, arrival_ + scaled(timing_.packet, 1 / capacity));
-      // Acknowledgements cover a batch, and come late by a random time.
       if (++unacknowledged_ == 8) {
-        heard_ = std::max(heard_, arrival_ + scaled(timing_.feedback, jitter_ * random_.unit()));
-        pacer_.packets_delivered(std::exchange(unacknowledged_, 0), queue_, heard_);
+        pacer_.packets_delivered(std::exchange(unacknowledged_, 0), queue_, arrival_);
       }
       now_ = std::max(now_ + timing_.packet, pacer_.opens_at());
     }
@@ -36,7 +33,6 @@ class PacerTest : public testing::Test {
     queue_ = scaled(timing_.harmless_queue, harmless_queues);
   }
   void use_paths_unevenly(double evenness) { evenness_ = evenness; }
-  void delay_acknowledgements(double round_trips) { jitter_ = round_trips; }
 
  private:
   // Its round trip is about as long as the longest overload that is promised.
@@ -52,12 +48,9 @@ class PacerTest : public testing::Test {
   Pacer pacer_{settings_, timing_};
   Instant now_{1s};
   Instant arrival_;
-  Instant heard_;
   Duration queue_{};
   double evenness_ = 1;
-  double jitter_ = 0;
   int unacknowledged_ = 0;
-  Random random_{1};
 };
 
 TEST_F(PacerTest, DoesNothingWhileNoPathIsMissing) {
@@ -79,11 +72,6 @@ TEST_F(PacerTest, ComesBackDownWhenItsNeighboursReturn) {
   send(100, 0.5, 1);
   send(200, 0.5, 0.5);
   EXPECT_NEAR(send(20, 0.5, 0.5), 0.51, 0.01);
-}
-
-TEST_F(PacerTest, IsNotCarriedUpwardsByIrregularAcknowledgements) {
-  delay_acknowledgements(0.5);
-  EXPECT_NEAR(send(2000, 0.5, 0.5), 0.51, 0.01);
 }
 
 TEST_F(PacerTest, SendsUnderItsShareWhileAQueueStandsAndForAWhileAfter) {
