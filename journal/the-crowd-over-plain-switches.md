@@ -35,13 +35,15 @@ just as the rounds are shortest. There each lost packet, open or grant costs hal
 
 ## The fresh machine
 
-The first run takes a fifth more CPU time, and sends 1,900 to 6,700 packets again where later runs send 600. We do not know why it is slower.
+The first run takes a fifth more CPU time, and sends 1,900 to 6,700 packets again where later runs send 600. The cause seems to be memory that the
+VM has never used: after another program had filled 48 GB and freed it, **a first run took 1.237** (one run). We do not know which of the
+run's pages matter.
 
 - Its first step touches 8 GB of new memory, and clearing pages was 9% of the profile. But touching them beforehand left 1.355.
 - No core was held up for as long as 80 ms, no socket overflowed, and nothing waited for the disk during the steps.
 - The needless repeats are not the cause: with more patience they fell to 200, and the step took 1.345. That patience also took
   `run-four-faults` from 1.09 to 1.19.
 
-The next thing to look at is when each host starts its first round, and how far leaves and spines fall behind the clock in it.
+The kernel's own fresh pages, for sockets and page tables, are the next suspect. Until then, measure the crowd on a machine that has used its memory.
 
     bench/real_runs.py build/weft scenarios/run-crowd.toml
