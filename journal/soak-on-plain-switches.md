@@ -25,8 +25,8 @@ That was a wrong guess: a slow cable is only how the soak makes a group with a s
 | saved file in doubt, 103552 | With the newer of a journal's two files removed, the older said "checked". The old design had this too. | The outcome goes into both. |
 | no fabric, 12017069 | The simulator's patience left out the stall allowance. | See [replaced-tests](replaced-tests.md). |
 
-The first and third rows and the survey took those 55 failures to 14. The rest were one seed in 20,000 to 250,000 each.
-To find them we ran only the fifth of the seeds that have a short timeout.
+The replays, the bound on allowances, the lab's model and the survey took those 55 failures to 14.
+To find the rarer timeouts we ran only the fifth of the seeds that have a short timeout.
 
 ## What we tried and dropped
 
@@ -36,6 +36,9 @@ To find them we ran only the fifth of the seeds that have a short timeout.
   *reaction* excuses a host that was down after the verdict. `gossip_test` covers it.
 
 ## What is left
+
+One of seeds 1 to 64,000 fails, and 4 of 100,000 fresh ones from 30,000,001, against 138 in 100,000 before.
+[The soak's page](../docs/soak.md#where-the-system-falls-short) lists those four, which we have not traced. We know of these:
 
 - **A cable slowed several times over.** In 37747 three faults leave 0.4% of it, or five packets in a timeout, and in
   169167 two. No protocol can finish there, but the checkers allow no timeout. We did not loosen them.
