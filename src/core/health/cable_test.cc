@@ -31,6 +31,9 @@ constexpr int kSmallPerFullForBursts = 128;  // Dense enough for one burst to co
 constexpr size_t kWitnessesOfGray = 4;
 constexpr size_t kFewestWitnesses = 3;  // In a fabric that has no more.
 
+// Heavy bit errors take some small probes too, and must not pass for a slight loss of all sizes.
+constexpr int kFullProbesBeforeNaming = 128;
+
 constexpr double kMostLossInBursts = 0.99;
 
 // A tenth, with room for the error of measuring.
@@ -107,7 +110,10 @@ void CableTest::weigh_data(Direction direction, int losses, Instant now) {
   Reports& reports = reports_[direction];
   reports.evidence.count_batch(losses,
                                ratio(now - std::exchange(reports.weighed_at, now), timing_.packet));
-  if (reports.evidence.has_failed()) reports.heavy_since = std::min(reports.heavy_since, now);
+  if (reports.evidence.has_failed()) {
+    reports.heavy_since = std::min(reports.heavy_since, now);
+    pursued_at_ = now;
+  }
   if (!reports.evidence.is_in_doubt()) reports.heavy_since = kNever;
 }
 
@@ -125,6 +131,16 @@ void CableTest::limit_to_patrol() {
   is_only_patrol_ = true;
   screening_ = kPatrolProbes;
   credit_ = 1;
+}
+
+bool CableTest::outlive(const LinkState& state) {
+  if (!is_whole() || !state.failed() || probation_since_ != kNever) return false;
+  const Direction direction = state.link == up_ ? Loops::kUp : Loops::kDown;
+  states_[direction] = state;
+  reports_[direction] = {};
+  losses_stand_at_ = kNever;
+  credit_ = std::min(credit_, kLeastFullProbes);
+  return true;
 }
 
 void CableTest::drop_credit() {
@@ -177,16 +193,20 @@ bool CableTest::wants_small_probes() const {
   // They stand in for full-size ones, so a chance loss among them must soon be shown up as that.
   // They spend no credit, so only the part of it that expires may keep them going.
   const bool stands_in = credit_ > kLeastFullProbes && !is_gray() && is_loss_of_any_size();
-  return stands_in || losses_[kSmall].may_fail(0, is_gray());
+  return stands_in || losses_[kSmall].may_fail(Loops::kCable, 0, is_gray());
 }
 
 bool CableTest::wants_full_probes(Instant now) const {
-  if (!is_whole()) return is_alarming(kFull);
-  double data_loss = 0;
-  for (const Direction direction : Loops::kDirections) {
-    if (loses_data(direction, kFull, now)) data_loss += reports_[direction].evidence.loss();
-  }
-  return !is_loss_of_any_size() && losses_[kFull].may_fail(data_loss, is_gray());
+  return !is_loss_of_any_size() &&
+         std::ranges::any_of(Loops::kDirections, [&](Direction direction) {
+           const double data_loss =
+               loses_data(direction, kFull, now) ? reports_[direction].evidence.loss() : 0;
+           // A cable whose other direction has failed always loses, so then only the detours tell.
+           const Loops::Kind loop = is_reverse_sound(direction) ? Loops::kCable : direction;
+           return !states_[direction].failed() &&
+                  (is_whole() || losses_[kFull].has_lost_lately()) &&
+                  losses_[kFull].may_fail(loop, data_loss, is_gray());
+         });
 }
 
 CableTest::Haste CableTest::haste(Instant now) const {
@@ -261,6 +281,10 @@ void CableTest::expire(Instant now) {
   if (!had_lost && losses_[kFull].lost_in_all() > 0 && is_whole()) {
     screening_ = kScreeningProbesForSize;
   }
+  // Several in a row, with no small one among them, leave no doubt that size matters.
+  if (losses_[kFull].has_met_burst() && losses_[kSmall].lost_in_all() == 0 &&
+      losses_stand_at_ == kNever)
+    screening_ = 0;
   // What was lost while this host was itself cut off would outweigh all later evidence.
   if (std::ranges::any_of(losses_, &LossTest::has_outlived_outage)) restart(now);
   if (rate_) rate_->expire(now);
@@ -283,10 +307,12 @@ std::optional<LinkState> CableTest::find_loss(Direction direction, Instant now) 
   const bool is_most_reported =
       2 * reports_[direction].count >= reports_[Loops::reverse_of(direction)].count;
   // A name ends the close watch, which a link that loses in bursts must have until it fails.
-  const bool may_name = is_most_reported && !losses_[kSmall].has_met_burst() &&
-                        states_[direction].condition == Condition::kHealthy && is_whole() &&
-                        losses_[kSmall].is_mild() &&
-                        (losses_[kFull].is_mild() || is_loss_of_any_size());
+  const bool may_name =
+      is_most_reported && !losses_[kSmall].has_met_burst() &&
+      states_[direction].condition == Condition::kHealthy && is_whole() &&
+      losses_[kSmall].is_mild() &&
+      (losses_[kFull].is_mild() ||
+       (is_loss_of_any_size() && losses_[kFull].sent_in_all() >= kFullProbesBeforeNaming));
   // In the midst of a burst a link looks dead, and would get too short a probation.
   const bool is_bursty = losses_[kSmall].has_outlived_burst();
   for (const LossTest& test : losses_) {

@@ -39,6 +39,10 @@ class CableTest {
   // Another link's failure explains the suspicions so far.
   void drop_credit();
 
+  // Takes in a link's new state, and returns whether the evidence so far still serves. It does when
+  // the first of the two has failed.
+  bool outlive(const LinkState& state);
+
   // Forgets what probes have shown.
   void restart(Instant now);
 
@@ -77,7 +81,9 @@ class CableTest {
     return states_[0].condition == Condition::kGray || states_[1].condition == Condition::kGray;
   }
   // If so, small probes can judge the cable for a thirtieth of the cost.
-  bool is_loss_of_any_size() const { return losses_[kSmall].accounts_for(losses_[kFull]); }
+  bool is_loss_of_any_size() const {
+    return is_whole() && losses_[kSmall].accounts_for(losses_[kFull]);
+  }
   Duration overdue_after() const { return timing_.probe_return + 2 * lateness_; }
   Haste haste_of(Size size, Instant now) const;
   bool wants_small_probes() const;
@@ -101,7 +107,7 @@ class CableTest {
   Link up_;
   size_t witnesses_of_gray_;
   Loops loops_;
-  std::array<LinkState, 2> states_;  // By direction. Any change to them ends this test.
+  std::array<LinkState, 2> states_;  // By direction.
 
   std::vector<LossTest> losses_;  // By size.
   std::optional<RateTest> rate_;

@@ -27,6 +27,7 @@ constexpr double kLossesToSpare = 6;
 // Where data is being lost too, these are enough to say that it is lost here.
 constexpr int kLossesToLocate = 4;
 constexpr int kLossesToOrient = 2;
+constexpr size_t kWidely = 3;  // Far leaves, and as many other spines.
 
 // In this many probes a link that loses 1% all but surely loses some.
 constexpr int kLongRun = 700;
@@ -49,10 +50,14 @@ LossTest::LossTest(const Loops& loops, const Timing& timing, int length, bool is
   for (const Direction direction : Loops::kDirections) restore_detours(direction);
 }
 
+size_t LossTest::detours_in_use(Direction direction) const {
+  const size_t routes = loops_.routes[direction].size();
+  return length_ > 0 ? std::min(routes, kMostDetoursWhenFull) : routes;
+}
+
 void LossTest::restore_detours(Direction direction) {
   std::vector<uint8_t>& unspoilt = detours_[direction].unspoilt;
-  const size_t routes = loops_.routes[direction].size();
-  unspoilt.resize(length_ > 0 ? std::min(routes, kMostDetoursWhenFull) : routes);
+  unspoilt.resize(detours_in_use(direction));
   std::iota(unspoilt.begin(), unspoilt.end(), 0);
 }
 
@@ -146,6 +151,37 @@ bool LossTest::is_alarming(Direction direction, bool reverse_is_sound) const {
          (!has_detours() || detours.is_alarming() || (reverse_is_sound && detours.is_in_doubt()));
 }
 
+// Whether the detours that have been set aside have too little in common for a fault or two
+// elsewhere to explain them.
+bool LossTest::has_lost_widely(Direction direction) const {
+  std::set<NodeId> leaves;
+  std::set<NodeId> spines;
+  for (size_t route = 0; route < detours_in_use(direction); ++route) {
+    if (std::ranges::count(detours_[direction].unspoilt, route) > 0) continue;
+    const auto& nodes = loops_.routes[direction][route].nodes;
+    leaves.insert(nodes[2]);
+    spines.insert(nodes[direction == Loops::kUp ? 3 : 1]);
+  }
+  return leaves.size() >= kWidely && spines.size() >= kWidely;
+}
+
+bool LossTest::is_located(Direction direction, bool reverse_is_sound, Instant fresh) const {
+  const LossEvidence& cable = evidence_[Loops::kCable];
+  const int proof = length_ > 0 ? 1 : 2;  // Small probes can afford more.
+  if (!has_detours() || lost_by_control_ > 0 || cable.lost() < proof * kLossesToLocate ||
+      cable.lost_at() <= fresh) {
+    return false;
+  }
+  const int lost = evidence_[direction].lost();
+  if (reverse_is_sound && evidence_[Loops::reverse_of(direction)].lost_at() == Instant::min()) {
+    return lost >= proof * kLossesToOrient;
+  }
+  // The other direction explains the cable's losses, so no other link must explain the detours'.
+  const Detours& detours = detours_[direction];
+  return lost >= proof * kLossesToLocate &&
+         (detours.all_lost_at > fresh || (length_ > 0 && has_lost_widely(direction)));
+}
+
 bool LossTest::has_failed(Direction direction, bool reverse_is_sound, bool loses_data,
                           Instant now) const {
   const Instant fresh = now - kFreshness * timing_.round_trip;
@@ -154,13 +190,7 @@ bool LossTest::has_failed(Direction direction, bool reverse_is_sound, bool loses
   };
   const LossEvidence& cable = evidence_[Loops::kCable];
   const LossEvidence& reverse = evidence_[Loops::reverse_of(direction)];
-  const int proof = length_ > 0 ? 1 : 2;  // Small probes can afford more.
-  if (loses_data && has_detours() && lost_by_control_ == 0 &&
-      cable.lost() >= proof * kLossesToLocate && cable.lost_at() > fresh &&
-      evidence_[direction].lost() >= proof * kLossesToOrient &&
-      (reverse.lost_at() == Instant::min() || detours_[direction].all_lost_at > fresh)) {
-    return true;
-  }
+  if (loses_data && is_located(direction, reverse_is_sound, fresh)) return true;
   if (!convicts(cable) || !beats_control(cable.lost(), evidence_[Loops::kControl].lost())) {
     return false;
   }
@@ -172,13 +202,14 @@ bool LossTest::has_failed(Direction direction, bool reverse_is_sound, bool loses
          (is_reverse_spared || detours_[direction].all_lost_at > fresh);
 }
 
-bool LossTest::may_fail(double data_loss, bool is_known_gray) const {
-  const LossEvidence& cable = evidence_[Loops::kCable];
+bool LossTest::may_fail(Loops::Kind loop, double data_loss, bool is_known_gray) const {
+  const LossEvidence& evidence = evidence_[loops_.routes[loop].empty() ? Loops::kCable : loop];
   // If the prober's own cable loses, every loop does.
   if (lost_by_control_ > 0 && kLossesPerControlLoss * lost_by_control_ >= lost_in_all_)
     return false;
-  if (data_loss > 0 && cable.returned_in_a_row() * data_loss < kLossesToSpare) return true;
-  return cable.has_lost_lately() && (is_known_gray ? cable.is_troubled() : cable.lost() > 0);
+  if (data_loss > 0 && evidence.returned_in_a_row() * data_loss < kLossesToSpare) return true;
+  return evidence.has_lost_lately() &&
+         (is_known_gray ? evidence.is_troubled() : evidence.lost() > 0);
 }
 
 bool LossTest::has_outlived_outage() const {

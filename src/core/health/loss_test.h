@@ -54,18 +54,20 @@ class LossTest {
 
   // Whether the cable is carrying probes, so that no switch on it can merely be stalled.
   bool is_flowing() const { return evidence_[Loops::kCable].lost_in_a_row() == 0; }
-  // Whether the cable has lately lost enough that more probes could well convict it, or not yet
+  // Whether a loop has lately lost enough that more probes could well convict the cable, or not yet
   // carried enough to rule out `data_loss`.
-  bool may_fail(double data_loss, bool is_known_gray) const;
+  bool may_fail(Loops::Kind loop, double data_loss, bool is_known_gray) const;
   // Whether it has carried many probes, and lost too few to fail.
   bool is_mild() const;
   // Whether this cable loses so often that `other`, a test with larger probes, shows nothing new.
   bool accounts_for(const LossTest& other) const;
+  bool has_lost_lately() const { return evidence_[Loops::kCable].has_lost_lately(); }
   bool has_met_burst() const { return has_met_burst_; }
   bool has_outlived_burst() const { return has_outlived_burst_; }
   // Whether the control has lost everything for a time, and has since been returning again.
   bool has_outlived_outage() const;
   bool is_control_alarming() const { return evidence_[Loops::kControl].is_troubled(); }
+  int sent_in_all() const { return sent_in_all_; }
   int lost_in_all() const { return lost_in_all_; }
   double loss_in_all() const { return static_cast<double>(lost_in_all_) / sent_in_all_; }
   double loss(Direction direction) const;
@@ -93,6 +95,9 @@ class LossTest {
   bool beats_control(int lost, int lost_by_control) const;
   void count(const Probe& probe, Instant now);
   void count_detour(const Probe& probe, Instant now);
+  bool is_located(Direction direction, bool reverse_is_sound, Instant fresh) const;
+  bool has_lost_widely(Direction direction) const;
+  size_t detours_in_use(Direction direction) const;
   void restore_detours(Direction direction);
 
   const Loops& loops_;

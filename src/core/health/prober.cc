@@ -59,9 +59,11 @@ void Prober::patrol(Instant now) {
 
 void Prober::link_changed(const LinkState& state, Instant now) {
   if (const std::optional<Link> up = map_.own_cable_of(state.link)) {
-    const bool was_testing = tests_.erase(*up) > 0;
-    // The evidence may have been about to convict the other direction too.
-    if (was_testing && state.failed()) suspect({.link = state.link.reversed()}, now);
+    // What has convicted one direction may be about to convict the other too.
+    if (const auto test = tests_.find(*up); test != tests_.end()) {
+      if (!test->second.outlive(state)) tests_.erase(test);
+      if (state.failed()) suspect({.link = state.link.reversed()}, now);
+    }
     return schedule_probation(*up, now);
   }
   if (state.condition == Condition::kHealthy || state.link.touches_host()) return;

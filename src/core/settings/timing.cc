@@ -64,7 +64,7 @@ Timing::Timing(const Settings& settings)
   // Several hosts' probes must fit in one queue, and a link at a tenth of its rate must pass them
   // on long before they are given up.
   const int64_t window =
-      std::min(settings.buffer_bytes / 6 / settings.slot_bytes(), round_trip / packet / 3);
+      std::min(settings.buffer_bytes / 4 / settings.slot_bytes(), round_trip / packet / 3);
   probe_window = static_cast<int>(std::clamp<int64_t>(window, 4, 64));
   probe_train =
       std::min(probe_window, static_cast<int>(std::clamp<int64_t>(probe_burst / packet, 4, 24)));

@@ -14,6 +14,10 @@ constexpr int kRoundTripsBetweenReferences = 64;
 // A sender that hears nothing asks, and repeats what was lost, about this often before it gives up.
 constexpr int kWaitsPerTimeout = 16;
 
+// Lasting congestion would hide a lossy link for good, so one drop in this many is reported as a
+// possible fault all the same. Probes pass the queues, and cannot mistake one for the other.
+constexpr int kDropsPerLongShot = 32;
+
 // After one loss, others are expected for this long.
 constexpr int kRoundTripsOfCaution = 256;
 
@@ -325,7 +329,10 @@ void Sender::learn_loss(PathId path, bool is_overdue, Instant now) {
       (paths_ != nullptr && paths_->queueing_delay(path) > context_.timing.full_queue / 2)) {
     ++context_.counters.dropped_packets;
     context_.congestion.learn_drop(destination_);
-    context_.steering.report_delay(peer(), path, now);
+    if (destination_.is_crowded || context_.counters.dropped_packets % kDropsPerLongShot != 0) {
+      return context_.steering.report_delay(peer(), path, now);
+    }
+    context_.steering.report_loss(peer(), path, now);
   } else if (is_overdue && paths_ != nullptr && paths_->is_slow(path)) {
     // It is most likely still on its way, and probes would only make the link slower.
     context_.steering.report_delay(peer(), path, now);
