@@ -283,8 +283,9 @@ void CableTest::expire(Instant now) {
   }
   // Several in a row, with no small one among them, leave no doubt that size matters.
   if (losses_[kFull].has_met_burst() && losses_[kSmall].lost_in_all() == 0 &&
-      losses_stand_at_ == kNever)
+      losses_stand_at_ == kNever) {
     screening_ = 0;
+  }
   // What was lost while this host was itself cut off would outweigh all later evidence.
   if (std::ranges::any_of(losses_, &LossTest::has_outlived_outage)) restart(now);
   if (rate_) rate_->expire(now);
@@ -386,8 +387,9 @@ std::vector<LinkState> CableTest::take_findings(Instant now) {
   for (const Direction direction : Loops::kDirections) {
     if (const auto found = find_loss(direction, now)) findings.push_back(*found);
   }
-  if (!findings.empty())
+  if (!findings.empty()) {
     return have_losses_stood(findings.size(), now) ? findings : std::vector<LinkState>();
+  }
   losses_stand_at_ = kNever;
 
   // Any finding ends the test, so a link that has passed its probation waits for the other.

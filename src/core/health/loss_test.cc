@@ -105,8 +105,9 @@ void LossTest::count(Instant overdue, Instant now) {
     if (probe.has_returned) continue;
     --in_flight_;
     given_up_.insert(counted_);
-    if (given_up_.size() > kMostGivenUp)
+    if (given_up_.size() > kMostGivenUp) {
       given_up_.erase(std::next(given_up_.begin(), kFirstGivenUp));
+    }
   }
 }
 
@@ -205,8 +206,9 @@ bool LossTest::has_failed(Direction direction, bool reverse_is_sound, bool loses
 bool LossTest::may_fail(Loops::Kind loop, double data_loss, bool is_known_gray) const {
   const LossEvidence& evidence = evidence_[loops_.routes[loop].empty() ? Loops::kCable : loop];
   // If the prober's own cable loses, every loop does.
-  if (lost_by_control_ > 0 && kLossesPerControlLoss * lost_by_control_ >= lost_in_all_)
+  if (lost_by_control_ > 0 && kLossesPerControlLoss * lost_by_control_ >= lost_in_all_) {
     return false;
+  }
   if (data_loss > 0 && evidence.returned_in_a_row() * data_loss < kLossesToSpare) return true;
   return evidence.has_lost_lately() &&
          (is_known_gray ? evidence.is_troubled() : evidence.lost() > 0);

@@ -113,8 +113,9 @@ bool Sender::expects_losses(Instant now) const {
 // Asking takes three round trips longer. So while packets are being lost, a header follows each.
 bool Sender::take_chaser(Packet& packet) {
   if (!wants_chasers_ || is_unanswered() || unknown_there_) return false;
-  if (scoreboard_.next_repeat() || (scoreboard_.next_new() < limit_ && has_new_data()))
+  if (scoreboard_.next_repeat() || (scoreboard_.next_new() < limit_ && has_new_data())) {
     return false;
+  }
   const std::optional<Scoreboard::Sent> last = scoreboard_.take_last_on_a_path();
   wants_chasers_ = last.has_value();
   if (!last) return false;
