@@ -27,7 +27,7 @@ constexpr double kLossesToSpare = 6;
 // Where data is being lost too, these are enough to say that it is lost here.
 constexpr int kLossesToLocate = 4;
 constexpr int kLossesToOrient = 2;
-constexpr size_t kWidely = 3;  // Far leaves, and as many other spines.
+constexpr size_t kWidely = 3;  // Detours.
 
 // In this many probes a link that loses 1% all but surely loses some.
 constexpr int kLongRun = 700;
@@ -152,18 +152,20 @@ bool LossTest::is_alarming(Direction direction, bool reverse_is_sound) const {
          (!has_detours() || detours.is_alarming() || (reverse_is_sound && detours.is_in_doubt()));
 }
 
-// Whether the detours that have been set aside have too little in common for a fault or two
-// elsewhere to explain them.
+// Whether several detours that share no other switch have each lost a probe, so that a fault or two
+// elsewhere cannot explain them.
 bool LossTest::has_lost_widely(Direction direction) const {
-  std::set<NodeId> leaves;
-  std::set<NodeId> spines;
+  std::set<NodeId> crossed;
   for (size_t route = 0; route < detours_in_use(direction); ++route) {
-    if (std::ranges::count(detours_[direction].unspoilt, route) > 0) continue;
     const auto& nodes = loops_.routes[direction][route].nodes;
-    leaves.insert(nodes[2]);
-    spines.insert(nodes[direction == Loops::kUp ? 3 : 1]);
+    const NodeId leaf = nodes[2];
+    const NodeId spine = nodes[direction == Loops::kUp ? 3 : 1];
+    if (std::ranges::count(detours_[direction].unspoilt, route) == 0 && !crossed.contains(leaf) &&
+        !crossed.contains(spine)) {
+      crossed.insert({leaf, spine});
+    }
   }
-  return leaves.size() >= kWidely && spines.size() >= kWidely;
+  return crossed.size() >= 2 * kWidely;
 }
 
 bool LossTest::is_located(Direction direction, bool reverse_is_sound, Instant fresh) const {

@@ -13,9 +13,11 @@ constexpr double kSlowAbove = 1.25;
 constexpr int kPacketsOfSlack = 6;
 constexpr int kRounds = 12;
 
-// No jitter explains this much, and every round on such a link takes long.
-constexpr double kObviousAbove = 3;
-constexpr int kRoundsWhenObvious = 3;
+// The slower a link is, the less likely it is that jitter explains it, and the longer a round
+// takes. So the rounds are this many divided by its slowdown, within the two bounds.
+constexpr double kRoundsBySlowdown = 18;
+constexpr int kFewestRounds = 3;
+
 constexpr double kMayCrawlAbove = 6;
 
 // Of the cable's trains. A link that loses them is for the loss tests to judge.
@@ -86,13 +88,13 @@ void RateTest::end_train(Instant now) {
     rounds_ += loop_ == Loops::kCable;
   }
   const Duration cable = quickest_[Loops::kCable];
-  const bool is_obvious = cable > scaled(std::max(nominal(), slowest_control_), kObviousAbove);
+  const double needed = kRoundsBySlowdown * ratio(std::max(nominal(), slowest_control_), cable);
   // A direction whose detours have all lost their trains would be blamed for the other's rate.
   const bool has_both = std::ranges::all_of(Loops::kDirections, [this](Loops::Kind direction) {
     return loops_.routes[direction].empty() || quickest_[direction] != Duration::max();
   });
   is_over_ = !is_slow(cable) || is_as_known(cable) || spoilt_trains_ == kMostSpoiltTrains ||
-             rounds_ >= (is_obvious && has_both ? kRoundsWhenObvious : kRounds);
+             rounds_ >= (has_both ? std::clamp<double>(needed, kFewestRounds, kRounds) : kRounds);
 }
 
 bool RateTest::may_be_crawling() const {
