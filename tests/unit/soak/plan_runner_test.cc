@@ -23,6 +23,8 @@ TEST(Soak, KeepsEveryPromiseOnSeedsThatOnceBrokeOne) {
       2071302,  // Late probes kept a trial open until long after its spine had come back.
       3003943,  // Every probation overloaded a slow cable, which so stayed out for ever.
       3093964,  // Opens and their answers filled an uplink, and kept all data out of it.
+      28000,    // Three rounds of trains all met jitter, and a sound link was called slow.
+      28883,    // Two faults elsewhere spoilt enough detours to blame a sound direction.
       18807,    // Probations that crawled after a mere pause brought links back too late.
   };
   for (const uint64_t seed : seeds) {
