@@ -1,5 +1,4 @@
 #include <algorithm>
-#include <array>
 #include <map>
 #include <set>
 #include <tuple>
@@ -65,10 +64,6 @@ class Patience final : public Checker {
   // Progress elsewhere is dated early by the time that a query and an acknowledgement take.
   static constexpr int kRoundTripsOfNews = 4;
 
-  // Of full size, in a timeout.
-  static constexpr double kFewestPackets = 10;
-  static constexpr int kSamples = 32;
-
   using StreamName = std::tuple<OperationId, HostId, HostId, uint16_t>;  // From, to, and lane.
 
   // One host's part in an operation, while its ranks wait for it.
@@ -103,30 +98,6 @@ class Patience final : public Checker {
                      ending.status.error().message);
   }
 
-  // Several faults on a host's cable can leave it too little to ask for news and to answer, while
-  // the timeout may not be outlasted either. For news of progress that is a partition.
-  bool is_choked(HostId host, const sim::Ending& ending) const {
-    const Plan& plan = state_.plan;
-    const Duration now = ending.time - state_.origin;
-    const Duration timeout = ending.task->timeout;
-    const Link up{NodeId::host(host), NodeId::leaf(plan.shape().leaf_of(host))};
-    return std::ranges::any_of(std::array{up, up.reversed()}, [&](Link link) {
-      double packets = 0;
-      for (int sample = 0; sample < kSamples; ++sample) {
-        const Duration time = now - timeout * sample / kSamples;
-        double share = least_rate(plan, link, time, time);
-        for (const Fault& fault : plan.scenario.faults) {
-          if (fault.kind == FaultKind::kBackground && fault.at <= time && time <= fault.until &&
-              std::ranges::count(fault.links, link) > 0) {
-            share *= 1 - fault.share;
-          }
-        }
-        packets += share * ratio(timeout / kSamples, plan.scenario.settings.packet_time());
-      }
-      return packets < kFewestPackets;
-    });
-  }
-
   Instant last_progress(const OperationId& id, const sim::Ending& ending) const {
     const Duration now = ending.time - state_.origin;
     Instant latest;
@@ -141,7 +112,8 @@ class Patience final : public Checker {
           const std::pair wait(peer, key.second);
           if (finished_.contains(name) || std::ranges::count(awaited, wait) > 0 ||
               state_.partitions.were_ever_apart(host, peer, now - ending.task->timeout, now) ||
-              is_choked(host, ending) || is_choked(peer, ending)) {
+              state_.partitions.is_choked(host, ending.task->timeout, now) ||
+              state_.partitions.is_choked(peer, ending.task->timeout, now)) {
             continue;
           }
           awaited.push_back(wait);
