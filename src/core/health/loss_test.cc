@@ -91,7 +91,11 @@ bool LossTest::probe_returned(uint64_t number, Instant now) {
   if (probe.loop == Loops::kCable) {
     quickest_ = std::min(quickest_, now - probe.sent_at);
     slowest_ = std::max(slowest_, now - probe.sent_at);
-    if (now - probe.sent_at > timing_.probe_overflow) overflowed_at_ = now;
+    // A queue keeps order, so a probe that others have overtaken was held up by something else.
+    furthest_return_ = std::max(furthest_return_, number);
+    if (number == furthest_return_ && now - probe.sent_at > timing_.probe_overflow) {
+      overflowed_at_ = now;
+    }
   }
   count(Instant::min(), now);
   return true;

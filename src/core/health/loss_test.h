@@ -123,6 +123,7 @@ class LossTest {
   bool has_outlived_burst_ = false;
   Duration quickest_ = Duration::max();  // Of the returns on the cable's own loop.
   Duration slowest_{};
+  uint64_t furthest_return_ = 0;            // Its number, on the cable's own loop.
   Instant overflowed_at_ = Instant::min();  // When one last came through a full queue.
 };
 

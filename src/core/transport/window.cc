@@ -7,6 +7,7 @@
 namespace weft {
 namespace {
 
+constexpr float kMostBuffers = 16;  // As one does on a link at a sixteenth of its rate.
 constexpr float kLongestStep = 0.5F;
 constexpr float kLeastResponsiveness = 0.14F;
 
@@ -96,7 +97,10 @@ float Window::responsiveness() const {
 
 // The queue is taken to be a round trip long, as a slow sender's target is, until shown otherwise.
 Duration Window::spacing() const {
-  const float queue = law_->round_trip + responsiveness() * (last_delay_ - law_->round_trip);
+  // A packet that has waited out its receiver's pause tells of a queue that is no longer there.
+  const float longest = kMostBuffers * law_->buffer * law_->round_trip / law_->full_rate;
+  const float queue =
+      law_->round_trip + responsiveness() * (std::min(last_delay_, longest) - law_->round_trip);
   return Duration(static_cast<int64_t>((law_->round_trip + queue) / size_));
 }
 
