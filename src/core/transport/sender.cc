@@ -216,6 +216,10 @@ Result<bool> Sender::receive(const Ack& ack, Instant now) {
     context_.congestion.learn_delivered(destination_, delivered, context_.arrived_at);
   }
   if (ack.serial == serial_) scoreboard_.record_answer(open_sent_at_);
+  // By a crawling path, every answer may come only after the next open has left.
+  if (first_unanswered_ && ack.serial >= first_unanswered_->serial) {
+    scoreboard_.record_answer(std::exchange(first_unanswered_, std::nullopt)->sent_at);
+  }
   if (const auto path = ack_watch_.receive(ack, context_.timing.probe_return, now)) {
     context_.steering.report_lost_ack(peer(), *path, now);
   }
@@ -391,6 +395,7 @@ Packet Sender::make_open(Instant now) {
   open_path_ = packet.path;
   if (open_sent_at_ <= waiting_since_) asking_since_ = now;
   open_sent_at_ = now;
+  if (!first_unanswered_) first_unanswered_ = {serial_, now};
   return packet;
 }
 

@@ -108,6 +108,11 @@ class Sender {
   int unanswered_opens_ = 0;
   PathId open_path_ = kNoPath;
   Instant open_sent_at_;
+  struct SentOpen {
+    uint32_t serial;
+    Instant sent_at;
+  };
+  std::optional<SentOpen> first_unanswered_;
   Instant echoed_at_;      // When the latest reference that has been echoed was sent.
   Instant asking_since_;   // When the first open left that has brought no news.
   Instant waiting_since_;  // The last news, or the last packet that called for some.

@@ -60,6 +60,22 @@ TEST(Health, WatchingAGrayLinkCostsLittle) {
   EXPECT_LT(result["jobs"][0]["p50_slowdown"], 1.13);
 }
 
+TEST(Health, ReorderingDoesNotHideLoss) {
+  const ScenarioResult result = ring_with(
+      "{kind = 'loss', link = 'leaf1>spine2', at = '300us', share = 0.02},"
+      "{kind = 'reorder', link = 'leaf1>spine2', share = 0.1, delay = '35us'}",
+      8);
+  EXPECT_THAT(result["blamed"], ElementsAre("leaf1>spine2"));
+  EXPECT_LT(cleared_after(result), 5e-3);
+}
+
+TEST(Health, BitErrorsBothWaysFailBothDirections) {
+  const ScenarioResult result = ring_with(
+      "{kind = 'loss', link = 'leaf1-spine2', at = '300us', share = 0.02, by_size = true}", 10);
+  EXPECT_THAT(result["blamed"], UnorderedElementsAre("leaf1>spine2", "spine2>leaf1"));
+  EXPECT_LT(cleared_after(result), 5e-3);
+}
+
 TEST(Health, BurstsOfLossAreBlamed) {
   const ScenarioResult result =
       ring_with("{kind = 'loss', link = 'leaf1>spine2', share = 0.02, burst = '20us'}", 60);
