@@ -112,7 +112,7 @@ void Operation::open_sender(int index, Instant now) {
   senders_.push_back(
       std::make_unique<Sender>(context_, request_, index, saved_, holder.stream_id, now));
   holder.sender = senders_.back().get();
-  outbox_.push_latest(holder.sender->make_open(now), request_.id);
+  outbox_.push_latest(holder.sender->make_open(outbox_.is_backlogged(now), now), request_.id);
   deadline_ = std::min(deadline_, holder.sender->open_due_at());
 }
 
@@ -302,7 +302,8 @@ Status Operation::expire(Instant now) {
   const Instant repeat_at = outbox_.is_backlogged(now) ? now + round_trip : now;
   for (const auto& sender : senders_) {
     const auto due_at = [&] { return std::max(sender->open_due_at(), repeat_at); };
-    if (is_roll_call || now >= due_at()) outbox_.push_latest(sender->make_open(now), request_.id);
+    if (is_roll_call || now >= due_at())
+      outbox_.push_latest(sender->make_open(outbox_.is_backlogged(now), now), request_.id);
     deadline_ = std::min(deadline_, due_at());
   }
   open_more_senders(now);

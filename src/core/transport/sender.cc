@@ -374,11 +374,12 @@ Instant Sender::open_due_at() {
   return open_sent_at_ + std::min(interval, std::max(usual, request_.timeout / kWaitsPerTimeout));
 }
 
-Packet Sender::make_open(Instant now) {
+Packet Sender::make_open(bool is_backlogged, Instant now) {
   if (unanswered_opens_ > 0) {
     // Packets to a silent host must not hold room that other destinations could use.
     release_windows();
-    context_.steering.report_doubt(peer(), open_path_, now);
+    // Behind a backlog the last open may not even have left, and an inquiry would lengthen it.
+    if (!is_backlogged) context_.steering.report_doubt(peer(), open_path_, now);
   }
   const Open open{.group = request_.id.group,
                   .sequence = request_.id.sequence,

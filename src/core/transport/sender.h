@@ -36,7 +36,8 @@ class Sender {
   // those that this stream is for.
   Result<bool> receive(const Ack& ack, Instant now);
 
-  Packet make_open(Instant now);
+  // `is_backlogged` says that control packets have long been waiting for this host's link.
+  Packet make_open(bool is_backlogged, Instant now);
 
   // When make_open() is due again, or kNever if there is nothing to ask about.
   Instant open_due_at();
