@@ -59,6 +59,13 @@ class Cluster:
     def leaf_of(self, host):
         return f"leaf{host // self.hosts_per_leaf}"
 
+    def hosts_on(self, leaf):
+        return [host for host in self.hosts if self.leaf_of(host) == leaf]
+
+    def any_link(self):
+        ends = [f"leaf{self.rng.randrange(self.leaves)}", f"spine{self.rng.randrange(self.spines)}"]
+        return ">".join(self.rng.sample(ends, 2))
+
     def received(self, host):
         return self.fabric.received(host, "")
 
@@ -94,7 +101,8 @@ class Cluster:
         self.record("fault", kind=kind, target=target, **options)
         words = []
         for name, value in options.items():
-            words += ["--for" if name == "lasting" else f"--{name}"] + [value] * (value is not True)
+            words += ["--for" if name == "lasting" else f"--{name.replace('_', '-')}"]
+            words += [value] * (value is not True)
         self.fabric.run("fault", kind, target, *words, status=status)
 
     def heal(self):

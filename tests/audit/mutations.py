@@ -76,6 +76,13 @@ def restore_an_earlier_file(history):
     return add("on disk", name=name, began=2e10, digest="4:0")(history)
 
 
+def blame(condition, kind, share):
+    """A verdict on a link that has a fault, but not one which would earn it."""
+    link = {"time": 2e10, "target": "leaf9>spine9", "link": "leaf9>spine9"}
+    return lambda history: history.events + [{"event": "fault", "kind": kind, "share": share, **link},
+                                             {"event": "verdict", "condition": condition, **link}]
+
+
 def ranks(*statuses, buffer="right"):
     return {"ranks": [{"status": each, "buffer": buffer, "expected": "right"} for each in statuses]}
 
@@ -118,8 +125,13 @@ MUTATIONS[INJECTED] = COMMON | {
         change("resumed", {"first_offset": 0}, lambda _, each: each["acknowledged"]),
         change("resumed", {"acknowledged": 0}),
         change("resumed", {"whole": False})],
-    "blame_is_exact": [drop("fault"), change("silent link", {"blamed": []})],
-    "hosts_leave_a_failed_link": [change("silent link", {"last_crossing": 2e10})],
+    "messages_arrive_whole": [change("message", {"whole": False}), change("message", {"status": TIMED_OUT})],
+    "blame_is_exact": [drop("fault"), change("silent link", {"blamed": []}),
+                       blame("slow", "background", 0.9), blame("lossy", "background", 0.9),
+                       blame("lossy", "degrade", 0.05), blame("crawling", "degrade", 0.25),
+                       blame("crawling", "loss", 0.02)],
+    "hosts_leave_a_failed_link": [change("silent link", {"last_crossing": 2e10}),
+                                  change("silent link", {"last_beside": 0})],
     "nothing_crashes": [add("started", node="leaf0"), add("exit", job="spread", rank=0, code=-11)],
     "an_old_group_id_is_refused": [change("rejoined", {"status": OK}, joined=True),
                                    change("rejoined", {"survivors": [OK]})],

@@ -1,5 +1,4 @@
 """Injects faults, in episodes, and records what follows. The checkers do the judging."""
-import re
 import time
 import types
 from signal import SIGCONT, SIGKILL, SIGSTOP
@@ -8,6 +7,7 @@ import numpy as np
 
 import c_api
 import client_episodes
+import link_episodes
 from cluster import ACK, DATA, PAYLOAD
 from file_clients import Canceller, FileSender, Overwriter, Transfer, Watcher
 from history import INJECTED
@@ -34,8 +34,10 @@ class Nemesis:
         self.watcher = Watcher(cluster, cluster.hosts)
         self.episodes = [self.storm, self.storm, self.storm, self.silent_link, self.last_path,
                          self.outage, self.rank_dies, self.memory_lost, self.resume_file,
-                         self.resume_message, self.controller_forgets,
-                         *(types.MethodType(each, cluster) for each in client_episodes.EPISODES)]
+                         self.resume_message, self.controller_forgets, self.split_path,
+                         *(types.MethodType(each, cluster) for each in [
+                             link_episodes.lone_witness, link_episodes.congestion,
+                             *client_episodes.EPISODES])]
 
     def play(self, seconds):
         """Plays every episode once, and then as many more as fit."""
@@ -96,16 +98,11 @@ class Nemesis:
     def between(self, shortest, longest):
         return f"{self.rng.randint(shortest, longest)}ms"
 
-    def any_link(self):
-        ends = [f"leaf{self.rng.randrange(self.cluster.leaves)}",
-                f"spine{self.rng.randrange(self.cluster.spines)}"]
-        return ">".join(self.rng.sample(ends, 2))
-
     def any_fault(self):
         cluster, rng = self.cluster, self.rng
         host = rng.choice(cluster.busy_hosts)
         switch = rng.choice([f"spine{rng.randrange(cluster.spines)}"] * 2 + [cluster.leaf_of(host)])
-        link = rng.choice([self.any_link()] * 2 + [f"host{host}-{cluster.leaf_of(host)}"])
+        link = rng.choice([cluster.any_link()] * 2 + [f"host{host}-{cluster.leaf_of(host)}"])
         cable = link.replace(">", "-")
         share = rng.choice([0.02, 0.1, 0.3])
         later = {"after": self.between(200, 1200)}
@@ -120,7 +117,11 @@ class Nemesis:
             ("blackhole", link, {}), ("loss", link, {"share": share}),
             ("corrupt", link, {"share": share}), ("duplicate", link, {"share": 0.3}),
             ("reorder", link, {"share": share, "delay": self.between(1, 20)}),
-            ("degrade", link, {"share": 0.25})])
+            ("degrade", link, {"share": 0.25}), ("degrade", link, {"share": 0.05}),
+            ("flap", cable, {"period": "3ms"}), ("blackhole", link, {"over": rng.choice(["150B", "1500B"])}),
+            (rng.choice(["loss", "corrupt"]), link, {"share": share, "by_size": True}),
+            ("loss", link, {"share": share, "burst": self.between(1, 20)}),
+            ("background", link, {"share": rng.choice([0.5, 0.9])})])
 
     def storm(self):
         """Overlapping faults of every kind, each far shorter than a patient timeout."""
@@ -142,32 +143,15 @@ class Nemesis:
     def silent_link(self):
         """One direction fails, and nobody is told. The hosts must find it and leave it."""
         cluster = self.cluster
-        links = [self.any_link() for _ in range(20)]
-
-        def spine_of(link):
-            return re.search(r"spine\d+", link)[0]
-
-        def link_of_a_sound_spine():
-            unsound = {spine_of(link) for link in cluster.failed_links() if "spine" in link}
-            return next((link for link in links if spine_of(link) not in unsound), None)
-        link = cluster.expect(link_of_a_sound_spine, "some spine has all its links back")
-        before = cluster.failed_links()
+        link = link_episodes.link_of_a_sound_spine(cluster)
         if self.rng.random() < 0.5:
             cluster.inject("kill", "controller")
-        kind = self.rng.choice(["blackhole", "loss", "corrupt"])
-        with cluster.capture(cluster.hosts) as headers:
-            cluster.inject(kind, link, **({} if kind == "blackhole" else {"share": 0.02}))
-            cluster.expect(lambda: link in cluster.failed_links(), f"{link} is found")
-            known = time.time()
+        with link_episodes.failing(cluster, link):
             self.expect_progress("beside a failed link")
-            time.sleep(max(0, known + 2 - time.time()))
-        data = [each for each in headers if each["kind"] == DATA and each["length"]]
-        crossing = [each["time"] for each in data
-                    if link in (f"{cluster.leaf_of(each['from'])}>spine{each['spine']}",
-                                f"spine{each['spine']}>{cluster.leaf_of(each['to'])}")]
-        cluster.record("silent link", link=link, known=known, packets=len(data),
-                       blamed=[each for each in cluster.failed_links() if each not in before],
-                       last_crossing=max(crossing, default=0))
+
+    def split_path(self):
+        link_episodes.split_path(self.cluster)
+        self.expect_progress("by different spines out and back")
 
     def last_path(self):
         """With no controller, all spines but one fail at once, and that one is lossy."""

@@ -9,6 +9,7 @@ from .registry import checker
 
 # How long after its cause an effect may come on a slow machine. None of these measures speed.
 NOTICE_SLACK, VERDICT_SLACK, TIMEOUT_SLACK = 1, 3, 10
+CRAWLING = 0.1  # A link that keeps more of its rate than this must stay in use.
 
 
 def names(text, node):
@@ -32,6 +33,13 @@ def survivable_faults_cost_only_time(history):
         # A new client is promised an error at once while its daemon is down.
         if failure["status"] != UNAVAILABLE or not faults_before(history, failure, 0):
             yield "it failed", failure
+
+
+@checker(INJECTED)
+def messages_arrive_whole(history):
+    for message in history.all("message"):
+        if message["status"] != OK or not message["whole"]:
+            yield "it had a path, and did not arrive whole", message
 
 
 def faults_before(history, failure, timeout):
@@ -113,8 +121,9 @@ def resumes_from_the_acknowledged_offset(history):
 
 def explains(fault, verdict):
     ends = set(verdict["link"].split(">"))
-    if verdict["condition"] == "slow":
-        return fault["kind"] == "degrade" and set(re.split("[>-]", fault["target"])) == ends
+    if verdict["condition"] in ("slow", "crawling"):
+        return (fault["kind"] == "degrade" and set(re.split("[>-]", fault["target"])) == ends
+                and (verdict["condition"] == "slow" or fault["share"] <= CRAWLING))
     if fault["kind"] in ("kill", "pause"):
         return fault["target"] in ends and not fault["target"].startswith("host")
     return (fault["kind"] in ("down", "flap", "blackhole", "loss", "corrupt")
@@ -137,8 +146,11 @@ def blame_is_exact(history):
 @checker(INJECTED)
 def hosts_leave_a_failed_link(history):
     for found in history.all("silent link"):
-        if not found["packets"] or found["last_crossing"] > found["known"] + NOTICE_SLACK:
-            yield "data still crossed it, or none was captured", found
+        if found["last_crossing"] > found["known"] + NOTICE_SLACK:
+            yield "data still crossed it", found
+        # Otherwise a capture that ended early, or whose spines were misread, would pass.
+        if found["last_beside"] <= found["known"] + NOTICE_SLACK:
+            yield "no data was captured on the links beside it", found
 
 
 @checker(INJECTED)
