@@ -122,11 +122,13 @@ def split_path(cluster):
 
 
 def congestion(cluster):
-    """Background traffic, an incast and hosts that freeze in turn. No link is at fault."""
+    """Background traffic, duplicates, an incast and hosts that freeze in turn. No link is at fault."""
     rng = cluster.rng
     sink, *sources = rng.sample(cluster.busy_hosts, 5)
     for link in sorted({cluster.any_link() for _ in range(4)}) + [f"{cluster.leaf_of(sink)}>host{sink}"]:
         cluster.inject("background", link, share=rng.choice([0.5, 0.9]))
+    for source in sources:
+        cluster.inject("duplicate", f"host{source}>{cluster.leaf_of(source)}", share=0.1)
     with messages(cluster, [[source, sink] for source in sources]):
         for host in rng.sample(cluster.hosts, 5):
             cluster.inject("pause", f"host{host}", lasting="600ms")
