@@ -49,5 +49,30 @@ code that they judge. Somebody who had written none of it compared each with its
 | the simulator's wait for a fabric to come up | It allowed 100 ms and 100 round trips whatever the `stall_allowance`, though a fabric with an absent host waits out three stalls by design (seed 12017069). The 100 ms are now three stalls if that is longer. Without a stall allowance over 33 ms nothing changes. |
 | soak: `patience` and `completion` | It demanded that a host hear of progress elsewhere through a cable that three faults had left five packets in a timeout (seed 37747), while `nothing_hangs` forbids it to wait any longer. A host whose cable carries fewer than ten full packets in the whole timeout now counts as cut off: its operation may time out, and name any of its hosts. No single fault comes near that. |
 
+A second reader, who had written none of these, then went through every change to `tests/`, `lab/` and `scenarios/`
+since `7cae459`, listed above or not.
+
+| change | verdict |
+|---|---|
+| audit: captures (`d4836e9`) | The old reading was wrong. **Tightened:** a misread spine or a capture that ended early would still have passed `hosts_leave_a_failed_link`. It must now see later data on the links beside the failed one. |
+| audit: `blame_is_exact` (`ad52230`) | The old one was wrong about "slow". **Tightened:** loss or a dead switch still explained "crawling". Only a `degrade` to a tenth or less does now. |
+| codec fuzzer (`92cd761`), health fuzzer (`b23bca1`) | Stricter; and a changed field, over its whole range. |
+| `background` (`4a39673`) | The old model was wrong on a host's link, and at odds with the ideal on a switch's. The load is lighter where the two faults overlap, and two sources still overflow a switch. It has a flaw: if a source takes all of a host's link for good, a second one there hangs the simulator. |
+| the wait for a fabric to come up (`5e8e141`) | Sound. It ends before any job or fault, and no promise rests on it. |
+| timeouts up to 2.5% later (`50c3ab0`) | A change to the product. *Nothing hangs* was left as it was. |
+| true times of priority packets, and a watermark for last hops (`043c404`) | Sound; see below. The old dating was wrong: it gathered 25 ms of probes into one burst. |
+| no waking of switches (`ae4a8d4`), a longer tick on slow links (`ff280f9`), unshaped windows (`6e287a3`) | No meter or limit changed. The first makes news slower, not quicker. |
+| planted bugs `no-completion-record`, `the-last-path-is-held-out` | As strict: the same bugs in the new code, caught at seeds 30 and 44. |
+| a planted bug taken out (`6386728`): a host sends before it has caught up | It was never caught, so nothing was lost. It shows a gap: *reaction* excuses every host that was not told, while any host or leaf is faulty. Dead relays are checked by `scenarios/wider` and the audit alone. |
+| `pacer_test` (`c0c3737`, `e4e7809`) | The old bounds, on a slower link. The case of irregular acknowledgements went because it did not reproduce the fault, so that cure has no unit test. |
+| `scenario_test`: kernel switches | The old expectation, an error, is no longer true. |
+| limits in `scenarios/` | None is looser than before the move. `039a52b` restores one that had been lost. |
+
+**Overload on processes.** The meter and its bins are unchanged. A packet is still counted at its time of arrival, before it is
+queued or dropped, however long a watermark holds it. Two overloads that are known to be there read alike in the simulator and on
+processes: 20 ms of background traffic at 1.8 times the link gave 19.9 and 18.5 ms, and an incast with its windows frozen 3.6 and
+4.5 ms. `run-timing` reads 0.9 to 1.4 ms simulated, so the 1.4 to 1.8 of the processes is not flattered. No test had shown that this
+meter can read high on processes; `test_run.py` now does.
+
 `neighbour_test` went with the switches' notices. `gossip_test` has taken its place, with lost and replayed notices,
 dead relays, digests, and catching up after a restart. Each of twelve rules taken out of `gossip.cc` in turn fails it.

@@ -11,12 +11,12 @@ from cluster import DATA
 from rank import outcome_of
 from workload import LONG_TIMEOUT, digest, file_contents
 
-# Each fails one direction. Small packets hardly feel the second row.
-SILENT_FAULTS = [
-    ("blackhole", {}), ("loss", {"share": 0.02}), ("corrupt", {"share": 0.02}),
-    ("blackhole", {"over": "1500B"}), ("loss", {"share": 0.02, "by_size": True}),
-    ("corrupt", {"share": 0.02, "by_size": True}),
-    ("loss", {"share": 0.05, "burst": "5ms"}), ("degrade", {"share": 0.05})]
+# Each fails one direction. At these rates the subtle ones take many seconds to prove, which is too
+# long to keep hosts dead while patient work waits for them.
+PLAIN_FAULTS = [("blackhole", {}), ("blackhole", {"over": "1500B"}), ("loss", {"share": 0.02}),
+                ("corrupt", {"share": 0.02}), ("degrade", {"share": 0.05})]
+SUBTLE_FAULTS = [("loss", {"share": 0.02, "by_size": True}), ("corrupt", {"share": 0.02, "by_size": True}),
+                 ("loss", {"share": 0.05, "burst": "5ms"})]
 
 
 def spine_of(link):
@@ -59,13 +59,13 @@ def messages(cluster, pairs):
 
 
 @contextlib.contextmanager
-def failing(cluster, link):
+def failing(cluster, link, faults):
     """Fails the link and waits until it is found. Data must avoid it until the block has ended."""
     before = cluster.failed_links()
-    kind, options = cluster.rng.choice(SILENT_FAULTS)
+    kind, options = cluster.rng.choice(faults)
     with cluster.capture(cluster.hosts) as headers:
         cluster.inject(kind, link, **options)
-        cluster.expect(lambda: link in cluster.failed_links(), f"{link} is found", LONG_TIMEOUT / 2)
+        cluster.expect(lambda: link in cluster.failed_links(), f"{link} is found")
         known = time.time()
         yield
         time.sleep(max(0, known + 2 - time.time()))
@@ -95,7 +95,7 @@ def lone_witness(cluster):
     cluster.inject("kill", "controller")
     for host, kind in absent.items():
         cluster.inject(kind, host)
-    with messages(cluster, [left]), failing(cluster, link):
+    with messages(cluster, [left]), failing(cluster, link, PLAIN_FAULTS):
         # What a frozen host had queued may still leave, so the dead alone come back in the capture.
         time.sleep(1)
         for host, kind in absent.items():

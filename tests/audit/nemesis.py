@@ -146,7 +146,7 @@ class Nemesis:
         link = link_episodes.link_of_a_sound_spine(cluster)
         if self.rng.random() < 0.5:
             cluster.inject("kill", "controller")
-        with link_episodes.failing(cluster, link):
+        with link_episodes.failing(cluster, link, link_episodes.PLAIN_FAULTS + link_episodes.SUBTLE_FAULTS):
             self.expect_progress("beside a failed link")
 
     def split_path(self):

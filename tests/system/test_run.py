@@ -205,3 +205,11 @@ def test_the_demo_on_two_cores(program):
                           text=True, timeout=2 * PATIENCE)
     assert done.returncode == 0, done.stdout + done.stderr
     assert "ECMP" in done.stdout and "found in" in done.stdout
+
+
+def test_an_overload_that_is_known_to_be_there_is_measured(run):
+    """The switch processes hold packets and replay them late, which must not hide one."""
+    flood = {"kind": "background", "link": "leaf0>spine0", "share": 0.9, "at": "50ms", "until": "80ms"}
+    result = run([TRAIN | {"size": "16MiB", "steps": 1}], [flood] * 4, link_rate="600Mbps")
+    assert result["overload_ms"] >= 25
+    assert result["peak_load_2ms"] >= 3
