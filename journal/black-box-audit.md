@@ -78,7 +78,7 @@ That commit cannot cancel, so only mutations show that the checker of cancels ca
 
 Hosts now find faults and spread the news themselves, so somebody who had written none of that repeated the audit. Storms gained
 loss by size and in bursts, wrong MTUs, background traffic, crawling links and flaps of 3 ms. Three episodes are new: *lone witness*,
-*split path* and *congestion*. Each run had 9 or 12 hosts and shared 8 cores of a busy machine with one or two others.
+*split path* and *congestion*. All that needs `--rough`, since it adds a minute and one run in six failed. Each run had 9 or 12 hosts and shared 8 cores of a busy machine with one or two others.
 
 | commit | seed | faults | calls by ranks | that failed | files | sends | that failed | promises broken |
 |---|---|---|---|---|---|---|---|---|
@@ -86,8 +86,13 @@ loss by size and in bursts, wrong MTUs, background traffic, crawling links and f
 | `e4e7809` | 9103 | 101 | 221,428 | 122 | 2,631 | 2,991 | 387 | none |
 | `e4e7809` | 9104 | 92 | 250,526 | 153 | 3,813 | 3,912 | 157 | none |
 | `8bfd388` | 1 | 93 | 198,698 | 44 | 2,545 | 2,742 | 76 | none |
-@@ROWS
-All 59 mutations were caught in each. So were eight bugs that were built into the program, each in a short run of one episode:
+| `7010099` | 9108 | 105 | 210,350 | 95 | 2,506 | 2,763 | 10 | **a sound link was named** |
+| `7010099` | 9109 | 102 | 232,117 | 122 | 2,781 | 2,685 | 30 | none |
+
+In 9108 a link corrupted 10% for 0.7 s, and was named gray 49 s after that had ended, during *congestion*. It stayed in use.
+Most likely its test had kept the old losses. The soak allows a name for any earlier fault, and so cannot see this.
+
+All 59 mutations were caught in each clean run that tried them. So were eight bugs that were built into the program, each in a short run of one episode:
 
 | bug | caught by |
 |---|---|
@@ -99,13 +104,13 @@ All 59 mutations were caught in each. So were eight bugs that were built into th
 | both directions are blamed | `blame_is_exact` |
 | a survey proves what it did not hear | `survivable_faults_cost_only_time`, in *split path* |
 
-**What reading the code and aimed simulations found.** None gives a wrong answer or loses data. All were open at `7010099`.
+**What reading the code and aimed simulations found.** None gives a wrong answer or loses data. `4ca7ba0` mended the first, and cut the last to 0.5 and 3 s.
 
 | defect | how to see it | what we know |
 |---|---|---|
 | Reordering hides loss. | 16 hosts at 400 Gb/s. A link loses 2%, and holds 10% back by 35 us. It is named but never failed, on four seeds of four. The old design took 0.4 ms. | Since `3ebdcf3` one late probe passes for a full queue, and excuses every loss. If a probe that was overtaken does not count, it takes 0.4 to 0.7 ms, and 2,000 soak seeds stay clean. |
 | Heavy duplication hides loss. | The same loss, while the prober's cable repeats 90% of packets. At 10% all is well. | The old design took 0.6 to 17 ms. |
-| A transfer with a surviving path can time out. | Four leaves and eight spines. Each leaf has one clean way to each other, after short faults there; nearly all other links flap, crawl, lose or have a wrong MTU. About one seed in 40 of that file, and one of 800 such files. | The cause is not known. |
+| A transfer with a surviving path can time out. | Four leaves and eight spines. Each leaf has one clean way to each other, after short faults there; nearly all other links flap, crawl, lose or have a wrong MTU. About one seed in 40 of that file, and one of 800 such files. | Since `27bd09b` its worst known seed stalls for 0.1 s, and not 0.4 s, where 9 ms is ideal. |
 | A paused host stalls its job long after it wakes. | Four hosts at 100 Mb/s, simulated. After a pause of 8 s it takes 3 s more, and after 36 s 40 to 66 s more. The old design lost nothing. Three runs on processes did not show it. | Most likely the packets that waited report the pause as a delay, and nothing bounds a small window's spacing. Timestamps wrap at 34 s. |
 
 On processes at 100 Mb/s, 2% loss by size took 9 to 28 s to find, on those crowded cores. A file that shared its hosts with

@@ -64,7 +64,7 @@ since `7cae459`, listed above or not.
 | no waking of switches (`ae4a8d4`), a longer tick on slow links (`ff280f9`), unshaped windows (`6e287a3`) | No meter or limit changed. The first makes news slower, not quicker. |
 | planted bugs `no-completion-record`, `the-last-path-is-held-out` | As strict: the same bugs in the new code, caught at seeds 30 and 44. |
 | a planted bug taken out (`6386728`): a host sends before it has caught up | It was never caught, so nothing was lost. It shows a gap: *reaction* excuses every host that was not told, while any host or leaf is faulty. Dead relays are checked by `scenarios/wider` and the audit alone. |
-| soak: `patience` (`7010099`) | Looser, but narrowly and with cause. The excuse applied in none of 5,000 seeds, and in 37747 to a cable with three faults. The planted bug of this checker is still caught, at seed 65. |
+| soak: `patience` and `completion` (`7010099`, `0fa968b`) | **Looser**, but narrowly. The excuse applied in none of 5,000 seeds for the first and 2,000 for the second, and the planted bug of `patience` is still caught. The timeout in 37747 is fair. But its error names a sound host, and passes only because any host may now be named. That is a real, small miss of "errors name the culprit", which is excused and not mended. |
 | four new planted bugs (`3ebdcf3`) | All are caught, but `unchecked-notices` is caught by one seed of the 10,000 allowed (8847), so any change may lose it. |
 | `pacer_test` (`c0c3737`, `e4e7809`) | The old bounds, on a slower link. The case of irregular acknowledgements went because it did not reproduce the fault, so that cure has no unit test. |
 | `scenario_test`: kernel switches | The old expectation, an error, is no longer true. |
