@@ -47,7 +47,6 @@ code that they judge. Somebody who had written none of it compared each with its
 | codec fuzzer | Stricter. It varies every field under the tag, the key number and the size, splices two genuine packets, and demands that a genuine packet is accepted and one meant for another host is not. Its one seed is the same change in the new input's layout. |
 | `background` on a degraded link, or twice on a host's link | The model took its share of the nominal rate, so 0.7 on a host's cable at a tenth queued seven times what the cable carried, without bound, and cut the host off until long after the fault. The ideal, ours and the judge's, multiplies the shares, and now the model does too. Sources on a switch's link still add up. |
 | the simulator's wait for a fabric to come up | It allowed 100 ms and 100 round trips whatever the `stall_allowance`, though a fabric with an absent host waits out three stalls by design (seed 12017069). The 100 ms are now three stalls if that is longer. Without a stall allowance over 33 ms nothing changes. |
-| soak: `patience` and `completion` | It demanded that a host hear of progress elsewhere through a cable that three faults had left five packets in a timeout (seed 37747), while `nothing_hangs` forbids it to wait any longer. A host whose cable carries fewer than ten full packets in the whole timeout now counts as cut off: its operation may time out, and name any of its hosts. No single fault comes near that. |
 
 A second reader, who had written none of these, then went through every change to `tests/`, `lab/` and `scenarios/`
 since `7cae459`, listed above or not.

@@ -1,7 +1,6 @@
 #include "lab/soak/partitions.h"
 
 #include <algorithm>
-#include <array>
 
 #include "lab/soak/checker.h"
 
@@ -12,20 +11,6 @@ namespace {
 // partition costs more time than it lasts, and one of half a timeout may run the timeout out.
 constexpr double kShareOfATimeout = 0.5;
 constexpr int kSamples = 128;
-
-// Of full size, in a timeout. One fault by itself leaves a cable several times as many.
-constexpr double kFewestPackets = 10;
-
-double rate_left(const Plan& plan, Link link, Duration time) {
-  double share = least_rate(plan, link, time, time);
-  for (const Fault& fault : plan.scenario.faults) {
-    if (fault.kind == FaultKind::kBackground && fault.at <= time && time <= fault.until &&
-        std::ranges::count(fault.links, link) > 0) {
-      share *= 1 - fault.share;
-    }
-  }
-  return share;
-}
 
 // The faults that are active at some moment between two times.
 class Damage {
@@ -97,18 +82,6 @@ bool Partitions::were_ever_apart(HostId one, HostId other, Duration from, Durati
   return damage.cuts(one, other, culprits) || damage.cuts(other, one, culprits);
 }
 
-bool Partitions::is_choked(HostId host, Duration timeout, Duration now) const {
-  const Link up{NodeId::host(host), NodeId::leaf(shape_.leaf_of(host))};
-  const double packets = ratio(timeout, plan_.scenario.settings.packet_time());
-  return std::ranges::any_of(std::array{up, up.reversed()}, [&](Link link) {
-    double share = 0;
-    for (int sample = 0; sample < kSamples; ++sample) {
-      share += rate_left(plan_, link, now - timeout * sample / kSamples) / kSamples;
-    }
-    return share * packets < kFewestPackets;
-  });
-}
-
 std::set<NodeId> Partitions::culprits_of_silence(std::span<const HostId> hosts, Duration timeout,
                                                  Duration now) const {
   std::set<NodeId> culprits;
@@ -123,9 +96,6 @@ std::set<NodeId> Partitions::culprits_of_silence(std::span<const HostId> hosts, 
     split += is_split;
   }
   if (split < kShareOfATimeout * kSamples) culprits.clear();
-  if (std::ranges::any_of(hosts, [&](HostId host) { return is_choked(host, timeout, now); })) {
-    for (const HostId host : hosts) culprits.insert(NodeId::host(host));
-  }
   return culprits;
 }
 

@@ -17,7 +17,7 @@ namespace weft::soak {
 class Partitions final : public sim::Watcher {
  public:
   Partitions(const Plan& plan, sim::Fabric& fabric)
-      : plan_(plan), shape_(plan.shape()), fabric_(fabric), faults_(plan.scenario.faults) {}
+      : shape_(plan.shape()), fabric_(fabric), faults_(plan.scenario.faults) {}
 
   void fabric_up(Instant origin) override { origin_ = origin; }
   void node_started(NodeId node, Instant now) override;
@@ -26,17 +26,12 @@ class Partitions final : public sim::Watcher {
   // In either direction, at any moment between these times.
   bool were_ever_apart(HostId one, HostId other, Duration from, Duration until) const;
 
-  // Several faults on a host's cable can leave it too few packets in a timeout to ask, to answer or
-  // to say whose fault that is.
-  bool is_choked(HostId host, Duration timeout, Duration now) const;
-
   // Who may be named for a timeout that runs out at `now`: the nodes at which these hosts have been
   // split. Empty unless they have been split for long enough to explain it.
   std::set<NodeId> culprits_of_silence(std::span<const HostId> hosts, Duration timeout,
                                        Duration now) const;
 
  private:
-  const Plan& plan_;
   const Shape& shape_;
   sim::Fabric& fabric_;
   Instant origin_ = kNever;

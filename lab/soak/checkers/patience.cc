@@ -111,9 +111,7 @@ class Patience final : public Checker {
         for (const auto& [name, peer] : part.streams) {
           const std::pair wait(peer, key.second);
           if (finished_.contains(name) || std::ranges::count(awaited, wait) > 0 ||
-              state_.partitions.were_ever_apart(host, peer, now - ending.task->timeout, now) ||
-              state_.partitions.is_choked(host, ending.task->timeout, now) ||
-              state_.partitions.is_choked(peer, ending.task->timeout, now)) {
+              state_.partitions.were_ever_apart(host, peer, now - ending.task->timeout, now)) {
             continue;
           }
           awaited.push_back(wait);
