@@ -270,6 +270,10 @@ bool Operation::transmit(Packet& packet, Instant now, Instant& paced_until) {
 
 Status Operation::expire(Instant now) {
   if (now < deadline_) return {};
+  // On a choked link an acknowledgement may leave long after its data came, and a query never.
+  if (now - progress_.anywhere() > timeout_ / 2) {
+    for (const Receiver& receiver : receivers_) progress_.hear(receiver.news_sent_at());
+  }
   absence_.note_timer(deadline_, now);
   absence_.count_from(progress_.anywhere(), now);
 

@@ -76,6 +76,7 @@ AckNeed Receiver::receive_data(const Packet& packet, Instant now) {
     context_.counters.bytes_received += piece.length;
     context_.contenders.count_packet(request_.weight, now);
     accept(slot);
+    has_news_ = true;
   }
 
   const bool is_pressing = packet.wants_ack || received_ == map_.slots();
@@ -150,6 +151,7 @@ Packet Receiver::make_ack(Instant now) {
     }
   }
   granted_ = std::max(granted_, limit());
+  if (std::exchange(has_news_, false)) news_sent_at_ = now;
   const int contenders = context_.contenders.hosts(request_.weight, peer());
   const Ack ack{.stream_id = stream_id_,
                 .serial = serial_,

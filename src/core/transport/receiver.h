@@ -39,6 +39,9 @@ class Receiver {
 
   Packet make_ack(Instant now);
 
+  // When the latest acknowledgement of new data left, which is progress for its sender.
+  Instant news_sent_at() const { return news_sent_at_; }
+
   bool is_finished() const { return saved_[index_] == map_.slots() * context_.slot_bytes; }
   int index() const { return index_; }
   HostId peer() const { return request_.schedule.incoming[index_].peer; }
@@ -82,6 +85,8 @@ class Receiver {
   uint8_t acks_sent_ = 0;
   PathId ack_path_ = kNoPath;
   std::optional<Timestamp> echo_;
+  Instant news_sent_at_;
+  bool has_news_ = false;
   bool contending_ = false;
   bool sender_knows_id_ = false;
 

@@ -25,6 +25,7 @@ TEST(Soak, KeepsEveryPromiseOnSeedsThatOnceBrokeOne) {
       3093964,  // Opens and their answers filled an uplink, and kept all data out of it.
       28000,    // Three rounds of trains all met jitter, and a sound link was called slow.
       28883,    // Two faults elsewhere spoilt enough detours to blame a sound direction.
+      37747,    // A choked cable carried everything but the question about progress.
       18807,    // Probations that crawled after a mere pause brought links back too late.
   };
   for (const uint64_t seed : seeds) {
