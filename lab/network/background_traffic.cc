@@ -58,6 +58,11 @@ double BackgroundTraffic::Source::share_of_rate() const {
 void BackgroundTraffic::Source::step() {
   do {
     next += scaled(mean_gap, exponential(random));
+    // Behind a source that fills the link, no arrival would be kept however many were drawn.
+    for (const InjectedFault& other : slowdowns) {
+      const bool fills = other.fault.kind == FaultKind::kBackground && other.fault.share == 1;
+      if (fills && other.is_active(next)) next = other.until;
+    }
   } while (next < until && !slowdowns.empty() && !random.chance(share_of_rate()));
 }
 

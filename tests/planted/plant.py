@@ -42,9 +42,10 @@ def build_with(bug, build, folder):
     return program
 
 
-def first_catch(program, promise):
+def first_catch(program, promise, rarity):
     """The soak's first complaint about that promise, or None."""
-    command = [program, "soak", "--threads=1", f"--seeds={SEEDS}", f"--stop-after={SEEDS}"]
+    command = [program, "soak", f"--threads={rarity ** 2}", f"--seeds={SEEDS * rarity}",
+               f"--stop-after={SEEDS}"]
     with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL,
                           text=True) as soak:
         catch = next((line for line in soak.stdout if f'broke "{promise}"' in line), None)
@@ -55,7 +56,8 @@ def first_catch(program, promise):
 def is_caught(name, build):
     bug = BUGS[name]
     with tempfile.TemporaryDirectory() as folder:
-        catch = first_catch(build_with(bug, build, Path(folder)), bug["breaks"])
+        catch = first_catch(build_with(bug, build, Path(folder)), bug["breaks"],
+                            bug.get("rarity", 1))
     print(f"{name:36} {catch.strip()[:120] if catch else 'NOT CAUGHT'}", flush=True)
     return catch is not None
 

@@ -306,8 +306,9 @@ Status Operation::expire(Instant now) {
   const Instant repeat_at = outbox_.is_backlogged(now) ? now + round_trip : now;
   for (const auto& sender : senders_) {
     const auto due_at = [&] { return std::max(sender->open_due_at(), repeat_at); };
-    if (is_roll_call || now >= due_at())
+    if (is_roll_call || now >= due_at()) {
       outbox_.push_latest(sender->make_open(outbox_.is_backlogged(now), now), request_.id);
+    }
     deadline_ = std::min(deadline_, due_at());
   }
   open_more_senders(now);
