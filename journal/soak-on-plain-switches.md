@@ -37,7 +37,11 @@ To find the rarer timeouts we ran only the fifth of the seeds that have a short 
 
 ## What is left
 
-One of seeds 1 to 64,000 fails, and 4 of 100,000 fresh ones from 30,000,001, against 138 in 100,000 before.
+Seed 37747, below, has since been mended: a timeout now counts from when the last acknowledgement of new data left.
+We first taught the checkers to excuse it, and a second reading showed that they had been right. Sending the query
+first did not work either, since it took the place of the one acknowledgement that kept the peer alive.
+
+Before that, one of seeds 1 to 64,000 failed, and 4 of 100,000 fresh ones from 30,000,001, against 138 in 100,000 before.
 [The soak's page](../docs/soak.md#where-the-system-falls-short) lists those four, which we have not traced. We know of these:
 
 - **A cable slowed several times over.** In 37747 three faults leave 0.4% of it, or five packets in a timeout, and in

@@ -47,5 +47,12 @@ above is the way to mend part of that. A loss that hits all sizes is blamed in 0
 - In an all-to-all, streams ended before they had measured any delay, so drops passed for faults and set every leaf
   probing. Losses are now judged by the delay of all that leaves the leaf: 1.30 became 1.20.
 
+## A spine that comes back
+
+`sim-herd` still took 1.12, and no gain moved it by more than 0.013. A trace showed one leaf's uplinks full to the end:
+its spine had woken after 1.5 ms, and then sat out the 5 ms of probation that are meant for flapping cables. Eight cables
+do not flap together, so such a spine now needs only its clean probes, the first time. That gave 1.08 to 1.10 on six
+seeds. The soak's fabrics have too few leaves to meet this rule, so only `health_test` and the judge cover it.
+
 **A wrong guess.** We thought that small probes were free. At a quarter of a link there are 90 in a microsecond, and
 they were the largest cost that remained.

@@ -34,6 +34,11 @@ constexpr size_t kFewestWitnesses = 3;  // In a fabric that has no more.
 // Heavy bit errors take some small probes too, and must not pass for a slight loss of all sizes.
 constexpr int kFullProbesBeforeNaming = 128;
 
+// A probation lasts long enough to meet a cable's next flap. This many cables do not flap together,
+// so a spine that has been out for the first time need wait only for the probes.
+constexpr int kCablesOfADeadSpine = 8;
+constexpr int kShorteningForASpine = 16;
+
 constexpr double kMostLossInBursts = 0.99;
 
 // A tenth, with room for the error of measuring.
@@ -57,6 +62,7 @@ CableTest::CableTest(const Settings& settings, const Timing& timing, const Fabri
       random_(random),
       up_(up),
       witnesses_of_gray_(std::clamp(map.leaves() - 1, kFewestWitnesses, kWitnessesOfGray)),
+      was_spine_out_(map.leaves_cut_from(up.to) >= kCablesOfADeadSpine),
       loops_(map.loops_through(up)),
       states_{links.state_of(up), links.state_of(up.reversed())} {
   restart(now);
@@ -361,7 +367,10 @@ bool CableTest::may_recover(Direction direction) const {
 bool CableTest::has_recovered(Direction direction, Instant now) const {
   const LinkState& state = states_[direction];
   const LossTest& decisive = losses_[state.spares_small_packets ? kFull : kSmall];
-  return decisive.is_sound_since(direction, now - timing_.probation(state)) &&
+  const bool is_short = was_spine_out_ && state.relapses == 0 &&
+                        state.condition == Condition::kBlackholed && !state.spares_small_packets;
+  const Duration probation = timing_.probation(state) / (is_short ? kShorteningForASpine : 1);
+  return decisive.is_sound_since(direction, now - probation) &&
          losses_[kFull].crossed_at(direction) >= probation_since_ && (!rate_ || rate_->is_over());
 }
 

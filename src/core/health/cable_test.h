@@ -106,6 +106,7 @@ class CableTest {
   Random& random_;
   Link up_;
   size_t witnesses_of_gray_;
+  bool was_spine_out_;
   Loops loops_;
   std::array<LinkState, 2> states_;  // By direction.
 

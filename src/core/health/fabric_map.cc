@@ -46,6 +46,14 @@ HostId FabricMap::prober_of(Link link, int turn) const {
   return hosts.empty() ? self_ : hosts[(other.index() + turn) % hosts.size()];
 }
 
+int FabricMap::leaves_cut_from(NodeId spine) const {
+  int cut = 0;
+  for (size_t leaf = 0; leaf < leaves(); ++leaf) {
+    cut += links_.condition_of({NodeId::leaf(leaf), spine}) == Condition::kBlackholed;
+  }
+  return cut;
+}
+
 std::optional<Link> FabricMap::own_cable_of(Link link) const {
   for (const Link up : {link, link.reversed()}) {
     if (up == cable_of(self_) || std::ranges::binary_search(uplinks_, up)) return up;

@@ -62,6 +62,9 @@ class FabricMap {
   // it is tested once and the work is spread over the leaf.
   HostId prober_of(Link link, int turn) const;
 
+  // How many leaves are held to have no way up to this spine.
+  int leaves_cut_from(NodeId spine) const;
+
   // The upward direction of a link's cable, if this host can test it.
   std::optional<Link> own_cable_of(Link link) const;
   Loops loops_through(Link up) const;

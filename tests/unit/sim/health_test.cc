@@ -104,6 +104,23 @@ TEST(Health, ADeadSpineIsBlamedOnEveryLeaf) {
   EXPECT_THAT(result["blamed"], ElementsAre("spine1"));
 }
 
+// The ring needs both spines, so its steps show when the second is back in use.
+TEST(Health, AWholeSpineReturnsSoonAtFirstAndLaterIfItRelapses) {
+  const ScenarioResult result = simulate(ring_job(14) + R"(
+    fabric = {leaves = 8, spines = 2, hosts_per_leaf = 2, link_rate = '400Gbps'}
+    fault = [{kind = 'kill', node = 'spine1', at = '100us', until = '1ms'},
+             {kind = 'kill', node = 'spine1', at = '4ms', until = '5ms'}])");
+  expect_every_step_ok(result);
+  const auto slowdown_at = [&](double time) {
+    const auto& steps = result["jobs"][0]["steps"];
+    const auto step =
+        std::ranges::find_if(steps, [&](const auto& each) { return each["start_s"] > time; });
+    return (*step)["seconds"].template get<double>() / (*step)["ideal_s"].template get<double>();
+  };
+  EXPECT_LT(slowdown_at(2.4e-3), 1.3);
+  EXPECT_GT(slowdown_at(8e-3), 1.8);
+}
+
 TEST(Health, ACrawlingLinkFailsAndASlowOneIsNamed) {
   const ScenarioResult result = ring_with(
       "{kind = 'degrade', link = 'leaf1>spine2', share = 0.0625}, {kind = 'degrade', link = "
