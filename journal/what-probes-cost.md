@@ -47,6 +47,21 @@ above is the way to mend part of that. A loss that hits all sizes is blamed in 0
 - In an all-to-all, streams ended before they had measured any delay, so drops passed for faults and set every leaf
   probing. Losses are now judged by the delay of all that leaves the leaf: 1.30 became 1.20.
 
+## Workloads drawn at random
+
+With every given scenario passing, we drew 48 others: 100 to 800 Gb/s, other cables, buffers and shapes, and four faults each.
+Eleven missed a limit, and five of those were faults of detection that no fixed file had reached:
+
+- The first verdict on a cable threw away the evidence against its other direction, which then had no haste. Bit errors both
+  ways left one direction in use for good.
+- A 5% loss of full packets takes some small probes too, and passed for a slight loss of all sizes.
+- Lasting drops hid a lossy link. One drop in 32 is now reported as a possible fault.
+
+Eight of the 48 still miss. Two are rings whose chunks take no longer than a hop, and so wait for latency. Four have buffers of a
+sixth to two thirds of a round trip, and drop 1 to 4% of their packets once links fail (1.34 to 1.58). Charging those drops to the
+paths' weights changed nothing; pacing every window is the next thing to try. One took 5.7 ms to find bit errors at 100 Gb/s,
+and one, with four paths and four faults on one leaf, took 1.33.
+
 ## A spine that comes back
 
 `sim-herd` still took 1.12, and no gain moved it by more than 0.013. A trace showed one leaf's uplinks full to the end:
