@@ -6,6 +6,7 @@
 
 #include "cli/command.h"
 #include "config/units.h"
+#include "io/cores.h"
 #include "lab/scenario/result.h"
 #include "lab/testbed/nodes/planning.h"
 #include "lab/testbed/run.h"

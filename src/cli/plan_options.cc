@@ -5,6 +5,7 @@
 #include "cli/scenario_options.h"
 #include "config/units.h"
 #include "daemon/udp/link_socket.h"
+#include "io/cores.h"
 #include "lab/scenario/scenario.h"
 #include "lab/testbed/nodes/planning.h"
 

@@ -7,12 +7,6 @@
 #include "daemon/success_file.h"
 
 namespace weft {
-namespace {
-
-// After this many the daemon reads the NIC again, where news of a failed link may be waiting.
-constexpr int kMostPacketsPerPoll = 60;
-
-}  // namespace
 
 Result<std::unique_ptr<HostDaemon>> HostDaemon::start(EventLoop& loop, const Cluster& cluster,
                                                       HostId self, Devices devices) {
@@ -28,8 +22,9 @@ Result<std::unique_ptr<HostDaemon>> HostDaemon::start(EventLoop& loop, const Clu
     spdlog::warn("event=no_success_log error=\"{}\"", words.error().message);
   }
 
-  auto server = clients::ClientServer::start(loop, {host, cluster.settings(), self},
-                                             cluster.client_socket(self));
+  const auto release_payloads = [&nic = daemon->devices_.nic] { nic.release_payloads(); };
+  auto server = clients::ClientServer::start(
+      loop, {host, cluster.settings(), self, release_payloads}, cluster.client_socket(self));
   if (!server) return server.error();
   daemon->clients_ = std::move(*server);
   host.set_rank_directory(&daemon->clients_->groups());
@@ -72,7 +67,7 @@ Instant HostDaemon::receive() {
 void HostDaemon::transmit(Instant woken_at) {
   const Instant now = loop_.now();
   ready_at_ = std::min(ready_at_, woken_at);
-  for (int count = 0; count < kMostPacketsPerPoll; ++count) {
+  for (int left = devices_.nic.largest_batch(); left > 0; --left) {
     const Instant start = next_start();
     if (start > now) return;
     if (const std::optional<Packet> packet = host_.transmit(now, start)) {

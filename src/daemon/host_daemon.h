@@ -24,6 +24,7 @@ class HostDaemon {
 
   static Result<std::unique_ptr<HostDaemon>> start(EventLoop& loop, const Cluster& cluster,
                                                    HostId self, Devices devices);
+  ~HostDaemon() { devices_.nic.release_payloads(); }  // The applications' memory goes with it.
 
   // Does all that is due. Call it after every turn of the event loop, and let the loop wait no
   // longer than until the time that it returns.

@@ -27,11 +27,20 @@ class Nic {
   virtual Instant next_start(Instant ready_at) const = 0;
 
   // `start` is what next_start() has just said, and is not in the future. A borrowed payload must
-  // last until the next flush().
+  // last until flush() and then release_payloads() have been called.
   virtual void send(const Packet& packet, Instant start) = 0;
+
+  // After this many the daemon flushes, and reads the NIC again, where news of a failed link may be
+  // waiting.
+  static constexpr int kUsualBatch = 60;
+  virtual int largest_batch() const { return kUsualBatch; }
 
   // Ends a batch of send() calls. Returns when to call it again even if nothing more is sent.
   virtual Instant flush() = 0;
+
+  // Returns once no borrowed payload that has been flushed will be read again. Only a NIC that
+  // sends from another thread has anything to do.
+  virtual void release_payloads() {}
 };
 
 }  // namespace weft

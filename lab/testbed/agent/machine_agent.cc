@@ -1,4 +1,5 @@
 #include "lab/testbed/agent/machine_agent.h"
+#include "io/cores.h"
 
 #include <fmt/core.h>
 #include <spdlog/spdlog.h>

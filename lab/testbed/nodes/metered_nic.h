@@ -25,7 +25,9 @@ class MeteredNic final : public Nic {
     nic_->send(packet, start);
   }
 
+  int largest_batch() const override { return nic_->largest_batch(); }
   Instant flush() override { return nic_->flush(); }
+  void release_payloads() override { nic_->release_payloads(); }
 
  private:
   std::unique_ptr<NativeNic> nic_;

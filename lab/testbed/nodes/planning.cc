@@ -1,13 +1,12 @@
 #include "lab/testbed/nodes/planning.h"
 
 #include <fmt/core.h>
-#include <sched.h>
 
 #include <algorithm>
-#include <fstream>
 
 #include "core/settings/timing.h"
 #include "io/clock.h"
+#include "io/cores.h"
 #include "io/udp_socket.h"
 
 namespace weft {
@@ -134,19 +133,6 @@ Address draw_loopback_address(int port) {
 
 ClusterPlan plan_local_cluster(const Settings& settings, SwitchKind switches) {
   return plan_cluster(settings, {draw_loopback_address(kDefaultPort)}, usable_cores(), switches);
-}
-
-int usable_cores() {
-  cpu_set_t cores;
-  const int allowed =
-      sched_getaffinity(0, sizeof(cores), &cores) == 0 ? CPU_COUNT(&cores) : CPU_SETSIZE;
-
-  // A container may see every core of its machine, and be given the time of only a few.
-  int64_t quota = 0;
-  int64_t period = 0;
-  std::ifstream("/sys/fs/cgroup/cpu.max") >> quota >> period;
-  if (quota <= 0 || period <= 0) return allowed;
-  return static_cast<int>(std::clamp<int64_t>(quota / period, 1, allowed));
 }
 
 }  // namespace weft

@@ -27,7 +27,4 @@ Address draw_loopback_address(int port);
 ClusterPlan plan_local_cluster(const Settings& settings,
                                SwitchKind switches = SwitchKind::kProcess);
 
-// How many cores this process may use.
-int usable_cores();
-
 }  // namespace weft

@@ -1,4 +1,5 @@
 #include "lab/testbed/nodes/testbed_node.h"
+#include "io/cores.h"
 
 #include <sched.h>
 #include <sys/prctl.h>

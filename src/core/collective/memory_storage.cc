@@ -6,22 +6,14 @@
 #include <cstring>
 #include <utility>
 
+#include "core/base/prefetch.h"
+
 namespace weft {
 namespace {
 
 Error too_small(std::string_view what, uint64_t has, uint64_t needs) {
   return {ErrorCode::kInvalid,
           fmt::format("{} has {} bytes, but this operation needs {}", what, has, needs)};
-}
-
-// A slot is about a page, and the processor's own prefetching starts afresh at each. So the next
-// slot is asked for while this one is worked on. An address beyond the buffer does no harm.
-void fetch_next_slot(const std::byte* slot, int length) {
-  constexpr int kCacheLine = 64;
-  const uintptr_t next = reinterpret_cast<uintptr_t>(slot) + length;
-  for (int offset = 0; offset < length; offset += kCacheLine) {
-    __builtin_prefetch(reinterpret_cast<const void*>(next + offset), 0, 2);
-  }
 }
 
 Status check_sizes(const Collective& collective, const Roster& roster, HostId self,
@@ -86,10 +78,7 @@ MemoryStorage::MemoryStorage(const Collective& collective, int ranks, OperationM
 
 Payload MemoryStorage::read(const Range& range, uint64_t at, int length) {
   const Place from = range.from + at;
-  if (!needs_reducing(from)) {
-    fetch_next_slot(source(from), length);
-    return Payload::borrow(source(from));
-  }
+  if (!needs_reducing(from)) return Payload::borrow(source(from));
   std::byte* bytes = nullptr;
   Payload payload = Payload::allocate(length, bytes);
   reduce_inputs(bytes, from.offset, length);

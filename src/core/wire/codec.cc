@@ -1,6 +1,7 @@
 #include "core/wire/codec.h"
 
 #include "core/base/check.h"
+#include "core/base/prefetch.h"
 #include "core/wire/bytes.h"
 #include "core/wire/ip_header.h"
 
@@ -59,6 +60,10 @@ TagParameters read_fields(const Fields& fields, Packet& packet) {
 
 OwnHeaderBytes Codec::encode_own_header(const Packet& packet) {
   WEFT_CHECK(packet.source == self_);
+  // The tag is the first to read an application's bytes, and the cache to fill is this thread's.
+  if (packet.carries_application_bytes() && packet.payload.is_borrowed()) {
+    fetch_next_slot(packet.payload.data(), packet.length);
+  }
   OwnHeaderBytes header;
   const TagParameters parameters = authenticator_.next_parameters();
   store(fields_of(packet, parameters), header.data());

@@ -41,7 +41,8 @@ class Payload {
   static Payload allocate(size_t size, std::byte*& bytes);
 
   // Points into an application's memory: to be sent or copied before the host is called again for
-  // anything but another packet.
+  // anything but another packet. A first attempt's bytes stay as they are for longer: until they
+  // have arrived, or the application has been told that its operation is over.
   static Payload borrow(const std::byte* data) {
     Payload payload;
     payload.data_ = data;

@@ -134,6 +134,8 @@ void LocalGroup::recall(const Recall& recall, Instant now) {
 
 LocalGroup::Operations::iterator LocalGroup::conclude(Operations::iterator entry,
                                                       const Status& status, Instant now) {
+  // The ranks may now reuse their memory, and a tag made after that would vouch for wrong bytes.
+  if (entry->second.operation->is_running()) daemon_.release_payloads();
   entry->second.operation->conclude(status);
   const uint64_t queue = queue_of(entry->first);
   const auto next = operations_.erase(entry);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <optional>
 #include <set>
@@ -23,6 +24,7 @@ struct Daemon {
   Host& host;
   const Settings& settings;
   HostId self = 0;
+  std::function<void()> release_payloads = [] {};  // See Nic::release_payloads.
 
   std::string name() const { return NodeId::host(self).name(); }
 };

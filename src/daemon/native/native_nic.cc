@@ -5,8 +5,8 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <system_error>
 
+#include "io/cores.h"
 #include "io/udp_socket.h"
 #include "srv6/addresses.h"
 #include "srv6/host_setup.h"
@@ -17,12 +17,18 @@ namespace {
 // A fast sender can keep the socket from ever running dry, and acknowledgements must still leave.
 constexpr size_t kMostPacketsAtOnce = 128;
 
-constexpr Duration kRetryFullSocket = 100us;
-constexpr Duration kComplaintPeriod = 10s;
+// Fewer are sent in about the time that it takes to wake another thread.
+constexpr size_t kFewestPacketsToHandOver = 16;
+
+// With fewer, more threads would only take turns with each other and with the applications.
+constexpr int kFewestCoresForThreads = 4;
 
 // On a link this fast the processor sets the pace, so packets are grouped by path to spare it. On a
 // slower one, a group would only be a burst for its path.
 constexpr Duration kLongestPacketToGroup = 4us;
+
+// A full message, of 15 packets, for each of eight paths.
+constexpr int kLargestGroupedBatch = 120;
 
 // A round trip is reckoned as eight hops, and has a queue like this at each end.
 Duration longest_queue(const Settings& settings) {
@@ -63,8 +69,12 @@ Result<Descriptor> open_socket(const ClusterPlan& plan, NodeId self, int interfa
   return socket;
 }
 
-bool measures_delay(PacketKind kind) {
-  return kind == PacketKind::kData || kind == PacketKind::kScout || kind == PacketKind::kReference;
+bool is_limited_by_processor(const ClusterPlan& plan) {
+  return !plan.network.shaped || plan.settings.packet_time() < kLongestPacketToGroup;
+}
+
+bool uses_threads(const ClusterPlan& plan) {
+  return is_limited_by_processor(plan) && usable_cores() >= kFewestCoresForThreads;
 }
 
 }  // namespace
@@ -82,82 +92,69 @@ Result<std::unique_ptr<NativeNic>> NativeNic::open(EventLoop& loop, const Cluste
 }
 
 bool NativeNic::may_group(const ClusterPlan& plan) {
-  return plan.network.offload &&
-         (!plan.network.shaped || plan.settings.packet_time() < kLongestPacketToGroup);
+  return plan.network.offload && is_limited_by_processor(plan);
 }
 
 NativeNic::NativeNic(EventLoop& loop, const ClusterPlan& plan, NodeId self, const FabricKey& key,
                      Descriptor socket)
     : loop_(loop),
-      self_(self),
-      codec_(KeyRing::of(key), self, fresh_seed()),
       socket_(std::move(socket)),
       wake_on_arrival_(loop, socket_.get(), [](uint32_t) {}),
-      outgoing_(may_group(plan) && set_socket_option(socket_, SOL_UDP, UDP_SEGMENT, 0)),
-      longest_queue_(longest_queue(plan.settings)) {
+      intake_(socket_, key, self),
+      incoming_(intake_, uses_threads(plan)),
+      transmitter_(socket_, key, self,
+                   may_group(plan) && set_socket_option(socket_, SOL_UDP, UDP_SEGMENT, 0)),
+      longest_queue_(longest_queue(plan.settings)),
+      largest_batch_(may_group(plan) ? kLargestGroupedBatch : kUsualBatch) {
   if (plan.network.shaped) rate_ = plan.settings.link_rate;
+  if (uses_threads(plan)) {
+    transmit_thread_.emplace(transmitter_, [&loop] { loop.post([] {}); });
+  }
 }
 
 void NativeNic::receive(const Receiver& receiver) {
   for (size_t packets = 0; packets < kMostPacketsAtOnce;) {
-    const std::span messages = incoming_.read(socket_);
-    if (!messages.empty()) loop_.refresh_now();
-    for (const ReceiveBatch::Message& message : messages) packets += deliver(message, receiver);
-    if (messages.size() < ReceiveBatch::kMostMessages) return;
+    const Arrivals& arrivals = incoming_.take();
+    if (arrivals.size() > 0) loop_.refresh_now();
+    for (const auto& [packet, at] : arrivals.authentic) receiver(packet, at);
+    packets += arrivals.size();
+    rejected_packets_ += arrivals.rejected;
+    socket_overflows_ = std::max(socket_overflows_, arrivals.raw.overflows());
+    if (!arrivals.socket_may_hold_more && !incoming_.has_ready()) return;
   }
-}
-
-size_t NativeNic::deliver(const ReceiveBatch::Message& message, const Receiver& receiver) {
-  const std::optional<NodeId> source = srv6::node_at(message.from);
-  // Packets that different processors took in may be stamped a little out of order.
-  last_arrival_ = std::max(last_arrival_, message.arrived_at);
-  size_t packets = 0;
-  std::span rest = message.bytes;
-  do {
-    const size_t size = std::min(message.each, rest.size());
-    Packet packet{.segments = {{self_}}, .hop_limit = static_cast<uint8_t>(message.hop_limit)};
-    if (source && codec_.decode_datagram(*source, rest.first(size), packet) == Decoded::kAccepted) {
-      receiver(packet, last_arrival_);
-    } else {
-      ++rejected_packets_;
-    }
-    rest = rest.subspan(size);
-    ++packets;
-  } while (!rest.empty());
-  return packets;
 }
 
 // A start may be in the past, so that a sender that paces itself makes up for a late wake.
 Instant NativeNic::next_start(Instant ready_at) const {
-  if (is_blocked_) return kNever;
+  if (is_blocked_ || (transmit_thread_ && !transmit_thread_->has_room())) return kNever;
   return std::max({ready_at, last_start_, next_departure() - longest_queue_});
 }
 
 void NativeNic::send(const Packet& packet, Instant start) {
-  // The wait in our own queue is no sign of congestion, so the stamp says when that will end.
-  Packet stamped = packet;
-  if (measures_delay(packet.kind)) stamped.sent_at = Timestamp::of(next_departure());
-  outgoing_.push(codec_.encode_own_header(stamped), stamped);
+  outgoing_.push_back({packet, next_departure()});
   last_start_ = start;
   if (rate_) drained_at_ = next_departure() + rate_->time_for(packet.link_bytes());
 }
 
 Instant NativeNic::flush() {
-  if (outgoing_.empty()) return kNever;
-  if (const int refusal = outgoing_.flush(socket_); refusal != 0) complain(refusal);
-  is_blocked_ = !outgoing_.empty();
-  return is_blocked_ ? loop_.refresh_now() + kRetryFullSocket : kNever;
+  if (!outgoing_.empty() || is_blocked_) transmit();
+  if (incoming_.is_ahead()) return loop_.now();
+  return is_blocked_ ? loop_.refresh_now() + Transmitter::kRetryFullSocket : kNever;
 }
 
-// The interface was in order at the start, so somebody has changed it since. Sending resumes by
-// itself once it has been mended.
-void NativeNic::complain(int refusal) {
-  if (loop_.now() < next_complaint_) return;
-  next_complaint_ = loop_.now() + kComplaintPeriod;
-  spdlog::error(
-      "event=cannot_send error=\"{}\" advice=\"the interface has lost its address, route or MTU; "
-      "as root, run `weft setup` again\"",
-      std::generic_category().message(refusal));
+void NativeNic::transmit() {
+  // Even a few follow those that the thread still has, so that each path keeps its order.
+  if (transmit_thread_ &&
+      (outgoing_.size() >= kFewestPacketsToHandOver || !transmit_thread_->is_idle())) {
+    return transmit_thread_->hand_over(outgoing_);
+  }
+  transmitter_.push(outgoing_);
+  outgoing_.clear();
+  is_blocked_ = !transmitter_.flush();
+}
+
+void NativeNic::release_payloads() {
+  if (transmit_thread_) transmit_thread_->release_payloads();
 }
 
 }  // namespace weft
