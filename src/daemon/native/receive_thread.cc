@@ -51,6 +51,7 @@ bool ReceiveThread::is_ahead() {
 }
 
 void ReceiveThread::run() {
+  pthread_setname_np(pthread_self(), "weft-receive");
   std::unique_lock lock(mutex_);
   while (true) {
     changed_.wait(lock, [this] { return state_ != State::kIdle; });

@@ -50,6 +50,7 @@ void TransmitThread::release_payloads() {
 // All that has come meanwhile goes in one flush. So the further the thread falls behind, the more
 // packets share a path and a message, and the less each costs.
 void TransmitThread::run() {
+  pthread_setname_np(pthread_self(), "weft-transmit");
   std::vector<Departure> batch;
   while (take(batch)) {
     transmitter_.push(batch);
