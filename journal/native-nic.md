@@ -41,4 +41,4 @@ would be a burst. Two hosts, four spines, 64 MiB, one run each on a machine that
 | first touches of the application's pages | 5% |
 
 Nothing dominates, and the thread is never idle. So the next gain is from more threads, with tags the first thing to move, and not from
-fewer system calls.
+fewer system calls. [That has since been done](daemon-threads.md).

@@ -12,8 +12,8 @@ namespace weft {
 // Has a second thread read and check the next packets, while the caller handles the last.
 //
 // That thread works only after a large batch, and stops when the socket is dry. Whenever it has not
-// begun, the caller reads for itself. So a lone packet never waits for a second wake, and neither
-// does a machine that has no core to spare. All calls must come from one thread.
+// begun, the caller reads for itself. So a lone packet never waits for a second wake, and nor
+// does a flood on a machine with no core to spare. All calls must come from one thread.
 class ReceiveThread {
  public:
   // Without `uses_thread`, the caller does all the reading.
