@@ -9,8 +9,9 @@ namespace weft {
 namespace {
 
 void stop_depending_on_application(Packet& packet) {
-  if (packet.length > 0 && packet.payload.is_borrowed())
+  if (packet.length > 0 && packet.payload.is_borrowed()) {
     packet.payload = Payload::copy_of(packet.body());
+  }
 }
 
 }  // namespace
