@@ -18,7 +18,24 @@ differences mean anything.
 
 Reading 8 or 16 messages at once in place of 32, and fetching a sum's other operand ahead, showed no gain either.
 
-RESULTS
+**The result misses both aims,** which were Gloo's time and 25 Gb/s. These are from another machine, an AMD EPYC with 32 cores that ran nothing
+else: `./dev peers --unshaped --leaves 2 --hosts-per-leaf N --sizes 25MiB 256MiB --with gloo-ring --steps 5`, and `bench/one-transfer.toml`
+on kernel switches. Each figure is one run's median step, in milliseconds, and the runs took turns. In the last two runs of the new code the
+machine, a virtual one, was kept waiting for its processors for 16 and 7 s in all.
+
+| hosts | MiB | before | after | Gloo, beside those three |
+|---|---|---|---|---|
+| 2 | 25 | 39, 43, 59 | 23, 38, 34 | 22, 22, 25 |
+| 2 | 256 | 418, 397, 420 | 282, 296, 301 | 184, 197, 219 |
+| 4 | 25 | 73, 63, 60 | 53, 80, 53 | 34, 47, 37 |
+| 4 | 256 | 681, 586, 701 | 445, 520, 507 | 309, 335, 343 |
+| 8 | 25 | 107, 97, 104 | 63, 66, 72 | 46, 47, 49 |
+| 8 | 256 | 999, 805, 966 | 593, 598, 659 | 438, 751, 464 |
+
+So it takes about 1.45 times Gloo's time, where it took 2.2, for about a tenth more processor. **One transfer gained nothing there:** 9.5 to 13.7 Gb/s
+after the first step, and 7.5 to 13.7 before, with 28% more processor. On the shared Xeon it rose from about 10 to between 12 and 18 in most runs. We have not profiled
+the EPYC, nor seen whether it has AVX-512. Bytes that cross from one core's cache to another's may cost more there. Switch processes, unshaped,
+take the same time as before.
 
 **Tags.** OpenSSL 3.0 multiplies one block at a time. Intel's ipsec-mb, which is in Debian, takes four on processors with AVX-512: 235 ns
 for a full packet where OpenSSL took 776 on the same busy machine, and about 80 for a small one either way. The set-up for each packet was
