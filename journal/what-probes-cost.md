@@ -50,7 +50,7 @@ above is the way to mend part of that. A loss that hits all sizes is blamed in 0
 ## Workloads drawn at random
 
 With every given scenario passing, we drew 48 others: 100 to 800 Gb/s, other cables, buffers and shapes, and four faults each.
-Eleven missed a limit, and five of those were faults of detection that no fixed file had reached:
+Eleven missed a limit, and six of those were faults of detection that no fixed file had reached:
 
 - The first verdict on a cable threw away the evidence against its other direction, which then had no haste. Bit errors both
   ways left one direction in use for good.
