@@ -38,9 +38,9 @@ bool harms(const Fault& fault, Link link);
 bool slows(const Fault& fault, Link link);
 
 // The share of its rate that a link has if all that slows it between these times does so at once.
-// At kCrawling or less it may be taken out of use.
+// At kTooSlow or less it may be taken out of use.
 double least_rate(const Plan& plan, Link link, Duration from, Duration until);
-inline constexpr double kCrawling = 0.1;
+inline constexpr double kTooSlow = 0.1;
 
 // Holds the system to one promise. It sees what a user, a cable or a disk could see, and the plan.
 class Checker : public sim::Watcher {

@@ -151,7 +151,7 @@ void add_measurements(Record& record, const Measurements& measurements, int mach
     record.verdicts.push_back({{.link = {node(verdict.from()), node(verdict.to())},
                                 .version = verdict.version(),
                                 .condition = static_cast<Condition>(verdict.condition()),
-                                .witness = node(verdict.witness())},
+                                .prober = node(verdict.prober())},
                                coordinator.reading_at(machine, verdict.time())});
   }
   if (measurements.has_overload_ms()) {

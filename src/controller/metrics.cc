@@ -70,7 +70,7 @@ void write_links(Exposition& out, const LeaderTerm& term) {
   }
   for (const auto& [link, seen] : telemetry.links()) {
     const Condition condition = seen.state.condition;
-    const bool is_slow = condition == Condition::kSlow || condition == Condition::kCrawling;
+    const bool is_slow = condition == Condition::kSlow || condition == Condition::kTooSlow;
     const PortView* port = telemetry.port(link);
     if (is_slow && (port == nullptr || !port->is_slow())) {
       out.sample(labels_of(link), seen.state.rate_in_percent / 100.0);

@@ -46,7 +46,7 @@ json failed_links_view(const TelemetryStore& telemetry) {
     list.push_back({{"link", link.name()},
                     {"condition", name_of(seen.state.condition)},
                     {"loss", seen.state.loss_in_ten_thousand / 1e4},
-                    {"witness", seen.state.witness.name()},
+                    {"prober", seen.state.prober.name()},
                     {"relapses", seen.state.relapses},
                     {"since", unix_time(seen.since)}});
   }

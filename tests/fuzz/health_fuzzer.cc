@@ -23,9 +23,9 @@ void check_parsers(std::span<const std::byte> body) {
   Packet packet;
   packet.length = static_cast<uint16_t>(body.size());
   if (!body.empty()) packet.payload = Payload::copy_of(body);
-  check_round_trip<Suspicion>(packet);
+  check_round_trip<LossReport>(packet);
   check_round_trip<Notice>(packet);
-  check_round_trip<Survey>(packet);
+  check_round_trip<PathCheck>(packet);
 }
 
 // Small numbers are the ones that mean something, so they are the most likely.
@@ -52,36 +52,36 @@ Packet some_notice(const TinyFabric& fabric, Input& input) {
         static_cast<Condition>(input.below(static_cast<int>(Condition::kBlackholed) + 1));
     state.relapses = mostly_below<uint8_t>(2, input);
     state.loss_in_ten_thousand = input.number<uint16_t>();
-    state.witness = some_link(fabric, input).from;
+    state.prober = some_link(fabric, input).from;
     state.rate_in_percent = input.number<uint8_t>();
     state.spares_small_packets = input.below(2) == 1;
   }
   return notice.to_packet();
 }
 
-Packet some_suspicion(const TinyFabric& fabric, Input& input) {
-  return Suspicion{.link = some_link(fabric, input),
-                   .losses = static_cast<uint8_t>(input.below(256)),
-                   .far_leaf = some_link(fabric, input).from,
-                   .age = Duration(mostly_below<int64_t>(256, input))}
+Packet some_loss_report(const TinyFabric& fabric, Input& input) {
+  return LossReport{.link = some_link(fabric, input),
+                    .losses = static_cast<uint8_t>(input.below(256)),
+                    .far_leaf = some_link(fabric, input).from,
+                    .age = Duration(mostly_below<int64_t>(256, input))}
       .to_packet();
 }
 
-Packet some_survey(Input& input) {
-  Survey survey{.id = mostly_below<uint32_t>(2, input),
-                .step = static_cast<uint8_t>(input.below(Survey::kSteps)),
-                .heard = std::vector<PathId>(input.below(4)),
-                .length = static_cast<uint16_t>(input.below(1500))};
-  for (PathId& path : survey.heard) path = mostly_below<PathId>(3, input);
-  return survey.to_packet();
+Packet some_path_check(Input& input) {
+  PathCheck check{.id = mostly_below<uint32_t>(2, input),
+                  .step = static_cast<uint8_t>(input.below(PathCheck::kSteps)),
+                  .heard = std::vector<PathId>(input.below(4)),
+                  .length = static_cast<uint16_t>(input.below(1500))};
+  for (PathId& path : check.heard) path = mostly_below<PathId>(3, input);
+  return check.to_packet();
 }
 
 void tell_a_lie(TinyFabric& fabric, Input& input) {
   const Shape& shape = fabric.settings().shape;
   const size_t kind = input.below(3);
   Packet packet = kind == 0   ? some_notice(fabric, input)
-                  : kind == 1 ? some_suspicion(fabric, input)
-                              : some_survey(input);
+                  : kind == 1 ? some_loss_report(fabric, input)
+                              : some_path_check(input);
   packet.source = NodeId::host(static_cast<int>(input.below(shape.hosts())));
   packet.destination = NodeId::host(static_cast<int>(input.below(shape.hosts())));
   packet.path = mostly_below<PathId>(shape.spines, input);

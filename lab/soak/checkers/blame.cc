@@ -20,7 +20,7 @@ class Blame final : public Checker {
  private:
   static constexpr int kMemory = 300;  // Round trips for which evidence may be gathered.
 
-  bool is_just(NodeId witness, const LinkState& state, Duration time) const {
+  bool is_just(NodeId prober, const LinkState& state, Duration time) const {
     // A name keeps a link in use, and rests on all that its test has seen. It must fit the cable.
     if (state.is_named()) {
       return std::ranges::any_of(state_.plan.scenario.faults, [&](const Fault& fault) {
@@ -30,10 +30,10 @@ class Blame final : public Checker {
     }
     const auto is_guilty = [&](Link link) {
       return has_crawled(link, time) ||
-             (state.condition != Condition::kCrawling && was_harmed(link, time));
+             (state.condition != Condition::kTooSlow && was_harmed(link, time));
     };
     return is_guilty(state.link) ||
-           (is_guilty(state.link.reversed()) && !can_tell_directions(witness, state, time));
+           (is_guilty(state.link.reversed()) && !can_tell_directions(prober, state, time));
   }
 
   static bool explains(const Fault& fault, Link link, Condition name) {
@@ -41,8 +41,7 @@ class Blame final : public Checker {
   }
 
   bool has_crawled(Link link, Duration time) const {
-    return least_rate(state_.plan, link, time - kMemory * state_.plan.round_trip, time) <=
-           kCrawling;
+    return least_rate(state_.plan, link, time - kMemory * state_.plan.round_trip, time) <= kTooSlow;
   }
 
   bool was_harmed(Link link, Duration time) const {
@@ -55,7 +54,7 @@ class Blame final : public Checker {
 
   // That takes a loop which crosses this direction alone, and comes home by another leaf and
   // another spine. Faults on links that no such loop crosses are no excuse.
-  bool can_tell_directions(NodeId witness, const LinkState& state, Duration time) const {
+  bool can_tell_directions(NodeId prober, const LinkState& state, Duration time) const {
     if (state.link.touches_host()) return false;
     const Shape& shape = state_.plan.shape();
     const bool is_up = state.link.to.is_spine();
@@ -64,8 +63,8 @@ class Blame final : public Checker {
       const Link crossed = is_up ? link : link.reversed();
       return !was_harmed(crossed, time) && !has_crawled(crossed, time);
     };
-    const Link own{witness, up.from};
-    if (witness.is_host() && !(is_sound(own) && is_sound(own.reversed()))) return false;
+    const Link own{prober, up.from};
+    if (prober.is_host() && !(is_sound(own) && is_sound(own.reversed()))) return false;
     int sound = 0;
     for (int leaf = 0; leaf < shape.leaves; ++leaf) {
       for (int spine = 0; spine < shape.spines; ++spine) {

@@ -37,7 +37,7 @@ class Healing final : public Checker {
 
   bool still_crawls(const LinkState& state) const {
     const auto crawls = [this](Link link) {
-      return least_rate(state_.plan, link, kForever, kForever) <= kCrawling;
+      return least_rate(state_.plan, link, kForever, kForever) <= kTooSlow;
     };
     return crawls(state.link) || crawls(state.link.reversed());
   }

@@ -289,7 +289,7 @@ Measurements MachineAgent::measurements() const {
     verdict.set_to(state.link.to.bits());
     verdict.set_version(state.version);
     verdict.set_condition(static_cast<uint32_t>(state.condition));
-    verdict.set_witness(state.witness.bits());
+    verdict.set_prober(state.prober.bits());
     verdict.set_time(time.count());
   }
   if (readings.overload_ms) measurements.set_overload_ms(*readings.overload_ms);

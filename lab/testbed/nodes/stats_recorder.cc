@@ -75,8 +75,8 @@ void StatsRecorder::link_changed(const LinkState& state, Instant now) {
 
   // Every host hears every notice, and 2,048 copies of each line would tell nothing more.
   if (self_.is_host()) return;
-  spdlog::info("event=notice link={} condition={} version={} witness={}", state.link.name(),
-               name_of(state.condition), state.version, state.witness.name());
+  spdlog::info("event=notice link={} condition={} version={} prober={}", state.link.name(),
+               name_of(state.condition), state.version, state.prober.name());
 }
 
 // Streams that share a place evict each other, so a resend may go uncounted, but none is invented.

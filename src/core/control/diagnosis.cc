@@ -51,8 +51,7 @@ Problem unwell_link(const TelemetryStore& telemetry, const LinkView& seen, bool 
   const std::string name = state.link.name();
   std::string text = name + " " + (is_dark ? "has no light" : describe_failure(state));
   const int hosts = telemetry.hosts_that_lost_on(state.link, seen.since);
-  text +=
-      hosts > 1 ? fmt::format(", seen by {} hosts", hosts) : ", seen by " + state.witness.name();
+  text += hosts > 1 ? fmt::format(", seen by {} hosts", hosts) : ", seen by " + state.prober.name();
   if (state.relapses > 0) text += fmt::format(", has failed {} times running", state.relapses + 1);
   if (state.failed()) return {ProblemKind::kFailedLink, name, text + ", out of use", seen.since};
   const bool loses = state.condition == Condition::kGray;

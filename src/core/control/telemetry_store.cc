@@ -32,7 +32,7 @@ std::optional<LinkState> read_link(const pb::Telemetry::LinkState& in, const Sha
                    .condition = static_cast<Condition>(in.condition()),
                    .relapses = static_cast<uint8_t>(in.relapses()),
                    .loss_in_ten_thousand = static_cast<uint16_t>(in.loss_in_ten_thousand()),
-                   .witness = read_node(in.witness()),
+                   .prober = read_node(in.prober()),
                    .rate_in_percent = static_cast<uint8_t>(in.rate_in_percent()),
                    .spares_small_packets = in.spares_small_packets()};
 }
@@ -54,7 +54,7 @@ std::string describe_failure(const LinkState& state) {
     case Condition::kGray:
       return fmt::format("loses {:.2f}%", state.loss_in_ten_thousand / 100.0);
     case Condition::kSlow:
-    case Condition::kCrawling:
+    case Condition::kTooSlow:
       return fmt::format("runs at {}% of its rate", state.rate_in_percent);
   }
   return "";

@@ -136,7 +136,7 @@ void Gossip::expire(Instant now) {
   has_caught_up_ |= now >= gives_up_at_;
   if (now >= next_query_at_) {
     query_pause_ =
-        has_caught_up_ ? std::min(query_pause_ * 5 / 4, timing_.idle_patrol) : timing_.probe_return;
+        has_caught_up_ ? std::min(query_pause_ * 5 / 4, timing_.idle_check) : timing_.probe_return;
     next_query_at_ = now + query_pause_;
     for (int count = has_caught_up_ ? 1 : kQueriesAtStart; count > 0; --count) compare_tables();
   }

@@ -15,7 +15,7 @@ constexpr int kProbationsRemembered = 16;
 uint32_t hash_of(const LinkState& state) {
   if (state.version == 0) return 0;
   return static_cast<uint32_t>(mix(mix(state.link.bits(), state.version),
-                                   mix(static_cast<int>(state.condition), state.witness.bits())));
+                                   mix(static_cast<int>(state.condition), state.prober.bits())));
 }
 
 }  // namespace
@@ -33,7 +33,7 @@ bool LinkTable::has_failed(const Path& path) const {
 LinkState LinkTable::judge(LinkState finding, Instant now) {
   const Entry& last = entries_[finding.link];
   finding.version = last.state.version + 1;
-  finding.witness = self_;
+  finding.prober = self_;
   finding.relapses = last.state.relapses;
   if (finding.failed() && !last.state.failed()) {
     const Duration memory = kProbationsRemembered * timing_.probation(finding);

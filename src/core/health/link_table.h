@@ -26,7 +26,7 @@ class LinkTable {
   // When the link's state last changed here. It must have.
   Instant changed_at(Link link) const { return entries_.at(link).changed_at; }
 
-  // Records this host's own finding, and returns it with its version, relapses and witness.
+  // Records this host's own finding, and returns it with its version, relapses and prober.
   LinkState judge(LinkState finding, Instant now);
 
   // Takes another host's, unless it is old news.

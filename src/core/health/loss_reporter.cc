@@ -95,18 +95,18 @@ bool LossReporter::ask(Link link, Inquiry& inquiry, Instant now) {
   const auto losses =
       std::max<uint8_t>(std::exchange(inquiry.new_losses, 0), inquiry.is_loss_unheard ? 1 : 0);
   inquiry.is_loss_unheard = losses > 0;
-  const Suspicion suspicion{link, losses, is_witness ? inquiry.far_leaf : NodeId(),
-                            now - inquiry.trouble_at};
+  const LossReport report{link, losses, is_witness ? inquiry.far_leaf : NodeId(),
+                          now - inquiry.trouble_at};
   inquiry.due_at = now + timing_.probe_return * (1 + inquiry.asks / kAsksPerBackoff);
   if (prober == map_.self().index()) {
     inquiry.unanswered = 0;
     inquiry.is_loss_unheard = false;
-    if (prober_.suspect(suspicion, now)) clear(inquiry, now);
+    if (prober_.suspect(report, now)) clear(inquiry, now);
   } else {
     // After silence, labels are not trusted every time.
     const LeafId leaf = map_.leaf_of(prober);
     const bool tries_any = inquiry.unanswered++ % 4 == 3;
-    map_.send(suspicion.to_packet(), prober,
+    map_.send(report.to_packet(), prober,
               tries_any ? map_.any_path_to(leaf) : map_.sound_path_to(leaf));
   }
   return ++inquiry.asks < (link.touches_host() ? kAsksPerBackoff : kMostAsks);

@@ -7,8 +7,8 @@
 
 namespace weft {
 
-// Turns one host's signs of trouble on a path into suspicions of the path's links, and pursues each
-// until a prober has cleared the link or it has failed. It judges nothing itself.
+// Turns one host's signs of trouble on a path into loss reports of the path's links, and pursues
+// each until a prober has cleared the link or it has failed. It judges nothing itself.
 class LossReporter {
  public:
   enum class Sign : uint8_t {

@@ -32,22 +32,22 @@ Prober::Prober(const Settings& settings, const Timing& timing, const FabricMap& 
                LinkTable& links, Random& random)
     : settings_(settings), timing_(timing), map_(map), links_(links), random_(random) {}
 
-CableTest& Prober::test_of(Link up, Instant now) {
+CableMonitor& Prober::test_of(Link up, Instant now) {
   return tests_.try_emplace(up, settings_, timing_, map_, links_, random_, up, now).first->second;
 }
 
-bool Prober::suspect(const Suspicion& suspicion, Instant now) {
-  const std::optional<Link> up = map_.own_cable_of(suspicion.link);
-  if (!up || links_.has_failed(suspicion.link)) return false;
-  const bool is_mere_doubt = suspicion.losses == 0 && !tests_.contains(*up);
-  CableTest& test = test_of(*up, now);
+bool Prober::suspect(const LossReport& report, Instant now) {
+  const std::optional<Link> up = map_.own_cable_of(report.link);
+  if (!up || links_.has_failed(report.link)) return false;
+  const bool is_mere_doubt = report.losses == 0 && !tests_.contains(*up);
+  CableMonitor& test = test_of(*up, now);
   if (is_mere_doubt) test.limit_to_patrol();
-  const bool is_cleared = test.has_cleared(suspicion.link, now - suspicion.age);
-  if (!is_cleared || suspicion.losses > 0) test.suspect(suspicion, now);
+  const bool is_cleared = test.has_cleared(report.link, now - report.age);
+  if (!is_cleared || report.losses > 0) test.suspect(report, now);
   return is_cleared;
 }
 
-void Prober::patrol(Instant now) {
+void Prober::probe_next_cable(Instant now) {
   // The leaf's hosts start at different cables, so that one patrol each covers them all.
   const std::span<const Link> uplinks = map_.uplinks();
   if (uplinks.empty()) return;
@@ -123,7 +123,7 @@ Instant Prober::may_send_at(Haste haste) const {
 
 // Probes are clocked by their returns, so that they cannot overflow a slow link's queue. A dead
 // cable returns none and so fills the window, but each test may always have its part of it.
-bool Prober::has_room(const CableTest& test, bool is_window_full) const {
+bool Prober::has_room(const CableMonitor& test, bool is_window_full) const {
   return !is_window_full ||
          test.in_flight() * static_cast<double>(tests_.size()) < timing_.probe_window;
 }
@@ -136,14 +136,14 @@ bool Prober::is_window_full() const {
 
 // The first of the most urgent tests that may send, going round from `next`. A fair choice ignores
 // urgency, but prefers a probation that is going well, since that will soon be over.
-std::pair<Prober::Tests::iterator, CableTest::Haste> Prober::choose(Tests::iterator next,
-                                                                    bool is_fair, Instant now) {
+std::pair<Prober::Tests::iterator, CableMonitor::Haste> Prober::choose(Tests::iterator next,
+                                                                       bool is_fair, Instant now) {
   const bool is_full = is_window_full();
   std::pair chosen(tests_.end(), Haste::kNone);
   int best = -1;
   for (size_t left = tests_.size(); left > 0; --left, ++next) {
     if (next == tests_.end()) next = tests_.begin();
-    const CableTest& test = next->second;
+    const CableMonitor& test = next->second;
     const Haste haste = test.haste(now);
     const int rank = is_fair ? int{test.is_passing_probation()} : static_cast<int>(haste);
     if (rank <= best || now < may_send_at(haste) || !has_room(test, is_full)) continue;

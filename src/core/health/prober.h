@@ -4,7 +4,7 @@
 #include <optional>
 #include <vector>
 
-#include "core/health/cable_test.h"
+#include "core/health/cable_monitor.h"
 
 namespace weft {
 
@@ -15,11 +15,11 @@ class Prober {
   Prober(const Settings& settings, const Timing& timing, const FabricMap& map, LinkTable& links,
          Random& random);
 
-  // Returns whether the link has been cleared since the trouble that the suspicion tells of.
-  bool suspect(const Suspicion& suspicion, Instant now);
+  // Returns whether the link has been cleared since the trouble that the loss report tells of.
+  bool suspect(const LossReport& report, Instant now);
 
   // Tests the next cable in turn, for faults that no data has met.
-  void patrol(Instant now);
+  void probe_next_cable(Instant now);
 
   void link_changed(const LinkState& state, Instant now);
   void probe_returned(const Packet& probe, Instant arrived_at, Instant now);
@@ -43,17 +43,17 @@ class Prober {
   void distrust_probes(Instant now);
 
  private:
-  using Haste = CableTest::Haste;
-  using Tests = std::map<Link, CableTest>;
+  using Haste = CableMonitor::Haste;
+  using Tests = std::map<Link, CableMonitor>;
 
-  CableTest& test_of(Link up, Instant now);
+  CableMonitor& test_of(Link up, Instant now);
   Instant may_send_at(Haste haste) const;
   int cost_of(Haste haste, const Packet& probe, Instant now) const;
   void pay(Duration link_time, int cost, Instant now);
   void pay_for_slowness(Instant left_at);
   bool is_window_full() const;
   std::pair<Tests::iterator, Haste> choose(Tests::iterator next, bool is_fair, Instant now);
-  bool has_room(const CableTest& test, bool is_window_full) const;
+  bool has_room(const CableMonitor& test, bool is_window_full) const;
   Duration probation_turn(Link up) const;
   void schedule_probation(Link up, Instant now);
 

@@ -30,9 +30,9 @@ void Host::receive(const Packet& packet, Instant now, Instant arrived_at) {
   control_.suggest_peer(packet.source.index());
   switch (packet.kind) {
     case PacketKind::kProbe:
-    case PacketKind::kSuspicion:
+    case PacketKind::kLossReport:
     case PacketKind::kNotice:
-    case PacketKind::kSurvey:
+    case PacketKind::kPathCheck:
       return steering_.receive(packet, now, arrived_at);
     case PacketKind::kMessage:
       return files_.receive(packet.source.index(), packet.body(), now);

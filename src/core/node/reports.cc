@@ -76,7 +76,7 @@ void report_links(const LinkTable& links, NodeId own_leaf, Instant now, pb::Tele
     out.set_loss_in_ten_thousand(state.loss_in_ten_thousand);
     out.set_rate_in_percent(state.rate_in_percent);
     out.set_spares_small_packets(state.spares_small_packets);
-    out.set_witness(state.witness.bits());
+    out.set_prober(state.prober.bits());
     out.set_age_seconds(static_cast<float>(to_seconds(now - links.changed_at(state.link))));
   }
 }

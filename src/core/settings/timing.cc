@@ -70,7 +70,7 @@ Timing::Timing(const Settings& settings)
       std::min(probe_window, static_cast<int>(std::clamp<int64_t>(probe_burst / packet, 4, 24)));
   // No length of cable and no jitter explains three round trips.
   probe_overflow = std::max(full_queue * 3 / 4, 3 * settings.base_round_trip());
-  idle_patrol = std::max<Duration>(1s, 100 * round_trip);
+  idle_check = std::max<Duration>(1s, 100 * round_trip);
 }
 
 Duration Timing::probation(const LinkState& state) const {

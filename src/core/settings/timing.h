@@ -41,7 +41,7 @@ struct Timing {
   Duration probe_patience;  // ...and after this, surely enough to blame a link. [100 us, 150 ms]
   Duration probe_burst;     // For how long probes may take all of a link. [10 us, 135 us]
   Duration probe_overflow;  // A probe that takes this long has met a queue that is nearly full.
-  Duration idle_patrol;     // Between a host's routine checks while it has no traffic.
+  Duration idle_check;      // Between a host's routine checks while it has no traffic.
   int probe_window;         // The most full-size probes in flight. [38, 12]
   int probe_train;          // Probes that leave back to back, to measure a rate. [24, 4]
 

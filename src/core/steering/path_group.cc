@@ -56,14 +56,14 @@ void PathGroup::review(const LinkTable& links, std::span<const Link> drained) {
     has_sound_path |= !is_failed(id);
     has_changed |= (was_failed && !is_failed(id)) || was_drained != state.drained;
   }
-  // Surveys are small while any path is sound, so they prove nothing for data once none is.
+  // Path checks are small while any path is sound, so they prove nothing for data once none is.
   has_changed |= had_sound_path && !has_sound_path;
   for (State& state : states_) state.proven &= !has_changed;
   select();
 }
 
-void PathGroup::prove(uint32_t survey, std::span<const PathId> paths) {
-  const bool is_more = std::exchange(last_survey_, survey) == survey;  // Answers may come in parts.
+void PathGroup::prove(uint32_t check, std::span<const PathId> paths) {
+  const bool is_more = std::exchange(last_check_, check) == check;  // Answers may come in parts.
   for (const PathId id : order_) {
     states_[id].proven = (is_more && states_[id].proven) || std::ranges::count(paths, id) > 0;
   }
@@ -134,7 +134,7 @@ PathGroup::Tier PathGroup::tier_of(PathId path) const {
     return state.drained ? Tier::kDrained : state.suspended ? Tier::kSuspended : Tier::kGood;
   }
   if (state.proven) return Tier::kProven;
-  if (state.condition == Condition::kCrawling) return Tier::kCrawling;
+  if (state.condition == Condition::kTooSlow) return Tier::kTooSlow;
   return state.condition == Condition::kLossy ? Tier::kLossy : Tier::kBlackholed;
 }
 

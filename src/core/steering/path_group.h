@@ -31,9 +31,9 @@ class PathGroup {
   bool is_slow(PathId path) const { return states_[path].condition == Condition::kSlow; }
   bool is_failed(PathId path) const { return is_failure(states_[path].condition); }
 
-  // A survey has shown that these paths deliver. That outranks their labels while no sound path
+  // A path check has shown that these paths deliver. That outranks their labels while no sound path
   // does, and until their own label changes or another path comes back.
-  void prove(uint32_t survey, std::span<const PathId> paths);
+  void prove(uint32_t check, std::span<const PathId> paths);
 
   // False only when the path set has no path.
   bool is_reachable() const { return !in_use_.empty(); }
@@ -89,15 +89,7 @@ class PathGroup {
   };
 
   // Only paths of the best tier that there is are used. So nothing ever takes away the last path.
-  enum class Tier : uint8_t {
-    kGood,
-    kSuspended,
-    kDrained,
-    kProven,
-    kCrawling,
-    kLossy,
-    kBlackholed
-  };
+  enum class Tier : uint8_t { kGood, kSuspended, kDrained, kProven, kTooSlow, kLossy, kBlackholed };
   Tier tier_of(PathId path) const;
 
   std::optional<PathId> scout_suspended_path(Instant now);
@@ -117,7 +109,7 @@ class PathGroup {
   std::vector<PathId> spares_;
   std::vector<PathId> for_control_;
   double fair_share_ = 1;
-  uint32_t last_survey_ = 0;
+  uint32_t last_check_ = 0;
   Instant next_scout_at_ = kNever;
 
   uint32_t control_turn_;

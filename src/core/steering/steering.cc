@@ -16,14 +16,14 @@ Steering::Steering(const Settings& settings, const Timing& timing, HostId self, 
       prober_(settings, timing, map_, links_, random_),
       reporter_(timing, map_, links_, prober_, random_),
       gossip_(timing, map_, links_, random_),
-      survey_(settings, timing, map_, links_, paths_),
-      packets_(random_.below(kPacketsPerPatrol)) {}
+      path_checker_(settings, timing, map_, links_, paths_),
+      packets_(random_.below(kPacketsPerRoutineProbe)) {}
 
 void Steering::install(PathSet paths, Instant now) {
   paths_.install(std::move(paths));
   map_.install(paths_.path_set());
   gossip_.start(now);
-  if (idle_check_at_ == kNever) idle_check_at_ = now + scaled(timing_.idle_patrol, random_.unit());
+  if (idle_check_at_ == kNever) idle_check_at_ = now + scaled(timing_.idle_check, random_.unit());
   wake(now);
 }
 
@@ -31,7 +31,7 @@ void Steering::report_loss(HostId destination, PathId path, Instant now) {
   reporter_.report(Sign::kLoss, destination, path, /*outwards=*/true, now);
   if (PathGroup* group = paths_.to_host(destination); group != nullptr && group->contains(path)) {
     group->count_loss(path);
-    if (group->is_failed(path)) survey_.report_trouble(destination, now);
+    if (group->is_failed(path)) path_checker_.report_trouble(destination, now);
   }
   wake(now);
 }
@@ -43,7 +43,7 @@ void Steering::report_lost_ack(HostId from, PathId path, Instant now) {
 
 void Steering::report_doubt(HostId destination, PathId path, Instant now) {
   if (!map_.knows(destination)) return;
-  survey_.report_trouble(destination, now);
+  path_checker_.report_trouble(destination, now);
   report_delay(destination, path, now);
 }
 
@@ -55,7 +55,7 @@ void Steering::report_delay(HostId destination, PathId path, Instant now) {
 void Steering::run_routine_checks(Instant now) {
   if (!paths_.has_path_set()) return;
   gossip_.compare_tables();
-  if (packets_ % kPacketsPerPatrol == 0) prober_.patrol(now);
+  if (packets_ % kPacketsPerRoutineProbe == 0) prober_.probe_next_cable(now);
   wake(now);
 }
 
@@ -64,12 +64,12 @@ void Steering::receive(const Packet& packet, Instant now, Instant arrived_at) {
   if (!map_.knows(from)) return;
   if (packet.kind == PacketKind::kProbe) {
     prober_.probe_returned(packet, arrived_at, now);
-  } else if (packet.kind == PacketKind::kSuspicion) {
-    if (const auto suspicion = Suspicion::from(packet)) receive_suspicion(*suspicion, from, now);
+  } else if (packet.kind == PacketKind::kLossReport) {
+    if (const auto report = LossReport::from(packet)) receive_loss_report(*report, from, now);
   } else if (packet.kind == PacketKind::kNotice) {
     if (const auto notice = Notice::from(packet)) receive_notice(*notice, from, now);
-  } else if (const auto survey = Survey::from(packet)) {
-    survey_.receive(*survey, from, packet.path, now);
+  } else if (const auto check = PathCheck::from(packet)) {
+    path_checker_.receive(*check, from, packet.path, now);
   }
   follow_changes(now);
   wake(now);
@@ -77,15 +77,15 @@ void Steering::receive(const Packet& packet, Instant now, Instant arrived_at) {
 
 // Silence sends the asker on to the next prober. So a host keeps silent while its table may be
 // behind, or its own cable would spoil the test.
-void Steering::receive_suspicion(const Suspicion& suspicion, HostId from, Instant now) {
+void Steering::receive_loss_report(const LossReport& report, HostId from, Instant now) {
   if (!has_caught_up()) return;
-  const bool is_cleared = prober_.suspect(suspicion, now);
-  const LinkState state = links_.state_of(suspicion.link);
+  const bool is_cleared = prober_.suspect(report, now);
+  const LinkState state = links_.state_of(report.link);
   if (!is_cleared && !state.failed() && links_.has_failed(map_.cable_of(map_.self().index()))) {
     return;
   }
   Notice answer{is_cleared ? Notice::Purpose::kCleared : Notice::Purpose::kUnderTest,
-                suspicion.link.bits()};
+                report.link.bits()};
   if (state.version > 0) answer.states = {state};
   map_.send(answer.to_packet(), from);
 }
@@ -111,16 +111,16 @@ void Steering::expire(Instant now) {
   if (now < deadline_) return;
   if (now - deadline_ > timing_.probe_return) prober_.distrust_probes(now);
   if (now >= idle_check_at_) {
-    idle_check_at_ = now + timing_.idle_patrol;
-    if (has_caught_up()) prober_.patrol(now);
+    idle_check_at_ = now + timing_.idle_check;
+    if (has_caught_up()) prober_.probe_next_cable(now);
   }
   gossip_.expire(now);
-  survey_.expire(now);
+  path_checker_.expire(now);
   reporter_.expire(now);
   gossip_.announce(prober_.advance(now), now);
   follow_changes(now);
   may_have_packet_ = true;
-  deadline_ = std::min({idle_check_at_, gossip_.deadline(), survey_.deadline(),
+  deadline_ = std::min({idle_check_at_, gossip_.deadline(), path_checker_.deadline(),
                         reporter_.deadline(), prober_.deadline(now)});
 }
 

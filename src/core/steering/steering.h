@@ -6,7 +6,7 @@
 #include "core/health/gossip.h"
 #include "core/health/loss_reporter.h"
 #include "core/health/prober.h"
-#include "core/steering/path_survey.h"
+#include "core/steering/path_checker.h"
 #include "core/steering/path_table.h"
 
 namespace weft {
@@ -50,7 +50,7 @@ class Steering {
     if (++packets_ % kPacketsPerComparison == 0) run_routine_checks(now);
   }
 
-  // Probes, suspicions, notices and surveys.
+  // Probes, loss reports, notices and path checks.
   void receive(const Packet& packet, Instant now, Instant arrived_at);
   void note_link_free(Instant start) { prober_.note_link_free(start); }
   std::optional<Packet> transmit(Instant now) {
@@ -62,10 +62,10 @@ class Steering {
 
  private:
   static constexpr uint32_t kPacketsPerComparison = 2048;
-  static constexpr uint32_t kPacketsPerPatrol = 16 * kPacketsPerComparison;
+  static constexpr uint32_t kPacketsPerRoutineProbe = 16 * kPacketsPerComparison;
 
   void run_routine_checks(Instant now);
-  void receive_suspicion(const Suspicion& suspicion, HostId from, Instant now);
+  void receive_loss_report(const LossReport& report, HostId from, Instant now);
   void receive_notice(const Notice& notice, HostId from, Instant now);
   std::optional<Packet> next_packet(Instant now);
   void follow_changes(Instant now);
@@ -82,7 +82,7 @@ class Steering {
   Prober prober_;
   LossReporter reporter_;
   Gossip gossip_;
-  PathSurvey survey_;
+  PathChecker path_checker_;
 
   uint32_t packets_;
   Instant idle_check_at_ = kNever;

@@ -17,18 +17,18 @@ enum class Condition : uint8_t {
   kSlow,  // Runs well below its rate.
 
   // Failed: used only where nothing better is left.
-  kCrawling,    // Runs at a tenth of its rate or less.
+  kTooSlow,     // Runs at a tenth of its rate or less.
   kLossy,       // Loses or corrupts about 1% or more.
   kBlackholed,  // Loses everything. To a host, a dark link or a dead switch looks the same.
 };
 
 constexpr bool is_failure(Condition condition) {
-  return condition >= Condition::kCrawling;
+  return condition >= Condition::kTooSlow;
 }
 
 constexpr std::string_view name_of(Condition condition) {
   constexpr std::string_view kNames[] = {"healthy",  "gray",  "slow",
-                                         "crawling", "lossy", "blackholed"};
+                                         "too slow", "lossy", "blackholed"};
   return kNames[static_cast<int>(condition)];
 }
 
@@ -38,8 +38,8 @@ struct LinkState {
   uint32_t version = 0;
   Condition condition = Condition::kHealthy;
   uint8_t relapses = 0;               // How often it failed soon after coming back.
-  uint16_t loss_in_ten_thousand = 0;  // Among the witness's probes.
-  NodeId witness;
+  uint16_t loss_in_ten_thousand = 0;  // Among the prober's probes.
+  NodeId prober;
   uint8_t rate_in_percent = 100;      // Of the nominal rate.
   bool spares_small_packets = false;  // As bit errors and a wrong MTU do.
 
@@ -47,10 +47,10 @@ struct LinkState {
   bool is_named() const { return condition != Condition::kHealthy && !failed(); }
 
   // Every host keeps the greatest state that it has heard, so all agree in whatever order notices
-  // arrive. Between two witnesses who speak at once, the worse news wins.
+  // arrive. Between two probers who speak at once, the worse news wins.
   bool supersedes(const LinkState& other) const {
-    return std::tie(version, condition, witness) >
-           std::tie(other.version, other.condition, other.witness);
+    return std::tie(version, condition, prober) >
+           std::tie(other.version, other.condition, other.prober);
   }
 };
 

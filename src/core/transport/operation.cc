@@ -259,7 +259,7 @@ bool Operation::transmit(Packet& packet, Instant now, Instant& paced_until) {
   if (!strangers_.empty()) return false;
   for (const auto& sender : senders_) {
     // While there are streams yet to open, nothing waits for the last packets of this one.
-    if (unopened_.empty() && sender->take_chaser(packet)) return true;
+    if (unopened_.empty() && sender->take_tail_probe(packet)) return true;
     if (!sender->transmit(packet, now, paced_until)) continue;
     deadline_ = std::min(deadline_, now + kRoundTripsUntilReview * context_.timing.round_trip);
     if (sender->slots_unsent() == 0) open_more_senders(now);

@@ -53,7 +53,7 @@ AckNeed Receiver::receive_data(const Packet& packet, Instant now) {
     } else if (!packet.wants_ack) {
       add_receipt(packet, Receipt::Of::kScout, received_);
     } else if (slot < granted_ && !has_arrived(slot)) {
-      add_receipt(packet, Receipt::Of::kChaser, slot);
+      add_receipt(packet, Receipt::Of::kTailProbe, slot);
       return AckNeed::kNow;
     } else {
       return AckNeed::kNone;

@@ -47,8 +47,8 @@ void Scoreboard::apply(const Ack& ack) {
     if (entry.attempt != receipt.attempt || entry.path != receipt.path) {
       continue;
     }
-    // A chaser stands for a packet that left just after the one that it names.
-    const Instant sent_at = entry.sent_at + Duration(receipt.of == Receipt::Of::kChaser ? 1 : 0);
+    // A tail probe stands for a packet that left just after the one that it names.
+    const Instant sent_at = entry.sent_at + Duration(receipt.of == Receipt::Of::kTailProbe ? 1 : 0);
     newest_arrived_ = std::max(newest_arrived_, sent_at);
     Instant& on_path = record_of(entry.path).newest_arrived;
     on_path = std::max(on_path, sent_at);

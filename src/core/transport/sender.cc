@@ -83,7 +83,8 @@ bool Sender::transmit(Packet& packet, Instant now, Instant& paced_until) {
   if (paths_ != nullptr) pace(packet);
   --destination_.packets_until_reference;
   ++charged_;
-  wants_chasers_ = (repeat || piece.at + piece.length == piece.range.length) && expects_losses(now);
+  wants_tail_probes_ =
+      (repeat || piece.at + piece.length == piece.range.length) && expects_losses(now);
   if (share_ < 1) {
     // A sender that wakes late may make up for a little of it.
     share_opens_at_ = std::max(share_opens_at_, now - context_.timing.ack_delay) +
@@ -111,13 +112,13 @@ bool Sender::expects_losses(Instant now) const {
 
 // A loss shows when a later packet on its path arrives, and the last packets of a burst have none.
 // Asking takes three round trips longer. So while packets are being lost, a header follows each.
-bool Sender::take_chaser(Packet& packet) {
-  if (!wants_chasers_ || is_unanswered() || unknown_there_) return false;
+bool Sender::take_tail_probe(Packet& packet) {
+  if (!wants_tail_probes_ || is_unanswered() || unknown_there_) return false;
   if (scoreboard_.next_repeat() || (scoreboard_.next_new() < limit_ && has_new_data())) {
     return false;
   }
   const std::optional<Scoreboard::Sent> last = scoreboard_.take_last_on_a_path();
-  wants_chasers_ = last.has_value();
+  wants_tail_probes_ = last.has_value();
   if (!last) return false;
   packet.kind = PacketKind::kScout;
   packet.wants_ack = true;
@@ -264,7 +265,7 @@ void Sender::adopt_receiver(const Ack& ack, Instant now) {
 }
 
 void Sender::learn(const Receipt& receipt, Instant now) {
-  if (receipt.of == Receipt::Of::kChaser) return;
+  if (receipt.of == Receipt::Of::kTailProbe) return;
   if (paths_ != nullptr && !paths_->contains(receipt.path)) return;
   const Duration extra_length = paths_ != nullptr ? paths_->extra_length(receipt.path) : Duration();
   if (receipt.of == Receipt::Of::kReference) return learn_reference(receipt, extra_length);

@@ -30,7 +30,7 @@ class Sender {
   bool transmit(Packet& packet, Instant now, Instant& paced_until);
 
   // A header that follows the last packet on one of its paths, if the stream has paused there.
-  bool take_chaser(Packet& packet);
+  bool take_tail_probe(Packet& packet);
 
   // Returns whether the receiver has got further, or an error if it speaks for other ranks than
   // those that this stream is for.
@@ -98,7 +98,7 @@ class Sender {
   uint64_t acknowledged_ = 0;
   bool finished_ = false;
   bool has_just_scouted_ = false;
-  bool wants_chasers_ = false;
+  bool wants_tail_probes_ = false;
   bool unknown_there_ = false;
   bool is_sending_ = false;  // Whether the last-hop window has been set up for this stream.
   float share_ = 1;  // Of the receiver's link. Less than the whole while heavier groups want it.

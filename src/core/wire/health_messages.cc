@@ -7,10 +7,10 @@
 namespace weft {
 namespace {
 
-constexpr size_t kSuspicionBytes = 15;
+constexpr size_t kLossReportBytes = 15;
 constexpr size_t kNoticeBytes = 6;
 constexpr size_t kLinkStateBytes = 16;
-constexpr size_t kSurveyBytes = 7;
+constexpr size_t kPathCheckBytes = 7;
 
 ByteWriter start_zeroed_body(Packet& packet, PacketKind kind, size_t size) {
   std::byte* bytes = nullptr;
@@ -35,9 +35,9 @@ Packet make_probe(NodeId self, const SegmentList& loop, uint64_t test_id, uint64
   return packet;
 }
 
-Packet Suspicion::to_packet() const {
+Packet LossReport::to_packet() const {
   Packet packet;
-  ByteWriter writer = start_zeroed_body(packet, PacketKind::kSuspicion, kSuspicionBytes);
+  ByteWriter writer = start_zeroed_body(packet, PacketKind::kLossReport, kLossReportBytes);
   writer.put(link.bits());
   writer.put(losses);
   writer.put(far_leaf.bits());
@@ -45,16 +45,16 @@ Packet Suspicion::to_packet() const {
   return packet;
 }
 
-std::optional<Suspicion> Suspicion::from(const Packet& packet) {
+std::optional<LossReport> LossReport::from(const Packet& packet) {
   ByteReader reader(packet.body());
-  Suspicion suspicion;
-  suspicion.link = Link::from_bits(reader.get<uint32_t>());
-  suspicion.losses = reader.get<uint8_t>();
-  suspicion.far_leaf = NodeId::from_bits(reader.get<uint16_t>());
+  LossReport report;
+  report.link = Link::from_bits(reader.get<uint32_t>());
+  report.losses = reader.get<uint8_t>();
+  report.far_leaf = NodeId::from_bits(reader.get<uint16_t>());
   const auto ticks = reader.get<uint64_t>();
   if (!reader.ok() || reader.left() != 0 || ticks > INT64_MAX / 2) return std::nullopt;
-  suspicion.age = Duration(static_cast<int64_t>(ticks));
-  return suspicion;
+  report.age = Duration(static_cast<int64_t>(ticks));
+  return report;
 }
 
 Packet Notice::to_packet() const {
@@ -70,7 +70,7 @@ Packet Notice::to_packet() const {
     writer.put(static_cast<uint8_t>(state.condition));
     writer.put(state.relapses);
     writer.put(state.loss_in_ten_thousand);
-    writer.put(state.witness.bits());
+    writer.put(state.prober.bits());
     writer.put(state.rate_in_percent);
     writer.put<uint8_t>(state.spares_small_packets);
   }
@@ -95,7 +95,7 @@ std::optional<Notice> Notice::from(const Packet& packet) {
     state.condition = static_cast<Condition>(reader.get<uint8_t>());
     state.relapses = reader.get<uint8_t>();
     state.loss_in_ten_thousand = reader.get<uint16_t>();
-    state.witness = NodeId::from_bits(reader.get<uint16_t>());
+    state.prober = NodeId::from_bits(reader.get<uint16_t>());
     state.rate_in_percent = reader.get<uint8_t>();
     state.spares_small_packets = reader.get<uint8_t>() != 0;
     if (state.condition > Condition::kBlackholed) return std::nullopt;
@@ -103,11 +103,12 @@ std::optional<Notice> Notice::from(const Packet& packet) {
   return notice;
 }
 
-Packet Survey::to_packet() const {
+Packet PathCheck::to_packet() const {
   const size_t count = std::min(heard.size(), kMostPaths);
   Packet packet;
-  ByteWriter writer = start_zeroed_body(
-      packet, PacketKind::kSurvey, std::max<size_t>(length, kSurveyBytes + count * sizeof(PathId)));
+  ByteWriter writer =
+      start_zeroed_body(packet, PacketKind::kPathCheck,
+                        std::max<size_t>(length, kPathCheckBytes + count * sizeof(PathId)));
   writer.put(id);
   writer.put(step);
   writer.put(static_cast<uint16_t>(count));
@@ -115,15 +116,15 @@ Packet Survey::to_packet() const {
   return packet;
 }
 
-std::optional<Survey> Survey::from(const Packet& packet) {
+std::optional<PathCheck> PathCheck::from(const Packet& packet) {
   ByteReader reader(packet.body());
-  Survey survey{
+  PathCheck check{
       .id = reader.get<uint32_t>(), .step = reader.get<uint8_t>(), .length = packet.length};
   const size_t count = reader.get<uint16_t>();
-  if (count > kMostPaths || survey.step >= kSteps) return std::nullopt;
-  survey.heard.resize(count);
-  for (PathId& path : survey.heard) path = reader.get<uint16_t>();
-  return reader.ok() ? std::optional(survey) : std::nullopt;
+  if (count > kMostPaths || check.step >= kSteps) return std::nullopt;
+  check.heard.resize(count);
+  for (PathId& path : check.heard) path = reader.get<uint16_t>();
+  return reader.ok() ? std::optional(check) : std::nullopt;
 }
 
 }  // namespace weft

@@ -17,14 +17,14 @@ Packet make_probe(NodeId self, const SegmentList& loop, uint64_t test_id, uint64
                   int length);
 
 // Asks a host to test a link of its leaf. It is repeated until a notice clears or fails the link.
-struct Suspicion {
+struct LossReport {
   Link link;
   uint8_t losses = 0;  // Of packets that were to cross it, since the last time of asking.
   NodeId far_leaf;     // The other end of the latest one's path, where that is evidence.
   Duration age{};      // Since the latest sign of trouble.
 
   Packet to_packet() const;
-  static std::optional<Suspicion> from(const Packet& packet);
+  static std::optional<LossReport> from(const Packet& packet);
 };
 
 // Link states from one host to another. Whatever its purpose, the receiver merges them.
@@ -37,7 +37,7 @@ struct Notice {
     kConfirmation,  // Of the announcement with that number.
     kQuery,         // Send your table, unless the subject is its digest.
     kTable,         // The last part of the answer, with the table's digest as its subject.
-    kUnderTest,     // Answers a suspicion of the link that is the subject.
+    kUnderTest,     // Answers a loss report of the link that is the subject.
     kCleared,       // The same, once probes have crossed that link since the trouble.
   };
 
@@ -51,7 +51,7 @@ struct Notice {
 };
 
 // Goes down every path to a host that does not answer, to find those that still deliver.
-struct Survey {
+struct PathCheck {
   static constexpr uint8_t kSteps = 3;
   static constexpr size_t kMostPaths = 512;
 
@@ -61,7 +61,7 @@ struct Survey {
   uint16_t length = 0;        // The body is padded to at least this.
 
   Packet to_packet() const;
-  static std::optional<Survey> from(const Packet& packet);
+  static std::optional<PathCheck> from(const Packet& packet);
 };
 
 }  // namespace weft

@@ -161,7 +161,7 @@ std::optional<Ack> Ack::from(const Packet& packet, std::span<Receipt, kMostRecei
     receipt.attempt = packed >> kAttemptShift & kAttemptMask;
     receipt.of = static_cast<Receipt::Of>(packed >> kKindShift);
     receipt.one_way_delay = {reader.get<uint32_t>()};
-    if (receipt.of > Receipt::Of::kChaser) return std::nullopt;
+    if (receipt.of > Receipt::Of::kTailProbe) return std::nullopt;
   }
   ack.receipts = receipts.first(count);
   return ack;

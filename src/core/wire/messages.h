@@ -36,8 +36,8 @@ struct Open {
 // How one packet fared.
 struct Receipt {
   // A copy is data for a slot that had already arrived: it was late, repeated or replayed.
-  // A chaser has one only if the packet that it names has not arrived.
-  enum class Of : uint8_t { kData, kScout, kReference, kCopy, kChaser };
+  // A tail probe has one only if the packet that it names has not arrived.
+  enum class Of : uint8_t { kData, kScout, kReference, kCopy, kTailProbe };
   static constexpr uint8_t kLastAttempt = 7;  // After which they count from 1 again.
 
   Of of = Of::kData;

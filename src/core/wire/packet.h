@@ -13,21 +13,21 @@
 namespace weft {
 
 enum class PacketKind : uint8_t {
-  kData,       // Application bytes.
-  kOpen,       // Sender to receiver: names a stream, and asks how far it has come.
-  kAck,        // Receiver to sender: what has arrived, how it fared, and how much more may come.
-  kAbort,      // A group has failed, and why.
-  kMessage,    // A datagram between the services above the transport, such as a file's offer.
-  kProbe,      // Loops through chosen links and back to its sender.
-  kSuspicion,  // Asks another host to probe one of its leaf's links.
-  kNotice,     // The state of links, from host to host.
-  kWarning,    // A stalled host tells its group who holds it up.
+  kData,        // Application bytes.
+  kOpen,        // Sender to receiver: names a stream, and asks how far it has come.
+  kAck,         // Receiver to sender: what has arrived, how it fared, and how much more may come.
+  kAbort,       // A group has failed, and why.
+  kMessage,     // A datagram between the services above the transport, such as a file's offer.
+  kProbe,       // Loops through chosen links and back to its sender.
+  kLossReport,  // Asks another host to probe one of its leaf's links.
+  kNotice,      // The state of links, from host to host.
+  kWarning,     // A stalled host tells its group who holds it up.
   kProgressQuery,   // An idle host asks a peer that it waits for whether anything is advancing.
   kProgressReport,  // The answer.
   kScout,           // Waits in the data class like data, to measure a path that carries none.
-                    // With wants_ack it is a chaser, and names the packet that it follows.
+                    // With wants_ack it is a tail probe, and names the packet that it follows.
   kReference,       // Skips the queues, to show how long a stream's packets take without them.
-  kSurvey,          // Goes down every path to a silent host, to find those that deliver.
+  kPathCheck,       // Goes down every path to a silent host, to find those that deliver.
 };
 inline constexpr int kPacketKinds = 14;
 

@@ -9,7 +9,7 @@ from .registry import checker
 
 # How long after its cause an effect may come on a slow machine. None of these measures speed.
 NOTICE_SLACK, VERDICT_SLACK, TIMEOUT_SLACK = 1, 3, 10
-CRAWLING = 0.1  # A link that keeps more of its rate than this must stay in use.
+TOO_SLOW = 0.1  # A link that keeps more of its rate than this must stay in use.
 
 
 def names(text, node):
@@ -121,9 +121,9 @@ def resumes_from_the_acknowledged_offset(history):
 
 def explains(fault, verdict):
     ends = set(verdict["link"].split(">"))
-    if verdict["condition"] in ("slow", "crawling"):
+    if verdict["condition"] in ("slow", "too slow"):
         return (fault["kind"] == "degrade" and set(re.split("[>-]", fault["target"])) == ends
-                and (verdict["condition"] == "slow" or fault["share"] <= CRAWLING))
+                and (verdict["condition"] == "slow" or fault["share"] <= TOO_SLOW))
     if fault["kind"] in ("kill", "pause"):
         return fault["target"] in ends and not fault["target"].startswith("host")
     return (fault["kind"] in ("down", "flap", "blackhole", "loss", "corrupt")

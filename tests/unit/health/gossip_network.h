@@ -49,17 +49,17 @@ class GossipNetwork {
   }
   void kill(HostId id) { hosts_[id].reset(); }
 
-  // Enters a verdict in the witness's own table, and tells nobody.
-  LinkState judge(HostId witness, Link link, Condition condition = Condition::kBlackholed) {
-    return host(witness).links.judge({.link = link, .condition = condition}, now_);
+  // Enters a verdict in the prober's own table, and tells nobody.
+  LinkState judge(HostId prober, Link link, Condition condition = Condition::kBlackholed) {
+    return host(prober).links.judge({.link = link, .condition = condition}, now_);
   }
 
-  void announce(HostId witness, const std::vector<Link>& links,
+  void announce(HostId prober, const std::vector<Link>& links,
                 Condition condition = Condition::kBlackholed) {
     std::vector<LinkState> verdicts;
     verdicts.reserve(links.size());
-    for (const Link link : links) verdicts.push_back(judge(witness, link, condition));
-    host(witness).gossip.announce(verdicts, now_);
+    for (const Link link : links) verdicts.push_back(judge(prober, link, condition));
+    host(prober).gossip.announce(verdicts, now_);
   }
 
   // Delivers all that has been sent, and then runs the timers that are due.

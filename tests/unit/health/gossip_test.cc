@@ -12,7 +12,7 @@ using testing::ElementsAre;
 using testing::IsEmpty;
 
 constexpr Shape kShape{.leaves = 8, .spines = 8, .hosts_per_leaf = 4};
-constexpr HostId kWitness = 0;
+constexpr HostId kProber = 0;
 constexpr Link kLink = Link::up(0, 1);
 constexpr Duration kPromised = 5ms;
 
@@ -50,14 +50,14 @@ INSTANTIATE_TEST_SUITE_P(Seeds, GossipTest, testing::Range(1, 6));
 
 TEST_P(GossipTest, AVerdictReachesEveryHostInTwoSteps) {
   drop_queries_and([](const Packet& packet, const Notice&) { return crosses(packet, kLink); });
-  network.announce(kWitness, {kLink});
+  network.announce(kProber, {kLink});
   run_two_steps();
   EXPECT_THAT(network.hosts_using(kLink), IsEmpty());
 }
 
 TEST_P(GossipTest, ADeadRelayOnEveryLeafCostsNoTime) {
   for (int leaf = 0; leaf < kShape.leaves; ++leaf) network.kill(leaf * kShape.hosts_per_leaf + 1);
-  network.announce(kWitness, {kLink});
+  network.announce(kProber, {kLink});
   run_two_steps();
   EXPECT_THAT(network.hosts_using(kLink), IsEmpty());
 }
@@ -66,7 +66,7 @@ TEST_P(GossipTest, ASecondDeadUplinkThatNobodyKnowsOfCostsNoTime) {
   drop_queries_and([](const Packet& packet, const Notice&) {
     return crosses(packet, kLink) || crosses(packet, Link::up(0, 2));
   });
-  network.announce(kWitness, {kLink});
+  network.announce(kProber, {kLink});
   run_two_steps();
   EXPECT_THAT(network.hosts_using(kLink), IsEmpty());
 }
@@ -76,14 +76,14 @@ TEST_P(GossipTest, TheLastLivingHostOfEachLeafIsTold) {
     if (host % kShape.hosts_per_leaf != 0) network.kill(host);
   }
   drop_queries_and([](const Packet&, const Notice&) { return false; });
-  network.announce(kWitness, {kLink});
+  network.announce(kProber, {kLink});
   network.run_for(2 * network.timing().probe_return);
   EXPECT_THAT(network.hosts_using(kLink), IsEmpty());
 }
 
 TEST_P(GossipTest, ALostAnnouncementIsRepeated) {
   drop_queries_and([](const Packet&, const Notice&) { return true; });
-  network.announce(kWitness, {kLink});
+  network.announce(kProber, {kLink});
   network.run_for(10 * network.timing().probe_return);
   ASSERT_EQ(network.hosts_using(kLink).size(), kShape.hosts() - 1);
   drop_queries_and([](const Packet&, const Notice&) { return false; });
@@ -93,9 +93,9 @@ TEST_P(GossipTest, ALostAnnouncementIsRepeated) {
 
 TEST_P(GossipTest, AnAnnouncementTakesTheOnlyWorkingPathThoughItIsLabelledFailed) {
   drop_queries_and([](const Packet& packet, const Notice&) {
-    return packet.path != kNoPath && packet.source.index() == kWitness && !crosses(packet, kLink);
+    return packet.path != kNoPath && packet.source.index() == kProber && !crosses(packet, kLink);
   });
-  network.announce(kWitness, {kLink});
+  network.announce(kProber, {kLink});
   network.run_for(2 * network.timing().probe_return);
   EXPECT_THAT(network.hosts_using(kLink), IsEmpty());
 }
@@ -108,7 +108,7 @@ TEST_P(GossipTest, AnnouncementsEndOnceConfirmedAndALeafThatIsCutOffIsGivenUp) {
     if (notice.purpose == Purpose::kAnnouncement) ++(is_cut ? to_cut_leaf : to_others);
     return is_cut;
   });
-  network.announce(kWitness, {kLink});
+  network.announce(kProber, {kLink});
   network.run_for(kPromised);
   EXPECT_EQ(to_others, 2 * (kShape.leaves - 1));
   EXPECT_GT(std::exchange(to_cut_leaf, 0), kShape.spines);
@@ -118,18 +118,18 @@ TEST_P(GossipTest, AnnouncementsEndOnceConfirmedAndALeafThatIsCutOffIsGivenUp) {
 
 TEST_P(GossipTest, MoreVerdictsThanFitInOneNoticeAllArrive) {
   ASSERT_GT(all_uplinks().size(), Notice::kMostStates);
-  network.announce(kWitness, all_uplinks());
+  network.announce(kProber, all_uplinks());
   run_two_steps();
   for (const Link link : all_uplinks()) EXPECT_THAT(network.hosts_using(link), IsEmpty());
 }
 
-// Its leaf has confirmed the announcement, so the witness will not repeat it.
+// Its leaf has confirmed the announcement, so the prober will not repeat it.
 TEST_P(GossipTest, AHostThatMissedAVerdictFindsOutByOneComparison) {
   constexpr HostId kDeaf = 13;
   network.drops = [](const Packet& packet, const Notice&) {
     return packet.destination.index() == kDeaf;
   };
-  network.announce(kWitness, {kLink});
+  network.announce(kProber, {kLink});
   network.run_for(100ms);
   ASSERT_THAT(network.hosts_using(kLink), ElementsAre(kDeaf));
   network.drops = [](const Packet&, const Notice&) { return false; };
@@ -140,7 +140,7 @@ TEST_P(GossipTest, AHostThatMissedAVerdictFindsOutByOneComparison) {
 
 TEST_P(GossipTest, DigestsAloneSpreadVerdictsThatWereNeverAnnounced) {
   const Link other = Link::up(7, 3);
-  network.judge(kWitness, kLink);
+  network.judge(kProber, kLink);
   network.judge(31, other);
   network.run_for(kPromised);
   EXPECT_THAT(network.hosts_using(kLink), IsEmpty());
@@ -150,13 +150,13 @@ TEST_P(GossipTest, DigestsAloneSpreadVerdictsThatWereNeverAnnounced) {
 TEST_P(GossipTest, AVerdictReachesEveryHostInTimeThoughAThirdOfAllNoticesAreLost) {
   Random random(GetParam());
   network.drops = [&](const Packet&, const Notice&) { return random.chance(1.0 / 3); };
-  network.announce(kWitness, {kLink});
+  network.announce(kProber, {kLink});
   network.run_for(kPromised);
   EXPECT_THAT(network.hosts_using(kLink), IsEmpty());
 }
 
 TEST_P(GossipTest, EqualTablesAreNeverSent) {
-  network.announce(kWitness, {kLink});
+  network.announce(kProber, {kLink});
   network.run_for(kPromised);
   int queries = 0;
   size_t states = 0;
@@ -171,15 +171,15 @@ TEST_P(GossipTest, EqualTablesAreNeverSent) {
 }
 
 TEST_P(GossipTest, AReplayedAnnouncementDoesNotUndoANewerVerdict) {
-  const Notice old{.purpose = Purpose::kAnnouncement, .states = {network.judge(kWitness, kLink)}};
-  network.announce(kWitness, {kLink}, Condition::kHealthy);
+  const Notice old{.purpose = Purpose::kAnnouncement, .states = {network.judge(kProber, kLink)}};
+  network.announce(kProber, {kLink}, Condition::kHealthy);
   run_two_steps();
-  network.host(9).gossip.receive(old, kWitness, Instant());
+  network.host(9).gossip.receive(old, kProber, Instant());
   network.run_for(kPromised);
   EXPECT_EQ(network.hosts_using(kLink).size(), kShape.hosts());
 }
 
-TEST_P(GossipTest, TwoWitnessesWhoDisagreeLeaveEverybodyWithTheWorseNews) {
+TEST_P(GossipTest, TwoProbersWhoDisagreeLeaveEverybodyWithTheWorseNews) {
   network.announce(0, {kLink}, Condition::kLossy);
   network.announce(1, {kLink}, Condition::kGray);
   run_two_steps();
@@ -188,7 +188,7 @@ TEST_P(GossipTest, TwoWitnessesWhoDisagreeLeaveEverybodyWithTheWorseNews) {
 
 TEST_P(GossipTest, ARestartedHostHasCaughtUpOnlyOnceItHasTheWholeTable) {
   constexpr HostId kRestarted = 13;
-  network.announce(kWitness, all_uplinks());
+  network.announce(kProber, all_uplinks());
   network.run_for(kPromised);
   network.start(kRestarted);
   network.drops = [](const Packet&, const Notice& notice) {
@@ -203,7 +203,7 @@ TEST_P(GossipTest, ARestartedHostHasCaughtUpOnlyOnceItHasTheWholeTable) {
 }
 
 TEST_P(GossipTest, HostsThatRestartTogetherDoNotTakeEachOthersEmptyTablesForTheTruth) {
-  network.announce(kWitness, {kLink});
+  network.announce(kProber, {kLink});
   network.run_for(kPromised);
   const std::vector<HostId> restarted = {12, 13, 14, 15};  // A whole leaf.
   for (const HostId host : restarted) network.start(host);
@@ -231,9 +231,9 @@ TEST_P(GossipTest, RepeatsByTheOnlyWorkingPathTryEachRelayInTurn) {
     if (host % kShape.hosts_per_leaf != 0) network.kill(host);
   }
   drop_queries_and([](const Packet& packet, const Notice&) {
-    return packet.path != kNoPath && packet.source.index() == kWitness && !crosses(packet, kLink);
+    return packet.path != kNoPath && packet.source.index() == kProber && !crosses(packet, kLink);
   });
-  network.announce(kWitness, {kLink});
+  network.announce(kProber, {kLink});
   network.run_for(16 * network.timing().probe_return);  // Four repeats.
   EXPECT_THAT(network.hosts_using(kLink), IsEmpty());
 }

@@ -54,7 +54,7 @@ class DiagnosisTest : public testing::Test {
     state.set_to(link.to.bits());
     state.set_version(7);
     state.set_condition(static_cast<uint32_t>(Condition::kBlackholed));
-    state.set_witness(NodeId::host(0).bits());
+    state.set_prober(NodeId::host(0).bits());
   }
 
   std::vector<std::string> events() {

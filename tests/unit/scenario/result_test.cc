@@ -66,8 +66,8 @@ TEST(Ideal, OfAnyAllReduceNeedsASlowHostToCarryTheTensorOnlyOnce) {
   EXPECT_DOUBLE_EQ(with_share("0.25"), 4);
 }
 
-Verdict verdict(Link link, Condition condition, NodeId witness, Duration time = 0s) {
-  return {{.link = link, .version = 1, .condition = condition, .witness = witness}, time};
+Verdict verdict(Link link, Condition condition, NodeId prober, Duration time = 0s) {
+  return {{.link = link, .version = 1, .condition = condition, .prober = prober}, time};
 }
 
 TEST(Blame, ListsASpineInPlaceOfAllItsLinksAndKeepsNamedLinksApart) {

@@ -70,7 +70,7 @@ TEST_F(Paths, IgnoreAFailureInTheOtherDirection) {
 TEST_F(Paths, FallBackOnTheLeastBadAndNeverRunOut) {
   start(0);
   for (int spine = 2; spine < 8; ++spine) judge(Link::up(0, spine), Condition::kBlackholed);
-  judge(Link::up(0, 0), Condition::kCrawling);
+  judge(Link::up(0, 0), Condition::kTooSlow);
   judge(Link::up(0, 1), Condition::kLossy);
   EXPECT_THAT(spines_used(), ElementsAre(0));
   judge(Link::up(0, 0), Condition::kBlackholed);

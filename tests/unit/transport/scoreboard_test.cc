@@ -43,14 +43,14 @@ class Sent : public testing::Test {
   std::array<std::byte, 3> bitmap_{};
 };
 
-TEST_F(Sent, AChaserShowsTheLossOfTheLastPacketOnItsPath) {
+TEST_F(Sent, ATailProbeShowsTheLossOfTheLastPacketOnItsPath) {
   EXPECT_THAT(acknowledge({0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 19}),
               IsEmpty());
   std::vector<uint64_t> chased;
   while (const auto last = board_.take_last_on_a_path()) chased.push_back(last->slot);
   EXPECT_THAT(chased, ElementsAre(17, 18));
 
-  const Receipt receipt{.of = Receipt::Of::kChaser, .slot = 17, .path = 1};
+  const Receipt receipt{.of = Receipt::Of::kTailProbe, .slot = 17, .path = 1};
   board_.apply({.bitmap = bitmap_, .receipts = {&receipt, 1}});
   EXPECT_THAT(losses(), ElementsAre(1));
   EXPECT_EQ(board_.next_repeat(), 17);

@@ -1,4 +1,4 @@
-#include "core/steering/path_survey.h"
+#include "core/steering/path_checker.h"
 
 #include <gtest/gtest.h>
 
@@ -8,9 +8,9 @@ namespace weft {
 namespace {
 
 // Host 0, which is asked by host 1 on the other leaf.
-class SurveyedHost : public testing::Test {
+class CheckedHost : public testing::Test {
  protected:
-  SurveyedHost() {
+  CheckedHost() {
     paths_.install(plan_paths(settings_.shape, 0));
     map_.install(paths_.path_set());
   }
@@ -20,9 +20,9 @@ class SurveyedHost : public testing::Test {
   }
 
   // The size of the packets with which it answers.
-  int answer(const Survey& question) {
-    survey_.receive(question, 1, 0, {});
-    survey_.expire(survey_.deadline());
+  int answer(const PathCheck& question) {
+    path_checker_.receive(question, 1, 0, {});
+    path_checker_.expire(path_checker_.deadline());
     int length = -1;
     while (const std::optional<Packet> packet = map_.transmit()) length = packet->length;
     return length;
@@ -36,17 +36,17 @@ class SurveyedHost : public testing::Test {
   LinkTable links_{timing_, NodeId::host(0), observer_};
   PathTable paths_{settings_, timing_, 0, links_, random_};
   FabricMap map_{0, links_, random_};
-  PathSurvey survey_{settings_, timing_, map_, links_, paths_};
+  PathChecker path_checker_{settings_, timing_, map_, links_, paths_};
 };
 
 // Small packets would prove a path with a wrong MTU, and data would then keep to it.
-TEST_F(SurveyedHost, AnswersAtFullSizeIfItsDataWillFollowTheResult) {
+TEST_F(CheckedHost, AnswersAtFullSizeIfItsDataWillFollowTheResult) {
   fail_uplink(0);
   fail_uplink(1);
   EXPECT_EQ(answer({.id = 1}), settings_.slot_bytes());
 }
 
-TEST_F(SurveyedHost, AnswersBrieflyWhileItHasASoundPath) {
+TEST_F(CheckedHost, AnswersBrieflyWhileItHasASoundPath) {
   fail_uplink(0);
   const int length = answer({.id = 1, .length = static_cast<uint16_t>(settings_.slot_bytes())});
   EXPECT_GT(length, 0);

@@ -1,4 +1,4 @@
-#include "core/health/rate_test.h"
+#include "core/health/rate_meter.h"
 
 #include <algorithm>
 
@@ -29,8 +29,8 @@ constexpr int kLongestPause = 16;
 
 }  // namespace
 
-RateTest::RateTest(const Loops& loops, const Timing& timing, int length, double known_share,
-                   uint64_t seed, Instant now)
+RateMeter::RateMeter(const Loops& loops, const Timing& timing, int length, double known_share,
+                     uint64_t seed, Instant now)
     : loops_(loops),
       timing_(timing),
       length_(length),
@@ -41,7 +41,7 @@ RateTest::RateTest(const Loops& loops, const Timing& timing, int length, double 
   quickest_.fill(Duration::max());
 }
 
-Packet RateTest::next_probe(NodeId self, Instant now) {
+Packet RateMeter::next_probe(NodeId self, Instant now) {
   deadline_ = now + timing_.probe_patience;
   const std::vector<SegmentList>& routes = loops_.routes[loop_];
   return make_probe(self, routes[rounds_ % routes.size()], id_,
@@ -49,7 +49,7 @@ Packet RateTest::next_probe(NodeId self, Instant now) {
 }
 
 // A train that returns out of order measures nothing, and is left to time out.
-void RateTest::probe_returned(uint64_t number, Instant arrived_at, Instant now) {
+void RateMeter::probe_returned(uint64_t number, Instant arrived_at, Instant now) {
   const uint64_t expected = trains_ * timing_.probe_train + returned_;
   copies_ += returned_ > 0 && number == expected - 1;
   if (is_over_ || number != expected) return;
@@ -70,13 +70,13 @@ void RateTest::probe_returned(uint64_t number, Instant arrived_at, Instant now) 
   end_train(now);
 }
 
-void RateTest::expire(Instant now) {
+void RateMeter::expire(Instant now) {
   if (is_over_ || sent_ == 0 || now < deadline_) return;
   spoilt_trains_ += loop_ >= Loops::kCable;
   end_train(now);
 }
 
-void RateTest::end_train(Instant now) {
+void RateMeter::end_train(Instant now) {
   ++trains_;
   sent_ = returned_ = copies_ = 0;
   longest_gap_ = {};
@@ -97,21 +97,21 @@ void RateTest::end_train(Instant now) {
              rounds_ >= (has_both ? std::clamp<double>(needed, kFewestRounds, kRounds) : kRounds);
 }
 
-bool RateTest::may_be_crawling() const {
+bool RateMeter::may_be_crawling() const {
   return is_in_doubt() && quickest_[Loops::kCable] > scaled(nominal(), kMayCrawlAbove);
 }
 
-bool RateTest::is_as_known(Duration spread) const {
+bool RateMeter::is_as_known(Duration spread) const {
   const double error = ratio(spread, nominal()) * known_share_;
   return known_share_ < 1 && error < kSlowAbove && error > 1 / kSlowAbove;
 }
 
-bool RateTest::is_slow(Duration spread) const {
+bool RateMeter::is_slow(Duration spread) const {
   return spread > scaled(std::max(nominal(), slowest_control_), kSlowAbove) +
                       kPacketsOfSlack * timing_.packet;
 }
 
-std::optional<double> RateTest::share(Loops::Kind direction) const {
+std::optional<double> RateMeter::share(Loops::Kind direction) const {
   if (!is_over_ || spoilt_trains_ == kMostSpoiltTrains) return std::nullopt;
   if (is_as_known(quickest_[Loops::kCable])) return std::nullopt;
   const Duration spread = std::min(quickest_[Loops::kCable], quickest_[direction]);

@@ -1,4 +1,4 @@
-#include "core/health/rate_test.h"
+#include "core/health/rate_meter.h"
 
 #include <gtest/gtest.h>
 
@@ -27,7 +27,7 @@ std::optional<double> measure(const std::array<std::vector<Route>, Loops::kKinds
   }
   const Timing timing(kSettings);
   Instant now;
-  RateTest test(loops, timing, kSettings.slot_bytes(), known_share, 1, now);
+  RateMeter test(loops, timing, kSettings.slot_bytes(), known_share, 1, now);
   while (!test.is_over()) {
     now = test.deadline();
     test.expire(now);
@@ -44,12 +44,12 @@ std::optional<double> measure(const std::array<std::vector<Route>, Loops::kKinds
   return test.share(direction);
 }
 
-TEST(RateTest, ALinkThatRepeatsPacketsIsNotSlow) {
+TEST(RateMeter, ALinkThatRepeatsPacketsIsNotSlow) {
   const Route repeats{.copies = 2};
   EXPECT_EQ(measure({{{repeats}, {repeats}, {repeats}, {Route{}}}}, Loops::kUp), 1);
 }
 
-TEST(RateTest, OnlyAChangeOfRateIsNews) {
+TEST(RateMeter, OnlyAChangeOfRateIsNews) {
   const Route slow{.slowdown = 4};
   const std::array<std::vector<Route>, Loops::kKinds> routes = {
       {{slow}, {slow}, {slow}, {Route{}}}};
@@ -57,7 +57,7 @@ TEST(RateTest, OnlyAChangeOfRateIsNews) {
   EXPECT_NEAR(measure(routes, Loops::kUp, 0.5).value_or(0), 0.25, 0.001);
 }
 
-TEST(RateTest, OnlyTheSlowDirectionIsBlamedThoughMostDetoursOfTheOtherLoseTheirTrains) {
+TEST(RateMeter, OnlyTheSlowDirectionIsBlamedThoughMostDetoursOfTheOtherLoseTheirTrains) {
   const Route slow{.slowdown = 10};
   const Route dead{.copies = 0};
   const std::array<std::vector<Route>, Loops::kKinds> routes = {

@@ -1,4 +1,4 @@
-#include "core/health/loss_test.h"
+#include "core/health/loss_detector.h"
 
 #include <algorithm>
 #include <numeric>
@@ -42,33 +42,33 @@ constexpr int kFreshness = 100;
 
 }  // namespace
 
-LossTest::LossTest(const Loops& loops, const Timing& timing, int length, bool is_thrifty,
-                   uint64_t id, Instant now)
+LossDetector::LossDetector(const Loops& loops, const Timing& timing, int length, bool is_thrifty,
+                           uint64_t id, Instant now)
     : loops_(loops), timing_(timing), length_(length), is_thrifty_(is_thrifty), id_(id) {
   evidence_.fill(LossEvidence(break_even(), now));
   returned_sent_at_.fill(Instant::min());
   for (const Direction direction : Loops::kDirections) restore_detours(direction);
 }
 
-size_t LossTest::detours_in_use(Direction direction) const {
+size_t LossDetector::detours_in_use(Direction direction) const {
   const size_t routes = loops_.routes[direction].size();
   return length_ > 0 ? std::min(routes, kMostDetoursWhenFull) : routes;
 }
 
-void LossTest::restore_detours(Direction direction) {
+void LossDetector::restore_detours(Direction direction) {
   std::vector<uint8_t>& unspoilt = detours_[direction].unspoilt;
   unspoilt.resize(detours_in_use(direction));
   std::iota(unspoilt.begin(), unspoilt.end(), 0);
 }
 
-bool LossTest::is_in_use(Loops::Kind loop) const {
+bool LossDetector::is_in_use(Loops::Kind loop) const {
   if (loops_.routes[loop].empty()) return false;
   if (loop == Loops::kCable || !is_thrifty_) return true;
   return lost_in_all_ > 0 &&
          (loop == Loops::kControl || evidence_[Loops::kCable].has_lost_lately());
 }
 
-Packet LossTest::next_probe(NodeId self, Instant now) {
+Packet LossDetector::next_probe(NodeId self, Instant now) {
   Probe probe{.sent_at = now, .has_control = !is_thrifty_ || lost_in_all_ > 0};
   do {
     probe.loop = static_cast<Loops::Kind>(turn_ = (turn_ + 1) % Loops::kKinds);
@@ -83,7 +83,7 @@ Packet LossTest::next_probe(NodeId self, Instant now) {
                     counted_ + probes_.size() - 1, length_);
 }
 
-bool LossTest::probe_returned(uint64_t number, Instant now) {
+bool LossDetector::probe_returned(uint64_t number, Instant now) {
   if (number - counted_ >= probes_.size()) return !given_up_.contains(number);
   Probe& probe = probes_[number - counted_];
   if (std::exchange(probe.has_returned, true)) return true;
@@ -101,7 +101,7 @@ bool LossTest::probe_returned(uint64_t number, Instant now) {
   return true;
 }
 
-void LossTest::count(Instant overdue, Instant now) {
+void LossDetector::count(Instant overdue, Instant now) {
   for (; !probes_.empty() && (probes_.front().has_returned || probes_.front().sent_at <= overdue);
        ++counted_) {
     const Probe probe = probes_.pop();
@@ -115,7 +115,7 @@ void LossTest::count(Instant overdue, Instant now) {
   }
 }
 
-void LossTest::count(const Probe& probe, Instant now) {
+void LossDetector::count(const Probe& probe, Instant now) {
   const bool is_lost = !probe.has_returned;
   // The control packets of many hosts can fill even the priority queue of an uplink that they
   // share.
@@ -135,7 +135,7 @@ void LossTest::count(const Probe& probe, Instant now) {
   (probe.loop == Loops::kCable ? lost_in_all_ : lost_by_control_) += is_lost;
 }
 
-void LossTest::count_detour(const Probe& probe, Instant now) {
+void LossDetector::count_detour(const Probe& probe, Instant now) {
   Detours& detours = detours_[probe.loop];
   if (probe.has_returned) return;
   std::erase(detours.unspoilt, probe.route);
@@ -144,13 +144,13 @@ void LossTest::count_detour(const Probe& probe, Instant now) {
   restore_detours(probe.loop);
 }
 
-bool LossTest::beats_control(int lost, int lost_by_control) const {
+bool LossDetector::beats_control(int lost, int lost_by_control) const {
   return lost >= (length_ > 0 ? kMarginWhenFull : kMarginWhenSmall) +
                      kLossesPerControlLoss * lost_by_control;
 }
 
 // A cable whose other direction has failed always loses, so then only the detours can raise alarm.
-bool LossTest::is_alarming(Direction direction, bool reverse_is_sound) const {
+bool LossDetector::is_alarming(Direction direction, bool reverse_is_sound) const {
   const LossEvidence& detours = evidence_[direction];
   return evidence_[Loops::kCable].is_alarming() && !evidence_[Loops::kControl].has_failed() &&
          (!has_detours() || detours.is_alarming() || (reverse_is_sound && detours.is_in_doubt()));
@@ -158,7 +158,7 @@ bool LossTest::is_alarming(Direction direction, bool reverse_is_sound) const {
 
 // Whether several detours that share no other switch have each lost a probe, so that a fault or two
 // elsewhere cannot explain them.
-bool LossTest::has_lost_widely(Direction direction) const {
+bool LossDetector::has_lost_widely(Direction direction) const {
   std::set<NodeId> crossed;
   for (size_t route = 0; route < detours_in_use(direction); ++route) {
     const auto& nodes = loops_.routes[direction][route].nodes;
@@ -172,7 +172,7 @@ bool LossTest::has_lost_widely(Direction direction) const {
   return crossed.size() >= 2 * kWidely;
 }
 
-bool LossTest::is_located(Direction direction, bool reverse_is_sound, Instant fresh) const {
+bool LossDetector::is_located(Direction direction, bool reverse_is_sound, Instant fresh) const {
   const LossEvidence& cable = evidence_[Loops::kCable];
   const int proof = length_ > 0 ? 1 : 2;  // Small probes can afford more.
   if (!has_detours() || lost_by_control_ > 0 || cable.lost() < proof * kLossesToLocate ||
@@ -189,8 +189,8 @@ bool LossTest::is_located(Direction direction, bool reverse_is_sound, Instant fr
          (detours.all_lost_at > fresh || (length_ > 0 && has_lost_widely(direction)));
 }
 
-bool LossTest::has_failed(Direction direction, bool reverse_is_sound, bool loses_data,
-                          Instant now) const {
+bool LossDetector::has_failed(Direction direction, bool reverse_is_sound, bool loses_data,
+                              Instant now) const {
   const Instant fresh = now - kFreshness * timing_.round_trip;
   const auto convicts = [&](const LossEvidence& evidence) {
     return evidence.has_failed() && evidence.lost_at() > fresh;
@@ -209,7 +209,7 @@ bool LossTest::has_failed(Direction direction, bool reverse_is_sound, bool loses
          (is_reverse_spared || detours_[direction].all_lost_at > fresh);
 }
 
-bool LossTest::may_fail(Loops::Kind loop, double data_loss, bool is_known_gray) const {
+bool LossDetector::may_fail(Loops::Kind loop, double data_loss, bool is_known_gray) const {
   const LossEvidence& evidence = evidence_[loops_.routes[loop].empty() ? Loops::kCable : loop];
   // If the prober's own cable loses, every loop does.
   if (lost_by_control_ > 0 && kLossesPerControlLoss * lost_by_control_ >= lost_in_all_) {
@@ -220,38 +220,38 @@ bool LossTest::may_fail(Loops::Kind loop, double data_loss, bool is_known_gray) 
          (is_known_gray ? evidence.is_troubled() : evidence.lost() > 0);
 }
 
-bool LossTest::has_outlived_outage() const {
+bool LossDetector::has_outlived_outage() const {
   return has_met_outage_ && evidence_[Loops::kControl].returned_in_a_row() >= kReturnsAfterOutage;
 }
 
-bool LossTest::is_mild() const {
+bool LossDetector::is_mild() const {
   return sent_in_all_ >= kLongRun && lost_in_all_ <= break_even() * sent_in_all_ &&
          !evidence_[Loops::kCable].is_troubled();
 }
 
-bool LossTest::accounts_for(const LossTest& other) const {
+bool LossDetector::accounts_for(const LossDetector& other) const {
   // What the control loses too is lost by the prober's own cable, and says nothing of this one.
   return lost_in_all_ > 2 * lost_by_control_ && loss_in_all() > break_even() / 4 &&
          other.lost_in_all_ < kLossesToLocate + 2 * loss_in_all() * other.sent_in_all_;
 }
 
-bool LossTest::is_gray(bool has_witnesses) const {
+bool LossDetector::is_gray(bool has_witnesses) const {
   // A flood of control packets can fill even the priority queue, and so explain a few losses.
   const bool has_met_full_queue = slowest_ - quickest_ > timing_.full_queue * 3 / 4;
   return lost_in_all_ >= kMarginForNaming + kLossesPerControlLoss * lost_by_control_ ||
          (has_witnesses && !has_met_full_queue && lost_in_all_ > 0 && lost_by_control_ == 0);
 }
 
-bool LossTest::is_troubled(Direction direction, bool reverse_is_sound) const {
+bool LossDetector::is_troubled(Direction direction, bool reverse_is_sound) const {
   return (evidence_[Loops::kCable].is_troubled() || has_met_burst_) &&
          (reverse_is_sound || !has_detours() || detours_[direction].all_lost_at != Instant::min());
 }
 
-bool LossTest::is_sound_since(Direction direction, Instant time) const {
+bool LossDetector::is_sound_since(Direction direction, Instant time) const {
   return evidence_[Loops::kCable].is_sound_since(time) || evidence_[direction].is_sound_since(time);
 }
 
-double LossTest::loss(Direction direction) const {
+double LossDetector::loss(Direction direction) const {
   const LossEvidence& cable = evidence_[Loops::kCable];
   const LossEvidence& own = has_detours() ? evidence_[direction] : cable;
   if (std::min(cable.lost_in_a_row(), own.lost_in_a_row()) >= kLossesInABlackhole) return 1;

@@ -5,8 +5,8 @@
 #include <set>
 #include <vector>
 
-#include "core/health/loss_test.h"
-#include "core/health/rate_test.h"
+#include "core/health/loss_detector.h"
+#include "core/health/rate_meter.h"
 #include "core/settings/settings.h"
 #include "core/wire/health_messages.h"
 
@@ -14,29 +14,29 @@ namespace weft {
 
 // The state machine of one cable's two links, on the host that is testing them.
 //
-//     healthy --suspicion--> suspect --probes lost or slow--> failed
+//     healthy --loss report--> suspect --probes lost or slow--> failed
 //        ^  ^                   |                              |  ^
 //        |  +--probes return----+                   this host's turn  trouble
 //        |                                                     v  |
 //        +------------------no trouble for long---------- on probation
 //
 // The link table says whether a link is failed, since all hosts must agree on that. A link is
-// suspect while it has credit, which suspicions buy, or while its evidence is alarming.
-class CableTest {
+// suspect while it has credit, which loss reports buy, or while its evidence is alarming.
+class CableMonitor {
  public:
   // How soon the next probe is wanted.
   enum class Haste : uint8_t { kNone, kRoutine, kSoon, kUrgent };
 
-  CableTest(const Settings& settings, const Timing& timing, const FabricMap& map,
-            const LinkTable& links, Random& random, Link up, Instant now);
-  CableTest(const CableTest&) = delete;
-  CableTest& operator=(const CableTest&) = delete;
+  CableMonitor(const Settings& settings, const Timing& timing, const FabricMap& map,
+               const LinkTable& links, Random& random, Link up, Instant now);
+  CableMonitor(const CableMonitor&) = delete;
+  CableMonitor& operator=(const CableMonitor&) = delete;
 
-  void suspect(const Suspicion& suspicion, Instant now);
+  void suspect(const LossReport& report, Instant now);
   void limit_to_patrol();  // For a test that has just been made.
   void start_probation(Instant now);
 
-  // Another link's failure explains the suspicions so far.
+  // Another link's failure explains the loss reports so far.
   void drop_credit();
 
   // Takes in a link's new state, and returns whether the evidence so far still serves. It does when
@@ -110,8 +110,8 @@ class CableTest {
   Loops loops_;
   std::array<LinkState, 2> states_;  // By direction.
 
-  std::vector<LossTest> losses_;  // By size.
-  std::optional<RateTest> rate_;
+  std::vector<LossDetector> losses_;  // By size.
+  std::optional<RateMeter> rate_;
   Instant rate_tested_at_ = Instant::min();
   int credit_ = 0;  // In routine full-size probes. Small ones go along with them.
   int small_in_a_row_ = 0;
@@ -119,7 +119,7 @@ class CableTest {
   int screening_ = 0;    // Small probes that go in haste, since most faults show in the first few.
   Duration lateness_{};  // The longest that a probe has taken, if one was wrongly given up.
 
-  // What suspicions have said, by direction.
+  // What loss reports have said, by direction.
   struct Reports {
     int count = 0;
     std::set<NodeId> far_leaves;

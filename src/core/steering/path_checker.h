@@ -12,27 +12,27 @@ namespace weft {
 // Finds the paths that still deliver between two hosts, in each direction and whatever their labels
 // say. One host sends down every path; the other does the same, listing those that it heard; and
 // the first lists those that it heard in turn. So one surviving path each way is enough.
-class PathSurvey {
+class PathChecker {
  public:
-  PathSurvey(const Settings& settings, const Timing& timing, FabricMap& map, const LinkTable& links,
-             PathTable& paths)
+  PathChecker(const Settings& settings, const Timing& timing, FabricMap& map,
+              const LinkTable& links, PathTable& paths)
       : settings_(settings), timing_(timing), map_(map), links_(links), paths_(paths) {}
 
-  // A packet to or from `peer` has gone missing. If that goes on, it starts a survey.
+  // A packet to or from `peer` has gone missing. If that goes on, it starts a path check.
   void report_trouble(HostId peer, Instant now);
 
-  void receive(const Survey& survey, HostId peer, PathId path, Instant now);
+  void receive(const PathCheck& check, HostId peer, PathId path, Instant now);
 
   Instant deadline() const;
   void expire(Instant now);
 
  private:
   struct Answer {
-    Survey survey;
+    PathCheck check;
     Instant due_at;
   };
 
-  void send(Survey survey, HostId peer);
+  void send(PathCheck check, HostId peer);
 
   const Settings& settings_;
   const Timing& timing_;
@@ -42,8 +42,8 @@ class PathSurvey {
 
   struct Trouble {
     int signs = 0;
-    int doublings = 0;  // Of the pause between surveys.
-    Instant next_survey_at;
+    int doublings = 0;  // Of the pause between path checks.
+    Instant next_check_at;
   };
   std::map<HostId, Trouble> troubles_;
   std::map<std::pair<HostId, uint8_t>, Answer> answers_;  // By peer and step.

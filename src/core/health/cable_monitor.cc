@@ -1,4 +1,4 @@
-#include "core/health/cable_test.h"
+#include "core/health/cable_monitor.h"
 
 #include <algorithm>
 #include <cmath>
@@ -6,8 +6,8 @@
 namespace weft {
 namespace {
 
-// The least that a suspicion buys: enough small probes to convict a blackhole, and enough full ones
-// to meet a wrong MTU.
+// The least that a loss report buys: enough small probes to convict a blackhole, and enough full
+// ones to meet a wrong MTU.
 constexpr int kScreeningProbes = 160;
 constexpr int kLeastFullProbes = 8;
 constexpr int kPatrolProbes = 8;  // Small ones: two round each kind of loop.
@@ -42,20 +42,20 @@ constexpr int kShorteningForASpine = 16;
 constexpr double kMostLossInBursts = 0.99;
 
 // A tenth, with room for the error of measuring.
-constexpr double kCrawlingBelow = 0.108;
+constexpr double kTooSlowBelow = 0.108;
 
 constexpr int kRoundTripsOfCredit = 400;
 constexpr int kRoundTripsBetweenRateTests = 50;
 constexpr int kRoundTripsRemembered = 4000;
 
 bool was_slow(const LinkState& state) {
-  return state.condition == Condition::kSlow || state.condition == Condition::kCrawling;
+  return state.condition == Condition::kSlow || state.condition == Condition::kTooSlow;
 }
 
 }  // namespace
 
-CableTest::CableTest(const Settings& settings, const Timing& timing, const FabricMap& map,
-                     const LinkTable& links, Random& random, Link up, Instant now)
+CableMonitor::CableMonitor(const Settings& settings, const Timing& timing, const FabricMap& map,
+                           const LinkTable& links, Random& random, Link up, Instant now)
     : settings_(settings),
       timing_(timing),
       self_(map.self()),
@@ -68,7 +68,7 @@ CableTest::CableTest(const Settings& settings, const Timing& timing, const Fabri
   restart(now);
 }
 
-void CableTest::restart(Instant now) {
+void CableMonitor::restart(Instant now) {
   losses_.clear();
   for (const int length : {0, settings_.slot_bytes()}) {
     const bool is_thrifty = length > 0 || probation_since_ != kNever;
@@ -80,7 +80,7 @@ void CableTest::restart(Instant now) {
   active_at_ = now;
 }
 
-void CableTest::start_rate_test(Instant now) {
+void CableMonitor::start_rate_test(Instant now) {
   // A host's own cable has no control to tell its rate from the host's jitter.
   if (up_.touches_host() || settings_.rate_is_nominal || (rate_ && !rate_->is_over())) return;
   const int known = std::min(states_[0].rate_in_percent, states_[1].rate_in_percent);
@@ -88,22 +88,22 @@ void CableTest::start_rate_test(Instant now) {
   rate_tested_at_ = now;
 }
 
-void CableTest::suspect(const Suspicion& suspicion, Instant now) {
+void CableMonitor::suspect(const LossReport& report, Instant now) {
   active_at_ = suspected_at_ = now;
   if (rate_tested_at_ < now - kRoundTripsBetweenRateTests * timing_.round_trip) {
     start_rate_test(now);
   }
-  if (suspicion.losses == 0) {
-    if (suspicion.age > timing_.probe_return) pursued_at_ = now;
+  if (report.losses == 0) {
+    if (report.age > timing_.probe_return) pursued_at_ = now;
     credit_ = std::max(credit_, is_only_patrol_ ? 1 : kLeastFullProbes);
     return;
   }
   if (std::exchange(is_only_patrol_, false)) screening_ = kScreeningProbes;
-  const Direction direction = suspicion.link == up_ ? Loops::kUp : Loops::kDown;
-  weigh_data(direction, suspicion.losses, now);
+  const Direction direction = report.link == up_ ? Loops::kUp : Loops::kDown;
+  weigh_data(direction, report.losses, now);
   Reports& reports = reports_[direction];
   reports.count = std::min(reports.count + 1, kMostReportsPaid);
-  if (suspicion.far_leaf.is_leaf()) reports.far_leaves.insert(suspicion.far_leaf);
+  if (report.far_leaf.is_leaf()) reports.far_leaves.insert(report.far_leaf);
   // A link that is known to lose a little is watched only for getting worse.
   const bool is_gray = states_[direction].condition == Condition::kGray;
   if (reports.count <= kReportsScreened && !is_gray) screening_ = kScreeningProbesAfterLoss;
@@ -112,7 +112,7 @@ void CableTest::suspect(const Suspicion& suspicion, Instant now) {
 
 // Nobody counts the packets that cross a link, but they cannot outnumber what it could have
 // carried. So this is the least that the loss can be, and close to the truth when it matters most.
-void CableTest::weigh_data(Direction direction, int losses, Instant now) {
+void CableMonitor::weigh_data(Direction direction, int losses, Instant now) {
   Reports& reports = reports_[direction];
   reports.evidence.count_batch(losses,
                                ratio(now - std::exchange(reports.weighed_at, now), timing_.packet));
@@ -125,7 +125,7 @@ void CableTest::weigh_data(Direction direction, int losses, Instant now) {
 
 // A blackhole anywhere on a spine takes much of the data of all its links. So full-size probes wait
 // until small ones have had time to find it.
-bool CableTest::loses_data(Direction direction, Size size, Instant now) const {
+bool CableMonitor::loses_data(Direction direction, Size size, Instant now) const {
   const Instant since = reports_[direction].heavy_since;
   if (size == kSmall) return since != kNever;
   return since < now - timing_.probe_patience && !is_loss_of_any_size();
@@ -133,13 +133,13 @@ bool CableTest::loses_data(Direction direction, Size size, Instant now) const {
 
 // Hosts patrol without cause, and a slow or busy peer raises doubts without end. So these must cost
 // next to nothing, even on a slow cable. One lost probe raises the alarm, and buys the rest.
-void CableTest::limit_to_patrol() {
+void CableMonitor::limit_to_patrol() {
   is_only_patrol_ = true;
   screening_ = kPatrolProbes;
   credit_ = 1;
 }
 
-bool CableTest::outlive(const LinkState& state) {
+bool CableMonitor::outlive(const LinkState& state) {
   if (!is_whole() || !state.failed() || probation_since_ != kNever) return false;
   const Direction direction = state.link == up_ ? Loops::kUp : Loops::kDown;
   states_[direction] = state;
@@ -149,13 +149,13 @@ bool CableTest::outlive(const LinkState& state) {
   return true;
 }
 
-void CableTest::drop_credit() {
+void CableMonitor::drop_credit() {
   credit_ = std::min(credit_, kLeastFullProbes);
   screening_ = std::min(screening_, kScreeningProbes);
   reports_ = {};
 }
 
-void CableTest::start_probation(Instant now) {
+void CableMonitor::start_probation(Instant now) {
   // It would wipe out the evidence against the other direction, which a host is still asking about.
   const bool is_pursued = pursued_at_ > now - 2 * timing_.probe_patience;
   if (probation_since_ != kNever || losses_stand_at_ != kNever || is_pursued) return;
@@ -164,27 +164,27 @@ void CableTest::start_probation(Instant now) {
   if (was_slow(states_[0]) || was_slow(states_[1])) start_rate_test(now);
 }
 
-bool CableTest::has_cleared(Link link, Instant time) const {
+bool CableMonitor::has_cleared(Link link, Instant time) const {
   return !is_alarming(kSmall) && !is_alarming(kFull) &&
          losses_[kFull].crossed_at(link == up_ ? Loops::kUp : Loops::kDown) >= time;
 }
 
-bool CableTest::is_passing_probation() const {
+bool CableMonitor::is_passing_probation() const {
   return probation_since_ != kNever && losses_[kSmall].lost_in_all() == 0;
 }
 
-bool CableTest::is_control_alarming() const {
-  return std::ranges::any_of(losses_, &LossTest::is_control_alarming);
+bool CableMonitor::is_control_alarming() const {
+  return std::ranges::any_of(losses_, &LossDetector::is_control_alarming);
 }
 
-bool CableTest::is_alarming(Size size) const {
+bool CableMonitor::is_alarming(Size size) const {
   return std::ranges::any_of(Loops::kDirections, [&](Direction direction) {
     return !states_[direction].failed() &&
            losses_[size].is_alarming(direction, is_reverse_sound(direction));
   });
 }
 
-CableTest::Haste CableTest::haste_of(Size size, Instant now) const {
+CableMonitor::Haste CableMonitor::haste_of(Size size, Instant now) const {
   if (rate_ && rate_->may_be_crawling()) return Haste::kNone;
   if (size == kSmall && screening_ > 0) return Haste::kUrgent;
   // While a verdict waits, the control has more chances to show that the fault is this host's.
@@ -194,7 +194,7 @@ CableTest::Haste CableTest::haste_of(Size size, Instant now) const {
   return credit_ > 0 || probation_since_ != kNever ? Haste::kRoutine : Haste::kNone;
 }
 
-bool CableTest::wants_small_probes() const {
+bool CableMonitor::wants_small_probes() const {
   if (!is_whole()) return is_alarming(kSmall);
   // They stand in for full-size ones, so a chance loss among them must soon be shown up as that.
   // They spend no credit, so only the part of it that expires may keep them going.
@@ -202,7 +202,7 @@ bool CableTest::wants_small_probes() const {
   return stands_in || losses_[kSmall].may_fail(Loops::kCable, 0, is_gray());
 }
 
-bool CableTest::wants_full_probes(Instant now) const {
+bool CableMonitor::wants_full_probes(Instant now) const {
   return !is_loss_of_any_size() &&
          std::ranges::any_of(Loops::kDirections, [&](Direction direction) {
            const double data_loss =
@@ -215,14 +215,14 @@ bool CableTest::wants_full_probes(Instant now) const {
          });
 }
 
-CableTest::Haste CableTest::haste(Instant now) const {
+CableMonitor::Haste CableMonitor::haste(Instant now) const {
   const Haste loss = std::max(haste_of(kSmall, now), haste_of(kFull, now));
   if (!rate_ || !rate_->has_probe(now)) return loss;
   // A link that is merely slow stays in use, so there is no hurry to name it.
   return rate_->may_be_crawling() ? Haste::kUrgent : std::max(loss, Haste::kRoutine);
 }
 
-int CableTest::small_per_full() const {
+int CableMonitor::small_per_full() const {
   const bool is_on_probation = probation_since_ != kNever;
   if (is_on_probation && (states_[0].spares_small_packets || states_[1].spares_small_packets)) {
     return 1;
@@ -231,7 +231,7 @@ int CableTest::small_per_full() const {
                                                             : kSmallPerFull;
 }
 
-Packet CableTest::next_probe(Instant now) {
+Packet CableMonitor::next_probe(Instant now) {
   active_at_ = now;
   const Haste small = haste_of(kSmall, now);
   const Haste full = haste_of(kFull, now);
@@ -254,11 +254,11 @@ Packet CableTest::next_probe(Instant now) {
   return probe;
 }
 
-void CableTest::probe_returned(const Packet& probe, Instant arrived_at, Instant now) {
+void CableMonitor::probe_returned(const Packet& probe, Instant arrived_at, Instant now) {
   if (rate_ && rate_->id() == probe.stream_id) {
     return rate_->probe_returned(probe.offset, arrived_at, now);
   }
-  const auto test = std::ranges::find(losses_, probe.stream_id, &LossTest::id);
+  const auto test = std::ranges::find(losses_, probe.stream_id, &LossDetector::id);
   if (test == losses_.end() || test->probe_returned(probe.offset, now)) return;
   // Slowness is not loss. The test starts again, and waits longer.
   lateness_ = std::clamp(Timestamp::of(now).since(probe.sent_at), lateness_,
@@ -267,23 +267,23 @@ void CableTest::probe_returned(const Packet& probe, Instant arrived_at, Instant 
   restart(now);
 }
 
-double CableTest::in_flight() const {
+double CableMonitor::in_flight() const {
   const double small =
       std::max(0.125, static_cast<double>(kHeaderBytes) / (kHeaderBytes + settings_.slot_bytes()));
   return static_cast<double>(losses_[kSmall].in_flight()) * small +
          static_cast<double>(losses_[kFull].in_flight());
 }
 
-Instant CableTest::deadline(Instant now) const {
+Instant CableMonitor::deadline(Instant now) const {
   const Instant oldest =
       std::min(losses_[kSmall].oldest_sent_at(), losses_[kFull].oldest_sent_at());
   const Instant train = rate_ && !rate_->has_probe(now) ? rate_->deadline() : kNever;
   return std::min({losses_stand_at_, train, oldest == kNever ? kNever : oldest + overdue_after()});
 }
 
-void CableTest::expire(Instant now) {
+void CableMonitor::expire(Instant now) {
   const bool had_lost = losses_[kFull].lost_in_all() > 0;
-  for (LossTest& test : losses_) test.count(now - overdue_after(), now);
+  for (LossDetector& test : losses_) test.count(now - overdue_after(), now);
   if (!had_lost && losses_[kFull].lost_in_all() > 0 && is_whole()) {
     screening_ = kScreeningProbesForSize;
   }
@@ -293,7 +293,7 @@ void CableTest::expire(Instant now) {
     screening_ = 0;
   }
   // What was lost while this host was itself cut off would outweigh all later evidence.
-  if (std::ranges::any_of(losses_, &LossTest::has_outlived_outage)) restart(now);
+  if (std::ranges::any_of(losses_, &LossDetector::has_outlived_outage)) restart(now);
   if (rate_) rate_->expire(now);
   for (const Direction direction : Loops::kDirections) weigh_data(direction, 0, now);
   if (suspected_at_ < now - kRoundTripsOfCredit * timing_.round_trip) {
@@ -301,14 +301,14 @@ void CableTest::expire(Instant now) {
   }
 }
 
-bool CableTest::is_over(Instant now) const {
+bool CableMonitor::is_over(Instant now) const {
   const int remembered = reports_[0].count + reports_[1].count > 0 ? kRoundTripsRemembered
                                                                    : kRoundTripsBetweenRateTests;
   return now > active_at_ + remembered * timing_.round_trip && haste(now) == Haste::kNone &&
          deadline(now) == kNever;
 }
 
-std::optional<LinkState> CableTest::find_loss(Direction direction, Instant now) const {
+std::optional<LinkState> CableMonitor::find_loss(Direction direction, Instant now) const {
   if (states_[direction].failed()) return std::nullopt;
   LinkState state{.link = link_of(direction)};
   const bool is_most_reported =
@@ -322,7 +322,7 @@ std::optional<LinkState> CableTest::find_loss(Direction direction, Instant now) 
        (is_loss_of_any_size() && losses_[kFull].sent_in_all() >= kFullProbesBeforeNaming));
   // In the midst of a burst a link looks dead, and would get too short a probation.
   const bool is_bursty = losses_[kSmall].has_outlived_burst();
-  for (const LossTest& test : losses_) {
+  for (const LossDetector& test : losses_) {
     double loss = 0;
     const bool needs_only_locating = loses_data(direction, test.length() > 0 ? kFull : kSmall, now);
     if (test.has_failed(direction, is_reverse_sound(direction), needs_only_locating, now)) {
@@ -342,31 +342,31 @@ std::optional<LinkState> CableTest::find_loss(Direction direction, Instant now) 
   return std::nullopt;
 }
 
-std::optional<LinkState> CableTest::find_rate(Direction direction) const {
+std::optional<LinkState> CableMonitor::find_rate(Direction direction) const {
   const double share = rate_ ? rate_->share(direction).value_or(1) : 1;
-  const Condition condition = share < kCrawlingBelow ? Condition::kCrawling : Condition::kSlow;
+  const Condition condition = share < kTooSlowBelow ? Condition::kTooSlow : Condition::kSlow;
   if (share == 1 || condition <= states_[direction].condition) return std::nullopt;
   return LinkState{.link = link_of(direction),
                    .condition = condition,
                    .rate_in_percent = static_cast<uint8_t>(std::lround(100 * share))};
 }
 
-bool CableTest::may_recover(Direction direction) const {
+bool CableMonitor::may_recover(Direction direction) const {
   const Condition condition = states_[direction].condition;
   if (condition == Condition::kHealthy) return false;
   if (was_slow(states_[direction]) && rate_ && rate_->is_over() &&
-      rate_->share(direction).value_or(0) < (is_failure(condition) ? kCrawlingBelow : 1)) {
+      rate_->share(direction).value_or(0) < (is_failure(condition) ? kTooSlowBelow : 1)) {
     return false;
   }
-  return std::ranges::none_of(losses_, [&](const LossTest& test) {
+  return std::ranges::none_of(losses_, [&](const LossDetector& test) {
     return condition == Condition::kGray ? test.lost_in_all() > 0
                                          : test.is_troubled(direction, is_reverse_sound(direction));
   });
 }
 
-bool CableTest::has_recovered(Direction direction, Instant now) const {
+bool CableMonitor::has_recovered(Direction direction, Instant now) const {
   const LinkState& state = states_[direction];
-  const LossTest& decisive = losses_[state.spares_small_packets ? kFull : kSmall];
+  const LossDetector& decisive = losses_[state.spares_small_packets ? kFull : kSmall];
   const bool is_short = was_spine_out_ && state.relapses == 0 &&
                         state.condition == Condition::kBlackholed && !state.spares_small_packets;
   const Duration probation = timing_.probation(state) / (is_short ? kShorteningForASpine : 1);
@@ -376,11 +376,11 @@ bool CableTest::has_recovered(Direction direction, Instant now) const {
 
 // Probes are given up early, to keep the test moving. So a verdict waits for any that were only
 // late, and waits anew if the second direction joins the first.
-bool CableTest::have_losses_stood(size_t directions, Instant now) {
+bool CableMonitor::have_losses_stood(size_t directions, Instant now) {
   if (losses_stand_at_ == kNever || directions > directions_waiting_) {
     directions_waiting_ = directions;
     screening_ = kScreeningProbes;  // They show whether it was only a burst.
-    const bool is_flowing = std::ranges::all_of(losses_, &LossTest::is_flowing);
+    const bool is_flowing = std::ranges::all_of(losses_, &LossDetector::is_flowing);
     losses_stand_at_ = now + timing_.probe_patience - timing_.probe_return + lateness_ -
                        (is_flowing ? settings_.stall_allowance : 0s);
   }
@@ -391,7 +391,7 @@ bool CableTest::have_losses_stood(size_t directions, Instant now) {
   return false;
 }
 
-std::vector<LinkState> CableTest::take_findings(Instant now) {
+std::vector<LinkState> CableMonitor::take_findings(Instant now) {
   std::vector<LinkState> findings;
   for (const Direction direction : Loops::kDirections) {
     if (const auto found = find_loss(direction, now)) findings.push_back(*found);

@@ -13,13 +13,13 @@ namespace weft {
 // A stream of probes of one size, taking a cable's loops in turn, and what their fates show.
 // Probes travel in the priority class, where data does not reach, so a loss among short delays is a
 // fault.
-class LossTest {
+class LossDetector {
  public:
   using Direction = Loops::Kind;
 
   // A thrifty test sends probes round the control and the detours only after a loss.
-  LossTest(const Loops& loops, const Timing& timing, int length, bool is_thrifty, uint64_t id,
-           Instant now);
+  LossDetector(const Loops& loops, const Timing& timing, int length, bool is_thrifty, uint64_t id,
+               Instant now);
 
   uint64_t id() const { return id_; }
   int length() const { return length_; }
@@ -60,7 +60,7 @@ class LossTest {
   // Whether it has carried many probes, and lost too few to fail.
   bool is_mild() const;
   // Whether this cable loses so often that `other`, a test with larger probes, shows nothing new.
-  bool accounts_for(const LossTest& other) const;
+  bool accounts_for(const LossDetector& other) const;
   bool has_lost_lately() const { return evidence_[Loops::kCable].has_lost_lately(); }
   bool has_met_burst() const { return has_met_burst_; }
   bool has_outlived_burst() const { return has_outlived_burst_; }

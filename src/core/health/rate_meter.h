@@ -11,11 +11,11 @@ namespace weft {
 // all data, so it returns spread out by the slowest link that it crossed and by nothing else.
 // Hosts' jitter spreads it too, so a link is slow only if its quickest train is slower than the
 // control's slowest. One quick train ends the test, and so does one that shows nothing new.
-class RateTest {
+class RateMeter {
  public:
   // `known_share` is the part of the nominal rate at which the cable is already held to run.
-  RateTest(const Loops& loops, const Timing& timing, int length, double known_share, uint64_t seed,
-           Instant now);
+  RateMeter(const Loops& loops, const Timing& timing, int length, double known_share, uint64_t seed,
+            Instant now);
 
   uint64_t id() const { return id_; }
   bool is_over() const { return is_over_; }
