@@ -30,6 +30,7 @@ and commits, why one won, and what we guessed wrong. If you read three, read the
 | [client-memory-and-restarts](client-memory-and-restarts.md) | Progress lives with the application, and the daemon remembers nothing. |
 | [who-took-part](who-took-part.md) | Ranks have incarnations, and a sender believes "completed" only of a stream that was accepted from it. |
 | [timeouts-and-weights](timeouts-and-weights.md) | Idle hosts subscribe to their peers' progress, and files yield to training in both directions. |
+| [one-outcome](one-outcome.md) | The library and a frozen daemon can both end an operation, so one compare-and-swap decides. |
 | [client-waiting-and-copies](client-waiting-and-copies.md) | How a rank waits, and how its bytes are copied. |
 | [python-binding](python-binding.md), [nccl-plugin](nccl-plugin.md) | Fitting PyTorch and NCCL onto the C API. |
 

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/core.h>
 #include <sys/mman.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <bit>
@@ -210,6 +211,22 @@ void Arena::withdraw() {
     WEFT_CHECK(mmap(address, block.reserved, PROT_READ | PROT_WRITE,
                     MAP_PRIVATE | MAP_FIXED | MAP_NORESERVE, descriptor(), offset) == address);
   }
+}
+
+// A private page follows the file until it is first written. The pages at the ends hold other bytes
+// too, so a write makes copies of them. Those between are replaced, which takes no time or memory.
+void Arena::detach(Extent output) {
+  const uint64_t end = output.offset + output.bytes;
+  for (const uint64_t offset : {output.offset, end - 1}) {
+    *static_cast<volatile std::byte*>(memory_->base() + offset) = std::byte{0};
+  }
+  const auto page = static_cast<uint64_t>(sysconf(_SC_PAGESIZE));
+  const uint64_t first_whole = round_up(output.offset, page);
+  const uint64_t last_whole = end / page * page;
+  if (first_whole >= last_whole) return;
+  void* const address = memory_->base() + first_whole;
+  WEFT_CHECK(mmap(address, last_whole - first_whole, PROT_READ | PROT_WRITE,
+                  MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED | MAP_NORESERVE, -1, 0) == address);
 }
 
 }  // namespace weft::clients

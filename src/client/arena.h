@@ -48,6 +48,10 @@ class Arena {
   // answering in mid-operation: were it to wake, it would send whatever the inputs then held.
   void withdraw();
 
+  // After withdraw(), the converse: the application sees nothing that the daemon writes to this
+  // output, whose bytes may be lost.
+  void detach(Extent output);
+
  private:
   struct Block {
     uint64_t reserved = 0;

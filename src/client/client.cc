@@ -143,7 +143,7 @@ void Client::fail(Membership& membership, const Error& error) {
 // Only while no daemon holds the operations' memory.
 void Client::fail_unfinished(const Membership& membership, const Error& error) {
   for (Operation* operation : unfinished()) {
-    if (operation->membership.get() == &membership) slot_of(*operation).conclude(error);
+    if (operation->membership.get() == &membership) take_back(*operation, error);
   }
 }
 
@@ -256,19 +256,33 @@ bool Client::wait(const Operation& operation, Instant deadline) {
 }
 
 Status Client::release(Operation& operation) {
-  Status status = slot_of(operation).outcome();
+  // The lock also waits for give_up(), which has yet to put the buffers out of the daemon's reach.
+  std::unique_lock lock(mutex_);
+  Status status = outcome_of(operation);
+  lock.unlock();
   if (status) status = operation.loan.deliver_output(arena_);
-  const std::lock_guard lock(mutex_);
+  lock.lock();
   settle(operation);
   free_slot(operation);
   return status;
+}
+
+// Ends an operation without the daemon. Returns false if that has decided its outcome first.
+bool Client::take_back(Operation& operation, const Error& error) {
+  if (!slot_of(operation).take_back()) return false;
+  operation.taken_back = error;
+  return true;
+}
+
+Status Client::outcome_of(const Operation& operation) const {
+  return operation.taken_back ? *operation.taken_back : slot_of(operation).outcome();
 }
 
 // Records the outcome of a concluded operation for the next daemon. Harmless to repeat.
 void Client::settle(const Operation& operation) {
   Membership* const membership = operation.membership.get();
   if (membership == nullptr) return;
-  const Status status = slot_of(operation).outcome();
+  const Status status = outcome_of(operation);
   if (!status) {
     if (!membership->failure) membership->failure = status.error();
   } else if (operation.sequence) {

@@ -62,6 +62,8 @@ class Client {
   void free_slot(Operation& operation);
   void launch(Operation& operation, Outgoing message);
   void send(Outgoing message);
+  bool take_back(Operation& operation, const Error& error);
+  Status outcome_of(const Operation& operation) const;
   void settle(const Operation& operation);
   void fail(Membership& membership, const Error& error);
   void fail_unfinished(const Membership& membership, const Error& error);

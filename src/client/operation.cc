@@ -52,6 +52,10 @@ void Loan::return_to(Arena& arena) {
   *this = {};
 }
 
+void Loan::detach_output(Arena& arena) const {
+  if (output_.pinned && !output_.is_borrowed) arena.detach(*output_.pinned);
+}
+
 Status Loan::stage_input(const Arena& arena) const {
   return input_.is_borrowed ? arena.copy_in(input_.extent, application_input_) : Status();
 }

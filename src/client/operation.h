@@ -21,6 +21,9 @@ class Loan {
                  uint64_t workspace_bytes);
   void return_to(Arena& arena);
 
+  // For an operation that is taken back from a daemon which may yet wake and write its output.
+  void detach_output(Arena& arena) const;
+
   // The copies, which need no lock.
   Status stage_input(const Arena& arena) const;
   Status deliver_output(const Arena& arena) const;
@@ -58,6 +61,8 @@ struct Operation {
   std::shared_ptr<Membership> membership;  // None for a file or a question.
   std::optional<uint64_t> sequence;        // None for a join.
   Loan loan;
+
+  std::optional<Error> taken_back;  // Why the library, and not the daemon, has ended it.
 };
 
 // Enough for any schedule's progress words and scratch. Pages that are not touched cost nothing.

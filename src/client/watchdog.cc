@@ -47,6 +47,10 @@ Client::Client(Arena arena, const std::filesystem::path& socket)
 Client::~Client() {
   std::unique_lock lock(mutex_);
   while (!memberships_.empty()) depart(*memberships_.begin()->second);
+  // No peer must hear that these have arrived. Files are left, since they go on without us.
+  for (Operation* operation : unfinished()) {
+    if (operation->sequence) slot_of(*operation).take_back();
+  }
   is_stopping_ = true;
   wake_keeper();
   lock.unlock();
@@ -113,15 +117,13 @@ void Client::tend_link(Instant now) {
     if (!was_up) return;
     retry_delay_ = kFirstRetryDelay;
     silent_since_ = now;
-    for (const Operation& operation : operations_) {
+    for (Operation& operation : operations_) {
       if (!operation.is_active) continue;
       // The daemon may have died between storing an outcome and waking its waiter, or before it
       // acted on an abort.
       slot_of(operation).wake();
       Membership* const membership = operation.membership.get();
-      if (membership && membership->failure && !slot_of(operation).is_concluded()) {
-        slot_of(operation).conclude(*membership->failure);
-      }
+      if (membership && membership->failure) take_back(operation, *membership->failure);
     }
   } else if (!*welcome) {
     link_.flush();
@@ -142,7 +144,7 @@ void Client::reintroduce() {
     if (!operation.is_active) continue;
     if (slot_of(operation).is_concluded()) {
       settle(operation);
-    } else if (slot_of(operation).succeeded != 0) {
+    } else if (slot_of(operation).is_claimed()) {
       record_success(operation);
       succeeded_unheard.push_back(&operation);
     }
@@ -179,8 +181,9 @@ void Client::watch_silence(Instant now) {
   const std::vector<Operation*> waiting = unfinished();
   if (waiting.empty()) return;
   if (!silent_since_) {
-    silent_since_ = now;
     link_.send({encode(Ping{})});
+    // Not `now`: this process may have been stopped since, which is no fault of the daemon's.
+    silent_since_ = clock_now();
   }
   for (Operation* operation : waiting) {
     const Duration silence = now - std::max(*silent_since_, operation->started);
@@ -195,16 +198,24 @@ void Client::watch_silence(Instant now) {
     if (operation->membership != nullptr) {
       fail(*operation->membership, error);
     } else {
-      slot_of(*operation).conclude(error);
+      take_back(*operation, error);
     }
   }
 }
 
+// The outcomes are decided first. Whatever the daemon has won was then complete while the memory
+// was still shared, and it can win nothing afterwards.
 void Client::give_up(const Error& error) {
   broken_ = error;
+  std::vector<Operation*> taken_back;
+  for (Operation* operation : unfinished()) {
+    if (take_back(*operation, error)) taken_back.push_back(operation);
+  }
   arena_.withdraw();
+  for (const Operation* operation : taken_back) operation->loan.detach_output(arena_);
   link_.close();
-  for (Operation* operation : unfinished()) slot_of(*operation).conclude(error);
+  // The daemon may be frozen between storing an outcome and waking its waiter.
+  for (const Operation& operation : operations_) slot_of(operation).wake();
 }
 
 }  // namespace weft::clients

@@ -20,7 +20,7 @@
 // A message is one of the structures below, then a tail whose meaning each describes.
 namespace weft::clients {
 
-inline constexpr uint32_t kProtocolVersion = 2;
+inline constexpr uint32_t kProtocolVersion = 3;
 inline constexpr int kMostRanks = 1 << 16;
 inline constexpr size_t kLongestMessage = kMostRanks * sizeof(HostId) + 256;
 inline constexpr uint32_t kNoSlot = 0xffffffff;

@@ -12,10 +12,13 @@
 namespace weft::clients {
 
 void Slot::clear() {
-  succeeded = 0;
   schedule_fingerprint = 0;
   incarnation = 0;
-  outcome_ = kPending;
+  state_ = kPending;
+}
+
+bool Slot::claim_success() {
+  return change(kPending, kClaimed);
 }
 
 void Slot::conclude(const Status& status) {
@@ -25,22 +28,30 @@ void Slot::conclude(const Status& status) {
     message_[length] = '\0';
     outcome = kFirstError + static_cast<uint32_t>(status.error().code);
   }
-  outcome_.store(outcome, std::memory_order_release);
+  if (!change(kPending, outcome)) change(kClaimed, kSuccess);
   wake();
+}
+
+bool Slot::take_back() {
+  const bool has_won = change(kPending, kTakenBack);
+  if (!has_won) change(kClaimed, kSuccess);
+  wake();
+  return has_won;
 }
 
 // std::atomic::wait would not do: it neither crosses processes nor takes a timeout.
 void Slot::wake() {
-  syscall(SYS_futex, &outcome_, FUTEX_WAKE, INT_MAX, nullptr, nullptr, 0);
+  syscall(SYS_futex, &state_, FUTEX_WAKE, INT_MAX, nullptr, nullptr, 0);
 }
 
 void Slot::sleep(Duration at_most) {
   const timespec timeout = to_timespec(at_most);
-  syscall(SYS_futex, &outcome_, FUTEX_WAIT, kPending, &timeout, nullptr, 0);
+  const uint32_t state = state_;
+  if (!is_final(state)) syscall(SYS_futex, &state_, FUTEX_WAIT, state, &timeout, nullptr, 0);
 }
 
 Status Slot::outcome() const {
-  const uint32_t outcome = outcome_.load(std::memory_order_acquire);
+  const uint32_t outcome = state_;
   if (outcome == kSuccess) return {};
   return Error{static_cast<ErrorCode>(outcome - kFirstError),
                std::string(message_.data(), strnlen(message_.data(), message_.size()))};

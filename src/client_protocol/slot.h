@@ -11,24 +11,42 @@ namespace weft::clients {
 
 // Where the daemon reports on one request. It lies in the client's memory, so it outlives the
 // daemon, and the daemon believes nothing in it that could harm anyone but that client's group.
+//
+// The daemon and the library can both end a request, and either may be frozen at any instruction.
+// So one word decides, it leaves the pending state only by compare-and-swap, and the loser obeys:
+//
+//     pending --> claimed --> succeeded     the daemon has won
+//     pending --> succeeded or failed       the daemon has won
+//     pending --> taken back                the library has won
 class Slot {
  public:
   // By the client, before it names the slot in a message.
   void clear();
 
-  // Stores the outcome and wakes whoever waits.
-  void conclude(const Status& status);
-  void wake();
+  // By the daemon, before it lets any peer or rank know of a success. False if it has lost.
+  //
+  // The rank is not told yet. One that has been told may leave at once, so should the daemon die
+  // just then, the host's other ranks must be able to tell without it.
+  bool claim_success();
 
-  bool is_concluded() const { return outcome_.load(std::memory_order_acquire) != kPending; }
+  // Stores the outcome, unless it is decided already, and wakes whoever waits. A claimed success
+  // stands, whatever `status` is.
+  void conclude(const Status& status);
+
+  // By the library, when it gives up on its daemon. False if it has lost, and the request then has
+  // the daemon's outcome.
+  bool take_back();
+
+  bool is_claimed() const { return state_ == kClaimed; }
+  bool is_taken_back() const { return state_ == kTakenBack; }
+  bool is_concluded() const { return is_final(state_); }
+
+  // Once it is concluded, and was not taken back.
   Status outcome() const;
 
   // May return early.
   void sleep(Duration at_most);
-
-  // Set for every local rank before any is told of success. A rank that has been told may leave at
-  // once, so should the daemon die just then, the others must be able to tell without it.
-  std::atomic<uint32_t> succeeded;
+  void wake();
 
   // Names the schedule that the workspace's progress words belong to. Zero until they are cleared.
   std::atomic<uint64_t> schedule_fingerprint;
@@ -47,9 +65,14 @@ class Slot {
   static constexpr uint32_t kPending = 0;
   static constexpr uint32_t kSuccess = 1;
   static constexpr uint32_t kFirstError = 2;
+  static constexpr uint32_t kClaimed = 0x100;
+  static constexpr uint32_t kTakenBack = 0x101;
 
-  std::atomic<uint32_t> outcome_;  // A futex.
-  std::array<char, 972> message_;
+  static bool is_final(uint32_t state) { return state != kPending && state != kClaimed; }
+  bool change(uint32_t from, uint32_t to) { return state_.compare_exchange_strong(from, to); }
+
+  std::atomic<uint32_t> state_;    // A futex.
+  std::array<char, 980> message_;  // Only the daemon writes it, since it may do so before it loses.
 };
 
 inline constexpr uint32_t kSlots = 1024;

@@ -12,7 +12,7 @@ HELLO, WELCOME, PING, JOIN, RECALL, SUBMIT, ABORT, LEAVE, FILE, FIND_CALLER = ra
 NO_SLOT = 0xffffffff
 INCARNATION, WEIGHT = 0x1234567890, 16
 MEMORY_BYTES = 64 << 30
-PENDING, SUCCEEDED = 0, 1
+PENDING, SUCCEEDED, CLAIMED = 0, 1, 0x100
 PEERS, INPUT, OUTPUT, WORKSPACE = (3 << 19, 2 << 20, 3 << 20, 4 << 20)
 
 
@@ -27,16 +27,17 @@ class Memory:
         return 8 + 1024 * slot
 
     def outcome(self, slot):
-        return struct.unpack_from("I", self.bytes, self._slot(slot) + 48)[0]
+        state = struct.unpack_from("I", self.bytes, self._slot(slot) + 40)[0]
+        return PENDING if state == CLAIMED else state
 
     def message(self, slot):
-        return self.bytes[self._slot(slot) + 52:self._slot(slot + 1)].split(b"\0")[0].decode()
+        return self.bytes[self._slot(slot) + 44:self._slot(slot + 1)].split(b"\0")[0].decode()
 
     def conclude(self, slot, outcome=SUCCEEDED):
-        struct.pack_into("I", self.bytes, self._slot(slot) + 48, outcome)
+        struct.pack_into("I", self.bytes, self._slot(slot) + 40, outcome)
 
     def mark_succeeded(self, slot):
-        struct.pack_into("I", self.bytes, self._slot(slot), 1)
+        self.conclude(slot, CLAIMED)
 
 
 def make_memory(size=MEMORY_BYTES, seals=fcntl.F_SEAL_SHRINK):
@@ -62,7 +63,7 @@ def file_order(receiver, name, slot=1):
 
 
 class RawClient:
-    def __init__(self, path, file=None, version=2):
+    def __init__(self, path, file=None, version=3):
         self.file = file or make_memory()
         self.socket = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET)
         self.socket.connect(str(path))

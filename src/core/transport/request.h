@@ -46,6 +46,19 @@ inline constexpr Weight kFileWeight = 1;  // Of all files together, and the lowe
 inline constexpr Weight kDefaultWeight = 16;
 inline constexpr Weight kGreatestWeight = 256;
 
+// Those who wait for an operation. They may give up on their host at any moment, even while it is
+// frozen, so it must ask them before it tells a peer that anything is complete.
+class Requesters {
+ public:
+  virtual ~Requesters() = default;
+
+  // An error if any of them has given up.
+  virtual Status check_waiting() const = 0;
+
+  // Makes success final, so that none can give up any more. An error if one was first.
+  virtual Status claim_success() = 0;
+};
+
 // Asks a host to play its part in an operation. Submitting it again to a restarted daemon, with
 // the same storage, resumes it.
 struct Request {
@@ -65,6 +78,9 @@ struct Request {
   Participants* participants = nullptr;
   bool is_file() const { return participants == nullptr; }
   Incarnation own_incarnation() const { return is_file() ? 0 : participants->own_incarnation(); }
+
+  // Must live as long as the storage. None if nobody can end the operation but this host.
+  Requesters* requesters = nullptr;
 
   // What observers are told instead of `id`. A file that starts again from nothing does so in a new
   // group, and must still be seen to repeat itself.

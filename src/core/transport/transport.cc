@@ -101,6 +101,11 @@ void Transport::follow_up(Operation& operation, Instant now) {
   }
   const Request& request = operation.request();
   const OperationId id = request.id;
+  // Acknowledgements are written only as they leave, so the last one has not been yet.
+  if (request.requesters != nullptr) {
+    const Status claimed = request.requesters->claim_success();
+    if (!claimed) return abort(id.group, request.hosts, claimed.error(), now);
+  }
   operation.flush_acks(now);
   operation.progress().advance(now);
   operation.report_progress(now, /*is_last=*/true);
@@ -305,7 +310,14 @@ void Transport::receive_data(const Packet& packet, Instant now) {
   }
   Operation& operation = *holder->operation;
   context_.steering.count_traffic(now);
-  operation.receive_data(*holder->receiver, packet, now);
+  Receiver& receiver = *holder->receiver;
+  operation.receive_data(receiver, packet, now);
+  // A peer may need no more than this one stream to succeed, though the operation goes on here.
+  if (const Request& request = operation.request();
+      receiver.is_finished() && request.requesters != nullptr) {
+    const Status waiting = request.requesters->check_waiting();
+    if (!waiting) return abort(request.id.group, request.hosts, waiting.error(), now);
+  }
   follow_up(operation, now);
 }
 

@@ -43,11 +43,7 @@ void LocalGroup::leave(int rank, Instant now) {
 void LocalGroup::lose(int rank, Instant now) {
   present_.erase(rank);
   departed_.insert(rank);
-  fail({ErrorCode::kPeerLost,
-        fmt::format("rank {} on {} died, or gave up on its daemon, without leaving its group: form "
-                    "a new one",
-                    rank, daemon_.name())},
-       now);
+  fail(rank_lost(rank, daemon_.self), now);
 }
 
 Instant LocalGroup::add(const Submit& submit, Part part, Instant now) {

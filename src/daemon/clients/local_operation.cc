@@ -16,6 +16,14 @@ constexpr size_t kCacheLine = 64;
 
 }  // namespace
 
+Error rank_lost(int rank, HostId host) {
+  return {
+      ErrorCode::kPeerLost,
+      fmt::format("rank {} on host{} died, or gave up on its daemon, without leaving its group: "
+                  "form a new one",
+                  rank, host)};
+}
+
 LocalOperation::LocalOperation(const Collective& collective, const Roster& roster, HostId self,
                                Duration timeout, Weight weight)
     : collective_(collective),
@@ -73,6 +81,7 @@ bool LocalOperation::has_only_parts_of(Incarnation incarnation) const {
 }
 
 Result<Request> LocalOperation::start(OperationId id, const Settings& settings) {
+  if (Status waiting = check_waiting(); !waiting) return waiting.error();
   Result<Schedule>& schedule = *plan_->schedule;
   if (!schedule) return schedule.error();
 
@@ -94,7 +103,8 @@ Result<Request> LocalOperation::start(OperationId id, const Settings& settings) 
                  .storage = storage_.get(),
                  .timeout = timeout_,
                  .weight = weight_,
-                 .participants = participants_.get()};
+                 .participants = participants_.get(),
+                 .requesters = this};
 }
 
 Status LocalOperation::identify_ranks(std::span<uint64_t> deliveries) {
@@ -167,10 +177,28 @@ std::vector<RankMemory> LocalOperation::rank_memories() const {
   return ranks;
 }
 
-void LocalOperation::conclude(const Status& status) {
-  if (status) {
-    for (const Part& part : parts_) part.reply.slot().succeeded = 1;
+Status LocalOperation::check_waiting() const {
+  for (const Part& part : parts_) {
+    if (part.reply.slot().is_taken_back()) return rank_lost(part.rank, self_);
   }
+  return {};
+}
+
+// Each rank has its own word, so one may give up after another's success has been claimed. That
+// success stands, and its bytes are right. But a send must not succeed without its receive, which
+// is therefore claimed first.
+Status LocalOperation::claim_success() {
+  if (Status waiting = check_waiting(); !waiting) return waiting;
+  for (const bool receives : {true, false}) {
+    for (const Part& part : parts_) {
+      if (part.receives != receives || part.reply.slot().claim_success()) continue;
+      return rank_lost(part.rank, self_);
+    }
+  }
+  return {};
+}
+
+void LocalOperation::conclude(const Status& status) {
   for (const Part& part : parts_) part.reply.slot().conclude(status);
 }
 

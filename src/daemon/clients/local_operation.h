@@ -24,13 +24,16 @@ struct Part {
   std::span<uint64_t> peers;
 };
 
+// The error for a group whose rank has gone without a word.
+Error rank_lost(int rank, HostId host);
+
 // An operation on one host: gathers the local ranks' parts, and makes one Request of them.
-class LocalOperation {
+class LocalOperation final : public Requesters {
  public:
   LocalOperation(const Collective& collective, const Roster& roster, HostId self, Duration timeout,
                  Weight weight);
   LocalOperation(const LocalOperation&) = delete;
-  ~LocalOperation();
+  ~LocalOperation() override;
 
   // Keeps the part even if it does not fit, so that it hears of the failure with the others.
   Status add(Part part, const Collective& collective);
@@ -51,6 +54,8 @@ class LocalOperation {
   Result<Request> start(OperationId id, const Settings& settings);
   bool is_running() const { return storage_ != nullptr; }
 
+  Status check_waiting() const override;
+  Status claim_success() override;
   void conclude(const Status& status);
 
   const std::string& description() const { return description_; }
