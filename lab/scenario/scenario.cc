@@ -104,7 +104,7 @@ void read_burst(TableReader& table, Fault& fault) {
   Duration burst = kForever;
   table.parsed("burst", burst, parse_duration);
   if (burst == kForever) return;
-  if (burst == 0s) table.fail("burst", "write a time longer than zero, or remove this key");
+  if (burst == 0s) table.fail("burst", "write a time longer than zero, or leave it out");
   if (fault.by_size) table.fail("burst", "a burst drops packets of every size; remove by_size");
   fault.burst = burst;
 }
@@ -122,7 +122,8 @@ void read_link_fault(TableReader& table, const Shape& shape, Fault& fault) {
     table.number("share", fault.share, 0, 1);
   }
   if (fault.kind == FaultKind::kDegrade && fault.share < 1e-6) {
-    table.fail("share", "the link would carry nothing; write a larger share, or kind = \"down\"");
+    table.fail("share",
+               "the link would carry nothing; write a larger share, or use the kind \"down\"");
   }
   if (fault.kind == FaultKind::kBackground && fault.share < 1e-6) {
     table.fail("share", "there would be no traffic; write a larger share, or remove the fault");
@@ -142,8 +143,9 @@ void read_node_fault(TableReader& table, const Shape& shape, Fault& fault) {
     table.boolean("application", fault.application);
   }
   if (fault.kind == FaultKind::kAbsent) {
-    if (!fault.node.is_host()) table.fail("node", "only a host can be absent; use kind = \"kill\"");
-    if (fault.at != 0s) table.fail("at", "an absent host has never joined; remove this key");
+    if (!fault.node.is_host())
+      table.fail("node", "only a host can be absent; use the kind \"kill\"");
+    if (fault.at != 0s) table.fail("at", "an absent host has never joined; leave it out");
   }
 }
 
@@ -151,7 +153,7 @@ Fault read_fault(TableReader& table, const Shape& shape) {
   Fault fault;
   table.require("kind", "\"down\"");
   table.choice("kind", fault.kind, fault_kind_names());
-  table.set_title(fmt::format("a [[fault]] of kind {}", name_of(fault.kind)));
+  table.set_title(fmt::format("a fault of kind {}", name_of(fault.kind)));
   table.parsed("at", fault.at, parse_duration);
   table.parsed("until", fault.until, parse_duration);
   if (fault.until <= fault.at) {
@@ -224,10 +226,25 @@ Result<Scenario> parse_scenario(std::string_view text, std::string_view file_nam
   return scenario;
 }
 
+namespace {
+
+// What `weft fault` calls a key of a [[fault]].
+std::string option_for(std::string_view key) {
+  if (key == "kind") return "the kind";
+  if (key == "link" || key == "node") return fmt::format("a {}", key);
+  if (key == "at") return "--after";
+  if (key == "until") return "--for";
+  if (key == "by_size") return "--by-size";
+  return fmt::format("--{}", key);
+}
+
+}  // namespace
+
 Result<Fault> parse_fault(std::string_view text, const Shape& shape) {
   const Result<toml::table> document = TableReader::parse(text, "");
   if (!document) return document.error();
   TableReader table(*document, "", "a fault");
+  table.speak_of_options(option_for);
   Fault fault = read_fault(table, shape);
   if (const Status status = table.finish(); !status) return status.error();
   return fault;

@@ -54,9 +54,8 @@ Status AgentClient::connect(Duration timeout, bool all_or_none) {
 std::vector<std::string> AgentClient::missing() const {
   std::vector<std::string> names;
   for (int machine = 0; machine < size(); ++machine) {
-    const Remote& remote = machines_[machine];
-    if (remote.channel && remote.channel->is_trusted()) continue;
-    names.push_back(fmt::format("{} ({})", name_of(machine), remote.why_missing));
+    if (is_connected(machine)) continue;
+    names.push_back(fmt::format("{} ({})", name_of(machine), machines_[machine].why_missing));
   }
   return names;
 }
@@ -124,15 +123,29 @@ void AgentClient::send_all(const AgentRequest& request) {
   for (int machine = 0; machine < size(); ++machine) send(machine, request);
 }
 
-Result<std::vector<AgentReply>> AgentClient::call_all(const AgentRequest& request) {
-  send_all(request);
+Result<std::vector<AgentReply>> AgentClient::call_all(const AgentRequest& request, int first) {
+  for (int machine = first; machine < size(); ++machine) send(machine, request);
   std::vector<AgentReply> answers;
-  for (Remote& remote : machines_) {
-    while (remote.channel && !remote.answer && status_) (void)wait();
-    answers.push_back(std::exchange(remote.answer, std::nullopt).value_or(AgentReply()));
-  }
+  for (int machine = first; machine < size(); ++machine) answers.push_back(await_answer(machine));
   if (!status_) return status_.error();
   return answers;
+}
+
+Result<AgentReply> AgentClient::call(int machine, const AgentRequest& request) {
+  send(machine, request);
+  AgentReply answer = await_answer(machine);
+  if (!status_) return status_.error();
+  return answer;
+}
+
+AgentReply AgentClient::await_answer(int machine) {
+  Remote& remote = machines_[machine];
+  while (remote.channel && !remote.answer && status_) (void)wait();
+  return std::exchange(remote.answer, std::nullopt).value_or(AgentReply());
+}
+
+bool AgentClient::is_connected(int machine) const {
+  return machines_[machine].channel && machines_[machine].channel->is_trusted();
 }
 
 Status AgentClient::measure_clocks() {

@@ -26,6 +26,7 @@ class AgentClient {
   // those not reached are left out and named by missing().
   Status connect(Duration timeout, bool all_or_none = true);
   std::vector<std::string> missing() const;
+  bool is_connected(int machine) const;
 
   // Uses a socket to an agent in this same process, for a fabric on one machine.
   void adopt(Descriptor socket);
@@ -37,7 +38,8 @@ class AgentClient {
   void listen(Listener listener) { listener_ = std::move(listener); }
   void send(int machine, const AgentRequest& request);
   void send_all(const AgentRequest& request);
-  Result<std::vector<AgentReply>> call_all(const AgentRequest& request);
+  Result<std::vector<AgentReply>> call_all(const AgentRequest& request, int first = 0);
+  Result<AgentReply> call(int machine, const AgentRequest& request);
 
   Status measure_clocks();
 
@@ -57,6 +59,7 @@ class AgentClient {
     int samples_wanted = 0;
   };
 
+  AgentReply await_answer(int machine);
   void dial(int machine);
   void open(int machine, Descriptor socket);
   void receive(int machine, const AgentReply& reply);

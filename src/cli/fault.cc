@@ -1,6 +1,8 @@
 #include <fmt/format.h>
+#include <toml++/toml.h>
 
 #include <map>
+#include <sstream>
 
 #include "cli/command.h"
 #include "cli/fabric_option.h"
@@ -41,25 +43,24 @@ Result<std::string> describe_fault(const Options& options) {
   if (!options.length.empty()) {
     const Result<Duration> length = parse_duration(options.length);
     if (!length) return length.error();
+    if (*length == 0s) return Error{ErrorCode::kInvalid, "--for: write a time longer than zero"};
     words["until"] = format_duration(*after + *length);
   }
-  std::string text = options.application ? "application = true\n" : "";
-  if (options.by_size) text += "by_size = true\n";
-  if (options.share) text += fmt::format("share = {}\n", *options.share);
+  toml::table keys;
+  if (options.application) keys.insert("application", true);
+  if (options.by_size) keys.insert("by_size", true);
+  if (options.share) keys.insert("share", *options.share);
   for (const auto& [key, word] : words) {
-    if (!word.empty()) text += fmt::format("{} = '{}'\n", key, word);
+    if (!word.empty()) keys.insert(key, word);
   }
-  return text;
+  return (std::ostringstream() << keys).str();
 }
 
 Result<std::string> check_fault(const Options& options, const Cluster& cluster) {
   const Result<std::string> text = describe_fault(options);
   if (!text) return text;
   const Result<Fault> fault = parse_fault(*text, cluster.settings().shape);
-  if (!fault) {
-    return Error{ErrorCode::kInvalid,
-                 fault.error().message + " (`weft fault --help` shows each key's option)"};
-  }
+  if (!fault) return fault.error();
   const ClusterPlan& plan = cluster.plan();
   if (Status suits = check_fault_suits(*fault, plan.switches, plan.network.shaped); !suits) {
     return suits.error();
@@ -117,6 +118,25 @@ Status heal(AgentClient& agents, const Faults& faults, const std::string& target
                fmt::format("there is no fault \"{}\"; `weft fault list` shows them", target)};
 }
 
+// Returns the fault's id. Commands that run at once all see the same id as free, so the first
+// machine that answers picks it, and the others are told its choice.
+Result<int> inject(AgentClient& agents, const std::string& fault, int free_id) {
+  testbed::AgentRequest request;
+  testbed::Inject& injection = *request.mutable_inject();
+  injection.set_id(free_id);
+  injection.set_fault(fault);
+  injection.set_or_next_free(true);
+  int first = 0;
+  while (first + 1 < agents.size() && !agents.is_connected(first)) ++first;
+  const Result<testbed::AgentReply> choice = agents.call(first, request);
+  if (!choice) return choice.error();
+
+  injection.set_id(choice->injected());
+  injection.set_or_next_free(false);
+  if (const auto answers = agents.call_all(request, first + 1); !answers) return answers.error();
+  return injection.id();
+}
+
 Status execute(const Options& options) {
   const Result<Cluster> cluster = Cluster::load(options.fabric);
   if (!cluster) return cluster.error();
@@ -140,11 +160,9 @@ Status execute(const Options& options) {
     if (Status healed = heal(agents, *faults, options.target); !healed) return healed;
   }
   if (injects) {
-    testbed::AgentRequest request;
-    request.mutable_inject()->set_id(free_id);
-    request.mutable_inject()->set_fault(*fault);
-    if (const auto answers = agents.call_all(request); !answers) return answers.error();
-    fmt::print("fault {}: {} {}\n", free_id, options.action, options.target);
+    const Result<int> id = inject(agents, *fault, free_id);
+    if (!id) return id.error();
+    fmt::print("fault {}: {} {}\n", *id, options.action, options.target);
   }
   if (agents.missing().empty()) return {};
   return Error{ErrorCode::kUnavailable,
@@ -167,8 +185,10 @@ Action declare(CLI::App& command) {
                      "the link's rate that remains (degrade) or is taken (background)");
   command.add_flag("--by-size", options->by_size,
                    "loss, corrupt: the share is a full packet's, and a smaller one's is less");
-  command.add_option("--burst", options->words["burst"],
-                     "loss: drops everything for this long at a time");
+  command
+      .add_option("--burst", options->words["burst"],
+                  "loss: drops everything for this long at a time")
+      ->excludes("--by-size");
   command.add_option("--over", options->words["over"],
                      "blackhole: drops only larger packets, as a wrong MTU does");
   command.add_option("--period", options->words["period"], "flap: down, then up, for this long");

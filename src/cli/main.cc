@@ -1,11 +1,14 @@
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <map>
+#include <numeric>
 #include <string>
 #include <utility>
 #include <vector>
 
 #include "cli/command.h"
+#include "config/version.h"
 
 namespace weft::cli {
 namespace {
@@ -20,8 +23,42 @@ std::map<std::string, Entry>& commands() {
   return entries;
 }
 
+// How many letters must be added, removed or changed to make one word of the other.
+size_t edit_distance(std::string_view from, std::string_view to) {
+  std::vector<size_t> row(to.size() + 1);
+  std::iota(row.begin(), row.end(), 0);
+  for (const char letter : from) {
+    size_t diagonal = row[0]++;
+    for (size_t at = 1; at < row.size(); ++at) {
+      const size_t changed = diagonal + (letter == to[at - 1] ? 0 : 1);
+      diagonal = std::exchange(row[at], std::min({changed, row[at] + 1, row[at - 1] + 1}));
+    }
+  }
+  return row.back();
+}
+
+Error unknown_command(const std::string& word) {
+  constexpr size_t kMostSlips = 2;
+  const auto distance = [&](const auto& entry) {
+    return entry.first.starts_with(word) ? 0 : edit_distance(word, entry.first);
+  };
+  // Swapped letters are the commonest slip, so of two that are as near, take one of the same
+  // length.
+  const auto& nearest = *std::ranges::min_element(commands(), {}, [&](const auto& entry) {
+    return std::pair(distance(entry), entry.first.size() != word.size());
+  });
+  const std::string advice = distance(nearest) <= kMostSlips
+                                 ? fmt::format("did you mean `weft {}`?", nearest.first)
+                                 : "`weft --help` lists them";
+  return {ErrorCode::kInvalid, fmt::format("there is no command \"{}\"; {}", word, advice)};
+}
+
 int run(int argc, char** argv) {
+  if (argc > 1 && argv[1][0] != '-' && !commands().contains(argv[1])) {
+    return report(unknown_command(argv[1]));
+  }
   CLI::App program("Weft: a fabric in which each host chooses the path of every packet.", "weft");
+  program.set_version_flag("--version", version_line("weft"));
   program.require_subcommand(1);
   std::vector<std::pair<CLI::App*, Action>> actions;
   for (const auto& [name, entry] : commands()) {

@@ -76,7 +76,7 @@ void print_last_step(const json& steps) {
   } else if (ideal > 0) {
     fmt::print("{}, {:.2f} times the ideal\n", rounded_seconds(seconds), seconds / ideal);
   } else {
-    fmt::print("{}\n", rounded_seconds(seconds));
+    fmt::print("{}; too small to compare with the links' rate\n", rounded_seconds(seconds));
   }
 }
 

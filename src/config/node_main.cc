@@ -6,6 +6,7 @@
 #include <CLI/CLI.hpp>
 #include <csignal>
 
+#include "config/version.h"
 #include "io/descriptor.h"
 #include "io/node_log.h"
 
@@ -69,6 +70,7 @@ int node_main(int argc, char** argv, const NodeProgram& program) {
   std::string directory = Cluster::default_directory().string();
   std::string name;
   CLI::App options(program.summary, program.name);
+  options.set_version_flag("--version", version_line(program.name));
   options.add_option("--fabric", directory, "The directory with cluster.toml and the secrets")
       ->capture_default_str();
   options.add_option("node", name, "Its name in cluster.toml (default: found by its address)");

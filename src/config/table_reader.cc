@@ -24,7 +24,10 @@ Result<toml::table> TableReader::parse(std::string_view text, std::string_view f
 void TableReader::require(std::string_view key, std::string_view example) {
   if (table_.contains(key) || missing_) return;
   missing_ = error_at(
-      table_, fmt::format("{} has no {}; add one, such as {} = {}", title_, key, key, example));
+      table_,
+      spell_ != nullptr
+          ? fmt::format("{} needs {}, such as {}", title_, spell_(key), example)
+          : fmt::format("{0} has no {1}; add one, such as {1} = {2}", title_, key, example));
 }
 
 void TableReader::number(std::string_view key, double& target, double least, double most) {
@@ -32,7 +35,8 @@ void TableReader::number(std::string_view key, double& target, double least, dou
   if (node == nullptr) return;
   const std::optional<double> value = node->is_number() ? node->value<double>() : std::nullopt;
   if (!value || !(*value >= least && *value <= most)) {
-    return fail(key, fmt::format("write a number from {} to {}, without quotes", least, most));
+    return fail(key, fmt::format("write a number from {} to {}{}", least, most,
+                                 node->is_string() ? ", without quotes" : ""));
   }
   target = *value;
 }
@@ -75,7 +79,9 @@ void TableReader::fail(std::string_view key, std::string_view message) {
   if (error_) return;
   const toml::node* node = table_.get(key);
   if (node == nullptr && missing_) return;  // The cause is already known.
-  error_ = error_at(node != nullptr ? *node : table_, fmt::format("{}: {}", key, message));
+  error_ =
+      error_at(node != nullptr ? *node : table_,
+               fmt::format("{}: {}", spell_ != nullptr ? spell_(key) : std::string(key), message));
 }
 
 Status TableReader::finish() {
@@ -83,6 +89,10 @@ Status TableReader::finish() {
   // A misspelt key is both unknown and missing, and the first of these has the better line.
   for (const auto& [key, node] : table_) {
     if (std::find(known_keys_.begin(), known_keys_.end(), key.str()) != known_keys_.end()) continue;
+    if (spell_ != nullptr) {
+      return missing_.value_or(
+          error_at(node, fmt::format("{} is not for {}; leave it out", spell_(key.str()), title_)));
+    }
     const std::string also = missing_ ? " (" + missing_->message + ")" : "";
     return error_at(node, fmt::format("{} takes no key \"{}\"; remove it, or write one of {}{}",
                                       title_, key.str(), fmt::join(known_keys_, ", "), also));

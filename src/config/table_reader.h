@@ -24,6 +24,11 @@ class TableReader {
 
   static Result<toml::table> parse(std::string_view text, std::string_view file_name);
 
+  // For a table that stands for a command line. Errors then name each key's option, as `spell`
+  // gives it, and say nothing of TOML.
+  using Spelling = std::string (*)(std::string_view key);
+  void speak_of_options(Spelling spell) { spell_ = spell; }
+
   void set_title(std::string title) { title_ = std::move(title); }
 
   // Fails if the key is missing. `example` is a value to suggest.
@@ -79,6 +84,7 @@ class TableReader {
   const toml::table& table_;
   std::string_view file_name_;
   std::string title_;
+  Spelling spell_ = nullptr;
   std::vector<std::string> known_keys_;
   std::optional<Error> error_;
   std::optional<Error> missing_;

@@ -133,6 +133,14 @@ def test_faults_that_spare_some_packets_are_injected_by_hand(running):
     running.run("fault", "heal")
 
 
+def test_faults_can_be_injected_by_many_commands_at_once(running):
+    commands = [running.start("fault", "duplicate", "leaf0-spine1", "--share", 0.01) for _ in range(12)]
+    answers = [command.communicate() for command in commands]
+    assert [command.returncode for command in commands] == [0] * 12, answers
+    listed = [row.split()[0] for row in running.run("fault").stdout.splitlines()[1:]]
+    assert sorted(output.split()[1] for output, _ in answers) == sorted(f"{id}:" for id in listed)
+
+
 def test_a_bad_fault_is_explained(planned):
     for words, mend in [(["melt", "leaf0-spine0"], "blackhole"), (["down", "leaf9-spine0"], "leaf1"),
                         (["loss", "leaf0-spine0"], "share"), (["kill", "controller3"], "another"),

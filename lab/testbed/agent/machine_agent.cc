@@ -133,8 +133,12 @@ Result<AgentReply> MachineAgent::answer(Connection& connection, const AgentReque
     case AgentRequest::kGetTime:
       reply.set_time(ticks_of(clock_now()));
       return reply;
-    case AgentRequest::kInject:
-      return done(inject(request.inject()));
+    case AgentRequest::kInject: {
+      const Result<int> id = inject(request.inject());
+      if (!id) return done(id.error());
+      reply.set_injected(*id);
+      return reply;
+    }
     case AgentRequest::kHeal:
       faults_.heal(request.heal());
       return done({});
@@ -321,25 +325,24 @@ int MachineAgent::first_free_fault_id() const {
   return run_ ? static_cast<int>(run_->scenario.faults.size()) : 0;
 }
 
-Status MachineAgent::inject(const Inject& request) {
+Result<int> MachineAgent::inject(const Inject& request) {
   const Result<Fault> fault = parse_fault(request.fault(), cluster_.settings().shape);
   if (!fault) return fault.error();
   const ClusterPlan& plan = cluster_.plan();
   if (Status suits = check_fault_suits(*fault, plan.switches, plan.network.shaped); !suits) {
-    return suits;
+    return suits.error();
   }
-  if (request.id() < first_free_fault_id() || request.id() >= Launcher::kMostFaults ||
-      faults_.entries().contains(request.id())) {
-    return Error{
-        ErrorCode::kUnavailable,
-        fmt::format("there is no room for fault {}; heal some, or try again", request.id())};
+  int id = request.id();
+  while (request.or_next_free() && faults_.entries().contains(id)) ++id;
+  if (id < first_free_fault_id() || id >= Launcher::kMostFaults || faults_.entries().contains(id)) {
+    return Error{ErrorCode::kUnavailable,
+                 fmt::format("there is no room for fault {}; heal some, or try again", id)};
   }
-  if (Status prepared = faults_.prepare(*fault); !prepared) return prepared;
-  hits_before_[request.id()] = launcher_.read().faults[request.id()].packets_hit;
+  if (Status prepared = faults_.prepare(*fault); !prepared) return prepared.error();
+  hits_before_[id] = launcher_.read().faults[id].packets_hit;
   const Instant now = clock_now();
-  faults_.set(request.id(), *fault, now + fault->at,
-              fault->until == kForever ? kNever : now + fault->until);
-  return {};
+  faults_.set(id, *fault, now + fault->at, fault->until == kForever ? kNever : now + fault->until);
+  return id;
 }
 
 FaultList MachineAgent::list_faults() {

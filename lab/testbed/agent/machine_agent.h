@@ -58,7 +58,7 @@ class MachineAgent {
   void end_run();
 
   int first_free_fault_id() const;
-  Status inject(const Inject& request);
+  Result<int> inject(const Inject& request);
   FaultList list_faults();
 
   EventLoop& loop_;

@@ -23,10 +23,13 @@ int64_t bytes_on_link(const std::vector<Stream>& streams, HostId self) {
 void OperationLog::begin(const Request& request, HostId self, Instant now) {
   const int64_t bytes = std::max(bytes_on_link(request.schedule.outgoing, self),
                                  bytes_on_link(request.schedule.incoming, self));
-  running_.try_emplace(request.id, Entry{.id = request.id,
-                                         .description = request.description,
-                                         .ideal = link_rate_.time_for(bytes),
-                                         .began = now});
+  // Latency, not the link's rate, sets the time of so small an operation. It has no ideal, since
+  // the ratio to one would be in the thousands on a sound fabric.
+  const Duration on_link = link_rate_.time_for(bytes);
+  const Duration ideal = on_link < round_trip_ ? Duration{} : on_link;
+  running_.try_emplace(
+      request.id,
+      Entry{.id = request.id, .description = request.description, .ideal = ideal, .began = now});
 }
 
 void OperationLog::end(const Completion& completion, Instant now) {

@@ -16,7 +16,8 @@ class Telemetry;
 // How long a host's last few operations took, and how long its link needed for them.
 class OperationLog {
  public:
-  explicit OperationLog(const Settings& settings) : link_rate_(settings.link_rate) {}
+  explicit OperationLog(const Settings& settings)
+      : link_rate_(settings.link_rate), round_trip_(settings.base_round_trip()) {}
 
   void begin(const Request& request, HostId self, Instant now);
   void end(const Completion& completion, Instant now);
@@ -33,6 +34,7 @@ class OperationLog {
   };
 
   Rate link_rate_;
+  Duration round_trip_;
   std::map<OperationId, Entry> running_;
   Ring<Entry> finished_;
   uint64_t succeeded_ = 0;

@@ -1,0 +1,11 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+
+namespace weft {
+
+// What a program prints for --version, such as "weftd 0.2.0".
+std::string version_line(std::string_view program);
+
+}  // namespace weft
