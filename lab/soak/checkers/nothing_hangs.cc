@@ -20,6 +20,10 @@ class NothingHangs final : public Checker {
 
   void task_ended(const sim::Ending& ending) override {
     waiting_.erase({ending.host, ending.task->id});
+    // The bytes that end a task arrive between two looks, and no later look can see them.
+    if (ending.status) {
+      moved_at_[ending.task->id] = std::max(moved_at_[ending.task->id], ending.time);
+    }
   }
 
   void look() override {

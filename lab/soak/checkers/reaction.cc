@@ -1,5 +1,6 @@
 #include <algorithm>
 #include <map>
+#include <vector>
 
 #include "lab/soak/checker.h"
 
@@ -9,30 +10,40 @@ namespace {
 // No host sends data over a link that has failed, if it has a sound path to use instead.
 //
 // The promise allows 5 ms, which at the target is 500 round trips and longer than most runs here.
-// So this asks for more: at once for a host that has been told, and 20 round trips for any other
-// that could have been.
+// So this asks for more: at once for a host that has been told, or that has started when all
+// others knew, and 20 round trips for any other that the news could reach. One that a
+// fault kept from the news has the whole 500, counted from that fault's end.
 class Reaction final : public Checker {
  public:
   explicit Reaction(RunState& state) : Checker("reaction", state) {}
 
-  void node_killed(NodeId node, Instant) override { views_.erase(node); }
+  void node_started(NodeId node, Instant now) override {
+    if (!node.is_host()) return;
+    std::erase(dead_, node);
+    starts_[node] = {now, known_to_all_but(node)};
+  }
+
+  void node_killed(NodeId node, Instant) override {
+    views_.erase(node);
+    if (node.is_host()) dead_.push_back(node);
+  }
 
   void link_changed(NodeId node, const LinkState& state, Instant) override {
     if (node.is_host()) views_[node][state.link] = state.failed();
   }
 
-  void link_judged(NodeId, const LinkState& state, Instant now) override {
+  void link_judged(NodeId witness, const LinkState& state, Instant now) override {
     if (state.failed()) {
-      failed_since_.try_emplace(state.link, now);
+      failures_.try_emplace(state.link, Failure{witness, now});
     } else {
-      failed_since_.erase(state.link);
+      failures_.erase(state.link);
     }
   }
 
   bool packet_sent(Link link, const Packet& packet, const Passage&, Instant now) override {
     if (!link.from.is_host() || !packet.carries_application_bytes()) return true;
     const NodeId spine = packet.segments.nodes[1];
-    if (!spine.is_spine() || failed_since_.empty()) return true;
+    if (!spine.is_spine() || failures_.empty()) return true;
     const NodeId far_leaf = packet.segments.nodes[2];
     for (const Link used : {Link{link.to, spine}, Link{spine, far_leaf}}) {
       const bool was_told = views_[link.from][used];
@@ -46,21 +57,78 @@ class Reaction final : public Checker {
   }
 
  private:
-  bool should_know(NodeId host, Link link, Instant now) const {
-    const auto failed = failed_since_.find(link);
-    const Plan& plan = state_.plan;
-    if (failed == failed_since_.end() || !plan.spared_spine) return false;
-    if (now < failed->second + 20 * plan.round_trip) return false;
+  static constexpr int kRoundTripsOfAsking = 10;
+  static constexpr int kRoundTripsOfNews = 20;
+  static constexpr int kRoundTripsPromised = 500;
 
-    // A notice can travel through the spared spine, unless its witness or a leaf or this host was
-    // cut off. A witness that is a spine may be, by the very faults that it reports.
-    const auto hinders = [&](const Fault& fault) {
-      const bool is_over = fault.until < failed->second - state_.origin;
-      if (is_over || state_.origin + fault.at > now) return false;
-      return fault.node.is_host() || fault.node.is_leaf() ||
-             (fault.is_on_link() && fault.links.front().touches_host());
-    };
-    return std::ranges::none_of(plan.scenario.faults, hinders) && is_known_to_a_host(host, link);
+  struct Failure {
+    NodeId witness;
+    Instant judged_at;
+  };
+
+  struct Start {
+    Instant at;
+    std::vector<Link> known_to_others;
+  };
+
+  bool should_know(NodeId host, Link link, Instant now) const {
+    const auto failure = failures_.find(link);
+    if (failure == failures_.end() || !is_known_to_a_host(host, link)) return false;
+    return could_have_asked(host, link, failure->second, now) ||
+           could_have_been_told(host, failure->second, now);
+  }
+
+  // A host that starts must ask before it sends. Only after ten round trips may it carry on without
+  // an answer, and a neighbour's answer takes nothing but their leaf.
+  bool could_have_asked(NodeId host, Link link, const Failure& failure, Instant now) const {
+    const Start& start = starts_.at(host);
+    if (failure.judged_at >= start.at || std::ranges::count(start.known_to_others, link) == 0) {
+      return false;
+    }
+    const Plan& plan = state_.plan;
+    return now < start.at + kRoundTripsOfAsking * plan.round_trip ||
+           (plan.shape().hosts_per_leaf > 1 && !was_troubled(leaf_of(host), start.at, now));
+  }
+
+  // News travels through the spared spine, from the witness's leaf to this host's. Faults on any
+  // other leaf are no excuse.
+  bool could_have_been_told(NodeId host, const Failure& failure, Instant now) const {
+    const Plan& plan = state_.plan;
+    if (!plan.spared_spine || now < failure.judged_at + kRoundTripsOfNews * plan.round_trip) {
+      return false;
+    }
+    const Instant since = std::max(failure.judged_at, now - kRoundTripsPromised * plan.round_trip);
+    return !was_troubled(leaf_of(host), since, now) &&
+           !was_troubled(leaf_of(failure.witness), since, now);
+  }
+
+  // Whether a fault has hit this leaf, one of its hosts or one of their cables between these times.
+  bool was_troubled(NodeId leaf, Instant from, Instant until) const {
+    return std::ranges::any_of(state_.plan.scenario.faults, [&](const Fault& fault) {
+      if (fault.until <= from - state_.origin || fault.at > until - state_.origin) return false;
+      if (!fault.is_on_link()) {
+        return fault.node == leaf || (fault.node.is_host() && leaf_of(fault.node) == leaf);
+      }
+      const Link link = fault.links.front();
+      return link.touches_host() && (link.from == leaf || link.to == leaf);
+    });
+  }
+
+  NodeId leaf_of(NodeId host) const {
+    return NodeId::leaf(state_.plan.shape().leaf_of(host.index()));
+  }
+
+  std::vector<Link> known_to_all_but(NodeId newcomer) {
+    std::vector<Link> links;
+    for (const auto& [link, failure] : failures_) {
+      bool is_known = true;
+      for (HostId index = 0; index < state_.plan.shape().hosts(); ++index) {
+        const NodeId host = NodeId::host(index);
+        is_known &= host == newcomer || std::ranges::count(dead_, host) > 0 || views_[host][link];
+      }
+      if (is_known) links.push_back(link);
+    }
+    return links;
   }
 
   bool is_known_to_a_host(NodeId other_than, Link link) const {
@@ -77,13 +145,15 @@ class Reaction final : public Checker {
       const Link up{own_cable.to, spine};
       const Link down{spine, far_leaf};
       if (has_failed[up] || has_failed[down]) continue;
-      if (!failed_since_.contains(up) && !failed_since_.contains(down)) return true;
+      if (!failures_.contains(up) && !failures_.contains(down)) return true;
     }
     return false;
   }
 
   std::map<NodeId, std::map<Link, bool>> views_;  // What each host has been told has failed.
-  std::map<Link, Instant> failed_since_;
+  std::map<Link, Failure> failures_;
+  std::map<NodeId, Start> starts_;  // The latest of each host.
+  std::vector<NodeId> dead_;
 };
 
 }  // namespace
