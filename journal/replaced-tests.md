@@ -77,3 +77,10 @@ meter can read high on processes; `test_run.py` now does.
 
 `neighbour_test` went with the switches' notices. `gossip_test` has taken its place, with lost and replayed notices,
 dead relays, digests, and catching up after a restart. Each of twelve rules taken out of `gossip.cc` in turn fails it.
+
+## Changed since `8f8b5cc`
+
+| test or checker | change |
+|---|---|
+| soak: nothing hangs | A task's success counts as progress. The old checker was wrong; see [timeouts-without-cause](timeouts-without-cause.md). |
+| soak: reaction | Stricter: fewer faults excuse a host, and not for ever. The planted bug that it could not catch is back. |

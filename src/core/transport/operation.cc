@@ -295,6 +295,7 @@ Status Operation::expire(Instant now) {
   if (is_roll_call) {
     roll_call_at_ = now;
     ask_about_progress(now);
+    is_starved_ = std::ranges::any_of(senders_, &Sender::has_data_to_send);
   }
   if (now >= ask_again_at_) ask_again(now);
   deadline_ = std::min(deadline_, ask_again_at_);

@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "core/transport/absence.h"
@@ -40,6 +41,10 @@ class Operation {
 
   // An error if it has been without progress for too long.
   Status expire(Instant now);
+
+  // Whether it has bytes to send and has got nowhere for a good part of its timeout. Each such
+  // spell is reported once.
+  bool take_starvation() { return std::exchange(is_starved_, false); }
 
   // Who holds it up, if it has stalled for half its timeout and can tell.
   std::optional<Warning> find_hold_up(Instant now) const;
@@ -99,6 +104,7 @@ class Operation {
   Outbox& outbox_;
   Request request_;
   bool started_ = false;
+  bool is_starved_ = false;
 
   // A host whose open does not fit. Success here would answer its next one, and hide the mismatch.
   std::optional<HostId> dissenter_;

@@ -12,7 +12,7 @@ namespace weft {
 //
 // An operation may have nothing to do on this host while it, or one queued before it, advances on
 // another. So a host that is idle asks the peers that it waits for. They answer, and for a while
-// pass on what they hear in turn, so the news runs down a chain of waiting hosts of any length.
+// pass on what they do or hear, so the news runs down a chain of waiting hosts of any length.
 //
 // An answer is a time on the asker's clock, reckoned as if the query had taken no time to arrive.
 // It can therefore only be too early: hosts that wait in a circle cannot keep each other alive.
@@ -40,6 +40,7 @@ class Progress {
   // a packet. `is_last` sends any news at all.
   template <typename Send>
   void tell_askers(Instant now, bool is_last, Send send) {
+    if (askers_.empty()) return;
     std::erase_if(askers_, [&](const auto& entry) {
       return now - entry.second.asked_at > timeout_ / kQueryLifetimesPerTimeout;
     });

@@ -113,10 +113,7 @@ bool Sender::expects_losses(Instant now) const {
 // A loss shows when a later packet on its path arrives, and the last packets of a burst have none.
 // Asking takes three round trips longer. So while packets are being lost, a header follows each.
 bool Sender::take_tail_probe(Packet& packet) {
-  if (!wants_tail_probes_ || is_unanswered() || unknown_there_) return false;
-  if (scoreboard_.next_repeat() || (scoreboard_.next_new() < limit_ && has_new_data())) {
-    return false;
-  }
+  if (!wants_tail_probes_ || is_unanswered() || unknown_there_ || has_data_to_send()) return false;
   const std::optional<Scoreboard::Sent> last = scoreboard_.take_last_on_a_path();
   wants_tail_probes_ = last.has_value();
   if (!last) return false;

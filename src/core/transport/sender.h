@@ -42,6 +42,9 @@ class Sender {
   // When make_open() is due again, or kNever if there is nothing to ask about.
   Instant open_due_at();
 
+  bool has_data_to_send() {
+    return scoreboard_.next_repeat() || (scoreboard_.next_new() < limit_ && has_new_data());
+  }
   bool is_finished() const { return finished_; }
   uint64_t stream_id() const { return stream_id_; }
   HostId peer() const { return stream_.peer; }

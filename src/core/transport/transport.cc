@@ -96,6 +96,7 @@ Error Transport::refusal_of(HostId stranger) const {
 // Must follow every call that may have finished an operation or brought its deadline forward.
 void Transport::follow_up(Operation& operation, Instant now) {
   if (!operation.is_finished()) {
+    operation.report_progress(now);
     deadline_ = std::min(deadline_, operation.deadline());
     return;
   }
@@ -423,6 +424,7 @@ void Transport::expire(Instant now) {
     if (Operation* behind = next_in_queue(id)) behind->progress().follow(operation.progress());
     if (const Status alive = operation.expire(now); alive) {
       if (const auto warning = operation.warning_due(now)) warn(operation.request(), *warning);
+      if (operation.take_starvation()) turns_.put_first(operation, operation.request());
       follow_up(operation, now);
     } else {
       abort(id.group, operation.request().hosts, alive.error(), now);

@@ -32,7 +32,17 @@ void Turns::remove(const Operation& operation, const Request& request) {
   const auto found = find(request);
   if (found == classes_.end()) return;
   std::erase(found->operations, &operation);
+  std::erase_if(first_, [&](const First& each) { return each.operation == &operation; });
   if (found->operations.empty()) classes_.erase(found);
+}
+
+void Turns::put_first(Operation& operation, const Request& request) {
+  const auto found = find(request);
+  if (found == classes_.end() || std::ranges::count(found->operations, &operation) == 0 ||
+      std::ranges::count(first_, &operation, &First::operation) > 0) {
+    return;
+  }
+  first_.push_back({&operation, found});
 }
 
 // A class that has been waiting goes first, but has saved up nothing meanwhile.

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <list>
 #include <optional>
+#include <vector>
 
 #include "core/transport/request.h"
 
@@ -22,6 +23,12 @@ class Turns {
   void remove(const Operation& operation, const Request& request);
   bool empty() const { return classes_.empty(); }
 
+  // Puts an operation ahead of all groups until it has sent one packet.
+  //
+  // Turns share out the link, but not the windows. A group that uses its turns on one destination
+  // may find another's window taken, each time it opens, by a group that waits for nothing else.
+  void put_first(Operation& operation, const Request& request);
+
   // A scout or a reference does not use up a turn, as on a slow link the next may be long in
   // coming.
   enum class Use : uint8_t { kDeclined, kMeasured, kSentData };
@@ -31,6 +38,15 @@ class Turns {
   // always find their shared window just closed.
   template <typename Transmit>
   bool offer(Transmit transmit) {
+    for (auto each = first_.begin(); each != first_.end(); ++each) {
+      const Use use = transmit(*each->operation);
+      if (use == Use::kDeclined) continue;
+      if (use == Use::kSentData) {
+        charge(each->group);
+        first_.erase(each);
+      }
+      return true;
+    }
     for (auto each = classes_.begin(); each != classes_.end(); ++each) {
       const Use use = each->offer(transmit);
       if (use == Use::kDeclined) continue;
@@ -59,9 +75,15 @@ class Turns {
   };
   using Classes = std::list<Class>;
 
+  struct First {
+    Operation* operation;
+    Classes::iterator group;
+  };
+
   Classes::iterator find(const Request& request);
   void charge(Classes::iterator sender);
 
+  std::vector<First> first_;
   Classes classes_;            // The next in line first.
   uint64_t virtual_time_ = 0;  // Of the latest packet.
 };

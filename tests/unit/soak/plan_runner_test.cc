@@ -66,6 +66,20 @@ TEST(Soak, KeepsEveryPromiseOnSeedsWithSlowLinksOrMisplacedBlame) {
   }
 }
 
+TEST(Soak, KeepsEveryPromiseOnSeedsThatOnceTimedOutWithoutCause) {
+  const uint64_t seeds[] = {
+      420015175,  // Another group took a destination's window each time that it opened.
+      420017407,  // A peer advanced after the last query, and did not say so.
+      420052469,  // The same, as a blackhole ended.
+      420037181,  // The checker missed the progress with which a peer's task ended,
+      420130125,  // and that with which an earlier task of the same host did.
+  };
+  for (const uint64_t seed : seeds) {
+    const std::optional<Violation> violation = run_plan(draw_plan(seed)).violation;
+    EXPECT_FALSE(violation) << "weft soak --replay " << seed << ": " << violation->what;
+  }
+}
+
 TEST(Soak, KeepsEveryPromiseOnSeedsWhoseEstimatesOnceOutlastedATimeout) {
   for (const uint64_t seed : {479, 833, 7863, 8620}) {
     const std::optional<Violation> violation = run_plan(draw_plan(seed)).violation;
