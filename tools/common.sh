@@ -27,6 +27,8 @@ need() {
   while read -r group packages; do
     [[ " $* " == *" $group "* ]] || continue
     for package in $packages; do
+      # NAME:ARCHITECTURE is for that architecture alone.
+      [[ $package != *:* || ${package#*:} == "$(dpkg --print-architecture 2>/dev/null)" ]] || continue
       [[ $(dpkg-query -Wf '${db:Status-Status}' "$package" 2>/dev/null) == installed* ]] ||
         missing+=("$package")
     done

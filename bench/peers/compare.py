@@ -24,9 +24,9 @@ NOMINAL_MBPS = 20_000  # On unshaped links it only sizes Weft's windows.
 
 
 def size_in_bytes(text):
-    if not (match := re.fullmatch(r"(\d+)(KiB|MiB)", text)):
-        raise argparse.ArgumentTypeError(f"'{text}' is not a size such as 4KiB or 16MiB")
-    return int(match[1]) << (10 if match[2] == "KiB" else 20)
+    if not (match := re.fullmatch(r"(\d+)(B|KiB|MiB)", text)):
+        raise argparse.ArgumentTypeError(f"'{text}' is not a size such as 8B, 4KiB or 16MiB")
+    return int(match[1]) << {"B": 0, "KiB": 10, "MiB": 20}[match[2]]
 
 
 def parse_options():

@@ -2,17 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
-#include <algorithm>
-
 #include "daemon/success_file.h"
 
 namespace weft {
-namespace {
-
-// After this many the daemon reads the NIC again, where news of a failed link may be waiting.
-constexpr int kMostPacketsPerPoll = 60;
-
-}  // namespace
 
 Result<std::unique_ptr<HostDaemon>> HostDaemon::start(EventLoop& loop, const Cluster& cluster,
                                                       HostId self, Devices devices) {
@@ -39,48 +31,18 @@ Result<std::unique_ptr<HostDaemon>> HostDaemon::start(EventLoop& loop, const Clu
 HostDaemon::HostDaemon(EventLoop& loop, const Settings& settings, HostId self, Devices devices)
     : loop_(loop),
       devices_(std::move(devices)),
-      host_(settings, self, fresh_seed(), devices_.observer, devices_.disk, loop.refresh_now()) {}
+      host_(settings, self, fresh_seed(), devices_.observer, devices_.disk, loop.refresh_now()),
+      link_(loop, devices_.nic, host_) {}
 
 Instant HostDaemon::poll() {
-  // Receiving comes first, so that no timer fires for want of an acknowledgement that has arrived,
-  // and no packet takes a path that a waiting notice says has failed.
-  const Instant last_arrival = receive();
-  if (host_.deadline() <= loop_.refresh_now()) host_.expire(loop_.now());
-  transmit(std::max(last_arrival, clients_->last_served()));
-  const Instant next_flush = devices_.nic.flush();
+  link_.poll(clients_->last_served());
   clients_->deliver_completions(loop_.now());
   while (const auto message = host_.take_control()) devices_.send_control(*message);
-  return std::min({host_.deadline(), next_start(), next_flush});
+  return link_.deadline();
 }
 
 void HostDaemon::receive_control(const ControlMessage& message) {
   host_.receive_control(message, loop_.now());
-}
-
-// Returns when the last packet arrived, or the present if none did.
-Instant HostDaemon::receive() {
-  Instant last_arrival = loop_.now();
-  devices_.nic.receive([&](const Packet& packet, Instant arrived_at) {
-    host_.receive(packet, loop_.now(), arrived_at);
-    last_arrival = arrived_at;
-  });
-  return last_arrival;
-}
-
-// The host is asked for a packet only when the link is free, so each path is chosen at the last
-// moment. `woken_at` is the time of the latest event that may have given it something to send.
-void HostDaemon::transmit(Instant woken_at) {
-  const Instant now = loop_.now();
-  ready_at_ = std::min(ready_at_, woken_at);
-  for (int count = 0; count < kMostPacketsPerPoll; ++count) {
-    const Instant start = next_start();
-    if (start > now) return;
-    if (const std::optional<Packet> packet = host_.transmit(now, start)) {
-      devices_.nic.send(*packet, start);
-    } else {
-      ready_at_ = host_.paced_until();
-    }
-  }
 }
 
 }  // namespace weft

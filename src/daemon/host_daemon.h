@@ -6,7 +6,7 @@
 #include "config/cluster.h"
 #include "core/node/host.h"
 #include "daemon/clients/client_server.h"
-#include "daemon/nic.h"
+#include "daemon/link_driver.h"
 
 namespace weft {
 
@@ -36,15 +36,11 @@ class HostDaemon {
  private:
   HostDaemon(EventLoop& loop, const Settings& settings, HostId self, Devices devices);
 
-  Instant receive();
-  void transmit(Instant woken_at);
-  Instant next_start() const { return devices_.nic.next_start(ready_at_); }
-
   EventLoop& loop_;
   Devices devices_;
   Host host_;
+  LinkDriver<Host> link_;
   std::unique_ptr<clients::ClientServer> clients_;
-  Instant ready_at_ = kNever;  // Since when the host has had a packet to send, or when it will.
 };
 
 }  // namespace weft

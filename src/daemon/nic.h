@@ -32,6 +32,9 @@ class Nic {
 
   // Ends a batch of send() calls. Returns when to call it again even if nothing more is sent.
   virtual Instant flush() = 0;
+
+  // How many full packets for one path it can send for about the cost of one.
+  virtual int packets_per_message() const { return 1; }
 };
 
 }  // namespace weft

@@ -26,6 +26,7 @@ class MeteredNic final : public Nic {
   }
 
   Instant flush() override { return nic_->flush(); }
+  int packets_per_message() const override { return nic_->packets_per_message(); }
 
  private:
   std::unique_ptr<NativeNic> nic_;

@@ -45,6 +45,10 @@ class Host : private Reporter {
   // After transmit() has returned nothing: a later start at which it may have a packet, or kNever.
   Instant paced_until() const { return transport_.paced_until(); }
 
+  // Lets a stream send this many packets in a row by one path. More than one spares a driver's
+  // processor, and spreads the load on the fabric less evenly.
+  void set_run_length(int packets) { transport_.set_run_length(packets); }
+
   // The management network.
   void receive_control(const ControlMessage& message, Instant now);
   std::optional<ControlMessage> take_control();

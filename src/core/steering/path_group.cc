@@ -139,6 +139,7 @@ PathGroup::Tier PathGroup::tier_of(PathId path) const {
 }
 
 void PathGroup::select() {
+  ++selection_;
   Tier best = Tier::kBlackholed;
   for (const PathId id : order_) best = std::min(best, tier_of(id));
   std::vector<PathId> usable;

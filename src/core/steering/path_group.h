@@ -38,6 +38,9 @@ class PathGroup {
   // False only when the path set has no path.
   bool is_reachable() const { return !in_use_.empty(); }
 
+  // Changes whenever the paths in use may have.
+  uint32_t selection() const { return selection_; }
+
   PathRoom room() const { return {fair_share_, chooser_->evenness()}; }
 
   PathId choose_for_data(HostId destination, Instant now) {
@@ -109,6 +112,7 @@ class PathGroup {
   std::vector<PathId> spares_;
   std::vector<PathId> for_control_;
   double fair_share_ = 1;
+  uint32_t selection_ = 0;
   uint32_t last_check_ = 0;
   Instant next_scout_at_ = kNever;
 

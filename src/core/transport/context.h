@@ -27,6 +27,8 @@ struct Context {
   Instant start;
   Instant arrived_at;
 
+  int run_length = 1;  // See Host::set_run_length.
+
   Instant lost_at = Instant::min();  // When any data packet was last found to be lost.
   Contenders contenders{timing};
 };

@@ -21,6 +21,9 @@ constexpr int kDropsPerLongShot = 32;
 // After one loss, others are expected for this long.
 constexpr int kRoundTripsOfCaution = 256;
 
+// Runs are shortened so that even a small block is spread over this many paths.
+constexpr uint64_t kFewestRunsInRange = 4;
+
 }  // namespace
 
 Sender::Sender(Context& context, const Request& request, int index, std::span<const uint64_t> saved,
@@ -72,7 +75,7 @@ bool Sender::transmit(Packet& packet, Instant now, Instant& paced_until) {
 
   if (scoreboard_.in_flight() == 0) waiting_since_ = now;
   if (!repeat) moved_at_ = now;
-  const PathId path = paths_ != nullptr ? paths_->choose_for_data(peer(), context_.start) : kNoPath;
+  const PathId path = paths_ != nullptr ? choose_path(piece, repeat.has_value()) : kNoPath;
   context_.steering.paths().address(packet, peer(), path);
   packet.attempt = scoreboard_.record_send(slot, path, now);
   packet.wants_ack = repeat.has_value() || destination_.window.is_small();
@@ -95,6 +98,22 @@ bool Sender::transmit(Packet& packet, Instant now, Instant& paced_until) {
   context_.counters.retransmitted_packets += repeat.has_value();
   context_.counters.bytes_sent += piece.length;
   return true;
+}
+
+// A run ends at once if its path may have left use, and a repeat never joins one: it could follow
+// the lost packet down the same path.
+PathId Sender::choose_path(const Piece& piece, bool is_repeat) {
+  if (run_.left > 0 && !is_repeat && run_.selection == paths_->selection()) {
+    --run_.left;
+    return run_.path;
+  }
+  const PathId path = paths_->choose_for_data(peer(), context_.start);
+  if (context_.run_length > 1 && !is_repeat) {
+    const uint64_t fitting = piece.range.length / context_.slot_bytes / kFewestRunsInRange;
+    const auto length = static_cast<int>(std::min<uint64_t>(context_.run_length, fitting));
+    run_ = {path, length - 1, paths_->selection()};
+  }
+  return path;
 }
 
 void Sender::pace(const Packet& packet) {

@@ -69,6 +69,7 @@ class Sender {
   bool is_fresh_answer(const Ack& ack) const;
   void adopt_receiver(const Ack& ack, Instant now);
   void finish();
+  PathId choose_path(const Piece& piece, bool is_repeat);
   void pace(const Packet& packet);
   bool expects_losses(Instant now) const;
   bool take_measuring_packet(Packet& packet, Instant now);
@@ -93,6 +94,14 @@ class Sender {
   PathGroup* paths_;
   Destination& destination_;
   int charged_ = 0;  // Of the packets in flight, those that count against the windows.
+
+  // Packets that follow one another down one path.
+  struct Run {
+    PathId path = kNoPath;
+    int left = 0;
+    uint32_t selection = 0;  // PathGroup::selection() when it began.
+  };
+  Run run_;
 
   uint64_t stream_id_;
   uint64_t receiver_id_ = 0;

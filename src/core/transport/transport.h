@@ -58,6 +58,7 @@ class Transport {
   void receive(const Packet& packet, Instant now, Instant arrived_at);
   std::optional<Packet> transmit(Instant now, Instant start);
   Instant paced_until() const { return paced_until_; }
+  void set_run_length(int packets) { context_.run_length = packets; }
 
   Instant deadline() const { return std::min({deadline_, paced_until_, outbox_.deadline()}); }
   void expire(Instant now);

@@ -8,6 +8,7 @@
 #include <string>
 
 #include "core/base/check.h"
+#include "core/wire/gmac_engine.h"
 
 namespace weft {
 namespace {
@@ -24,24 +25,46 @@ void encrypt_block(const unsigned char* input, unsigned char* output, const void
   WEFT_CHECK(EVP_Cipher(context, output, input, sizeof(AesBlock)) > 0);
 }
 
+// This is OpenSSL's low-level interface to GCM. Its EVP_MAC interface gives the same tags, and
+// spends about 250 ns more on each (journal/authentication.md).
+class OpenSslGmac final : public Gmac::Engine {
+ public:
+  OpenSslGmac() {
+    WEFT_CHECK(
+        EVP_EncryptInit_ex(aes_.get(), EVP_aes_128_ecb(), nullptr, raw(AesBlock{}), nullptr) == 1);
+    gcm_.reset(CRYPTO_gcm128_new(aes_.get(), encrypt_block));
+    WEFT_CHECK(gcm_ != nullptr);
+  }
+
+  void set_key(const AesBlock& key) override {
+    WEFT_CHECK(EVP_EncryptInit_ex(aes_.get(), nullptr, nullptr, raw(key), nullptr) == 1);
+    CRYPTO_gcm128_init(gcm_.get(), aes_.get(), encrypt_block);
+  }
+
+  Tag tag(const Gmac::Nonce& nonce, std::span<const std::byte> header,
+          std::span<const std::byte> body) override {
+    GCM128_CONTEXT* gcm = gcm_.get();
+    CRYPTO_gcm128_setiv(gcm, raw(nonce), nonce.size());
+    CRYPTO_gcm128_aad(gcm, raw(header), header.size());
+    if (!body.empty()) CRYPTO_gcm128_aad(gcm, raw(body), body.size());
+    Tag tag;
+    CRYPTO_gcm128_tag(gcm, reinterpret_cast<unsigned char*>(tag.data()), tag.size());
+    return tag;
+  }
+
+ private:
+  Owned<EVP_CIPHER_CTX> aes_{EVP_CIPHER_CTX_new(), EVP_CIPHER_CTX_free};
+  Owned<GCM128_CONTEXT> gcm_{nullptr, CRYPTO_gcm128_release};
+};
+
 }  // namespace
 
 bool are_equal(const Tag& one, const Tag& other) {
   return CRYPTO_memcmp(one.data(), other.data(), one.size()) == 0;
 }
 
-// This is OpenSSL's low-level interface to GCM. Its EVP_MAC interface gives the same tags, and
-// spends about 250 ns more on each (journal/authentication.md).
-struct Gmac::State {
-  Owned<EVP_CIPHER_CTX> aes{EVP_CIPHER_CTX_new(), EVP_CIPHER_CTX_free};
-  Owned<GCM128_CONTEXT> gcm{nullptr, CRYPTO_gcm128_release};
-};
-
-Gmac::Gmac() : state_(std::make_unique<State>()) {
-  EVP_CIPHER_CTX* aes = state_->aes.get();
-  WEFT_CHECK(EVP_EncryptInit_ex(aes, EVP_aes_128_ecb(), nullptr, raw(AesBlock{}), nullptr) == 1);
-  state_->gcm.reset(CRYPTO_gcm128_new(aes, encrypt_block));
-  WEFT_CHECK(state_->gcm != nullptr);
+Gmac::Gmac(Library library) : engine_(library == Library::kFastest ? make_vector_gmac() : nullptr) {
+  if (!engine_) engine_ = std::make_unique<OpenSslGmac>();
 }
 
 Gmac::Gmac(Gmac&&) noexcept = default;
@@ -49,19 +72,12 @@ Gmac& Gmac::operator=(Gmac&&) noexcept = default;
 Gmac::~Gmac() = default;
 
 void Gmac::set_key(const AesBlock& key) {
-  WEFT_CHECK(EVP_EncryptInit_ex(state_->aes.get(), nullptr, nullptr, raw(key), nullptr) == 1);
-  CRYPTO_gcm128_init(state_->gcm.get(), state_->aes.get(), encrypt_block);
+  engine_->set_key(key);
 }
 
 Tag Gmac::tag(const Nonce& nonce, std::span<const std::byte> header,
               std::span<const std::byte> body) {
-  GCM128_CONTEXT* gcm = state_->gcm.get();
-  CRYPTO_gcm128_setiv(gcm, raw(nonce), nonce.size());
-  CRYPTO_gcm128_aad(gcm, raw(header), header.size());
-  if (!body.empty()) CRYPTO_gcm128_aad(gcm, raw(body), body.size());
-  Tag tag;
-  CRYPTO_gcm128_tag(gcm, reinterpret_cast<unsigned char*>(tag.data()), tag.size());
-  return tag;
+  return engine_->tag(nonce, header, body);
 }
 
 struct Cmac::State {

@@ -5,8 +5,8 @@
 #include <memory>
 #include <span>
 
-// Two standard message authentication codes, computed by OpenSSL. One thread at a time may use an
-// object of either class.
+// Two standard message authentication codes. One thread at a time may use an object of either
+// class.
 namespace weft {
 
 using AesBlock = std::array<std::byte, 16>;
@@ -24,7 +24,10 @@ class Gmac {
  public:
   using Nonce = std::array<std::byte, 12>;
 
-  Gmac();
+  // The tags are the same whichever library computes them.
+  enum class Library { kFastest, kOpenSsl };
+
+  explicit Gmac(Library library = Library::kFastest);
   Gmac(Gmac&&) noexcept;
   Gmac& operator=(Gmac&&) noexcept;
   ~Gmac();
@@ -34,9 +37,10 @@ class Gmac {
   // The tag of `header` followed by `body`.
   Tag tag(const Nonce& nonce, std::span<const std::byte> header, std::span<const std::byte> body);
 
+  class Engine;
+
  private:
-  struct State;
-  std::unique_ptr<State> state_;
+  std::unique_ptr<Engine> engine_;
 };
 
 // AES-256-CMAC (NIST SP 800-38B). It needs no nonce, and takes several times as long for each byte.

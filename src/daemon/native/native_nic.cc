@@ -94,6 +94,8 @@ NativeNic::NativeNic(EventLoop& loop, const ClusterPlan& plan, NodeId self, cons
       socket_(std::move(socket)),
       wake_on_arrival_(loop, socket_.get(), [](uint32_t) {}),
       outgoing_(may_group(plan) && set_socket_option(socket_, SOL_UDP, UDP_SEGMENT, 0)),
+      packets_per_message_(static_cast<int>(
+          outgoing_.most_in_message(sizeof(OwnHeaderBytes) + plan.settings.slot_bytes()))),
       longest_queue_(longest_queue(plan.settings)) {
   if (plan.network.shaped) rate_ = plan.settings.link_rate;
 }

@@ -27,6 +27,7 @@ class NativeNic final : public Nic {
   Instant next_start(Instant ready_at) const override;
   void send(const Packet& packet, Instant start) override;
   Instant flush() override;
+  int packets_per_message() const override { return packets_per_message_; }
 
   // When a packet that is sent now will have waited out the kernel's queue.
   Instant next_departure() const { return std::max(drained_at_, loop_.now()); }
@@ -51,6 +52,7 @@ class NativeNic final : public Nic {
   Watch wake_on_arrival_;
   ReceiveBatch incoming_;
   SendQueue outgoing_;
+  int packets_per_message_;
 
   std::optional<Rate> rate_;  // Empty if the link is unshaped.
   Duration longest_queue_;

@@ -47,10 +47,14 @@ void SendQueue::bring_groups_together() {
   std::ranges::stable_sort(entries_, {}, &Entry::group);
 }
 
+size_t SendQueue::most_in_message(size_t each) const {
+  return groups_ ? std::min(kMostSegments, kMostBytes / each) : 1;
+}
+
 // How many entries can share a message. All but the last must be of one size.
 size_t SendQueue::run_from(size_t first) const {
   const size_t each = entries_[first].size();
-  const size_t most = groups_ ? std::min(kMostSegments, kMostBytes / each) : 1;
+  const size_t most = most_in_message(each);
   size_t end = first + 1;
   while (end < std::min(entries_.size(), first + most) &&
          entries_[end].group == entries_[first].group && entries_[end - 1].size() == each &&

@@ -26,6 +26,9 @@ class SendQueue {
 
   bool empty() const { return entries_.empty(); }
 
+  // How many datagrams of this size can share a message.
+  size_t most_in_message(size_t each) const;
+
  private:
   struct Entry {
     OwnHeaderBytes header;

@@ -1,0 +1,81 @@
+#pragma once
+
+#include <algorithm>
+#include <optional>
+
+#include "daemon/nic.h"
+#include "daemon/run_governor.h"
+#include "io/event_loop.h"
+
+namespace weft {
+
+// Moves packets between a NIC and a passive state machine that has Host's calls for the link and
+// for time.
+template <typename Machine>
+class LinkDriver {
+ public:
+  LinkDriver(EventLoop& loop, Nic& nic, Machine& machine)
+      : loop_(loop), nic_(nic), machine_(machine), governor_(nic.packets_per_message()) {}
+
+  // Does all that is due. `last_served` is when the machine was last given work from elsewhere.
+  // Afterwards the NIC points into no application's memory.
+  void poll(Instant last_served) {
+    const Instant began = loop_.now();
+    // Receiving comes first, so that no timer fires for want of an acknowledgement that has
+    // arrived, and no packet takes a path that a waiting notice says has failed.
+    const Instant last_arrival = receive();
+    if (machine_.deadline() <= loop_.refresh_now()) machine_.expire(loop_.now());
+    const int packets = transmit(std::max(last_arrival, last_served));
+    next_flush_ = nic_.flush();
+    governor_.note_turn(began, clock_now(), packets);
+    machine_.set_run_length(governor_.run_length());
+  }
+
+  // When to poll again at the latest.
+  Instant deadline() const { return std::min({machine_.deadline(), next_start(), next_flush_}); }
+
+ private:
+  // After this many the NIC is read again, where news of a failed link may be waiting.
+  static constexpr int kMostPacketsPerPoll = 60;
+
+  Instant next_start() const { return nic_.next_start(ready_at_); }
+
+  // Returns when the last packet arrived, or the present if none did.
+  Instant receive() {
+    Instant last_arrival = loop_.now();
+    nic_.receive([&](const Packet& packet, Instant arrived_at) {
+      machine_.receive(packet, loop_.now(), arrived_at);
+      last_arrival = arrived_at;
+    });
+    return last_arrival;
+  }
+
+  // The machine is asked for a packet only when the link is free, so each path is chosen at the
+  // last moment. `woken_at` is the time of the latest event that may have given it something to
+  // send. Returns how many it sent.
+  int transmit(Instant woken_at) {
+    const Instant now = loop_.now();
+    ready_at_ = std::min(ready_at_, woken_at);
+    int sent = 0;
+    for (int count = 0; count < kMostPacketsPerPoll; ++count) {
+      const Instant start = next_start();
+      if (start > now) break;
+      if (const std::optional<Packet> packet = machine_.transmit(now, start)) {
+        nic_.send(*packet, start);
+        ++sent;
+      } else {
+        ready_at_ = machine_.paced_until();
+      }
+    }
+    return sent;
+  }
+
+  EventLoop& loop_;
+  Nic& nic_;
+  Machine& machine_;
+  RunGovernor governor_;
+  Instant ready_at_ = kNever;  // Since when the machine has had a packet to send, or when it will.
+  Instant next_flush_ = kNever;
+};
+
+}  // namespace weft

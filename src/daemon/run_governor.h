@@ -1,0 +1,45 @@
+#pragma once
+
+#include <algorithm>
+
+#include "core/base/time.h"
+
+namespace weft {
+
+// Decides how many packets in a row a stream sends by one path.
+//
+// The kernel charges for each message, and a message can hold many packets only if they share a
+// path. But such runs are bursts, which slow a full fabric down. So they grow only while the
+// thread that sends them is nearly always busy, and shrink as soon as it has time to spare.
+class RunGovernor {
+ public:
+  explicit RunGovernor(int longest) : longest_(longest) {}
+
+  int run_length() const { return length_; }
+
+  // The thread has worked from `began` to `ended`, and has sent so many packets meanwhile.
+  void note_turn(Instant began, Instant ended, int packets) {
+    busy_ += ended - began;
+    packets_ += packets;
+    if (packets_ < kPacketsPerReview) return;
+    const double load = ratio(busy_, std::max(ended - reviewed_at_, Duration(1)));
+    if (load > kBusy) length_ = std::min(2 * length_, longest_);
+    if (load < kRelaxed) length_ = (length_ + 1) / 2;
+    busy_ = {};
+    packets_ = 0;
+    reviewed_at_ = ended;
+  }
+
+ private:
+  static constexpr int kPacketsPerReview = 512;
+  static constexpr double kBusy = 0.8;
+  static constexpr double kRelaxed = 0.5;
+
+  int longest_;
+  int length_ = 1;
+  Duration busy_{};
+  int packets_ = 0;
+  Instant reviewed_at_;
+};
+
+}  // namespace weft

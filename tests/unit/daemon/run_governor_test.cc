@@ -1,0 +1,32 @@
+#include "daemon/run_governor.h"
+
+#include <gtest/gtest.h>
+
+namespace weft {
+namespace {
+
+// A hundred turns of a millisecond, of which this part is work.
+int run_length_under(double load, RunGovernor& governor, Instant& now) {
+  for (int turn = 0; turn < 100; ++turn, now += 1ms) {
+    governor.note_turn(now, now + scaled(1ms, load), 60);
+  }
+  return governor.run_length();
+}
+
+TEST(RunGovernor, UsesRunsOnlyWhileTheProcessorIsTheLimit) {
+  RunGovernor governor(15);
+  Instant now;
+  EXPECT_EQ(run_length_under(0.6, governor, now), 1);
+  EXPECT_EQ(run_length_under(0.95, governor, now), 15);
+  EXPECT_EQ(run_length_under(0.6, governor, now), 15);
+  EXPECT_EQ(run_length_under(0.3, governor, now), 1);
+}
+
+TEST(RunGovernor, NeverUsesThemWhereMessagesHoldOnePacket) {
+  RunGovernor governor(1);
+  Instant now;
+  EXPECT_EQ(run_length_under(1, governor, now), 1);
+}
+
+}  // namespace
+}  // namespace weft
