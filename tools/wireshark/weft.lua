@@ -34,7 +34,7 @@ declare(ProtoField.bytes, "tag", "Tag")
 declare(ProtoField.bytes, "payload", "Payload")
 declare(ProtoField.uint64, "group", "Group", base.HEX)
 declare(ProtoField.uint64, "open.sequence", "Sequence")
-declare(ProtoField.uint16, "open.lane", "Lane")
+declare(ProtoField.uint16, "open.ordinal", "Ordinal")
 declare(ProtoField.uint8, "ack.standing", "Standing", base.DEC, STANDINGS, 0x0f)
 declare(ProtoField.uint64, "ack.stream_id", "Receiver's stream id", base.HEX)
 declare(ProtoField.uint8, "abort.code", "Error code")
@@ -44,7 +44,7 @@ weft.fields = fields
 
 -- The leading fields of each kind's body, and their sizes. A size of -1 takes the rest.
 local BODIES = {
-  open = { { "group", 8 }, { "open.sequence", 8 }, { "open.lane", 2 } },
+  open = { { "group", 8 }, { "open.sequence", 8 }, { "open.ordinal", 2 } },
   ack = { { "ack.standing", 1 }, { "ack.stream_id", 8 } },
   abort = { { "group", 8 }, { "abort.code", 1 }, { "abort.culprit", 2 }, { "abort.message", -1 } },
 }

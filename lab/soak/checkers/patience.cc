@@ -25,12 +25,12 @@ class Patience final : public Checker {
     part.outgoing.clear();
     part.streams.clear();
     for (const Stream& stream : request.schedule.outgoing) {
-      const StreamName name{request.id, host, stream.peer, stream.lane};
+      const StreamName name{request.id, host, stream.peer, stream.ordinal};
       part.outgoing.emplace_back(name, stream.length(state_.plan.scenario.settings.slot_bytes()));
       if (!stream.ranges.empty()) part.streams.emplace_back(name, stream.peer);
     }
     for (const Stream& stream : request.schedule.incoming) {
-      const StreamName name{request.id, stream.peer, host, stream.lane};
+      const StreamName name{request.id, stream.peer, host, stream.ordinal};
       if (!stream.ranges.empty()) part.streams.emplace_back(name, stream.peer);
     }
   }
@@ -64,7 +64,7 @@ class Patience final : public Checker {
   // Progress elsewhere is dated early by the time that a query and an acknowledgement take.
   static constexpr int kRoundTripsOfNews = 4;
 
-  using StreamName = std::tuple<OperationId, HostId, HostId, uint16_t>;  // From, to, and lane.
+  using StreamName = std::tuple<OperationId, HostId, HostId, uint16_t>;  // From, to, and ordinal.
 
   // One host's part in an operation, while its ranks wait for it.
   struct Part {

@@ -33,7 +33,7 @@ uint64_t Builder::append(std::vector<Stream>& streams, Channel& channel, const R
   if (range.length == 0) return 0;
   if (channel.index < 0) {
     channel.index = static_cast<int>(streams.size());
-    streams.push_back({.peer = channel.peer, .lane = channel.lane});
+    streams.push_back({.peer = channel.peer, .ordinal = channel.ordinal});
   }
   return streams[channel.index].append(range, slot_bytes_, origin);
 }

@@ -19,7 +19,7 @@ inline Place output_at(uint64_t offset, uint64_t rank = Place::kEveryRank) {
 // schedule with its first byte, so an algorithm need not care whether it has anything to move.
 struct Channel {
   HostId peer = 0;
-  uint16_t lane = 0;
+  uint16_t ordinal = 0;
   int index = -1;
 };
 struct Outlet : Channel {};

@@ -110,7 +110,7 @@ Dataflow::Piece Dataflow::land(Inlet& inlet, Extent extent) {
 }
 
 Inlet& Dataflow::local_work_for(const Inlet& inlet) {
-  const auto [entry, is_new] = local_work_.try_emplace({inlet.peer, inlet.lane});
+  const auto [entry, is_new] = local_work_.try_emplace({inlet.peer, inlet.ordinal});
   if (is_new) entry->second = builder_.local_work();
   return entry->second;
 }

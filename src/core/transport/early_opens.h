@@ -16,7 +16,7 @@ class EarlyOpens {
   static constexpr size_t kMost = 8192;
 
   // Replaces any earlier open of the same stream.
-  void keep(const OperationId& id, uint16_t lane, const Packet& packet);
+  void keep(const OperationId& id, uint16_t ordinal, const Packet& packet);
   std::vector<Packet> take(const OperationId& id);
 
   // A host that is waiting for this one to submit an operation of the group.
@@ -26,7 +26,7 @@ class EarlyOpens {
   struct Origin {
     OperationId id;
     HostId host = 0;
-    uint16_t lane = 0;
+    uint16_t ordinal = 0;
     auto operator<=>(const Origin&) const = default;
   };
 

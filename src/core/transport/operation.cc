@@ -82,7 +82,7 @@ void Operation::start(Instant now) {
     }
   }
   std::ranges::sort(by_origin_, {}, [&](int index) {
-    return std::pair(schedule.incoming[index].peer, schedule.incoming[index].lane);
+    return std::pair(schedule.incoming[index].peer, schedule.incoming[index].ordinal);
   });
 
   const Participants* participants = request_.participants;
@@ -137,18 +137,18 @@ void Operation::open_more_senders(Instant now) {
   }
 }
 
-Receiver* Operation::find_receiver(HostId peer, uint16_t lane) {
+Receiver* Operation::find_receiver(HostId peer, uint16_t ordinal) {
   const auto origin_of = [&](int index) {
     const Stream& stream = request_.schedule.incoming[index];
-    return std::pair(stream.peer, stream.lane);
+    return std::pair(stream.peer, stream.ordinal);
   };
-  const auto found = std::ranges::lower_bound(by_origin_, std::pair(peer, lane), {}, origin_of);
-  const bool exists = found != by_origin_.end() && origin_of(*found) == std::pair(peer, lane);
+  const auto found = std::ranges::lower_bound(by_origin_, std::pair(peer, ordinal), {}, origin_of);
+  const bool exists = found != by_origin_.end() && origin_of(*found) == std::pair(peer, ordinal);
   return exists ? &receivers_[*found] : nullptr;
 }
 
 Status Operation::receive_open(const Open& open, const Packet& packet, Instant now) {
-  Receiver* receiver = find_receiver(packet.source.index(), open.lane);
+  Receiver* receiver = find_receiver(packet.source.index(), open.ordinal);
   if (receiver == nullptr ||
       open.fingerprint != fingerprint_of(request_.description,
                                          request_.schedule.incoming[receiver->index()],

@@ -89,7 +89,7 @@ class Operation {
   void ask_again(Instant now);
   Duration between_queries() const;
   void send(Packet packet, HostId peer, const OperationId& subject);
-  Receiver* find_receiver(HostId peer, uint16_t lane);
+  Receiver* find_receiver(HostId peer, uint16_t ordinal);
   std::vector<Suspect> suspects(Instant now) const;
   bool is_waiting_too(HostId peer, Instant now) const;
   std::vector<HostId> awaited_peers() const;
@@ -111,7 +111,7 @@ class Operation {
 
   std::vector<uint64_t> saved_;     // In bytes, by incoming stream.
   std::deque<Receiver> receivers_;  // By incoming stream.
-  std::vector<int> by_origin_;      // Incoming streams, sorted by peer and lane.
+  std::vector<int> by_origin_;      // Incoming streams, sorted by peer and ordinal.
   std::vector<Receiver*> gated_;    // Unfinished, remote, and waiting on other streams.
   std::vector<Receiver*> local_;    // Unfinished local work.
   int receivers_left_ = 0;

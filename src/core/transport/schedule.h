@@ -67,8 +67,8 @@ struct Range {
 // Ranges that cross between two hosts in order. The two ends agree on the length of every slot, but
 // one may list as several ranges what the other lists as one.
 struct Stream {
-  HostId peer = 0;    // This host itself for local work, which is listed among the incoming.
-  uint16_t lane = 0;  // Tells apart the streams of one operation from one host to another.
+  HostId peer = 0;       // This host itself for local work, which is listed among the incoming.
+  uint16_t ordinal = 0;  // Tells apart the streams of one operation from one host to another.
   std::vector<Range> ranges;
 
   // A digest of which bytes of the operation's data lie where in the stream. The two ends compare

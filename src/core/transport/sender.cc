@@ -400,7 +400,7 @@ Packet Sender::make_open(bool is_backlogged, Instant now) {
   }
   const Open open{.group = request_.id.group,
                   .sequence = request_.id.sequence,
-                  .lane = stream_.lane,
+                  .ordinal = stream_.ordinal,
                   .serial = ++serial_,
                   .has_data = has_new_data(),
                   .fingerprint = fingerprint_of(request_.description, stream_, map_.slots()),

@@ -354,7 +354,7 @@ void Transport::receive_open(const Packet& packet, Instant now) {
   }
   const auto found = operations_.find(id);
   if (found == operations_.end() || !found->second->has_started()) {
-    early_opens_.keep(id, open->lane, packet);
+    early_opens_.keep(id, open->ordinal, packet);
     // To deny an operation that only waits for a path set would say that its memory is lost.
     if (found != operations_.end()) return;
     answer(packet, {.standing = Ack::Standing::kNotSubmitted, .serial = open->serial}, now);

@@ -67,7 +67,7 @@ Packet Open::to_packet() const {
   ByteWriter writer = start_body(packet, PacketKind::kOpen, kOpenBytes + text.size());
   writer.put(group);
   writer.put(sequence);
-  writer.put(lane);
+  writer.put(ordinal);
   writer.put(serial);
   writer.put<uint8_t>(has_data);
   writer.put(fingerprint);
@@ -81,7 +81,7 @@ std::optional<Open> Open::from(const Packet& packet) {
   Open open;
   open.group = reader.get<uint64_t>();
   open.sequence = reader.get<uint64_t>();
-  open.lane = reader.get<uint16_t>();
+  open.ordinal = reader.get<uint16_t>();
   open.serial = reader.get<uint32_t>();
   open.has_data = reader.get<uint8_t>() != 0;
   open.fingerprint = reader.get<uint64_t>();

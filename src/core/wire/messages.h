@@ -22,7 +22,7 @@ struct Open {
 
   uint64_t group = 0;
   uint64_t sequence = 0;
-  uint16_t lane = 0;
+  uint16_t ordinal = 0;
   uint32_t serial = 0;  // Counts the stream's opens from 1, so that an answer can say which it saw.
   bool has_data = false;     // It would send now if it were allowed.
   uint64_t fingerprint = 0;  // Of the description, and the stream's length and layout.

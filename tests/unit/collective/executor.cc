@@ -55,8 +55,8 @@ std::string Executor::connect() {
   std::map<std::tuple<int, int, int>, const Stream*> offered;
   for (int member = 0; member < roster_.members(); ++member) {
     for (const Stream& stream : hosts_[member].schedule.outgoing) {
-      const std::tuple key(member, roster_.member_at(stream.peer), stream.lane);
-      if (!offered.emplace(key, &stream).second) return "two streams share a lane";
+      const std::tuple key(member, roster_.member_at(stream.peer), stream.ordinal);
+      if (!offered.emplace(key, &stream).second) return "two streams share an ordinal";
     }
   }
 
@@ -66,7 +66,7 @@ std::string Executor::connect() {
       Flow flow{roster_.member_at(stream.peer), member, index++, slots_of(stream),
                 slots_of(stream)};
       if (flow.sender != member) {
-        const auto offer = offered.extract({flow.sender, member, stream.lane});
+        const auto offer = offered.extract({flow.sender, member, stream.ordinal});
         if (offer.empty()) return "a stream has no sender";
         if (offer.mapped()->layout != stream.layout) return "two ends lay a stream out differently";
         flow.sent = slots_of(*offer.mapped());
