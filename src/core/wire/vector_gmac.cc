@@ -38,8 +38,8 @@ class VectorGmac final : public Gmac::Engine {
     gcm_context_data context;
     IMB_AES128_GMAC_INIT(functions_, &key_, &context, raw(nonce), nonce.size());
     for (const std::span part : {header, body}) {
-      if (!part.empty())
-        IMB_AES128_GMAC_UPDATE(functions_, &key_, &context, raw(part), part.size());
+      if (part.empty()) continue;
+      IMB_AES128_GMAC_UPDATE(functions_, &key_, &context, raw(part), part.size());
     }
     Tag tag;
     IMB_AES128_GMAC_FINALIZE(functions_, &key_, &context, reinterpret_cast<uint8_t*>(tag.data()),
