@@ -25,6 +25,7 @@ endforeach()
 
 add_subdirectory(plugins/nccl)
 include(cmake/install.cmake)
+include(cmake/package.cmake)
 
 # What `./dev build` builds: all but the tests.
 add_custom_target(programs DEPENDS weft weftd weft-controller weft_shared nccl-net-weft)

@@ -2,11 +2,13 @@
 # Runs a scenario on the machines of a Slurm job, from a directory that they all share:
 #   sbatch --nodes 96 --exclusive deploy/slurm.sh scenarios/run-many-machines.toml
 set -euo pipefail
-weft=${WEFT:-build/weft}
+weft=${WEFT:-$(command -v weft || echo build/weft)}
 fabric=$PWD/fabric-$SLURM_JOB_ID
 
 mapfile -t machines < <(scontrol show hostnames "$SLURM_JOB_NODELIST")
-"$weft" init --fabric "$fabric" --scenario "$1" --state-root "/tmp/weft-$SLURM_JOB_ID" "${machines[@]}"
+# Not on the usual ports, where the machines may run the weft service.
+"$weft" init --fabric "$fabric" --scenario "$1" --state-root "/tmp/weft-$SLURM_JOB_ID" \
+  "${machines[@]/%/:${WEFT_PORT:-12000}}"
 
 # shellcheck disable=SC2016  # Each task expands its own number.
 srun --ntasks-per-node 1 --cpu-bind none \

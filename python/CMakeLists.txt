@@ -3,3 +3,6 @@ set_target_properties(weft_shared PROPERTIES NO_SONAME ON)
 set_property(TARGET weft_shared PROPERTY VERSION)
 set_property(TARGET weft_shared PROPERTY SOVERSION)
 install(TARGETS weft_shared LIBRARY DESTINATION weft COMPONENT python)
+
+# And the command among the environment's scripts, so that `weft up` gives the package a fabric.
+install(TARGETS weft RUNTIME DESTINATION ${SKBUILD_SCRIPTS_DIR} COMPONENT python)

@@ -81,6 +81,25 @@ build_in() {
   cmake --build "$folder" --parallel "$(build_jobs)" --target "$target" >&2
 }
 
+make_package() {
+  need package
+  build_in build programs
+  rm -f build/weft_*.deb
+  (cd build && cpack >&2)
+}
+
+# Installs the Python package in build/python, for the environment that has PyTorch. Not into the
+# environment itself, which other checkouts share. It is built beside build/, so that ccache sees
+# the same paths and compiler, and compiles nothing twice.
+use_weft_with_torch() {
+  use_python torch tests/requirements.txt tests/python/requirements.txt
+  export PYTHONPATH=$PWD/build/python
+  rm -rf "$PYTHONPATH"
+  CXX=${CXX:-c++} CMAKE_BUILD_PARALLEL_LEVEL=$(build_jobs) pip install --quiet --disable-pip-version-check \
+    --root-user-action=ignore --no-deps --target "$PYTHONPATH" \
+    --config-settings=build-dir=build-wheel .
+}
+
 unit_tests() {
   ctest --test-dir "$1" --parallel "$CORES" --timeout 900 --output-on-failure --no-tests=error \
     --progress "${@:2}"

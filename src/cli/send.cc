@@ -41,23 +41,45 @@ struct Transfer {
   std::filesystem::path folder;
 };
 
-Result<Transfer> prepare(const SendOptions& options) {
+struct Route {
+  std::filesystem::path socket;  // If empty, the library finds it.
+  HostId to = 0;
+  std::filesystem::path folder;
+};
+
+Result<Route> route_in_fabric(const SendOptions& options) {
   const Result<Cluster> cluster = Cluster::load(options.fabric);
   if (!cluster) return cluster.error();
   const Result<HostId> from = parse_host(options.from, cluster->settings().shape);
   if (!from) return from.error();
   const Result<HostId> to = parse_host(options.to, cluster->settings().shape);
   if (!to) return to.error();
+  return Route{cluster->client_socket(*from), *to,
+               cluster->state_directory(NodeId::host(*to)) / kReceivedFolder};
+}
+
+// For a user who cannot read the fabric's directory. The daemon checks that the host exists.
+Result<Route> route_from_here(const SendOptions& options) {
+  const std::optional<NodeId> to = NodeId::parse(options.to);
+  if (!to || !to->is_host()) return Error{ErrorCode::kInvalid, "--to takes a host, such as host5"};
+  return Route{"", static_cast<HostId>(to->index()), kReceivedFolder};
+}
+
+Result<Transfer> prepare(const SendOptions& options) {
+  const Result<Route> route =
+      options.from.empty() ? route_from_here(options) : route_in_fabric(options);
+  if (!route) return route.error();
   const Result<Duration> timeout = parse_duration(options.timeout);
   if (!timeout) return timeout.error();
 
   weft_client* client = nullptr;
-  const weft_status connected = weft_connect(cluster->client_socket(*from).c_str(), &client);
+  const weft_status connected =
+      weft_connect(route->socket.empty() ? nullptr : route->socket.c_str(), &client);
   if (connected != WEFT_OK) return status_of(connected).error();
   return Transfer{
-      Client(client, weft_disconnect), *to,
+      Client(client, weft_disconnect), route->to,
       options.identity.empty() ? fmt::format("{:016x}", fresh_seed()) : options.identity,
-      to_seconds(*timeout), cluster->state_directory(NodeId::host(*to)) / kReceivedFolder};
+      to_seconds(*timeout), route->folder};
 }
 
 Result<weft_file_outcome> ask(const Transfer& transfer, double timeout_seconds) {
@@ -156,7 +178,9 @@ ExitStatus send(const SendOptions& options) {
 Action declare(CLI::App& command) {
   auto options = std::make_shared<SendOptions>();
   CLI::Option* file = command.add_option("file", options->file, "The file to send");
-  command.add_option("--from", options->from, "The host that sends it, such as host0")->required();
+  command.add_option("--from", options->from,
+                     "The host that sends it, such as host0 (default: the daemon at $WEFT_SOCKET, "
+                     "or this machine's service)");
   command.add_option("--to", options->to, "The host that saves it")->required();
   command.add_option("--as", options->name, "Its name there; by default, its name here");
   CLI::Option* identity = command.add_option(

@@ -183,7 +183,12 @@ weft_status weft_connect(const char* socket_path, weft_client** client) {
     if (client == nullptr) return invalid("weft_connect needs somewhere to put the client");
     if (socket_path == nullptr) socket_path = std::getenv("WEFT_SOCKET");
     if (socket_path == nullptr || *socket_path == '\0') {
-      return invalid("no daemon was named: set WEFT_SOCKET to the path of this host's socket");
+      if (access(kServiceDirectory, F_OK) != 0) {
+        return invalid(
+            "no daemon was named, and this machine does not run the weft service: set WEFT_SOCKET "
+            "to the path of this host's socket");
+      }
+      socket_path = kServiceSocket;
     }
     Result<std::unique_ptr<Client>> connected = Client::connect(socket_path);
     if (!connected) return connected.error();

@@ -25,6 +25,10 @@ inline constexpr int kMostRanks = 1 << 16;
 inline constexpr size_t kLongestMessage = kMostRanks * sizeof(HostId) + 256;
 inline constexpr uint32_t kNoSlot = 0xffffffff;
 
+// Where the daemon can be found when systemd runs it: see deploy/weft.service.
+inline constexpr char kServiceDirectory[] = "/run/weft";
+inline constexpr char kServiceSocket[] = "/run/weft/socket";
+
 enum class MessageKind : uint32_t {
   kHello = 0x77656674,
   kWelcome,

@@ -18,6 +18,21 @@ Result<std::unique_ptr<Nic>> open_nic(EventLoop& loop, const Cluster& cluster, N
   return std::unique_ptr<Nic>(std::move(*nic));
 }
 
+// Under systemd, gives the socket and the received files names that are the same on every host.
+Status link_from_runtime_directory(const Cluster& cluster, NodeId self) {
+  const char* const directory = getenv("RUNTIME_DIRECTORY");
+  if (directory == nullptr) return {};
+  for (const auto& target :
+       {cluster.client_socket(self.index()), cluster.state_directory(self) / kReceivedFolder}) {
+    const std::filesystem::path link = directory / target.filename();
+    unlink(link.c_str());
+    if (symlink(target.c_str(), link.c_str()) != 0) {
+      return system_error("cannot make " + link.string());
+    }
+  }
+  return {};
+}
+
 Status run_daemon(const Cluster& cluster, NodeId self) {
   EventLoop loop;
   const SignalWatch signals(loop, {SIGTERM, SIGINT}, [&](int) { loop.stop(); });
@@ -32,6 +47,8 @@ Status run_daemon(const Cluster& cluster, NodeId self) {
   if (!management) return management.error();
   const Result<std::unique_ptr<Disk>> disk = open_directory_disk(cluster.state_directory(self));
   if (!disk) return disk.error();
+
+  if (Status linked = link_from_runtime_directory(cluster, self); !linked) return linked;
 
   VerdictLogger logger;
   const auto send_control = [&](const ControlMessage& message) { (*management)->send(message); };

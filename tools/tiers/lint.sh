@@ -2,7 +2,7 @@
 # Checks the formatting, and runs clang-tidy and ShellCheck.
 need format lint
 sources '*.c' '*.cc' '*.h' | xargs clang-format --dry-run --Werror
-sources dev .ci/run tools/install-packages '*.sh' | xargs shellcheck --external-sources
+sources dev .ci/run tools/install-packages 'deploy/debian/p*' '*.sh' | xargs shellcheck --external-sources
 
 # clang-tidy needs the generated headers. It takes seconds a file, so a small machine checks only
 # the protocol.

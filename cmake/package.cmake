@@ -1,0 +1,23 @@
+# `./dev package`: all that install.cmake installs, as one Debian package, with the systemd units.
+install(FILES deploy/weft.service deploy/weft-controller.service deploy/weft-testbed.service
+        DESTINATION lib/systemd/system)
+install(FILES deploy/debian/sysusers.conf DESTINATION lib/sysusers.d RENAME weft.conf)
+install(FILES README.md CHANGELOG.md TYPE DOC)
+install(DIRECTORY docs TYPE DOC PATTERN data EXCLUDE)
+install(DIRECTORY deploy TYPE DOC USE_SOURCE_PERMISSIONS PATTERN debian EXCLUDE
+        PATTERN *.service EXCLUDE)
+
+set(CPACK_GENERATOR DEB)
+set(CPACK_STRIP_FILES ON)
+set(CPACK_PACKAGE_CONTACT "The Weft project <weft@localhost>")
+set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "fabric in which each host chooses the path of every packet")
+set(CPACK_PACKAGE_DESCRIPTION "The host daemon, the controller, the weft command, libweft with its
+headers, the NCCL plugin, and units for systemd.")
+set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
+set(CPACK_DEBIAN_PACKAGE_SECTION net)
+set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
+set(CPACK_DEBIAN_PACKAGE_DEPENDS "systemd | systemd-sysusers")
+set(CPACK_DEBIAN_PACKAGE_RECOMMENDS iproute2)
+set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA postinst prerm postrm)
+list(TRANSFORM CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA PREPEND ${PROJECT_SOURCE_DIR}/deploy/debian/)
+include(CPack)
