@@ -45,6 +45,7 @@ and commits, why one won, and what we guessed wrong. If you read three, read the
 | [paths-as-data](paths-as-data.md) | Paths are data, and switches remember nothing. |
 | [controller-memory](controller-memory.md) | The fabric remembers, and the controller asks. |
 | [authentication](authentication.md) | One standard tag on every packet, under a key that is new at each start, so that no nonce repeats. |
+| [replays](replays.md) | A window over each counter, and a date in each control packet, so that strangers need no handshake unless a clock is wrong. |
 | [bounding-http](bounding-http.md) | A library's limits each leave something out, so we count the bytes on the wire. |
 | [releasing-client-memory](releasing-client-memory.md) | Another thread is not enough: `munmap` holds a lock that the packet thread needs. |
 | [finding-the-slow-one](finding-the-slow-one.md) | What `weft status` may conclude, and from what. |

@@ -84,3 +84,6 @@ dead relays, digests, and catching up after a restart. Each of twelve rules take
 |---|---|
 | soak: nothing hangs | A task's success counts as progress. The old checker was wrong; see [timeouts-without-cause](timeouts-without-cause.md). |
 | soak: reaction | Stricter: fewer faults excuse a host, and not for ever. The planted bug that it could not catch is back. |
+| `test_no_nonce_is_used_twice` | It now compares whole nonces, with the destination, which they always held. Counters are now kept for each destination ([replays](replays.md)). |
+| `codec_test`, the `codec` fuzzer | Altered packets go to a receiver that has not seen the original, so that the tag must refuse them and the replay window cannot. |
+| the `health` fuzzer, `test_intruders.py` | Their hand-made packets are dated, so that they still reach the code under test. |

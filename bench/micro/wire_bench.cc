@@ -101,7 +101,8 @@ void receiver(benchmark::State& state, bool is_forged) {
   size_t count = 0;
   for (auto _ : state) {
     const Decoded outcome = codec.decode(bytes[count++ % 2], nullptr, packet);
-    if ((outcome == Decoded::kAccepted) == is_forged) state.SkipWithError("misjudged");
+    // A replay is known only after its tag has been checked, so it costs what a new packet does.
+    if ((outcome == Decoded::kBadTag) != is_forged) state.SkipWithError("misjudged");
   }
 }
 

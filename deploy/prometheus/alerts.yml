@@ -43,6 +43,13 @@ groups:
         annotations:
           summary: "{{ $labels.node }} does not answer the controller."
 
+      - alert: WeftPacketsDiscarded
+        expr: rate(weft_host_discarded_packets_total[5m]) > 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} keeps discarding packets: {{ $labels.reason }}."
+
       - alert: WeftOperationStalled
         expr: weft_longest_stall_seconds > 30
         labels: {severity: critical}

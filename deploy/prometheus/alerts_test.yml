@@ -34,6 +34,19 @@ tests:
             exp_annotations:
               summary: spine7 has failed, with all its links. Restart or replace it.
 
+  - name: discards alert only if they go on
+    interval: 1m
+    input_series:
+      - {series: 'weft_host_discarded_packets_total{node="host3",reason="replayed"}', values: 0+600x15}
+      - {series: 'weft_host_discarded_packets_total{node="host4",reason="stale"}', values: 0 900x14}
+    alert_rule_test:
+      - eval_time: 15m
+        alertname: WeftPacketsDiscarded
+        exp_alerts:
+          - exp_labels: {severity: warning, node: host3, reason: replayed}
+            exp_annotations:
+              summary: "host3 keeps discarding packets: replayed."
+
   - name: a standby is no leader
     interval: 1m
     input_series:

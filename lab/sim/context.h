@@ -14,7 +14,7 @@ enum class Payloads {
 };
 
 // Mixed into the seed, so that each kind of draw is independent of the others.
-enum RandomStream : uint64_t { kCableStream = 0xcab1e, kClockStream, kJitterStream };
+enum RandomStream : uint64_t { kCableStream = 0xcab1e, kClockStream, kJitterStream, kDateStream };
 
 // What all the nodes of a simulation share. None of it changes while they run.
 struct Context {
@@ -24,6 +24,7 @@ struct Context {
   Payloads payloads = Payloads::kLeftOut;
   Watcher* watcher = nullptr;
   MemoryDisk::Timing disks;
+  Duration wall_clock_error{};
   Topology topology;  // What the controller is told.
 
   // Drawn from the seed, and the same in both directions.

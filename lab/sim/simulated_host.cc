@@ -1,6 +1,11 @@
 #include "lab/sim/simulated_host.h"
 
 namespace weft::sim {
+namespace {
+
+constexpr Date kFirstDate = std::chrono::sys_days(std::chrono::year(2030) / 1 / 1);
+
+}  // namespace
 
 SimulatedHost::SimulatedHost(const Context& context, NodeId self, NodeGroup& group)
     : SimulatedNode(context, self, group),
@@ -104,7 +109,11 @@ void SimulatedHost::runs_again() {
 }
 
 void SimulatedHost::create_machine(uint64_t seed) {
-  host_ = std::make_unique<Host>(context_.settings, self_.index(), seed, *this, disk_, own_now());
+  const Duration error =
+      scaled(context_.wall_clock_error, 2 * Random(mix(seed, kDateStream)).unit() - 1);
+  const Calendar calendar(own_now(), Calendar({}, kFirstDate).date_of(now_ + error));
+  host_ = std::make_unique<Host>(context_.settings, self_.index(), seed, *this, disk_, own_now(),
+                                 calendar);
   host_->keep_successes_in(SuccessLog(successes_));
 }
 
@@ -137,6 +146,10 @@ void SimulatedHost::add_counters(Record& record) const {
     record.dropped_packets += counters.dropped_packets;
   }
   if (resends_) record.resent_acked_bytes += resends_->resent_bytes();
+}
+
+void SimulatedHost::packet_admitted(const Packet& packet) {
+  if (context_.watcher != nullptr) context_.watcher->packet_admitted(self_, packet, now_);
 }
 
 void SimulatedHost::stream_acknowledged(const OperationId& operation, int stream, uint64_t offset) {

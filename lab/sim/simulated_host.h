@@ -29,6 +29,7 @@ class SimulatedHost final : public SimulatedNode {
   void remember_disk() override { old_disk_ = disk_.snapshot(); }
   void add_counters(Record& record) const override;
 
+  void packet_admitted(const Packet& packet) override;
   void stream_acknowledged(const OperationId& operation, int stream, uint64_t offset) override;
   void stream_started(const OperationId& operation, int stream, uint64_t offset) override;
 

@@ -50,6 +50,7 @@ Simulation::Simulation(Scenario scenario, Options options)
                options_.payloads,
                options_.watcher,
                options_.disks,
+               options_.wall_clock_error,
                options_.topology.value_or(Topology::fully_cabled(scenario_.settings.shape))},
       fabric_(context_, options_.threads) {}
 

@@ -36,6 +36,7 @@ class Watcher {
   // As in Observer.
   virtual void link_judged(NodeId /*node*/, const LinkState& /*state*/, Instant /*now*/) {}
   virtual void link_changed(NodeId /*node*/, const LinkState& /*state*/, Instant /*now*/) {}
+  virtual void packet_admitted(NodeId /*host*/, const Packet& /*packet*/, Instant /*now*/) {}
   virtual void stream_acknowledged(HostId /*host*/, const OperationId& /*operation*/,
                                    int /*stream*/, uint64_t /*offset*/, Instant /*now*/) {}
   virtual void stream_started(HostId /*host*/, const OperationId& /*operation*/, int /*stream*/,

@@ -89,5 +89,6 @@ std::unique_ptr<Checker> check_blame(RunState& state);
 std::unique_ptr<Checker> check_detection(RunState& state);
 std::unique_ptr<Checker> check_healing(RunState& state);
 std::unique_ptr<Checker> check_epochs(RunState& state);
+std::unique_ptr<Checker> check_freshness(RunState& state);
 
 }  // namespace weft::soak

@@ -82,6 +82,9 @@ Plan draw_plan(uint64_t seed) {
   draw_group_behaviour(plan);
   draw_shared_names(plan);
   draw_rough_world(plan);
+  // Wall clocks that agree, that NTP keeps, or that nobody has set.
+  Random random(mix(seed, sim::kDateStream));
+  plan.wall_clock_error = one_of<Duration>(random, {0s, 0s, 1ms, 24h});
   return plan;
 }
 
@@ -173,6 +176,7 @@ std::string describe(const Plan& plan) {
   text += fmt::format("Cables up to {} longer, and jitter of up to {}\n",
                       trips(plan.scenario.delays.link_delay_spread),
                       trips(plan.scenario.delays.host_jitter));
+  text += fmt::format("Wall clocks wrong by up to {}\n", trips(plan.wall_clock_error));
   text += "Fault phase:\n";
   for (const Session& session : plan.fault_phase) text += describe(session, plan);
   text += "Recovery phase:\n";

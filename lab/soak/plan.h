@@ -59,6 +59,7 @@ struct ExtraFault {
 struct Plan {
   Scenario scenario;  // The fabric and its faults, without jobs.
   MemoryDisk::Timing disks;
+  Duration wall_clock_error{};  // As in sim::Options.
   std::vector<Session> fault_phase;
   std::vector<ExtraFault> extra_faults;
   std::vector<Session> recovery_phase;  // Its times count from its own start.

@@ -19,8 +19,10 @@ class PlanRunner final : private sim::Watcher {
  public:
   PlanRunner(const Plan& plan, const TraceOptions& trace)
       : plan_(plan),
-        simulation_(plan.scenario,
-                    {.payloads = sim::Payloads::kReal, .watcher = &watchers_, .disks = plan.disks}),
+        simulation_(plan.scenario, {.payloads = sim::Payloads::kReal,
+                                    .watcher = &watchers_,
+                                    .disks = plan.disks,
+                                    .wall_clock_error = plan.wall_clock_error}),
         state_{plan, simulation_.fabric()},
         injector_(state_),
         random_(mix(plan.scenario.seed, 2)) {
@@ -28,7 +30,7 @@ class PlanRunner final : private sim::Watcher {
     for (const auto make :
          {check_right_answers, check_participation, check_files, check_resumption, check_patience,
           check_completion, check_nothing_hangs, check_reaction, check_blame, check_detection,
-          check_healing, check_epochs, check_shared_names}) {
+          check_healing, check_epochs, check_freshness, check_shared_names}) {
       checkers_.push_back(make(state_));
     }
     watchers_.add(*this);

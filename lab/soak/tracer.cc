@@ -65,9 +65,9 @@ class Tracer final : public Checker {
     const bool is_harmed = passage.copies == 0 || passage.flipped_bit;
     if (detail_ != Detail::kPackets || (link.from != packet.source && !is_harmed)) return true;
     constexpr const char* kKinds[kPacketKinds] = {
-        "data",        "open",      "ack",     "abort",          "message",         "probe",
-        "loss report", "notice",    "warning", "progress query", "progress report", "scout",
-        "reference",   "path check"};
+        "data",        "open",       "ack",       "abort",          "message",         "probe",
+        "loss report", "notice",     "warning",   "progress query", "progress report", "scout",
+        "reference",   "path check", "challenge", "response"};
     std::string route;
     for (const NodeId node : packet.segments.nodes) {
       if (!node.is_none()) route += " " + node.name();

@@ -28,6 +28,9 @@ class WatcherList final : public sim::Watcher {
   void link_changed(NodeId node, const LinkState& state, Instant now) override {
     tell(&Watcher::link_changed, node, state, now);
   }
+  void packet_admitted(NodeId host, const Packet& packet, Instant now) override {
+    tell(&Watcher::packet_admitted, host, packet, now);
+  }
   void stream_acknowledged(HostId host, const OperationId& operation, int stream, uint64_t offset,
                            Instant now) override {
     tell(&Watcher::stream_acknowledged, host, operation, stream, offset, now);

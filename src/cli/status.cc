@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <memory>
+#include <utility>
 
 #include "cli/operator_options.h"
 #include "config/units.h"
@@ -80,6 +81,17 @@ void print_last_step(const json& steps) {
   }
 }
 
+void print_discards(const json& discards) {
+  const char* heading = "Discarded";
+  for (const auto& [reason, by_host] : discards.items()) {
+    uint64_t packets = 0;
+    for (const json& count : by_host) packets += count.get<uint64_t>();
+    const auto worst = std::max_element(by_host.begin(), by_host.end());
+    fmt::print("{:<12}{}: {}, {} at {}\n", std::exchange(heading, ""), reason, packets,
+               by_host.size() == 1 ? "all" : "most", worst.key());
+  }
+}
+
 void print_operations(const json& operations) {
   fmt::print("\n{}\n", operations.empty() ? "No unfinished operations." : "Unfinished operations");
   for (size_t index = 0; index < std::min(operations.size(), kMostOperations); ++index) {
@@ -103,6 +115,7 @@ void print(const json& status) {
     fmt::print("Drained     {}\n",
                fmt::join(status["drains"].get<std::vector<std::string>>(), " "));
   }
+  print_discards(status.value("discards", json::object()));
   const json& problems = status["problems"];
   fmt::print("\n{}\n", problems.empty() ? "No link or host is failed or slow." : "Problems");
   for (size_t index = 0; index < std::min(problems.size(), kMostProblems); ++index) {

@@ -137,6 +137,16 @@ void write_nodes(Exposition& out, const LeaderTerm& term, Instant now) {
       out.sample(labels_of(node), static_cast<double>((telemetry.transport().*counter.read)()));
     }
   }
+  out.family("host_discarded_packets_total",
+             "Packets that arrived and were thrown away, by reason.");
+  for (const NodeId node : nodes) {
+    const pb::Telemetry& telemetry = term.telemetry().node(node).telemetry;
+    if (!telemetry.has_discards()) continue;
+    for (const DiscardReason& reason : kDiscardReasons) {
+      out.sample(fmt::format(R"({{node="{}",reason="{}"}})", node.name(), reason.name),
+                 static_cast<double>((telemetry.discards().*reason.count)()));
+    }
+  }
   out.family("node_up", "Whether a switch, or a host that has joined, answers the controller.");
   for (const NodeId node : nodes) {
     out.sample(labels_of(node), !term.liveness(node).is_silent(now));

@@ -75,6 +75,19 @@ json operations_view(const LeaderTerm& term, const Shape& shape, Instant now) {
   return list;
 }
 
+// By reason and then host, since each daemon started. Counts of zero are left out.
+json discards_view(const LeaderTerm& term) {
+  json reasons = json::object();
+  for (const NodeId host : term.poller().hosts()) {
+    const pb::Telemetry::Discards& discards = term.telemetry().node(host).telemetry.discards();
+    for (const DiscardReason& reason : kDiscardReasons) {
+      const uint64_t count = (discards.*reason.count)();
+      if (count > 0) reasons[std::string(reason.name)][host.name()] = count;
+    }
+  }
+  return reasons;
+}
+
 json steps_view(const TelemetryStore& telemetry) {
   json list = json::array();
   for (const StepView* step : telemetry.steps_in_order()) {
@@ -197,6 +210,7 @@ json status_view(const LeaderTerm& term, const Settings& settings, Instant now) 
       {"problems", problems_view(term, now)},
       {"failed_links", failed_links_view(term.telemetry())},
       {"drains", drains_view(term.config())},
+      {"discards", discards_view(term)},
       {"operations", operations_view(term, shape, now)},
       {"steps", steps_view(term.telemetry())},
       {"events", std::move(events)},

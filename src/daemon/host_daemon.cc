@@ -31,7 +31,8 @@ Result<std::unique_ptr<HostDaemon>> HostDaemon::start(EventLoop& loop, const Clu
 HostDaemon::HostDaemon(EventLoop& loop, const Settings& settings, HostId self, Devices devices)
     : loop_(loop),
       devices_(std::move(devices)),
-      host_(settings, self, fresh_seed(), devices_.observer, devices_.disk, loop.refresh_now()),
+      host_(settings, self, fresh_seed(), devices_.observer, devices_.disk, loop.refresh_now(),
+            read_calendar()),
       link_(loop, devices_.nic, host_) {}
 
 Instant HostDaemon::poll() {
@@ -42,6 +43,7 @@ Instant HostDaemon::poll() {
 }
 
 void HostDaemon::receive_control(const ControlMessage& message) {
+  host_.set_discards(devices_.nic.discards());
   host_.receive_control(message, loop_.now());
 }
 

@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "core/base/time.h"
+#include "core/wire/discards.h"
 #include "core/wire/packet.h"
 
 namespace weft {
@@ -18,8 +19,8 @@ class Nic {
 
   virtual ~Nic() = default;
 
-  // Hands over the authentic packets that have arrived, oldest first. Under a flood it may leave
-  // some for the next call.
+  // Hands over the authentic packets that have arrived, oldest first and each only once. Under a
+  // flood it may leave some for the next call.
   virtual void receive(const Receiver& receiver) = 0;
 
   // When the link is free for a packet that has been ready since `ready_at`; kNever if it cannot
@@ -35,6 +36,9 @@ class Nic {
 
   // How many full packets for one path it can send for about the cost of one.
   virtual int packets_per_message() const { return 1; }
+
+  // What has arrived and not been handed over.
+  virtual Discards discards() const = 0;
 };
 
 }  // namespace weft

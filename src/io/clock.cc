@@ -14,6 +14,10 @@ Instant clock_now() {
   return Instant(std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec));
 }
 
+Calendar read_calendar() {
+  return {clock_now(), std::chrono::system_clock::now()};
+}
+
 void sleep_until(Instant time) {
   const timespec until = to_timespec(time.time_since_epoch());
   while (clock_nanosleep(CLOCK_MONOTONIC, TIMER_ABSTIME, &until, nullptr) == EINTR) {

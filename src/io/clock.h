@@ -4,12 +4,16 @@
 #include <ctime>
 #include <span>
 
+#include "core/base/calendar.h"
 #include "core/base/time.h"
 
 namespace weft {
 
 // The time since this machine started, which all its processes agree on.
 Instant clock_now();
+
+// Turns that time into the date, by the machine's wall clock as it is set now.
+Calendar read_calendar();
 
 void sleep_until(Instant time);
 

@@ -66,7 +66,7 @@ void fuzz(Input input) {
   // The sender is new each time, so that an input alone decides the bytes.
   const KeyRing keys = keys_sending_under(input.below(2));
   Codec sender(keys, kSender, input.below(4));
-  static Codec receiver(keys, kReceiver, 0);
+  Codec receiver(keys, kReceiver, 0);
   static ControlCodec control(FabricKey{});
   const Packet genuine = some_packet(input);
   const std::span body = genuine.body();
@@ -74,6 +74,7 @@ void fuzz(Input input) {
   const Bytes astray = steered_astray(sender, genuine);
   Packet unchanged;
   WEFT_CHECK(receiver.decode(original, nullptr, unchanged) == Decoded::kAccepted);
+  WEFT_CHECK(receiver.decode(original, nullptr, unchanged) == Decoded::kReplayed);
   WEFT_CHECK(receiver.decode(astray, nullptr, unchanged) == Decoded::kBadTag);
 
   // An eavesdropper can splice what it has seen, which no random change would come upon.
@@ -103,8 +104,12 @@ void fuzz(Input input) {
         std::ranges::equal(header_in_transit(packet), std::span(datagram).first(kHeaderBytes)));
   }
 
+  // Whatever has a good tag is the original again, which only a restarted receiver lets in.
   Packet packet;
-  if (receiver.decode(datagram, nullptr, packet) != Decoded::kAccepted) return;
+  const Decoded again = receiver.decode(datagram, nullptr, packet);
+  WEFT_CHECK(again != Decoded::kAccepted);
+  if (again != Decoded::kReplayed) return;
+  WEFT_CHECK(Codec(keys, kReceiver, 0).decode(datagram, nullptr, packet) == Decoded::kAccepted);
   WEFT_CHECK(signed_fields(packet) == signed_fields(genuine));
   WEFT_CHECK(std::ranges::equal(packet.body(), body));
   // The tag and its parameters are in no field of a packet, and may not change either.

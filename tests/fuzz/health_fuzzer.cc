@@ -47,7 +47,7 @@ Packet some_notice(const TinyFabric& fabric, Input& input) {
   notice.states.resize(input.below(4));
   for (LinkState& state : notice.states) {
     state.link = some_link(fabric, input);
-    state.version = mostly_below<uint32_t>(8, input);
+    state.version = mostly_below<uint64_t>(8, input);
     state.condition =
         static_cast<Condition>(input.below(static_cast<int>(Condition::kBlackholed) + 1));
     state.relapses = mostly_below<uint8_t>(2, input);
@@ -85,6 +85,8 @@ void tell_a_lie(TinyFabric& fabric, Input& input) {
   packet.source = NodeId::host(static_cast<int>(input.below(shape.hosts())));
   packet.destination = NodeId::host(static_cast<int>(input.below(shape.hosts())));
   packet.path = mostly_below<PathId>(shape.spines, input);
+  const Timing timing(fabric.settings());
+  Freshness(timing, {}, 0, Instant()).stamp(packet, fabric.now());
   fabric.host(packet.destination.index()).receive(packet, fabric.now());
 }
 

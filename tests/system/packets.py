@@ -7,6 +7,7 @@ import logging
 import secrets
 import signal
 import struct
+import time
 
 from cryptography.hazmat.primitives.ciphers import algorithms
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
@@ -32,7 +33,7 @@ SESSION, COUNTER = secrets.randbits(60), itertools.count()
 
 class Weft(Packet):
     fields_desc = [
-        BitField("protocol_version", 2, 4), BitField("session", 0, 60), IntField("counter", 0),
+        BitField("protocol_version", 3, 4), BitField("session", 0, 60), IntField("counter", 0),
         BitField("key_number", 0, 2), BitField("wants_ack", 0, 1), BitField("kind", DATA, 5),
         ByteField("attempt", 0), ShortField("path", 0), XLongField("stream_id", 0),
         XLongField("offset", 0), IntField("sent_at", 0), StrFixedLenField("tag", bytes(12), 12)]
@@ -85,13 +86,13 @@ def checksum_of(packet):
     return IPv6(bytes(arrived))[UDP].chksum
 
 
-def open_packet(key, source, route, stream_id, hop_limit=8):
+def open_packet(key, source, route, stream_id, hop_limit=8, padding=0):
     """Opens a stream of an operation that nobody runs. A host that accepts it says so, in an
     acknowledgement with the same stream id."""
-    body = struct.pack("!QQHIBQQ", 1, 0, 0, 1, 0, 0, 0)
+    body = struct.pack("!QQHIBQQ", 1, 0, 0, 1, 0, 0, 0) + bytes(padding)
     packet = (IPv6(tc=PRIORITY_DSCP << 2, src=address(source), dst=address(*route), hlim=hop_limit)
-              / UDP() / Weft(session=SESSION, counter=next(COUNTER), kind=OPEN, stream_id=stream_id)
-              / body)
+              / UDP() / Weft(session=SESSION, counter=next(COUNTER), kind=OPEN, stream_id=stream_id,
+                             offset=time.time_ns(), sent_at=2**32 - 1) / body)
     packet[Weft].tag = tag_of(key, packet)
     packet[UDP].chksum = checksum_of(packet)
     return bytes(packet)

@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 
 from packets import (ACK, DATA_DSCP, HEADER_BYTES, PRIORITY_DSCP, UDP, IPv6, Weft, address, capture,
-                     checksum_of, is_data, is_kind, tag_of)
+                     checksum_of, is_data, is_kind, last_segment, tag_of)
 
 DISSECTOR = Path(__file__).resolve().parents[2] / "tools/wireshark/weft.lua"
 
@@ -37,8 +37,8 @@ def test_scapy_reads_valid_ipv6_and_udp(captured, fabric):
 
 
 def test_no_nonce_is_used_twice(captured):
-    nonces = [(packet.src, packet[Weft].session, packet[Weft].counter) for packet in captured
-              if packet.sniffed_on.startswith("host")]
+    nonces = [(packet.src, last_segment(packet.dst), packet[Weft].session, packet[Weft].counter)
+              for packet in captured if packet.sniffed_on.startswith("host")]
     assert len(set(nonces)) == len(nonces) > 15
 
 

@@ -5,13 +5,16 @@ can have. Every test also sends a packet that must get through, so silence prove
 """
 import os
 import re
+import signal
 import socket
 import struct
+import time
 import tomllib
 
 import pytest
 
 from fabrics import wait_for
+from operating import page_of, request, status_of
 from packets import ACK, OPEN, Weft, capture, datagram, is_data, is_kind, open_packet
 
 pytestmark = pytest.mark.sanitized
@@ -135,6 +138,53 @@ def test_a_replayed_transfer_is_not_delivered_again(fabric, tmp_path):
     sender = fabric.start("send", source, "--from", "host0", "--to", "host3")
     wait_for(lambda: replay() or sender.poll() is not None, "the new transfer")
     assert sender.returncode == 0 and copy.read_bytes() == source.read_bytes()
+
+
+def test_an_operator_sees_forgeries_and_replays(fabric, tmp_path):
+    intruder = Intruder(fabric)
+    genuine = open_packet(intruder.key, "host1", ROUTE, FORGED)
+
+    def act():
+        for _ in range(4):
+            intruder.send(genuine)
+        for _ in range(5):
+            intruder.send(open_packet(os.urandom(32), "host1", ROUTE, FORGED))
+
+    def answers_to(packets):
+        return sum(is_kind(packet, ACK) and packet[Weft].stream_id == FORGED and
+                   packet.sniffed_on == "host3>leaf1" for packet in packets)
+
+    assert answers_to(attack(intruder, tmp_path, act)) == 1
+    discards = status_of(fabric)["discards"]
+    assert (discards["replayed"], discards["bad_tag"]) == ({"host3": 3}, {"host3": 5})
+    assert "replayed: 3, all at host3" in fabric.run("status", status=None).stdout
+    metrics = request(page_of(fabric) + "metrics")[1]
+    assert 'weft_host_discarded_packets_total{node="host3",reason="replayed"} 3\n' in metrics
+
+    # A daemon that has restarted has no record of the packet, and goes by its date.
+    first = fabric.pid("host3")
+    os.kill(first, signal.SIGKILL)
+    wait_for(lambda: fabric.pid("host3") not in (None, first), "host3 to start again")
+    attack(intruder, tmp_path, lambda: None)
+    assert answers_to(attack(intruder, tmp_path, act)) == 0
+    assert status_of(fabric)["discards"]["stale"]["host3"] >= 1
+
+
+def test_an_operator_sees_a_socket_overflow(make_fabric):
+    fabric = make_fabric("--unshaped")
+    intruder = Intruder(fabric)
+    junk = open_packet(os.urandom(32), "host1", ["leaf0", "host0"], FORGED, padding=4000)
+
+    def has_overflowed():
+        os.kill(fabric.pid("host0"), signal.SIGSTOP)
+        for _ in range(500):  # 20 MB, where a socket holds 8.
+            for _ in range(10):
+                intruder.send(junk)
+            time.sleep(0.002)
+        os.kill(fabric.pid("host0"), signal.SIGCONT)
+        return "host0" in status_of(fabric)["discards"].get("socket_overflow", {})
+
+    wait_for(has_overflowed, "host0 to report an overflow")
 
 
 def test_a_switch_starts_and_forwards_without_the_fabrics_key(fabric, tmp_path):

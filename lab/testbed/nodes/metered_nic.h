@@ -15,7 +15,7 @@ class MeteredNic final : public Nic {
 
   void receive(const Receiver& receiver) override {
     nic_->receive(receiver);
-    ports_.set_native_counts(nic_->rejected_packets(), nic_->socket_overflows());
+    ports_.set_native_discards(nic_->discards());
   }
 
   Instant next_start(Instant ready_at) const override { return nic_->next_start(ready_at); }
@@ -27,6 +27,7 @@ class MeteredNic final : public Nic {
 
   Instant flush() override { return nic_->flush(); }
   int packets_per_message() const override { return nic_->packets_per_message(); }
+  Discards discards() const override { return nic_->discards(); }
 
  private:
   std::unique_ptr<NativeNic> nic_;

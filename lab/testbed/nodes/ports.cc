@@ -53,15 +53,16 @@ bool Ports::receive_from(Port port, std::vector<Arrival>& arrivals) {
                                     Arrival& arrival = arrivals.emplace_back();
                                     arrival.time = time;
                                     arrival.port = port;
-                                    if (read(bytes, arrival.packet)) return;
-                                    arrivals.pop_back();
-                                    ++rejected_packets_;
+                                    if (!read(bytes, arrival.packet)) arrivals.pop_back();
                                   });
 }
 
 bool Ports::read(std::span<const std::byte> bytes, Packet& packet) {
   if (codec_) return codec_->decode(bytes, pool_.block(), packet) == Decoded::kAccepted;
-  if (!parse_in_transit(bytes, pool_.block(), packet)) return false;
+  if (!parse_in_transit(bytes, pool_.block(), packet)) {
+    ++discards_.malformed;
+    return false;
+  }
   // For the faults' meters, which count data apart. The Switch never looks at it.
   packet.kind = claimed_kind(bytes.first<kHeaderBytes>());
   return true;
@@ -123,16 +124,11 @@ LinkMeasures Ports::measures() {
   return links_.measures(horizon());
 }
 
-uint64_t Ports::forged_packets() const {
-  uint64_t forged = rejected_packets_;
-  for (const End& end : ends_) forged += end.link.malformed_datagrams();
-  return forged;
-}
-
-uint64_t Ports::socket_overflows() const {
-  uint64_t overflows = native_overflows_;
-  for (const End& end : ends_) overflows += end.link.overflows();
-  return overflows;
+Discards Ports::discards() const {
+  Discards all = discards_;
+  if (codec_) all += codec_->discards();
+  for (const End& end : ends_) all += end.link.discards();
+  return all;
 }
 
 }  // namespace weft

@@ -50,15 +50,11 @@ class Ports {
   void offer(Port egress, const Packet& packet, Instant time);
 
   // On a native fabric there are no ends here, and the host's NIC does this counting.
-  void set_native_counts(uint64_t rejected_packets, uint64_t socket_overflows) {
-    rejected_packets_ = rejected_packets;
-    native_overflows_ = socket_overflows;
-  }
+  void set_native_discards(const Discards& discards) { discards_ = discards; }
 
   NodeLinks& links() { return links_; }
   LinkMeasures measures();
-  uint64_t forged_packets() const;
-  uint64_t socket_overflows() const;
+  Discards discards() const;
 
  private:
   struct End {
@@ -98,8 +94,7 @@ class Ports {
   std::vector<End> ends_;
   std::vector<Port> readable_;
   std::priority_queue<Offer> offers_;  // Since the horizon: an earlier one may yet come.
-  uint64_t rejected_packets_ = 0;
-  uint64_t native_overflows_ = 0;
+  Discards discards_;                  // Besides those that the codec and the links count.
 };
 
 }  // namespace weft

@@ -40,6 +40,7 @@ class ShapedNic final : public Nic {
   }
 
   Instant flush() override { return ports_.flush(); }
+  Discards discards() const override { return ports_.discards(); }
 
  private:
   static constexpr Port kCable = 0;

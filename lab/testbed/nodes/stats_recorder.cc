@@ -38,8 +38,9 @@ void StatsRecorder::publish(int members, const TransportCounters& counters, uint
 
   Measurements& measured = stats_.measured;
   counts_.transport = counters;
-  counts_.forged_packets = ports_.forged_packets();
-  counts_.socket_overflows = ports_.socket_overflows();
+  const Discards discards = ports_.discards();
+  counts_.forged_packets = discards.malformed + discards.bad_tags;
+  counts_.socket_overflows = discards.socket_overflows;
   Counts of_this_run = counts_;
   of_this_run.add(earlier_, -1);
   measured.counts = of_this_run;

@@ -112,6 +112,18 @@ class TelemetryStore {
   EventLog events_;
 };
 
+// Why a host throws away a packet that has arrived. The name is the one that operators see.
+struct DiscardReason {
+  std::string_view name;
+  uint64_t (pb::Telemetry::Discards::*count)() const;
+};
+inline constexpr DiscardReason kDiscardReasons[] = {
+    {"bad_tag", &pb::Telemetry::Discards::bad_tags},
+    {"replayed", &pb::Telemetry::Discards::replays},
+    {"stale", &pb::Telemetry::Discards::stale},
+    {"malformed", &pb::Telemetry::Discards::malformed},
+    {"socket_overflow", &pb::Telemetry::Discards::socket_overflows}};
+
 // Whether a link is out of use because it delivers no packets at all, not merely too few.
 bool carries_nothing(const LinkState& state);
 

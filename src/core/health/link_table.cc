@@ -32,7 +32,12 @@ bool LinkTable::has_failed(const Path& path) const {
 
 LinkState LinkTable::judge(LinkState finding, Instant now) {
   const Entry& last = entries_[finding.link];
-  finding.version = last.state.version + 1;
+  // Tables are lost when all hosts restart, so a count alone would start again, and lose to older
+  // news. A failure's version is therefore at least its date, in microseconds. Good news only
+  // counts on from what its prober knew, so it never outranks a failure of which that prober had
+  // not heard.
+  const auto date = static_cast<uint64_t>(calendar_.date_of(now).time_since_epoch() / 1us);
+  finding.version = std::max(last.state.version + 1, finding.failed() ? date : 0);
   finding.prober = self_;
   finding.relapses = last.state.relapses;
   if (finding.failed() && !last.state.failed()) {

@@ -5,6 +5,7 @@
 #include <utility>
 #include <vector>
 
+#include "core/base/calendar.h"
 #include "core/settings/observer.h"
 #include "core/settings/timing.h"
 #include "core/topology/link_state.h"
@@ -15,8 +16,8 @@ namespace weft {
 // One host's view of every link that has ever been failed or named.
 class LinkTable {
  public:
-  LinkTable(const Timing& timing, NodeId self, Observer& observer)
-      : timing_(timing), self_(self), observer_(observer) {}
+  LinkTable(const Timing& timing, NodeId self, Observer& observer, Calendar calendar = {})
+      : timing_(timing), self_(self), observer_(observer), calendar_(calendar) {}
 
   LinkState state_of(Link link) const;
   Condition condition_of(Link link) const { return state_of(link).condition; }
@@ -50,6 +51,7 @@ class LinkTable {
   const Timing& timing_;
   NodeId self_;
   Observer& observer_;
+  Calendar calendar_;
   std::map<Link, Entry> entries_;
   std::vector<LinkState> changes_;
   uint32_t digest_ = 0;

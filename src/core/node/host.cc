@@ -13,11 +13,13 @@ constexpr uint64_t kLongestBurst = 32;
 }  // namespace
 
 Host::Host(const Settings& settings, HostId self, uint64_t seed, Observer& observer, Disk& disk,
-           Instant now)
+           Instant now, Calendar calendar)
     : settings_(settings),
       timing_(settings_),
       self_(self),
-      steering_(settings_, timing_, self, mix(seed, 1), observer),
+      observer_(observer),
+      freshness_(timing_, calendar, mix(seed, 9), now),
+      steering_(settings_, timing_, self, mix(seed, 1), observer, calendar),
       transport_(settings_, timing_, self, mix(seed, 2), steering_, observer),
       files_(settings_, self, mix(seed, 4), transport_, disk, now),
       control_(settings_, self, mix(seed, 3), disk, now),
@@ -28,6 +30,24 @@ void Host::receive(const Packet& packet, Instant now, Instant arrived_at) {
   last_event_ = now;
   if (!packet.source.is_host() || packet.source.index() >= settings_.shape.hosts()) return;
   control_.suggest_peer(packet.source.index());
+  if (Freshness::is_dated(packet.kind)) return receive_dated(packet, now, arrived_at);
+  dispatch(packet, now, arrived_at);
+}
+
+void Host::receive_dated(const Packet& packet, Instant now, Instant arrived_at) {
+  const auto admit = [&](const Packet& fresh) {
+    observer_.packet_admitted(fresh);
+    dispatch(fresh, now, arrived_at);
+  };
+  const Freshness::Ruling ruling = freshness_.receive(packet, now);
+  if (ruling.is_fresh) admit(packet);
+  for (const Packet& released : ruling.released) admit(released);
+  if (const auto& reply = ruling.reply) {
+    steering_.send(reply->packet, reply->to, reply->takes_every_path);
+  }
+}
+
+void Host::dispatch(const Packet& packet, Instant now, Instant arrived_at) {
   switch (packet.kind) {
     case PacketKind::kProbe:
     case PacketKind::kLossReport:
@@ -46,6 +66,7 @@ std::optional<Packet> Host::transmit(Instant now, Instant start) {
   std::optional<Packet> packet =
       arbiter_.next([&] { return steering_.transmit(now); },
                     [&] { return next_from_transport(now, start); }, start);
+  if (packet && Freshness::is_dated(packet->kind)) freshness_.stamp(*packet, now);
   packets_in_a_row_ = packet ? packets_in_a_row_ + 1 : 0;
   if (packet) backlog_.count(packet->link_bytes(), packets_in_a_row_ > kLongestBurst, now);
   return packet;

@@ -8,6 +8,7 @@
 #include "core/control/rank_directory.h"
 #include "core/files/file_service.h"
 #include "core/node/backlog_meter.h"
+#include "core/node/freshness.h"
 #include "core/node/link_arbiter.h"
 #include "core/settings/observer.h"
 #include "core/settings/settings.h"
@@ -16,6 +17,7 @@
 #include "core/topology/path_set.h"
 #include "core/transport/transport.h"
 #include "core/wire/control_message.h"
+#include "core/wire/discards.h"
 #include "core/wire/packet.h"
 
 namespace weft {
@@ -28,7 +30,7 @@ class Host : private Reporter {
  public:
   // `seed` must differ between the incarnations of one host: its incarnation is drawn from it.
   Host(const Settings& settings, HostId self, uint64_t seed, Observer& observer, Disk& disk,
-       Instant now);
+       Instant now, Calendar calendar = {});
   Host(const Host&) = delete;
   Host& operator=(const Host&) = delete;
 
@@ -91,12 +93,18 @@ class Host : private Reporter {
   // Null, or something that lives until it is replaced.
   void set_rank_directory(const RankDirectory* ranks) { ranks_ = ranks; }
 
+  // What the driver has thrown away, for the host to report with its own counters.
+  void set_discards(const Discards& discards) { discards_ = discards; }
+  uint64_t stale_packets() const { return freshness_.stale_packets(); }
+
   const TransportCounters& counters() const { return transport_.counters(); }
   std::vector<OperationReport> operations(Instant now) const { return transport_.operations(now); }
   std::vector<PathReport> paths_to(LeafId leaf) const { return steering_.paths().report(leaf); }
   std::vector<LinkState> link_states() const { return steering_.links().states(); }
 
  private:
+  void receive_dated(const Packet& packet, Instant now, Instant arrived_at);
+  void dispatch(const Packet& packet, Instant now, Instant arrived_at);
   std::optional<Packet> next_from_transport(Instant now, Instant start);
   void report(pb::Telemetry& telemetry, Instant now) const override;
   void trace(LeafId leaf, pb::Trace& trace) const override;
@@ -104,6 +112,8 @@ class Host : private Reporter {
   const Settings settings_;
   Timing timing_;  // The transport keeps its round trip up to date.
   const HostId self_;
+  Observer& observer_;
+  Freshness freshness_;
   Steering steering_;
   Transport transport_;
   FileService files_;
@@ -112,6 +122,7 @@ class Host : private Reporter {
 
   OperationLog log_;
   BacklogMeter backlog_;
+  Discards discards_;
   uint64_t packets_in_a_row_ = 0;
   LinkArbiter arbiter_{timing_};
   Instant last_event_;  // The time given to the next completion in the log.

@@ -32,6 +32,14 @@ void report_counters(const TransportCounters& counters, pb::Telemetry& telemetry
   out.set_rejected_packets(counters.rejected_packets);
 }
 
+void report_discards(const Discards& discards, uint64_t stale, pb::Telemetry::Discards& out) {
+  out.set_malformed(discards.malformed);
+  out.set_bad_tags(discards.bad_tags);
+  out.set_replays(discards.replays);
+  out.set_stale(stale);
+  out.set_socket_overflows(discards.socket_overflows);
+}
+
 const Path& path_of(const PathReport& report, const std::vector<Path>& paths) {
   return *std::ranges::find(paths, report.spine, &Path::id);
 }
@@ -116,6 +124,7 @@ void Host::report(pb::Telemetry& telemetry, Instant now) const {
   cable.set_bytes_sent(counters().bytes_sent);
   report_backlog(backlog_, cable);
   report_counters(counters(), telemetry);
+  report_discards(discards_, stale_packets(), *telemetry.mutable_discards());
   if (counters().lost_packets > 0) report_losses(steering_.paths(), telemetry);
   report_links(steering_.links(), own_leaf, now, telemetry);
   log_.report(telemetry, now);

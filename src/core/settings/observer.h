@@ -8,6 +8,7 @@
 namespace weft {
 
 struct OperationId;
+struct Packet;
 
 // Lets a driver measure and log what a node does. An observer must not call back into the node.
 class Observer {
@@ -19,6 +20,9 @@ class Observer {
 
   // This node's view of a link has changed, by its own verdict or by a notice.
   virtual void link_changed(const LinkState& /*state*/, Instant /*now*/) {}
+
+  // A dated packet has been found fresh, and this node is about to act on it.
+  virtual void packet_admitted(const Packet& /*packet*/) {}
 
   // The receiver of outgoing stream number `stream` has confirmed all below `offset` as saved.
   virtual void stream_acknowledged(const OperationId& /*operation*/, int /*stream*/,

@@ -71,6 +71,7 @@ Timing::Timing(const Settings& settings)
   // No length of cable and no jitter explains three round trips.
   probe_overflow = std::max(full_queue * 3 / 4, 3 * settings.base_round_trip());
   idle_check = std::max<Duration>(1s, 100 * round_trip);
+  packet_lifetime = std::max<Duration>(1s, 100 * round_trip);
 }
 
 Duration Timing::probation(const LinkState& state) const {

@@ -45,6 +45,9 @@ struct Timing {
   int probe_window;         // The most full-size probes in flight. [38, 12]
   int probe_train;          // Probes that leave back to back, to measure a rate. [24, 4]
 
+  // A dated packet is stale after this, and wall clocks that differ by less are taken to agree.
+  Duration packet_lifetime;  // [1 s, 1 s]
+
  private:
   int neighbours_;  // The other hosts that share a leaf's links, but no fewer than two.
   Duration stall_allowance_;

@@ -7,10 +7,10 @@ namespace weft {
 using Sign = LossReporter::Sign;
 
 Steering::Steering(const Settings& settings, const Timing& timing, HostId self, uint64_t seed,
-                   Observer& observer)
+                   Observer& observer, Calendar calendar)
     : timing_(timing),
       random_(seed),
-      links_(timing, NodeId::host(self), observer),
+      links_(timing, NodeId::host(self), observer, calendar),
       paths_(settings, timing, self, links_, random_),
       map_(self, links_, random_),
       prober_(settings, timing, map_, links_, random_),
@@ -96,6 +96,14 @@ void Steering::receive_notice(const Notice& notice, HostId from, Instant now) {
     reporter_.receive_answer(Link::from_bits(notice.subject),
                              notice.purpose == Notice::Purpose::kCleared, now);
   }
+}
+
+void Steering::send(const Packet& packet, HostId to, bool by_every_path) {
+  if (!map_.knows(to)) return;
+  may_have_packet_ = true;
+  const std::span<const Path> paths = map_.paths_to(map_.leaf_of(to));
+  if (!by_every_path || paths.empty()) return map_.send(packet, to);
+  for (const Path& path : paths) map_.send(packet, to, &path);
 }
 
 std::optional<Packet> Steering::next_packet(Instant now) {

@@ -19,7 +19,7 @@ namespace weft {
 class Steering {
  public:
   Steering(const Settings& settings, const Timing& timing, HostId self, uint64_t seed,
-           Observer& observer);
+           Observer& observer, Calendar calendar = {});
 
   void install(PathSet paths, Instant now);
 
@@ -56,6 +56,9 @@ class Steering {
   std::optional<Packet> transmit(Instant now) {
     return may_have_packet_ ? next_packet(now) : std::nullopt;
   }
+
+  // Queues a small message, by one path that is believed to work or by them all.
+  void send(const Packet& packet, HostId to, bool by_every_path);
 
   Instant deadline() const { return deadline_; }
   void expire(Instant now);

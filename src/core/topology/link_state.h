@@ -35,7 +35,7 @@ constexpr std::string_view name_of(Condition condition) {
 // What is known about one direction of a link: the content of a notice.
 struct LinkState {
   Link link;
-  uint32_t version = 0;
+  uint64_t version = 0;  // See LinkTable::judge.
   Condition condition = Condition::kHealthy;
   uint8_t relapses = 0;               // How often it failed soon after coming back.
   uint16_t loss_in_ten_thousand = 0;  // Among the prober's probes.

@@ -1,5 +1,8 @@
 #include "core/wire/authenticator.h"
 
+#include <algorithm>
+#include <utility>
+
 #include "core/base/check.h"
 #include "core/wire/bytes.h"
 
@@ -21,7 +24,10 @@ Gmac::Nonce nonce_of(NodeId source, NodeId destination, uint32_t counter) {
 
 Authenticator::Authenticator(const KeyRing& keys, NodeId self, uint64_t entropy,
                              uint32_t first_counter)
-    : self_(self), next_{keys.sending, entropy & TagParameters::kSessionMask, first_counter} {
+    : self_(self),
+      sending_key_number_(keys.sending),
+      session_(entropy & TagParameters::kSessionMask),
+      first_counter_(first_counter) {
   for (int number = 0; number < KeyRing::kNumbers; ++number) {
     const std::optional<FabricKey>& key = keys.accepted[number];
     if (key) derivers_[number].emplace(key->derive("packets").bytes);
@@ -30,54 +36,67 @@ Authenticator::Authenticator(const KeyRing& keys, NodeId self, uint64_t entropy,
 }
 
 // NIST SP 800-108 in counter mode, with CMAC.
-void Authenticator::derive(SessionKey& key, NodeId source, const TagParameters& parameters) {
+void Authenticator::derive(SessionKey& key, const SessionId& id) {
   AesBlock input;
   ByteWriter writer(input.data());
   writer.put(uint8_t{1});  // The first block of output, and the only one.
   writer.put_text("W2");   // The label.
   writer.put(uint8_t{0});
-  writer.put(source.bits());
-  writer.put(parameters.session);
+  writer.put(id.source.bits());
+  writer.put(id.session);
   writer.put(uint16_t{8 * sizeof(AesBlock)});
-  key.gmac.set_key(derivers_[parameters.key_number]->of(input));
-  key.source = source;
-  key.key_number = parameters.key_number;
-  key.session = parameters.session;
+  key.gmac.set_key(derivers_[id.key_number]->of(input));
+  key.id = id;
   ++keys_derived_;
 }
 
-TagParameters Authenticator::next_parameters() {
-  const TagParameters parameters = next_;
-  // At 400 Gb/s the counter runs out every six minutes.
-  if (++next_.counter == 0) next_.session = (next_.session + 1) & TagParameters::kSessionMask;
+TagParameters Authenticator::next_parameters(NodeId destination) {
+  const size_t index = destination.index();
+  if (index >= counters_.size()) counters_.resize(index + 1, first_counter_);
+  const TagParameters parameters{sending_key_number_, session_, counters_[index]};
+  // At 400 Gb/s a counter runs out in six minutes.
+  if (++counters_[index] == 0) {
+    session_ = (session_ + 1) & TagParameters::kSessionMask;
+    std::ranges::fill(counters_, 0);
+  }
   return parameters;
 }
 
 Tag Authenticator::tag(const TagParameters& parameters, NodeId destination,
                        std::span<const std::byte> header, std::span<const std::byte> body) {
-  if (!own_.is_for(self_, parameters)) derive(own_, self_, parameters);
+  const SessionId id{self_, parameters.key_number, parameters.session};
+  if (own_.id != id) derive(own_, id);
   return own_.gmac.tag(nonce_of(self_, destination, parameters.counter), header, body);
 }
 
-bool Authenticator::verify(const Tag& tag, const TagParameters& parameters, NodeId source,
-                           std::span<const std::byte> header, std::span<const std::byte> body) {
-  if (!derivers_.at(parameters.key_number)) return false;
-  const auto is_made_with = [&](SessionKey& key) {
-    return are_equal(tag, key.gmac.tag(nonce_of(source, self_, parameters.counter), header, body));
-  };
-  const size_t index = source.index() % kMostCachedKeys;
-  if (index < cache_.size() && cache_[index] && cache_[index]->is_for(source, parameters)) {
-    return is_made_with(*cache_[index]);
-  }
+Authenticator::Finding Authenticator::verify(const Tag& tag, const TagParameters& parameters,
+                                             NodeId source, std::span<const std::byte> header,
+                                             std::span<const std::byte> body) {
+  if (!derivers_.at(parameters.key_number)) return Finding::kBadTag;
+  const SessionId id{source, parameters.key_number, parameters.session};
+  const auto known = by_id_.find(id);
+  const bool is_known = known != by_id_.end();
 
   // Derivations are not rationed, because a stranger could then use up the ration and shut out a
   // peer that has just restarted.
-  if (!candidate_) candidate_ = std::make_unique<SessionKey>();
-  if (!candidate_->is_for(source, parameters)) derive(*candidate_, source, parameters);
-  if (!is_made_with(*candidate_)) return false;
-  if (index >= cache_.size()) cache_.resize(index + 1);
-  std::swap(cache_[index], candidate_);
-  return true;
+  if (!is_known && candidate_.id != id) derive(candidate_, id);
+  Gmac& gmac = is_known ? known->second->key.gmac : candidate_.gmac;
+  if (!are_equal(tag, gmac.tag(nonce_of(source, self_, parameters.counter), header, body))) {
+    return Finding::kBadTag;
+  }
+  const auto session = is_known ? known->second : keep_candidate();
+  if (!session->window.admit(parameters.counter)) return Finding::kReplayed;
+  sessions_.splice(sessions_.begin(), sessions_, session);
+  return Finding::kNew;
+}
+
+std::list<Authenticator::Session>::iterator Authenticator::keep_candidate() {
+  if (sessions_.size() == kMostSessions) {
+    by_id_.erase(sessions_.back().key.id);
+    sessions_.pop_back();
+  }
+  sessions_.push_front({.key = std::exchange(candidate_, SessionKey())});
+  return by_id_[sessions_.front().key.id] = sessions_.begin();
 }
 
 }  // namespace weft

@@ -2,13 +2,16 @@
 
 #include <array>
 #include <cstdint>
-#include <memory>
+#include <list>
 #include <optional>
+#include <unordered_map>
 #include <vector>
 
+#include "core/base/random.h"
 #include "core/topology/node_id.h"
 #include "core/wire/fabric_key.h"
 #include "core/wire/mac.h"
+#include "core/wire/replay_window.h"
 
 namespace weft {
 
@@ -29,10 +32,10 @@ struct TagParameters {
 
   uint8_t key_number = 0;
   uint64_t session = 0;  // With the source and the key number, it selects the key.
-  uint32_t counter = 0;  // Counts the session's packets. It is the part of the nonce that varies.
+  uint32_t counter = 0;  // Counts the session's packets to one host. It is part of the nonce.
 };
 
-// Makes and checks the tags of one host's packets.
+// Makes and checks the tags of one host's packets, and lets each packet in only once.
 //
 // A nonce must never repeat under a key, and a host may restart with an old disk or none. So
 // nothing is stored: each start draws a new session, whose key is derived from the fabric's, and
@@ -44,41 +47,59 @@ class Authenticator {
   Authenticator(const KeyRing& keys, NodeId self, uint64_t entropy, uint32_t first_counter = 0);
 
   // Uses up one nonce. Each result must be passed to tag() at most once, before the next call.
-  TagParameters next_parameters();
+  TagParameters next_parameters(NodeId destination);
   Tag tag(const TagParameters& parameters, NodeId destination, std::span<const std::byte> header,
           std::span<const std::byte> body);
 
+  enum class Finding : uint8_t { kNew, kReplayed, kBadTag };
+
   // Whether `source` made this tag for this host. A packet that fails costs at most one key
-  // derivation and one pass over its bytes, and leaves the cache of keys as it was.
-  bool verify(const Tag& tag, const TagParameters& parameters, NodeId source,
-              std::span<const std::byte> header, std::span<const std::byte> body);
+  // derivation and one pass over its bytes, and leaves what is known of sessions as it was.
+  Finding verify(const Tag& tag, const TagParameters& parameters, NodeId source,
+                 std::span<const std::byte> header, std::span<const std::byte> body);
 
   uint64_t keys_derived() const { return keys_derived_; }
 
  private:
-  // In a larger fabric, sources share entries and their keys are derived more often.
-  static constexpr size_t kMostCachedKeys = 4096;
+  // Of all sources together, so that one may have several at once: a session for each lane, or an
+  // old and a new one. They take about 3 KB each. Only a holder of the key can make a session, so
+  // to have a live one forgotten a stranger must have recorded this many others.
+  static constexpr size_t kMostSessions = 8192;
 
-  struct SessionKey {
+  struct SessionId {
     NodeId source;
     uint8_t key_number = KeyRing::kNumbers;  // Matches no packet until a key is derived.
     uint64_t session = 0;
-    Gmac gmac;
 
-    bool is_for(NodeId sender, const TagParameters& parameters) const {
-      return source == sender && key_number == parameters.key_number &&
-             session == parameters.session;
-    }
+    bool operator==(const SessionId&) const = default;
+  };
+  struct Hash {
+    size_t operator()(const SessionId& id) const { return mix(id.session ^ id.source.bits()); }
+  };
+  struct SessionKey {
+    SessionId id;
+    Gmac gmac;
+  };
+  struct Session {
+    SessionKey key;
+    ReplayWindow window;
   };
 
-  void derive(SessionKey& key, NodeId source, const TagParameters& parameters);
+  void derive(SessionKey& key, const SessionId& id);
+  std::list<Session>::iterator keep_candidate();
 
   NodeId self_;
   std::array<std::optional<Cmac>, KeyRing::kNumbers> derivers_;  // By key number.
-  TagParameters next_;
+
+  uint8_t sending_key_number_;
+  uint64_t session_;
+  uint32_t first_counter_;
+  std::vector<uint32_t> counters_;  // By destination, so that each sees an unbroken run.
   SessionKey own_;
-  std::vector<std::unique_ptr<SessionKey>> cache_;  // By source: the last key that verified.
-  std::unique_ptr<SessionKey> candidate_;           // Derived, and not yet proved by a packet.
+
+  std::list<Session> sessions_;  // That which last had a new packet comes first.
+  std::unordered_map<SessionId, std::list<Session>::iterator, Hash> by_id_;
+  SessionKey candidate_;  // Derived, and not yet proved by a packet.
   uint64_t keys_derived_ = 0;
 };
 

@@ -7,7 +7,7 @@
 namespace weft {
 namespace {
 
-constexpr uint64_t kProtocolVersion = 2;
+constexpr uint64_t kProtocolVersion = 3;
 constexpr int kVersionShift = 60;
 constexpr int kKeyNumberShift = 6;
 constexpr uint8_t kWantsAck = 0x20;
@@ -60,7 +60,7 @@ TagParameters read_fields(const Fields& fields, Packet& packet) {
 OwnHeaderBytes Codec::encode_own_header(const Packet& packet) {
   WEFT_CHECK(packet.source == self_);
   OwnHeaderBytes header;
-  const TagParameters parameters = authenticator_.next_parameters();
+  const TagParameters parameters = authenticator_.next_parameters(packet.destination);
   store(fields_of(packet, parameters), header.data());
   const auto fields = std::span(header).first(sizeof(Fields));
   store(authenticator_.tag(parameters, packet.destination, fields, packet.body()),
@@ -76,7 +76,7 @@ HeaderBytes Codec::encode_header(const Packet& packet) {
 }
 
 Decoded Codec::decode(std::span<const std::byte> bytes, Block* block, Packet& packet) {
-  if (bytes.size() < kHeaderBytes) return Decoded::kMalformed;
+  if (bytes.size() < kHeaderBytes) return malformed();
   const std::span body = bytes.subspan(kHeaderBytes);
   const Decoded outcome = decode(bytes.first<kHeaderBytes>(), body, packet);
   if (outcome != Decoded::kAccepted) return outcome;
@@ -90,13 +90,13 @@ Decoded Codec::decode(std::span<const std::byte, kHeaderBytes> header,
   const std::optional<NodeId> source = read_udp_source(header, size);
   if (!source || !read_network_fields(header.first<kIpv6Bytes>(), size, packet) ||
       !packet.segments.has_arrived_at(self_)) {
-    return Decoded::kMalformed;
+    return malformed();
   }
   return decode_own_header(*source, header.subspan(kFieldsAt), body, packet);
 }
 
 Decoded Codec::decode_datagram(NodeId source, std::span<const std::byte> bytes, Packet& packet) {
-  if (bytes.size() < sizeof(OwnHeaderBytes)) return Decoded::kMalformed;
+  if (bytes.size() < sizeof(OwnHeaderBytes)) return malformed();
   const std::span body = bytes.subspan(sizeof(OwnHeaderBytes));
   packet.payload = Payload::borrow(body.data());
   return decode_own_header(source, bytes.first(sizeof(OwnHeaderBytes)), body, packet);
@@ -108,16 +108,27 @@ Decoded Codec::decode_own_header(NodeId source, std::span<const std::byte> heade
   const TagParameters parameters = read_fields(fields, packet);
   if (fields.version_and_session >> kVersionShift != kProtocolVersion ||
       static_cast<int>(packet.kind) >= kPacketKinds) {
-    return Decoded::kMalformed;
+    return malformed();
   }
-  if (!authenticator_.verify(load<Tag>(&header[sizeof(Fields)]), parameters, source,
-                             header.first(sizeof(Fields)), body)) {
+  const Authenticator::Finding finding = authenticator_.verify(
+      load<Tag>(&header[sizeof(Fields)]), parameters, source, header.first(sizeof(Fields)), body);
+  if (finding == Authenticator::Finding::kBadTag) {
+    ++discards_.bad_tags;
     return Decoded::kBadTag;
+  }
+  if (finding == Authenticator::Finding::kReplayed) {
+    ++discards_.replays;
+    return Decoded::kReplayed;
   }
   packet.source = source;
   packet.destination = self_;
   packet.length = static_cast<uint16_t>(body.size());
   return Decoded::kAccepted;
+}
+
+Decoded Codec::malformed() {
+  ++discards_.malformed;
+  return Decoded::kMalformed;
 }
 
 PacketKind claimed_kind(std::span<const std::byte, kHeaderBytes> header) {

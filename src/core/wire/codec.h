@@ -4,6 +4,7 @@
 #include <span>
 
 #include "core/wire/authenticator.h"
+#include "core/wire/discards.h"
 #include "core/wire/ip_header.h"
 #include "core/wire/packet.h"
 
@@ -20,6 +21,7 @@ enum class Decoded : uint8_t {
   kAccepted,
   kMalformed,  // Not a packet of this version of Weft, cut short, or addressed to another host.
   kBadTag,     // Forged, corrupted, or made with a key that this host does not hold.
+  kReplayed,   // Genuine, but this object has accepted it before, or can no longer tell.
 };
 
 // Turns one host's packets into authenticated IPv6 and UDP, and back. docs/wire-format.md has the
@@ -46,12 +48,17 @@ class Codec {
   // the fields that belong to the network are left for the caller.
   Decoded decode_datagram(NodeId source, std::span<const std::byte> bytes, Packet& packet);
 
+  // What it has not accepted.
+  const Discards& discards() const { return discards_; }
+
  private:
+  Decoded malformed();
   Decoded decode_own_header(NodeId source, std::span<const std::byte> header,
                             std::span<const std::byte> body, Packet& packet);
 
   NodeId self_;
   Authenticator authenticator_;
+  Discards discards_;
 };
 
 // What an encoded packet says that it is, unchecked. For meters, which hold no key.

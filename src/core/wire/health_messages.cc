@@ -9,7 +9,7 @@ namespace {
 
 constexpr size_t kLossReportBytes = 15;
 constexpr size_t kNoticeBytes = 6;
-constexpr size_t kLinkStateBytes = 16;
+constexpr size_t kLinkStateBytes = 20;
 constexpr size_t kPathCheckBytes = 7;
 
 ByteWriter start_zeroed_body(Packet& packet, PacketKind kind, size_t size) {
@@ -66,13 +66,13 @@ Packet Notice::to_packet() const {
   writer.put<uint8_t>(has_caught_up);
   for (const LinkState& state : states) {
     writer.put(state.link.bits());
-    writer.put(state.version);
-    writer.put(static_cast<uint8_t>(state.condition));
-    writer.put(state.relapses);
     writer.put(state.loss_in_ten_thousand);
     writer.put(state.prober.bits());
+    writer.put(static_cast<uint8_t>(state.condition));
+    writer.put(state.relapses);
     writer.put(state.rate_in_percent);
     writer.put<uint8_t>(state.spares_small_packets);
+    writer.put(state.version);
   }
   return packet;
 }
@@ -91,13 +91,13 @@ std::optional<Notice> Notice::from(const Packet& packet) {
   notice.states.resize(count);
   for (LinkState& state : notice.states) {
     state.link = Link::from_bits(reader.get<uint32_t>());
-    state.version = reader.get<uint32_t>();
-    state.condition = static_cast<Condition>(reader.get<uint8_t>());
-    state.relapses = reader.get<uint8_t>();
     state.loss_in_ten_thousand = reader.get<uint16_t>();
     state.prober = NodeId::from_bits(reader.get<uint16_t>());
+    state.condition = static_cast<Condition>(reader.get<uint8_t>());
+    state.relapses = reader.get<uint8_t>();
     state.rate_in_percent = reader.get<uint8_t>();
     state.spares_small_packets = reader.get<uint8_t>() != 0;
+    state.version = reader.get<uint64_t>();
     if (state.condition > Condition::kBlackholed) return std::nullopt;
   }
   return notice;

@@ -29,7 +29,7 @@ struct LossReport {
 
 // Link states from one host to another. Whatever its purpose, the receiver merges them.
 struct Notice {
-  static constexpr size_t kMostStates = 60;
+  static constexpr size_t kMostStates = 50;
 
   enum class Purpose : uint8_t {
     kUpdate,        // Nothing more is asked.

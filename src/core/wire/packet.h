@@ -28,8 +28,10 @@ enum class PacketKind : uint8_t {
                     // With wants_ack it is a tail probe, and names the packet that it follows.
   kReference,       // Skips the queues, to show how long a stream's packets take without them.
   kPathCheck,       // Goes down every path to a silent host, to find those that deliver.
+  kChallenge,       // Asks a host whose packet looks out of date what its clock says.
+  kResponse,        // The answer.
 };
-inline constexpr int kPacketKinds = 14;
+inline constexpr int kPacketKinds = 16;
 
 inline constexpr int kHeaderBytes = 96;    // IPv6's 40, UDP's 8, and 48 of ours with the tag.
 inline constexpr int kEthernetBytes = 38;  // Preamble, addresses, checksum and gap.
@@ -53,8 +55,11 @@ struct Packet {
   bool wants_ack = false;  // The sender cannot wait for a batch.
   NodeId source;
   NodeId destination;
-  PathId path = kNoPath;   // The path, which forwarding erases from the address.
-  uint16_t length = 0;     // Of the payload.
+  PathId path = kNoPath;  // The path, which forwarding erases from the address.
+  uint16_t length = 0;    // Of the payload.
+
+  // A dated packet (core/node/freshness.h) has its sender's age in `sent_at`, and the date in
+  // `offset`.
   Timestamp sent_at;       // On the source's clock. For data, scouts and references.
   uint64_t stream_id = 0;  // Drawn by the destination: ties the packet to one of its streams.
   uint64_t offset = 0;     // Where in the stream the payload belongs.

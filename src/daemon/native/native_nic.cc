@@ -118,10 +118,10 @@ size_t NativeNic::deliver(const ReceiveBatch::Message& message, const Receiver& 
   do {
     const size_t size = std::min(message.each, rest.size());
     Packet packet{.segments = {{self_}}, .hop_limit = static_cast<uint8_t>(message.hop_limit)};
-    if (source && codec_.decode_datagram(*source, rest.first(size), packet) == Decoded::kAccepted) {
+    if (!source) {
+      ++from_strangers_;
+    } else if (codec_.decode_datagram(*source, rest.first(size), packet) == Decoded::kAccepted) {
       receiver(packet, last_arrival_);
-    } else {
-      ++rejected_packets_;
     }
     rest = rest.subspan(size);
     ++packets;
@@ -149,6 +149,11 @@ Instant NativeNic::flush() {
   if (const int refusal = outgoing_.flush(socket_); refusal != 0) complain(refusal);
   is_blocked_ = !outgoing_.empty();
   return is_blocked_ ? loop_.refresh_now() + kRetryFullSocket : kNever;
+}
+
+Discards NativeNic::discards() const {
+  return Discards{.malformed = from_strangers_, .socket_overflows = incoming_.overflows()} +=
+         codec_.discards();
 }
 
 // The interface was in order at the start, so somebody has changed it since. Sending resumes by

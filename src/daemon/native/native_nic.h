@@ -28,15 +28,13 @@ class NativeNic final : public Nic {
   void send(const Packet& packet, Instant start) override;
   Instant flush() override;
   int packets_per_message() const override { return packets_per_message_; }
+  Discards discards() const override;
 
   // When a packet that is sent now will have waited out the kernel's queue.
   Instant next_departure() const { return std::max(drained_at_, loop_.now()); }
 
   // Whether hosts may hand the kernel several packets as one.
   static bool may_group(const ClusterPlan& plan);
-
-  uint64_t rejected_packets() const { return rejected_packets_; }  // Forged or damaged.
-  uint64_t socket_overflows() const { return incoming_.overflows(); }
 
  private:
   NativeNic(EventLoop& loop, const ClusterPlan& plan, NodeId self, const FabricKey& key,
@@ -62,7 +60,7 @@ class NativeNic final : public Nic {
 
   Instant last_arrival_{};
   Instant next_complaint_{};
-  uint64_t rejected_packets_ = 0;
+  uint64_t from_strangers_ = 0;  // Packets from an address that is no node's.
 };
 
 }  // namespace weft

@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "core/wire/discards.h"
 #include "core/wire/ip_header.h"
 #include "daemon/udp/datagram.h"
 #include "daemon/udp/far_clock.h"
@@ -38,8 +39,9 @@ class UdpLink {
   // No packet is dated further back than this: a longer stall costs link time, as an outage would.
   static Duration oldest_age(const Settings& settings) { return settings.stall_allowance / 4; }
 
-  uint64_t malformed_datagrams() const { return malformed_datagrams_; }
-  uint64_t overflows() const { return socket_.overflows(); }
+  Discards discards() const {
+    return {.malformed = malformed_datagrams_, .socket_overflows = socket_.overflows()};
+  }
 
  private:
   LinkSocket socket_;

@@ -37,6 +37,8 @@ class UdpNic final : public Nic {
 
   Instant flush() override { return link_.flush(loop_.refresh_now()); }
 
+  Discards discards() const override { return link_.discards() += codec_.discards(); }
+
  private:
   EventLoop& loop_;
   Codec codec_;

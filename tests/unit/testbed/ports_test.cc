@@ -39,7 +39,7 @@ class PortsTest : public testing::TestWithParam<NetworkOptions> {
 
   void deliver(size_t packets) {
     const Instant patience = clock_now() + 10s;
-    while (arrivals_.size() + leaf_->forged_packets() < packets && clock_now() < patience) {
+    while (arrivals_.size() + leaf_->discards().malformed < packets && clock_now() < patience) {
       loop_.run_once(std::min(host_->flush(), patience));
       while (leaf_->receive(arrivals_)) {
       }

@@ -63,6 +63,11 @@ class CodecTest : public testing::Test {
     return receiver_.decode(bytes, nullptr, decoded_);
   }
 
+  // As a receiver that has seen nothing yet, so that only the tag decides.
+  Decoded decode_afresh(std::span<const std::byte> bytes) {
+    return Codec(test_keys(), kReceiver, 2).decode(bytes, nullptr, decoded_);
+  }
+
   Codec sender_{test_keys(), kSender, 1};
   Codec receiver_{test_keys(), kReceiver, 2};
   Packet decoded_;
@@ -92,7 +97,8 @@ TEST_F(CodecTest, OnlyTheNetworksFieldsAndTheChecksumCanChangeUnnoticed) {
     const bool is_checksum = byte == kChecksumAt || byte == kChecksumAt + 1;
     Bytes bytes = genuine;
     flip(bytes, bit);
-    EXPECT_EQ(decode(bytes) == Decoded::kAccepted, is_class_or_label || byte == 7 || is_checksum)
+    EXPECT_EQ(decode_afresh(bytes) == Decoded::kAccepted,
+              is_class_or_label || byte == 7 || is_checksum)
         << "bit " << bit;
   }
 }
@@ -152,7 +158,7 @@ TEST_F(CodecTest, NoSpliceOfTwoGenuinePacketsIsAccepted) {
     std::copy_n(first.begin(), cut, spliced.begin());
     const bool is_genuine =
         covered(spliced) == covered(first) || covered(spliced) == covered(second);
-    EXPECT_EQ(decode(spliced) == Decoded::kAccepted, is_genuine) << cut;
+    EXPECT_EQ(decode_afresh(spliced) == Decoded::kAccepted, is_genuine) << cut;
   }
 }
 
@@ -212,29 +218,95 @@ TEST_F(CodecTest, RefusesEveryTruncation) {
   }
 }
 
+TEST_F(CodecTest, EachPacketIsAcceptedOnceInWhateverOrderAndSession) {
+  std::vector<Bytes> packets;
+  for (uint64_t session = 0; session < 20; ++session) {
+    sender_ = Codec(test_keys(), kSender, mix(session));
+    for (int count = 0; count < 100; ++count) packets.push_back(encode(data_packet(8)));
+  }
+  Random random(1);
+  for (const Decoded outcome : {Decoded::kAccepted, Decoded::kReplayed}) {
+    random.shuffle(packets);
+    for (const Bytes& bytes : packets) ASSERT_EQ(decode(bytes), outcome);
+  }
+  EXPECT_EQ(receiver_.discards().replays, packets.size());
+}
+
+TEST_F(CodecTest, PacketsToOtherHostsDoNotUseUpTheWindow) {
+  const Bytes late = encode(data_packet(8));
+  Packet elsewhere = data_packet(0);
+  elsewhere.destination = NodeId::host(71);
+  for (uint32_t count = 0; count < 2 * ReplayWindow::kWidth; ++count) encode(elsewhere);
+  EXPECT_EQ(decode(encode(data_packet(8))), Decoded::kAccepted);
+  EXPECT_EQ(decode(late), Decoded::kAccepted);
+}
+
+TEST_F(CodecTest, AForgedCounterDoesNotMoveTheWindow) {
+  ASSERT_EQ(decode(encode(data_packet(8))), Decoded::kAccepted);
+  const Bytes genuine = encode(data_packet(8));
+  Bytes forged = genuine;
+  forged[56] = std::byte{0x7f};
+  EXPECT_EQ(decode(forged), Decoded::kBadTag);
+  EXPECT_EQ(decode(genuine), Decoded::kAccepted);
+  EXPECT_EQ(receiver_.discards().bad_tags, 1);
+}
+
+TEST_F(CodecTest, ABusySessionOutlastsAnyNumberOfOldOnes) {
+  const Bytes first = encode(data_packet(8));
+  ASSERT_EQ(decode(first), Decoded::kAccepted);
+  for (uint64_t old = 0; old < 10'000; ++old) {
+    ASSERT_EQ(decode(Codec(test_keys(), kSender, mix(old, 1)).encode_header(data_packet(0))),
+              Decoded::kAccepted);
+    ASSERT_EQ(decode(encode(data_packet(8))), Decoded::kAccepted);
+  }
+  EXPECT_EQ(decode(first), Decoded::kReplayed);
+}
+
+TEST(ReplayWindowTest, AgreesWithASetOfAllCounters) {
+  Random random(1);
+  for (const uint32_t first : {0U, UINT32_MAX - 3'000'000}) {
+    ReplayWindow window;
+    std::set<uint32_t> seen;
+    uint32_t highest = first;
+    ASSERT_TRUE(window.admit(*seen.insert(first).first));
+    while (highest - first < 2'900'000) {
+      const auto reach = static_cast<uint32_t>(random.below(random.chance(0.01) ? 40'000 : 100));
+      const uint32_t counter =
+          random.chance(0.3) ? highest + reach : highest - std::min(reach, highest);
+      highest = std::max(highest, counter);
+      const bool is_new = highest - counter <= ReplayWindow::kWidth && seen.insert(counter).second;
+      ASSERT_EQ(window.admit(counter), is_new) << counter << " under " << highest;
+    }
+  }
+}
+
+using Finding = Authenticator::Finding;
+
 TEST(AuthenticatorTest, MovesToANewKeyWhenTheCounterRunsOut) {
   Authenticator sender(test_keys(), kSender, 7, UINT32_MAX);
   Authenticator receiver(test_keys(), kReceiver, 0);
-  const TagParameters last = sender.next_parameters();
+  const TagParameters last = sender.next_parameters(kReceiver);
   const Tag last_tag = sender.tag(last, kReceiver, {}, {});
-  const TagParameters first = sender.next_parameters();
+  const TagParameters first = sender.next_parameters(kReceiver);
   const Tag first_tag = sender.tag(first, kReceiver, {}, {});
   EXPECT_EQ(first.counter, 0);
   EXPECT_NE(first.session, last.session);
   // Packets of the two sessions may overtake each other.
-  EXPECT_TRUE(receiver.verify(first_tag, first, kSender, {}, {}));
-  EXPECT_TRUE(receiver.verify(last_tag, last, kSender, {}, {}));
-  EXPECT_FALSE(receiver.verify(first_tag, {.session = last.session}, kSender, {}, {}));
+  EXPECT_EQ(receiver.verify(first_tag, first, kSender, {}, {}), Finding::kNew);
+  EXPECT_EQ(receiver.verify(last_tag, last, kSender, {}, {}), Finding::kNew);
+  EXPECT_EQ(receiver.verify(first_tag, {.session = last.session}, kSender, {}, {}),
+            Finding::kBadTag);
 }
 
 TEST(AuthenticatorTest, ForgeriesEvictNoKeyAndCostOneDerivationEach) {
   Authenticator sender(test_keys(), kSender, 7);
   Authenticator receiver(test_keys(), kReceiver, 0);
-  const TagParameters genuine = sender.next_parameters();
+  const TagParameters genuine = sender.next_parameters(kReceiver);
   const Tag tag = sender.tag(genuine, kReceiver, {}, {});
   for (uint64_t forged = 0; forged < 1000; ++forged) {
-    ASSERT_TRUE(receiver.verify(tag, genuine, kSender, {}, {}));
-    ASSERT_FALSE(receiver.verify(tag, {.session = 100 + forged}, kSender, {}, {}));
+    ASSERT_EQ(receiver.verify(tag, genuine, kSender, {}, {}),
+              forged == 0 ? Finding::kNew : Finding::kReplayed);
+    ASSERT_EQ(receiver.verify(tag, {.session = 100 + forged}, kSender, {}, {}), Finding::kBadTag);
   }
   EXPECT_EQ(receiver.keys_derived(), 1 + 1000);
 }

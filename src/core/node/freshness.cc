@@ -1,0 +1,141 @@
+#include "core/node/freshness.h"
+
+#include <algorithm>
+#include <array>
+
+#include "core/wire/bytes.h"
+
+namespace weft {
+namespace {
+
+using std::chrono::ceil;
+
+// If more wait, the oldest is dropped, as a network might have dropped it.
+constexpr size_t kMostHeld = 256;
+
+// Between challenges to a host that does not respond, in units of Timing::probe_return.
+constexpr int kLongestPause = 4;
+
+uint64_t bits_of(Date date) {
+  return static_cast<uint64_t>(date.time_since_epoch().count());
+}
+
+// The range reaches the year 2116, and is narrow enough that no sum of dates overflows.
+Date date_from(uint64_t bits) {
+  return Date(Date::duration(std::min(bits, uint64_t{1} << 62)));
+}
+
+Date date_in(const Packet& packet) {
+  return date_from(packet.offset);
+}
+
+// No later than the true time: the packet's age field is rounded up, and stops at 69 s.
+Date sender_started(const Packet& packet) {
+  return date_in(packet) - int64_t{packet.sent_at.bits} * ceil<Date::duration>(Timestamp::kUnit);
+}
+
+}  // namespace
+
+Freshness::Freshness(const Timing& timing, Calendar calendar, uint64_t seed, Instant now)
+    : timing_(timing), calendar_(calendar), run_id_(seed), started_(now) {}
+
+void Freshness::stamp(Packet& packet, Instant now) const {
+  packet.offset = bits_of(calendar_.date_of(now));
+  packet.sent_at = {static_cast<uint32_t>(
+      std::min<int64_t>((now - started_) / Timestamp::kUnit + 2, UINT32_MAX))};
+}
+
+Freshness::Ruling Freshness::receive(const Packet& packet, Instant now) {
+  if (packet.kind == PacketKind::kChallenge) return {.reply = respond(packet, now)};
+  if (packet.kind == PacketKind::kResponse) return {.released = receive_response(packet, now)};
+  if (admit(packet, now)) return {.is_fresh = true};
+  ++stale_packets_;
+  hold(packet);
+  return {.reply = challenge(packet.source.index(), now)};
+}
+
+bool Freshness::admit(const Packet& packet, Instant now) {
+  const auto peer = peers_.find(packet.source.index());
+  const Date::duration lead = peer == peers_.end() ? Date::duration() : peer->second.clock_lead;
+  Date& earliest = earliest_from(packet.source.index());
+  if (date_in(packet) < earliest || !is_recent(date_in(packet), now, lead)) return false;
+  earliest = std::max(earliest, sender_started(packet));
+  return true;
+}
+
+bool Freshness::is_recent(Date date, Instant now, Date::duration clock_lead) const {
+  const Date present = calendar_.date_of(now) + clock_lead;
+  const auto lifetime = ceil<Date::duration>(timing_.packet_lifetime);
+  return date >= present - lifetime && date <= present + lifetime;
+}
+
+Date& Freshness::earliest_from(HostId host) {
+  if (host >= earliest_.size()) earliest_.resize(host + 1, calendar_.date_of(started_));
+  return earliest_[host];
+}
+
+void Freshness::hold(const Packet& packet) {
+  if (held_.size() == kMostHeld) held_.erase(held_.begin());
+  // A copy, or one small packet would hold on to a driver's whole receive buffer.
+  held_.emplace_back(packet).payload = Payload::copy_of(packet.body());
+}
+
+// There is no timer: a peer that has something to say repeats it, and so brings the next challenge.
+std::optional<Freshness::Message> Freshness::challenge(HostId host, Instant now) {
+  Peer& peer = peers_[host];
+  if (now < peer.next_challenge_at) return std::nullopt;
+  const bool is_repeat = peer.unanswered_challenges > 0;
+  peer.unanswered_challenges = std::min(peer.unanswered_challenges + 1, kLongestPause);
+  peer.next_challenge_at = now + peer.unanswered_challenges * timing_.probe_return;
+  return Message{{.kind = PacketKind::kChallenge, .attempt = is_repeat, .stream_id = run_id_},
+                 host,
+                 is_repeat};
+}
+
+// A challenge is answered whatever its date, since neither clock can yet be trusted.
+std::optional<Freshness::Message> Freshness::respond(const Packet& challenge, Instant now) {
+  const HostId host = challenge.source.index();
+  const bool is_repeat = challenge.attempt > 0;
+  if (is_repeat) {
+    Instant& next_at = peers_[host].next_response_at;
+    if (now < next_at) return std::nullopt;  // It is a copy that took another path.
+    next_at = now + timing_.probe_return / 2;
+  }
+  std::array<std::byte, sizeof(uint64_t)> echo;
+  ByteWriter(echo.data()).put(challenge.offset);
+  return Message{{.kind = PacketKind::kResponse,
+                  .length = echo.size(),
+                  .stream_id = challenge.stream_id,
+                  .payload = Payload::copy_of(echo)},
+                 host,
+                 is_repeat};
+}
+
+std::vector<Packet> Freshness::receive_response(const Packet& response, Instant now) {
+  const HostId host = response.source.index();
+  const Date asked_at = date_from(ByteReader(response.body()).get<uint64_t>());
+  const auto found = peers_.find(host);
+  if (response.stream_id != run_id_ || found == peers_.end() || !is_recent(asked_at, now) ||
+      asked_at <= found->second.measured_at) {
+    return {};
+  }
+  // The peer read its clock at some time between the challenge and now. The first end of that range
+  // puts our start latest on its clock, so nothing that it sent before then can pass.
+  const Date::duration greatest_lead = date_in(response) - asked_at;
+  earliest_from(host) =
+      std::max(calendar_.date_of(started_) + greatest_lead, sender_started(response));
+  Peer& peer = found->second;
+  peer.clock_lead = greatest_lead - (calendar_.date_of(now) - asked_at) / 2;
+  peer.measured_at = asked_at;
+  peer.unanswered_challenges = 0;
+
+  std::vector<Packet> released;
+  std::erase_if(held_, [&](const Packet& packet) {
+    if (packet.source != response.source) return false;
+    if (admit(packet, now)) released.push_back(packet);
+    return true;
+  });
+  return released;
+}
+
+}  // namespace weft

@@ -1,0 +1,126 @@
+#include "core/node/freshness.h"
+
+#include <gtest/gtest.h>
+
+#include <memory>
+
+namespace weft {
+namespace {
+
+constexpr Date kNoon = Date(1'900'000'000s);
+
+// Two hosts, 5 us apart. Host 0 receives.
+class FreshnessTest : public testing::Test {
+ protected:
+  FreshnessTest() {
+    start(0);
+    start(1);
+    now_ += 1ms;
+  }
+
+  void start(HostId host, Date::duration clock_error = {}) {
+    const Calendar calendar({}, kNoon + clock_error);
+    hosts_[host] = std::make_unique<Freshness>(timing_, calendar, ++runs_, now_);
+  }
+
+  Packet from(HostId host, Packet packet = {.kind = PacketKind::kNotice}) {
+    packet.source = NodeId::host(host);
+    hosts_[host]->stamp(packet, now_);
+    return packet;
+  }
+
+  Freshness::Ruling deliver(const Packet& packet) {
+    now_ += 5us;
+    return hosts_[1 - packet.source.index()]->receive(packet, now_);
+  }
+
+  Packet response_to(const Freshness::Ruling& ruling) {
+    return from(1, deliver(from(0, ruling.reply.value().packet)).reply.value().packet);
+  }
+
+  // Whether host 0 acts on it, at once or after a challenge.
+  bool is_believed(const Packet& packet) {
+    now_ += 1ms;
+    const Freshness::Ruling ruling = deliver(packet);
+    return ruling.is_fresh || !deliver(response_to(ruling)).released.empty();
+  }
+
+  Timing timing_{{.shape = {1, 1, 2}, .link_rate = Rate::from_bits_per_second(400e9)}};
+  Instant now_{1h};
+  uint64_t runs_ = 0;
+  std::array<std::unique_ptr<Freshness>, 2> hosts_;
+};
+
+TEST_F(FreshnessTest, AFirstPacketNeedsNoHandshake) {
+  EXPECT_TRUE(deliver(from(1)).is_fresh);
+  start(1);
+  EXPECT_TRUE(deliver(from(1)).is_fresh);
+}
+
+TEST_F(FreshnessTest, AWrongClockCostsOneRoundTripAndNoPacket) {
+  for (const Date::duration error : {-500000h, -1h, 1h, 500000h}) {
+    start(1, error);
+    now_ += 1ms;
+    const Freshness::Ruling first = deliver(from(1));
+    EXPECT_FALSE(deliver(from(1)).reply);
+    EXPECT_EQ(deliver(response_to(first)).released.size(), 2);
+    EXPECT_TRUE(deliver(from(1)).is_fresh);
+  }
+}
+
+TEST_F(FreshnessTest, WhatWasSentBeforeTheReceiverStartedIsStale) {
+  for (const Date::duration error : {-1h, 0h, 1h}) {
+    start(1, error);
+    const Packet old = from(1);
+    now_ += 1us;
+    start(0);
+    EXPECT_FALSE(is_believed(old));
+    EXPECT_TRUE(is_believed(from(1)));
+  }
+}
+
+TEST_F(FreshnessTest, ASendersNewRunShutsOutItsOldOne) {
+  const Packet held_back = from(1);
+  now_ += 1us;
+  start(1);
+  EXPECT_TRUE(is_believed(from(1)));
+  EXPECT_FALSE(is_believed(held_back));
+}
+
+TEST_F(FreshnessTest, APacketThatWasHeldBackExpires) {
+  const Packet held_back = from(1);
+  now_ += timing_.packet_lifetime;
+  EXPECT_FALSE(is_believed(held_back));
+  EXPECT_EQ(hosts_[0]->stale_packets(), 1);
+}
+
+TEST_F(FreshnessTest, AResponseCountsOnlyInItsOwnRunAndOnlyOnce) {
+  start(1, 1h);
+  const Packet response = response_to(deliver(from(1)));
+  start(0);
+  ASSERT_FALSE(deliver(from(1)).is_fresh);
+  EXPECT_TRUE(deliver(response).released.empty());
+
+  now_ += 1ms;
+  const Packet own = response_to(deliver(from(1)));
+  EXPECT_FALSE(deliver(own).released.empty());
+  start(1, 2h);
+  ASSERT_TRUE(is_believed(from(1)));
+  deliver(own);
+  EXPECT_TRUE(deliver(from(1)).is_fresh);
+}
+
+TEST_F(FreshnessTest, AFloodOfStalePacketsBringsFewChallengesAndLaterOnesTakeEveryPath) {
+  start(1, 1h);
+  std::vector<bool> takes_every_path;
+  for (const Instant end = now_ + 40 * timing_.probe_return; now_ < end;) {
+    if (const auto reply = deliver(from(1)).reply)
+      takes_every_path.push_back(reply->takes_every_path);
+  }
+  EXPECT_LE(takes_every_path.size(), 12);
+  EXPECT_FALSE(takes_every_path.front());
+  EXPECT_TRUE(takes_every_path.back());
+}
+
+}  // namespace
+}  // namespace weft
