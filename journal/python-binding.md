@@ -22,4 +22,5 @@ What reading PyTorch's sources, and trying, showed:
 - **Hooks wait inside callbacks.** PowerSGD's does, on the very thread that ends work. So that thread
   drives such work itself.
 - **A wrong turn:** `monitored_barrier` asks for a private list of devices. Supplying it made
-  `init_process_group` attach a recorder that needs a C++ backend, and fail. It stays unsupported.
+  `init_process_group` attach a recorder that needs a C++ backend, and fail. The cure was to be a
+  backend, and not a group: see [a-drop-in-backend](a-drop-in-backend.md).

@@ -114,6 +114,9 @@ WEFT_API int weft_group_size(const weft_group* group);
  * applies to the operations that are started afterwards. Give every rank the same. */
 WEFT_API weft_status weft_group_set_weight(weft_group* group, int weight);
 
+/* Replaces the timeout of weft_group_create, for the operations that are started afterwards. */
+WEFT_API weft_status weft_group_set_timeout(weft_group* group, double timeout_seconds);
+
 /* Fails the group on every rank with WEFT_ABORTED, quoting `reason`, which may be NULL. Requests
  * must still be waited for. */
 WEFT_API void weft_group_abort(weft_group* group, const char* reason);
@@ -203,6 +206,11 @@ WEFT_API weft_status weft_send(weft_group* group, const void* input, size_t coun
                                int to_rank, weft_request** request);
 WEFT_API weft_status weft_receive(weft_group* group, void* output, size_t count, weft_type type,
                                   int from_rank, weft_request** request);
+
+/* For receiving from any rank: gives one whose send waits here for a weft_receive that has not been
+ * started. Senders take turns. Returns WEFT_PENDING if there is none yet, and the group's error if
+ * it has failed. It waits only for this host's daemon. */
+WEFT_API weft_status weft_find_sender(weft_group* group, int* from_rank);
 
 /* ---- Files --------------------------------------------------------------------------------- */
 

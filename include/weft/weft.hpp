@@ -91,6 +91,7 @@ class Group {
   int rank() const { return weft_group_rank(get()); }
   int size() const { return weft_group_size(get()); }
   void set_weight(int weight) { check(weft_group_set_weight(get(), weight)); }
+  void set_timeout(double seconds) { check(weft_group_set_timeout(get(), seconds)); }
   void abort(const std::string& reason) { weft_group_abort(get(), reason.c_str()); }
 
   Group subset(const std::vector<int>& ranks) {
@@ -199,7 +200,8 @@ class Client {
   }
 
   // The state is WEFT_FILE_CANCELLED, or WEFT_FILE_SAVED if it was too late.
-  weft_file_outcome cancel_file(const std::string& identity, int to_host, double timeout_seconds = 0) {
+  weft_file_outcome cancel_file(const std::string& identity, int to_host,
+                                double timeout_seconds = 0) {
     weft_file_outcome outcome;
     check(weft_cancel_file(get(), identity.c_str(), to_host, timeout_seconds, &outcome));
     return outcome;

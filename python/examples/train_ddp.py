@@ -12,6 +12,10 @@ from pathlib import Path
 
 import torch
 import torch.distributed as dist
+
+# DistributedDataParallel imports this later otherwise, and its default arguments then keep the
+# process group alive for good. Gloo's threads outlive the interpreter, and now and then abort it.
+import torch.distributed.nn
 from torch import nn
 
 FEATURES = 64

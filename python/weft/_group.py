@@ -1,14 +1,14 @@
 """Groups of ranks, and what they can do together."""
 
 import threading
-from ctypes import c_void_p
+from ctypes import byref, c_int, c_void_p
 from typing import TYPE_CHECKING, Callable, Literal, Sequence, get_args
 
 import numpy
 
 from ._arrays import Array, Output, address_of, as_input, elements_of
-from ._errors import InvalidError
-from ._library import MOST_REQUESTS, call, create, library, number, numbers
+from ._errors import OK, PENDING, InvalidError
+from ._library import MOST_REQUESTS, call, create, last_error, library, number, numbers
 from ._request import Request, Result
 
 if TYPE_CHECKING:
@@ -115,6 +115,15 @@ class Group:
             "weft_receive", output.finish, output.contiguous, *elements_of(out), number(from_rank)
         )
 
+    def find_sender(self) -> int | None:
+        """A rank whose send waits for a receive() that has not been started. They take turns."""
+        rank = c_int()
+        with self._lock:
+            status = library().weft_find_sender(self._open(), byref(rank))
+        if status not in (OK, PENDING):
+            raise last_error(status)
+        return rank.value if status == OK else None
+
     def subset(self, ranks: Sequence[int]) -> "Group":
         """A group whose rank i is `ranks[i]` of this one. Only those ranks call this."""
         with self._lock:
@@ -125,6 +134,11 @@ class Group:
         """Sets its share of a contended link, from 1 to 256. Groups start at 16; files have 1."""
         with self._lock:
             call("weft_group_set_weight", self._open(), number(weight))
+
+    def set_timeout(self, seconds: float) -> None:
+        """Replaces the timeout given to join(), for operations that are started afterwards."""
+        with self._lock:
+            call("weft_group_set_timeout", self._open(), float(seconds))
 
     def abort(self, reason: str = "") -> None:
         """Fails the group on every rank with AbortedError, quoting `reason`."""

@@ -1,5 +1,6 @@
 """The C API of include/weft/weft.h. ctypes releases the GIL for every call."""
 
+import array
 import ctypes
 import functools
 import operator
@@ -35,6 +36,7 @@ _SIGNATURES: dict[str, list] = {
     "weft_group_rank": [c_int, _HANDLE],
     "weft_group_size": [c_int, _HANDLE],
     "weft_group_set_weight": [c_int, _HANDLE, c_int],
+    "weft_group_set_timeout": [c_int, _HANDLE, c_double],
     "weft_group_abort": [None, _HANDLE, c_char_p],
     "weft_group_destroy": [None, _HANDLE],
     "weft_wait": [c_int, _HANDLE, c_double],
@@ -46,6 +48,7 @@ _SIGNATURES: dict[str, list] = {
     "weft_barrier": [c_int, _HANDLE, _OUT],
     "weft_send": [c_int, _HANDLE, _ARRAY, *_ELEMENTS, c_int, _OUT],
     "weft_receive": [c_int, _HANDLE, _ARRAY, *_ELEMENTS, c_int, _OUT],
+    "weft_find_sender": [c_int, _HANDLE, _OUT],
     "weft_send_file": [c_int, _HANDLE, c_char_p, c_int, c_char_p, c_char_p, c_double, _OUT],
     "weft_cancel_file": [c_int, _HANDLE, c_char_p, c_int, c_double, _OUT],
     "weft_ask_file": [c_int, _HANDLE, c_char_p, c_int, c_double, _OUT],
@@ -94,8 +97,11 @@ def number(value: int) -> int:
 
 
 def numbers(values: Iterable[int]) -> ctypes.Array:
-    checked = [number(value) for value in values]
-    return (c_int * len(checked))(*checked)
+    try:
+        packed = array.array("i", values)
+    except OverflowError:
+        raise InvalidError("a number in the list is too large to be a rank or a host") from None
+    return (c_int * len(packed)).from_buffer(packed)
 
 
 def text(value: bytes) -> bytes:

@@ -110,6 +110,18 @@ weft_status start(weft_group* group, const Client::Call& call, weft_request** re
   });
 }
 
+template <typename Search>
+weft_status find(Client* owner, int* found, Search search) {
+  const weft_status status = with_client(owner, [&](Client& client) -> Status {
+    if (found == nullptr) return invalid("a null pointer was given for the answer");
+    const Result<int> answer = search(client);
+    if (!answer) return answer.error();
+    *found = *answer;
+    return {};
+  });
+  return status == WEFT_OK && *found < 0 ? WEFT_PENDING : status;
+}
+
 Collective collective_of(CollectiveKind kind, size_t count, weft_type type,
                          weft_reduction reduction = WEFT_SUM) {
   return {.kind = kind,
@@ -280,26 +292,19 @@ weft_status weft_group_subset(weft_group* parent, const int* ranks, int size, we
     }
     const int rank = std::find(chosen.begin(), chosen.end(), whole.rank) - chosen.begin();
     const GroupKey key = client.key_of_subset(whole, chosen);
-    return adopt(*parent->owner, client.join(key, rank, std::move(hosts), whole.timeout), group);
+    const Duration timeout = client.timeout_of(whole);
+    return adopt(*parent->owner, client.join(key, rank, std::move(hosts), timeout), group);
   });
 }
 
 weft_status weft_find_caller(weft_client* owner, const weft_group_id* id, double timeout_seconds,
                              int* host) {
-  const weft_status status = with_client(client_of(owner), [&](Client& client) -> Status {
-    if (id == nullptr || host == nullptr) {
-      return invalid("weft_find_caller was given a null pointer");
-    }
+  return find(client_of(owner), host, [&](Client& client) -> Result<int> {
+    if (id == nullptr) return invalid("weft_find_caller was given a null pointer");
     const Result<Duration> timeout = to_timeout(timeout_seconds);
     if (!timeout) return timeout.error();
-    const Result<Operation*> question =
-        client.ask(FindCaller{.key = std::bit_cast<GroupKey>(*id)}, *timeout);
-    if (!question) return question.error();
-    client.wait(**question, kNever);
-    *host = client.slot_of(**question).caller;
-    return client.release(**question);
+    return client.find_caller(std::bit_cast<GroupKey>(*id), *timeout);
   });
-  return status == WEFT_OK && *host < 0 ? WEFT_PENDING : status;
 }
 
 int weft_group_rank(const weft_group* group) {
@@ -316,6 +321,15 @@ weft_status weft_group_set_weight(weft_group* group, int weight) {
       return invalid("a group's weight is from 1 to {}, not {}", kGreatestWeight, weight);
     }
     client.set_weight(*group->membership, weight);
+    return {};
+  });
+}
+
+weft_status weft_group_set_timeout(weft_group* group, double timeout_seconds) {
+  return with_client(client_of(group), [&](Client& client) -> Status {
+    const Result<Duration> timeout = to_timeout(timeout_seconds);
+    if (!timeout) return timeout.error();
+    client.set_timeout(*group->membership, *timeout);
     return {};
   });
 }
@@ -407,6 +421,11 @@ weft_status weft_receive(weft_group* group, void* output, size_t count, weft_typ
                          int from_rank, weft_request** request) {
   const Collective collective = send_of(count, type, from_rank, weft_group_rank(group));
   return start(group, {.collective = collective, .output = output, .receives = true}, request);
+}
+
+weft_status weft_find_sender(weft_group* group, int* from_rank) {
+  return find(client_of(group), from_rank,
+              [&](Client& client) { return client.find_sender(*group->membership); });
 }
 
 weft_status weft_send_file(weft_client* owner, const char* identity, int to_host, const char* path,

@@ -83,8 +83,11 @@ Result<std::shared_ptr<Membership>> Client::join(const GroupKey& key, int rank,
                              "every group",
                              rank)};
   }
-  auto membership = std::make_shared<Membership>(
-      Membership{key, rank, std::move(hosts), std::move(*roster), timeout});
+  auto membership = std::make_shared<Membership>(Membership{.key = key,
+                                                            .rank = rank,
+                                                            .hosts = std::move(hosts),
+                                                            .roster = std::move(*roster),
+                                                            .timeout = timeout});
 
   std::unique_lock lock(mutex_);
   const Result<Extent> peers = arena_.borrow(peer_words(membership->roster) * sizeof(uint64_t));
@@ -125,6 +128,16 @@ GroupKey Client::key_of_subset(Membership& parent, std::span<const int> ranks) {
 void Client::set_weight(Membership& membership, Weight weight) {
   const std::lock_guard lock(mutex_);
   membership.weight = weight;
+}
+
+Duration Client::timeout_of(const Membership& membership) {
+  const std::lock_guard lock(mutex_);
+  return membership.timeout;
+}
+
+void Client::set_timeout(Membership& membership, Duration timeout) {
+  const std::lock_guard lock(mutex_);
+  membership.timeout = timeout;
 }
 
 void Client::abort(Membership& membership, const Error& error) {
@@ -236,13 +249,28 @@ Result<Operation*> Client::order_file(FileOrder order, std::string_view name, De
   return taken;
 }
 
-Result<Operation*> Client::ask(FindCaller question, Duration timeout) {
-  const std::lock_guard lock(mutex_);
+template <typename Question>
+Result<int> Client::ask(Question question, Duration timeout) {
+  std::unique_lock lock(mutex_);
   const Result<Operation*> taken = take_slot(timeout);
-  if (!taken) return taken;
-  question.slot = (*taken)->slot;
-  launch(**taken, {encode(question)});
-  return taken;
+  if (!taken) return taken.error();
+  Operation& operation = **taken;
+  question.slot = operation.slot;
+  launch(operation, {encode(question)});
+  lock.unlock();
+
+  wait(operation, kNever);
+  const int answer = slot_of(operation).caller;
+  if (Status answered = release(operation); !answered) return answered.error();
+  return answer;
+}
+
+Result<int> Client::find_caller(const GroupKey& key, Duration timeout) {
+  return ask(FindCaller{.key = key}, timeout);
+}
+
+Result<int> Client::find_sender(const Membership& membership) {
+  return ask(FindSender{.member = membership.number}, timeout_of(membership));
 }
 
 bool Client::wait(const Operation& operation, Instant deadline) {

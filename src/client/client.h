@@ -36,6 +36,8 @@ class Client {
                                            Duration timeout);
   GroupKey key_of_subset(Membership& parent, std::span<const int> ranks);
   void set_weight(Membership& membership, Weight weight);
+  Duration timeout_of(const Membership& membership);
+  void set_timeout(Membership& membership, Duration timeout);
   void abort(Membership& membership, const Error& error);
   void leave(Membership& membership);
 
@@ -47,7 +49,10 @@ class Client {
   };
   Result<Operation*> start(const std::shared_ptr<Membership>& membership, const Call& call);
   Result<Operation*> order_file(FileOrder order, std::string_view name, Descriptor source);
-  Result<Operation*> ask(FindCaller question, Duration timeout);
+
+  // These wait for the daemon's answer: a host or a rank, or -1 if there is none yet.
+  Result<int> find_caller(const GroupKey& key, Duration timeout);
+  Result<int> find_sender(const Membership& membership);
 
   // Returns whether the operation has ended. Then release() gives its outcome.
   bool wait(const Operation& operation, Instant deadline);
@@ -56,6 +61,9 @@ class Client {
 
  private:
   Client(Arena arena, const std::filesystem::path& socket);
+
+  template <typename Question>
+  Result<int> ask(Question question, Duration timeout);
 
   // All of these need the lock.
   Result<Operation*> take_slot(Duration timeout);

@@ -20,12 +20,12 @@ struct Membership {
   int rank = 0;
   std::vector<HostId> hosts;
   Roster roster;
-  Duration timeout{};
   MemberNumber number = 0;
   Incarnation incarnation = 0;
   Extent peers;  // Where the daemon notes the incarnations of the other ranks.
 
   // Under the client's lock.
+  Duration timeout{};
   bool is_admitted = false;
   std::map<uint64_t, uint64_t> operations_started;  // By the first sequence of each space.
   std::map<uint64_t, uint64_t> subsets_formed;      // By the hash of their ranks.

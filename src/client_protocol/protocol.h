@@ -41,6 +41,7 @@ enum class MessageKind : uint32_t {
   kFile,
   kFindCaller,
   kCancelFile,
+  kFindSender,
 };
 
 // The secret that admits to a group. The GroupId, which operators and the wire see, is its hash.
@@ -147,6 +148,13 @@ struct FindCaller {
   GroupKey key{};
 };
 
+// Asks which rank, if any, has begun a send to this member that no receive has met.
+struct FindSender {
+  MessageKind kind = MessageKind::kFindSender;
+  uint32_t slot = 0;
+  MemberNumber member = 0;
+};
+
 constexpr uint64_t most_operations(const Collective& collective) {
   return collective.kind == CollectiveKind::kSend ? uint64_t{1} << kSendNumberBits
                                                   : kFirstSendSequence;
@@ -156,6 +164,13 @@ constexpr uint64_t sequence_of(const Collective& collective, uint64_t number) {
   if (collective.kind != CollectiveKind::kSend) return number;
   const uint64_t pair = static_cast<uint64_t>(collective.root) * kMostRanks + collective.peer;
   return kFirstSendSequence | pair << kSendNumberBits | number;
+}
+
+// The rank that sends in the operation with this sequence, if it is a send to `receiver`.
+constexpr std::optional<int> sender_in(uint64_t sequence, int receiver) {
+  const uint64_t pair = (sequence - kFirstSendSequence) >> kSendNumberBits;
+  if (sequence < kFirstSendSequence || static_cast<int>(pair % kMostRanks) != receiver) return {};
+  return static_cast<int>(pair / kMostRanks);
 }
 
 template <typename Message>

@@ -1,5 +1,6 @@
 """The installed package on a running fabric. Calls return at once, so one thread plays all ranks."""
 import gc
+import os
 import signal
 import sys
 import threading
@@ -8,7 +9,7 @@ import numpy as np
 import pytest
 
 import weft
-from fabrics import PATIENCE
+from fabrics import PATIENCE, wait_for
 
 HOSTS = [0, 2, 0, 3, 0]
 SIZE = len(HOSTS)
@@ -199,3 +200,23 @@ def test_a_file_arrives(fabric, clients, tmp_path):
     assert clients[0].cancel_file("epoch 2", 3).state == "cancelled"
     with pytest.raises(weft.AbortedError, match="cancelled"):
         clients[0].send_file("epoch 2", 3, source, timeout=PATIENCE).wait()
+
+
+def test_waiting_senders_are_found_in_turn_and_across_a_daemons_restart(fabric, clients):
+    receiver, *senders = form(clients)
+    assert receiver.find_sender() is None
+    sends = [group.send(np.array([group.rank, number]), 0) for group in senders for number in (0, 1)]
+    to_another = senders[0].send(np.zeros(2), 2)  # Rank 2 shares rank 0's host.
+    everyone = set(range(1, SIZE))
+    for number in 0, 1:
+        wait_for(lambda: {receiver.find_sender() for _ in everyone} == everyone, "all senders")
+        for rank in everyone:
+            assert receiver.receive(np.empty(2, int), rank).wait().tolist() == [rank, number]
+        os.kill(wait_for(lambda: fabric.pid("host0")), signal.SIGKILL)
+    for send in sends:
+        send.wait()
+    assert receiver.find_sender() is None and not to_another.done()
+
+    senders[0].abort("enough")
+    with pytest.raises(weft.AbortedError, match="enough"):
+        wait_for(receiver.find_sender)

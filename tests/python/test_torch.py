@@ -1,75 +1,18 @@
-"""The torch.distributed backend on a running fabric. No script here imports weft."""
+"""The torch.distributed backend on a running fabric."""
 import os
+import re
 import signal
-import socket
-import sys
-import time
 from pathlib import Path
 
 import pytest
+
+from jobs import Job
 
 HERE = Path(__file__).parent
 EXAMPLE = HERE.parent.parent / "python/examples/train_ddp.py"
 
 # Importing PyTorch twenty times on two cores is slow.
 pytestmark = pytest.mark.timeout(900)
-
-
-def free_port():
-    with socket.socket() as probe:
-        probe.bind(("127.0.0.1", 0))
-        return probe.getsockname()[1]
-
-
-class Job:
-    """Python processes on several hosts, each writing to a file."""
-
-    def __init__(self, fabric, directory):
-        self.fabric = fabric
-        self.directory = directory
-        self.processes = []
-        directory.mkdir()
-
-    def start(self, host, *arguments, **variables):
-        environment = self.fabric.environment(host) | {
-            "OMP_NUM_THREADS": "1", "GLOO_SOCKET_IFNAME": "lo", **variables}
-        with open(self.directory / str(len(self.processes)), "w") as log:
-            self.processes.append(self.fabric.spawn(
-                sys.executable, *arguments, env=environment, stdout=log, stderr=log))
-
-    def start_ranks(self, hosts, *script):
-        """With no torchrun, which would stop the survivors of a failure before they could speak."""
-        port = str(free_port())
-        for rank, host in enumerate(hosts):
-            self.start(host, *script, RANK=str(rank), WORLD_SIZE=str(len(hosts)),
-                       MASTER_ADDR="127.0.0.1", MASTER_PORT=port)
-        return self
-
-    def start_torchrun(self, ranks_by_host, *script, restarts=0):
-        port = free_port()
-        for node, (host, ranks) in enumerate(ranks_by_host.items()):
-            self.start(host, "-m", "torch.distributed.run", f"--nnodes={len(ranks_by_host)}",
-                       f"--node-rank={node}", f"--nproc-per-node={ranks}",
-                       f"--max-restarts={restarts}", "--master-addr=127.0.0.1",
-                       f"--master-port={port}", *script)
-        return self
-
-    def output(self, index):
-        return (self.directory / str(index)).read_text()
-
-    def losses(self):
-        lines = [line.split() for line in self.output(0).splitlines() if line.startswith("step ")]
-        return {int(words[1]): float(words[3]) for words in lines if len(words) == 4}
-
-    def wait_for_step(self, step):
-        while step not in self.losses():
-            assert self.processes[0].poll() is None, self.output(0)
-            time.sleep(0.02)
-
-    def succeed(self):
-        for index, process in enumerate(self.processes):
-            assert process.wait() == 0, self.output(index)
-        return self
 
 
 def assert_same_losses(job, reference, steps):
@@ -83,6 +26,30 @@ def test_every_collective_gives_gloos_answer(fabric, tmp_path):
     job = Job(fabric, tmp_path / "job").start_ranks([0, 0, 2, 3, 2], HERE / "ranks/against_gloo.py")
     job.succeed()
     assert all("all equal" in job.output(rank) for rank in range(5))
+
+
+def test_pytorchs_own_suite_passes_whatever_it_passes_with_gloo(fabric, tmp_path):
+    sockets = ":".join(str(fabric.socket(host)) for host in [0, 2, 0])
+    job = Job(fabric, tmp_path / "job")
+    passed = []
+    for index, backend in enumerate(["gloo", "weft"]):
+        job.start(0, "-m", "pytest", HERE / "pytorchs_suite.py", "-rfEp", "-pno:cacheprovider",
+                  f"--basetemp={tmp_path / backend}", BACKEND=backend, WEFT_SOCKETS=sockets)
+        job.processes[index].wait()
+        passed.append(set(re.findall(r"^PASSED (\S+)", job.output(index), re.MULTILINE)))
+    assert job.processes[1].returncode == 0, job.output(1)
+    assert passed[0] and passed[1] >= passed[0] and len(passed[1]) >= 90
+
+
+@pytest.mark.parametrize("script, backend", [
+    ("training_tools.py", "weft"),
+    ("training_tools.py", "cpu:weft,cuda:gloo"),  # NCCL cannot start without a GPU.
+    ("hugging_face.py", "weft"),
+])
+def test_what_is_built_on_torch_distributed(fabric, tmp_path, script, backend):
+    job = Job(fabric, tmp_path / "job")
+    job.start_ranks([0, 2], HERE / "ranks" / script, backend, tmp_path / "shared").succeed()
+    assert all("all well" in job.output(rank) for rank in range(2))
 
 
 def test_training_matches_gloo_through_a_blackhole_and_a_daemons_death(fabric, tmp_path):

@@ -3,6 +3,6 @@
 build_in build weft
 use_weft_with_torch
 
-mypy --cache-dir=build/mypy --follow-imports=silent --exclude=torch_backend python/weft
+mypy --cache-dir=build/mypy --follow-imports=silent --exclude=torch python/weft
 (($# > 0)) || set -- tests/python
 pytest --numprocesses $((CORES < 16 ? 0 : CORES / 8)) "$@"

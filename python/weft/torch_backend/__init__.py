@@ -2,6 +2,14 @@
 
 It is written in Python against PyTorch's public classes, so nothing is built against one version.
 PyTorch imports this module while it is itself being imported, so this one must not import it.
+
+    backend.py       the classes that PyTorch may be given
+    collectives.py   PyTorch's calls, in terms of Weft's
+    channels.py      the Weft groups behind one PyTorch group; rendezvous.py forms the first
+    steps.py         collectives that take several steps: gather, scatter, uneven all-to-all, sparse
+    inbox.py         receiving from any rank
+    monitored.py     monitored_barrier
+    work.py          operations in flight, and the thread that ends them
 """
 
 from typing import Any
@@ -12,10 +20,10 @@ def register() -> None:
     import torch.distributed as dist
 
     if dist.is_available() and not hasattr(dist.Backend, "WEFT"):
-        dist.Backend.register_backend("weft", _create, devices=["cpu"])
+        dist.Backend.register_backend("weft", _create, extended_api=True, devices=["cpu"])
 
 
-def _create(*arguments: Any) -> Any:
-    from .process_group import WeftProcessGroup
+def _create(options: Any, _backend_options: Any) -> Any:
+    from .backend import create
 
-    return WeftProcessGroup(*arguments)
+    return create(options)

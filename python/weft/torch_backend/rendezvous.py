@@ -5,10 +5,11 @@ count of restarts differs between machines. So a rank believes only an answer th
 it has just drawn.
 """
 
-import json
 import secrets
 import time
+import zlib
 
+import numpy
 from torch.distributed import Store
 
 from .. import Client, TimedOutError
@@ -21,40 +22,38 @@ def meet(
     client: Client, store: Store, rank: int, size: int, timeout: float
 ) -> tuple[bytes, list[int]]:
     """Returns a fresh group id and the host of each rank, the same on all."""
-    entry = [client.host, secrets.token_hex(8)]
     if rank == 0:
-        offer, entries = _gather_entries(client, store, size, entry)
+        offer, hosts = _make_offer(client, store, size)
     else:
-        offer, entries = _answer_offers(store, rank, entry, timeout)
-    return bytes.fromhex(offer), [host for host, _ in entries]
+        offer, hosts = _answer_offers(client, store, rank, timeout)
+    return bytes.fromhex(offer), hosts
 
 
-def _gather_entries(client: Client, store: Store, size: int, own: list) -> tuple[str, list]:
+def _make_offer(client: Client, store: Store, size: int) -> tuple[str, list[int]]:
     offer = client.draw_group_id().hex()
     store.set("offer", offer)
-    entries = [own] + [json.loads(store.get(f"{offer}/{rank}")) for rank in range(1, size)]
-    store.set(f"{offer}/all", json.dumps(entries))
+    answers = [store.get(f"{offer}/{rank}").decode().split() for rank in range(1, size)]
+    hosts = [client.host] + [int(host) for host, _ in answers]
+    # Every rank reads this list, so its size counts 16,384 times in a job of as many ranks.
+    store.set(f"{offer}/hosts", zlib.compress(numpy.array(hosts, "<i4").tobytes()))
+    for _, number in answers:
+        store.set(f"{offer}/accepted/{number}", "")
     # The store may live in this process, which must not end while others still read from it.
     store.wait([f"{offer}/{rank}/done" for rank in range(1, size)])
-    return offer, entries
+    return offer, hosts
 
 
-def _answer_offers(store: Store, rank: int, own: list, timeout: float) -> tuple[str, list]:
+def _answer_offers(client: Client, store: Store, rank: int, timeout: float) -> tuple[str, list[int]]:
+    number = secrets.token_hex(8)
     deadline = time.monotonic() + timeout
     pause = _FIRST_PAUSE_SECONDS
     while time.monotonic() < deadline:
         offer = store.get("offer").decode()
-        store.set(f"{offer}/{rank}", json.dumps(own))
-        if store.check([f"{offer}/all"]):
-            entries = json.loads(store.get(f"{offer}/all"))
-            if entries[rank : rank + 1] == [own]:
-                store.set(f"{offer}/{rank}/done", "")
-                return offer, entries
+        store.set(f"{offer}/{rank}", f"{client.host} {number}")
+        if store.check([f"{offer}/accepted/{number}"]):
+            hosts = numpy.frombuffer(zlib.decompress(store.get(f"{offer}/hosts")), "<i4")
+            store.set(f"{offer}/{rank}/done", "")
+            return offer, hosts.tolist()
         time.sleep(pause)
         pause = min(2 * pause, _LONGEST_PAUSE_SECONDS)
     raise TimedOutError(f"not every rank came to form the group within {timeout:g} s")
-
-
-def agree_on_id(client: Client, store: Store, key: str) -> bytes:
-    """The id drawn by whoever asks first for this key."""
-    return bytes.fromhex(store.compare_set(key, "", client.draw_group_id().hex()).decode())

@@ -39,7 +39,7 @@ def view_of(tensor: torch.Tensor) -> Array:
             "backend with Weft's network plugin"
         )
     if tensor.layout != torch.strided:
-        raise InvalidError(f"a {tensor.layout} tensor cannot be sent; call to_dense() first")
+        raise InvalidError(f"this call takes no {tensor.layout} tensor; call to_dense() first")
     if tensor.is_conj() or tensor.is_neg():
         raise InvalidError("call resolve_conj() and resolve_neg() on the tensor first")
 

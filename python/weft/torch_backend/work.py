@@ -1,15 +1,14 @@
 """Operations in flight, as PyTorch sees them."""
 
 import atexit
-import collections
 import threading
 from datetime import timedelta
-from typing import Callable, Sequence
+from typing import Callable, Iterable, Sequence
 
 import torch
 import torch.distributed as dist
 
-from .. import Group, Request, StillPendingError
+from .. import Group, Request, StillPendingError, TimedOutError
 
 # While a finisher sleeps on one piece of work, it notices others this late at most.
 _GLANCE_SECONDS = 0.002
@@ -17,29 +16,47 @@ _GLANCE_SECONDS = 0.002
 _this_thread = threading.local()
 
 
+def _show_in_profiler(name: str, inputs: Sequence[torch.Tensor]) -> torch.futures.Future | None:
+    """Begins an event like Gloo's, if a profiler runs. Completing the future ends it."""
+    if not torch.autograd._profiler_enabled():
+        return None
+    ended: torch.futures.Future = torch.futures.Future()
+    event = torch.autograd._record_function_with_args_enter(f"weft:{name}", *inputs)
+    torch.ops.profiler._call_end_callbacks_on_jit_fut._RecordFunction(event, ended)
+    return ended
+
+
 class Work(dist.Work):
     """Ends when all its requests have, and `finish` has put their results in place.
 
-    If one fails, `companion` is aborted: a second group, in which the others might wait in vain.
+    `requests` may be a generator that starts them in the group `steps_in`. That group is aborted if
+    anything fails, since the other ranks might wait there in vain.
     """
 
     def __init__(
         self,
-        requests: Sequence[Request],
-        tensors: Sequence[torch.Tensor],
+        name: str,
+        inputs: Sequence[torch.Tensor],
+        requests: Iterable[Request],
+        outputs: Sequence[torch.Tensor],
         finish: Callable[[], object] | None = None,
-        companion: Group | None = None,
+        *,
+        steps_in: Group | None = None,
     ) -> None:
         super().__init__()
-        self._requests = collections.deque(requests)
-        self._tensors = list(tensors)
         self.finisher: Finisher | None = None
+        self.find_source: Callable[[], int] | None = None
+        self.steps_in = steps_in
+        self._name = name
+        self._requests = iter(requests)
+        self._awaited: Request | None = None
+        self._tensors = list(outputs)
         self._finish = finish
-        self._companion = companion
         self._error: Exception | None = None
         self._ended = threading.Event()
         self._lock = threading.Lock()
         self._triggers: list[torch.futures.Future] = []
+        self._profiled = _show_in_profiler(name, inputs)
 
     def wait(self, timeout: timedelta | None = None) -> bool:
         self._end_if_in_callback()
@@ -62,6 +79,14 @@ class Work(dist.Work):
         self.wait()
         return self._tensors
 
+    def source_rank(self) -> int:
+        if self.find_source is None:
+            raise ValueError("only a receive has a source rank")
+        self.wait()
+        return self.find_source()
+
+    _source_rank = source_rank
+
     def get_future(self) -> torch.futures.Future:
         self._end_if_in_callback()
         # C++ callers, such as DistributedDataParallel, do not see an error that is put into a future
@@ -79,32 +104,47 @@ class Work(dist.Work):
         """Sleeps at most this long for one request. Returns whether the work has ended."""
         if self._ended.is_set():
             return True
-        while self._requests:
-            if not self._requests[0].done(seconds):
+        while (request := self._next_request()) is not None:
+            if not request.done(seconds):
                 return False
-            try:
-                self._requests.popleft().wait()
-            except Exception as error:
-                self._error = self._error or error
-                if self._companion is not None:
-                    self._companion.abort(str(self._error))
-            seconds = 0
+            self._awaited, seconds = None, 0
+            self._attempt(request.wait)
         if self._error is None and self._finish is not None:
-            try:
-                self._finish()
-            except Exception as error:
-                self._error = error
+            self._attempt(self._finish)
+        if self._profiled is not None:
+            self._profiled.set_result(None)
         with self._lock:
             self._ended.set()
         while self._triggers:
             self._triggers.pop().set_result(None)
         return True
 
+    def _next_request(self) -> Request | None:
+        if self._awaited is None:
+            self._awaited = self._attempt(lambda: next(self._requests, None))
+        return self._awaited
+
+    def _attempt(self, action: Callable):
+        """Returns what `action` does, or None if it fails. Only the first failure is kept."""
+        try:
+            return action()
+        except Exception as error:
+            if self._error is None:
+                self._fail(error)
+            return None
+
+    def _fail(self, error: Exception) -> None:
+        if isinstance(error, TimedOutError):
+            # With the word that callers look for in the errors of other backends.
+            error = TimedOutError(f"{self._name} has reached its timeout and failed: {error}")
+        self._error = error
+        if self.steps_in is not None:
+            self.steps_in.abort(str(error))
+
     def _end_if_in_callback(self) -> None:
         # A future's callbacks run on the finisher, and some, like PowerSGD's, wait for more work.
         if getattr(_this_thread, "finisher", None) is self.finisher:
-            while not self.advance(_GLANCE_SECONDS):
-                pass
+            self.finisher.end_now(self)
 
 
 class Finisher:
@@ -130,6 +170,16 @@ class Finisher:
             (self._messages if is_message else self._collectives).append(work)
             self._changed.notify()
         return work
+
+    def end_now(self, work: Work) -> None:
+        """Ends one piece of work out of turn. Only on this finisher's own thread."""
+        # Steps must still be started in the same order as on the other ranks.
+        earlier = []
+        if work.steps_in is not None and not work.is_completed():
+            earlier = self._collectives[: self._collectives.index(work)]
+        for each in [*(each for each in earlier if each.steps_in is not None), work]:
+            while not each.advance(_GLANCE_SECONDS):
+                pass
 
     def stop(self) -> None:
         """Returns once all work has ended."""

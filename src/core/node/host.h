@@ -82,6 +82,11 @@ class Host : private Reporter {
   // A host that is waiting for this one to submit an operation of the group.
   std::optional<HostId> caller_of(GroupId group) const { return transport_.caller_of(group); }
 
+  // The sequences of those operations.
+  std::vector<uint64_t> awaited_operations(GroupId group) const {
+    return transport_.awaited_operations(group);
+  }
+
   // Whether it has a path set and has caught up on the state of links. Requests wait until then.
   bool is_ready() const { return transport_.is_ready(); }
 

@@ -31,4 +31,13 @@ std::optional<HostId> EarlyOpens::caller_of(GroupId group) const {
   return entry->first.host;
 }
 
+std::vector<uint64_t> EarlyOpens::awaited_operations(GroupId group) const {
+  std::vector<uint64_t> sequences;
+  auto entry = entries_.lower_bound({{group, 0}});
+  for (; entry != entries_.end() && entry->first.id.group == group; ++entry) {
+    sequences.push_back(entry->first.id.sequence);
+  }
+  return sequences;
+}
+
 }  // namespace weft

@@ -22,6 +22,9 @@ class EarlyOpens {
   // A host that is waiting for this one to submit an operation of the group.
   std::optional<HostId> caller_of(GroupId group) const;
 
+  // The sequences of the group's operations that other hosts are waiting for this one to submit.
+  std::vector<uint64_t> awaited_operations(GroupId group) const;
+
  private:
   struct Origin {
     OperationId id;

@@ -34,6 +34,9 @@ class Transport {
   void keep_successes_in(SuccessLog log);
   const Outcomes& outcomes() const { return outcomes_; }
   std::optional<HostId> caller_of(GroupId group) const { return early_opens_.caller_of(group); }
+  std::vector<uint64_t> awaited_operations(GroupId group) const {
+    return early_opens_.awaited_operations(group);
+  }
   void storage_advanced(const OperationId& id, Instant now);
 
   bool is_ready() const {

@@ -128,6 +128,30 @@ void LocalGroup::recall(const Recall& recall, Instant now) {
   }
 }
 
+Result<int> LocalGroup::next_sender_to(int rank, Instant now) {
+  hear_of_failure(now);
+  if (failure_) return *failure_;
+  std::set<int> senders;
+  for (const auto& [sequence, entry] : operations_) {
+    const std::optional<int> sender = sender_in(sequence, rank);
+    if (sender && entry.operation->awaits_receive()) senders.insert(*sender);
+  }
+  for (const uint64_t sequence : daemon_.host.awaited_operations(id_)) {
+    const std::optional<int> sender = sender_in(sequence, rank);
+    // An open stays there while its receive is being planned, and after a restart one can arrive
+    // before the rank has said that its receive had succeeded.
+    if (sender && *sender < roster_->ranks() && !operations_.contains(sequence) &&
+        !daemon_.host.outcomes().succeeded_for({id_, sequence})) {
+      senders.insert(*sender);
+    }
+  }
+  if (senders.empty()) return -1;
+  int& last = last_sender_.try_emplace(rank, -1).first->second;
+  const auto next = senders.upper_bound(last);
+  last = next != senders.end() ? *next : *senders.begin();
+  return last;
+}
+
 LocalGroup::Operations::iterator LocalGroup::conclude(Operations::iterator entry,
                                                       const Status& status, Instant now) {
   entry->second.operation->conclude(status);

@@ -50,6 +50,10 @@ class LocalGroup {
   void complete(const Completion& completion, Instant now);
   void recall(const Recall& recall, Instant now);
 
+  // A rank whose send to `rank` no receive has met, or -1. Senders are named in rotation, so that
+  // one that always has a send waiting cannot keep the others out.
+  Result<int> next_sender_to(int rank, Instant now);
+
   // Tells every host. Operations that are running end when the transport has let go of them.
   void fail(const Error& error, Instant now);
 
@@ -82,6 +86,7 @@ class LocalGroup {
   std::set<int> present_;
   std::set<int> departed_;
   Operations operations_;
+  std::map<int, int> last_sender_;  // By receiver.
   std::optional<Error> failure_;
 };
 

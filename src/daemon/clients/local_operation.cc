@@ -70,6 +70,10 @@ std::vector<int> LocalOperation::missing_ranks() const {
   return ranks;
 }
 
+bool LocalOperation::awaits_receive() const {
+  return std::ranges::any_of(missing_, &Role::receives);
+}
+
 bool LocalOperation::has_part_of(int rank) const {
   return std::any_of(parts_.begin(), parts_.end(),
                      [rank](const Part& part) { return part.rank == rank; });

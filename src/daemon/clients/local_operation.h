@@ -40,6 +40,7 @@ class LocalOperation final : public Requesters {
 
   // The local ranks whose parts are still to come.
   std::vector<int> missing_ranks() const;
+  bool awaits_receive() const;
   bool has_part_of(int rank) const;
 
   // Whether every rank that has come was in it when it ran under this incarnation.

@@ -17,6 +17,12 @@ Error out_of_descriptors(const Daemon& daemon) {
                       daemon.name())};
 }
 
+Error unknown_rank(const Daemon& daemon) {
+  return {
+      ErrorCode::kUnavailable,
+      fmt::format("the daemon of {} no longer knows this rank: form a new group", daemon.name())};
+}
+
 }  // namespace
 
 void turn_away(int socket, std::string_view reason) {
@@ -46,6 +52,8 @@ bool Session::handle(Received& received, Instant now) {
       return order_file(received, now);
     case MessageKind::kFindCaller:
       return find_caller(message);
+    case MessageKind::kFindSender:
+      return find_sender(message, now);
     default:
       return false;
   }
@@ -132,10 +140,7 @@ bool Session::submit(std::string_view message, Instant now) {
 
   const auto member = members_.find(submit->member);
   if (member == members_.end()) {
-    reply->slot().conclude(
-        Error{ErrorCode::kUnavailable,
-              fmt::format("the daemon of {} no longer knows this rank: form a new group",
-                          services_.daemon.name())});
+    reply->slot().conclude(unknown_rank(services_.daemon));
     return true;
   }
   const auto [group, rank] = member->second;
@@ -187,6 +192,20 @@ bool Session::find_caller(std::string_view message) {
   const std::optional<HostId> caller = services_.groups.caller_of(question->key);
   reply->slot().caller = caller ? *caller : -1;
   reply->slot().conclude({});
+  return true;
+}
+
+bool Session::find_sender(std::string_view message, Instant now) {
+  const std::optional<FindSender> question = take<FindSender>(message);
+  if (!question) return false;
+  const std::optional<Reply> reply = Reply::open(account_, question->slot);
+  if (!reply) return false;
+  const auto member = members_.find(question->member);
+  const Result<int> sender = member == members_.end()
+                                 ? unknown_rank(services_.daemon)
+                                 : member->second.group->next_sender_to(member->second.rank, now);
+  reply->slot().caller = sender ? *sender : -1;
+  reply->slot().conclude(sender ? Status() : sender.error());
   return true;
 }
 

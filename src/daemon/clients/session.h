@@ -47,6 +47,7 @@ class Session {
   bool abort(std::string_view message, Instant now);
   bool leave(std::string_view message, Instant now);
   bool find_caller(std::string_view message);
+  bool find_sender(std::string_view message, Instant now);
   bool order_file(Received& received, Instant now);
 
   Status admit(const Join& join, std::span<const HostId> hosts);

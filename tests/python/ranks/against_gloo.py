@@ -1,5 +1,6 @@
 """One rank of a job that does everything twice, over Weft and over Gloo, and compares."""
 import re
+import time
 from datetime import timedelta
 
 import torch
@@ -108,6 +109,33 @@ def messages(group):
     return first, second, batched
 
 
+def from_any_rank(group, tag):
+    """Each rank sends the root two messages, which must keep their order."""
+    if RANK != ROOT:
+        for number in range(2):
+            dist.send(torch.full([3000], 10 * RANK + number), ROOT, group, tag)
+        return None
+    by_sender = {}
+    for _ in range(2 * (SIZE - 1)):
+        tensor = torch.empty(3000, dtype=torch.int64)
+        by_sender.setdefault(dist.recv(tensor, group=group, tag=tag), []).append(tensor)
+    return by_sender
+
+
+def sparse(group):
+    dense = sample(40, 6, 2) * (torch.rand(40, 1, 1) < RANK / SIZE)  # Rank 0 has no entries.
+    tensor = dense.to_sparse(sparse_dim=2)
+    dist.all_reduce(tensor, group=group)
+    return tensor.to_dense()
+
+
+def sparse_gradients(group):
+    embedding = torch.nn.Embedding(50, 4, sparse=True)
+    model = torch.nn.parallel.DistributedDataParallel(embedding, process_group=group)
+    model(torch.randint(50, [20])).sum().backward()
+    return embedding.weight.grad.to_dense()
+
+
 def objects(group):
     gathered, told = [None] * SIZE, [[RANK] * RANK]
     dist.all_gather_object(gathered, list(range(RANK + 1)), group)
@@ -169,13 +197,11 @@ def bad_calls():
     freed.untyped_storage().resize_(0)
     for message, bad_call in {
         "freed": lambda: dist.all_reduce(freed),
-        "CPU tensors": lambda: dist.all_reduce(torch.empty(3, device="meta")),
-        "to_dense": lambda: dist.all_reduce(sample(3).to_sparse()),
+        "only with SUM": lambda: dist.all_reduce(sample(3).to_sparse(), ReduceOp.MAX),
         "cannot be reduced": lambda: dist.all_reduce(sample(3, dtype=torch.float8_e5m2)),
         "SUM, AVG": lambda: dist.all_reduce(sample(3, dtype=torch.int32), ReduceOp.BXOR),
         "must have 3 elements": lambda: dist.all_gather([sample(2)] * SIZE, sample(3)),
         "must be": lambda: dist.all_gather_into_tensor(sample(2), sample(3)),
-        "name the source": lambda: dist.recv(sample(3)),
     }.items():
         expect_error(message, bad_call)
 
@@ -195,6 +221,43 @@ def missing_at_a_barrier():
         expect_error("host3 has not started it", lambda: dist.barrier(group))  # Where ROOT is.
 
 
+def receives_match_in_order():
+    """A later receive from a named rank must not take the send that an earlier one can have."""
+    first, second = torch.empty(1), torch.empty(1)
+    works = [dist.irecv(first, tag=5), dist.irecv(second, PREVIOUS, tag=5)]
+    dist.barrier()
+    for value in 1.0, 2.0:
+        dist.send(torch.tensor([value]), NEXT, tag=5)
+    for work in works:
+        work.wait()
+    assert (first.item(), second.item(), works[0]._source_rank()) == (1, 2, PREVIOUS)
+
+
+def shortened_timeout():
+    group = dist.new_group()
+    group.set_timeout(timedelta(seconds=1))
+    started = time.monotonic()
+    if RANK == ROOT:
+        expect_error("no rank has sent anything", lambda: dist.recv(sample(3), group=group))
+        expect_error("timeout", lambda: dist.barrier(group))
+        assert 2 <= time.monotonic() - started < 600
+    dist.barrier()
+
+
+def narrow_windows():
+    """As in a job of thousands, exchanges have more messages than fit in flight, and overlap."""
+    from weft.torch_backend import steps
+    steps.MOST_MESSAGES_IN_FLIGHT = 2
+    compare(all_to_all)
+    compare(gather_and_scatter)
+    tensors = [torch.arange(SIZE) + 10 * RANK + 100 * index for index in range(20)]
+    ones = [1] * SIZE
+    for work in [dist.all_to_all_single(each, each, ones, ones, async_op=True) for each in tensors]:
+        work.wait()
+    for index, tensor in enumerate(tensors):
+        assert tensor.equal(10 * torch.arange(SIZE) + RANK + 100 * index)
+
+
 FLOATS = [torch.float32, torch.float64, torch.bfloat16, torch.float16]
 for dtype in FLOATS + [torch.int8, torch.uint8, torch.int32, torch.int64, torch.bool]:
     compare(broadcast, dtype)
@@ -207,9 +270,15 @@ for length in [0, 1, 1_000_003]:
 bad_calls()
 disagreement()
 missing_at_a_barrier()
+shortened_timeout()
+receives_match_in_order()
+for tag in 0, 7:
+    compare(from_any_rank, tag)
 for case in [many_in_flight, not_contiguous, reduce, all_gather, reduce_scatter, gather_and_scatter,
-             all_to_all, messages, objects, subgroup, coalesced, functional, fully_sharded]:
+             all_to_all, messages, objects, subgroup, coalesced, functional, fully_sharded, sparse,
+             sparse_gradients]:
     compare(case)
 for hook in [default_hooks.allreduce_hook, powerSGD_hook.powerSGD_hook]:
     compare(gradients, hook)
+narrow_windows()
 print("all equal")  # It ends without destroy_process_group(), as many scripts do.

@@ -1,54 +1,67 @@
 """PyTorch's collectives, in terms of Weft's. The method names are PyTorch's."""
 
+import itertools
 from datetime import timedelta
-from typing import Sequence
+from typing import Iterable, Sequence
 
 import numpy
 import torch
 import torch.distributed as dist
 from torch import Tensor
 
-from .. import Group, InvalidError, Request, connect
+from .. import InvalidError, Request
 from .._arrays import Array
-from .rendezvous import agree_on_id, meet
+from .channels import Channels
+from .monitored import monitored_barrier
+from .steps import exchange, outline_of, sum_sparse
 from .tensors import check_sizes, fill, only, reduction_of, view_of, views_of_parts, widened
 from .work import Finisher, Work
 
 
-class WeftProcessGroup(dist.ProcessGroup):
-    def __init__(self, store: dist.Store, rank: int, size: int, timeout: timedelta) -> None:
-        super().__init__(rank, size)
-        self._store = store
-        self._timeout = timeout.total_seconds()
-        self._name = ""
-        self._description = ""
-        self._finisher = Finisher()  # Before the client, so that at exit it stops after it.
-        self._client = connect()
-        self._id, self._hosts = meet(self._client, store, rank, size, self._timeout)
-        self._group = self._client.join(self._id, rank, self._hosts, timeout=self._timeout)
+class Collectives:
+    """To be mixed with one of PyTorch's classes, which supplies rank() and size()."""
 
-        # Some collectives are made of messages, which must not meet the application's own.
-        self._parts = self._group.subset(range(size))
-        self._tagged: dict[str, Group] = {}
+    def __init__(self, store: dist.Store, rank: int, size: int, timeout: timedelta) -> None:
+        self._finisher = Finisher()  # Before the client, so that at exit it stops after it.
+        try:
+            self._channels = Channels(store, rank, size, timeout.total_seconds())
+        except BaseException:
+            self._finisher.stop()
+            raise
+        self._group = self._channels.main
+        self._monitored_barriers = itertools.count()
 
     # ---- Reductions
 
     def allreduce(self, tensors: Sequence[Tensor] | Tensor, opts=None) -> Work:
         tensors = [tensors] if isinstance(tensors, Tensor) else tensors
-        return self.allreduce_coalesced([only(tensors)], opts)
+        if only(tensors).is_sparse:
+            return self.allreduce_sparse(tensors, opts)
+        return self.allreduce_coalesced(tensors, opts)
+
+    def allreduce_sparse(self, tensors: Sequence[Tensor], opts=None) -> Work:
+        if reduction_of(opts) != "sum":
+            raise InvalidError("sparse tensors are reduced only with SUM")
+        output = only(tensors)
+        own = output.detach().coalesce()
+        view_of(own._values())  # Refuses what cannot be sent, before anything has been started.
+        outlines = self._group.allgather(outline_of(own))
+        steps = sum_sparse(self._channels.steps, outlines, own, output)
+        return self._in_steps("sparse_all_reduce", tensors, steps, tensors)
 
     def allreduce_coalesced(self, tensors: Sequence[Tensor], opts=None) -> Work:
         op = reduction_of(opts)
         arrays = [view_of(tensor) for tensor in tensors]
         requests = [self._group.allreduce(widened(array), op=op) for array in arrays]
-        return self._filling(requests, tensors, arrays)
+        return self._work("all_reduce", tensors, requests, tensors, _filler(arrays, requests))
 
     def reduce(self, tensors: Sequence[Tensor], opts) -> Work:
         array = view_of(only(tensors))
         is_root = self._root_of(opts) == self.rank()
         operand = widened(array) if is_root else widened(array).copy()
         request = self._group.allreduce(operand, op=reduction_of(opts))
-        return self._filling([request], tensors, [array] if is_root else [])
+        finish = _filler([array], [request]) if is_root else None
+        return self._work("reduce", tensors, [request], tensors, finish)
 
     def reduce_scatter(self, outputs, inputs, opts=None) -> Work:
         output = only(outputs)
@@ -66,12 +79,13 @@ class WeftProcessGroup(dist.ProcessGroup):
             self._group.reduce_scatter(widened(view_of(input)), widened(array), op=op)
             for array, input in zip(arrays, inputs, strict=True)
         ]
-        return self._filling(requests, outputs, arrays)
+        return self._work("reduce_scatter", inputs, requests, outputs, _filler(arrays, requests))
 
     # ---- Moving data
 
     def broadcast(self, tensors: Sequence[Tensor], opts) -> Work:
-        return self._work([self._group.broadcast(view_of(only(tensors)), opts.rootRank)], tensors)
+        request = self._group.broadcast(view_of(only(tensors)), opts.rootRank)
+        return self._work("broadcast", tensors, [request], tensors)
 
     def allgather(self, outputs, inputs, opts=None) -> Work:
         return self.allgather_coalesced([[part] for part in only(outputs)], [only(inputs)])
@@ -88,7 +102,8 @@ class WeftProcessGroup(dist.ProcessGroup):
                 for rank, part in enumerate(parts):
                     fill(part, request.wait()[rank, ...])
 
-        return self._work(requests, [part for parts in outputs_by_rank for part in parts], finish)
+        outputs = [part for parts in outputs_by_rank for part in parts]
+        return self._work("all_gather", inputs, requests, outputs, finish)
 
     def all_gather_single(self, output: Tensor, input: Tensor, opts=None) -> Work:
         return self.all_gather_single_coalesced([output], [input], opts)
@@ -98,14 +113,15 @@ class WeftProcessGroup(dist.ProcessGroup):
             self._group.allgather(view_of(input), view_of(output))
             for output, input in zip(outputs, inputs, strict=True)
         ]
-        return self._work(requests, outputs)
+        return self._work("all_gather", inputs, requests, outputs)
 
     def gather(self, outputs, inputs, opts) -> Work:
         source, root = only(inputs), self._root_of(opts)
         tensors = only(outputs) if root == self.rank() else []
         parts = views_of_parts(tensors, self.size(), source) if root == self.rank() else []
         check_sizes(parts, source.numel())
-        return self._exchange({root: view_of(source)}, dict(enumerate(parts)), tensors, root)
+        steps = self._exchange({root: view_of(source)}, dict(enumerate(parts)), root)
+        return self._in_steps("gather", inputs, steps, tensors)
 
     def gather_single(self, output: Tensor, input: Tensor, opts) -> Work:
         is_root = opts.rootRank == self.rank()
@@ -115,21 +131,35 @@ class WeftProcessGroup(dist.ProcessGroup):
         output, root = only(outputs), self._root_of(opts)
         parts = views_of_parts(only(inputs), self.size(), output) if root == self.rank() else []
         check_sizes(parts, output.numel())
-        return self._exchange(dict(enumerate(parts)), {root: view_of(output)}, outputs, root)
+        steps = self._exchange(dict(enumerate(parts)), {root: view_of(output)}, root)
+        return self._in_steps("scatter", only(inputs) if parts else [], steps, outputs)
 
     def alltoall(self, outputs: Sequence[Tensor], inputs: Sequence[Tensor], opts=None) -> Work:
         sent = views_of_parts(inputs, self.size(), inputs[0])
         received = views_of_parts(outputs, self.size(), inputs[0])
-        return self._exchange(dict(enumerate(sent)), dict(enumerate(received)), outputs)
+        # The first parts arrive before the last are sent.
+        written = {output.untyped_storage().data_ptr() for output in outputs}
+        if any(input.untyped_storage().data_ptr() in written for input in inputs):
+            sent = [part.copy() for part in sent]
+        steps = self._exchange(dict(enumerate(sent)), dict(enumerate(received)))
+        return self._in_steps("all_to_all", inputs, steps, outputs)
 
     def all_to_all_single(self, output, input, output_splits, input_splits, opts=None) -> Work:
         if not output_splits and not input_splits:
-            return self._work([self._group.alltoall(view_of(input), view_of(output))], [output])
+            request = self._group.alltoall(view_of(input), view_of(output))
+            return self._work("all_to_all", [input], [request], [output])
         outputs = output.split(list(output_splits) or self._even_splits(output))
         return self.alltoall(outputs, input.split(list(input_splits) or self._even_splits(input)))
 
     def barrier(self, opts=None) -> Work:
-        return self._work([self._group.barrier()], [])
+        return self._work("barrier", [], [self._group.barrier()], [])
+
+    def _monitored_barrier(self, timeout: timedelta, names_all: bool) -> None:
+        # PyTorch passes -1 ms for a timeout that was not given.
+        seconds = timeout.total_seconds() if timeout >= timedelta() else self._channels.timeout
+        purpose = f"monitored barrier {next(self._monitored_barriers)}"
+        group = self._channels.join(purpose, seconds + self._channels.timeout)
+        monitored_barrier(group, seconds, names_all)
 
     # What earlier versions of PyTorch call them.
     _allgather_base = all_gather_single
@@ -141,113 +171,52 @@ class WeftProcessGroup(dist.ProcessGroup):
     # ---- Messages
 
     def send(self, tensors: Sequence[Tensor], peer: int, tag: int = 0) -> Work:
-        group, peer = self._channel(peer, tag)
-        request = group.send(view_of(only(tensors)), peer)
-        return self._finisher.add(Work([request], tensors), is_message=True)
+        request = self._channels.inbox(tag).group.send(view_of(only(tensors)), peer)
+        return self._finisher.add(Work("send", tensors, [request], tensors), is_message=True)
 
-    def recv(self, tensors: Sequence[Tensor], peer: int, tag: int = 0) -> Work:
-        group, peer = self._channel(peer, tag)
-        request = group.receive(view_of(only(tensors)), peer)
-        return self._finisher.add(Work([request], tensors), is_message=True)
+    def recv(self, tensors: Sequence[Tensor], peer: int | None, tag: int = 0) -> Work:
+        inbox = self._channels.inbox(tag)
+        request = inbox.receive(view_of(only(tensors)), peer, self._channels.timeout)
+        work = Work("recvAnySource" if peer is None else "recv", tensors, [request], tensors)
+        work.find_source = lambda: request.sender if peer is None else peer
+        return self._finisher.add(work, is_message=True)
 
     def recv_anysource(self, tensors: Sequence[Tensor], tag: int = 0) -> Work:
-        raise InvalidError("the weft backend cannot receive from any rank; name the source")
+        return self.recv(tensors, None, tag)
 
     # ---- The group itself
 
     def abort(self) -> None:
-        for group in [self._group, self._parts, *self._tagged.values()]:
-            group.abort("it aborted the process group")
+        self._channels.abort("it aborted the process group")
         self.shutdown()
 
     def shutdown(self) -> None:
-        self._client.close()
+        self._channels.close()
         self._finisher.stop()
 
     def set_timeout(self, timeout: timedelta) -> None:
-        raise InvalidError("a weft group keeps its timeout; pass another to new_group()")
+        self._channels.set_timeout(timeout.total_seconds())
 
     def getBackendName(self) -> str:
         return "weft"
 
-    # PyTorch keeps these in a group's backends, and a group written in Python has none.
-    def getGroupName(self) -> str:
-        return self._name
-
-    def setGroupName(self, name: str) -> None:
-        self._name = name
-
-    def getGroupDesc(self) -> str:
-        return self._description
-
-    def setGroupDesc(self, description: str) -> None:
-        self._description = description
-
-    group_name = property(getGroupName)
-    group_desc = property(getGroupDesc)
-    _set_group_name = setGroupName
-    _set_group_desc = setGroupDesc
-
-    def _get_backend(self, device: torch.device) -> "WeftProcessGroup":
-        return self
-
     # ---- Shared by the above
 
-    def _work(self, requests: Sequence[Request], tensors: Sequence[Tensor], finish=None) -> Work:
-        return self._finisher.add(Work(requests, tensors, finish))
+    def _work(self, name: str, inputs, requests: Sequence[Request], outputs, finish=None) -> Work:
+        return self._finisher.add(Work(name, inputs, requests, outputs, finish))
 
-    def _filling(
-        self, requests: Sequence[Request], tensors: Sequence[Tensor], arrays: Sequence[Array]
-    ) -> Work:
-        def finish() -> None:
-            for array, request in zip(arrays, requests):
-                fill(array, request.wait())
-
-        return self._work(requests, tensors, finish)
+    def _in_steps(self, name: str, inputs, steps: Iterable[Request], outputs) -> Work:
+        return self._finisher.add(Work(name, inputs, steps, outputs, steps_in=self._channels.steps))
 
     def _exchange(
-        self,
-        sent: dict[int, Array],
-        received: dict[int, Array],
-        tensors: Sequence[Tensor],
-        root: int = 0,
-    ) -> Work:
+        self, sent: dict[int, Array], received: dict[int, Array], root: int = 0
+    ) -> Iterable[Request]:
         rank = self.rank()
-        own = sent.get(rank)
-        if own is not None:
-            check_sizes([received[rank]], own.size)
-            own = own.copy()
-
+        if rank in sent:
+            check_sizes([received[rank]], sent[rank].size)
         # Empty, but it tells a rank that has called some other collective so at once.
         roll_call = self._group.broadcast(numpy.empty(0), root)
-        requests = []
-        try:
-            for shift in range(1, self.size()):
-                to_rank, from_rank = (rank + shift) % self.size(), (rank - shift) % self.size()
-                if to_rank in sent:
-                    requests.append(self._parts.send(sent[to_rank], to_rank))
-                if from_rank in received:
-                    requests.append(self._parts.receive(received[from_rank], from_rank))
-        except Exception as error:
-            self._parts.abort(f"it raised {error!r}")
-            raise
-        finish = None if own is None else lambda: fill(received[rank], own)
-        return self._finisher.add(Work([roll_call, *requests], tensors, finish, self._parts))
-
-    def _channel(self, peer: int, tag: int) -> tuple[Group, int]:
-        """Messages are matched by order alone, so each tag between two ranks has its own group."""
-        if tag == 0 or peer == self.rank() or not 0 <= peer < self.size():
-            return self._group, peer
-        pair = sorted([self.rank(), peer])
-        key = f"tag/{tag}/{pair}"
-        if key not in self._tagged:
-            self._tagged[key] = self._join(key, pair)
-        return self._tagged[key], pair.index(peer)
-
-    def _join(self, key: str, ranks: list[int]) -> Group:
-        group_id = agree_on_id(self._client, self._store, f"{self._id.hex()}/{key}")
-        hosts = [self._hosts[rank] for rank in ranks]
-        return self._client.join(group_id, ranks.index(self.rank()), hosts, timeout=self._timeout)
+        return exchange(self._channels.steps, roll_call, sent, received)
 
     def _root_of(self, opts) -> int:
         if not 0 <= opts.rootRank < self.size():
@@ -256,3 +225,11 @@ class WeftProcessGroup(dist.ProcessGroup):
 
     def _even_splits(self, tensor: Tensor) -> list[int]:
         return [len(tensor) // self.size()] * self.size()
+
+
+def _filler(arrays: Sequence[Array], requests: Sequence[Request]):
+    def finish() -> None:
+        for array, request in zip(arrays, requests):
+            fill(array, request.wait())
+
+    return finish

@@ -1,0 +1,27 @@
+"""Training goes on under torchft when a replica's host is cut off, and the replica rejoins."""
+import pytest
+
+from replicas import VICTIM, Replicas
+
+pytestmark = pytest.mark.timeout(900)
+
+
+@pytest.mark.parametrize("fault", ["cable", "host", "process"])
+def test_the_survivors_go_on_and_the_replica_rejoins(fabric, tmp_path, fault):
+    replicas = Replicas(fabric, tmp_path / "job")
+    for replica in range(3):
+        replicas.wait_for_steps(replica, among=3)
+
+    cut_at = replicas.cut(fault)
+    for survivor in range(2):
+        replicas.wait_for_steps(survivor, among=2, since=cut_at)
+
+    mended_at = replicas.mend(fault)
+    for replica in range(3):
+        replicas.wait_for_steps(replica, among=3, since=mended_at)
+
+    # The victim's last step before the cut may be one that the others failed and took again.
+    weights = {}
+    for step in replicas.steps(0) + replicas.steps(1) + replicas.steps(VICTIM, since=mended_at):
+        assert weights.setdefault(step.number, step.weights) == step.weights, step
+    assert len(set(weights.values())) == len(weights), "a step changed nothing"
