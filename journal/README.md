@@ -45,6 +45,7 @@ and commits, why one won, and what we guessed wrong. If you read three, read the
 | [saved-and-superseded](saved-and-superseded.md) | A missing file proves nothing, and a send takes its turn while its application still waits. |
 | [files-off-the-packet-thread](files-off-the-packet-thread.md) | Blocking code travels to the disk as jobs, and a slow disk holds its stream back. |
 | [paths-as-data](paths-as-data.md) | Paths are data, and switches remember nothing. |
+| [cabling-versions](cabling-versions.md) | Numbers with room keep tables still while the cabling changes, and no file can undo a change. |
 | [controller-memory](controller-memory.md) | The fabric remembers, and the controller asks. |
 | [authentication](authentication.md) | One standard tag on every packet, under a key that is new at each start, so that no nonce repeats. |
 | [replays](replays.md) | A window over each counter, and a date in each control packet, so that strangers need no handshake unless a clock is wrong. |

@@ -87,3 +87,5 @@ dead relays, digests, and catching up after a restart. Each of twelve rules take
 | `test_no_nonce_is_used_twice` | It now compares whole nonces, with the destination, which they always held. Counters are now kept for each destination ([replays](replays.md)). |
 | `codec_test`, the `codec` fuzzer | Altered packets go to a receiver that has not seen the original, so that the tag must refuse them and the replay window cannot. |
 | the `health` fuzzer, `test_intruders.py` | Their hand-made packets are dated, so that they still reach the code under test. |
+| soak: changes of cabling | About one seed in ten gains a spare leaf and an operator who changes the cabling. Its other faults are the same. |
+| soak: reaction, just blame | In those seeds alone, a link that any of the cablings lacks counts neither as known to have failed nor as another way round, and a host that any of them lacks is not expected to hear or spread news. |

@@ -68,27 +68,28 @@ function drawCell(box, link, load, scale, mark) {
 
 // Leaves run across and spines down, which suits fabrics with more leaves than spines.
 function drawMap(direction, status, marks) {
-  const { leaves, spines } = status.fabric;
-  const [left, top, whole] = [56, 18, 900];
+  const { leaves, spines, leaf_names: leafNames, spine_names: spineNames } = status.fabric;
+  const widthOf = (names) => 8 + 6 * Math.max(...names.map((name) => name.length));
+  const [left, top, whole] = [Math.max(56, widthOf(spineNames)), 18, 900];
   const width = (whole - left) / leaves;
   const height = Math.max(6, Math.min(44, 384 / spines));
   const scale = scaleOf(status.load);
   const parts = [];
   for (let leaf = 0; leaf < leaves; leaf++) {
     for (let spine = 0; spine < spines; spine++) {
-      const ends = [`leaf${leaf}`, `spine${spine}`];
+      const ends = [leafNames[leaf], spineNames[spine]];
       const link = (direction === "up" ? ends : [ends[1], ends[0]]).join(">");
       const box = { x: left + leaf * width, y: top + spine * height, width: width - 1, height: height - 1 };
       const mark = marks.get(ends[1]) ?? marks.get(link) ?? marks.get(ends[0]);
       parts.push(...drawCell(box, link, status.load[direction][leaf][spine], scale, mark));
     }
   }
-  for (let leaf = 0; leaf < leaves; leaf += 2 ** Math.max(0, Math.ceil(Math.log2(48 / width)))) {
-    parts.push(shape("text", { x: left + (leaf + 0.5) * width, y: 8 }, `leaf${leaf}`));
+  for (let leaf = 0; leaf < leaves; leaf += 2 ** Math.max(0, Math.ceil(Math.log2(Math.max(48, widthOf(leafNames)) / width)))) {
+    parts.push(shape("text", { x: left + (leaf + 0.5) * width, y: 8 }, leafNames[leaf]));
   }
   for (let spine = 0; spine < spines; spine += Math.ceil(16 / height)) {
     const y = top + (spine + 0.5) * height;
-    parts.push(shape("text", { x: left - 6, y, class: "end" }, `spine${spine}`));
+    parts.push(shape("text", { x: left - 6, y, class: "end" }, spineNames[spine]));
   }
   byId(direction).setAttribute("viewBox", `0 0 ${whole} ${top + spines * height}`);
   byId(direction).replaceChildren(...parts);

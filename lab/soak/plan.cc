@@ -85,6 +85,7 @@ Plan draw_plan(uint64_t seed) {
   // Wall clocks that agree, that NTP keeps, or that nobody has set.
   Random random(mix(seed, sim::kDateStream));
   plan.wall_clock_error = one_of<Duration>(random, {0s, 0s, 1ms, 24h});
+  draw_recablings(plan);
   return plan;
 }
 
@@ -143,6 +144,7 @@ std::vector<std::string> kinds_of_faults(const Plan& plan) {
   for (const ExtraFault& extra_fault : plan.extra_faults) {
     if (extra_fault.kind != ExtraFault::kBackup) kinds.emplace_back(kind_of(extra_fault));
   }
+  kinds.insert(kinds.end(), plan.recablings.size(), "change of cabling");
   for (const SharedName& name : plan.shared_names) {
     for (const FileScript& script : name.fault_phase) {
       for (const FileStep& step : script) kinds.push_back(kind_of(step));
@@ -191,6 +193,13 @@ std::string describe(const Plan& plan) {
   for (const ExtraFault& extra_fault : plan.extra_faults) {
     text += fmt::format("  {} at {} from {} to {}\n", kind_of(extra_fault), extra_fault.node.name(),
                         trips(extra_fault.at), trips(extra_fault.until));
+  }
+  for (const auto& [at, topology] : plan.recablings) {
+    text += fmt::format("  a cabling at {} that lacks:", trips(at));
+    for (const Link cable : Topology::fully_cabled(plan.shape()).cables()) {
+      if (!topology.has_cable(cable.from, cable.to)) text += " " + cable.name();
+    }
+    text += "\n";
   }
   return text;
 }

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "core/topology/topology.h"
 #include "lab/scenario/scenario.h"
 #include "lab/sim/memory_disk.h"
 #include "lab/sim/task.h"
@@ -51,6 +52,12 @@ struct ExtraFault {
   int session = 0;
 };
 
+// A cabling that an operator applies. Cables that it lacks stay plugged in.
+struct Recabling {
+  Duration at{};
+  Topology topology;
+};
+
 // All that one seed stands for. Its times are on the scenario's clock.
 //
 // First comes the fault phase, in which work runs under faults. Once every task has ended and all
@@ -64,6 +71,7 @@ struct Plan {
   std::vector<ExtraFault> extra_faults;
   std::vector<Session> recovery_phase;  // Its times count from its own start.
   std::vector<SharedName> shared_names;
+  std::vector<Recabling> recablings;  // In order. The last is the full grid again.
 
   Duration round_trip{};
   Duration fault_phase_ends{};
@@ -79,6 +87,7 @@ struct Plan {
 
   const Shape& shape() const { return scenario.settings.shape; }
   const Session& session_of(GroupId group) const;
+  bool ever_lacks(Link link) const;  // Whether any of the recablings does.
 };
 
 Plan draw_plan(uint64_t seed);
@@ -102,6 +111,10 @@ void draw_group_behaviour(Plan& plan);
 // Gives some plans unequal cables, jittery hosts, background traffic, and faults that spare small
 // packets or come in bursts. It too has a stream of its own.
 void draw_rough_world(Plan& plan);
+
+// Gives some plans a spare leaf, whose hosts work only in the recovery phase, and an operator who
+// removes and adds those, spines and cables during the fault phase. It too has a stream of its own.
+void draw_recablings(Plan& plan);
 
 // A group, and one operation, that move about `packets` in all with each operation.
 Session draw_group(const Plan& plan, Random& random, int hosts, int operations, int packets);

@@ -6,6 +6,7 @@
 #include "lab/sim/simulation.h"
 #include "lab/soak/extra_fault_injector.h"
 #include "lab/soak/files/script_runner.h"
+#include "lab/soak/recabler.h"
 #include "lab/soak/session_driver.h"
 #include "lab/soak/watcher_list.h"
 
@@ -100,6 +101,7 @@ class PlanRunner final : private sim::Watcher {
         for (const sim::Ending& ending : state_.fabric.run_window()) note(ending);
       }
       state_.partitions.look();
+      recabler_.look();
       for (const auto& checker : checkers_) checker->look();
     }
   }
@@ -113,7 +115,8 @@ class PlanRunner final : private sim::Watcher {
 
   bool has_controller_caught_up() {
     const Controller* controller = state_.fabric.controller().machine();
-    return controller == nullptr || controller->state().is_up(plan_.shape().hosts());
+    return controller == nullptr ||
+           (recabler_.is_done() && controller->state().is_up(plan_.shape().hosts()));
   }
 
   const Plan& plan_;
@@ -123,6 +126,7 @@ class PlanRunner final : private sim::Watcher {
   ExtraFaultInjector injector_;
   Random random_;
   std::vector<std::unique_ptr<Checker>> checkers_;
+  Recabler recabler_{state_};
   ScriptRunner scripts_{state_, checkers_};
   std::map<GroupId, SessionDriver> drivers_;
   Outcome outcome_;

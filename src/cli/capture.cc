@@ -33,14 +33,14 @@ Result<std::vector<Link>> links_named(const std::string& place, const Shape& sha
   return shape.links_at(*node);
 }
 
-Result<std::vector<Link>> links_at(std::vector<std::string> places, const Shape& shape) {
+Result<std::vector<Link>> links_at(std::vector<std::string> places, const Cluster& cluster) {
   if (places.empty()) {
     // Every cable has a leaf at one end.
-    for (int leaf = 0; leaf < shape.leaves; ++leaf) places.push_back(NodeId::leaf(leaf).name());
+    for (const NodeId leaf : cluster.topology().leaves()) places.push_back(leaf.name());
   }
   std::vector<Link> links;
   for (const std::string& place : places) {
-    const Result<std::vector<Link>> named = links_named(place, shape);
+    const Result<std::vector<Link>> named = links_named(place, cluster.settings().shape);
     if (!named) return named;
     links.insert(links.end(), named->begin(), named->end());
   }
@@ -66,7 +66,7 @@ Result<CaptureSummary> run(Options options) {
                              "--net={}/NODE/netns`",
                              cluster->state_root().string())};
   }
-  const Result<std::vector<Link>> links = links_at(options.places, cluster->settings().shape);
+  const Result<std::vector<Link>> links = links_at(options.places, *cluster);
   if (!links) return links.error();
   options.request.links = *links;
   if (!options.duration.empty()) {

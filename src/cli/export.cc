@@ -7,6 +7,7 @@
 
 #include "cli/command.h"
 #include "cli/fabric_option.h"
+#include "core/base/invalid.h"
 #include "core/topology/names.h"
 #include "srv6/switch_config.h"
 
@@ -14,8 +15,8 @@ namespace weft::cli {
 namespace {
 
 struct Format {
-  std::string (*write)(const ClusterPlan&, NodeId, const srv6::PortNames&);
-  srv6::PortNames (*usual_ports)(const Shape&, NodeId);
+  std::string (*write)(const ClusterPlan&, NodeId, const srv6::Ports&);
+  srv6::Ports (*usual_ports)(const ClusterPlan&, NodeId);
 };
 
 const std::map<std::string, Format> kFormats = {
@@ -27,29 +28,41 @@ struct Options {
   std::string directory;
   std::string format;
   std::string node;
-  srv6::PortNames ports;
+  std::vector<std::string> ports;
+  std::vector<std::string> only_to;
 };
 
-// The names end up in a script that root runs.
-bool is_plain_name(const std::string& name) {
-  return !name.empty() && std::ranges::all_of(name, [](unsigned char letter) {
-    return std::isalnum(letter) != 0 || std::string_view("._-/").find(letter) != std::string::npos;
-  });
+Status name_ports(const std::vector<std::string>& names, NodeId node, srv6::Ports& ports) {
+  if (names.size() != ports.size() || !std::ranges::all_of(names, is_plain_port) ||
+      std::set(names.begin(), names.end()).size() != names.size()) {
+    std::vector<std::string> neighbours;
+    for (const srv6::SwitchPort& port : ports) neighbours.push_back(port.neighbour.name());
+    return invalid("--ports needs {} different interfaces: those of {} that lead to {}",
+                   ports.size(), node.name(), fmt::join(neighbours, ", "));
+  }
+  for (size_t index = 0; index < ports.size(); ++index) ports[index].name = names[index];
+  return {};
 }
 
 Result<std::string> config_of(const Options& options, const ClusterPlan& plan, NodeId node) {
-  const Shape& shape = plan.settings.shape;
   const Format& format = kFormats.at(options.format);
-  const srv6::PortNames& ports = options.ports;
-  if (ports.empty()) return format.write(plan, node, format.usual_ports(shape, node));
-  if (std::ssize(ports) != shape.ports(node) || !std::ranges::all_of(ports, is_plain_name) ||
-      std::set(ports.begin(), ports.end()).size() != ports.size()) {
-    return Error{ErrorCode::kInvalid,
-                 fmt::format("--ports needs {} different interfaces: those of {} that lead to {}",
-                             shape.ports(node), node.name(),
-                             fmt::join(srv6::ports_named_after_neighbours(shape, node), ", "))};
+  srv6::Ports ports = format.usual_ports(plan, node);
+  for (srv6::SwitchPort& port : ports) {
+    const auto planned = plan.cabling.ports.find({node, port.neighbour});
+    if (planned != plan.cabling.ports.end()) port.name = planned->second;
   }
-  return format.write(plan, node, ports);
+  if (!options.ports.empty()) {
+    if (const Status named = name_ports(options.ports, node, ports); !named) return named.error();
+  }
+  if (options.only_to.empty()) return format.write(plan, node, ports);
+  srv6::Ports chosen;
+  for (const std::string& name : options.only_to) {
+    const auto port = std::ranges::find(ports, NodeId::parse(name).value_or(NodeId()),
+                                        &srv6::SwitchPort::neighbour);
+    if (port == ports.end()) return invalid("{} has no cable to {}", node.name(), name);
+    chosen.push_back(*port);
+  }
+  return format.write(plan, node, chosen);
 }
 
 Result<std::string> export_configs(const Options& options) {
@@ -59,14 +72,16 @@ Result<std::string> export_configs(const Options& options) {
   if (!options.node.empty()) {
     const Result<NodeId> node = parse_node(options.node, shape);
     if (!node) return node.error();
+    if (node->is_switch() && !cluster->topology().contains(*node)) {
+      return invalid("{} is not in the cabling plan", options.node);
+    }
     if (node->is_switch()) return config_of(options, cluster->plan(), *node);
     return Error{
         ErrorCode::kInvalid,
         options.node + " is not a switch; name a leaf or a spine. `weft setup` prepares a host"};
   }
   std::string text;
-  for (const NodeId node : shape.nodes()) {
-    if (!node.is_switch()) continue;
+  for (const NodeId node : cluster->topology().switches()) {
     const Result<std::string> config = config_of(options, cluster->plan(), node);
     if (!config) return config;
     text += fmt::format("{}==> {} <==\n{}", text.empty() ? "" : "\n", node.name(), *config);
@@ -85,8 +100,14 @@ Action declare(CLI::App& command) {
   command
       .add_option("--ports", options->ports,
                   "Its interfaces, between commas: a leaf's to its hosts and then to the spines, a "
-                  "spine's to the leaves (default: named after the neighbours, or Ethernet0, "
+                  "spine's to the leaves (default: as in the cabling plan; else named after the "
+                  "neighbours, or Ethernet0, "
                   "Ethernet8 and so on)")
+      ->delimiter(',')
+      ->needs(node);
+  command
+      .add_option("--only-to", options->only_to,
+                  "Leave alone all ports but those to these nodes, as on a switch that is in use")
       ->delimiter(',')
       ->needs(node);
   command.footer(

@@ -38,17 +38,17 @@ ExitStatus init(const Options& options) {
         "machine, and run on each:\n"
         "  sudo weft setup --fabric {0} --interface NAME\n"
         "  weftd --fabric {0}\n"
-        "Run weft-controller on the last.\n",
-        cluster->directory().string(), settings.shape.hosts(), cluster->machines().size(),
-        format_size(settings.payload_bytes));
+        "Run weft-controller on the last that you named, and then `weft check --fabric {0}`.\n",
+        cluster->directory().string(), cluster->topology().hosts().size(),
+        cluster->machines().size(), format_size(settings.payload_bytes));
     return kSucceeded;
   }
   fmt::print(
       "Wrote {0}: {1} hosts and {2} switches on {3} machines, {4} of data in a packet.\n"
       "Copy that directory to every machine, and run on each, in any order:\n"
       "  weft start --fabric {0}\n",
-      cluster->directory().string(), settings.shape.hosts(),
-      settings.shape.leaves + settings.shape.spines, cluster->machines().size(),
+      cluster->directory().string(), cluster->topology().hosts().size(),
+      cluster->topology().switches().size(), cluster->machines().size(),
       format_size(settings.payload_bytes));
   return kSucceeded;
 }
@@ -57,7 +57,9 @@ Action declare(CLI::App& command) {
   const auto options = std::make_shared<Options>();
   declare_fabric_option(command, options->directory);
   command
-      .add_option("machines", options->machines, "Names or addresses, each with an optional :PORT")
+      .add_option("machines", options->machines,
+                  "Names or addresses, each with an optional :PORT. With external switches and "
+                  "--cabling, only the controllers'")
       ->delimiter(',')
       ->required();
   command.add_flag("--force", options->force, "Replace an existing fabric");

@@ -15,7 +15,7 @@ struct Options {
 ExitStatus node(const Options& options) {
   const Result<Cluster> cluster = Cluster::load(options.directory);
   if (!cluster) return report(cluster.error());
-  const std::optional<NodeId> self = NodeId::parse(options.name);
+  const std::optional<NodeId> self = NodeId::parse_numbered(options.name);
   if (!self || !cluster->contains(*self)) {
     return report({ErrorCode::kInvalid, "this fabric has no node called " + options.name});
   }

@@ -2,9 +2,11 @@
 
 #include <algorithm>
 
+#include "cabling/numbering.h"
 #include "cli/scenario_options.h"
 #include "config/units.h"
 #include "daemon/udp/link_socket.h"
+#include "io/clock.h"
 #include "lab/scenario/scenario.h"
 #include "lab/testbed/nodes/planning.h"
 
@@ -44,6 +46,9 @@ void PlanOptions::declare(CLI::App& command) {
   CLI::App& group = *group_;
   const auto count = CLI::Range(1, NodeId::kMostSwitchesPerTier);
   group.add_option("--scenario", scenario_, "Take the [fabric] of this scenario file");
+  group.add_option("--cabling", cabling_,
+                   "A cabling plan, in Graphviz DOT. The next three then give the room for it to "
+                   "grow into (default: twice what it has)");
   group.add_option("--leaves", leaves_, "Leaf switches (default 2)")->check(count);
   group.add_option("--spines", spines_, "Spine switches (default 4)")->check(count);
   group.add_option("--hosts-per-leaf", hosts_per_leaf_, "Hosts on each leaf (default 4)")
@@ -94,6 +99,23 @@ Status PlanOptions::choose_switches(SwitchKind& switches, bool is_local) const {
       "hosts pace themselves by the rate of the network's links; give it with --link-rate"};
 }
 
+// Also sets the shape. Without --cabling, the result is not planned.
+Result<Cabling> PlanOptions::choose_cabling(Shape& shape, SwitchKind switches) const {
+  const Result<cabling::Drawing> drawing =
+      cabling_.empty() ? cabling::Drawing() : cabling::read_drawing(cabling_);
+  if (!drawing) return drawing.error();
+  if (!cabling_.empty()) shape = cabling::room_for(*drawing);
+  shape = {leaves_.value_or(shape.leaves), spines_.value_or(shape.spines),
+           hosts_per_leaf_.value_or(shape.hosts_per_leaf)};
+  if (shape.hosts() > NodeId::kMostHosts) {
+    return Error{ErrorCode::kInvalid, "that is too many hosts; use at most 32,768 in all"};
+  }
+  if (cabling_.empty()) return Cabling();
+  Topology nothing;
+  nothing.set_version({.origin = static_cast<uint32_t>(fresh_seed()) | 1});
+  return cabling::number_nodes(*drawing, shape, nothing, switches == SwitchKind::kExternal);
+}
+
 Result<ClusterPlan> PlanOptions::plan(const std::vector<std::string>& machines) const {
   Scenario scenario;
   Settings& settings = scenario.settings;
@@ -103,12 +125,6 @@ Result<ClusterPlan> PlanOptions::plan(const std::vector<std::string>& machines) 
     Result<Scenario> loaded = ScenarioOptions{.path = scenario_}.load();
     if (!loaded) return loaded.error();
     scenario = std::move(*loaded);
-  }
-  Shape& shape = settings.shape;
-  shape = {leaves_.value_or(shape.leaves), spines_.value_or(shape.spines),
-           hosts_per_leaf_.value_or(shape.hosts_per_leaf)};
-  if (shape.hosts() > NodeId::kMostHosts) {
-    return Error{ErrorCode::kInvalid, "that is too many hosts; use at most 32,768 in all"};
   }
   if (controllers_ > 1 && etcd_.empty()) {
     return Error{ErrorCode::kInvalid,
@@ -121,6 +137,8 @@ Result<ClusterPlan> PlanOptions::plan(const std::vector<std::string>& machines) 
   if (status) status = apply(link_rate_, parse_rate, settings.link_rate);
   if (status) status = apply(payload_, parse_size, settings.payload_bytes);
   if (!status) return status.error();
+  const Result<Cabling> cabling = choose_cabling(settings.shape, scenario.switches);
+  if (!cabling) return cabling.error();
 
   std::vector<Address> addresses;
   for (const std::string& machine : machines) {
@@ -130,8 +148,8 @@ Result<ClusterPlan> PlanOptions::plan(const std::vector<std::string>& machines) 
   }
   if (machines.empty()) addresses = {draw_loopback_address(port_.value_or(kDefaultPort))};
 
-  ClusterPlan plan =
-      plan_cluster(settings, addresses, cores_.value_or(usable_cores()), scenario.switches);
+  ClusterPlan plan = plan_cluster(settings, addresses, cores_.value_or(usable_cores()),
+                                  scenario.switches, *cabling);
   plan.tuning = scenario.tuning;
   Duration tick = plan.network.tick;
   status = apply(tick_, parse_duration, tick);

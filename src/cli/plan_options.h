@@ -19,10 +19,12 @@ class PlanOptions {
   Result<ClusterPlan> plan(const std::vector<std::string>& machines) const;
 
  private:
+  Result<Cabling> choose_cabling(Shape& shape, SwitchKind switches) const;
   Status choose_switches(SwitchKind& switches, bool is_local) const;
 
   CLI::App* group_ = nullptr;
   std::string scenario_;
+  std::string cabling_;
   std::optional<int> leaves_;
   std::optional<int> spines_;
   std::optional<int> hosts_per_leaf_;

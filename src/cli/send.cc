@@ -101,7 +101,7 @@ ExitStatus report_outcome(const Transfer& transfer) {
   const Result<weft_file_outcome> outcome = ask(transfer, transfer.timeout_seconds);
   if (!outcome) return report(outcome.error());
   if (outcome->state == WEFT_FILE_UNKNOWN) {
-    fmt::print("unknown: host{} has no record of it\n", transfer.to);
+    fmt::print("unknown: {} has no record of it\n", host_name(transfer.to));
     return kFailed;
   }
   if (outcome->state == WEFT_FILE_CANCELLED) {
@@ -119,10 +119,10 @@ ExitStatus cancel(const Transfer& transfer) {
                                               transfer.to, transfer.timeout_seconds, &outcome);
   if (status != WEFT_OK) return report(status_of(status).error());
   if (outcome.state == WEFT_FILE_SAVED) {
-    fmt::print("too late: host{} has saved it already\n", transfer.to);
+    fmt::print("too late: {} has saved it already\n", host_name(transfer.to));
     return kFailed;
   }
-  fmt::print("cancelled: host{} has not saved it, and never will\n", transfer.to);
+  fmt::print("cancelled: {} has not saved it, and never will\n", host_name(transfer.to));
   return kSucceeded;
 }
 
@@ -136,8 +136,8 @@ weft_status wait_showing_progress(const Transfer& transfer, weft_request* reques
     const Result<weft_file_outcome> outcome = ask(transfer, period);
     if (!outcome) continue;  // The transfer's own timeout decides whether that matters.
     if (outcome->bytes_saved < saved_before) {
-      fmt::print(stderr, "{}host{} has lost bytes that it once held; sending them again\n",
-                 fresh_line, transfer.to);
+      fmt::print(stderr, "{}{} has lost bytes that it once held; sending them again\n", fresh_line,
+                 host_name(transfer.to));
     }
     saved_before = outcome->bytes_saved;
     fmt::print(stderr, "{}{}{}", fresh_line, describe(*outcome), is_terminal ? "" : "\n");
@@ -170,7 +170,7 @@ ExitStatus send(const SendOptions& options) {
   if (status != WEFT_OK) return report(status_of(status).error());
 
   const double seconds = to_seconds(clock_now() - start);
-  fmt::print("saved on host{} in {}: {}\n", transfer->to, rounded_seconds(seconds),
+  fmt::print("saved on {} in {}: {}\n", host_name(transfer->to), rounded_seconds(seconds),
              (transfer->folder / name).string());
   return kSucceeded;
 }

@@ -57,8 +57,8 @@ void show_progress(const Cluster& cluster, size_t waiting) {
   fmt::print(
       "The fabric in {} is up: {} hosts, {} leaves, {} spines, links {}.\n"
       "Watch it with `weft status` or at http://{}/, and stop it with `weft down`.\n",
-      cluster.directory().string(), settings.shape.hosts(), settings.shape.leaves,
-      settings.shape.spines,
+      cluster.directory().string(), cluster.topology().hosts().size(),
+      cluster.topology().leaves().size(), cluster.topology().spines().size(),
       cluster.plan().network.shaped ? "of " + format_rate(settings.link_rate) : "unshaped",
       cluster.api_address(NodeId::controller()).text());
   std::fflush(stdout);

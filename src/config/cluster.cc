@@ -19,6 +19,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* kClusterFile = "cluster.toml";
+constexpr const char* kCablingFile = "cabling.toml";
 
 int ports_of(NodeId node, const Shape& shape) {
   return node.is_controller() ? 1 : 1 + shape.ports(node);
@@ -79,6 +80,32 @@ Status make_own_directory(const fs::path& directory) {
                            directory.string())};
 }
 
+// Each such host is a machine of its own, whatever the cluster file said of it before.
+Status add_hosts_of_cabling(ClusterPlan& plan) {
+  for (Machine& machine : plan.machines)
+    std::erase_if(machine.nodes, std::mem_fn(&NodeId::is_host));
+  std::erase_if(plan.machines, [](const Machine& machine) { return machine.nodes.empty(); });
+  for (const NodeId host : plan.cabling.topology.hosts()) {
+    const Result<Address> address =
+        Address::resolve(plan.cabling.topology.label_of(host).address, kPlannedHostPort);
+    if (!address) return address.error();
+    plan.machines.push_back({*address, {host}});
+  }
+  return {};
+}
+
+Status follow_cabling(ClusterPlan& plan) {
+  Settings& settings = plan.settings;
+  if (!plan.cabling.is_planned()) {
+    plan.cabling = {Topology::fully_cabled(settings.shape)};
+    return {};
+  }
+  settings.planned_hosts.assign(settings.shape.hosts(), false);
+  for (const NodeId host : plan.cabling.topology.hosts())
+    settings.planned_hosts[host.index()] = true;
+  return plan.has_hosts_in_cabling() ? add_hosts_of_cabling(plan) : Status();
+}
+
 }  // namespace
 
 int Machine::ports_needed(const Shape& shape) const {
@@ -108,6 +135,7 @@ Result<Cluster> Cluster::create(const fs::path& directory, const ClusterPlan& pl
   const std::string text = format_cluster_file(plan);
   Result<ClusterPlan> parsed = parse_cluster_file(text, "");
   if (!parsed) return parsed.error();
+  parsed->cabling = plan.cabling;
   Result<Cluster> cluster = arrange(directory, std::move(*parsed));
   if (!cluster) return cluster;
 
@@ -116,8 +144,30 @@ Result<Cluster> Cluster::create(const fs::path& directory, const ClusterPlan& pl
   if (status) status = write_private_file(directory / "token", new_secret());
   if (status) status = write_private_file(cluster->new_fabric_mark(), "");
   if (status) status = write_private_file(directory / kClusterFile, text);
+  if (status) unlink((directory / kCablingFile).c_str());
+  if (status && plan.cabling.is_planned()) status = cluster->save_cabling(plan.cabling);
   if (!status) return status.error();
+  use_names(cluster->topology().labels());
   return cluster;
+}
+
+// A daemon may start at any moment, so the file is replaced in one step. It keeps the owner of the
+// directory, since root may write it for a daemon that runs as somebody else.
+Status Cluster::save_cabling(const Cabling& cabling) const {
+  ClusterPlan changed = plan_;
+  changed.cabling = cabling;
+  if (const Result<Cluster> fits = arrange(directory_, std::move(changed)); !fits) {
+    return fits.error();
+  }
+  const fs::path path = directory_ / kCablingFile;
+  const fs::path draft = path.string() + ".new";
+  if (Status done = write_private_file(draft, format_cabling_file(cabling)); !done) return done;
+  struct stat owner {};
+  if (geteuid() == 0 && stat(directory_.c_str(), &owner) == 0) {
+    std::ignore = lchown(draft.c_str(), owner.st_uid, owner.st_gid);
+  }
+  if (rename(draft.c_str(), path.c_str()) == 0) return {};
+  return system_error("cannot write " + path.string(), ErrorCode::kStorage);
 }
 
 Result<Cluster> Cluster::load(const fs::path& directory) {
@@ -131,7 +181,18 @@ Result<Cluster> Cluster::load(const fs::path& directory) {
   }
   Result<ClusterPlan> plan = parse_cluster_file(*text, path.string());
   if (!plan) return plan.error();
+  Result<Cabling> cabling = read_cabling(directory, plan->settings.shape);
+  if (!cabling) return cabling.error();
+  plan->cabling = std::move(*cabling);
+  use_names(plan->cabling.topology.labels());
   return arrange(directory, std::move(*plan));
+}
+
+Result<Cabling> Cluster::read_cabling(const fs::path& directory, const Shape& shape) {
+  const fs::path path = directory / kCablingFile;
+  if (const auto text = read_file(path)) return parse_cabling_file(*text, path.string(), shape);
+  if (errno == ENOENT) return Cabling();
+  return system_error("cannot read " + path.string(), ErrorCode::kInvalid);
 }
 
 Result<Cluster> Cluster::arrange(const fs::path& directory, ClusterPlan plan) {
@@ -139,6 +200,7 @@ Result<Cluster> Cluster::arrange(const fs::path& directory, ClusterPlan plan) {
     return Error{ErrorCode::kInvalid,
                  fmt::format("{}: {}", (directory / kClusterFile).string(), why)};
   };
+  if (const Status status = follow_cabling(plan); !status) return refuse(status.error().message);
   Cluster cluster;
   cluster.directory_ = fs::absolute(directory);
   for (int machine = 0; machine < std::ssize(plan.machines); ++machine) {
@@ -160,7 +222,12 @@ Result<Cluster> Cluster::arrange(const fs::path& directory, ClusterPlan plan) {
                       machine, port));
     }
   }
-  const std::vector<NodeId> nodes = all_nodes(plan.settings, plan.switches);
+  std::vector<NodeId> nodes = all_nodes(plan.settings, plan.switches);
+  if (plan.has_hosts_in_cabling()) {
+    std::erase_if(nodes, [&](NodeId node) {
+      return node.is_host() && !plan.cabling.topology.contains(node);
+    });
+  }
   for (const NodeId node : nodes) {
     if (!cluster.contains(node)) return refuse(node.name() + " runs nowhere; add it to a machine");
   }
@@ -200,6 +267,10 @@ Address Cluster::management_address(NodeId node) const {
   return launcher_address(place.machine).with_port(place.first_port);
 }
 
+Result<Address> Cluster::management_address(const Label& label) {
+  return Address::resolve(label.address, kPlannedHostPort + 1);
+}
+
 Address Cluster::link_address(NodeId node, Port port) const {
   const Address first = management_address(node);
   return first.with_port(first.port() + 1 + port);
@@ -210,7 +281,7 @@ fs::path Cluster::state_root() const {
 }
 
 fs::path Cluster::node_directory(NodeId node) const {
-  return state_root() / node.name();
+  return state_root() / topology().label_of(node).name;
 }
 
 fs::path Cluster::state_directory(NodeId node) const {

@@ -6,6 +6,7 @@
 #include <utility>
 #include <vector>
 
+#include "config/cabling.h"
 #include "config/fabric_table.h"
 #include "core/base/result.h"
 #include "core/settings/settings.h"
@@ -16,6 +17,10 @@ namespace weft {
 
 // Below the ports that the kernel hands out by itself, with room for 2,048 hosts on one machine.
 inline constexpr int kDefaultPort = 17000;
+
+// The first port of a host that a cabling plan gives an address. A controller may share its
+// machine.
+inline constexpr int kPlannedHostPort = kDefaultPort + 100;
 
 // One machine of a fabric, and its nodes. It listens on one run of ports, from its address's on:
 // first its launcher's, then for each node in turn one for management and one for each link.
@@ -49,6 +54,9 @@ struct ClusterPlan {
   NetworkOptions network;
   std::vector<Machine> machines;
 
+  // From cabling.toml. A Cluster fills in the full grid if there is no such file.
+  Cabling cabling;
+
   std::vector<std::string> etcd;  // Endpoints. If there are none, the controller uses SQLite.
   Duration telemetry_period = 1s;
 
@@ -57,10 +65,15 @@ struct ClusterPlan {
 
   // Whether hosts put their packets straight on an interface, and not in a tunnel to a process.
   bool is_native() const { return switches != SwitchKind::kProcess; }
+
+  // Whether hosts' addresses are in the cabling plan, so that the cluster file lists no hosts.
+  bool has_hosts_in_cabling() const {
+    return switches == SwitchKind::kExternal && cabling.is_planned();
+  }
 };
 
-// A fabric, as every command and node finds it: a directory with cluster.toml, the key and the
-// operator's token. Each machine has a copy, or all share one.
+// A fabric, as every command and node finds it: a directory with cluster.toml, the key, the
+// operator's token and perhaps cabling.toml. Each machine has a copy, or all share one.
 class Cluster {
  public:
   // The fabric that commands use when not given --fabric: $WEFT_FABRIC, or one for each user.
@@ -68,11 +81,20 @@ class Cluster {
 
   // Writes the directory, with a new key and token that only their owner can read.
   static Result<Cluster> create(const std::filesystem::path& directory, const ClusterPlan& plan);
+
+  // Also puts the cabling plan's names in use, throughout the process.
   static Result<Cluster> load(const std::filesystem::path& directory);
+
+  // What cabling.toml says now. If there is none, the result is not planned.
+  Result<Cabling> read_cabling() const { return read_cabling(directory_, settings().shape); }
+
+  // Replaces cabling.toml, if the rest of the fabric agrees with it. This object stays as it was.
+  Status save_cabling(const Cabling& cabling) const;
 
   const std::filesystem::path& directory() const { return directory_; }
   const ClusterPlan& plan() const { return plan_; }
   const Settings& settings() const { return plan_.settings; }
+  const Topology& topology() const { return plan_.cabling.topology; }
   const std::vector<Machine>& machines() const { return plan_.machines; }
 
   // Both refuse a file that others can read.
@@ -93,6 +115,9 @@ class Cluster {
   Address link_address(NodeId node, Port port) const;                                      // UDP.
   Address api_address(NodeId controller) const { return management_address(controller); }  // TCP.
 
+  // Where a host listens whose label has this address.
+  static Result<Address> management_address(const Label& label);
+
   // A node's disk: what a restart keeps, and what `disk = "empty"` takes away.
   std::filesystem::path state_directory(NodeId node) const;
   std::filesystem::path log_file(NodeId node) const;
@@ -108,6 +133,7 @@ class Cluster {
     int first_port = 0;
   };
 
+  static Result<Cabling> read_cabling(const std::filesystem::path& directory, const Shape& shape);
   static Result<Cluster> arrange(const std::filesystem::path& directory, ClusterPlan plan);
 
   std::filesystem::path directory_;

@@ -19,16 +19,22 @@ std::vector<std::string> words_of(const std::string& text) {
   return {std::istream_iterator<std::string>(stream), {}};
 }
 
-// "controller leaf0 host0-31"
+Result<NodeId> parse_number(const std::string& text, const Shape& shape) {
+  const std::optional<NodeId> node = NodeId::parse_numbered(text);
+  if (node && (node->is_controller() || shape.contains(*node))) return *node;
+  return no_such_number(text, shape);
+}
+
+// "controller leaf0 host0-31". These are numbers, whatever names a cabling plan gives them.
 Result<std::vector<NodeId>> parse_nodes(const std::string& text, const Shape& shape) {
   std::vector<NodeId> nodes;
   for (const std::string& word : words_of(text)) {
     const size_t dash = word.find('-');
     const std::string tier = word.substr(0, word.find_first_of("0123456789"));
-    const Result<NodeId> first = parse_node(word.substr(0, dash), shape);
+    const Result<NodeId> first = parse_number(word.substr(0, dash), shape);
     if (!first) return first.error();
     const Result<NodeId> last =
-        dash == std::string::npos ? first : parse_node(tier + word.substr(dash + 1), shape);
+        dash == std::string::npos ? first : parse_number(tier + word.substr(dash + 1), shape);
     if (!last) return last.error();
     for (int bits = first->bits(); bits <= last->bits(); ++bits) {
       nodes.push_back(NodeId::from_bits(bits));
@@ -44,7 +50,7 @@ std::string format_nodes(const std::vector<NodeId>& nodes) {
            nodes[last + 1].bits() == nodes[last].bits() + 1) {
       ++last;
     }
-    words.push_back(nodes[first].name());
+    words.push_back(nodes[first].numbered_name());
     if (last > first) words.back() += fmt::format("-{}", nodes[last].index());
   }
   return fmt::format("{}", fmt::join(words, " "));
@@ -161,6 +167,9 @@ std::string format_cluster_file(const ClusterPlan& plan) {
   const Settings& settings = plan.settings;
   const Shape& shape = settings.shape;
   std::string text = "# A Weft fabric. Every machine needs this file, `key` and `token`.\n";
+  if (plan.cabling.is_planned()) {
+    text += "# The three sizes below are room to grow into. What exists is in cabling.toml.\n";
+  }
   if (!plan.state_root.empty()) text += "state_root = " + quoted(plan.state_root.string()) + "\n";
   text += "\n";
   text +=

@@ -48,9 +48,25 @@ ManagementSocket::ManagementSocket(EventLoop& loop, const Cluster& cluster, Cont
       socket_(std::move(socket)),
       watch_(loop, socket_.get(), [this](uint32_t) { receive(); }) {}
 
+void ManagementSocket::follow(const Labels& labels) {
+  use_names(labels);
+  planned_.clear();
+  for (const auto& [node, label] : labels) {
+    if (label.address.empty()) continue;
+    if (const Result<Address> address = Cluster::management_address(label))
+      planned_[node] = *address;
+  }
+}
+
+std::optional<Address> ManagementSocket::address_of(NodeId node) const {
+  if (const auto found = planned_.find(node); found != planned_.end()) return found->second;
+  if (cluster_.contains(node)) return cluster_.management_address(node);
+  const auto found = visitors_.find(node);
+  return found == visitors_.end() ? std::nullopt : std::optional(found->second);
+}
+
 void ManagementSocket::send(const ControlMessage& message) {
-  const std::optional<Address> to =
-      cluster_.contains(message.to) ? cluster_.management_address(message.to) : visitor_;
+  const std::optional<Address> to = address_of(message.to);
   if (!to) return;
   // Control messages may be lost, so one that the kernel will not take is simply that.
   const std::vector<std::byte> datagram = codec_.seal(message);
@@ -69,7 +85,7 @@ void ManagementSocket::receive() {
     bytes += size;
     const std::optional<ControlMessage> message = codec_.open(std::span(datagram).first(size));
     if (!message || message->to != self_) continue;
-    if (!cluster_.contains(message->from)) visitor_ = from;
+    if (!cluster_.contains(message->from)) visitors_[message->from] = from;
     handler_(*message);
   }
 }

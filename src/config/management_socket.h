@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 
@@ -28,16 +29,22 @@ class ManagementSocket {
 
   void send(const ControlMessage& message);
 
+  // Takes the names and addresses of a cabling plan that has come into force since the files were
+  // read.
+  void follow(const Labels& labels);
+
  private:
   ManagementSocket(EventLoop& loop, const Cluster& cluster, ControlCodec codec, NodeId self,
                    Descriptor socket, Handler handler);
+  std::optional<Address> address_of(NodeId node) const;
   void receive();
 
   const Cluster& cluster_;
   NodeId self_;
   ControlCodec codec_;
   Handler handler_;
-  std::optional<Address> visitor_;
+  std::map<NodeId, Address> planned_;   // These override the cluster's.
+  std::map<NodeId, Address> visitors_;  // Of nodes that neither has.
   Descriptor socket_;
   Watch watch_;
 };

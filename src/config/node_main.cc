@@ -16,13 +16,14 @@ Result<NodeId> choose_node(const Cluster& cluster, const std::string& name, cons
   const std::string file = (cluster.directory() / "cluster.toml").string();
   if (!name.empty()) {
     const std::optional<NodeId> node = NodeId::parse(name);
-    if (node && cluster.contains(*node) && name.starts_with(role)) return *node;
+    if (node && cluster.contains(*node) && node->numbered_name().starts_with(role)) return *node;
     return Error{ErrorCode::kInvalid, fmt::format("{} has no {} called {}", file, role, name)};
   }
   std::vector<NodeId> here;
   for (const int machine : cluster.machines_here()) {
     for (const NodeId node : cluster.machines()[machine].nodes) {
-      if (node.name().starts_with(role)) here.push_back(node);
+      if (!node.is_controller() && !cluster.topology().contains(node)) continue;
+      if (node.numbered_name().starts_with(role)) here.push_back(node);
     }
   }
   if (here.size() == 1) return here.front();

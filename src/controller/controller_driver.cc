@@ -51,9 +51,8 @@ Result<std::unique_ptr<ControllerDriver>> ControllerDriver::start(const Cluster&
 
   const Duration period = self == kReadOnlyController ? 0s : cluster.plan().telemetry_period;
   const Settings& settings = cluster.settings();
-  made.controller_ =
-      std::make_unique<Controller>(settings, Topology::fully_cabled(settings.shape), self,
-                                   fresh_seed(), *made.store_, period, clock_now());
+  made.controller_ = std::make_unique<Controller>(settings, cluster.topology(), self, fresh_seed(),
+                                                  *made.store_, period, clock_now());
   made.timer_.set(clock_now());
   made.thread_ = std::thread([&made] { made.loop_.run(); });
   return driver;
@@ -68,6 +67,7 @@ ControllerDriver::~ControllerDriver() {
 void ControllerDriver::visit(const std::function<void(Controller&, Instant)>& visitor) {
   const std::scoped_lock lock(mutex_);
   const Instant deadline = controller_->deadline();
+  follow_cabling(clock_now());
   visitor(*controller_, clock_now());
   if (controller_->deadline() != deadline) loop_.post([this] { advance(); });
 }
@@ -82,6 +82,7 @@ void ControllerDriver::receive(const ControlMessage& message) {
 void ControllerDriver::advance() {
   const std::scoped_lock lock(mutex_);
   controller_->expire(clock_now());
+  follow_cabling(clock_now());
   while (const std::optional<ControlMessage> message = controller_->take_control()) {
     socket_->send(*message);
   }
@@ -89,13 +90,20 @@ void ControllerDriver::advance() {
   timer_.set(controller_->deadline());
 }
 
+void ControllerDriver::follow_cabling(Instant now) {
+  const LeaderTerm* term = controller_->term(now);
+  if (term == nullptr || term->topology().version() == followed_) return;
+  followed_ = term->topology().version();
+  socket_->follow(term->topology().labels());
+}
+
 void ControllerDriver::log_changes(Instant now) {
   const LeaderTerm* term = controller_->term(now);
   std::string state = term == nullptr ? "state=standby" : "state=catching_up";
   if (term != nullptr && term->is_serving()) {
     const FabricConfig& config = term->config();
-    state = fmt::format("state=serving epoch={} revision={} drains={}", config.epoch(),
-                        config.revision(), config.drains.size());
+    state = fmt::format("state=serving epoch={} revision={} drains={} cabling={}", config.epoch(),
+                        config.revision(), config.drains.size(), config.cabling.number);
   }
   const Status store = controller_->store_health();
   if (!store) state += fmt::format(" error={:?}", store.error().message);

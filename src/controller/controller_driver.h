@@ -29,6 +29,7 @@ class ControllerDriver {
 
   void receive(const ControlMessage& message);
   void advance();
+  void follow_cabling(Instant now);
   void log_changes(Instant now);
 
   const Cluster cluster_;
@@ -40,6 +41,7 @@ class ControllerDriver {
 
   std::mutex mutex_;
   std::unique_ptr<Controller> controller_;
+  CablingVersion followed_;
   std::string logged_state_;
   std::thread thread_;
 };

@@ -163,17 +163,49 @@ Result<json> OperatorApi::drain(const DrainRequest& request) {
   });
   if (!ordered) return ordered.error();
 
+  await_confirmation(version, request.timeout, view);
+  if (request.drained) let_queues_empty();
+  return view;
+}
+
+Result<json> OperatorApi::apply_cabling(const CablingRequest& request) {
+  const Result<Cabling> cabling = driver_.cluster().read_cabling();
+  if (!cabling) return cabling.error();
+  if (cabling->digest() != request.digest) {
+    return Error{ErrorCode::kRefused,
+                 fmt::format("{} has another cabling.toml than yours. Copy yours to {} on its "
+                             "machine, and try again",
+                             driver_.self().name(), driver_.cluster().directory().string())};
+  }
+  // Which hosts are running, and which paths remain, must be known afresh.
+  if (!request.force) refresh();
+
+  uint64_t version = 0;
+  json view = {{"version", cabling->topology.version().number}};
+  const Status ordered = with_term([&](LeaderTerm& term, Instant now) {
+    view["changes"] = describe_changes(term.topology(), cabling->topology);
+    const Status status = term.set_topology(cabling->topology, request.force, now);
+    version = term.config().version;
+    return status;
+  });
+  if (!ordered) return ordered.error();
+  await_confirmation(version, request.timeout, view);
+  let_queues_empty();
+  return view;
+}
+
+void OperatorApi::await_confirmation(uint64_t version, Duration timeout, json& view) {
   view["unconfirmed"] = json::array();
-  view["confirmed"] = wait_until(request.timeout, [&](const LeaderTerm& term, Instant) {
+  view["confirmed"] = wait_until(timeout, [&](const LeaderTerm& term, Instant) {
     view["unconfirmed"] = hosts_behind(term, version);
     return view["unconfirmed"].empty();
   });
-  if (request.drained) {
-    // The last packets may still be in two switches' queues.
-    const Duration queues = settings().link_rate.time_for(2 * settings().buffer_bytes);
-    sleep_until(clock_now() + std::min<Duration>(queues + settings().stall_allowance, 5s));
-  }
-  return view;
+}
+
+// The last packets on a link that has gone out of use may still be in two switches' queues.
+void OperatorApi::let_queues_empty() const {
+  const Duration queues = settings().link_rate.time_for(2 * settings().buffer_bytes);
+  sleep_until(clock_now() + std::min<Duration>(queues + settings().stall_allowance, 5s));
 }
 
 }  // namespace weft

@@ -16,6 +16,12 @@ struct DrainRequest {
   Duration timeout = 10s;
 };
 
+struct CablingRequest {
+  uint64_t digest = 0;  // Of the operator's cabling.toml, which the controller's must equal.
+  bool force = false;
+  Duration timeout = 10s;
+};
+
 // Serves operators' requests, waiting for nodes to answer where it must. The HTTP routes are a thin
 // layer over it, and so are the commands when no controller runs and they poll the nodes
 // themselves. docs/operations.md has the form of the answers.
@@ -33,6 +39,9 @@ class OperatorApi {
   // Returns when every host has confirmed the change, or names those that have not.
   Result<nlohmann::json> drain(const DrainRequest& request);
 
+  // The same, after putting in force the cabling.toml in this controller's directory.
+  Result<nlohmann::json> apply_cabling(const CablingRequest& request);
+
  private:
   using Task = std::function<Status(LeaderTerm&, Instant now)>;
 
@@ -40,6 +49,8 @@ class OperatorApi {
   Status with_term(const Task& task);
   bool wait_until(Duration timeout, const std::function<bool(const LeaderTerm&, Instant)>& done);
   void refresh();
+  void await_confirmation(uint64_t version, Duration timeout, nlohmann::json& view);
+  void let_queues_empty() const;
 
   const Settings& settings() const { return driver_.cluster().settings(); }
 

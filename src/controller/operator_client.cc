@@ -54,6 +54,30 @@ Result<json> ask(const Cluster& cluster, const std::string& path, const http::Fi
   return ask_directly(api);
 }
 
+Result<json> send_change(const Cluster& cluster, const char* path, json body, Duration timeout) {
+  const Result<std::string> token = cluster.read_token();
+  if (!token) return token.error();
+
+  // With the token, even the search for the leader does not queue behind strangers' requests.
+  http::Fields headers = {{"authorization", "Bearer " + *token}};
+
+  // Long enough for a restart or a takeover that is under way.
+  const Instant limit = clock_now() + std::min<Duration>(timeout, 5s);
+  std::optional<Address> leader;
+  while (!(leader = find_leader(cluster, headers)) && clock_now() < limit) {
+    sleep_until(clock_now() + 100ms);
+  }
+  if (!leader) {
+    return Error{ErrorCode::kUnavailable,
+                 "no controller is serving, and changes go through the controller. Nothing was "
+                 "changed. Start it and try again"};
+  }
+  headers["content-type"] = "application/json";
+  body["timeout_s"] = to_seconds(timeout);
+  return call(*leader, {.method = "POST", .path = path, .headers = headers, .body = to_text(body)},
+              timeout + 15s);
+}
+
 }  // namespace
 
 Result<json> fetch_status(const Cluster& cluster) {
@@ -82,30 +106,13 @@ Result<json> fetch_trace(const Cluster& cluster, const std::string& from, const 
 Result<json> send_drain(const Cluster& cluster, const DrainRequest& request) {
   const Result<std::vector<Drain>> drains = Drain::parse(request.target, cluster.settings().shape);
   if (!drains) return drains.error();
-  const Result<std::string> token = cluster.read_token();
-  if (!token) return token.error();
+  return send_change(cluster, request.drained ? "/api/drain" : "/api/undrain",
+                     {{"target", request.target}, {"force", request.force}}, request.timeout);
+}
 
-  // With the token, even the search for the leader does not queue behind strangers' requests.
-  http::Fields headers = {{"authorization", "Bearer " + *token}};
-
-  // Long enough for a restart or a takeover that is under way.
-  const Instant limit = clock_now() + std::min<Duration>(request.timeout, 5s);
-  std::optional<Address> leader;
-  while (!(leader = find_leader(cluster, headers)) && clock_now() < limit) {
-    sleep_until(clock_now() + 100ms);
-  }
-  if (!leader) {
-    return Error{ErrorCode::kUnavailable,
-                 "no controller is serving, and drains go through the controller. Nothing was "
-                 "changed. Start it and try again"};
-  }
-  headers["content-type"] = "application/json";
-  const json body = {{"target", request.target},
-                     {"force", request.force},
-                     {"timeout_s", to_seconds(request.timeout)}};
-  const char* path = request.drained ? "/api/drain" : "/api/undrain";
-  return call(*leader, {.method = "POST", .path = path, .headers = headers, .body = to_text(body)},
-              request.timeout + 15s);
+Result<json> send_cabling(const Cluster& cluster, const CablingRequest& request) {
+  return send_change(cluster, "/api/cabling",
+                     {{"digest", request.digest}, {"force", request.force}}, request.timeout);
 }
 
 }  // namespace weft

@@ -16,5 +16,6 @@ Result<nlohmann::json> fetch_trace(const Cluster& cluster, const std::string& fr
                                    const std::string& to);
 
 Result<nlohmann::json> send_drain(const Cluster& cluster, const DrainRequest& request);
+Result<nlohmann::json> send_cabling(const Cluster& cluster, const CablingRequest& request);
 
 }  // namespace weft

@@ -35,13 +35,28 @@ bool is_authorized(const http::Request& request, const std::string& token) {
          CRYPTO_memcmp(given.data(), wanted.data(), wanted.size()) == 0;
 }
 
+Duration timeout_in(const json& fields) {
+  return from_seconds(std::clamp(fields.value("timeout_s", 10.0), 0.0, 600.0));
+}
+
+Result<json> order_cabling(OperatorApi& api, const std::string& body) {
+  CablingRequest order;
+  try {
+    const json fields = json::parse(body);
+    order = {fields.at("digest").get<uint64_t>(), fields.value("force", false), timeout_in(fields)};
+  } catch (const json::exception&) {
+    return Error{ErrorCode::kInvalid, "use `weft cabling apply`, which knows the file's digest"};
+  }
+  return api.apply_cabling(order);
+}
+
 Result<json> order_drain(OperatorApi& api, const std::string& body, bool drained) {
   DrainRequest order{.drained = drained};
   try {
     const json fields = json::parse(body);
     order.target = fields.at("target").get<std::string>();
     order.force = fields.value("force", false);
-    order.timeout = from_seconds(std::clamp(fields.value("timeout_s", 10.0), 0.0, 600.0));
+    order.timeout = timeout_in(fields);
   } catch (const json::exception&) {
     return Error{ErrorCode::kInvalid,
                  R"(send JSON such as {"target": "spine7", "force": false, "timeout_s": 10})"};
@@ -61,10 +76,11 @@ http::Response answer(const http::Request& request, OperatorApi& api, const std:
     return reply(
         api.trace(http::value_of(request.query, "from"), http::value_of(request.query, "to")));
   }
-  if (route != "POST /api/drain" && route != "POST /api/undrain") {
+  if (route != "POST /api/drain" && route != "POST /api/undrain" && route != "POST /api/cabling") {
     return refusal(404, "there is no such page. docs/operations.md lists those that there are");
   }
   if (is_authorized(request, token)) {
+    if (request.path == "/api/cabling") return reply(order_cabling(api, request.body));
     return reply(order_drain(api, request.body, request.path == "/api/drain"));
   }
   http::Response response =

@@ -103,13 +103,14 @@ json steps_view(const TelemetryStore& telemetry) {
   return list;
 }
 
-// By leaf and then spine. Null where the sending switch is not answering.
-json load_view(const LeaderTerm& term, const Shape& shape, bool upwards, Instant now) {
+// By leaf and then spine. Null where there is no cable, or the sending switch is not answering.
+json load_view(const LeaderTerm& term, bool upwards, Instant now) {
   json rows = json::array();
-  for (int leaf = 0; leaf < shape.leaves; ++leaf) {
+  const std::vector<NodeId> spines = term.topology().spines();
+  for (const NodeId leaf : term.topology().leaves()) {
     json row = json::array();
-    for (int spine = 0; spine < shape.spines; ++spine) {
-      const Link link = upwards ? Link::up(leaf, spine) : Link::down(spine, leaf);
+    for (const NodeId spine : spines) {
+      const Link link = upwards ? Link{leaf, spine} : Link{spine, leaf};
       const PortView* port = term.telemetry().port(link);
       const bool known = port != nullptr && !term.liveness(link.from).is_silent(now);
       row.push_back(known ? json(std::round(port->load * 1000) / 1000) : json());
@@ -119,14 +120,23 @@ json load_view(const LeaderTerm& term, const Shape& shape, bool upwards, Instant
   return rows;
 }
 
+json names_view(const std::vector<NodeId>& nodes) {
+  json list = json::array();
+  for (const NodeId node : nodes) list.push_back(node.name());
+  return list;
+}
+
 json fabric_view(const LeaderTerm& term, const Settings& settings, Instant now) {
   const auto answers = [&](NodeId node) {
     return term.liveness(node).has_answered && !term.liveness(node).is_silent(now);
   };
   const auto hosts = std::ranges::count_if(term.poller().hosts(), answers);
   const auto switches = std::ranges::count_if(term.topology().switches(), answers);
-  return {{"leaves", settings.shape.leaves},
-          {"spines", settings.shape.spines},
+  return {{"leaves", term.topology().leaves().size()},
+          {"spines", term.topology().spines().size()},
+          {"leaf_names", names_view(term.topology().leaves())},
+          {"spine_names", names_view(term.topology().spines())},
+          {"cabling_version", term.topology().version().number},
           {"hosts", term.poller().hosts().size()},
           {"link_rate", format_rate(settings.link_rate)},
           {"policy", settings.policy},
@@ -204,18 +214,16 @@ json status_view(const LeaderTerm& term, const Settings& settings, Instant now) 
   for (const Incident& event : term.telemetry().events()) {
     events.push_back({{"time", unix_time(event.time)}, {"text", event.text}});
   }
-  return {
-      {"time", unix_time(now)},
-      {"fabric", fabric_view(term, settings, now)},
-      {"problems", problems_view(term, now)},
-      {"failed_links", failed_links_view(term.telemetry())},
-      {"drains", drains_view(term.config())},
-      {"discards", discards_view(term)},
-      {"operations", operations_view(term, shape, now)},
-      {"steps", steps_view(term.telemetry())},
-      {"events", std::move(events)},
-      {"load",
-       {{"up", load_view(term, shape, true, now)}, {"down", load_view(term, shape, false, now)}}}};
+  return {{"time", unix_time(now)},
+          {"fabric", fabric_view(term, settings, now)},
+          {"problems", problems_view(term, now)},
+          {"failed_links", failed_links_view(term.telemetry())},
+          {"drains", drains_view(term.config())},
+          {"discards", discards_view(term)},
+          {"operations", operations_view(term, shape, now)},
+          {"steps", steps_view(term.telemetry())},
+          {"events", std::move(events)},
+          {"load", {{"up", load_view(term, true, now)}, {"down", load_view(term, false, now)}}}};
 }
 
 json trace_view(const LeaderTerm& term, HostId from, HostId to) {

@@ -33,6 +33,16 @@ Status link_from_runtime_directory(const Cluster& cluster, NodeId self) {
   return {};
 }
 
+// Tells the management network's socket of hosts that are added or moved.
+class CablingFollower final : public VerdictLogger {
+ public:
+  explicit CablingFollower(ManagementSocket& socket) : socket_(socket) {}
+  void labels_changed(const Labels& labels) override { socket_.follow(labels); }
+
+ private:
+  ManagementSocket& socket_;
+};
+
 Status run_daemon(const Cluster& cluster, NodeId self) {
   EventLoop loop;
   const SignalWatch signals(loop, {SIGTERM, SIGINT}, [&](int) { loop.stop(); });
@@ -50,10 +60,10 @@ Status run_daemon(const Cluster& cluster, NodeId self) {
 
   if (Status linked = link_from_runtime_directory(cluster, self); !linked) return linked;
 
-  VerdictLogger logger;
+  CablingFollower observer(**management);
   const auto send_control = [&](const ControlMessage& message) { (*management)->send(message); };
   const auto daemon =
-      HostDaemon::start(loop, cluster, self.index(), {**nic, **disk, logger, send_control});
+      HostDaemon::start(loop, cluster, self.index(), {**nic, **disk, observer, send_control});
   if (!daemon) return daemon.error();
   receiver = daemon->get();
 

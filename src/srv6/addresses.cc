@@ -51,6 +51,14 @@ std::string link_local(NodeId node) {
   return fmt::format("fe80::{:x}", node.bits());
 }
 
+std::string gateway_of(NodeId host) {
+  return link_local(host) + ":1";
+}
+
+std::string ethernet_address(NodeId node) {
+  return fmt::format("02:57:46:00:{:02x}:{:02x}", node.bits() >> 8, node.bits() & 0xff);
+}
+
 int least_mtu(const Settings& settings) {
   return std::max(settings.payload_bytes + kHeaderBytes, kEthernetMtu);
 }

@@ -19,7 +19,16 @@ std::optional<NodeId> node_at(const in6_addr& address);
 std::string block_prefix();             // "fcbb:bb00::/32", which holds every segment list.
 std::string address_text(NodeId node);  // "fcbb:bb00:8005::"
 std::string locator(NodeId node);       // "fcbb:bb00:1003::/48": lists that begin with the node.
-std::string link_local(NodeId node);    // "fe80::1003": the next hop, on each of its ports.
+std::string link_local(NodeId node);    // "fe80::1003": the next hop of a route to it.
+
+// "fe80::8005:1": the next hop of a host's own route. Its leaf has this address on that port, with
+// a prefix of kGatewayPrefix bits. SONiC refuses prefixes that overlap, even on different ports.
+std::string gateway_of(NodeId host);
+inline constexpr int kGatewayPrefix = 112;
+
+// Switches know each other's Ethernet addresses in advance. Neighbour discovery needs both
+// directions of a cable, so it would in time turn a fault in one into a fault in both.
+std::string ethernet_address(NodeId node);
 
 // The MTU that every port needs: enough for a full packet, and never below Ethernet's usual one.
 int least_mtu(const Settings& settings);

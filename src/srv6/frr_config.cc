@@ -24,36 +24,48 @@ segment-routing
 exit
 )";
 
-std::string comments_on_ports(const ClusterPlan& plan, const PortNames& ports) {
-  std::string text = "!\n! FRR sets neither MTUs nor queues. On Linux, these commands do:\n";
-  for (const std::string& port : ports) {
-    text += fmt::format("! ip link set dev {} mtu {}\n", port, port_mtu(plan));
-    std::istringstream queues(plan.network.shaped ? queue_commands(plan.settings, port, true) : "");
-    for (std::string line; std::getline(queues, line);) text += "! tc " + line + "\n";
+std::string as_comments(const char* program, const std::string& commands) {
+  std::string text;
+  std::istringstream lines(commands);
+  for (std::string line; std::getline(lines, line);)
+    text += fmt::format("! $ {} {}\n", program, line);
+  return text;
+}
+
+// On Linux, FRR installs no uN SID unless there is an interface called sr0.
+std::string commands_in_comments(const ClusterPlan& plan, NodeId node, const Ports& ports) {
+  std::string text =
+      "!\n! FRR makes no interfaces, and sets no MTUs, neighbours or queues. These commands do.\n"
+      "! Run them first, and at each boot: sed -n 's/^! [$] //p' THIS_FILE | sh -e\n"
+      "! $ ip link show sr0 >/dev/null 2>&1 || ip link add sr0 type dummy\n"
+      "! $ ip link set dev sr0 up\n";
+  for (const SwitchPort& port : ports) {
+    text += as_comments("ip", link_commands(plan, node, port));
+    if (plan.network.shaped)
+      text += as_comments("tc", queue_commands(plan.settings, port.name, true));
   }
   return text;
 }
 
 }  // namespace
 
-std::string frr_config(const ClusterPlan& plan, NodeId node, const PortNames& ports) {
-  const Shape& shape = plan.settings.shape;
+std::string frr_config(const ClusterPlan& plan, NodeId node, const Ports& ports) {
   std::string text = fmt::format(
-      "! {} of a Weft fabric, for a release of FRR 10 that has static-sids.\n"
-      "! This was written from FRR's manual, and has not met a real switch.\n"
-      "ipv6 forwarding\n",
-      node.name());
-  for (Port port = 0; port < shape.ports(node); ++port) {
-    text += fmt::format("!\ninterface {}\n description to {}\n ipv6 address {}/64\nexit\n",
-                        ports[port], shape.neighbour(node, port).name(), link_local(node));
+      "! {} of a Weft fabric, for FRR 10.3 or later on Linux 6.1 or later.\n"
+      "! This was written from FRR's manual and source, and has not met FRR or a real switch.\n"
+      "{}!\nipv6 forwarding\n",
+      node.name(), commands_in_comments(plan, node, ports));
+  for (const auto& [name, far] : ports) {
+    text += fmt::format("!\ninterface {}\n description to {}\n", name, far.name());
+    if (far.is_host())
+      text += fmt::format(" ipv6 address {}/{}\n", gateway_of(far), kGatewayPrefix);
+    text += "exit\n";
   }
   text += fmt::format("!\nipv6 route {} blackhole\n", block_prefix());
-  for (Port port = 0; port < shape.ports(node); ++port) {
-    const NodeId neighbour = shape.neighbour(node, port);
-    text += fmt::format("ipv6 route {} {} {}\n", locator(neighbour), link_local(neighbour),
-                        ports[port]);
+  for (const auto& [name, far] : ports) {
+    text += fmt::format("ipv6 route {} {} {}\n", locator(far), link_local(far), name);
   }
-  return text + fmt::format(kSidText, locator(node)) + comments_on_ports(plan, ports);
+  return text + fmt::format(kSidText, locator(node));
 }
 
 }  // namespace weft::srv6

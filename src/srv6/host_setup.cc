@@ -109,8 +109,7 @@ Status set_up_host(const ClusterPlan& plan, NodeId host, const std::string& inte
       "address replace {3}/128 dev {0} nodad\n"
       "route replace {4} via {5} dev {0} metric {6}\n",
       interface, std::max(state->mtu, port_mtu(plan)), link_local(host), address_text(host),
-      block_prefix(), link_local(plan.settings.shape.neighbour(host, 0)),
-      kUsualMetric + host.index());
+      block_prefix(), gateway_of(host), kUsualMetric + host.index());
   if (Status done = run_shell("ip -batch -", commands); !done) return done;
   return checksum_filter(interface).attach(*program);
 }

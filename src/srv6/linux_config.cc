@@ -15,23 +15,16 @@ constexpr int kUncountedBytes = kEthernetBytes - 14;
 // A shaper loses link time whenever its timer is later than its burst is long.
 constexpr Duration kTimerLateness = 250us;
 
-// Switches know each other's Ethernet addresses in advance. Neighbour discovery needs both
-// directions of a cable, so it would in time turn a fault in one into a fault in both.
-std::string ethernet_address(NodeId node) {
-  return fmt::format("02:57:46:00:{:02x}:{:02x}", node.bits() >> 8, node.bits() & 0xff);
-}
-
-std::string port_commands(const ClusterPlan& plan, Link link, const std::string& port) {
-  std::string text = fmt::format(
-      "link set dev {0} address {1} mtu {2} up\n"
-      "address replace {3}/64 dev {0} nodad\n",
-      port, ethernet_address(link.from), port_mtu(plan), link_local(link.from));
-  if (link.to.is_switch()) {
-    text += fmt::format("neighbour replace {} lladdr {} dev {} nud permanent\n",
-                        link_local(link.to), ethernet_address(link.to), port);
+std::string port_commands(const ClusterPlan& plan, NodeId node, const SwitchPort& port) {
+  const NodeId far = port.neighbour;
+  std::string text = link_commands(plan, node, port);
+  text += fmt::format("address replace {}/64 dev {} nodad\n", link_local(node), port.name);
+  if (far.is_host()) {
+    text += fmt::format("address replace {}/{} dev {} nodad\n", gateway_of(far), kGatewayPrefix,
+                        port.name);
   }
-  return text + fmt::format("route replace {} via {} dev {}\n", locator(link.to),
-                            link_local(link.to), port);
+  return text +
+         fmt::format("route replace {} via {} dev {}\n", locator(far), link_local(far), port.name);
 }
 
 std::string sid_commands(NodeId node) {
@@ -46,12 +39,21 @@ std::string sid_commands(NodeId node) {
 
 }  // namespace
 
-PortNames ports_named_after_neighbours(const Shape& shape, NodeId node) {
-  PortNames names;
-  for (Port port = 0; port < shape.ports(node); ++port) {
-    names.push_back(shape.neighbour(node, port).name());
-  }
-  return names;
+Ports ports_named_after_neighbours(const ClusterPlan& plan, NodeId node) {
+  Ports ports;
+  for (const NodeId far : plan.cabling.topology.neighbours(node))
+    ports.push_back({far.numbered_name(), far});
+  std::ranges::stable_partition(ports, &NodeId::is_host, &SwitchPort::neighbour);
+  return ports;
+}
+
+std::string link_commands(const ClusterPlan& plan, NodeId node, const SwitchPort& port) {
+  std::string text = fmt::format("link set dev {} address {} mtu {} up\n", port.name,
+                                 ethernet_address(node), port_mtu(plan));
+  if (port.neighbour.is_host()) return text;
+  return text + fmt::format("neighbour replace {} lladdr {} dev {} nud permanent\n",
+                            link_local(port.neighbour), ethernet_address(port.neighbour),
+                            port.name);
 }
 
 // Class 1:1 is the link. The other two are promised next to nothing, and borrow from it in strict
@@ -84,8 +86,7 @@ std::string queue_commands(const Settings& settings, const std::string& port, bo
                     port, kPriorityDscp << 2);
 }
 
-std::string linux_config_without_sid(const ClusterPlan& plan, NodeId node, const PortNames& ports) {
-  const Shape& shape = plan.settings.shape;
+std::string linux_config_without_sid(const ClusterPlan& plan, NodeId node, const Ports& ports) {
   std::string text = fmt::format(
       "#!/bin/sh\n"
       "# {} of a Weft fabric. Run this as root at each boot, on Linux 6.1 or later.\n"
@@ -95,9 +96,7 @@ std::string linux_config_without_sid(const ClusterPlan& plan, NodeId node, const
       "ip -6 -batch - <<END\n"
       "route replace blackhole {}\n",
       node.name(), block_prefix());
-  for (Port port = 0; port < shape.ports(node); ++port) {
-    text += port_commands(plan, shape.link_from(node, port), ports[port]);
-  }
+  for (const SwitchPort& port : ports) text += port_commands(plan, node, port);
   text += "END\n";
   if (!plan.network.shaped) {
     return text + "\n# The fabric is unshaped, so ports keep their queues.\n";
@@ -106,11 +105,11 @@ std::string linux_config_without_sid(const ClusterPlan& plan, NodeId node, const
       "\n# Two classes at the link's rate. DSCP {} goes first, and each drops at its tail.\n"
       "tc -batch - <<END\n",
       kPriorityDscp);
-  for (const std::string& port : ports) text += queue_commands(plan.settings, port, true);
+  for (const SwitchPort& port : ports) text += queue_commands(plan.settings, port.name, true);
   return text + "END\n";
 }
 
-std::string linux_config(const ClusterPlan& plan, NodeId node, const PortNames& ports) {
+std::string linux_config(const ClusterPlan& plan, NodeId node, const Ports& ports) {
   return linux_config_without_sid(plan, node, ports) + sid_commands(node);
 }
 

@@ -30,12 +30,24 @@ void add_classes(Json& tables) {
   tables["SCHEDULER"]["weft_priority"] = {{"type", "STRICT"}};
 }
 
-void add_port(Json& tables, const ClusterPlan& plan, Link link, const std::string& port) {
+// A switch that runs BGP would otherwise pass these routes on, the blackhole among them.
+void add_route(Json& tables, const std::string& prefix, Json route) {
+  route["advertise"] = "false";
+  tables["STATIC_ROUTE"]["default|" + prefix] = std::move(route);
+}
+
+void add_port(Json& tables, const ClusterPlan& plan, const std::string& port, NodeId far) {
   tables["PORT"][port] = {{"admin_status", "up"}, {"mtu", std::to_string(port_mtu(plan))}};
-  tables["INTERFACE"][port] = Json::object();
-  tables["INTERFACE"][fmt::format("{}|{}/64", port, link_local(link.from))] = Json::object();
-  tables["STATIC_ROUTE"]["default|" + locator(link.to)] = {{"nexthop", link_local(link.to)},
-                                                           {"ifname", port}};
+  // Without this SONiC keeps link-local neighbours from the chip, and so every route by them.
+  tables["INTERFACE"][port] = {{"ipv6_use_link_local_only", "enable"}};
+  if (far.is_host()) {
+    tables["INTERFACE"][fmt::format("{}|{}/{}", port, gateway_of(far), kGatewayPrefix)] =
+        Json::object();
+  } else {
+    tables["NEIGH"][port + "|" + link_local(far)] = {{"neigh", ethernet_address(far)},
+                                                     {"family", "IPv6"}};
+  }
+  add_route(tables, locator(far), {{"nexthop", link_local(far)}, {"ifname", port}});
   tables["PORT_QOS_MAP"][port] = {{"dscp_to_tc_map", "weft"}, {"tc_to_queue_map", "weft"}};
   tables["QUEUE"][port + "|" + kDataClass] = {{"scheduler", "weft_data"}};
   tables["QUEUE"][port + "|" + kPriorityClass] = {{"scheduler", "weft_priority"}};
@@ -43,25 +55,24 @@ void add_port(Json& tables, const ClusterPlan& plan, Link link, const std::strin
 
 }  // namespace
 
-PortNames usual_sonic_ports(const Shape& shape, NodeId node) {
-  PortNames names;
-  for (Port port = 0; port < shape.ports(node); ++port) {
-    names.push_back(fmt::format("Ethernet{}", kLanesPerPort * port));
+Ports usual_sonic_ports(const ClusterPlan& plan, NodeId node) {
+  Ports ports = ports_named_after_neighbours(plan, node);
+  for (SwitchPort& port : ports) {
+    const Port number = plan.settings.shape.port_towards(node, port.neighbour);
+    port.name = fmt::format("Ethernet{}", kLanesPerPort * number);
   }
-  return names;
+  return ports;
 }
 
-std::string sonic_config(const ClusterPlan& plan, NodeId node, const PortNames& ports) {
-  const Shape& shape = plan.settings.shape;
+std::string sonic_config(const ClusterPlan& plan, NodeId node, const Ports& ports) {
   Json tables;
+  tables["DEVICE_METADATA"]["localhost"] = {{"mac", ethernet_address(node)}};
   tables["SRV6_MY_LOCATORS"]["weft"] = {
       {"prefix", address_text(node)}, {"block_len", "32"}, {"node_len", "16"}, {"func_len", "0"}};
   tables["SRV6_MY_SIDS"]["weft|" + locator(node)] = {{"action", "uN"}, {"decap_dscp_mode", "pipe"}};
-  tables["STATIC_ROUTE"]["default|" + block_prefix()] = {{"blackhole", "true"}};
+  add_route(tables, block_prefix(), {{"blackhole", "true"}});
   add_classes(tables);
-  for (Port port = 0; port < shape.ports(node); ++port) {
-    add_port(tables, plan, shape.link_from(node, port), ports[port]);
-  }
+  for (const auto& [name, far] : ports) add_port(tables, plan, name, far);
   return tables.dump(2) + "\n";
 }
 

@@ -9,17 +9,25 @@
 // NEXT-CSID), one route for each neighbour, and two classes on each port.
 namespace weft::srv6 {
 
-// The name of each port's interface, in the order of Shape's port numbers.
-using PortNames = std::vector<std::string>;
+struct SwitchPort {
+  std::string name;  // Of its interface.
+  NodeId neighbour;
+};
 
-// Each port is called after the node that it leads to: "host5", "spine3".
-PortNames ports_named_after_neighbours(const Shape& shape, NodeId node);
+// Those that have a cable: a leaf's to its hosts and then to the spines, each in rising order.
+using Ports = std::vector<SwitchPort>;
+
+// Each port is called after the number of the node that it leads to: "host5", "spine3".
+Ports ports_named_after_neighbours(const ClusterPlan& plan, NodeId node);
 
 // A shell script for a Linux switch, 6.1 or later. It may be run again.
-std::string linux_config(const ClusterPlan& plan, NodeId node, const PortNames& ports);
+std::string linux_config(const ClusterPlan& plan, NodeId node, const Ports& ports);
 
 // The same without the SID, for a kernel that shifts segments in some other way.
-std::string linux_config_without_sid(const ClusterPlan& plan, NodeId node, const PortNames& ports);
+std::string linux_config_without_sid(const ClusterPlan& plan, NodeId node, const Ports& ports);
+
+// Commands for `ip -batch` that bring a port up, with its MTU and both ends' Ethernet addresses.
+std::string link_commands(const ClusterPlan& plan, NodeId node, const SwitchPort& port);
 
 // Commands for `tc -batch` that hold a port to `rate`, or change the rate of one that is. A
 // switch's port has the two classes.
@@ -27,10 +35,10 @@ std::string queue_commands(const Settings& settings, const std::string& port, bo
 std::string rate_commands(const Settings& settings, const std::string& port, Rate rate);
 
 // Tables to merge into SONiC's config_db.json.
-std::string sonic_config(const ClusterPlan& plan, NodeId node, const PortNames& ports);
-PortNames usual_sonic_ports(const Shape& shape, NodeId node);
+std::string sonic_config(const ClusterPlan& plan, NodeId node, const Ports& ports);
+Ports usual_sonic_ports(const ClusterPlan& plan, NodeId node);
 
-// An frr.conf. FRR configures no queues, so those come in comments, as commands for tc.
-std::string frr_config(const ClusterPlan& plan, NodeId node, const PortNames& ports);
+// An frr.conf. What FRR cannot configure comes in comments, as shell commands.
+std::string frr_config(const ClusterPlan& plan, NodeId node, const Ports& ports);
 
 }  // namespace weft::srv6

@@ -19,6 +19,7 @@ NOT_RUN = {
     r"\.\.\.|^weft start|^weftd|^weft-controller|--fabric (DIR|F)\b": "it needs other machines",
     r"scenarios/run-|^bench/|^tools/judge|relay_chain|--seeds \d{4}":
         "it is a measurement, which needs minutes or a quiet machine",
+    r"^weft cabling |--cabling ": "it needs a cabling plan: see tests/system/test_cabling.py",
     r"check_on_gpu|^export .*(NCCL|/path/to|FABRIC)": "it needs a GPU",
 }
 

@@ -1,5 +1,6 @@
 """`weft setup` and `weft export`, and what weftd says about an interface that is not ready.
 tests/referee runs traffic over what they make."""
+import ipaddress
 import json
 import re
 import subprocess
@@ -75,8 +76,9 @@ LEAF1_ROUTES = {"8002": 0, "8003": 1, "2000": 2, "2001": 3, "2002": 4}  # The po
 def test_sonic_gets_a_sid_a_route_to_each_neighbour_and_two_classes(described):
     tables = json.loads(described.run("export", "sonic", "leaf1").stdout)
     assert tables["SRV6_MY_SIDS"]["weft|fcbb:bb00:1001::/48"]["action"] == "uN"
-    assert tables["STATIC_ROUTE"] == {"default|fcbb:bb00::/32": {"blackhole": "true"}} | {
-        f"default|fcbb:bb00:{segment}::/48": {"nexthop": f"fe80::{segment}", "ifname": f"Ethernet{8 * port}"}
+    assert tables["STATIC_ROUTE"] == {"default|fcbb:bb00::/32": {"blackhole": "true", "advertise": "false"}} | {
+        f"default|fcbb:bb00:{segment}::/48": {"nexthop": f"fe80::{segment}", "ifname": f"Ethernet{8 * port}",
+                                              "advertise": "false"}
         for segment, port in LEAF1_ROUTES.items()}
 
     def scheduling(dscp):
@@ -84,6 +86,17 @@ def test_sonic_gets_a_sid_a_route_to_each_neighbour_and_two_classes(described):
         return tables["SCHEDULER"][tables["QUEUE"][f"Ethernet32|{queue}"]["scheduler"]]["type"]
 
     assert (scheduling(48), scheduling(26), scheduling(0)) == ("STRICT", "DWRR", "DWRR")
+
+
+def test_sonic_can_resolve_every_next_hop(described):
+    """By the rules of its neighsyncd and orchagent, which its YANG models do not check."""
+    leaf, spine = (json.loads(described.run("export", "sonic", node).stdout) for node in ["leaf1", "spine2"])
+    for port in leaf["PORT"]:
+        assert leaf["INTERFACE"][port] == {"ipv6_use_link_local_only": "enable"}
+    prefixes = [ipaddress.ip_interface(key.split("|")[1]).network for key in leaf["INTERFACE"] if "|" in key]
+    assert len(prefixes) == 2 and not prefixes[0].overlaps(prefixes[1])
+    assert leaf["NEIGH"]["Ethernet32|fe80::2002"]["neigh"] == spine["DEVICE_METADATA"]["localhost"]["mac"]
+    assert spine["NEIGH"]["Ethernet8|fe80::1001"]["neigh"] == leaf["DEVICE_METADATA"]["localhost"]["mac"]
 
 
 @pytest.mark.parametrize("system, route, sid", [

@@ -61,7 +61,8 @@ class Blame final : public Checker {
     const Link up = is_up ? state.link : state.link.reversed();
     const auto is_sound = [&](Link link) {
       const Link crossed = is_up ? link : link.reversed();
-      return !was_harmed(crossed, time) && !has_crawled(crossed, time);
+      return !state_.plan.ever_lacks(crossed) && !was_harmed(crossed, time) &&
+             !has_crawled(crossed, time);
     };
     const Link own{prober, up.from};
     if (prober.is_host() && !(is_sound(own) && is_sound(own.reversed()))) return false;

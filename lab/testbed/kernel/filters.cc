@@ -91,7 +91,7 @@ Result<Descriptor> load_fault_program(const InjectedFault& injected, const Descr
 }
 
 srv6::TcFilter fault_filter(int id, Link link) {
-  return {link.from.name(), srv6::TcFilter::kIngress, 1 + id};
+  return {link.from.numbered_name(), srv6::TcFilter::kIngress, 1 + id};
 }
 
 }  // namespace weft

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
+
 #include "io/shell.h"
 #include "lab/testbed/kernel/filters.h"
 #include "srv6/host_setup.h"
@@ -31,7 +33,8 @@ fs::path KernelFabric::namespace_path(const Cluster& cluster, NodeId node) {
 }
 
 Status KernelFabric::assemble() {
-  const std::vector<NodeId> nodes = cluster_.settings().shape.nodes();
+  std::vector<NodeId> nodes = cluster_.topology().switches();
+  std::ranges::copy(cluster_.topology().hosts(), std::back_inserter(nodes));
   for (const NodeId node : nodes) {
     if (Status added = add_namespace(node); !added) return added;
   }
@@ -63,31 +66,30 @@ Status KernelFabric::add_namespace(NodeId node) {
 }
 
 Status KernelFabric::lay_cables(NodeId leaf) const {
-  const Shape& shape = cluster_.settings().shape;
   std::string commands;
-  for (Port port = 0; port < shape.ports(leaf); ++port) {
-    const NodeId far = shape.neighbour(leaf, port);
-    commands += fmt::format("link add name {} type veth peer name {} netns {}\n", far.name(),
-                            leaf.name(), namespace_of(far).path().string());
+  for (const NodeId far : cluster_.topology().neighbours(leaf)) {
+    commands +=
+        fmt::format("link add name {} type veth peer name {} netns {}\n", far.numbered_name(),
+                    leaf.numbered_name(), namespace_of(far).path().string());
   }
   return run_shell("ip -batch -", commands);
 }
 
 Status KernelFabric::configure_switch(NodeId node) const {
-  const srv6::PortNames ports = srv6::ports_named_after_neighbours(cluster_.settings().shape, node);
+  const srv6::Ports ports = srv6::ports_named_after_neighbours(cluster_.plan(), node);
   Status status = run_shell("sh", srv6::linux_config_without_sid(cluster_.plan(), node, ports));
   if (!status) return status;
   const Result<Descriptor> program = load_shift_program(node);
   if (!program) return program.error();
-  for (const std::string& port : ports) {
-    if (status) status = shift_filter(port).attach(*program);
+  for (const srv6::SwitchPort& port : ports) {
+    if (status) status = shift_filter(port.name).attach(*program);
   }
   return status;
 }
 
 // A host's interface has one queue, as the native NIC expects.
 Status KernelFabric::configure_host(NodeId node) const {
-  const std::string port = cluster_.settings().shape.neighbour(node, 0).name();
+  const std::string port = cluster_.settings().shape.neighbour(node, 0).numbered_name();
   Status status = srv6::set_up_host(cluster_.plan(), node, port);
   if (!status || !cluster_.plan().network.shaped) return status;
   return run_shell("tc -batch -", srv6::queue_commands(cluster_.settings(), port, false));

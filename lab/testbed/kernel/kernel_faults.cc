@@ -127,7 +127,7 @@ Status KernelFaults::apply_segmentation() {
   segmented_ = faulty;
   for (const Link link : changed) {
     Status status =
-        run_at(link.from, fmt::format("ip link set dev {} gso_max_segs {}", link.to.name(),
+        run_at(link.from, fmt::format("ip link set dev {} gso_max_segs {}", link.to.numbered_name(),
                                       faulty.contains(link) ? 1 : kUsualMostSegments));
     if (!status) return status;
   }
@@ -146,8 +146,8 @@ Status KernelFaults::apply_rates(Instant now) {
   for (const auto& [link, share] : shares) {
     if (std::exchange(shares_of_rate_[link], share) == share) continue;
     const Rate rate = plan_.settings.link_rate * share;
-    Status status =
-        run_at(link.from, "tc -batch -", srv6::rate_commands(plan_.settings, link.to.name(), rate));
+    Status status = run_at(link.from, "tc -batch -",
+                           srv6::rate_commands(plan_.settings, link.to.numbered_name(), rate));
     if (!status) return status;
   }
   return {};

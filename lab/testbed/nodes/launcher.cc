@@ -147,6 +147,8 @@ Status Launcher::start_all(const std::vector<NodeId>& except) {
   // In the order of their ids: switches, controllers, and then the hosts that need both.
   for (const auto& [node, child] : children_) {
     if (std::ranges::find(except, node) != except.end()) continue;
+    // Switches that the cabling plan lacks are started all the same, so that it can gain them.
+    if (node.is_host() && !cluster_.topology().contains(node)) continue;
     if (Status started = start(node); !started) return started;
   }
   return {};
@@ -160,7 +162,7 @@ Status Launcher::start(NodeId node) {
   if (error) return disk_error(cluster_.state_directory(node), error);
 
   Result<ChildProcess> process = ChildProcess::start(
-      {.arguments = {"node", node.name(), "--fabric", cluster_.directory().string()},
+      {.arguments = {"node", node.numbered_name(), "--fabric", cluster_.directory().string()},
        .log = cluster_.log_file(node),
        .inherited = tables_->descriptor()});
   if (!process) return process.error();

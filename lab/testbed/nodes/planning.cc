@@ -64,6 +64,14 @@ void set_native_tick(ClusterPlan& plan, Duration tick) {
   plan.settings.hop_delay = whole_microseconds(kHopOfAWakingProcess + plan.network.tick / 2);
 }
 
+// Leaves out the numbers that are only room to grow into.
+Machine busy_part_of(Machine machine, const Cabling& cabling) {
+  std::erase_if(machine.nodes, [&](NodeId node) {
+    return cabling.is_planned() && !node.is_controller() && !cabling.topology.contains(node);
+  });
+  return machine;
+}
+
 // journal/ticks.md has the measurements behind these figures.
 void suit_to_processes(ClusterPlan& plan, int cores) {
   constexpr Duration kCostOfAWake = 70us;
@@ -74,10 +82,11 @@ void suit_to_processes(ClusterPlan& plan, int cores) {
   Duration dearest_tick{};
   size_t most_nodes = 0;
   for (const Machine& machine : plan.machines) {
-    const auto ports = machine.ports_needed(settings.shape) - std::ssize(machine.nodes);
-    const Duration cost = std::ssize(machine.nodes) * kCostOfAWake + ports * kCostOfADatagram;
+    const Machine busy = busy_part_of(machine, plan.cabling);
+    const auto ports = busy.ports_needed(settings.shape) - std::ssize(busy.nodes);
+    const Duration cost = std::ssize(busy.nodes) * kCostOfAWake + ports * kCostOfADatagram;
     dearest_tick = std::max(dearest_tick, cost);
-    most_nodes = std::max(most_nodes, machine.nodes.size());
+    most_nodes = std::max(most_nodes, busy.nodes.size());
   }
   // On slow links a tick of a few packets already costs too much time.
   const Duration longest = settings.packet_time() * 2 + 1500us;
@@ -92,10 +101,11 @@ void suit_to_processes(ClusterPlan& plan, int cores) {
 }  // namespace
 
 ClusterPlan plan_cluster(const Settings& settings, const std::vector<Address>& addresses, int cores,
-                         SwitchKind switches) {
-  ClusterPlan plan{.settings = settings, .switches = switches};
+                         SwitchKind switches, const Cabling& cabling) {
+  ClusterPlan plan{.settings = settings, .switches = switches, .cabling = cabling};
   for (const Address& address : addresses) plan.machines.push_back({address});
   for (const NodeId node : all_nodes(settings, switches)) {
+    if (node.is_host() && plan.has_hosts_in_cabling()) continue;
     const auto machines = static_cast<int>(addresses.size());
     const size_t machine = plan.is_native() && node.is_host()
                                ? machine_for(node.index(), settings.shape.hosts(), 0, machines)

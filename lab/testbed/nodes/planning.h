@@ -10,7 +10,7 @@ namespace weft {
 // Spreads the nodes evenly, and keeps each leaf with its hosts while there are few enough machines.
 // Sets the tick, hop_delay and stall_allowance to suit processes on machines of `cores` cores.
 ClusterPlan plan_cluster(const Settings& settings, const std::vector<Address>& addresses, int cores,
-                         SwitchKind switches = SwitchKind::kProcess);
+                         SwitchKind switches = SwitchKind::kProcess, const Cabling& cabling = {});
 
 // Also sets the hop_delay and max_lag that follow from it, and from the size of a packet.
 void set_tick(ClusterPlan& plan, Duration tick);

@@ -25,6 +25,7 @@ class StatsRecorder final : public VerdictLogger {
 
   void link_judged(const LinkState& state, Instant now) override;
   void link_changed(const LinkState& state, Instant now) override;
+  void labels_changed(const Labels& labels) override { use_names(labels); }
   void stream_acknowledged(const OperationId& operation, int stream, uint64_t offset) override;
   void stream_started(const OperationId& operation, int stream, uint64_t offset) override;
 

@@ -49,7 +49,8 @@ class Supervisor {
   }
 
   void report_progress() {
-    const size_t waiting = launcher_.not_up(cluster_.settings().shape.hosts()).size();
+    const size_t waiting =
+        launcher_.not_up(static_cast<int>(cluster_.topology().hosts().size())).size();
     if (!progress_(waiting, launcher_.nodes().size())) loop_.stop();
     has_been_up_ = waiting == 0;
     if (!has_been_up_) progress_timer_.set(loop_.now() + kProgressPeriod);

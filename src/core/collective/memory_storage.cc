@@ -66,9 +66,9 @@ Result<std::unique_ptr<MemoryStorage>> MemoryStorage::make(const Collective& col
         std::atomic_ref(memory.progress[saved.size()]).load(std::memory_order_acquire);
     if (offset % slot_bytes != 0 || offset > stream.length(slot_bytes)) {
       return Error{ErrorCode::kInvalid,
-                   fmt::format("the record of progress on host{} has been overwritten; look for a "
+                   fmt::format("the record of progress on {} has been overwritten; look for a "
                                "stray write in the application",
-                               self)};
+                               host_name(self))};
     }
     saved.push_back(offset);
   }

@@ -6,18 +6,47 @@
 
 #include "core/base/hash.h"
 #include "core/control/encoding.h"
+#include "core/topology/planner.h"
 
 namespace weft {
 
-ConfigPublisher::ConfigPublisher(const Shape& shape, std::string plan, ControlStore& store)
-    : plan_(std::move(plan)), store_(store) {
+ConfigPublisher::ConfigPublisher(const Shape& shape, const Topology& planned, ControlStore& store)
+    : shape_(shape), store_(store) {
   draft_.may_lack_members = true;
-  draft_.plan_digest = hash_of(plan_);
   draft_.members.resize(shape.hosts());
+  use_topology(planned);
 }
 
-void ConfigPublisher::learn(const FabricConfig& copy) {
-  if (copy == published_) return;
+void ConfigPublisher::use_topology(const Topology& topology) {
+  const PathPlan plan = make_plan(topology, shape_);
+  use_plan(plan, write_plan(plan));
+}
+
+void ConfigPublisher::use_plan(PathPlan plan, std::string bytes) {
+  plan_ = std::move(plan);
+  plan_bytes_ = std::move(bytes);
+  topology_ = plan_.topology();
+  draft_.plan_digest = hash_of(plan_bytes_);
+  draft_.cabling = plan_.version;
+  for (int host = 0; host < shape_.hosts(); ++host) {
+    if (!topology_.contains(NodeId::host(host))) draft_.members[host] = false;
+  }
+  has_changes_ = true;
+}
+
+bool ConfigPublisher::yields_to(CablingVersion other) const {
+  return other.is_after(draft_.cabling) || (is_only_planned_ && draft_.cabling.is_after(other));
+}
+
+bool ConfigPublisher::learn(const FabricConfig& copy, const std::string& plan) {
+  if (copy == published_) return true;
+  if (yields_to(copy.cabling)) {
+    if (hash_of(plan) != copy.plan_digest) return false;
+    std::optional<PathPlan> newer = read_plan(plan, shape_);
+    if (!newer || newer->version != copy.cabling) return false;
+    use_plan(std::move(*newer), plan);
+  }
+  is_only_planned_ &= copy.cabling != draft_.cabling;
   if (draft_.may_lack_members && !copy.may_lack_members) {
     draft_.may_lack_members = false;
     has_changes_ = true;
@@ -39,10 +68,11 @@ void ConfigPublisher::learn(const FabricConfig& copy) {
     draft_.version = std::max(draft_.version, copy.version);
     needs_epoch_ = has_changes_ = true;
   }
+  return true;
 }
 
 void ConfigPublisher::admit(HostId host) {
-  if (draft_.members[host]) return;
+  if (draft_.members[host] || !topology_.contains(NodeId::host(host))) return;
   draft_.members[host] = true;
   has_changes_ = true;
 }
@@ -60,11 +90,24 @@ Status ConfigPublisher::publish() {
   draft_.version = needs_epoch_ ? (uint64_t{draft_.epoch() + 1} << 32) + 1 : draft_.version + 1;
   needs_epoch_ = false;
   if (drains_changed_) draft_.drains_version = draft_.version;
-  const Status saved = store_.save(write_record(draft_, ""));
+  const Status saved = store_.save(write_record(draft_, plan_bytes_));
   if (!saved) return saved;
   published_ = draft_;
-  has_changes_ = drains_changed_ = false;
+  has_changes_ = drains_changed_ = is_only_planned_ = false;
   return {};
+}
+
+Status ConfigPublisher::set_topology(const Topology& topology) {
+  PathPlan plan_before = plan_;
+  std::string bytes_before = plan_bytes_;
+  const std::vector<bool> members_before = draft_.members;
+  use_topology(topology);
+  const Status status = publish();
+  if (!status) {
+    draft_.members = members_before;
+    use_plan(std::move(plan_before), std::move(bytes_before));
+  }
+  return status;
 }
 
 Status ConfigPublisher::set_drained(std::span<const Drain> drains, bool drained) {

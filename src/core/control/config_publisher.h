@@ -5,6 +5,7 @@
 
 #include "core/control/fabric_config.h"
 #include "core/control/store.h"
+#include "core/topology/path_plan.h"
 
 namespace weft {
 
@@ -13,11 +14,14 @@ namespace weft {
 // such a leader can publish nothing.
 class ConfigPublisher {
  public:
-  ConfigPublisher(const Shape& shape, std::string plan, ControlStore& store);
+  // `planned` is what the controller's own files say. It may be out of date, or an operator may not
+  // have applied it yet, so the cabling of any copy takes its place.
+  ConfigPublisher(const Shape& shape, const Topology& planned, ControlStore& store);
 
-  // Takes in a copy from the disk or from a node. Members only ever join, so all are kept, and the
-  // drains that changed last win. It may come at any time: a node may have been cut off.
-  void learn(const FabricConfig& copy);
+  // Takes in a copy from the disk or from a node. The cabling and the drains that changed last win,
+  // and all members that the cabling has are kept. It may come at any time: a node may have been
+  // cut off. False, with nothing learnt, if the copy's cabling wins but `plan` is not its plan.
+  bool learn(const FabricConfig& copy, const std::string& plan);
 
   // Says that no host has ever joined, so that all who will are known.
   void start_new_fabric() { draft_.may_lack_members = false; }
@@ -28,19 +32,31 @@ class ConfigPublisher {
   bool has_changes() const { return has_changes_; }
   Status publish();
 
-  // Publishes at once. On failure nothing has changed.
+  // Both publish at once. On failure nothing has changed.
+  Status set_topology(const Topology& topology);
   Status set_drained(std::span<const Drain> drains, bool drained);
 
-  // The serialized PathPlan that every version of this term names.
-  const std::string& plan() const { return plan_; }
+  // The draft's. The reference to the topology stays valid when that changes.
+  const Topology& topology() const { return topology_; }
+  const PathPlan& plan() const { return plan_; }
+  const std::string& plan_bytes() const { return plan_bytes_; }
+
   const FabricConfig& draft() const { return draft_; }
   const FabricConfig& published() const { return published_; }
 
  private:
+  void use_plan(PathPlan plan, std::string bytes);
+  void use_topology(const Topology& topology);
+  bool yields_to(CablingVersion other) const;
   void apply_drain_requests();
 
-  const std::string plan_;
+  const Shape shape_;
   ControlStore& store_;
+  PathPlan plan_;
+  std::string plan_bytes_;
+  Topology topology_;
+  bool is_only_planned_ = true;  // Nothing yet shows that this topology was ever in force.
+
   FabricConfig draft_;  // Its version is the greatest ever seen or tried.
   FabricConfig published_;
   bool has_changes_ = true;

@@ -36,6 +36,10 @@ ControlClient::ControlClient(const Settings& settings, HostId self, uint64_t see
       self_(NodeId::host(self)),
       incarnation_(mix(seed, self_.bits()) | 1),
       started_(now),
+      planned_(settings.planned_hosts),
+      others_(planned_.empty()
+                  ? shape_.hosts() - 1
+                  : static_cast<int>(std::ranges::count(planned_, true)) - planned_[self]),
       peer_stride_(stride_through(shape_.hosts())),
       last_peer_(self),
       next_hello_(now) {
@@ -72,6 +76,10 @@ void ControlClient::answer(const pb::Poll& poll, NodeId controller, const Report
     }
   }
 
+  if (poll.wants_plan() && poll.incarnation() == incarnation_) {
+    for (const auto& page : plan_pages(plan_.bytes, config_, incarnation_)) send(page, controller);
+  }
+
   pb::Envelope envelope;
   pb::Answer& answer = *envelope.mutable_answer();
   answer.set_serial(poll.serial());
@@ -96,7 +104,8 @@ void ControlClient::take_config(const pb::FabricConfig& offered) {
   if (offered.version() == 0) return;
   if (offered.version() > config_.version) {
     std::optional<FabricConfig> config = read_config(offered, shape_);
-    if (!config) return;
+    // A controller that has missed a change of cabling must learn it from us, and not undo it.
+    if (!config || config_.cabling.is_after(config->cabling)) return;
     offered_ = std::move(*config);
   } else if (offered.version() < config_.version) {
     return;
@@ -105,15 +114,10 @@ void ControlClient::take_config(const pb::FabricConfig& offered) {
   adopt_if_complete();
 }
 
-// Pages add up over any number of attempts and senders. The digest says when none is missing.
 void ControlClient::add_page(const pb::PlanPage& page) {
   if (page.incarnation() != incarnation_ || page.version() < config_.version) return;
-  if (page.digest() == plan_.digest || page.plan_size() > kLargestPlan) return;
-  if (page.offset() + page.content().size() > page.plan_size()) return;
-  if (arriving_.digest != page.digest() || arriving_.bytes.size() != page.plan_size()) {
-    arriving_ = {page.digest(), std::string(page.plan_size(), '\0')};
-  }
-  arriving_.bytes.replace(page.offset(), page.content().size(), page.content());
+  if (page.digest() == plan_.digest) return;
+  arriving_.add(page);
   adopt_if_complete();
 }
 
@@ -161,7 +165,7 @@ void ControlClient::expire(Instant now) {
   int peers = hellos_ == 0 ? kPeersAtFirst : kPeersWhileUnanswered;
   if (has_been_answered_ && config_.version != 0) peers = 1;
   std::set<HostId> asked;
-  while (std::ssize(asked) < std::min(peers, shape_.hosts() - 1)) asked.insert(next_peer());
+  while (std::ssize(asked) < std::min(peers, others_)) asked.insert(next_peer());
   if (suggested_peer_) asked.insert(*std::exchange(suggested_peer_, std::nullopt));
   for (const HostId peer : asked) {
     if (peer != self_.index() && peer < shape_.hosts()) send(envelope, NodeId::host(peer));
@@ -174,7 +178,7 @@ void ControlClient::expire(Instant now) {
 HostId ControlClient::next_peer() {
   do {
     last_peer_ = (last_peer_ + peer_stride_) % shape_.hosts();
-  } while (last_peer_ == self_.index());
+  } while (last_peer_ == self_.index() || (!planned_.empty() && !planned_[last_peer_]));
   return static_cast<HostId>(last_peer_);
 }
 
@@ -186,7 +190,8 @@ std::optional<PathSet> ControlClient::take_paths() {
   paths.members = config_.members;
   paths.drained = links_of(config_.drains, shape_);
   paths.may_be_old =
-      !is_admitted_ || (config_.may_lack_members && std::ranges::count(config_.members, false) > 0);
+      !is_admitted_ || (config_.may_lack_members && std::ranges::count(config_.members, true) <
+                                                        paths.census(self_.index()).hosts);
   return paths;
 }
 

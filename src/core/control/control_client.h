@@ -7,6 +7,7 @@
 
 #include "core/base/ring.h"
 #include "core/control/fabric_config.h"
+#include "core/control/plan_bytes.h"
 #include "core/control/timing.h"
 #include "core/topology/path_plan.h"
 #include "core/wire/control_message.h"
@@ -75,18 +76,13 @@ class ControlClient {
   const uint64_t incarnation_;
   const Instant started_;
 
-  struct Plan {
-    uint64_t digest = 0;
-    std::string bytes;
-  };
-
   // A config is adopted only together with the plan that it names.
   FabricConfig config_;
-  Plan plan_;
+  PlanBytes plan_;
   bool has_changes_ = false;
 
   FabricConfig offered_;  // Newer than `config_` while its plan is on the way.
-  Plan arriving_;
+  PlanBytes arriving_;
 
   // A saved config may be old, so it is held back until others have had a chance to say so. Another
   // host's may be old too: only a controller knows who has joined.
@@ -94,6 +90,8 @@ class ControlClient {
   bool is_admitted_ = false;
 
   std::optional<HostId> suggested_peer_;
+  const std::vector<bool> planned_;  // See Settings::planned_hosts.
+  const int others_;                 // How many of those there are, apart from this one.
   int peer_stride_;
   int last_peer_;
   Instant next_hello_;

@@ -76,6 +76,7 @@ void write_config(const FabricConfig& config, pb::FabricConfig& out) {
   out.set_drains_version(config.drains_version);
   out.set_may_lack_members(config.may_lack_members);
   out.set_plan_digest(config.plan_digest);
+  out.set_cabling_version(config.cabling.bits());
   out.set_members(write_bitmap(config.members));
   for (const Drain& drain : config.drains) out.add_drains(drain.bits());
 }
@@ -84,6 +85,7 @@ std::optional<FabricConfig> read_config(const pb::FabricConfig& in, const Shape&
   FabricConfig config{.version = in.version(),
                       .drains_version = in.drains_version(),
                       .plan_digest = in.plan_digest(),
+                      .cabling = CablingVersion::from_bits(in.cabling_version()),
                       .may_lack_members = in.may_lack_members()};
   // The last epoch would leave no room for another after it.
   if (config.epoch() == 0 || config.epoch() == UINT32_MAX) return std::nullopt;
@@ -107,6 +109,13 @@ std::string write_plan(const PathPlan& plan) {
     written.set_reaches(write_bitmap(route.reaches));
   }
   for (const PathPlan::Leaf& leaf : plan.leaves) write_leaf(leaf, *out.add_leaves());
+  out.set_cabling_version(plan.version.bits());
+  for (const auto& [node, label] : plan.labels) {
+    pb::PathPlan::Label& written = *out.add_labels();
+    written.set_node(node.bits());
+    written.set_name(label.name);
+    written.set_address(label.address);
+  }
   return out.SerializeAsString();
 }
 
@@ -114,7 +123,10 @@ std::optional<PathPlan> read_plan(std::string_view bytes, const Shape& shape) {
   pb::PathPlan in;
   if (!in.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) return std::nullopt;
   if (in.leaves_size() != shape.leaves) return std::nullopt;
-  PathPlan plan;
+  PathPlan plan{.version = CablingVersion::from_bits(in.cabling_version())};
+  for (const pb::PathPlan::Label& label : in.labels()) {
+    plan.labels[read_node(label.node())] = {label.name(), label.address()};
+  }
   for (const pb::PathPlan::Route& route : in.routes()) {
     std::optional<std::vector<bool>> reaches = read_bitmap(route.reaches(), shape.leaves);
     if (!reaches) return std::nullopt;

@@ -32,7 +32,7 @@ inline constexpr size_t kLargestPlan = 1 << 20;
 std::vector<pb::Envelope> plan_pages(const std::string& plan, const FabricConfig& config,
                                      uint64_t receivers_incarnation);
 
-// What is kept on a disk. A controller's has no plan.
+// What is kept on a disk.
 struct SavedRecord {
   FabricConfig config;
   std::string plan;

@@ -50,8 +50,10 @@ bool EventLog::covers_most_cables(const Entry& entry) const {
   for (const Link link : entry.links) {
     far_ends.insert(link.from == entry.common_end ? link.to : link.from);
   }
-  const int cables = entry.common_end.is_spine() ? shape_.leaves : shape_.hosts_per_leaf;
-  return 2 * std::ssize(far_ends) > std::max(cables, 2);
+  const NodeId end = entry.common_end;
+  const size_t cables =
+      end.is_spine() ? topology_.neighbours(end).size() : topology_.hosts_on(end).size();
+  return 2 * far_ends.size() > std::max<size_t>(cables, 2);
 }
 
 std::vector<Incident> EventLog::incidents() const {

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "core/base/time.h"
-#include "core/topology/shape.h"
+#include "core/topology/topology.h"
 
 namespace weft {
 
@@ -22,7 +22,7 @@ class EventLog {
  public:
   enum class LinkChange : uint8_t { kDied, kHealed };
 
-  explicit EventLog(const Shape& shape) : shape_(shape) {}
+  explicit EventLog(const Topology& topology) : topology_(topology) {}
 
   void note(Incident incident);
 
@@ -44,7 +44,7 @@ class EventLog {
   Entry& add_entry();
   bool covers_most_cables(const Entry& entry) const;
 
-  Shape shape_;
+  const Topology& topology_;
   std::deque<Entry> entries_;
 };
 

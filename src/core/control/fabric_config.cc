@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "core/base/invalid.h"
 #include "core/topology/names.h"
 
 namespace weft {
@@ -14,6 +15,12 @@ Result<std::vector<Drain>> Drain::parse(std::string_view name, const Shape& shap
     drains.push_back({*node, NodeId()});
   }
   if (drains.empty() || !drains.front().fits(shape)) {
+    if (has_given_names()) {
+      return invalid(
+          "'{}' is neither a spine nor a link between a leaf and a spine. Write SPINE, LEAF-SPINE "
+          "or 'LEAF>SPINE', with names that `weft cabling show` lists",
+          name);
+    }
     return Error{ErrorCode::kInvalid,
                  fmt::format("'{}' is neither a spine nor a link between a leaf and a spine. Name "
                              "one such as spine0, leaf0-spine0 or 'leaf0>spine0'; this fabric has "

@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "core/base/result.h"
-#include "core/topology/shape.h"
+#include "core/topology/topology.h"
 
 namespace weft {
 
@@ -47,6 +47,7 @@ struct FabricConfig {
   std::vector<bool> members;
   std::set<Drain> drains;
   uint64_t plan_digest = 0;  // Of the serialized PathPlan that goes with it.
+  CablingVersion cabling;    // That plan's.
 
   // The controller had lost its record, and has heard from no host that still has one. Hosts that
   // are down may then be members without its knowing.

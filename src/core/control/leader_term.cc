@@ -15,18 +15,24 @@ bool avoids(const Path& path, const std::set<Link>& links) {
   return std::ranges::none_of(path.links(), [&](Link link) { return links.contains(link); });
 }
 
-// A pair of leaves that has a path round the links in `before`, but none round those in `after`.
+bool has_path_round(const PathPlan& plan, LeafId from, LeafId to, const std::set<Link>& links) {
+  return std::ranges::any_of(plan.paths_between(from, to),
+                             [&](const Path& path) { return avoids(path, links); });
+}
+
+// A pair of leaves with hosts that has a path in `plan` round the links in `before`, but none in
+// `next` round those in `after`.
 std::optional<std::pair<LeafId, LeafId>> find_cut(const PathPlan& plan,
                                                   const std::set<Link>& before,
+                                                  const PathPlan& next,
                                                   const std::set<Link>& after) {
   const auto leaves = static_cast<LeafId>(plan.leaves.size());
   for (LeafId from = 0; from < leaves; ++from) {
     for (LeafId to = 0; to < leaves; ++to) {
-      const std::vector<Path> paths = plan.paths_between(from, to);
-      const auto has_path_round = [&](const std::set<Link>& links) {
-        return std::ranges::any_of(paths, [&](const Path& path) { return avoids(path, links); });
-      };
-      if (has_path_round(before) && !has_path_round(after)) return {{from, to}};
+      if (next.leaves[from].hosts.empty() || next.leaves[to].hosts.empty()) continue;
+      if (has_path_round(plan, from, to, before) && !has_path_round(next, from, to, after)) {
+        return {{from, to}};
+      }
     }
   }
   return std::nullopt;
@@ -38,38 +44,48 @@ LeaderTerm::LeaderTerm(const Settings& settings, const Topology& topology, NodeI
                        uint64_t seed, ControlStore& store, std::string_view saved,
                        Duration telemetry_period, Instant now)
     : shape_(settings.shape),
-      topology_(topology),
-      plan_(make_plan(topology, shape_)),
       timing_(settings),
       is_read_only_(self == kReadOnlyController),
       telemetry_period_(telemetry_period),
       began_(now),
-      publisher_(shape_, write_plan(plan_), store),
-      poller_(settings, topology.hosts(), self, seed, publisher_, now),
-      switch_poller_(settings, topology.switches(), self, seed),
-      telemetry_(settings),
+      publisher_(shape_, topology, store),
+      poller_(settings, self, seed, publisher_, now),
+      switch_poller_(settings, self, seed),
+      telemetry_(settings, publisher_.topology()),
       loads_(settings, self, now),
       last_heard_(now),
       next_publication_(now),
       next_sweep_(telemetry_period > 0s ? now + telemetry_period : kNever) {
   if (saved == ControlStore::kNewFabric) publisher_.start_new_fabric();
-  if (const auto record = read_record(saved, shape_)) publisher_.learn(record->config);
+  if (const auto record = read_record(saved, shape_))
+    publisher_.learn(record->config, record->plan);
+  follow_topology(now);
+}
+
+void LeaderTerm::follow_topology(Instant now) {
+  followed_ = topology().version();
+  poller_.set_hosts(topology().hosts(), now);
+  switch_poller_.set_switches(topology().switches());
+  telemetry_.follow_topology();
 }
 
 void LeaderTerm::receive(const ControlMessage& message, Instant now) {
   std::optional<pb::Envelope> envelope = unwrap(message);
   const NodeId from = message.from;
-  if (!envelope || !topology_.contains(from)) return;
+  if (!envelope || !topology().contains(from)) return;
   if (from.is_switch()) {
     const pb::SwitchCounters& counters = envelope->switch_counters();
     if (!switch_poller_.accept_answer(from, counters.serial())) return;
     telemetry_.take_counters(from, counters.telemetry(), now);
     loads_.note_counters(now);
+  } else if (envelope->has_page()) {
+    poller_.receive_page(from, envelope->page());
   } else if (envelope->has_hello()) {
     poller_.receive_hello(from, envelope->hello(), now);
   } else if (envelope->has_answer() && poller_.receive_answer(from, envelope->answer(), now)) {
     last_heard_ = now;
     telemetry_.take_answer(from, std::move(*envelope->mutable_answer()), now);
+    if (topology().version() != followed_) follow_topology(now);
   }
 }
 
@@ -134,7 +150,7 @@ void LeaderTerm::refresh(Instant now) {
 }
 
 std::vector<NodeId> LeaderTerm::expected_nodes() const {
-  std::vector<NodeId> nodes = polls_switches() ? topology_.switches() : std::vector<NodeId>();
+  std::vector<NodeId> nodes = polls_switches() ? topology().switches() : std::vector<NodeId>();
   for (const NodeId host : poller_.hosts()) {
     if (config().has_member(host.index())) nodes.push_back(host);
   }
@@ -153,14 +169,51 @@ void LeaderTerm::ask_for_trace(HostId host, LeafId leaf, Instant now) {
   poller_.ask_for_trace(host, leaf, now);
 }
 
+Status LeaderTerm::check_serving() const {
+  if (is_serving()) return {};
+  return Error{ErrorCode::kUnavailable,
+               "the controller is still catching up with the fabric. Try again in a moment"};
+}
+
+Status LeaderTerm::set_topology(const Topology& next, bool force, Instant now) {
+  if (Status serving = check_serving(); !serving) return serving;
+  if (next == topology() && config().cabling == next.version()) return {};
+  if (!next.version().is_after(topology().version())) {
+    return Error{ErrorCode::kRefused,
+                 fmt::format("version {} of the cabling is in force, and this version {} does not "
+                             "follow it. Update from the cabling.toml that was applied last",
+                             topology().version().number, next.version().number)};
+  }
+  Status status = force ? Status() : check_hosts_remain(next, now);
+  if (status && !force) status = check_paths_remain(make_plan(next, shape_), {});
+  if (status) status = publisher_.set_topology(next);
+  if (!status) return status;
+  follow_topology(now);
+  telemetry_.note(
+      fmt::format("an operator applied version {} of the cabling", next.version().number), now);
+  poller_.distribute(now);
+  return {};
+}
+
+// A job may still be using such a host, and would fail.
+Status LeaderTerm::check_hosts_remain(const Topology& next, Instant now) const {
+  for (const NodeId host : poller_.hosts()) {
+    const bool stays =
+        next.contains(host) && next.label_of(host).name == topology().label_of(host).name;
+    if (stays || !liveness(host).has_answered || liveness(host).is_silent(now)) continue;
+    return Error{ErrorCode::kRefused,
+                 fmt::format("that would take away {}, or its number, while its daemon is running. "
+                             "Stop the daemon first, or add --force",
+                             host.name())};
+  }
+  return {};
+}
+
 Status LeaderTerm::set_drained(std::span<const Drain> drains, bool drained, bool force,
                                Instant now) {
-  if (!is_serving()) {
-    return Error{ErrorCode::kUnavailable,
-                 "the controller is still catching up with the fabric. Try again in a moment"};
-  }
+  if (Status serving = check_serving(); !serving) return serving;
   if (drained && !force) {
-    const Status safe = check_paths_remain(drains);
+    const Status safe = check_paths_remain(publisher_.plan(), drains);
     if (!safe) return safe;
   }
   const Status status = publisher_.set_drained(drains, drained);
@@ -173,9 +226,9 @@ Status LeaderTerm::set_drained(std::span<const Drain> drains, bool drained, bool
   return {};
 }
 
-// A drain may take away neither the last healthy path between two leaves nor, where only lossy
+// A change may take away neither the last healthy path between two leaves nor, where only lossy
 // paths are left, the last of those.
-Status LeaderTerm::check_paths_remain(std::span<const Drain> drains) const {
+Status LeaderTerm::check_paths_remain(const PathPlan& next, std::span<const Drain> drains) const {
   for (const bool lossy_will_do : {false, true}) {
     const std::vector<Link> drained = links_of(config().drains, shape_);
     std::set<Link> before(drained.begin(), drained.end());
@@ -185,12 +238,13 @@ Status LeaderTerm::check_paths_remain(std::span<const Drain> drains) const {
     for (const Link link : telemetry_.dark_links()) before.insert(link);
     std::set<Link> after = before;
     for (const Link link : links_of({drains.begin(), drains.end()}, shape_)) after.insert(link);
-    const auto cut = find_cut(plan_, before, after);
+    const auto cut = find_cut(publisher_.plan(), before, next, after);
     if (!cut) continue;
     return Error{ErrorCode::kRefused,
-                 fmt::format("that would take away the last {}path from leaf{} to leaf{}. Undrain "
+                 fmt::format("that would take away the last {}path from {} to {}. Undrain "
                              "or repair another first, or add --force",
-                             lossy_will_do ? "" : "healthy ", cut->first, cut->second)};
+                             lossy_will_do ? "" : "healthy ", NodeId::leaf(cut->first).name(),
+                             NodeId::leaf(cut->second).name())};
   }
   return {};
 }

@@ -17,7 +17,7 @@ namespace weft {
 // next, so a restart, a takeover and a wake from a long pause all take the same path.
 class LeaderTerm {
  public:
-  // As kReadOnlyController it collects telemetry and never publishes. `topology` must outlive it.
+  // As kReadOnlyController it collects telemetry and never publishes.
   LeaderTerm(const Settings& settings, const Topology& topology, NodeId self, uint64_t seed,
              ControlStore& store, std::string_view saved, Duration telemetry_period, Instant now);
 
@@ -30,6 +30,10 @@ class LeaderTerm {
   // Refuses to take away the last path between two leaves, unless forced.
   Status set_drained(std::span<const Drain> drains, bool drained, bool force, Instant now);
 
+  // Puts a newer cabling in force. Unless forced, it refuses one that takes away a host that is
+  // running, or the last path between two leaves.
+  Status set_topology(const Topology& next, bool force, Instant now);
+
   // Asks every node for telemetry now.
   void refresh(Instant now);
   void ask_for_trace(HostId host, LeafId leaf, Instant now);
@@ -38,7 +42,7 @@ class LeaderTerm {
   const FabricConfig& config() const {
     return is_serving() ? publisher_.published() : publisher_.draft();
   }
-  const Topology& topology() const { return topology_; }
+  const Topology& topology() const { return publisher_.topology(); }
 
   // The nodes that ought to answer: the switches if they are polled, and the hosts that have
   // joined.
@@ -58,11 +62,12 @@ class LeaderTerm {
   Instant publish_at() const;
   void publish(Instant now);
   void sweep(Instant now);
-  Status check_paths_remain(std::span<const Drain> drains) const;
+  void follow_topology(Instant now);
+  Status check_serving() const;
+  Status check_paths_remain(const PathPlan& next, std::span<const Drain> drains) const;
+  Status check_hosts_remain(const Topology& next, Instant now) const;
 
   const Shape shape_;
-  const Topology& topology_;
-  const PathPlan plan_;
   const ControlTiming timing_;
   const bool is_read_only_;
   const Duration telemetry_period_;
@@ -73,6 +78,7 @@ class LeaderTerm {
   SwitchPoller switch_poller_;
   TelemetryStore telemetry_;
   LoadRelay loads_;
+  CablingVersion followed_;  // What the pollers and the telemetry go by.
 
   Instant last_heard_;
   Instant next_publication_;

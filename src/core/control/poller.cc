@@ -1,5 +1,7 @@
 #include "core/control/poller.h"
 
+#include <algorithm>
+
 #include "core/base/random.h"
 #include "core/control/encoding.h"
 
@@ -13,21 +15,36 @@ constexpr int kHostsPerLinkReport = 8;
 
 }  // namespace
 
-Poller::Poller(const Settings& settings, std::vector<NodeId> hosts, NodeId self, uint64_t seed,
-               ConfigPublisher& publisher, Instant now)
+Poller::Poller(const Settings& settings, NodeId self, uint64_t seed, ConfigPublisher& publisher,
+               Instant now)
     : shape_(settings.shape),
-      hosts_(std::move(hosts)),
       timing_(settings),
       self_(self),
       publisher_(publisher),
       states_(shape_.hosts()),
       next_burst_(now),
-      serial_(mix(seed) >> 1) {
+      next_plan_request_(now),
+      serial_(mix(seed) >> 1) {}
+
+void Poller::set_hosts(std::vector<NodeId> hosts, Instant now) {
   for (const NodeId node : hosts_) {
+    if (std::ranges::binary_search(hosts, node)) continue;
+    set_heard(node, false);
+    schedule(node, kNever);
+    states_[node.index()] = {};
+  }
+  for (const NodeId node : hosts) {
+    if (std::ranges::binary_search(hosts_, node)) continue;
     states_[node.index()].last_serial = serial_;
     states_[node.index()].wants_telemetry = node.index() % kHostsPerLinkReport == 0;
     schedule(node, now);
   }
+  hosts_ = std::move(hosts);
+}
+
+void Poller::receive_page(NodeId node, const pb::PlanPage& page) {
+  const PollState& state = states_[node.index()];
+  if (state.has_other_cabling && page.incarnation() == state.incarnation) arriving_.add(page);
 }
 
 // A hello may be a replay, so it admits nobody: it only brings the next poll forward.
@@ -53,11 +70,11 @@ bool Poller::receive_answer(NodeId node, const pb::Answer& answer, Instant now) 
     state.owed_config = true;
     set_heard(node, false);
   }
-  if (answer.has_config()) {
-    if (auto copy = read_config(answer.config(), shape_)) publisher_.learn(*copy);
-  }
+  const bool had_other_cabling = state.has_other_cabling;
   if (answer.has_config() || answer.version() == 0) {
-    set_heard(node, true);
+    const std::optional<FabricConfig> copy = read_config(answer.config(), shape_);
+    state.has_other_cabling = copy && !publisher_.learn(*copy, arriving_.bytes);
+    set_heard(node, !state.has_other_cabling);
   } else if (answer.version() > publisher_.draft().version) {
     set_heard(node, false);
   }
@@ -75,7 +92,7 @@ bool Poller::receive_answer(NodeId node, const pb::Answer& answer, Instant now) 
   if (!needs_poll(node)) {
     state.retry = {};
     schedule(node, kNever);
-  } else if (has_more || was_heard != state.heard) {
+  } else if (has_more || was_heard != state.heard || had_other_cabling != state.has_other_cabling) {
     poll_soon(node, now);
   } else if (state.due == kNever) {
     schedule(node, now + timing_.first_retry);
@@ -108,7 +125,7 @@ bool Poller::can_update(NodeId node) const {
   const FabricConfig& config = publisher_.published();
   const PollState& state = states_[node.index()];
   return state.heard && config.version != 0 && state.version <= config.version &&
-         config.has_member(node.index());
+         config.has_member(node.index()) && config.plan_digest == publisher_.draft().plan_digest;
 }
 
 bool Poller::needs_poll(NodeId node) const {
@@ -146,12 +163,17 @@ void Poller::send_poll(NodeId node, Instant now, Ring<ControlMessage>& outbox) {
   poll.set_serial(++serial_);
   poll.set_incarnation(state.incarnation);
   poll.set_wants_config(!state.heard);
+  // Every host is likely to hold the same plan, so they are asked one at a time.
+  if (state.has_other_cabling && now >= next_plan_request_) {
+    poll.set_wants_plan(true);
+    next_plan_request_ = now + timing_.first_retry / 2;
+  }
   poll.set_wants_telemetry(state.wants_telemetry);
   if (state.trace_to_leaf) poll.set_trace_to_leaf(*state.trace_to_leaf);
   if (can_update(node) && (state.owed_config || !is_in_sync(node))) {
     if (!state.has_plan) {
       for (const auto& page :
-           plan_pages(publisher_.plan(), publisher_.published(), state.incarnation)) {
+           plan_pages(publisher_.plan_bytes(), publisher_.published(), state.incarnation)) {
         outbox.push(wrap(page, self_, node));
       }
     }

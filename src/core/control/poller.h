@@ -9,6 +9,7 @@
 #include "core/control/config_publisher.h"
 #include "core/control/liveness.h"
 #include "core/control/messages.pb.h"
+#include "core/control/plan_bytes.h"
 #include "core/control/timing.h"
 #include "core/wire/control_message.h"
 
@@ -22,7 +23,8 @@ struct PollState {
   bool has_plan = false;
   Liveness liveness;
 
-  bool owed_config = false;  // It has said hello, and will go on until it is sent one.
+  bool owed_config = false;        // It has said hello, and will go on until it is sent one.
+  bool has_other_cabling = false;  // It is not heard until the publisher has that.
   bool wants_telemetry = false;
   std::optional<LeafId> trace_to_leaf;
 
@@ -37,9 +39,13 @@ struct PollState {
 // whatever they do.
 class Poller {
  public:
-  // Starts by polling every one of `hosts`, which are the only nodes that it may be told of.
-  Poller(const Settings& settings, std::vector<NodeId> hosts, NodeId self, uint64_t seed,
-         ConfigPublisher& publisher, Instant now);
+  Poller(const Settings& settings, NodeId self, uint64_t seed, ConfigPublisher& publisher,
+         Instant now);
+
+  // The only nodes that it may be told of, in rising order. It polls those that are new to it.
+  void set_hosts(std::vector<NodeId> hosts, Instant now);
+
+  void receive_page(NodeId node, const pb::PlanPage& page);
 
   void receive_hello(NodeId node, const pb::Hello& hello, Instant now);
 
@@ -69,7 +75,7 @@ class Poller {
   void poll_soon(NodeId node, Instant now);
 
   const Shape shape_;
-  const std::vector<NodeId> hosts_;
+  std::vector<NodeId> hosts_;
   const ControlTiming timing_;
   const NodeId self_;
   ConfigPublisher& publisher_;
@@ -77,6 +83,8 @@ class Poller {
   std::vector<PollState> states_;  // By host.
   std::set<std::pair<Instant, NodeId>> poll_queue_;
   Instant next_burst_;
+  Instant next_plan_request_;
+  PlanBytes arriving_;
   uint64_t serial_;
   int hosts_heard_ = 0;
 };

@@ -1,17 +1,23 @@
 #include "core/control/switch_poller.h"
 
+#include <algorithm>
+
 #include "core/base/random.h"
 #include "core/control/encoding.h"
 
 namespace weft {
 
-SwitchPoller::SwitchPoller(const Settings& settings, const std::vector<NodeId>& switches,
-                           NodeId self, uint64_t seed)
+SwitchPoller::SwitchPoller(const Settings& settings, NodeId self, uint64_t seed)
     : timing_(settings),
       self_(self),
       is_enabled_(settings.polls_switches),
-      serial_(mix(seed) >> 1) {
-  for (const NodeId node : switches) states_[node].last_serial = serial_;
+      serial_(mix(seed) >> 1) {}
+
+void SwitchPoller::set_switches(const std::vector<NodeId>& switches) {
+  std::erase_if(states_, [&](const auto& entry) {
+    return !std::ranges::binary_search(switches, entry.first);
+  });
+  for (const NodeId node : switches) states_.try_emplace(node, State{.last_serial = serial_});
 }
 
 void SwitchPoller::poll_all(Instant now) {

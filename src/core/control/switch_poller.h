@@ -14,8 +14,10 @@ namespace weft {
 // are for operators: nothing that Weft promises needs a switch to answer.
 class SwitchPoller {
  public:
-  SwitchPoller(const Settings& settings, const std::vector<NodeId>& switches, NodeId self,
-               uint64_t seed);
+  SwitchPoller(const Settings& settings, NodeId self, uint64_t seed);
+
+  // In rising order.
+  void set_switches(const std::vector<NodeId>& switches);
 
   // Polls every switch, and repeats that for each until it has answered.
   void poll_all(Instant now);

@@ -22,9 +22,10 @@ Instant time_of(float age_seconds, Instant now) {
   return now - from_seconds(age_seconds > 0 ? std::min(age_seconds, kYear) : 0);
 }
 
-std::optional<LinkState> read_link(const pb::Telemetry::LinkState& in, const Shape& shape) {
+std::optional<LinkState> read_link(const pb::Telemetry::LinkState& in, const Topology& topology) {
   const Link link{read_node(in.from()), read_node(in.to())};
-  if (!shape.contains(link) || in.condition() > static_cast<uint32_t>(Condition::kBlackholed)) {
+  if (!topology.has_cable(link.from, link.to) ||
+      in.condition() > static_cast<uint32_t>(Condition::kBlackholed)) {
     return std::nullopt;
   }
   return LinkState{.link = link,
@@ -64,13 +65,25 @@ std::string describe_speed(const PortView& port) {
   return fmt::format("runs at {:.0f}% of its rate", port.speed * 100);
 }
 
-TelemetryStore::TelemetryStore(const Settings& settings)
+TelemetryStore::TelemetryStore(const Settings& settings, const Topology& topology)
     : shape_(settings.shape),
+      topology_(topology),
       link_rate_(settings.link_rate),
       rate_is_known_(!settings.rate_is_nominal),
       bytes_to_tell_speed_(static_cast<uint64_t>(settings.payload_bytes) * kPacketsToTellSpeed),
       nodes_(shape_),
-      events_(shape_) {}
+      events_(topology) {}
+
+void TelemetryStore::follow_topology() {
+  std::erase_if(links_, [&](const auto& entry) {
+    return !topology_.has_cable(entry.first.from, entry.first.to);
+  });
+  for (const NodeId node : shape_.nodes()) {
+    if (!topology_.contains(node)) nodes_[node] = {};
+    std::erase_if(nodes_[node].ports,
+                  [&](const auto& entry) { return !topology_.has_cable(node, entry.first); });
+  }
+}
 
 void TelemetryStore::take_answer(NodeId node, pb::Answer&& answer, Instant now) {
   NodeView& view = nodes_[node];
@@ -112,7 +125,7 @@ void TelemetryStore::take_ports(NodeId node, const pb::Telemetry& fresh, Instant
   const double seconds = fresh.uptime_seconds() - view.telemetry.uptime_seconds();
   for (const pb::Telemetry::Port& counters : fresh.ports()) {
     const Link link{node, read_node(counters.neighbour())};
-    if (!shape_.contains(link.to)) continue;
+    if (!topology_.has_cable(link.from, link.to)) continue;
     PortView& port = view.ports[link.to];
     if (view.reported && seconds > 0 && counters.bytes_sent() >= port.counters.bytes_sent()) {
       port.load = static_cast<double>(counters.bytes_sent() - port.counters.bytes_sent()) /
@@ -147,7 +160,7 @@ void TelemetryStore::measure_speed(PortView& port) const {
 void TelemetryStore::take_links(NodeId node, const pb::Telemetry& fresh, Instant now) {
   std::map<Link, LinkView> reported;
   for (const pb::Telemetry::LinkState& in : fresh.links()) {
-    if (const std::optional<LinkState> state = read_link(in, shape_)) {
+    if (const std::optional<LinkState> state = read_link(in, topology_)) {
       reported[state->link] = {*state, time_of(in.age_seconds(), now), node};
     }
   }
@@ -250,7 +263,7 @@ std::set<Link> TelemetryStore::dark_links() const {
   for (const NodeId node : shape_.nodes()) {
     for (const uint32_t bits : nodes_[node].telemetry.dark_links()) {
       const Link link = Link::from_bits(bits);
-      if (!shape_.contains(link.from) || !shape_.contains(link.to)) continue;
+      if (!topology_.has_cable(link.from, link.to)) continue;
       const NodeId other = link.from == node ? link.to : link.from;
       if (other.is_host() || nodes_[other].reported <= nodes_[node].reported) links.insert(link);
     }

@@ -69,7 +69,9 @@ class TelemetryStore {
  public:
   using StepKey = std::pair<uint64_t, uint64_t>;  // The group and the sequence number.
 
-  explicit TelemetryStore(const Settings& settings);
+  // `topology` must outlive it. After that has changed, follow_topology() forgets what is gone.
+  TelemetryStore(const Settings& settings, const Topology& topology);
+  void follow_topology();
 
   void take_answer(NodeId node, pb::Answer&& answer, Instant now);
   void take_counters(NodeId node, const pb::Telemetry& fresh, Instant now);  // A switch's.
@@ -102,6 +104,7 @@ class TelemetryStore {
   void take_steps(NodeId node, const pb::Telemetry& fresh, Instant now);
 
   const Shape shape_;
+  const Topology& topology_;
   const Rate link_rate_;
   const bool rate_is_known_;
   const uint64_t bytes_to_tell_speed_;

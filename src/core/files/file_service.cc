@@ -176,13 +176,13 @@ Status FileService::check(const FileRequest& request) const {
                                  : outgoing_.size() - outgoing_.count(request.id);
   if (others >= kMostTransfers) {
     return Error{ErrorCode::kUnavailable,
-                 fmt::format("host{} is busy with {} files already; wait for one to finish",
-                             context_.self, others)};
+                 fmt::format("{} is busy with {} files already; wait for one to finish",
+                             host_name(context_.self), others)};
   }
   if (!is_query && context_.background_jobs.size() >= kMostBackgroundJobs) {
-    return Error{
-        ErrorCode::kStorage,
-        fmt::format("the disk of host{} does not respond; mend it, and send again", context_.self)};
+    return Error{ErrorCode::kStorage,
+                 fmt::format("the disk of {} does not respond; mend it, and send again",
+                             host_name(context_.self))};
   }
   return is_query ? Status() : check_file_name(request.name);
 }

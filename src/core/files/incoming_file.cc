@@ -30,18 +30,18 @@ files::Answer failure(ErrorCode code, const std::string& message) {
 files::Answer explain(Journal::Outcome outcome, HostId self) {
   if (outcome == Journal::IN_DOUBT) {
     return failure(ErrorCode::kStorage,
-                   fmt::format("host{} was interrupted as it gave the file its name, and the file "
+                   fmt::format("{} was interrupted as it gave the file its name, and the file "
                                "is gone: it may or may not have been delivered; if it is still "
                                "wanted, send it under a new identity",
-                               self));
+                               host_name(self)));
   }
   const char* const reason = outcome == Journal::CANCELLED
                                  ? "the transfer was cancelled"
                                  : "a newer file has taken its name since it was first sent";
-  files::Answer answer = failure(
-      ErrorCode::kAborted, fmt::format("host{} will never save the file, because {}; if it is "
-                                       "still wanted, send it under a new identity",
-                                       self, reason));
+  files::Answer answer =
+      failure(ErrorCode::kAborted, fmt::format("{} will never save the file, because {}; if it is "
+                                               "still wanted, send it under a new identity",
+                                               host_name(self), reason));
   answer.set_state(files::Answer::CANCELLED);
   return answer;
 }
@@ -71,9 +71,9 @@ void IncomingFile::receive(const files::Offer& offer, Instant now) {
   if (is_same_session && offer.nonce().serial() <= offer_.nonce().serial()) return;
   if (offer.has_manifest() && file_.is_other_than(offer.manifest())) {
     const std::string message = fmt::format(
-        "host{} knows this identity as that of another file, of {} bytes; send "
+        "{} knows this identity as that of another file, of {} bytes; send "
         "this one under a new identity",
-        context_.self, file_.manifest().size());
+        host_name(context_.self), file_.manifest().size());
     return answer_offer(context_, sender_, offer, failure(ErrorCode::kMismatch, message), now);
   }
   offer_ = offer;
@@ -162,9 +162,9 @@ files::Answer IncomingFile::make_answer() const {
   if (!status_) {
     const Error& error = status_.error();
     return failure(error.code,
-                   fmt::format("host{} cannot save the file: {}; once that is mended, send it "
+                   fmt::format("{} cannot save the file: {}; once that is mended, send it "
                                "again under the same identity",
-                               context_.self, error.message));
+                               host_name(context_.self), error.message));
   }
   files::Answer answer;
   if (file_.stage() != Stage::kConcluded) {

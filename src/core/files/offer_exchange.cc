@@ -122,16 +122,16 @@ Error OfferExchange::silence(Instant now) const {
   if (std::optional<Error> error = absence.explain(context_.self, now)) return *error;
   if (was_cut_off(now)) {
     return {ErrorCode::kTimedOut,
-            fmt::format("host{} could not reach host{} in {:g} s, because it was itself cut off; "
-                        "check its link to leaf{}, and that the controller runs, then try again",
-                        context_.self, receiver_, to_seconds(timeout_),
-                        context_.settings.shape.leaf_of(context_.self)),
+            fmt::format("{} could not reach {} in {:g} s, because it was itself cut off; "
+                        "check its link to {}, and that the controller runs, then try again",
+                        host_name(context_.self), host_name(receiver_), to_seconds(timeout_),
+                        NodeId::leaf(context_.settings.shape.leaf_of(context_.self)).name()),
             context_.self};
   }
   return {ErrorCode::kTimedOut,
-          fmt::format("host{} has not answered host{} for {:g} s; see that it runs, that the "
+          fmt::format("{} has not answered {} for {:g} s; see that it runs, that the "
                       "links of both are up and that its disk responds, then try again",
-                      receiver_, context_.self, to_seconds(timeout_)),
+                      host_name(receiver_), host_name(context_.self), to_seconds(timeout_)),
           receiver_};
 }
 

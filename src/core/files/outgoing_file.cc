@@ -78,9 +78,10 @@ bool OutgoingFile::join(const FileRequest& request, Instant now) {
 }
 
 void OutgoingFile::abandon(Instant now) {
-  finish(Error{ErrorCode::kAborted, fmt::format("host{} has cancelled sending {}", context_.self,
-                                                journal_.manifest().name())},
-         now);
+  finish(
+      Error{ErrorCode::kAborted, fmt::format("{} has cancelled sending {}",
+                                             host_name(context_.self), journal_.manifest().name())},
+      now);
 }
 
 void OutgoingFile::receive(HostId from, const files::Answer& answer, Instant now) {
@@ -298,14 +299,16 @@ Error OutgoingFile::explain_timeout(Instant now) const {
   if (stream_error_ && !is_receivers_disk) return *stream_error_;
   if (is_silent || exchange_.was_cut_off(now)) return exchange_.silence(now);
   return {ErrorCode::kTimedOut,
-          fmt::format("host{} answers, but has saved no more of {} for {:g} s; check its disk",
-                      journal_.receiver(), journal_.manifest().name(), to_seconds(timeout())),
+          fmt::format("{} answers, but has saved no more of {} for {:g} s; check its disk",
+                      host_name(journal_.receiver()), journal_.manifest().name(),
+                      to_seconds(timeout())),
           journal_.receiver()};
 }
 
 Error OutgoingFile::local_trouble(const Error& cause) const {
   return {cause.code,
-          fmt::format("host{} cannot send {}: {}", context_.self, journal_.source(), cause.message),
+          fmt::format("{} cannot send {}: {}", host_name(context_.self), journal_.source(),
+                      cause.message),
           context_.self};
 }
 

@@ -32,13 +32,6 @@ void FabricMap::install(const PathSet& paths) {
   }
 }
 
-bool FabricMap::knows(Link link) const {
-  const auto [leaf, other] = link.from.is_leaf() ? link : link.reversed();
-  if (!leaf.is_leaf() || leaf.index() >= leaves()) return false;
-  return other.is_host() ? knows(other.index()) && leaf_of(other.index()) == leaf.index()
-                         : other.is_spine();
-}
-
 HostId FabricMap::prober_of(Link link, int turn) const {
   const auto [leaf, other] = link.from.is_leaf() ? link : link.reversed();
   if (other.is_host()) return other.index();

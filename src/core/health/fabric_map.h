@@ -43,7 +43,7 @@ class FabricMap {
   bool knows(HostId host) const {
     return paths_ != nullptr && host < paths_->leaf_of.size() && leaf_of(host) != kNoLeaf;
   }
-  bool knows(Link link) const;
+  bool knows(Link link) const { return paths_ != nullptr && paths_->has_link(link); }
 
   NodeId self() const { return NodeId::host(self_); }
   LeafId own_leaf() const { return leaf_of(self_); }

@@ -61,6 +61,14 @@ void LinkTable::merge(const LinkState& state, Instant now) {
   observer_.link_changed(state, now);
 }
 
+void LinkTable::keep_only(const PathSet& paths) {
+  std::erase_if(entries_, [&](const auto& entry) {
+    if (paths.has_link(entry.first)) return false;
+    digest_ ^= hash_of(entry.second.state);
+    return true;
+  });
+}
+
 std::vector<LinkState> LinkTable::states() const {
   std::vector<LinkState> states;
   states.reserve(entries_.size());

@@ -9,7 +9,7 @@
 #include "core/settings/observer.h"
 #include "core/settings/timing.h"
 #include "core/topology/link_state.h"
-#include "core/topology/path.h"
+#include "core/topology/path_set.h"
 
 namespace weft {
 
@@ -32,6 +32,10 @@ class LinkTable {
 
   // Takes another host's, unless it is old news.
   void merge(const LinkState& state, Instant now);
+
+  // Forgets the links that a new path set no longer has. Nobody would ever clear them, and a host
+  // that restarts would never learn them, so tables would differ for good.
+  void keep_only(const PathSet& paths);
 
   // The states that have changed since the last call.
   std::vector<LinkState> take_changes() { return std::exchange(changes_, {}); }

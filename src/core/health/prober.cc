@@ -57,6 +57,16 @@ void Prober::probe_next_cable(Instant now) {
   test_of(up, now).limit_to_patrol();
 }
 
+void Prober::follow_map(Instant now) {
+  const auto is_gone = [this](const auto& entry) { return !map_.own_cable_of(entry.first); };
+  std::erase_if(tests_, is_gone);
+  std::erase_if(next_probation_, is_gone);
+  for (const LinkState& state : links_.states()) {
+    const std::optional<Link> up = map_.own_cable_of(state.link);
+    if (up && !next_probation_.contains(*up)) schedule_probation(*up, now);
+  }
+}
+
 void Prober::link_changed(const LinkState& state, Instant now) {
   if (const std::optional<Link> up = map_.own_cable_of(state.link)) {
     // What has convicted one direction may be about to convict the other too.

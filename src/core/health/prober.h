@@ -21,6 +21,9 @@ class Prober {
   // Tests the next cable in turn, for faults that no data has met.
   void probe_next_cable(Instant now);
 
+  // The map has a new path set, in which cables may have come or gone.
+  void follow_map(Instant now);
+
   void link_changed(const LinkState& state, Instant now);
   void probe_returned(const Packet& probe, Instant arrived_at, Instant now);
 

@@ -136,6 +136,8 @@ void Host::recall_completed(GroupId group, Incarnation incarnation, uint64_t fir
 
 void Host::install(PathSet paths, Instant now) {
   members_ = static_cast<int>(std::count(paths.members.begin(), paths.members.end(), true));
+  if (paths.labels != steering_.paths().path_set().labels) observer_.labels_changed(paths.labels);
+  transport_.set_census(paths.census(self_));
   steering_.install(std::move(paths), now);
   transport_.start_waiting_operations(now);
 }

@@ -3,6 +3,7 @@
 #include <cstdint>
 
 #include "core/base/time.h"
+#include "core/topology/labels.h"
 #include "core/topology/link_state.h"
 
 namespace weft {
@@ -23,6 +24,9 @@ class Observer {
 
   // A dated packet has been found fresh, and this node is about to act on it.
   virtual void packet_admitted(const Packet& /*packet*/) {}
+
+  // A new cabling plan has changed the names or addresses of nodes.
+  virtual void labels_changed(const Labels& /*labels*/) {}
 
   // The receiver of outgoing stream number `stream` has confirmed all below `offset` as saved.
   virtual void stream_acknowledged(const OperationId& /*operation*/, int /*stream*/,

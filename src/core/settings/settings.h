@@ -4,6 +4,7 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "core/base/rate.h"
 #include "core/base/result.h"
@@ -78,6 +79,10 @@ struct Settings {
   int paths_in_use = 0;            // For each destination. 0 means all of them.
   std::string policy = "weft";
   int controllers = 1;  // More than one means standbys.
+
+  // By host: whether this machine's copy of the cabling plan has it. These are the ones that a host
+  // asks for its paths when it starts. Empty means all.
+  std::vector<bool> planned_hosts;
 
   // Whether the controller reads the switches' counters and light. Only the lab's switches answer.
   bool polls_switches = true;

@@ -42,18 +42,29 @@ void Timing::set_round_trip(Duration measured, Duration deviation) {
   const double caution = std::max(sluggishness(), 1.0);
   steering_loop =
       std::max(feedback, std::min(scaled(feedback, caution), kPacketsInCalmSteering * packet));
+  set_harmless_loads();
+}
+
+void Timing::set_census(const Census& counted) {
+  census = counted;
+  set_harmless_loads();
+}
+
+void Timing::set_harmless_loads() {
+  const double caution = std::max(sluggishness(), 1.0);
+  const int neighbours = std::max(census.hosts_on_leaf - 1, 2);
   // A queue that drains an eighth faster than the next link lasts eight times its length. And by
   // chance alone, a packet may find one from each neighbour ahead of it.
-  harmless_queue = std::max(scaled(kLongestOverload / 8, 1 / caution), neighbours_ * packet);
-  harmless_imbalance = std::max(1 / sluggishness(), 1 + kImbalancePerNeighbour * neighbours_);
+  harmless_queue = std::max(scaled(kLongestOverload / 8, 1 / caution), neighbours * packet);
+  harmless_imbalance = std::max(1 / sluggishness(), 1 + kImbalancePerNeighbour * neighbours);
 }
 
 Timing::Timing(const Settings& settings)
-    : packet(settings.packet_time()),
+    : census{settings.shape.hosts(), settings.shape.hosts_per_leaf, settings.shape.spines},
+      packet(settings.packet_time()),
       batch(scaled(packet, settings.tuning.ack_every)),
       full_queue(settings.link_rate.time_for(settings.buffer_bytes)),
       longest_unit(scaled(full_queue, settings.tuning.buffer_part)),
-      neighbours_(std::max(settings.shape.hosts_per_leaf - 1, 2)),
       stall_allowance_(settings.stall_allowance),
       configured_round_trip_(settings.base_round_trip() + batch) {
   set_round_trip(configured_round_trip_, 0s);

@@ -3,6 +3,7 @@
 #include "core/base/time.h"
 #include "core/settings/settings.h"
 #include "core/topology/link_state.h"
+#include "core/topology/path_set.h"
 
 namespace weft {
 
@@ -14,6 +15,9 @@ struct Timing {
   // Works out again the intervals that follow from the round trip, which at first is only a guess.
   void set_round_trip(Duration measured, Duration deviation);
 
+  // The same for those that follow from the cabling, which until a path set comes is the full grid.
+  void set_census(const Census& counted);
+
   // For how long a failed link must be probed without trouble: twice as long with each relapse.
   // [5 ms, or 12 ms if it was lossy; 0.5 s, or 1.2 s]
   Duration probation(const LinkState& state) const;
@@ -21,6 +25,8 @@ struct Timing {
   // For how long a wrong rate lasts before feedback has put it right, as a multiple of the longest
   // overload that is promised. Above 1, hosts keep that promise only by not making the mistake.
   double sluggishness() const;
+
+  Census census;
 
   Duration packet;        // A full packet on one link. [85 ns, 135 us]
   Duration batch;         // The packets that one acknowledgement covers.
@@ -49,7 +55,8 @@ struct Timing {
   Duration packet_lifetime;  // [1 s, 1 s]
 
  private:
-  int neighbours_;  // The other hosts that share a leaf's links, but no fewer than two.
+  void set_harmless_loads();
+
   Duration stall_allowance_;
   Duration configured_round_trip_;
 };

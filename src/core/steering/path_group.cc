@@ -16,7 +16,6 @@ PathGroup::PathGroup(const Settings& settings, const Timing& timing,
     : tuning_(settings.tuning),
       timing_(timing),
       most_in_use_(settings.paths()),
-      paths_for_full_rate_(std::min(settings.shape.hosts_per_leaf, settings.shape.spines)),
       chooser_(std::move(chooser)),
       samples_(settings),
       control_turn_(static_cast<uint32_t>(phase)),
@@ -145,8 +144,9 @@ void PathGroup::select() {
   std::vector<PathId> usable;
   std::ranges::copy_if(order_, std::back_inserter(usable),
                        [&](PathId id) { return tier_of(id) == best; });
-  fair_share_ = static_cast<double>(std::max<size_t>(usable.size(), 1)) /
-                static_cast<double>(paths_for_full_rate_);
+  const Census& census = timing_.census;
+  const int paths_for_full_rate = std::clamp(census.uplinks, 1, census.hosts_on_leaf);
+  fair_share_ = static_cast<double>(std::max<size_t>(usable.size(), 1)) / paths_for_full_rate;
 
   // The label of a usable path may be wrong too. So control packets keep to those that were proven,
   // and get the answers that put the labels right.

@@ -102,7 +102,6 @@ class PathGroup {
   const Tuning& tuning_;
   const Timing& timing_;
   size_t most_in_use_;
-  size_t paths_for_full_rate_;
   std::unique_ptr<PathChooser> chooser_;
   SampleLine samples_;
 

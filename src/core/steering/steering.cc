@@ -20,8 +20,10 @@ Steering::Steering(const Settings& settings, const Timing& timing, HostId self, 
       packets_(random_.below(kPacketsPerRoutineProbe)) {}
 
 void Steering::install(PathSet paths, Instant now) {
+  links_.keep_only(paths);
   paths_.install(std::move(paths));
   map_.install(paths_.path_set());
+  prober_.follow_map(now);
   gossip_.start(now);
   if (idle_check_at_ == kNever) idle_check_at_ = now + scaled(timing_.idle_check, random_.unit());
   wake(now);

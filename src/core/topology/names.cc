@@ -5,17 +5,37 @@
 
 #include "core/base/invalid.h"
 #include "core/base/text.h"
+#include "core/topology/labels.h"
 
 namespace weft {
 namespace {
 
-constexpr std::string_view kJoints = ">-";
+// Where the names of a link's two ends meet. A name may have dashes of its own.
+size_t find_joint(std::string_view text) {
+  if (const size_t arrow = text.find('>'); arrow != std::string_view::npos) return arrow;
+  size_t best = text.find('-');
+  for (size_t dash = best; dash != std::string_view::npos; dash = text.find('-', dash + 1)) {
+    if (!NodeId::parse(text.substr(0, dash))) continue;
+    if (NodeId::parse(text.substr(dash + 1))) return dash;
+    best = dash;
+  }
+  return best;
+}
+
+Error not_in_cabling(std::string_view kind, std::string_view text) {
+  return invalid("there is no {} \"{}\"; `weft cabling show` lists those that there are", kind,
+                 text);
+}
 
 }  // namespace
 
 Result<NodeId> parse_node(std::string_view text, const Shape& shape) {
   const std::optional<NodeId> node = NodeId::parse(text);
   if (node && (node->is_controller() || shape.contains(*node))) return *node;
+  return has_given_names() ? not_in_cabling("node", text) : no_such_number(text, shape);
+}
+
+Error no_such_number(std::string_view text, const Shape& shape) {
   return invalid(
       "there is no node \"{}\"; name one of host0 to host{}, leaf0 to leaf{}, spine0 to spine{}, "
       "or controller",
@@ -25,16 +45,17 @@ Result<NodeId> parse_node(std::string_view text, const Shape& shape) {
 Result<HostId> parse_host(std::string_view text, const Shape& shape) {
   const std::optional<NodeId> node = NodeId::parse(text);
   if (node && node->is_host() && shape.contains(*node)) return node->index();
+  if (has_given_names()) return not_in_cabling("host", text);
   return invalid("there is no host \"{}\"; this fabric has host0 to host{}", text,
                  shape.hosts() - 1);
 }
 
 bool names_a_link(std::string_view text) {
-  return text.find_first_of(kJoints) != std::string_view::npos;
+  return !NodeId::parse(text) && find_joint(text) != std::string_view::npos;
 }
 
 Result<std::vector<Link>> parse_link(std::string_view text, const Shape& shape) {
-  const size_t middle = text.find_first_of(kJoints);
+  const size_t middle = find_joint(text);
   if (middle == std::string_view::npos) {
     return invalid(
         "\"{}\" is not a link; write \"leaf0>spine0\" for one direction, or \"leaf0-spine0\" for "
@@ -60,6 +81,12 @@ Result<std::vector<HostId>> parse_hosts(std::string_view text, const Shape& shap
   for (size_t begin = 0; begin <= text.size();) {
     const size_t end = std::min(text.find(',', begin), text.size());
     const std::string_view range = trimmed(text.substr(begin, end - begin));
+    begin = end + 1;
+    if (const std::optional<NodeId> named = NodeId::parse(range);
+        named && named->is_host() && shape.contains(*named)) {
+      hosts.insert(named->index());
+      continue;
+    }
     std::string_view rest = range;
     const int first = take_number(rest, "").value_or(-1);
     const int last = take_number(rest, "-").value_or(first);
@@ -75,7 +102,6 @@ Result<std::vector<HostId>> parse_hosts(std::string_view text, const Shape& shap
     for (int64_t host = first; host <= last; host += stride) {
       hosts.insert(static_cast<HostId>(host));
     }
-    begin = end + 1;
   }
   return std::vector(hosts.begin(), hosts.end());
 }

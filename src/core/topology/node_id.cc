@@ -1,6 +1,7 @@
 #include "core/topology/node_id.h"
 
 #include "core/base/text.h"
+#include "core/topology/labels.h"
 
 namespace weft {
 namespace {
@@ -13,6 +14,16 @@ std::optional<int> number_after(std::string_view prefix, std::string_view name, 
 }  // namespace
 
 std::optional<NodeId> NodeId::parse(std::string_view name) {
+  const std::optional<NodeId> named = node_given_name(name);
+  return named ? named : parse_numbered(name);
+}
+
+std::string NodeId::name() const {
+  const std::string* given = given_name(*this);
+  return given != nullptr ? *given : numbered_name();
+}
+
+std::optional<NodeId> NodeId::parse_numbered(std::string_view name) {
   if (name == "controller") return controller();
   if (auto index = number_after("host", name, kMostHosts)) return host(*index);
   if (auto index = number_after("leaf", name, kMostSwitchesPerTier)) return leaf(*index);
@@ -23,7 +34,7 @@ std::optional<NodeId> NodeId::parse(std::string_view name) {
   return std::nullopt;
 }
 
-std::string NodeId::name() const {
+std::string NodeId::numbered_name() const {
   const std::string number = std::to_string(index());
   if (is_host()) return "host" + number;
   if (is_leaf()) return "leaf" + number;

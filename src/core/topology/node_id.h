@@ -31,7 +31,11 @@ class NodeId {
     return node;
   }
 
-  // Reads "host5", "leaf3", "spine7", "controller" or, for a standby, "controller1".
+  // "host5", "leaf3", "spine7", "controller" or, for a standby, "controller1".
+  static std::optional<NodeId> parse_numbered(std::string_view name);
+  std::string numbered_name() const;
+
+  // The name that the cabling plan gives it (labels.h) or, failing that, its numbered one.
   static std::optional<NodeId> parse(std::string_view name);
   std::string name() const;
 
@@ -54,6 +58,10 @@ class NodeId {
 
   uint16_t bits_ = 0;
 };
+
+inline std::string host_name(int host) {
+  return NodeId::host(host).name();
+}
 
 // One direction of a cable.
 struct Link {

@@ -41,13 +41,31 @@ bool PathPlan::is_valid(const Shape& shape) const {
     return is_valid_square(*this, leaf, shape) &&
            std::ranges::all_of(leaf.hosts, [&](HostId host) { return mark_once(placed, host); });
   };
-  return std::ssize(leaves) == shape.leaves && std::ranges::all_of(leaves, is_valid_leaf) &&
+  const auto is_valid_label = [&](const auto& entry) {
+    return shape.contains(entry.first) && is_plain_name(entry.second.name);
+  };
+  return std::ranges::all_of(labels, is_valid_label) && std::ssize(leaves) == shape.leaves &&
+         std::ranges::all_of(leaves, is_valid_leaf) &&
          std::ranges::all_of(routes, [&](const Route& one) { return is_valid_route(one, shape); });
 }
 
 bool PathPlan::has_host(HostId host) const {
   return std::ranges::any_of(
       leaves, [&](const Leaf& leaf) { return std::ranges::count(leaf.hosts, host) > 0; });
+}
+
+Topology PathPlan::topology() const {
+  Topology topology;
+  for (int index = 0; index < std::ssize(leaves); ++index) {
+    const NodeId leaf = NodeId::leaf(index);
+    for (const HostId host : leaves[index].hosts) topology.add_cable(leaf, NodeId::host(host));
+    for (const uint16_t route : leaves[index].routes) {
+      topology.add_cable(leaf, routes[route].via.front());
+    }
+  }
+  topology.set_version(version);
+  for (const auto& [node, label] : labels) topology.set_label(node, label);
+  return topology;
 }
 
 std::vector<Path> PathPlan::paths_between(LeafId from, LeafId to, size_t row) const {
@@ -72,6 +90,13 @@ PathSet PathPlan::paths_of(HostId host, const Shape& shape) const {
   for (size_t leaf = 0; leaf < leaves.size(); ++leaf) {
     for (const HostId each : leaves[leaf].hosts) paths.leaf_of[each] = static_cast<LeafId>(leaf);
   }
+  paths.spines_of.assign(leaves.size(), std::vector<bool>(shape.spines));
+  for (size_t leaf = 0; leaf < leaves.size(); ++leaf) {
+    for (const uint16_t route : leaves[leaf].routes) {
+      paths.spines_of[leaf][routes[route].via.front().index()] = true;
+    }
+  }
+  paths.labels = labels;
   const LeafId home = paths.leaf_of[host];
   const size_t row = std::ranges::find(leaves[home].hosts, host) - leaves[home].hosts.begin();
   for (size_t leaf = 0; leaf < leaves.size(); ++leaf) {

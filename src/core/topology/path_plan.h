@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "core/topology/path_set.h"
+#include "core/topology/topology.h"
 
 namespace weft {
 
@@ -33,11 +34,18 @@ struct PathPlan {
   std::vector<Route> routes;
   std::vector<Leaf> leaves;
 
+  // Those of the topology that it was made from.
+  CablingVersion version;
+  Labels labels;
+
   // Whether it is consistent, and names only nodes and links that `shape` has numbers for. The
   // functions below need that.
   bool is_valid(const Shape& shape) const;
 
   bool has_host(HostId host) const;
+
+  // What it was made from. So a controller that has lost its disk gets that back from any host.
+  Topology topology() const;
 
   // The paths between two leaves, in the order of the source's `row`th host.
   std::vector<Path> paths_between(LeafId from, LeafId to, size_t row = 0) const;

@@ -1,14 +1,23 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <vector>
 
+#include "core/topology/labels.h"
 #include "core/topology/path.h"
 #include "core/topology/shape.h"
 
 namespace weft {
 
 inline constexpr LeafId kNoLeaf = 0xffff;
+
+// How much of a fabric exists, as one host sees it.
+struct Census {
+  int hosts = 0;
+  int hosts_on_leaf = 0;  // Its own leaf.
+  int uplinks = 0;        // Of that leaf.
+};
 
 // What the controller hands to one host: all that it knows of the fabric's topology.
 //
@@ -27,12 +36,33 @@ struct PathSet {
   // By host: the leaf that it hangs on, or kNoLeaf if the fabric has no such host.
   std::vector<LeafId> leaf_of;
 
+  // By leaf and then spine: whether a cable joins them.
+  std::vector<std::vector<bool>> spines_of;
+
+  Labels labels;
+
   // Directions that an operator has taken out of use.
   std::vector<Link> drained;
 
   // It may lack members: it comes from a disk or from another host, or from a controller that has
   // lost its record. No host is refused then.
   bool may_be_old = false;
+
+  // `link` may come straight from a packet.
+  bool has_link(Link link) const {
+    const auto [leaf, other] = link.from.is_leaf() ? link : link.reversed();
+    if (!leaf.is_leaf() || leaf.index() >= spines_of.size()) return false;
+    const size_t index = other.index();
+    if (other.is_host()) return index < leaf_of.size() && leaf_of[index] == leaf.index();
+    const std::vector<bool>& spines = spines_of[leaf.index()];
+    return other.is_spine() && index < spines.size() && spines[index];
+  }
+
+  Census census(HostId self) const {
+    return {static_cast<int>(std::ssize(leaf_of) - std::ranges::count(leaf_of, kNoLeaf)),
+            static_cast<int>(std::ranges::count(leaf_of, leaf_of[self])),
+            static_cast<int>(std::ranges::count(spines_of[leaf_of[self]], true))};
+  }
 
   bool operator==(const PathSet&) const = default;
 };

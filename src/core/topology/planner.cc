@@ -22,7 +22,7 @@ void shuffle_square(PathPlan::Leaf& leaf, uint64_t seed) {
 }  // namespace
 
 PathPlan make_plan(const Topology& topology, const Shape& shape) {
-  PathPlan plan;
+  PathPlan plan{.version = topology.version(), .labels = topology.labels()};
   plan.leaves.resize(shape.leaves);
   for (const NodeId node : topology.switches()) {
     WEFT_CHECK(shape.contains(node));

@@ -11,7 +11,10 @@ namespace weft {
 using Port = int;
 inline constexpr Port kNoPort = -1;
 
-// A two-tier fabric: every leaf has one cable to every spine, and every host one to its leaf.
+// How a two-tier fabric numbers its nodes and ports: as if every leaf had all its hosts, and a
+// cable to every spine. Which of them exist is for a Topology to say, and may change while jobs
+// run. The shape never changes, so tables are sized by it, and a host's number always tells its
+// leaf.
 struct Shape {
   int leaves = 0;
   int spines = 0;

@@ -21,8 +21,14 @@ void Topology::add_cable(NodeId one, NodeId other) {
 void Topology::remove_cable(NodeId one, NodeId other) {
   for (const Link link : {Link{one, other}, Link{other, one}}) {
     neighbours_[link.from].erase(link.to);
-    if (neighbours_[link.from].empty()) neighbours_.erase(link.from);
+    if (!neighbours_[link.from].empty()) continue;
+    neighbours_.erase(link.from);
+    labels_.erase(link.from);
   }
+}
+
+void Topology::remove_node(NodeId node) {
+  while (contains(node)) remove_cable(node, *neighbours(node).begin());
 }
 
 const std::set<NodeId>& Topology::neighbours(NodeId node) const {
@@ -31,20 +37,30 @@ const std::set<NodeId>& Topology::neighbours(NodeId node) const {
   return found == neighbours_.end() ? kNone : found->second;
 }
 
-std::vector<NodeId> Topology::hosts() const {
-  std::vector<NodeId> hosts;
+std::vector<NodeId> Topology::nodes_that(bool (NodeId::*is_wanted)() const) const {
+  std::vector<NodeId> nodes;
   for (const auto& [node, neighbours] : neighbours_) {
-    if (node.is_host()) hosts.push_back(node);
+    if ((node.*is_wanted)()) nodes.push_back(node);
   }
-  return hosts;
+  return nodes;
 }
 
-std::vector<NodeId> Topology::switches() const {
-  std::vector<NodeId> switches;
-  for (const auto& [node, neighbours] : neighbours_) {
-    if (node.is_switch()) switches.push_back(node);
+std::vector<NodeId> Topology::hosts_on(NodeId leaf) const {
+  const std::set<NodeId>& all = neighbours(leaf);
+  return {all.lower_bound(NodeId::host(0)), all.end()};
+}
+
+std::vector<Link> Topology::cables() const {
+  std::vector<Link> cables;
+  for (const NodeId leaf : leaves()) {
+    for (const NodeId other : neighbours(leaf)) cables.push_back({leaf, other});
   }
-  return switches;
+  return cables;
+}
+
+Label Topology::label_of(NodeId node) const {
+  const auto found = labels_.find(node);
+  return found == labels_.end() ? Label{node.numbered_name()} : found->second;
 }
 
 }  // namespace weft

@@ -4,11 +4,30 @@
 #include <set>
 #include <vector>
 
+#include "core/topology/labels.h"
 #include "core/topology/shape.h"
 
 namespace weft {
 
-// How a fabric is cabled: a graph of hosts and switches. Only the controller holds one. Leaves may
+// Orders the cablings of one fabric.
+struct CablingVersion {
+  // Drawn when the fabric is made, so that what an earlier fabric left on a disk never seems newer.
+  uint32_t origin = 0;
+  uint32_t number = 0;  // 0 is the full grid of a fabric that has no cabling plan.
+
+  bool is_after(CablingVersion other) const {
+    return origin == other.origin && number > other.number;
+  }
+
+  static CablingVersion from_bits(uint64_t bits) {
+    return {static_cast<uint32_t>(bits >> 32), static_cast<uint32_t>(bits)};
+  }
+  uint64_t bits() const { return uint64_t{origin} << 32 | number; }
+
+  bool operator==(const CablingVersion&) const = default;
+};
+
+// How a fabric is cabled: a graph of hosts and switches. Leaves may
 // have different numbers of hosts, and need not have a cable to every spine.
 class Topology {
  public:
@@ -17,6 +36,7 @@ class Topology {
 
   void add_cable(NodeId one, NodeId other);
   void remove_cable(NodeId one, NodeId other);
+  void remove_node(NodeId node);
 
   // A node belongs to the fabric while it has a cable.
   bool contains(NodeId node) const { return neighbours_.contains(node); }
@@ -25,11 +45,31 @@ class Topology {
   NodeId leaf_of(HostId host) const { return *neighbours_.at(NodeId::host(host)).begin(); }
 
   // Each in rising order.
-  std::vector<NodeId> hosts() const;
-  std::vector<NodeId> switches() const;
+  std::vector<NodeId> hosts() const { return nodes_that(&NodeId::is_host); }
+  std::vector<NodeId> leaves() const { return nodes_that(&NodeId::is_leaf); }
+  std::vector<NodeId> spines() const { return nodes_that(&NodeId::is_spine); }
+  std::vector<NodeId> switches() const { return nodes_that(&NodeId::is_switch); }
+  std::vector<NodeId> hosts_on(NodeId leaf) const;
+
+  // Each cable once, as the direction that leads away from its leaf.
+  std::vector<Link> cables() const;
+
+  CablingVersion version() const { return version_; }
+  void set_version(CablingVersion version) { version_ = version; }
+
+  // Empty if nodes go by their numbers.
+  const Labels& labels() const { return labels_; }
+  void set_label(NodeId node, Label label) { labels_[node] = std::move(label); }
+  Label label_of(NodeId node) const;
+
+  bool operator==(const Topology&) const = default;
 
  private:
+  std::vector<NodeId> nodes_that(bool (NodeId::*is_wanted)() const) const;
+
   std::map<NodeId, std::set<NodeId>> neighbours_;
+  CablingVersion version_;
+  Labels labels_;
 };
 
 }  // namespace weft

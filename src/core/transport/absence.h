@@ -34,9 +34,9 @@ class Absence {
       return std::nullopt;
     }
     return Error{ErrorCode::kTimedOut,
-                 fmt::format("host{} was itself stopped for {:.3g} s; check what pauses or starves "
+                 fmt::format("{} was itself stopped for {:.3g} s; check what pauses or starves "
                              "its daemon",
-                             self, to_seconds(total_)),
+                             host_name(self), to_seconds(total_)),
                  self};
   }
 

@@ -17,11 +17,16 @@ Congestion::Congestion(const Settings& settings, Timing& timing)
       timing_(timing),
       round_trip_(timing),
       law_(settings, timing),
-      fabric_(law_, kFabricWindows, settings.shape.hosts_per_leaf),
+      fabric_(law_, kFabricWindows, timing.census.hosts_on_leaf),
       pacer_(settings, timing) {}
 
+void Congestion::set_census(const Census& census) {
+  if (census.hosts_on_leaf != timing_.census.hosts_on_leaf) fabric_.set_floor(census.hosts_on_leaf);
+  timing_.set_census(census);
+}
+
 Destination& Congestion::destination(HostId host, bool crosses_spines) {
-  const Destination fresh{host, crosses_spines, Window(law_, 1, settings_.shape.hosts()),
+  const Destination fresh{host, crosses_spines, Window(law_, 1, timing_.census.hosts),
                           DelayMeter(timing_)};
   return destinations_.try_emplace(host, fresh).first->second;
 }

@@ -157,17 +157,18 @@ Status Operation::receive_open(const Open& open, const Packet& packet, Instant n
     dissenter_ = packet.source.index();
     if (packet.attempt == 0) return {};
     if (open.description == request_.description) {
-      return Error{ErrorCode::kMismatch,
-                   fmt::format("{} and host{} plan \"{}\" differently; run one build of Weft, with "
-                               "one cluster file, on every host",
-                               packet.source.name(), context_.self, request_.description),
-                   dissenter_};
+      return Error{
+          ErrorCode::kMismatch,
+          fmt::format("{} and {} plan \"{}\" differently; run one build of Weft, with "
+                      "one cluster file, on every host",
+                      packet.source.name(), host_name(context_.self), request_.description),
+          dissenter_};
     }
     return Error{ErrorCode::kMismatch,
-                 fmt::format("ranks disagree about operation {}: {} calls \"{}\" but host{} calls "
+                 fmt::format("ranks disagree about operation {}: {} calls \"{}\" but {} calls "
                              "\"{}\"; make every rank call the same operations in the same order",
                              request_.id.sequence, packet.source.name(), open.description,
-                             context_.self, request_.description),
+                             host_name(context_.self), request_.description),
                  dissenter_};
   }
   if (!request_.is_file() &&

@@ -130,15 +130,15 @@ Error Operation::blame(HostId awaited, ErrorCode code, std::string message, Inst
   if (cause == nullptr) cause = warnings_.before_losing_touch(progress_.anywhere());
   if (cause == nullptr || cause->culprit == awaited) return {code, std::move(message), awaited};
   return {code,
-          fmt::format("{}; but first, host{} is held up: host{} {}", message, cause->witness,
-                      cause->culprit, cause->symptom),
+          fmt::format("{}; but first, {} is held up: {} {}", message, host_name(cause->witness),
+                      host_name(cause->culprit), cause->symptom),
           cause->culprit};
 }
 
 Error Operation::explain_timeout(const std::vector<Suspect>& suspects, Instant now) const {
   const std::string stalled =
-      fmt::format("{} made no progress on host{} for {:.3g} s", request_.description, context_.self,
-                  to_seconds(now - progress_.anywhere()));
+      fmt::format("{} made no progress on {} for {:.3g} s", request_.description,
+                  host_name(context_.self), to_seconds(now - progress_.anywhere()));
   if (std::optional<Error> error = absence_.explain(context_.self, now)) {
     error->message = fmt::format("{}: {}", stalled, error->message);
     return *error;
@@ -150,8 +150,8 @@ Error Operation::explain_timeout(const std::vector<Suspect>& suspects, Instant n
               context_.self};
     }
     return {ErrorCode::kUnavailable,
-            fmt::format("{}: host{} has not yet heard from any other; check its link to {}",
-                        stalled, context_.self, paths.own_leaf().name()),
+            fmt::format("{}: {} has not yet heard from any other; check its link to {}", stalled,
+                        host_name(context_.self), paths.own_leaf().name()),
             context_.self};
   }
   const std::vector<HostId> peers = awaited_peers();
@@ -161,22 +161,22 @@ Error Operation::explain_timeout(const std::vector<Suspect>& suspects, Instant n
   const HostId peer = suspects.empty() ? peers.front() : suspects.front().host;
   const std::string cut = explain_cut(peer);
   if (is_cut_off(now)) {
-    return {
-        ErrorCode::kTimedOut,
-        fmt::format("{}: host{} hears neither host{} nor its own echo; check its link to leaf{}{}",
-                    stalled, context_.self, peer, context_.settings.shape.leaf_of(context_.self),
-                    cut.empty() ? "" : "; also, " + cut),
-        context_.self};
+    return {ErrorCode::kTimedOut,
+            fmt::format("{}: {} hears neither {} nor its own echo; check its link to {}{}", stalled,
+                        host_name(context_.self), host_name(peer),
+                        NodeId::leaf(context_.settings.shape.leaf_of(context_.self)).name(),
+                        cut.empty() ? "" : "; also, " + cut),
+            context_.self};
   }
   if (suspects.empty()) {
     return blame(
         peer, ErrorCode::kTimedOut,
-        fmt::format("{}: it waits for host{}, {}", stalled, peer,
+        fmt::format("{}: it waits for {}, {}", stalled, host_name(peer),
                     cut.empty() ? "which is itself waiting; see weft status" : "but " + cut),
         now);
   }
   const Suspect& first = suspects.front();
-  std::string message = fmt::format("{}: host{} {}", stalled, peer,
+  std::string message = fmt::format("{}: {} {}", stalled, host_name(peer),
                                     cut.empty() ? first.symptom : "is cut off: " + cut);
   // If several peers, or its own echo too, have fallen silent, a later fault has probably hit this
   // host, and what it heard before that says more than their silence.

@@ -5,20 +5,19 @@
 namespace weft {
 
 Error rejoined_with_old_id(HostId host) {
-  return {
-      ErrorCode::kPeerLost,
-      fmt::format("a rank on host{} was lost, and another has joined in its place with the same "
-                  "group id: draw a new id, and form a new group",
-                  host),
-      host};
+  return {ErrorCode::kPeerLost,
+          fmt::format("a rank on {} was lost, and another has joined in its place with the same "
+                      "group id: draw a new id, and form a new group",
+                      host_name(host)),
+          host};
 }
 
 Error finished_without(HostId peer, HostId self, const Request& request) {
   return {
       ErrorCode::kMismatch,
-      fmt::format("host{} has already finished its part without host{}, which calls \"{}\": "
+      fmt::format("{} has already finished its part without {}, which calls \"{}\": "
                   "either their ranks disagree, or a rank has joined again with an old group id",
-                  peer, self, request.description),
+                  host_name(peer), host_name(self), request.description),
       self};
 }
 

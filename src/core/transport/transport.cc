@@ -37,9 +37,9 @@ Status Transport::check(const Request& request) const {
   if (const Error* failure = outcomes_.failure_of(request.id.group)) return *failure;
   if (operations_.contains(request.id) || outcomes_.succeeded_for(request.id)) {
     return Error{ErrorCode::kInvalid,
-                 fmt::format("host{} has already had operation {} of group {:016x}; draw a new id "
+                 fmt::format("{} has already had operation {} of group {:016x}; draw a new id "
                              "for each group",
-                             context_.self, request.id.sequence, request.id.group),
+                             host_name(context_.self), request.id.sequence, request.id.group),
                  context_.self};
   }
   for (const auto* streams : {&request.schedule.outgoing, &request.schedule.incoming}) {
@@ -87,9 +87,9 @@ void Transport::start(Operation& operation, Instant now) {
 
 Error Transport::refusal_of(HostId stranger) const {
   return {ErrorCode::kRefused,
-          fmt::format("host{} does not know host{}: start that host, and the controller if it is "
+          fmt::format("{} does not know {}: start that host, and the controller if it is "
                       "down, and try again",
-                      context_.self, stranger),
+                      host_name(context_.self), host_name(stranger)),
           stranger};
 }
 

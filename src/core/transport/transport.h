@@ -48,6 +48,8 @@ class Transport {
   // The error for a request to reach a host that is not a member.
   Error refusal_of(HostId stranger) const;
 
+  void set_census(const Census& census) { context_.congestion.set_census(census); }
+
   // To be called whenever is_ready() may have become true.
   void start_waiting_operations(Instant now);
 

@@ -14,7 +14,7 @@ Error name_ranks(Error error, const Roster& roster) {
   const HostId host = *error.culprit;
   if (roster.member_at(host) == Roster::kNoMember) return error;
   const std::span<const int> ranks = roster.ranks_of(roster.member_at(host));
-  error.message += fmt::format(" (host{} has rank {}{})", host,
+  error.message += fmt::format(" ({} has rank {}{})", host_name(host),
                                fmt::join(ranks.first(std::min(ranks.size(), kMostNamed)), ", "),
                                ranks.size() > kMostNamed ? " and more" : "");
   return error;

@@ -17,11 +17,10 @@ constexpr size_t kCacheLine = 64;
 }  // namespace
 
 Error rank_lost(int rank, HostId host) {
-  return {
-      ErrorCode::kPeerLost,
-      fmt::format("rank {} on host{} died, or gave up on its daemon, without leaving its group: "
-                  "form a new one",
-                  rank, host)};
+  return {ErrorCode::kPeerLost,
+          fmt::format("rank {} on {} died, or gave up on its daemon, without leaving its group: "
+                      "form a new one",
+                      rank, host_name(host))};
 }
 
 LocalOperation::LocalOperation(const Collective& collective, const Roster& roster, HostId self,

@@ -1,0 +1,252 @@
+#include "cabling/drawing.h"
+
+#include <cgraph.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <fstream>
+#include <memory>
+#include <set>
+#include <sstream>
+
+#include "cabling/line_finder.h"
+#include "core/base/invalid.h"
+#include "core/base/text.h"
+
+namespace weft::cabling {
+namespace {
+
+constexpr size_t kMostMistakesShown = 20;
+
+using Graph = std::unique_ptr<Agraph_t, int (*)(Agraph_t*)>;
+
+std::string attribute(void* object, std::string name) {
+  const char* value = agget(object, name.data());
+  return value != nullptr ? value : "";
+}
+
+// The library hands its complaints to a function that has no context.
+Result<Graph> parse(const std::string& text, const std::string& path) {
+  static std::string complaint;
+  complaint.clear();
+  agseterrf([](char* part) {
+    complaint += part;
+    return 0;
+  });
+  Graph graph(agmemread(text.c_str()), agclose);
+  if (graph && complaint.empty()) return graph;
+  std::ranges::replace(complaint, '\n', ' ');
+  return invalid(
+      "{}: {}; write each cable as \"leaf1\":\"swp1\" -- \"spine1\":\"swp1\", inside graph {{ }}",
+      path, complaint.empty() ? "there is no graph" : trimmed(complaint));
+}
+
+// The management network is often drawn in the same file.
+bool is_outside_fabric(const std::string& function) {
+  return function.starts_with("oob") || function == "exit" || function == "internet" ||
+         function == "fake" || function == "ignore";
+}
+
+// PTM's files have no attributes, so there the name must tell.
+std::optional<Role> role_of(std::string name, const std::string& function) {
+  if (function == "host" || function == "server") return Role::kHost;
+  if (function == "leaf" || function == "tor") return Role::kLeaf;
+  if (function == "spine") return Role::kSpine;
+  if (!function.empty()) return std::nullopt;
+  std::ranges::transform(name, name.begin(), [](unsigned char each) { return std::tolower(each); });
+  if (name.find("spine") != std::string::npos) return Role::kSpine;
+  return name.find("leaf") != std::string::npos ? Role::kLeaf : Role::kHost;
+}
+
+class Reader {
+ public:
+  Reader(const std::string& text, const std::string& path)
+      : lines_(text), mistakes_(path), drawing_{.file_name = path} {}
+
+  Result<Drawing> read(Agraph_t* graph) {
+    std::map<uint64_t, Agedge_t*> edges;  // In the order of the file.
+    for (Agnode_t* node = agfstnode(graph); node != nullptr; node = agnxtnode(graph, node)) {
+      read_node(node);
+      for (Agedge_t* edge = agfstout(graph, node); edge != nullptr; edge = agnxtout(graph, edge)) {
+        edges[uint64_t{AGSEQ(edge)}] = edge;
+      }
+    }
+    for (const auto& [order, edge] : edges) read_cable(edge);
+    if (mistakes_.status()) check_nodes_are_cabled();
+    if (mistakes_.status()) check_leaves_are_joined();
+    if (const Status status = mistakes_.status(); !status) return status.error();
+    return drawing_;
+  }
+
+ private:
+  void read_node(Agnode_t* read) {
+    const std::string name = agnameof(read);
+    const std::string function = attribute(read, "function");
+    if (is_outside_fabric(function) || (function.empty() && name.starts_with("oob-"))) return;
+    Drawing::Node node{
+        .name = name, .line = lines_.find({name}), .address = attribute(read, "mgmt_ip")};
+    const std::optional<Role> role = role_of(name, function);
+    if (!role) {
+      return mistakes_.add(node.line, fmt::format("{} has the function \"{}\"; write host, leaf or "
+                                                  "spine, or ignore if it is no part of the fabric",
+                                                  name, function));
+    }
+    node.role = *role;
+    if (!is_plain_name(name) || NodeId::parse_numbered(name).value_or(NodeId()).is_controller()) {
+      mistakes_.add(node.line, fmt::format("\"{}\" cannot be a name; use up to 63 letters, digits, "
+                                           "dots and dashes, and not \"controller\"",
+                                           name));
+    }
+    const std::string number = attribute(read, "number");
+    std::string_view digits = number;
+    node.number = take_number(digits, "");
+    if (!digits.empty()) {
+      mistakes_.add(node.line, fmt::format("the number of {} must be a whole number", name));
+    }
+    index_of_[read] = static_cast<int>(drawing_.nodes.size());
+    drawing_.nodes.push_back(std::move(node));
+  }
+
+  void read_cable(Agedge_t* edge) {
+    if (!index_of_.contains(agtail(edge)) || !index_of_.contains(aghead(edge))) return;
+    Drawing::Cable cable{{index_of_[agtail(edge)], attribute(edge, "tailport")},
+                         {index_of_[aghead(edge)], attribute(edge, "headport")}};
+    Drawing::Node& one = drawing_.nodes[cable.one.node];
+    Drawing::Node& other = drawing_.nodes[cable.other.node];
+    cable.line = lines_.find({one.name, other.name, cable.one.port, cable.other.port});
+    check_port(cable.one, cable.line);
+    check_port(cable.other, cable.line);
+    if ((one.role == Role::kLeaf) == (other.role == Role::kLeaf)) {
+      return mistakes_.add(
+          cable.line,
+          fmt::format("this joins the {} {} to the {} {}, but each cable must join a leaf to a "
+                      "host or a spine. Remove it, or give a node its [function=\"leaf\"]",
+                      kRoleNames[static_cast<int>(one.role)], one.name,
+                      kRoleNames[static_cast<int>(other.role)], other.name));
+    }
+    if (other.role == Role::kLeaf) std::swap(cable.one, cable.other);
+    Drawing::Node& far = drawing_.nodes[cable.other.node];
+    const bool is_host = far.role == Role::kHost;
+    const auto [first, is_new] =
+        line_of_cable_.try_emplace({cable.other.node, is_host ? -1 : cable.one.node}, cable.line);
+    if (!is_new) {
+      return mistakes_.add(
+          cable.line,
+          is_host
+              ? fmt::format("{} already has a cable, on line {}, and a host can use only one",
+                            far.name, first->second)
+              : fmt::format("{} and {} are already joined, on line {}, and can use only one cable",
+                            one.name, other.name, first->second));
+    }
+    far.leaf = cable.one.node;
+    drawing_.cables.push_back(std::move(cable));
+  }
+
+  void check_port(const Drawing::End& end, int line) {
+    const std::string& name = drawing_.nodes[end.node].name;
+    if (end.port.empty()) return;
+    const auto [first, is_new] = line_of_port_.try_emplace({end.node, end.port}, line);
+    if (!is_plain_port(end.port)) {
+      mistakes_.add(line, fmt::format("\"{}\" cannot be the name of a port of {}", end.port, name));
+    } else if (!is_new) {
+      mistakes_.add(
+          line, fmt::format("{}:{} is already in use, on line {}", name, end.port, first->second));
+    }
+  }
+
+  void check_nodes_are_cabled() {
+    std::vector<bool> is_cabled(drawing_.nodes.size());
+    for (const Drawing::Cable& cable : drawing_.cables) {
+      is_cabled[cable.one.node] = is_cabled[cable.other.node] = true;
+    }
+    for (size_t index = 0; index < is_cabled.size(); ++index) {
+      const Drawing::Node& node = drawing_.nodes[index];
+      if (is_cabled[index]) continue;
+      mistakes_.add(node.line,
+                    fmt::format("{} has no cable; give it one, or remove it", node.name));
+    }
+    if (std::ranges::count(drawing_.nodes, Role::kHost, &Drawing::Node::role) == 0) {
+      mistakes_.add(1, "the plan has no host");
+    }
+  }
+
+  void check_leaves_are_joined() {
+    std::map<int, std::set<int>> spines_of;  // For the leaves that have hosts.
+    for (const Drawing::Node& node : drawing_.nodes) {
+      if (node.role == Role::kHost) spines_of[node.leaf];
+    }
+    for (const auto& [leaf, far, line] : drawing_.cables) {
+      if (drawing_.nodes[far.node].role == Role::kSpine && spines_of.contains(leaf.node)) {
+        spines_of[leaf.node].insert(far.node);
+      }
+    }
+    for (auto one = spines_of.begin(); one != spines_of.end(); ++one) {
+      const auto apart = std::find_if(spines_of.begin(), one, [&](const auto& other) {
+        return std::ranges::find_first_of(one->second, other.second) == one->second.end();
+      });
+      if (apart == one) continue;
+      const Drawing::Node& leaf = drawing_.nodes[one->first];
+      mistakes_.add(
+          leaf.line,
+          fmt::format("{} and {} have no spine in common, so their hosts cannot reach each other",
+                      leaf.name, drawing_.nodes[apart->first].name));
+    }
+  }
+
+  LineFinder lines_;
+  Mistakes mistakes_;
+  Drawing drawing_;
+  std::map<Agnode_t*, int> index_of_;
+  std::map<std::pair<int, int>, int> line_of_cable_;  // A host's is listed under no leaf.
+  std::map<std::pair<int, std::string>, int> line_of_port_;
+};
+
+}  // namespace
+
+Status Mistakes::status() const {
+  if (by_line_.empty()) return {};
+  std::vector<std::string> lines;
+  for (const auto& [line, text] : by_line_) {
+    if (lines.size() == kMostMistakesShown) {
+      lines.push_back(fmt::format("and {} more", by_line_.size() - kMostMistakesShown));
+      break;
+    }
+    lines.push_back(fmt::format("{}:{}: {}", file_name_, line, text));
+  }
+  return invalid("{}", fmt::join(lines, "\n      "));
+}
+
+Result<Drawing> read_drawing(const std::string& path) {
+  const std::ifstream file(path);
+  if (!file) return invalid("cannot read the cabling plan {}", path);
+  const std::string text = (std::ostringstream() << file.rdbuf()).str();
+  const Result<Graph> graph = parse(text, path);
+  if (!graph) return graph.error();
+  return Reader(text, path).read(graph->get());
+}
+
+std::string format_drawing(const Cabling& cabling) {
+  const Topology& topology = cabling.topology;
+  std::string text = fmt::format("// Version {}\ngraph weft {{\n", topology.version().number);
+  const std::vector<NodeId> nodes_by_role[] = {topology.hosts(), topology.leaves(),
+                                               topology.spines()};
+  for (const Role role : {Role::kSpine, Role::kLeaf, Role::kHost}) {
+    for (const NodeId node : nodes_by_role[static_cast<int>(role)]) {
+      const Label label = topology.label_of(node);
+      text += fmt::format("  \"{}\" [function=\"{}\" number={}{}]\n", label.name,
+                          kRoleNames[static_cast<int>(role)], node.index(),
+                          label.address.empty() ? "" : " mgmt_ip=\"" + label.address + "\"");
+    }
+  }
+  const auto end = [&](Link link) {
+    const auto port = cabling.ports.find(link);
+    return fmt::format("\"{}\"{}", topology.label_of(link.from).name,
+                       port == cabling.ports.end() ? "" : ":\"" + port->second + "\"");
+  };
+  for (const Link cable : topology.cables()) {
+    text += fmt::format("  {} -- {}\n", end(cable), end(cable.reversed()));
+  }
+  return text + "}\n";
+}
+
+}  // namespace weft::cabling

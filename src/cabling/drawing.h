@@ -1,0 +1,58 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "config/cabling.h"
+
+// A cabling plan as an engineer draws it, in the Graphviz DOT form of Cumulus PTM and NVIDIA Air.
+namespace weft::cabling {
+
+enum class Role { kHost, kLeaf, kSpine };
+inline constexpr const char* kRoleNames[] = {"host", "leaf", "spine"};
+
+// The part of a plan that is Weft's: two tiers, with one cable to each host. Nodes have no numbers.
+struct Drawing {
+  struct Node {
+    std::string name;
+    int line = 0;
+    Role role = Role::kHost;
+    std::string address;        // `mgmt_ip`, or empty.
+    std::optional<int> number;  // `number`, where the plan insists on one.
+    int leaf = 0;               // A host's, as an index into `nodes`.
+  };
+  struct End {
+    int node = 0;
+    std::string port;
+  };
+  struct Cable {
+    End one;
+    End other;
+    int line = 0;
+  };
+
+  std::string file_name;
+  std::vector<Node> nodes;
+  std::vector<Cable> cables;
+};
+
+// Gathers all that is wrong with a plan, so that one run shows it all.
+class Mistakes {
+ public:
+  explicit Mistakes(std::string file_name) : file_name_(std::move(file_name)) {}
+  void add(int line, std::string text) { by_line_.emplace(line, std::move(text)); }
+  Status status() const;
+
+ private:
+  std::string file_name_;
+  std::multimap<int, std::string> by_line_;
+};
+
+Result<Drawing> read_drawing(const std::string& path);
+
+// A plan that reads back as the same cabling.
+std::string format_drawing(const Cabling& cabling);
+
+}  // namespace weft::cabling

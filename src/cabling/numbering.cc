@@ -1,0 +1,188 @@
+#include "cabling/numbering.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "io/address.h"
+
+namespace weft::cabling {
+namespace {
+
+constexpr int kLeastRoom = 8;
+
+// The numbers from which a node takes one: those of its tier or, for a host, of its leaf.
+struct Range {
+  NodeId first;
+  int count = 0;
+  const char* option = "";  // Of `weft init`, which sets the count.
+
+  NodeId at(int offset) const { return NodeId::from_bits(first.bits() + offset); }
+  bool contains(NodeId node) const { return node >= first && node <= at(count - 1); }
+};
+
+class Numberer {
+ public:
+  Numberer(const Drawing& drawing, const Shape& room, const Topology& before)
+      : nodes_(drawing.nodes),
+        room_(room),
+        before_(before),
+        mistakes_(drawing.file_name),
+        numbers_(nodes_.size()) {
+    for (const std::vector<NodeId>& nodes : {before.switches(), before.hosts()}) {
+      for (const NodeId node : nodes) earlier_[before.label_of(node).name] = node;
+    }
+  }
+
+  // Switches come first, since a host's number follows from its leaf's.
+  Result<std::vector<NodeId>> run() {
+    for (const bool hosts : {false, true}) {
+      for (const auto step : {&Numberer::take_own, &Numberer::take_earlier,
+                              &Numberer::take_from_name, &Numberer::take_free}) {
+        for (size_t index = 0; index < nodes_.size(); ++index) {
+          if ((nodes_[index].role == Role::kHost) == hosts && numbers_[index].is_none())
+            (this->*step)(index);
+        }
+        if (const Status status = mistakes_.status(); !status) return status.error();
+      }
+    }
+    return numbers_;
+  }
+
+ private:
+  Range range_of(size_t index) const {
+    const Drawing::Node& node = nodes_[index];
+    if (node.role == Role::kLeaf) return {NodeId::leaf(0), room_.leaves, "--leaves"};
+    if (node.role == Role::kSpine) return {NodeId::spine(0), room_.spines, "--spines"};
+    return {NodeId::host(room_.host_at(numbers_[node.leaf].index(), 0)), room_.hosts_per_leaf,
+            "--hosts-per-leaf"};
+  }
+
+  bool take(size_t index, NodeId number) {
+    if (!range_of(index).contains(number) || !taken_.insert(number).second) return false;
+    numbers_[index] = number;
+    return true;
+  }
+
+  void take_own(size_t index) {
+    const Drawing::Node& node = nodes_[index];
+    if (!node.number) return;
+    const Range range = range_of(index);
+    const int offset = *node.number - range.first.index();
+    if (offset >= 0 && offset < range.count && take(index, range.at(offset))) return;
+    mistakes_.add(
+        node.line,
+        fmt::format("{} cannot have the number {}; give it a free one from {} to {}, or none",
+                    node.name, *node.number, range.first.index(),
+                    range.at(range.count - 1).index()));
+  }
+
+  void take_earlier(size_t index) {
+    const auto found = earlier_.find(nodes_[index].name);
+    if (found != earlier_.end()) take(index, found->second);
+  }
+
+  // A switch called spine3 is best given the number 3.
+  void take_from_name(size_t index) {
+    const std::optional<NodeId> number = NodeId::parse_numbered(nodes_[index].name);
+    if (number && number->numbered_name() == nodes_[index].name && !before_.contains(*number)) {
+      take(index, *number);
+    }
+  }
+
+  // The number of a node that is just leaving comes last: packets for that one may still be about.
+  void take_free(size_t index) {
+    const Range range = range_of(index);
+    for (const bool may_be_leaving : {false, true}) {
+      for (int offset = 0; offset < range.count; ++offset) {
+        const NodeId number = range.at(offset);
+        if ((may_be_leaving || !before_.contains(number)) && take(index, number)) return;
+      }
+    }
+    mistakes_.add(
+        nodes_[index].line,
+        fmt::format("there is no room for {}: the fabric was made with {} {}. More room needs a "
+                    "new fabric, from `weft init`",
+                    nodes_[index].name, range.option, range.count));
+  }
+
+  const std::vector<Drawing::Node>& nodes_;
+  const Shape room_;
+  const Topology& before_;
+  Mistakes mistakes_;
+  std::map<std::string, NodeId> earlier_;
+  std::set<NodeId> taken_;
+  std::vector<NodeId> numbers_;
+};
+
+// By node. Empty for switches.
+Result<std::vector<std::string>> find_addresses(const Drawing& drawing) {
+  Mistakes mistakes(drawing.file_name);
+  std::vector<std::string> addresses;
+  std::map<std::string, std::string> owners;
+  for (const Drawing::Node& node : drawing.nodes) {
+    std::string& ip = addresses.emplace_back();
+    if (node.role != Role::kHost) continue;
+    const std::string written = node.address.empty() ? node.name : node.address;
+    const Result<Address> address = Address::resolve(written.substr(0, written.find('/')));
+    if (!address) {
+      mistakes.add(node.line,
+                   fmt::format("cannot find the address of {}; write \"{}\" [mgmt_ip=\"10.0.0.7\"]",
+                               written, node.name));
+      continue;
+    }
+    ip = address->ip();
+    if (const auto [owner, is_new] = owners.try_emplace(ip, node.name); !is_new) {
+      mistakes.add(node.line,
+                   fmt::format("{} and {} both have the address {}", owner->second, node.name, ip));
+    }
+  }
+  if (const Status status = mistakes.status(); !status) return status.error();
+  return addresses;
+}
+
+}  // namespace
+
+Shape room_for(const Drawing& drawing) {
+  Shape used;
+  std::map<int, int> hosts_on;
+  for (const Drawing::Node& node : drawing.nodes) {
+    used.leaves += node.role == Role::kLeaf;
+    used.spines += node.role == Role::kSpine;
+    if (node.role == Role::kHost)
+      used.hosts_per_leaf = std::max(used.hosts_per_leaf, ++hosts_on[node.leaf]);
+  }
+  const auto doubled = [](int count) {
+    return std::clamp(2 * count, kLeastRoom, NodeId::kMostSwitchesPerTier);
+  };
+  Shape room{doubled(used.leaves), doubled(used.spines), doubled(used.hosts_per_leaf)};
+  if (room.hosts() > NodeId::kMostHosts) {
+    room.hosts_per_leaf = used.hosts_per_leaf;
+    room.leaves = std::min(room.leaves, NodeId::kMostHosts / room.hosts_per_leaf);
+  }
+  return room;
+}
+
+Result<Cabling> number_nodes(const Drawing& drawing, const Shape& room, const Topology& before,
+                             bool has_addresses) {
+  const Result<std::vector<NodeId>> numbers = Numberer(drawing, room, before).run();
+  if (!numbers) return numbers.error();
+  const Result<std::vector<std::string>> addresses =
+      has_addresses ? find_addresses(drawing) : std::vector<std::string>(drawing.nodes.size());
+  if (!addresses) return addresses.error();
+
+  Cabling cabling;
+  cabling.topology.set_version({before.version().origin, before.version().number + 1});
+  for (size_t index = 0; index < drawing.nodes.size(); ++index) {
+    cabling.topology.set_label((*numbers)[index], {drawing.nodes[index].name, (*addresses)[index]});
+  }
+  for (const auto& [one, other, line] : drawing.cables) {
+    const Link link{(*numbers)[one.node], (*numbers)[other.node]};
+    cabling.topology.add_cable(link.from, link.to);
+    if (!one.port.empty()) cabling.ports[link] = one.port;
+    if (!other.port.empty()) cabling.ports[link.reversed()] = other.port;
+  }
+  return cabling;
+}
+
+}  // namespace weft::cabling

@@ -1,0 +1,144 @@
+#include "config/cabling.h"
+
+#include <algorithm>
+#include <cctype>
+
+#include "config/table_reader.h"
+#include "core/base/hash.h"
+#include "core/base/invalid.h"
+
+namespace weft {
+namespace {
+
+NodeId read_number(TableReader& table, std::string_view key, const Shape& shape) {
+  NodeId node;
+  table.require(key, "\"leaf0\"");
+  table.parsed(key, node, [&](const std::string& text) -> Result<NodeId> {
+    const std::optional<NodeId> parsed = NodeId::parse_numbered(text);
+    if (parsed && shape.contains(*parsed)) return *parsed;
+    return invalid("cluster.toml has no room for {}; copy both files from one fabric", text);
+  });
+  return node;
+}
+
+void read_node(TableReader& table, const Shape& shape, Cabling& cabling) {
+  const NodeId node = read_number(table, "number", shape);
+  Label label{table.text("name").value_or(""), table.text("address").value_or("")};
+  if (!is_plain_name(label.name)) table.fail("name", "write a name such as a hostname");
+  if (!cabling.topology.contains(node)) table.fail("number", "it has no cable; remove it");
+  cabling.topology.set_label(node, std::move(label));
+}
+
+void read_cable(TableReader& table, const Shape& shape, Cabling& cabling) {
+  const Link link{read_number(table, "from", shape), read_number(table, "to", shape)};
+  if (!shape.contains(link)) return table.fail("to", "no cable can join nodes of these numbers");
+  cabling.topology.add_cable(link.from, link.to);
+  for (const auto& [key, end] : {std::pair("from_port", link), {"to_port", link.reversed()}}) {
+    const std::optional<std::string> port = table.text(key);
+    if (port && !is_plain_port(*port)) table.fail(key, "write an interface's name, such as swp1");
+    if (port) cabling.ports[end] = *port;
+  }
+}
+
+bool has_same_node(const Topology& one, const Topology& other, NodeId node) {
+  return other.contains(node) && other.label_of(node).name == one.label_of(node).name;
+}
+
+// What `one` has and `other` lacks.
+void list_extras(const char* verb, const Topology& one, const Topology& other,
+                 std::vector<std::string>& changes) {
+  for (const std::vector<NodeId>& nodes : {one.switches(), one.hosts()}) {
+    for (const NodeId node : nodes) {
+      if (has_same_node(one, other, node)) continue;
+      changes.push_back(
+          fmt::format("{} {} (number {})", verb, one.label_of(node).name, node.index()));
+    }
+  }
+  for (const auto [leaf, far] : one.cables()) {
+    if (!other.has_cable(leaf, far) && has_same_node(one, other, leaf) &&
+        has_same_node(one, other, far)) {
+      changes.push_back(fmt::format("{} the cable between {} and {}", verb, one.label_of(leaf).name,
+                                    one.label_of(far).name));
+    }
+  }
+}
+
+}  // namespace
+
+std::vector<std::string> describe_changes(const Topology& before, const Topology& after) {
+  std::vector<std::string> changes;
+  list_extras("remove", before, after, changes);
+  list_extras("add", after, before, changes);
+  for (const auto& [node, label] : after.labels()) {
+    if (has_same_node(after, before, node) && before.label_of(node).address != label.address) {
+      changes.push_back(fmt::format("reach {} at {}", label.name, label.address));
+    }
+  }
+  return changes;
+}
+
+uint64_t Cabling::digest() const {
+  return hash_of(format_cabling_file(*this));
+}
+
+std::string Cabling::end_of(Link link) const {
+  const auto port = ports.find(link);
+  return topology.label_of(link.from).name + (port == ports.end() ? "" : ":" + port->second);
+}
+
+bool is_plain_port(std::string_view name) {
+  return !name.empty() && std::ranges::all_of(name, [](unsigned char letter) {
+    return std::isalnum(letter) != 0 || std::string_view("._-/").find(letter) != std::string::npos;
+  });
+}
+
+Result<Cabling> parse_cabling_file(std::string_view text, std::string_view file_name,
+                                   const Shape& shape) {
+  const Result<toml::table> document = TableReader::parse(text, file_name);
+  if (!document) return document.error();
+  TableReader top(*document, file_name, "the file");
+  CablingVersion version;
+  top.require("version", "1");
+  top.integer("version", version.number, 1, UINT32_MAX);
+  top.integer("origin", version.origin, 0, UINT32_MAX);
+  const auto parts = {std::pair(top.tables("cables"), &read_cable),
+                      {top.tables("nodes"), &read_node}};
+  if (const Status status = top.finish(); !status) return status.error();
+
+  Cabling cabling;
+  cabling.topology.set_version(version);
+  for (const auto& [entries, read] : parts) {
+    for (const toml::table* entry : entries) {
+      TableReader table(*entry, file_name, "this entry");
+      read(table, shape, cabling);
+      if (const Status status = table.finish(); !status) return status.error();
+    }
+  }
+  return cabling;
+}
+
+std::string format_cabling_file(const Cabling& cabling) {
+  const Topology& topology = cabling.topology;
+  std::string text = fmt::format(
+      "# How a Weft fabric is cabled. To change it, use `weft cabling update`.\n"
+      "version = {}\norigin = {}\n\nnodes = [\n",
+      topology.version().number, topology.version().origin);
+  for (const auto& [node, label] : topology.labels()) {
+    text += fmt::format(R"(  {{number = "{}", name = "{}")", node.numbered_name(), label.name);
+    if (!label.address.empty()) text += fmt::format(R"(, address = "{}")", label.address);
+    text += "},\n";
+  }
+  const auto end = [&](std::string_view key, Link link) {
+    const auto port = cabling.ports.find(link);
+    return fmt::format(R"({} = "{}")", key, link.from.numbered_name()) +
+           (port == cabling.ports.end() ? ""
+                                        : fmt::format(R"(, {}_port = "{}")", key, port->second));
+  };
+  text += "]\n\ncables = [\n";
+  for (const Link cable : topology.cables()) {
+    text += fmt::format("  {{{}, {}}},\n", end("from", cable), end("to", cable.reversed()));
+  }
+  return text + "]\n";
+}
+
+}  // namespace weft

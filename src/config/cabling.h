@@ -1,0 +1,42 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "core/base/result.h"
+#include "core/topology/topology.h"
+
+namespace weft {
+
+// A cabling plan whose nodes have been given numbers. docs/cabling.md describes it.
+struct Cabling {
+  Topology topology;
+
+  // By link: the interface that it leaves by. A full grid has none.
+  std::map<Link, std::string> ports;
+
+  // If not, it is the full grid of its fabric's shape.
+  bool is_planned() const { return topology.version().number > 0; }
+
+  // "leaf-a:swp7", or only the node's name if the port has none.
+  std::string end_of(Link link) const;
+
+  uint64_t digest() const;
+
+  bool operator==(const Cabling&) const = default;
+};
+
+// What differs, in words, such as "add leaf-c". A new node's cables are not listed apart.
+std::vector<std::string> describe_changes(const Topology& before, const Topology& after);
+
+// Interfaces' names end up in scripts that root runs.
+bool is_plain_port(std::string_view name);
+
+// The text of cabling.toml.
+Result<Cabling> parse_cabling_file(std::string_view text, std::string_view file_name,
+                                   const Shape& shape);
+std::string format_cabling_file(const Cabling& cabling);
+
+}  // namespace weft
