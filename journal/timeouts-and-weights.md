@@ -44,3 +44,22 @@ Bytes that four files moved while a group moved 100, at 20 Mb/s (`tests/system/t
 | reach the group's receiver | 378 | 17 |
 
 Links between switches are not weighted. Files that cross a full uplink get a sender's usual share.
+
+## A weight must not fail a group
+
+A share is divided among a weight's streams. With weights of 256 and 1, each of 200 light streams was due one
+packet in 17 s at 100 Mb/s, and their group timed out on a healthy fabric. The sender's own turns did the same.
+
+| option | why not, or why |
+|---|---|
+| Count waiting for a turn as progress | A stream whose packets are all lost also waits for its next turn, and would never time out. |
+| Serve a queue's operations in order | A small message would wait behind a large one, and many files or groups would still starve. |
+| Every stalled stream sends eight packets in a timeout | 100 streams with a timeout of 2 s would take two thirds of a 20 Mb/s link, whatever their weight. |
+| **Only the first operation of each queue does** | Its progress already counts for those behind it, and it is real progress, so the timeout keeps its meaning. |
+
+This uses [the turn that a starved operation gets](timeouts-without-cause.md). A query from a peer with a shorter timeout
+earns one too. Each file is a queue of its own, so on a slow link a thousand files do get more than their weight.
+
+The test found a second fault. A stream that had been told to wait 40 s went on waiting after the heavy group had
+finished, and the test took 34 s instead of 9. The share is now kept for each destination and weight, and the wait is worked out
+from the latest.

@@ -4,7 +4,7 @@ import os
 import numpy as np
 import pytest
 
-from c_api import INVALID, OK, TIMED_OUT, failure_of, wait_all
+from c_api import INVALID, LONG, OK, TIMED_OUT, failure_of, wait_all
 from fabrics import wait_for
 
 TIMEOUT = 2
@@ -93,3 +93,32 @@ def test_groups_share_a_link_by_weight(fabric, library):
     assert 0.2 < np.count_nonzero(targets[1]) / message.size < 0.5
     wait_all(requests[1:])
     assert failure_of(lambda: library.call("group_set_weight", sender.handle, 0)).status == INVALID
+
+
+@pytest.mark.parametrize("heavy_hosts, timeouts", [
+    ([1, 3], (TIMEOUT, TIMEOUT)), ([1, 3], (LONG, TIMEOUT)), ([1, 3], (TIMEOUT, LONG)),
+    ([0, 4], (TIMEOUT, TIMEOUT))],
+    ids=["at the receiver", "whose timeout is shorter", "or longer", "at the sender"])
+def test_a_light_group_with_many_streams_is_slow_but_does_not_time_out(fabric, library, heavy_hosts,
+                                                                       timeouts):
+    """By weight, each of the light group's streams is due one packet in 40 seconds."""
+    heavy = library.form(fabric, heavy_hosts)
+    clients = [library.connect(fabric.socket(host)) for host in (0, 3)]
+    group_id = clients[0].draw_id()
+    light = [client.join(group_id, rank, [0, 3], timeouts[rank])
+             for rank, client in enumerate(clients)]
+    for ranks, weight in ((heavy, 256), (light, 1)):
+        for each in ranks:
+            library.call("group_set_weight", each.handle, weight)
+
+    message = np.ones(int(RATE * 3 * TIMEOUT), np.uint8)
+    arrived = heavy[1].client.share(np.zeros_like(message))
+    long_one = [heavy[0].send(message, 1), heavy[1].receive(arrived, 0)]
+    wait_for(arrived.any, "the heavy group to start")
+    targets = clients[1].share(np.zeros((100, 40_000), np.uint8))
+    short_ones = [light[1].receive(target, 0) for target in targets]
+    short_ones += [light[0].send(message[:targets.shape[1]], 1) for _ in targets]
+    wait_for(lambda: np.count_nonzero(arrived) > 0.9 * message.size, "most of the heavy message")
+    assert np.count_nonzero(targets) < 0.1 * message.size, "the weights were not kept"
+    wait_all(long_one + short_ones)
+    assert targets.all()

@@ -1,9 +1,11 @@
 #pragma once
 
+#include <map>
 #include <unordered_map>
 
 #include "core/transport/delay_meter.h"
 #include "core/transport/pacer.h"
+#include "core/transport/request.h"
 #include "core/transport/round_trip_meter.h"
 #include "core/transport/window.h"
 
@@ -21,6 +23,9 @@ struct Destination {
   double fair_share = 1;  // PathRoom::share, when the latest packet was sent.
   int packets_until_reference = 0;
   Instant reference_sent_at = Instant::min();
+
+  // By weight: how much of its link one stream may use. Less than all while heavier groups want it.
+  std::map<Weight, float> shares;
 };
 
 // A host's windows. A packet counts against its destination's, and against one more for all that

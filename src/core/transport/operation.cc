@@ -317,6 +317,16 @@ Status Operation::expire(Instant now) {
   return {};
 }
 
+// A peer that asks long before this host would have has a shorter timeout, which must be met too.
+void Operation::note_query(Instant now) {
+  if (now - progress_.here() > timeout_ / (2 * kRollCalls)) return;
+  is_starved_ = std::ranges::any_of(senders_, &Sender::has_data_to_send);
+}
+
+void Operation::skip_waits() {
+  for (const auto& sender : senders_) sender->skip_wait();
+}
+
 void Operation::send(Packet packet, HostId peer, const OperationId& subject) {
   context_.steering.paths().address_control(packet, peer);
   outbox_.push_latest(std::move(packet), subject);

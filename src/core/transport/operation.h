@@ -42,9 +42,11 @@ class Operation {
   // An error if it has been without progress for too long.
   Status expire(Instant now);
 
-  // Whether it has bytes to send and has got nowhere for a good part of its timeout. Each such
-  // spell is reported once.
+  // Whether it has bytes to send and has got nowhere for a good part of its timeout, or of a
+  // peer's. Each such spell is reported once.
   bool take_starvation() { return std::exchange(is_starved_, false); }
+  void note_query(Instant now);
+  void skip_waits();
 
   // Who holds it up, if it has stalled for half its timeout and can tell.
   std::optional<Warning> find_hold_up(Instant now) const;

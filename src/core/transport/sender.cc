@@ -38,6 +38,7 @@ Sender::Sender(Context& context, const Request& request, int index, std::span<co
       paths_(context.steering.paths().to_host(stream_.peer)),
       destination_(context.congestion.destination(stream_.peer, paths_ != nullptr)),
       stream_id_(stream_id),
+      share_(destination_.shares.try_emplace(request.weight, 1).first->second),
       echoed_at_(now),
       waiting_since_(now),
       moved_at_(now) {}
@@ -54,7 +55,7 @@ bool Sender::transmit(Packet& packet, Instant now, Instant& paced_until) {
     destination_.window.start_among(destination_.contenders, context_.random, now);
   }
   if (const Instant opens_at =
-          std::max(context_.congestion.opens_at(destination_), share_opens_at_);
+          std::max(context_.congestion.opens_at(destination_), share_opens_at());
       opens_at > now) {
     paced_until = std::min(paced_until, opens_at);
     return false;
@@ -88,11 +89,8 @@ bool Sender::transmit(Packet& packet, Instant now, Instant& paced_until) {
   ++charged_;
   wants_tail_probes_ =
       (repeat || piece.at + piece.length == piece.range.length) && expects_losses(now);
-  if (share_ < 1) {
-    // A sender that wakes late may make up for a little of it.
-    share_opens_at_ = std::max(share_opens_at_, now - context_.timing.ack_delay) +
-                      scaled(context_.timing.packet, 1.0 / share_);
-  }
+  // A sender that wakes late may make up for a little of it.
+  if (share_ < 1) share_used_at_ = std::max(share_opens_at(), now - context_.timing.ack_delay);
 
   ++context_.counters.data_packets;
   context_.counters.retransmitted_packets += repeat.has_value();
@@ -114,6 +112,12 @@ PathId Sender::choose_path(const Piece& piece, bool is_repeat) {
     run_ = {path, length - 1, paths_->selection()};
   }
   return path;
+}
+
+// Worked out afresh each time, since a wait of seconds must not outlast the share that caused it.
+Instant Sender::share_opens_at() const {
+  if (share_ >= 1 || share_used_at_ == Instant::min()) return Instant::min();
+  return share_used_at_ + scaled(context_.timing.packet, 1.0 / share_);
 }
 
 void Sender::pace(const Packet& packet) {

@@ -42,6 +42,9 @@ class Sender {
   // When make_open() is due again, or kNever if there is nothing to ask about.
   Instant open_due_at();
 
+  // Lets the next packet go without waiting for its share of the receiver's link.
+  void skip_wait() { share_used_at_ = Instant::min(); }
+
   bool has_data_to_send() {
     return scoreboard_.next_repeat() || (scoreboard_.next_new() < limit_ && has_new_data());
   }
@@ -70,6 +73,7 @@ class Sender {
   void adopt_receiver(const Ack& ack, Instant now);
   void finish();
   PathId choose_path(const Piece& piece, bool is_repeat);
+  Instant share_opens_at() const;
   void pace(const Packet& packet);
   bool expects_losses(Instant now) const;
   bool take_measuring_packet(Packet& packet, Instant now);
@@ -113,8 +117,8 @@ class Sender {
   bool wants_tail_probes_ = false;
   bool unknown_there_ = false;
   bool is_sending_ = false;  // Whether the last-hop window has been set up for this stream.
-  float share_ = 1;  // Of the receiver's link. Less than the whole while heavier groups want it.
-  Instant share_opens_at_;
+  float& share_;             // In Destination::shares.
+  Instant share_used_at_ = Instant::min();
 
   uint32_t serial_ = 0;
   uint32_t serial_at_start_ = 0;

@@ -117,6 +117,18 @@ void Transport::follow_up(Operation& operation, Instant now) {
   remove(operation);
 }
 
+// A starved operation sends a packet out of turn, and beyond its share of the receiver's link. Only
+// the first of a queue does: its progress counts for those behind it, and a thousand of them would
+// otherwise take the link whatever their weight.
+void Transport::feed_if_starved(Operation& operation) {
+  if (!operation.take_starvation()) return;
+  const OperationId& id = operation.request().id;
+  const auto found = operations_.find(id);
+  if (found != operations_.begin() && are_in_one_queue(std::prev(found)->first, id)) return;
+  operation.skip_waits();
+  turns_.put_first(operation, operation.request());
+}
+
 void Transport::remove(const Operation& operation) {
   turns_.remove(operation, operation.request());
   const OperationId id = operation.request().id;
@@ -276,6 +288,10 @@ void Transport::receive_query(const ProgressQuery& query, HostId asker, Instant 
   const auto first =
       operations_.lower_bound({asked.group, queue_of(asked.sequence) << kSendNumberBits});
   if (first == operations_.end() || first->first > asked) return;
+  if (first->first == asked) {
+    first->second->note_query(now);
+    feed_if_starved(*first->second);
+  }
 
   Operation* latest = first->second.get();
   for (auto next = first; next != operations_.end() && next->first <= asked; ++next) {
@@ -424,7 +440,7 @@ void Transport::expire(Instant now) {
     if (Operation* behind = next_in_queue(id)) behind->progress().follow(operation.progress());
     if (const Status alive = operation.expire(now); alive) {
       if (const auto warning = operation.warning_due(now)) warn(operation.request(), *warning);
-      if (operation.take_starvation()) turns_.put_first(operation, operation.request());
+      feed_if_starved(operation);
       follow_up(operation, now);
     } else {
       abort(id.group, operation.request().hosts, alive.error(), now);

@@ -91,6 +91,7 @@ class Transport {
   Status check(const Request& request) const;
   void start(Operation& operation, Instant now);
   void follow_up(Operation& operation, Instant now);
+  void feed_if_starved(Operation& operation);
   void remove(const Operation& operation);
   void fail(GroupId group, const Error& error);
   void announce(Instant now);
