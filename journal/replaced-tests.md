@@ -89,3 +89,5 @@ dead relays, digests, and catching up after a restart. Each of twelve rules take
 | the `health` fuzzer, `test_intruders.py` | Their hand-made packets are dated, so that they still reach the code under test. |
 | soak: changes of cabling | About one seed in ten gains a spare leaf and an operator who changes the cabling. Its other faults are the same. |
 | soak: reaction, just blame | In those seeds alone, a link that any of the cablings lacks counts neither as known to have failed nor as another way round, and a host that any of them lacks is not expected to hear or spread news. |
+| `ACancellationWithoutAnAnswerFailsButStopsTheSender` | The send must now time out instead of being aborted, since its file may still appear; see [saved-and-superseded](saved-and-superseded.md#aborted-needs-the-receivers-word). |
+| soak: shared names | Stricter: a failed send must not follow a newer file that was moved away. Some seeds draw that case, and some a receiver with two to four places. |

@@ -54,3 +54,30 @@ append-only files, and a new transfer reads one of those.
 - That a refusal always means another send's file. A test that cuts the power at each step and then
   removes the records found a transfer refused because of its *own* file. A refused send now hashes a
   file of its own size under the name, and is saved if the bytes are its own.
+- That a note only ever permits a replacement, and so may be lost. That stops being true when a consumer
+  moves the file away, as the next section says.
+
+## When the later file has been consumed
+
+With no file under the name, the note is all that keeps an earlier send out. If the note and the turn
+came from two *past* lives of the receiver, they could not be ordered, and the send was let in. So after two
+restarts a failed send appeared behind its successor. Refusing instead would fail every transfer that outlives a
+restart, if an earlier life had delivered to that name.
+
+A turn now records which note it saw. If that is still the note, nothing has taken the name since, and the turn
+is the later. This needs no counter, so an old disk cannot fool it.
+
+The same wrong answer had three more ways in, all through a lost note:
+
+| the note | the mend |
+|---|---|
+| could not be written, or read | That is now an error, and nothing is renamed. |
+| was torn by a power cut, as the next was written over it | The file is a ring of 16 entries, and the latest whole one counts. |
+| was collected after a day | It moves to the archive. Letting turns expire instead would fail long transfers, and depend on a clock. |
+
+## "Aborted" needs the receiver's word
+
+In 13 of 856 races a send said `WEFT_ABORTED` while its cancellation said "saved". The sender decided by itself in two
+places: for an order whose source it was still opening, though an earlier order or an earlier daemon might have
+delivered the file; and when a cancellation got no answer. The first now waits for the receiver's answer. The second
+ends the send with the cancellation's own error, which does not claim that the file will never appear.

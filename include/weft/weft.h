@@ -219,7 +219,7 @@ WEFT_API weft_status weft_find_sender(weft_group* group, int* from_rank);
  * process ends, and once the receiver has answered, across their own restarts.
  *
  * Of sends to one name, the one that reaches the receiver last wins. An earlier one, such as one
- * that failed and is resumed, never replaces its file, and ends with WEFT_ABORTED instead. If the
+ * that failed and is resumed, never appears after it, and ends with WEFT_ABORTED instead. If the
  * receiver has no record of a failed send (WEFT_FILE_UNKNOWN), calling again makes a new send.
  *
  * `identity` is any text of up to 128 bytes that names this transfer among those from this host.
@@ -250,7 +250,7 @@ WEFT_API weft_status weft_ask_file(weft_client* client, const char* identity, in
 /* Cancels a transfer from this host, whichever process began it, and even if it has failed or has
  * not begun. After WEFT_OK the state is WEFT_FILE_CANCELLED: the file has not appeared and never
  * will, and sends under this identity end with WEFT_ABORTED. Or it is WEFT_FILE_SAVED: too late.
- * After an error the file may still appear; call again. */
+ * After an error, with which a send under way fails too, the file may still appear; call again. */
 WEFT_API weft_status weft_cancel_file(weft_client* client, const char* identity, int to_host,
                                       double timeout_seconds, weft_file_outcome* outcome);
 

@@ -4,9 +4,11 @@ import random
 import resource
 import shutil
 import signal
+import threading
 
 import pytest
 
+from c_api import FILE_SAVED, OK
 from fabrics import PATIENCE, wait_for
 from local_protocol import SUCCEEDED, RawClient, file_order
 
@@ -137,6 +139,19 @@ def test_a_sender_can_cancel_and_is_told_if_that_is_too_late(fabric, source):
     fabric.run("send", source, "--id", "step10", *ROUTE)
     assert "too late" in fabric.run("send", "--cancel", "--id", "step10", *ROUTE, status=1).stdout
     assert fabric.received(3, "weights").read_bytes() == source.read_bytes()
+
+
+def test_a_send_and_its_cancellation_agree(fabric, library, source):
+    """The daemon reads both at once, before it has opened the source, and the file is saved."""
+    os.truncate(source, 1000)
+    client = library.connect(fabric.socket(0))
+    client.send_file("step9", 3, source, "weights").wait()
+    daemon = fabric.pid("host0")
+    os.kill(daemon, signal.SIGSTOP)
+    again = client.send_file("step9", 3, source, "weights")
+    threading.Timer(0.3, os.kill, [daemon, signal.SIGCONT]).start()
+    assert client.cancel_file("step9", 3).state == FILE_SAVED
+    assert again.wait() == OK
 
 
 def test_a_source_that_changes_is_never_delivered(fabric, source):

@@ -29,6 +29,7 @@ struct History {
   uint64_t disks_replaced = 0;
   bool was_disturbed = false;  // By an operator.
   bool was_receiver_killed = false;
+  bool has_lost_notes = false;  // Of turns, which alone tell of a file that has been moved away.
 };
 
 // The promises about files, where applications and operators misbehave:
@@ -38,7 +39,7 @@ struct History {
 //   operator or another transfer takes its place.
 // - No version is delivered twice, unless its record or the disk was taken away.
 // - A send that was reported as failed never replaces a version that was first sent after that,
-//   unless its application sends it again.
+//   unless its application sends it again. Nor does it follow one that has been moved away.
 // - "Cancelled" is said only of a version that has not been delivered, and never will be.
 // - Once the faults are over, the name can be used again.
 class SharedNames final : public Checker {
@@ -68,6 +69,12 @@ class SharedNames final : public Checker {
       history.durable.reset();
     } else if (step.target == FileStep::kRecord || step.target == FileStep::kArchive) {
       note_lost_records(name, step);
+    }
+    if (step.is_tampering() && step.kind != FileStep::kCopy &&
+        step.target >= FileStep::kTurnNotes) {
+      for (auto& [other, each] : histories_) {
+        each.has_lost_notes |= other->receiver == name.receiver;
+      }
     }
   }
 
@@ -131,10 +138,21 @@ class SharedNames final : public Checker {
     if (version.is_cancelled && !version.has_lost_record) {
       report_violation("{} was called cancelled, and has now been delivered", label(name, index));
     }
+    if (!replaced && !history.has_lost_notes) check_none_was_later(name, index);
     if (!replaced || history.versions[*replaced].first_sent < version.failed_at) return;
     report_violation(
         "{}, which was reported as failed at {:.1f}, has replaced the newer version {}",
         label(name, index), state_.in_round_trips(version.failed_at), *replaced);
+  }
+
+  void check_none_was_later(const SharedName& name, int index) {
+    const History& history = history_of(name);
+    const Instant failed_at = history.versions[index].failed_at;
+    for (const Version& other : history.versions) {
+      if (other.deliveries == 0 || other.first_sent < failed_at) continue;
+      report_violation("{}, which was reported as failed at {:.1f}, has followed a newer version",
+                       label(name, index), state_.in_round_trips(failed_at));
+    }
   }
 
   void note_delivery(const SharedName& name, int index) {

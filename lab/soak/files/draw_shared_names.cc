@@ -22,6 +22,25 @@ class SharedNameDrawer {
         transfer_time_(8 * plan.disks.sync + 12 * plan.round_trip),
         start_(up_to(random, plan.fault_phase_ends / 2)) {}
 
+  // As in add_overtaking(), but the newer file is moved away and the receiver restarts, perhaps
+  // several times, before the first sender is back.
+  SharedName draw_consumed(HostId receiver) {
+    name_.receiver = receiver;
+    name_.name = "consumed";
+    const int older = add_version();
+    FileStep send = first_send(older);
+    send.timeout = short_timeout();
+    name_.fault_phase.push_back(
+        {send, request(kSend, add_version(/*may_reuse_identity=*/false)), {.kind = kMoveAway}});
+    const Duration absence = send.timeout + 6 * transfer_time_;
+    add_stop(name_.sender_of(older), start_ + up_to(random_, transfer_time_ / 2), absence);
+    add_stop(receiver, start_ + up_to(random_, send.timeout), pause());
+    add_stop(receiver, start_ + absence - up_to(random_, 2 * transfer_time_), pause());
+    if (random_.chance(0.3)) add_collection();
+    add_recovery_phase();
+    return std::move(name_);
+  }
+
   SharedName draw(HostId receiver, int number) {
     name_.receiver = receiver;
     name_.name = fmt::format("{}latest{}", random_.chance(0.3) ? "run/" : "", number);
@@ -241,6 +260,11 @@ void draw_shared_names(Plan& plan) {
     plan.shared_names.push_back(SharedNameDrawer(plan, random).draw(receiver, number));
     if (random.chance(0.5)) receiver = random.below(plan.shape().hosts());
   }
+  if (random.chance(0.1)) {
+    plan.shared_names.push_back(SharedNameDrawer(plan, random).draw_consumed(receiver));
+  }
+  // So few places that transfers wait for them, and take them from each other.
+  if (random.chance(0.3)) plan.scenario.settings.incoming_files = between(random, 2, 4);
 }
 
 }  // namespace weft::soak

@@ -6,9 +6,11 @@
 #include "core/base/disk.h"
 #include "core/files/messages.pb.h"
 #include "core/files/receiver_layout.h"
+#include "core/files/turn_notes.h"
 
-// How transfers ended long ago, in 32 bytes each. Applications choose identities and may send under
-// one again at any time, so "never twice" needs this much to be kept for good.
+// How transfers ended long ago, and which turn last took each name, in 32 bytes each. Applications
+// choose identities and may send under one again at any time, and a sender may come back after any
+// time. So "never twice" and "the later send wins" need this much to be kept for good.
 namespace weft {
 
 struct ArchivedTransfer {
@@ -23,5 +25,8 @@ Result<std::optional<ArchivedTransfer>> find_in_archive(Directory& directory, Tr
 
 // The caller syncs the disk before it removes the record.
 Status add_to_archive(Directory& directory, TransferKey key, const files::ReceiverJournal& record);
+
+Result<std::optional<TurnNote>> find_turn_in_archive(Directory& directory, uint64_t name_hash);
+Status add_turn_to_archive(Directory& directory, uint64_t name_hash, const TurnNote& note);
 
 }  // namespace weft

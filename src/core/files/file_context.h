@@ -28,6 +28,10 @@ struct FileContext {
   // job whose task has been dropped.
   Ring<DiskTaskOf<std::monostate>> background_jobs;
 
+  // Grows whenever an incoming transfer gets bytes or ends. Senders that wait for a place see by it
+  // whether those ahead of them advance.
+  uint64_t work_done = 0;
+
   // Set by a storage, which is called from inside the transport and so cannot act at once.
   bool needs_advancing = false;
 

@@ -68,4 +68,8 @@ struct FileCompletion {
   FileProgress progress;
 };
 
+// How a send ends whose cancellation did not find it saved. kAborted says that the file will never
+// appear, which only the receiver can know. So without its answer, the send fails as that did.
+Error error_of_cancelled_send(HostId sender, const std::string& name, const Status& cancellation);
+
 }  // namespace weft

@@ -46,6 +46,7 @@ Error identity_in_use() {
 FileService::FileService(const Settings& settings, HostId self, uint64_t seed, Transport& transport,
                          Disk& disk, Instant now)
     : context_{settings, self, transport, disk, Random(seed)},
+      admission_(context_, incoming_),
       turns_(context_, kMostTransfers),
       collector_(
           disk, [this](TransferKey key) { return incoming_.contains(key); }, settings.sweep_period,
@@ -143,7 +144,7 @@ bool FileService::advance_query(FileQuery& query, Instant now) {
   }
   const auto file = outgoing_.find(answer.id);
   if (file == outgoing_.end() || file->second->receiver() != query.receiver()) return true;
-  file->second->abandon(now);
+  file->second->abandon(answer.status, now);
   completions_.push(*file->second->completion());
   outgoing_.erase(file);
   return true;
@@ -193,8 +194,10 @@ void FileService::receive_offer(HostId from, const files::Offer& offer, Instant 
     return answer_offer(context_, from, offer, bare_answer(files::Answer::STALE_COOKIE), now);
   }
   if (!offer.turn_wanted_for().empty()) return turns_.receive(from, offer, now);
-  if (incoming_.size() >= kMostTransfers && !incoming_.contains({from, offer.id()})) {
-    return answer_offer(context_, from, offer, bare_answer(files::Answer::BUSY), now);
+  if (!admission_.admit(from, offer, now)) {
+    files::Answer busy = bare_answer(files::Answer::BUSY);
+    busy.set_work_done(context_.work_done);
+    return answer_offer(context_, from, offer, std::move(busy), now);
   }
   std::unique_ptr<IncomingFile>& file = incoming_[{from, offer.id()}];
   if (!file || file->has_failed_other_than(offer)) {

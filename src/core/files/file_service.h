@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "core/base/ring.h"
+#include "core/files/admission.h"
 #include "core/files/file_context.h"
 #include "core/files/file_request.h"
 #include "core/files/garbage_collector.h"
@@ -16,7 +17,6 @@
 
 namespace weft {
 
-class IncomingFile;
 class OutgoingFile;
 class FileQuery;
 
@@ -28,7 +28,7 @@ class Offer;
 // A host's durable transfers, in both directions. Receiving needs no application.
 class FileService {
  public:
-  static constexpr size_t kMostTransfers = 1024;  // At once, each way.
+  static constexpr size_t kMostTransfers = 1024;  // That it sends at once.
 
   // Resumes the transfers that an earlier incarnation was sending. `seed` must differ between
   // incarnations.
@@ -74,7 +74,8 @@ class FileService {
   FileContext context_;
   std::map<TransferId, std::unique_ptr<OutgoingFile>> outgoing_;
   std::map<FileQueryKey, std::unique_ptr<FileQuery>> queries_;
-  std::map<TransferKey, std::unique_ptr<IncomingFile>> incoming_;
+  IncomingFiles incoming_;
+  Admission admission_;
   TurnIssuer turns_;
   GarbageCollector collector_;
   Ring<FileCompletion> completions_;

@@ -2,10 +2,12 @@
 
 #include <fmt/core.h>
 
+#include <cstdlib>
 #include <utility>
 
 #include "core/base/durable_value.h"
 #include "core/files/receiver_jobs.h"
+#include "core/files/turn_notes.h"
 
 namespace weft {
 namespace {
@@ -60,9 +62,14 @@ void remove_if_unrecorded(Directory& directory, TransferKey key) {
   std::ignore = directory.remove(partial_path(key));
 }
 
-void remove_note_if_old(Directory& directory, const std::string& name, CalendarTime old_before) {
-  const std::string path = fmt::format("{}/{}", kTurnsFolder, name);
-  if (is_old(directory, path, old_before)) std::ignore = directory.remove(path);
+uint64_t name_hash_of(const std::string& note_file) {
+  return std::strtoull(note_file.c_str(), nullptr, 16);
+}
+
+// Returns whether the note is in the archive, and so may go after a sync.
+bool retire_note(Directory& directory, const std::string& name, CalendarTime old_before) {
+  return is_old(directory, fmt::format("{}/{}", kTurnsFolder, name), old_before) &&
+         archive_note(directory, name_hash_of(name));
 }
 
 }  // namespace
@@ -80,18 +87,24 @@ void GarbageCollector::begin_next_stage(Instant now) {
       old_before_ = disk_.calendar_time(now) - std::chrono::floor<std::chrono::seconds>(kRetention);
       return begin_listing(Stage::kRecords, kRecordsFolder, now);
     case Stage::kRecords:
-      stage_ = Stage::kArchivedRecords;
-      return step_.await(disk_.sync(now), [this](std::monostate, Instant) {
-        to_visit_ = std::exchange(archived_, {});
-        return Status();
-      });
+      return begin_removing(Stage::kArchivedRecords, now);
     case Stage::kArchivedRecords:
       return begin_listing(Stage::kPartialFiles, kPartialFolder, now);
     case Stage::kPartialFiles:
       return begin_listing(Stage::kTurns, kTurnsFolder, now);
     case Stage::kTurns:
+      return begin_removing(Stage::kArchivedTurns, now);
+    case Stage::kArchivedTurns:
       return rest(now);
   }
+}
+
+void GarbageCollector::begin_removing(Stage stage, Instant now) {
+  stage_ = stage;
+  step_.await(disk_.sync(now), [this](std::monostate, Instant) {
+    to_visit_ = std::exchange(archived_, {});
+    return Status();
+  });
 }
 
 void GarbageCollector::begin_listing(Stage stage, const char* folder, Instant now) {
@@ -112,7 +125,7 @@ void GarbageCollector::visit_some(Instant now) {
   Names names;
   for (int count = 0; count < kFilesInAStep && !to_visit_.empty(); ++count) {
     const std::optional<TransferKey> key = key_of_file(to_visit_.back());
-    if (stage_ == Stage::kTurns || (key && !is_in_use_(*key))) names.push_back(to_visit_.back());
+    if (stage_ >= Stage::kTurns || (key && !is_in_use_(*key))) names.push_back(to_visit_.back());
     to_visit_.pop_back();
   }
   const auto job = [names, stage = stage_,
@@ -121,7 +134,9 @@ void GarbageCollector::visit_some(Instant now) {
     for (const std::string& name : names) {
       const TransferKey key = key_of_file(name).value_or(TransferKey());
       if (stage == Stage::kTurns) {
-        remove_note_if_old(directory, name, old_before);
+        if (retire_note(directory, name, old_before)) archived.push_back(name);
+      } else if (stage == Stage::kArchivedTurns) {
+        std::ignore = remove_note_if_archived(directory, name_hash_of(name));
       } else if (stage == Stage::kPartialFiles) {
         remove_if_unrecorded(directory, key);
       } else if (stage == Stage::kArchivedRecords) {

@@ -16,7 +16,8 @@ namespace weft {
 //   1. The record of a transfer that ended is copied to the archive. That of one that was
 //      abandoned is removed, so a retry starts from the first byte.
 //   2. The disk is synced.
-//   3. Archived records are removed, and partial files that have no record, and old notes of turns.
+//   3. Archived records are removed, and partial files that have no record.
+//   4. Notes of turns are likewise archived, synced and removed.
 //
 // No answer depends on the clock: collecting too early only costs an abandoned transfer its bytes.
 // Whatever fails is left for the next sweep.
@@ -37,10 +38,11 @@ class GarbageCollector {
   Instant deadline() const { return step_.is_pending() ? step_.deadline() : next_step_; }
 
  private:
-  enum class Stage { kIdle, kRecords, kArchivedRecords, kPartialFiles, kTurns };
+  enum class Stage { kIdle, kRecords, kArchivedRecords, kPartialFiles, kTurns, kArchivedTurns };
 
   void begin_next_stage(Instant now);
   void begin_listing(Stage stage, const char* folder, Instant now);
+  void begin_removing(Stage stage, Instant now);
   void visit_some(Instant now);
   void rest(Instant now);
 

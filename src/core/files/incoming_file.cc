@@ -66,6 +66,7 @@ IncomingFile::IncomingFile(FileContext& context, HostId sender, TransferId id, I
       stream_(context, FileStream::End::kReceiver, sender, file_) {}
 
 void IncomingFile::receive(const files::Offer& offer, Instant now) {
+  has_place_ |= offer.has_manifest();
   if (status_ && file_.stage() == Stage::kLoading) return defer(offer, now);
   const bool is_same_session = offer.nonce().session() == offer_.nonce().session();
   if (is_same_session && offer.nonce().serial() <= offer_.nonce().serial()) return;
@@ -128,6 +129,12 @@ bool IncomingFile::has_failed_other_than(const files::Offer& offer) const {
   return !status_ && offer.nonce().session() != offer_.nonce().session();
 }
 
+bool IncomingFile::is_stalled_since(Instant time) const {
+  return last_change_ < time && file_.stage() == Stage::kFilling &&
+         file_.bytes_saved() == file_.bytes_arrived() &&
+         file_.bytes_saved() < file_.manifest().size();
+}
+
 // A query gets one answer, and that must not be "checking" for a file that was saved long ago.
 bool IncomingFile::is_about_to_know() const {
   return status_ &&
@@ -142,6 +149,7 @@ Status IncomingFile::serve(Instant now) {
   const GroupId group = file_.group();
   if (Status advanced = file_.advance(now); !advanced) return advanced;
 
+  if (file_.stage() != stage || file_.bytes_saved() != saved) last_change_ = now;
   if (file_.group() != group) {
     stream_.stop();
     owes_answer_ = true;
@@ -183,11 +191,9 @@ files::Answer IncomingFile::make_answer() const {
 }
 
 Instant IncomingFile::over_at() const {
-  // To stop between the rename and its record would leave the outcome in doubt.
-  if (status_ && file_.is_settling()) return kNever;
+  if (!may_stop()) return kNever;
   const Duration linger = 2 * longest_offer_gap(context_.settings);
-  const bool is_settled = !status_ || file_.stage() == Stage::kConcluded;
-  return last_offer_ + (is_settled ? linger : std::max(linger, timeout_));
+  return last_offer_ + (is_settled() ? linger : std::max(linger, timeout_));
 }
 
 }  // namespace weft

@@ -29,6 +29,15 @@ class IncomingFile {
   // Whether the sender has stopped asking.
   bool is_over(Instant now) const { return now >= over_at(); }
 
+  // For Admission. One that has only been asked about takes no place.
+  bool has_place() const { return has_place_; }
+  bool is_settled() const { return !status_ || file_.stage() == PartialFile::Stage::kConcluded; }
+  bool is_stalled_since(Instant time) const;  // For want of bytes, and not by its own disk.
+  uint64_t bytes_arrived() const { return file_.bytes_arrived(); }
+
+  // To stop between the rename and its record would leave the outcome in doubt.
+  bool may_stop() const { return !status_ || !file_.is_settling(); }
+
  private:
   void defer(const files::Offer& offer, Instant now);
   bool is_about_to_know() const;
@@ -43,7 +52,9 @@ class IncomingFile {
   files::Offer offer_;                  // The latest.
   std::vector<files::Offer> deferred_;  // Until the journal has been read.
   Instant last_offer_;
+  Instant last_change_;  // Of its stage, or of the bytes that are saved.
   Duration timeout_{};
+  bool has_place_ = false;
   bool owes_answer_ = false;
   FileStream stream_;
 };

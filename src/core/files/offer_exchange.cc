@@ -18,8 +18,12 @@ constexpr int kEchoesLostOnADeadLink = 3;
 
 }  // namespace
 
+Duration shortest_offer_gap(const Settings& settings) {
+  return 4 * settings.base_round_trip();
+}
+
 Duration longest_offer_gap(const Settings& settings) {
-  return std::max<Duration>(100ms, 4 * settings.base_round_trip());
+  return std::max<Duration>(100ms, shortest_offer_gap(settings));
 }
 
 void send_datagram(FileContext& context, HostId peer, const files::Datagram& datagram,
@@ -52,7 +56,7 @@ OfferExchange::OfferExchange(FileContext& context, TransferId id, HostId receive
       session_(context.random.next()) {}
 
 void OfferExchange::offer_now(Instant now) {
-  gap_ = shortest_gap();
+  gap_ = shortest_offer_gap(context_.settings);
   next_offer_ = now;
 }
 
@@ -79,7 +83,7 @@ Status OfferExchange::offer(files::Offer content, Instant now) {
   next_offer_ = now + gap_;
   const Duration longest =
       std::min(longest_offer_gap(context_.settings), timeout_ / kOffersInATimeout);
-  gap_ = std::max(shortest_gap(), std::min(2 * gap_, longest));
+  gap_ = std::max(shortest_offer_gap(context_.settings), std::min(2 * gap_, longest));
   return {};
 }
 

@@ -10,7 +10,8 @@
 
 namespace weft {
 
-// The longest time between two offers of one sender.
+// The times between two offers of one sender.
+Duration shortest_offer_gap(const Settings& settings);
 Duration longest_offer_gap(const Settings& settings);
 
 void send_datagram(FileContext& context, HostId peer, const files::Datagram& datagram,
@@ -51,7 +52,6 @@ class OfferExchange {
 
  private:
   void test_own_link(bool is_unanswered, Instant now);
-  Duration shortest_gap() const { return 4 * context_.settings.base_round_trip(); }
 
   FileContext& context_;
   TransferId id_;

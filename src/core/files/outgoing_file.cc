@@ -77,11 +77,8 @@ bool OutgoingFile::join(const FileRequest& request, Instant now) {
   return true;
 }
 
-void OutgoingFile::abandon(Instant now) {
-  finish(
-      Error{ErrorCode::kAborted, fmt::format("{} has cancelled sending {}",
-                                             host_name(context_.self), journal_.manifest().name())},
-      now);
+void OutgoingFile::abandon(const Status& cancellation, Instant now) {
+  finish(error_of_cancelled_send(context_.self, journal_.manifest().name(), cancellation), now);
 }
 
 void OutgoingFile::receive(HostId from, const files::Answer& answer, Instant now) {
@@ -91,7 +88,7 @@ void OutgoingFile::receive(HostId from, const files::Answer& answer, Instant now
   // still running.
   if (exchange_.last_answered() > answered_before) last_answer_ = now;
   if (answer.state() == files::Answer::BUSY) {
-    last_progress_ = last_answer_;
+    wait_for_place(answer);
   } else if (answer.state() == files::Answer::TURN) {
     if (Status taken = take_turn(answer.turn()); !taken) finish(taken, now);
   } else if (answer.state() == files::Answer::RECEIVING) {
@@ -251,7 +248,17 @@ void OutgoingFile::note_digest(Digest digest) {
   if (journal_.has_turn()) record_.store(journal_.SerializeAsString());
 }
 
+// As for an operation in a queue, the progress of those ahead counts as its own.
+void OutgoingFile::wait_for_place(const files::Answer& answer) {
+  if (answer.work_done() != work_ahead_) last_progress_ = std::max(last_progress_, last_answer_);
+  work_ahead_ = answer.work_done();
+  // It may have had a place, and lost it.
+  stream_.stop();
+  buffer_.reset();
+}
+
 void OutgoingFile::follow(const files::Answer& answer, Instant now) {
+  work_ahead_.reset();
   if (answer.saved() < progress_.bytes_saved) ++progress_.setbacks;
   if (answer.saved() != progress_.bytes_saved || progress_.phase == FilePhase::kOffering) {
     last_progress_ = now;
@@ -292,9 +299,16 @@ Error OutgoingFile::explain_timeout(Instant now) const {
       (!record_.is_saved() && now - last_answer_ > timeout() / 2)) {
     return local_trouble({ErrorCode::kTimedOut, "its disk does not respond"});
   }
+  const bool is_silent = now - last_answer_ > timeout() / 2;
+  if (work_ahead_ && !is_silent) {
+    return {ErrorCode::kTimedOut,
+            fmt::format("{} has no room for {}, and none of the files that it is receiving has "
+                        "advanced for {:g} s; check its disk",
+                        host_name(receiver()), journal_.manifest().name(), to_seconds(timeout())),
+            journal_.receiver()};
+  }
   // The stream cannot see why the receiver grants no more bytes, so the receiver's answers say
   // whether its disk is the cause.
-  const bool is_silent = now - last_answer_ > timeout() / 2;
   const bool is_receivers_disk = !is_silent && receiver_waits_for_disk_since_ < now - timeout() / 2;
   if (stream_error_ && !is_receivers_disk) return *stream_error_;
   if (is_silent || exchange_.was_cut_off(now)) return exchange_.silence(now);

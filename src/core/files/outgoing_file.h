@@ -29,8 +29,8 @@ class OutgoingFile final : private Storage {
   // Returns false unless `request` asks for this very transfer. If it does, its time starts now.
   bool join(const FileRequest& request, Instant now);
 
-  // Ends it with an error, whatever the receiver may yet do with the bytes that it has.
-  void abandon(Instant now);
+  // Ends it with an error, after a cancellation that did not come too late.
+  void abandon(const Status& cancellation, Instant now);
 
   void receive(HostId from, const files::Answer& answer, Instant now);
   void stream_ended(const Completion& completion, Instant now);
@@ -59,6 +59,7 @@ class OutgoingFile final : private Storage {
   void note_digest(Digest digest);
   Status take_turn(const files::Turn& turn);
   Status offer_if_due(Instant now);
+  void wait_for_place(const files::Answer& answer);
   void follow(const files::Answer& answer, Instant now);
 
   Duration timeout() const { return Duration(journal_.timeout_ticks()); }
@@ -80,7 +81,8 @@ class OutgoingFile final : private Storage {
   Instant last_progress_;
   Instant last_answer_;
   Instant receiver_waits_for_disk_since_ = kNever;
-  std::optional<Error> stream_error_;  // Since the last progress.
+  std::optional<uint64_t> work_ahead_;  // Answer::work_done, while it waits for a place.
+  std::optional<Error> stream_error_;   // Since the last progress.
   std::optional<FileCompletion> completion_;
   FileStream stream_;
 };

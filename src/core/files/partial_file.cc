@@ -104,6 +104,7 @@ void PartialFile::save(int, uint64_t offset) {
   offset = std::min(offset, size());
   if (!buffer_ || offset <= arrived_) return;
   if (arrived_ == syncing_) context_.needs_advancing = true;
+  ++context_.work_done;
   arrived_ = offset;
   buffer_->arrived(offset);
 }
@@ -337,6 +338,7 @@ Status PartialFile::conclude(Outcome outcome, Instant now) {
   hashing_.reset();
   buffer_.reset();
   file_.reset();
+  ++context_.work_done;
   journal_.set_outcome(outcome);
   stage_ = Stage::kConcluding;
   return store_journal(now);

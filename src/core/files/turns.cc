@@ -1,30 +1,16 @@
 #include "core/files/turns.h"
 
-#include <fmt/core.h>
-
 #include <optional>
 
 #include "core/base/hash.h"
 #include "core/base/random.h"
 #include "core/files/receiver_layout.h"
+#include "core/files/turn_notes.h"
 
 namespace weft {
 namespace {
 
 constexpr uint64_t kNoFile = 0;
-
-// On disk: the latest turn that took a name.
-struct Note {
-  uint64_t incarnation = 0;
-  uint64_t serial = 0;
-  uint64_t placed = kNoFile;
-  uint64_t replaced = kNoFile;  // It has the name again if a power cut undoes the rename.
-  uint64_t checksum = 0;
-
-  uint64_t expected_checksum() const {
-    return mix(mix(mix(incarnation, serial), placed), replaced) | 1;
-  }
-};
 
 // Unlike a file's version, this survives a rename and a change of mode.
 uint64_t fingerprint_of(const FileFacts& facts) {
@@ -37,39 +23,26 @@ Result<uint64_t> fingerprint_under(Directory& directory, const std::string& name
   return *facts ? fingerprint_of(**facts) : kNoFile;
 }
 
-std::string note_path(const std::string& name) {
-  return fmt::format("{}/{:016x}", kTurnsFolder, hash_of(name));
-}
-
-std::optional<Note> read_note(Directory& directory, const std::string& name) {
-  const Result<std::unique_ptr<File>> file = directory.open_to_read(note_path(name));
-  Note note;
-  if (!file || !(*file)->read(0, std::as_writable_bytes(std::span(&note, 1)))) return std::nullopt;
-  return note.checksum == note.expected_checksum() ? std::optional(note) : std::nullopt;
-}
-
-void try_to_write_note(Directory& directory, const std::string& name, Note note) {
-  note.checksum = note.expected_checksum();
-  const Result<std::unique_ptr<File>> file = directory.open(note_path(name));
-  if (file) std::ignore = (*file)->write(0, std::as_bytes(std::span(&note, 1)));
-}
-
 // The present incarnation comes after all others. Two past incarnations cannot be ordered without
-// trusting the disk, which may be an old one.
-bool allows(Directory& directory, const std::string& name, uint64_t present,
-            const files::Turn& turn, uint64_t incarnation) {
+// trusting the disk, which may be an old one, so a turn of one is later only than what it saw.
+bool is_no_earlier(const files::Turn& turn, const TurnNote& note, uint64_t incarnation) {
+  if (note.incarnation == turn.incarnation()) return turn.serial() >= note.serial;
+  return turn.incarnation() == incarnation || turn.follows() == note.turn_hash();
+}
+
+Result<bool> allows(Directory& directory, const std::string& name, uint64_t present,
+                    const files::Turn& turn, uint64_t incarnation) {
   if (present != kNoFile && present == turn.found()) return true;
-  const std::optional<Note> note = read_note(directory, name);
+  const Result<std::optional<TurnNote>> noted = read_note(directory, hash_of(name));
+  if (!noted) return noted.error();
+  const std::optional<TurnNote>& note = *noted;
   if (!note) return present == kNoFile;
+  // Even if an application has moved the later file away, an earlier send must not take the name.
+  if (!is_no_earlier(turn, *note, incarnation)) return false;
+  if (present == kNoFile) return true;
   const bool is_own = note->incarnation == turn.incarnation() && note->serial == turn.serial();
   if (is_own && present == note->placed) return false;  // It has been delivered already.
-  const bool is_same_incarnation = note->incarnation == turn.incarnation();
-  const bool is_earlier =
-      is_same_incarnation ? turn.serial() < note->serial : note->incarnation == incarnation;
-  const bool is_later = is_same_incarnation ? !is_earlier : turn.incarnation() == incarnation;
-  // Even if an application has moved the later file away, an earlier send must not take the name.
-  if (present == kNoFile) return !is_earlier;
-  return is_later && (present == note->placed || present == note->replaced);
+  return present == note->placed || present == note->replaced;
 }
 
 }  // namespace
@@ -81,6 +54,9 @@ files::Turn issue_turn(Directory& directory, const std::string& name, uint64_t i
   turn.set_serial(serial);
   // If the disk cannot tell, the offer that follows meets the same error and reports it.
   if (const Result<uint64_t> present = fingerprint_under(directory, name)) turn.set_found(*present);
+  if (const auto note = read_note(directory, hash_of(name)); note && *note) {
+    turn.set_follows((*note)->turn_hash());
+  }
   return turn;
 }
 
@@ -96,9 +72,11 @@ Result<PlaceResult> place_file(Directory& directory, const std::string& from,
                                const files::Turn& turn, uint64_t incarnation) {
   const Result<uint64_t> present = fingerprint_under(directory, name);
   if (!present) return present.error();
-  if (!allows(directory, name, *present, turn, incarnation)) return PlaceResult::kSuperseded;
-  try_to_write_note(directory, name,
-                    {turn.incarnation(), turn.serial(), fingerprint_of(checked), *present});
+  const Result<bool> is_allowed = allows(directory, name, *present, turn, incarnation);
+  if (!is_allowed) return is_allowed.error();
+  if (!*is_allowed) return PlaceResult::kSuperseded;
+  const TurnNote note{turn.incarnation(), turn.serial(), fingerprint_of(checked), *present};
+  if (Status noted = write_note(directory, hash_of(name), note); !noted) return noted.error();
 
   const Result<std::optional<FileFacts>> facts = directory.look_up(from);
   if (!facts) return facts.error();

@@ -11,11 +11,10 @@
 //
 // A send begins by asking the receiver for a turn, and keeps it for good. It may replace the file
 // that had the name at that moment, or one that an earlier turn is known to have put there, and
-// nothing else. What the receiver notes about turns only ever permits a replacement, so a note that
-// is lost, damaged or old can cost a refusal but never a file.
+// nothing else. If no file has the name, it must be known to follow the last turn that took it (see
+// turn_notes.h). An order that cannot be proved costs a refusal, never a file.
 //
-// These functions block, and are for jobs on the disk. `life` is the cookie of the receiver's
-// present incarnation.
+// These functions block, and are for jobs on the disk. `incarnation` is the receiver's present one.
 namespace weft {
 
 // `serial` must grow with each turn of this incarnation.

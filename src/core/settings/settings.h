@@ -100,6 +100,9 @@ struct Settings {
   // How often a host looks for old records and abandoned partial files on its disk.
   Duration sweep_period = 1h;
 
+  // How many files a host receives at once. Each holds a descriptor and some buffers.
+  size_t incoming_files = 1024;
+
   Tuning tuning;
 
   int paths() const { return paths_in_use > 0 ? paths_in_use : shape.spines; }

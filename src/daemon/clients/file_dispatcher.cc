@@ -35,7 +35,12 @@ Slot::FileState state_of(FilePhase phase) {
 void FileDispatcher::order(const FileOrder& order, std::string_view name, Descriptor& source,
                            Reply reply, Instant now) {
   FileRequest request = request_of(order, name, reply);
-  if (request.action == FileAction::kCancel) cancel_unproven(request);
+  if (request.action == FileAction::kCancel) {
+    for (Unproven& each : unproven_) {
+      each.is_cancelled |=
+          each.request.id == request.id && each.request.receiver == request.receiver;
+    }
+  }
   // A timeout of 0 is refused by the file service, which says why.
   if (request.action == FileAction::kCancel || !source.is_open() || request.timeout == 0s) {
     return submit(request, std::move(reply), true, now);
@@ -49,7 +54,12 @@ void FileDispatcher::order(const FileOrder& order, std::string_view name, Descri
 }
 
 void FileDispatcher::follow_proofs(Instant now) {
-  unproven_.remove_if([&](Unproven& order) { return settle(order, now); });
+  // An order leaves the list while it is settled, since that may end others in it.
+  for (size_t left = unproven_.size(); left > 0 && !unproven_.empty(); --left) {
+    std::list<Unproven> taken;
+    taken.splice(taken.end(), unproven_, unproven_.begin());
+    if (!settle(taken.front(), now)) unproven_.splice(unproven_.end(), taken);
+  }
   Instant next = kNever;
   for (const Unproven& order : unproven_) next = std::min(next, order.proof->deadline());
   proof_timer_.set(next);
@@ -76,13 +86,16 @@ bool FileDispatcher::settle(Unproven& order, Instant now) {
   return true;
 }
 
-void FileDispatcher::cancel_unproven(const FileRequest& cancellation) {
-  unproven_.remove_if([&](const Unproven& order) {
-    const FileRequest& request = order.request;
-    if (request.id != cancellation.id || request.receiver != cancellation.receiver) return false;
+// The file may have been saved under an earlier order, or by an earlier daemon. Then these orders
+// go on, and hear that for themselves.
+void FileDispatcher::cancel_unproven(const FileCompletion& cancellation) {
+  unproven_.remove_if([&](Unproven& order) {
+    if (order.request.id != cancellation.id || !std::exchange(order.is_cancelled, false) ||
+        cancellation.progress.phase == FilePhase::kSaved) {
+      return false;
+    }
     order.reply.slot().conclude(
-        Error{ErrorCode::kAborted,
-              fmt::format("{} has cancelled sending {}", daemon_.name(), request.name)});
+        error_of_cancelled_send(daemon_.self, order.request.name, cancellation.status));
     return true;
   });
 }
@@ -104,6 +117,7 @@ void FileDispatcher::hand_out_completions() {
 }
 
 void FileDispatcher::complete(const FileCompletion& completion) {
+  if (completion.action == FileAction::kCancel) cancel_unproven(completion);
   auto [waiter, end] = waiters_.equal_range(completion.id);
   while (waiter != end) {
     if (waiter->second.action != completion.action) {

@@ -39,11 +39,12 @@ class FileDispatcher {
     DiskTaskOf<ProvenSource> proof;
     Instant give_up_at;
     bool is_awaited = true;
+    bool is_cancelled = false;  // The receiver has yet to say whether that was in time.
   };
 
   void follow_proofs(Instant now);
   bool settle(Unproven& order, Instant now);
-  void cancel_unproven(const FileRequest& cancellation);
+  void cancel_unproven(const FileCompletion& cancellation);
   void submit(const FileRequest& request, Reply reply, bool is_awaited, Instant now);
   void complete(const FileCompletion& completion);
 

@@ -19,25 +19,13 @@ class FileEnding : public FileTransfer {
         {.id = request_.id, .receiver = kReceiver, .timeout = 20ms, .action = FileAction::kCancel},
         now_));
     FileCompletion completion = finish();
-    for (; completion.action != FileAction::kCancel; completion = finish())
+    for (; completion.action != FileAction::kCancel; completion = finish()) {
       sent_ = completion.status;
+    }
     return completion;
   }
 
   Status outcome_of_send() { return sent_ ? *std::exchange(sent_, std::nullopt) : finish().status; }
-
-  void begin_a_sweep_after(Duration age) {
-    for (const HostId id : {kSender, kReceiver}) kill(id);
-    now_ += age;
-    start(kReceiver);
-    now_ += GarbageCollector::kFirstSweep;
-  }
-
-  void sweep_after(Duration age) {
-    begin_a_sweep_after(age);
-    run_for(20ms);
-    for (const HostId id : {kSender, kReceiver}) restart(id);
-  }
 
   std::optional<Status> sent_;
 };
@@ -69,9 +57,28 @@ TEST_F(FileEnding, ACancellationWithoutAnAnswerFailsButStopsTheSender) {
   run_until_saved(kMegabyte);
   kill(kReceiver);
   EXPECT_THAT(cancel().status.error().message, HasSubstr("host1 has not answered"));
-  EXPECT_EQ(outcome_of_send().error().code, ErrorCode::kAborted);
+  const Status sent = outcome_of_send();
+  EXPECT_EQ(sent.error().code, ErrorCode::kTimedOut) << "kAborted would say that it never appears";
+  EXPECT_THAT(sent.error().message, HasSubstr("has cancelled sending"));
   start(kReceiver);
   EXPECT_EQ(cancel().progress.phase, FilePhase::kCancelled);
+}
+
+TEST_F(FileEnding, ASendIsNeverAbortedIfItsFileIsSaved) {
+  int saved = 0;
+  for (Duration after{}; after < 2ms; after += 50us) {
+    ++request_.id;
+    begin(kMegabyte);
+    run_for(after);
+    kill(kReceiver);
+    ASSERT_FALSE(cancel().status);
+    const Status sent = outcome_of_send();
+    start(kReceiver);
+    if (cancel().progress.phase != FilePhase::kSaved || sent) continue;
+    ++saved;
+    ASSERT_NE(sent.error().code, ErrorCode::kAborted);
+  }
+  EXPECT_GT(saved, 0);
 }
 
 TEST_F(FileEnding, ARequestThatItsApplicationHasGivenUpTakesNoTurn) {

@@ -87,6 +87,43 @@ TEST_F(FileOrder, ItHoldsIfTheReceiversBookkeepingIsRemoved) {
   EXPECT_TRUE(holds(100));
 }
 
+// Each bit of `mask` says whether the receiver restarts at one point, or collects its garbage.
+TEST_F(FileOrder, ItHoldsAfterTheLaterFileIsConsumedHoweverOftenTheReceiverRestarts) {
+  for (int mask = 0; mask < 16; ++mask) {
+    request_.id += 2;
+    begin(40 * kMegabyte);
+    run_for(1ms);
+    const MemoryDisk::Snapshot old = lose_the_sender();
+    if ((mask & 1) != 0) restart(kReceiver);
+    ASSERT_TRUE(send(another(request_.id + 1, kMegabyte)).status);
+    disk(kReceiver).remove_from_outside(kReceivedName);
+    if ((mask & 2) != 0) restart(kReceiver);
+    if ((mask & 4) != 0) {
+      cut_power(kReceiver);
+      start(kReceiver);
+    }
+    if ((mask & 8) != 0) sweep_after(25h);
+    bring_back(kSender, old);
+    const Status status = finish().status;
+    ASSERT_FALSE(has_appeared()) << "mask " << mask;
+    ASSERT_FALSE(status);
+    EXPECT_EQ(status.error().code, ErrorCode::kAborted);
+  }
+}
+
+TEST_F(FileOrder, ALaterSendOutlivesRestartsThoughAnEarlierFileWasConsumed) {
+  for (const Duration age : {0h, 25h}) {
+    request_.id += 2;
+    ASSERT_TRUE(send(another(request_.id + 1, kMegabyte)).status);
+    disk(kReceiver).remove_from_outside(kReceivedName);
+    restart(kReceiver);
+    begin(40 * kMegabyte);
+    run_for(1ms);
+    sweep_after(age);
+    expect_delivery();
+  }
+}
+
 TEST_F(FileOrder, ARetryKeepsTheTurnOfItsIdentity) {
   begin(40 * kMegabyte);
   run_until_saved(kMegabyte);

@@ -2,8 +2,8 @@
 
 #include <gtest/gtest.h>
 
-#include <array>
 #include <functional>
+#include <vector>
 
 #include "core/node/host.h"
 #include "core/topology/planner.h"
@@ -16,11 +16,16 @@ inline constexpr HostId kSender = 0;
 inline constexpr HostId kReceiver = 1;
 inline constexpr char kReceivedName[] = "received/folder/name";
 
-// Two hosts, joined by a leaf that is no more than a cable. One step is one packet.
+// Hosts that are joined by a leaf that is no more than a cable. One step is one packet.
 class FileTransfer : public testing::Test, private Observer {
  protected:
-  FileTransfer() {
-    for (const HostId id : {kSender, kReceiver}) start(id);
+  explicit FileTransfer(int hosts = 2, size_t incoming_files = Settings().incoming_files)
+      : settings_{.shape = {1, 1, hosts},
+                  .link_rate = Rate::from_bits_per_second(100e9),
+                  .payload_bytes = 32768,
+                  .incoming_files = incoming_files},
+        ends_(hosts) {
+    for (int id = 0; id < hosts; ++id) start(id);
   }
 
   void start(HostId id) {
@@ -38,6 +43,19 @@ class FileTransfer : public testing::Test, private Observer {
   void restart(HostId id) {
     kill(id);
     start(id);
+  }
+
+  void begin_a_sweep_after(Duration age) {
+    for (const HostId id : {kSender, kReceiver}) kill(id);
+    now_ += age;
+    start(kReceiver);
+    now_ += GarbageCollector::kFirstSweep;
+  }
+
+  void sweep_after(Duration age) {
+    begin_a_sweep_after(age);
+    run_for(20ms);
+    for (const HostId id : {kSender, kReceiver}) restart(id);
   }
 
   Host& host(HostId id) { return *ends_[id].host; }
@@ -100,8 +118,7 @@ class FileTransfer : public testing::Test, private Observer {
     EXPECT_TRUE(*received() == contents_);
   }
 
-  const Settings settings_{
-      .shape = {1, 1, 2}, .link_rate = Rate::from_bits_per_second(100e9), .payload_bytes = 32768};
+  const Settings settings_;
   FileRequest request_{7, kReceiver, "/source", 0, "folder/name", 50ms};
   Contents contents_;
   Instant now_;
@@ -142,7 +159,7 @@ class FileTransfer : public testing::Test, private Observer {
 
   Random random_{1};
   uint64_t lives_ = 0;
-  std::array<End, 2> ends_;
+  std::vector<End> ends_;
 };
 
 }  // namespace weft

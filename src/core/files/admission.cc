@@ -1,0 +1,65 @@
+#include "core/files/admission.h"
+
+#include "core/files/incoming_file.h"
+#include "core/files/offer_exchange.h"
+
+namespace weft {
+namespace {
+
+// A transfer that has had nothing from its sender for this part of a newcomer's timeout makes way
+// for it. One that is merely slow sends a packet twice as often, if its own timeout is no longer.
+constexpr int kStallsPerTimeout = 4;
+
+}  // namespace
+
+bool Admission::admit(HostId sender, const files::Offer& offer, Instant now) {
+  const auto known = files_.find({sender, offer.id()});
+  // Questions and cancellations are soon over, and have as many places again.
+  if (!offer.has_manifest()) return known != files_.end() || files_.size() < 2 * places_;
+  if (files_.size() < places_ || (known != files_.end() && known->second->has_place())) return true;
+
+  Instant& next_search = next_search_for_[sender];
+  if (now < next_search) return false;
+  if (make_room(sender, now - Duration(offer.timeout_ticks()) / kStallsPerTimeout)) return true;
+  next_search = now + shortest_offer_gap(context_.settings);
+  return false;
+}
+
+// The place comes from a transfer that is over or stalled, or else from the sender that has the
+// most, if that leaves it no fewer than the newcomer's.
+bool Admission::make_room(HostId sender, Instant stalled_before) {
+  struct Holder {
+    size_t places = 0;
+    const IncomingFiles::value_type* least_advanced = nullptr;
+  };
+  std::map<HostId, Holder> holders;
+  size_t taken = 0;
+  const IncomingFiles::value_type* victim = nullptr;
+  for (const auto& entry : files_) {
+    const IncomingFile& file = *entry.second;
+    if (!file.has_place()) continue;
+    ++taken;
+    Holder& holder = holders[entry.first.sender];
+    ++holder.places;
+    if (!file.may_stop()) continue;
+    if (file.is_settled() || file.is_stalled_since(stalled_before)) victim = &entry;
+    if (holder.least_advanced == nullptr ||
+        file.bytes_arrived() < holder.least_advanced->second->bytes_arrived()) {
+      holder.least_advanced = &entry;
+    }
+  }
+  if (taken < places_) return true;
+
+  if (victim == nullptr) {
+    size_t most = holders[sender].places + 1;
+    for (const auto& [host, holder] : holders) {
+      if (holder.places <= most || holder.least_advanced == nullptr) continue;
+      most = holder.places;
+      victim = holder.least_advanced;
+    }
+  }
+  if (victim != nullptr) files_.erase(TransferKey(victim->first));
+  return victim != nullptr;
+}
+
+}  // namespace weft

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "core/files/file_context.h"
+#include "core/files/messages.pb.h"
+#include "core/files/receiver_layout.h"
+
+namespace weft {
+
+class IncomingFile;
+using IncomingFiles = std::map<TransferKey, std::unique_ptr<IncomingFile>>;
+
+// Decides which transfers have a receiver's limited places. A transfer that loses its place loses
+// only the bytes that are not synced yet, since its next offer rebuilds it from its journal. So no
+// sender, dead or alive, need be allowed to keep the others out.
+class Admission {
+ public:
+  Admission(const FileContext& context, IncomingFiles& files)
+      : context_(context), files_(files), places_(context.settings.incoming_files) {}
+
+  // Whether there is room for the offer. To make it, another transfer may be removed.
+  bool admit(HostId sender, const files::Offer& offer, Instant now);
+
+ private:
+  bool make_room(HostId sender, Instant stalled_before);
+
+  const FileContext& context_;
+  IncomingFiles& files_;
+  size_t places_;
+
+  // A search looks at every transfer, and a sender may have a thousand waiting.
+  std::map<HostId, Instant> next_search_for_;
+};
+
+}  // namespace weft

@@ -1,0 +1,80 @@
+#include "core/files/turn_notes.h"
+
+#include <fmt/core.h>
+
+#include <vector>
+
+#include "core/base/random.h"
+#include "core/files/archive.h"
+#include "core/files/entry_file.h"
+
+namespace weft {
+namespace {
+
+// A note's file is a ring of this many entries, so that a torn write spares the earlier ones.
+constexpr uint64_t kEntries = 16;
+
+struct Entry {
+  TurnNote note;
+  uint64_t number = 0;  // Counts the file's entries.
+  uint64_t checksum = 0;
+
+  uint64_t expected_checksum() const {
+    return mix(mix(mix(note.turn_hash(), note.placed), note.replaced), number) | 1;
+  }
+};
+
+std::string note_path(uint64_t name_hash) {
+  return fmt::format("{}/{:016x}", kTurnsFolder, name_hash);
+}
+
+Result<std::optional<Entry>> latest_entry(Directory& directory, uint64_t name_hash) {
+  std::optional<Entry> latest;
+  const Result<std::vector<Entry>> entries = read_entries<Entry>(directory, note_path(name_hash));
+  if (!entries) return entries.error();
+  for (const Entry& entry : *entries) {
+    if (!latest || entry.number > latest->number) latest = entry;
+  }
+  return latest;
+}
+
+}  // namespace
+
+uint64_t TurnNote::turn_hash() const {
+  return mix(incarnation, serial) | 1;
+}
+
+Result<std::optional<TurnNote>> read_note(Directory& directory, uint64_t name_hash) {
+  const Result<std::optional<Entry>> entry = latest_entry(directory, name_hash);
+  if (!entry) return entry.error();
+  return *entry ? std::optional((*entry)->note) : find_turn_in_archive(directory, name_hash);
+}
+
+Status write_note(Directory& directory, uint64_t name_hash, const TurnNote& note) {
+  const Result<std::optional<Entry>> latest = latest_entry(directory, name_hash);
+  if (!latest) return latest.error();
+  Entry entry{note, *latest ? (*latest)->number + 1 : 0};
+  entry.checksum = entry.expected_checksum();
+  const Result<std::unique_ptr<File>> file = directory.open(note_path(name_hash));
+  if (!file) return file.error();
+  return (*file)->write(entry.number % kEntries * sizeof(Entry),
+                        std::as_bytes(std::span(&entry, 1)));
+}
+
+Status archive_note(Directory& directory, uint64_t name_hash) {
+  const Result<std::optional<Entry>> entry = latest_entry(directory, name_hash);
+  if (!entry) return entry.error();
+  return *entry ? add_turn_to_archive(directory, name_hash, (*entry)->note) : Status();
+}
+
+Status remove_note_if_archived(Directory& directory, uint64_t name_hash) {
+  const Result<std::optional<Entry>> entry = latest_entry(directory, name_hash);
+  if (!entry) return entry.error();
+  const Result<std::optional<TurnNote>> archived = find_turn_in_archive(directory, name_hash);
+  if (!archived) return archived.error();
+  // Another send may have taken the name since the note was archived.
+  if (*entry && (!*archived || (*archived)->turn_hash() != (*entry)->note.turn_hash())) return {};
+  return directory.remove(note_path(name_hash));
+}
+
+}  // namespace weft

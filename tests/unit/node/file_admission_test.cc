@@ -1,0 +1,81 @@
+// A receiver has only so many places. Nobody can keep them all, and nobody waits for one in vain.
+
+#include <gmock/gmock.h>
+
+#include "unit/node/file_transfer.h"
+
+namespace weft {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr HostId kOther = 2;
+constexpr size_t kPlaces = 32;
+constexpr uint64_t kLarge = 40 * kMegabyte;
+
+class FileAdmission : public FileTransfer {
+ protected:
+  FileAdmission() : FileTransfer(3, kPlaces) {}
+
+  // Returns once the receiver has begun them all. Their timeout outlasts the test.
+  void begin_many(HostId from, size_t count, uint64_t size) {
+    disk(from).put_source("/many", Contents::patterned(size, 2));
+    for (const size_t end = begun_ + count; begun_ < end; ++begun_) {
+      const FileRequest request{1000 + begun_, kReceiver, "/many", 0, std::to_string(begun_), 1h};
+      ASSERT_TRUE(host(from).files().send(request, now_));
+    }
+    while (receivers_files("transfers/partial").size() < begun_) run_for(1ms);
+  }
+
+  size_t begun_ = 0;
+};
+
+TEST_F(FileAdmission, TheTransfersOfADeadSenderGiveUpTheirPlaces) {
+  begin_many(kSender, kPlaces, kLarge);
+  kill(kSender);
+  disk(kSender).wipe();
+  start(kSender);
+  begin(kMegabyte);
+  expect_delivery();
+}
+
+TEST_F(FileAdmission, ASenderThatHasEveryPlaceGivesOneUp) {
+  begin_many(kOther, kPlaces, kLarge);
+  begin(kMegabyte);
+  expect_delivery();
+  EXPECT_EQ(receivers_files("received").size(), 0u) << "it waited for another to end";
+}
+
+TEST_F(FileAdmission, TransfersThatDoNotAdvanceGiveUpTheirPlaces) {
+  begin_many(kOther, kPlaces / 2, kLarge);
+  disk(kOther).hang_sources(now_ + 1h);
+  begin_many(kSender, kPlaces / 2, 4 * kLarge);
+  begin(kMegabyte);
+  expect_delivery();
+  EXPECT_EQ(sender().progress(1000 + kPlaces / 2)->phase, FilePhase::kSending);
+}
+
+TEST_F(FileAdmission, ASendTimesOutBehindTransfersThatWaitForTheReceiversDisk) {
+  begin_many(kSender, kPlaces / 2, kLarge);
+  begin_many(kOther, kPlaces / 2, kLarge);
+  begin(kMegabyte);
+  run_for(5ms);
+  EXPECT_EQ(ask(), FilePhase::kUnknown) << "a question needs no place";
+  disk(kReceiver).hang_directory(now_ + 1h);
+  const Status status = finish(request_).status;
+  ASSERT_FALSE(status);
+  EXPECT_THAT(status.error().message, HasSubstr("host1 has no room"));
+}
+
+TEST_F(FileAdmission, ASendOutwaitsItsTimeoutBehindTransfersThatAdvance) {
+  begin_many(kSender, kPlaces / 2, kLarge);
+  begin_many(kOther, kPlaces / 2, kLarge);
+  const Instant began = now_;
+  request_.timeout = 20ms;
+  begin(1000);
+  expect_delivery();
+  EXPECT_GT(now_ - began, 2 * request_.timeout);
+}
+
+}  // namespace
+}  // namespace weft
