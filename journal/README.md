@@ -81,6 +81,7 @@ and commits, why one won, and what we guessed wrong. If you read three, read the
 | [soak](soak.md) | What random faults in simulated time found, and what it took to make groups misbehave. |
 | [soak-on-plain-switches](soak-on-plain-switches.md) | Why one seed in 700 failed once hosts did everything: replays taken for delay, probes that starved probes, and single lost queries. |
 | [soak-of-files](soak-of-files.md) | Operators who tamper with files, and senders who share a name. One seed in 18 breaks the old code. |
+| [a-fault-that-missed](a-fault-that-missed.md) | A test failed one run in a hundred, because two of its faults kept data from the third. |
 | [black-box-audit](black-box-audit.md) | What real clients' records showed. |
 | [replaced-tests](replaced-tests.md) | A second reader compared each changed fault test with the old one, and tightened those that had weakened. |
 | [a-newcomers-reading](a-newcomers-reading.md) | What somebody who had seen only the listing and one page got wrong. |

@@ -89,5 +89,6 @@ dead relays, digests, and catching up after a restart. Each of twelve rules take
 | the `health` fuzzer, `test_intruders.py` | Their hand-made packets are dated, so that they still reach the code under test. |
 | soak: changes of cabling | About one seed in ten gains a spare leaf and an operator who changes the cabling. Its other faults are the same. |
 | soak: reaction, just blame | In those seeds alone, a link that any of the cablings lacks counts neither as known to have failed nor as another way round, and a host that any of them lacks is not expected to hear or spread news. |
+| `test_faults_that_spare_some_packets_hit_data_and_cost_only_time` | Its blackhole lasts for the whole run instead of 50 ms. The old test was wrong; see [a-fault-that-missed](a-fault-that-missed.md). |
 | `ACancellationWithoutAnAnswerFailsButStopsTheSender` | The send must now time out instead of being aborted, since its file may still appear; see [saved-and-superseded](saved-and-superseded.md#aborted-needs-the-receivers-word). |
 | soak: shared names | Stricter: a failed send must not follow a newer file that was moved away. Some seeds draw that case, and some a receiver with two to four places. |

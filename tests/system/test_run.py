@@ -73,8 +73,9 @@ def test_a_failed_link_is_named_and_costs_only_time(run, fault):
 
 
 def test_faults_that_spare_some_packets_hit_data_and_cost_only_time(run):
+    """Each fault lasts for the whole run, since the others may hold up the first data for long."""
     result = run([TRAIN], [
-        {"kind": "blackhole", "link": "leaf0>spine0", "over": "1500B", "until": "50ms"},
+        {"kind": "blackhole", "link": "leaf0>spine0", "over": "1500B"},
         {"kind": "loss", "link": "leaf1>spine1", "share": 0.1, "by_size": True},
         {"kind": "loss", "link": "spine0>leaf0", "share": 0.2, "burst": "2ms"}])
     assert all(0 < fault["data_packets_hit"] <= fault["packets_hit"] for fault in result["faults"])
