@@ -49,6 +49,7 @@ and commits, why one won, and what we guessed wrong. If you read three, read the
 | [cabling-versions](cabling-versions.md) | Numbers with room keep tables still while the cabling changes, and no file can undo a change. |
 | [controller-memory](controller-memory.md) | The fabric remembers, and the controller asks. |
 | [authentication](authentication.md) | One standard tag on every packet, under a key that is new at each start, so that no nonce repeats. |
+| [keys-and-versions](keys-and-versions.md) | Nodes follow the key file through three steps, the fabric speaks one version at a time, and a host that does not fit says so. |
 | [replays](replays.md) | A window over each counter, and a date in each control packet, so that strangers need no handshake unless a clock is wrong. |
 | [bounding-http](bounding-http.md) | A library's limits each leave something out, so we count the bytes on the wire. |
 | [releasing-client-memory](releasing-client-memory.md) | Another thread is not enough: `munmap` holds a lock that the packet thread needs. |

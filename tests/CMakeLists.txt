@@ -12,4 +12,12 @@ foreach(layer IN LISTS layers)
   gtest_discover_tests(${layer}_test TEST_PREFIX ${layer}. DISCOVERY_MODE PRE_TEST)
 endforeach()
 
+# weftd and weft-controller as a release that speaks other protocols would build them.
+add_library(other_release OBJECT system/other_release.cc)
+target_link_libraries(other_release PRIVATE weft_base)
+foreach(layer daemon controller)
+  add_executable(other-${layer} ${PROJECT_SOURCE_DIR}/src/${layer}/main.cc)
+  target_link_libraries(other-${layer} PRIVATE other_release weft_${layer})
+endforeach()
+
 add_subdirectory(fuzz)

@@ -43,6 +43,13 @@ groups:
         annotations:
           summary: "{{ $labels.node }} does not answer the controller."
 
+      - alert: WeftHostMismatch
+        expr: weft_host_mismatch == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} has another key, cluster file or protocol. See weft status."
+
       - alert: WeftPacketsDiscarded
         expr: rate(weft_host_discarded_packets_total[5m]) > 1
         for: 10m

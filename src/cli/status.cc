@@ -81,6 +81,18 @@ void print_last_step(const json& steps) {
   }
 }
 
+// Only during an upgrade is there anything to say.
+void print_releases(const json& status) {
+  std::vector<std::string> parts;
+  const json releases = status.value("releases", json::object());
+  for (const auto& [release, hosts] : releases.items()) {
+    if (release != kUnknown) parts.push_back(fmt::format("{} on {}", release, hosts.size()));
+  }
+  if (parts.size() < 2) return;
+  fmt::print("Releases    {} of the hosts; the fabric speaks protocol {}\n", fmt::join(parts, ", "),
+             status["fabric"]["protocol"].get<int>());
+}
+
 void print_discards(const json& discards) {
   const char* heading = "Discarded";
   for (const auto& [reason, by_host] : discards.items()) {
@@ -109,6 +121,7 @@ void print_operations(const json& operations) {
 
 void print(const json& status) {
   print_heading(status);
+  print_releases(status);
   print_load(status["load"]);
   print_last_step(status["steps"]);
   if (!status["drains"].empty()) {

@@ -10,6 +10,7 @@
 #include <sstream>
 
 #include "config/cluster_file.h"
+#include "config/version.h"
 #include "io/clock.h"
 #include "io/udp_socket.h"
 
@@ -47,8 +48,9 @@ std::string new_secret() {
   return secret.to_text() + "\n";
 }
 
-Result<FabricKey> read_secret(const fs::path& path) {
-  const std::optional<FabricKey> secret = FabricKey::parse(read_file(path).value_or(""));
+template <typename Secret = FabricKey>
+Result<Secret> read_secret(const fs::path& path) {
+  const std::optional<Secret> secret = Secret::parse(read_file(path).value_or(""));
   struct stat file {};
   if (!secret || stat(path.c_str(), &file) != 0) {
     return Error{ErrorCode::kInvalid,
@@ -239,13 +241,28 @@ Result<Cluster> Cluster::arrange(const fs::path& directory, ClusterPlan plan) {
         "kernel switches join the hosts of one machine only; list one, or write "
         "switches = \"process\"");
   }
+  plan.settings.release = release();
+  plan.settings.as_written = settings_as_written(plan);
   plan.settings.rate_is_nominal = !plan.network.shaped;
   cluster.plan_ = std::move(plan);
   return cluster;
 }
 
-Result<FabricKey> Cluster::read_key() const {
-  return read_secret(directory_ / "key");
+Result<KeyRing> read_key_file(const fs::path& path) {
+  return read_secret<KeyRing>(path);
+}
+
+Status Cluster::write_keys(const KeyRing& keys) const {
+  const fs::path draft = directory_ / "key.new";
+  if (Status written = write_private_file(draft, keys.to_text()); !written) return written;
+  // Root may rotate the key of nodes that run as another user.
+  struct stat old {};
+  const Descriptor folder(open(directory_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (stat(key_file().c_str(), &old) != 0 || chown(draft.c_str(), old.st_uid, old.st_gid) != 0 ||
+      rename(draft.c_str(), key_file().c_str()) != 0 || fsync(folder.get()) != 0) {
+    return system_error("cannot replace " + key_file().string(), ErrorCode::kStorage);
+  }
+  return {};
 }
 
 Result<std::string> Cluster::read_token() const {

@@ -10,7 +10,7 @@
 #include "config/fabric_table.h"
 #include "core/base/result.h"
 #include "core/settings/settings.h"
-#include "core/wire/fabric_key.h"
+#include "core/wire/key_ring.h"
 #include "io/address.h"
 
 namespace weft {
@@ -72,6 +72,8 @@ struct ClusterPlan {
   }
 };
 
+Result<KeyRing> read_key_file(const std::filesystem::path& path);
+
 // A fabric, as every command and node finds it: a directory with cluster.toml, the key, the
 // operator's token and perhaps cabling.toml. Each machine has a copy, or all share one.
 class Cluster {
@@ -98,8 +100,12 @@ class Cluster {
   const std::vector<Machine>& machines() const { return plan_.machines; }
 
   // Both refuse a file that others can read.
-  Result<FabricKey> read_key() const;
+  Result<KeyRing> read_keys() const { return read_key_file(key_file()); }
   Result<std::string> read_token() const;
+
+  // Replaces the key file all at once, and durably.
+  Status write_keys(const KeyRing& keys) const;
+  std::filesystem::path key_file() const { return directory() / "key"; }
 
   // A file that exists until a controller has saved its first record.
   std::filesystem::path new_fabric_mark() const { return directory() / "new-fabric"; }

@@ -192,4 +192,20 @@ std::string format_cluster_file(const ClusterPlan& plan) {
   return text;
 }
 
+WrittenSettings settings_as_written(const ClusterPlan& plan) {
+  ClusterPlan shared = plan;
+  shared.machines.clear();
+  const Result<toml::table> document = TableReader::parse(format_cluster_file(shared), "");
+  WrittenSettings written;
+  for (const auto& [name, value] : *document->get_as<toml::table>("fabric")) {
+    written[std::string(name)] =
+        value.value_or((std::ostringstream() << toml::node_view(value)).str());
+  }
+  std::vector<std::string> tuning;
+  for (const auto& [name, value] : plan.tuning)
+    tuning.push_back(fmt::format("{} = {}", name, value));
+  written["[tuning]"] = fmt::format("{{{}}}", fmt::join(tuning, ", "));
+  return written;
+}
+
 }  // namespace weft

@@ -1,5 +1,8 @@
 #include "config/management_socket.h"
 
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
 #include <array>
 
 #include "io/udp_socket.h"
@@ -13,14 +16,19 @@ constexpr int kMostAtOnce = 256;
 // Checking a tag takes time in proportion to the datagram, on the thread that also moves packets.
 constexpr ssize_t kMostBytesAtOnce = 256 << 10;
 
+constexpr Duration kProtestPeriod = 10ms;
+constexpr Duration kComplaintPeriod = 10s;
+
 }  // namespace
 
 Result<std::unique_ptr<ManagementSocket>> ManagementSocket::open(EventLoop& loop,
                                                                  const Cluster& cluster,
                                                                  NodeId self, Handler handler) {
-  const Result<FabricKey> key = cluster.read_key();
-  if (!key) return key.error();
-  return open(loop, cluster, self, ControlCodec(*key), std::move(handler));
+  const Result<KeyWatch> keys = KeyWatch::start(cluster);
+  if (!keys) return keys.error();
+  auto socket = open(loop, cluster, self, ControlCodec(keys->keys()), std::move(handler));
+  if (socket) (*socket)->keys_ = *keys;
+  return socket;
 }
 
 Result<std::unique_ptr<ManagementSocket>> ManagementSocket::open(EventLoop& loop,
@@ -58,22 +66,32 @@ void ManagementSocket::follow(const Labels& labels) {
   }
 }
 
-std::optional<Address> ManagementSocket::address_of(NodeId node) const {
+std::optional<Address> ManagementSocket::listed_address_of(NodeId node) const {
   if (const auto found = planned_.find(node); found != planned_.end()) return found->second;
   if (cluster_.contains(node)) return cluster_.management_address(node);
+  return std::nullopt;
+}
+
+std::optional<Address> ManagementSocket::address_of(NodeId node) const {
+  if (std::optional<Address> listed = listed_address_of(node)) return listed;
   const auto found = visitors_.find(node);
   return found == visitors_.end() ? std::nullopt : std::optional(found->second);
 }
 
 void ManagementSocket::send(const ControlMessage& message) {
   const std::optional<Address> to = address_of(message.to);
-  if (!to) return;
+  if (to) send_to(*to, message);
+}
+
+void ManagementSocket::send_to(const Address& address, const ControlMessage& message) {
+  if (keys_) keys_->refresh(codec_);
   // Control messages may be lost, so one that the kernel will not take is simply that.
   const std::vector<std::byte> datagram = codec_.seal(message);
-  sendto(socket_.get(), datagram.data(), datagram.size(), 0, to->raw(), to->size());
+  sendto(socket_.get(), datagram.data(), datagram.size(), 0, address.raw(), address.size());
 }
 
 void ManagementSocket::receive() {
+  if (keys_) keys_->refresh(codec_);
   std::array<std::byte, 65536> datagram;
   ssize_t bytes = 0;
   for (int count = 0; count < kMostAtOnce && bytes < kMostBytesAtOnce; ++count) {
@@ -84,10 +102,44 @@ void ManagementSocket::receive() {
     if (size < 0) return;
     bytes += size;
     const std::optional<ControlMessage> message = codec_.open(std::span(datagram).first(size));
-    if (!message || message->to != self_) continue;
+    check_fit(ControlCodec::claimed_sender(std::span(datagram).first(size)), from, message);
+    if (!message || message->to != self_ || message->body.empty()) continue;
     if (!cluster_.contains(message->from)) visitors_[message->from] = from;
     handler_(*message);
   }
+}
+
+// A host speaks only when it is polled, so one that cannot read a poll, or would answer it to the
+// wrong address, would seem dead. It *protests* instead, with an empty message to wherever the poll
+// came from. That is no longer than any poll, and a controller never answers it.
+void ManagementSocket::check_fit(NodeId sender, const Address& from,
+                                 const std::optional<ControlMessage>& message) {
+  const bool is_poll = self_.is_host() && sender.is_controller();
+  if (!is_poll && !(self_.is_controller() && sender.is_host())) return;
+  const std::optional<Address> expected = listed_address_of(sender);
+  const bool is_elsewhere = expected && expected->text() != from.text();
+  if (!message) {
+    if (is_elsewhere) return;  // Anybody can send nonsense in another's name.
+    complain(sender, "holds another key. Copy the right `key` file to it, or to this machine");
+  } else if (is_elsewhere) {
+    complain(sender, fmt::format("has another cluster.toml: its address is {} there and {} here",
+                                 from.text(), expected->text()));
+  } else if (message->body.empty()) {
+    complain(sender, "has another cluster.toml, which gives the controller another address");
+  } else {
+    return;
+  }
+  if (is_poll && clock_now() >= next_protest_at_) {
+    next_protest_at_ = clock_now() + kProtestPeriod;
+    send_to(from, {self_, sender});
+  }
+}
+
+void ManagementSocket::complain(NodeId sender, const std::string& how) {
+  if (misfit_handler_) misfit_handler_(sender, how);
+  if (!cluster_.contains(self_) || clock_now() < next_complaint_at_) return;
+  next_complaint_at_ = clock_now() + kComplaintPeriod;
+  spdlog::error("event=mismatch error={:?}", sender.name() + " " + how);
 }
 
 }  // namespace weft

@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "config/cluster.h"
+#include "config/key_watch.h"
 #include "core/wire/control_codec.h"
 #include "io/event_loop.h"
 
@@ -33,16 +34,29 @@ class ManagementSocket {
   // read.
   void follow(const Labels& labels);
 
+  // For a controller: a host is running that cannot be talked to, and the words say why. The
+  // evidence may be forged or replayed, so it can only explain a silence.
+  using MisfitHandler = std::function<void(NodeId host, const std::string& how)>;
+  void watch_misfits(MisfitHandler handler) { misfit_handler_ = std::move(handler); }
+
  private:
   ManagementSocket(EventLoop& loop, const Cluster& cluster, ControlCodec codec, NodeId self,
                    Descriptor socket, Handler handler);
+  std::optional<Address> listed_address_of(NodeId node) const;
   std::optional<Address> address_of(NodeId node) const;
+  void send_to(const Address& address, const ControlMessage& message);
   void receive();
+  void check_fit(NodeId sender, const Address& from, const std::optional<ControlMessage>& message);
+  void complain(NodeId sender, const std::string& how);
 
   const Cluster& cluster_;
   NodeId self_;
+  std::optional<KeyWatch> keys_;  // A switch has none.
   ControlCodec codec_;
   Handler handler_;
+  MisfitHandler misfit_handler_;
+  Instant next_protest_at_;
+  Instant next_complaint_at_;
   std::map<NodeId, Address> planned_;   // These override the cluster's.
   std::map<NodeId, Address> visitors_;  // Of nodes that neither has.
   Descriptor socket_;

@@ -4,8 +4,12 @@
 
 namespace weft {
 
+std::string release() {
+  return WEFT_VERSION;
+}
+
 std::string version_line(std::string_view program) {
-  return fmt::format("{} {}", program, WEFT_VERSION);
+  return fmt::format("{} {}", program, release());
 }
 
 }  // namespace weft

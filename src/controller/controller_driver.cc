@@ -7,7 +7,6 @@
 #include "controller/new_fabric_mark.h"
 #include "controller/sqlite_store.h"
 #include "core/control/leader_term.h"
-#include "core/wire/fabric_key.h"
 
 namespace weft {
 namespace {
@@ -24,10 +23,11 @@ Result<std::unique_ptr<ControlStore>> open_store(const Cluster& cluster, NodeId 
     }
     return open_sqlite_store(cluster.state_directory(self) / "controller.sqlite");
   }
-  // Fabrics that share an etcd are kept apart by a name that follows from the key.
-  const Result<FabricKey> key = cluster.read_key();
-  if (!key) return key.error();
-  const std::string prefix = "weft/" + key->derive("name in etcd").to_text().substr(0, 16);
+  // Fabrics that share an etcd are kept apart by a name, which a rotation must not change.
+  const Result<KeyRing> keys = cluster.read_keys();
+  if (!keys) return keys.error();
+  const std::string prefix =
+      "weft/" + keys->switch_secret.derive("name in etcd").to_text().substr(0, 16);
   return make_etcd_store(cluster.plan().etcd, prefix, self);
 }
 
@@ -42,6 +42,14 @@ Result<std::unique_ptr<ControllerDriver>> ControllerDriver::start(const Cluster&
                              [&made](const ControlMessage& message) { made.receive(message); });
   if (!socket) return socket.error();
   made.socket_ = std::move(*socket);
+  made.socket_->watch_misfits([&made](NodeId host, const std::string& how) {
+    const std::scoped_lock lock(made.mutex_);
+    if (LeaderTerm* term = made.controller_->term(clock_now()))
+      term->note_misfit(host, how, clock_now());
+  });
+  const Result<KeyWatch> keys = KeyWatch::start(cluster);
+  if (!keys) return keys.error();
+  made.keys_ = *keys;
   auto store = open_store(cluster, self);
   if (!store) return store.error();
   made.store_ = std::move(*store);
@@ -70,6 +78,12 @@ void ControllerDriver::visit(const std::function<void(Controller&, Instant)>& vi
   follow_cabling(clock_now());
   visitor(*controller_, clock_now());
   if (controller_->deadline() != deadline) loop_.post([this] { advance(); });
+}
+
+std::string ControllerDriver::key_fingerprint() {
+  const std::scoped_lock lock(mutex_);
+  keys_.refresh();
+  return keys_.keys().fingerprint();
 }
 
 // The clock is read afresh for every call, so that a pause cannot hide the end of a lease.
@@ -102,8 +116,9 @@ void ControllerDriver::log_changes(Instant now) {
   std::string state = term == nullptr ? "state=standby" : "state=catching_up";
   if (term != nullptr && term->is_serving()) {
     const FabricConfig& config = term->config();
-    state = fmt::format("state=serving epoch={} revision={} drains={} cabling={}", config.epoch(),
-                        config.revision(), config.drains.size(), config.cabling.number);
+    state = fmt::format("state=serving epoch={} revision={} drains={} cabling={} protocol={}",
+                        config.epoch(), config.revision(), config.drains.size(),
+                        config.cabling.number, config.protocol);
   }
   const Status store = controller_->store_health();
   if (!store) state += fmt::format(" error={:?}", store.error().message);

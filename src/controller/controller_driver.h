@@ -21,6 +21,8 @@ class ControllerDriver {
   // Calls `visitor` while holding the controller's lock.
   void visit(const std::function<void(Controller&, Instant now)>& visitor);
 
+  std::string key_fingerprint();
+
   const Cluster& cluster() const { return cluster_; }
   NodeId self() const { return self_; }
 
@@ -42,6 +44,7 @@ class ControllerDriver {
   std::mutex mutex_;
   std::unique_ptr<Controller> controller_;
   CablingVersion followed_;
+  KeyWatch keys_;
   std::string logged_state_;
   std::thread thread_;
 };

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "core/control/diagnosis.h"
+#include "core/control/mismatches.h"
 
 namespace weft {
 namespace {
@@ -147,9 +148,13 @@ void write_nodes(Exposition& out, const LeaderTerm& term, Instant now) {
                  static_cast<double>((telemetry.discards().*reason.count)()));
     }
   }
-  out.family("node_up", "Whether a switch, or a host that has joined, answers the controller.");
+  out.family("node_up", "Whether a switch or a host of the plan answers the controller.");
   for (const NodeId node : nodes) {
     out.sample(labels_of(node), !term.liveness(node).is_silent(now));
+  }
+  out.family("host_mismatch", "Whether a host has another key, cluster file or protocol.");
+  for (const NodeId host : term.poller().hosts()) {
+    out.sample(labels_of(host), !describe_mismatch(term, host, now).empty());
   }
 }
 
@@ -184,6 +189,7 @@ std::string write_metrics(Controller& controller, const Settings& settings, Inst
              controller.store_health().ok());
   if (!summary.serving) return out.take();
   out.single("controller_epoch", "Rises with every restart or takeover.", term->config().epoch());
+  out.single("protocol_version", "The version that the fabric speaks.", term->config().protocol);
   out.single("members", "Hosts that have joined.", summary.members);
   out.single("members_in_sync", "Members that hold the newest path set.", summary.hosts_in_sync);
   out.single("link_rate_bytes_per_second", "The nominal rate of every link.",

@@ -79,6 +79,7 @@ json OperatorApi::state() {
   driver_.visit([&](Controller& controller, Instant now) {
     view = controller_view(controller, driver_.self(), now);
   });
+  view["keys"] = driver_.key_fingerprint();
   return view;
 }
 

@@ -2,6 +2,9 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
+#include <map>
+
 #include "controller/api.h"
 #include "core/control/fabric_config.h"
 #include "io/http/client.h"
@@ -78,6 +81,32 @@ Result<json> send_change(const Cluster& cluster, const char* path, json body, Du
               timeout + 15s);
 }
 
+// What each controller says of itself; an empty object if it does not answer.
+std::map<std::string, json> ask_each_controller(const Cluster& cluster) {
+  std::map<std::string, json> summaries;
+  for (int index = 0; index < cluster.settings().controllers; ++index) {
+    const NodeId node = NodeId::controller(index);
+    const Result<json> summary = call(cluster.api_address(node), {.path = "/api/controller"}, 2s);
+    summaries[node.name()] = summary ? *summary : json::object();
+  }
+  return summaries;
+}
+
+// One that holds another key, or speaks another protocol, never serves, and would only seem down.
+void explain_idle_controllers(const Cluster& cluster, json& problems) {
+  const Result<KeyRing> keys = cluster.read_keys();
+  for (const auto& [name, summary] : ask_each_controller(cluster)) {
+    std::string why = summary.value("store_error", "");
+    if (keys && summary.value("keys", keys->fingerprint()) != keys->fingerprint()) {
+      why = "it holds another key. Copy the right `key` file to it, or to this machine";
+    }
+    if (why.empty()) continue;
+    problems.push_back({{"kind", "idle_controller"},
+                        {"subject", name},
+                        {"text", fmt::format("{} runs but does not serve: {}", name, why)}});
+  }
+}
+
 }  // namespace
 
 Result<json> fetch_status(const Cluster& cluster) {
@@ -85,7 +114,11 @@ Result<json> fetch_status(const Cluster& cluster) {
                             [](OperatorApi& api) { return api.status(true); });
   if (!status) return status;
   json& fabric = (*status)["fabric"];
-  if (fabric["hosts_answering"] == 0 && fabric["switches_answering"] == 0) {
+  json& problems = (*status)["problems"];
+  if (!(*status)["controller"].value("serving", false)) explain_idle_controllers(cluster, problems);
+  const auto is_mismatch = [](const json& problem) { return problem["kind"] == "mismatch"; };
+  if (fabric["hosts_answering"] == 0 && fabric["switches_answering"] == 0 &&
+      std::none_of(problems.begin(), problems.end(), is_mismatch)) {
     return Error{ErrorCode::kUnavailable,
                  fmt::format("no node of the fabric in {} answers. Start it with `weft up`",
                              cluster.directory().string())};
@@ -96,6 +129,16 @@ Result<json> fetch_status(const Cluster& cluster) {
     (*status)["controller"]["page"] = "http://" + cluster.api_address(*leader).text() + "/";
   }
   return status;
+}
+
+Result<json> fetch_key_holders(const Cluster& cluster) {
+  const Result<json> status = fetch_status(cluster);
+  if (!status) return status;
+  json holders = status->value("keys", json::object());
+  for (const auto& [name, summary] : ask_each_controller(cluster)) {
+    holders[summary.value("keys", kUnknown)].push_back(name);
+  }
+  return holders;
 }
 
 Result<json> fetch_trace(const Cluster& cluster, const std::string& from, const std::string& to) {

@@ -7,6 +7,7 @@
 #include <cmath>
 
 #include "config/units.h"
+#include "controller/api.h"
 #include "core/control/diagnosis.h"
 #include "core/control/encoding.h"
 #include "core/steering/path_report.h"
@@ -88,6 +89,20 @@ json discards_view(const LeaderTerm& term) {
   return reasons;
 }
 
+// The members, and any other hosts that answer, under what each has reported.
+json hosts_by(const std::string& (pb::Telemetry::*read)() const, const LeaderTerm& term,
+              Instant now) {
+  json groups = json::object();
+  for (const NodeId host : term.poller().hosts()) {
+    const Liveness& liveness = term.liveness(host);
+    const bool answers = liveness.has_answered && !liveness.is_silent(now);
+    if (!answers && !term.config().has_member(host.index())) continue;
+    const std::string& value = (term.telemetry().node(host).telemetry.*read)();
+    groups[answers && !value.empty() ? value : kUnknown].push_back(host.name());
+  }
+  return groups;
+}
+
 json steps_view(const TelemetryStore& telemetry) {
   json list = json::array();
   for (const StepView* step : telemetry.steps_in_order()) {
@@ -140,6 +155,7 @@ json fabric_view(const LeaderTerm& term, const Settings& settings, Instant now) 
           {"hosts", term.poller().hosts().size()},
           {"link_rate", format_rate(settings.link_rate)},
           {"policy", settings.policy},
+          {"protocol", term.config().protocol},
           {"hosts_answering", hosts},
           {"switches_polled", term.polls_switches()},
           {"switches_answering", switches}};
@@ -220,6 +236,8 @@ json status_view(const LeaderTerm& term, const Settings& settings, Instant now) 
           {"failed_links", failed_links_view(term.telemetry())},
           {"drains", drains_view(term.config())},
           {"discards", discards_view(term)},
+          {"keys", hosts_by(&pb::Telemetry::keys, term, now)},
+          {"releases", hosts_by(&pb::Telemetry::release, term, now)},
           {"operations", operations_view(term, shape, now)},
           {"steps", steps_view(term.telemetry())},
           {"events", std::move(events)},

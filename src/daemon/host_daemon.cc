@@ -5,12 +5,25 @@
 #include "daemon/success_file.h"
 
 namespace weft {
+namespace {
+
+void log_if_refused(const Host& host) {
+  if (host.admissibility()) return;
+  spdlog::error("event=refused error=\"{}\"", host.admissibility().error().message);
+}
+
+}  // namespace
 
 Result<std::unique_ptr<HostDaemon>> HostDaemon::start(EventLoop& loop, const Cluster& cluster,
                                                       HostId self, Devices devices) {
   std::unique_ptr<HostDaemon> daemon(
       new HostDaemon(loop, cluster.settings(), self, std::move(devices)));
   Host& host = daemon->host_;
+  const Result<KeyWatch> keys = KeyWatch::start(cluster);
+  if (!keys) return keys.error();
+  daemon->keys_ = *keys;
+  host.set_key_fingerprint(keys->keys().fingerprint());
+  log_if_refused(host);  // Its saved path set may have shown that.
 
   // Without the file a peer may time out after a restart. That is no reason not to start.
   const auto words = map_success_file(cluster.node_directory(NodeId::host(self)) / "successes");
@@ -44,7 +57,10 @@ Instant HostDaemon::poll() {
 
 void HostDaemon::receive_control(const ControlMessage& message) {
   host_.set_discards(devices_.nic.discards());
+  if (keys_.refresh()) host_.set_key_fingerprint(keys_.keys().fingerprint());
+  const bool was_admissible = host_.admissibility().ok();
   host_.receive_control(message, loop_.now());
+  if (was_admissible) log_if_refused(host_);
 }
 
 }  // namespace weft

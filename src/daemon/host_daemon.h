@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "config/cluster.h"
+#include "config/key_watch.h"
 #include "core/node/host.h"
 #include "daemon/clients/client_server.h"
 #include "daemon/link_driver.h"
@@ -38,6 +39,7 @@ class HostDaemon {
 
   EventLoop& loop_;
   Devices devices_;
+  KeyWatch keys_;
   Host host_;
   LinkDriver<Host> link_;
   std::unique_ptr<clients::ClientServer> clients_;

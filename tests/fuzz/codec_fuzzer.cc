@@ -67,7 +67,7 @@ void fuzz(Input input) {
   const KeyRing keys = keys_sending_under(input.below(2));
   Codec sender(keys, kSender, input.below(4));
   Codec receiver(keys, kReceiver, 0);
-  static ControlCodec control(FabricKey{});
+  static ControlCodec control(KeyRing::of({}));
   const Packet genuine = some_packet(input);
   const std::span body = genuine.body();
   const Bytes original = encode(sender, genuine);

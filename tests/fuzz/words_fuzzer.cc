@@ -2,7 +2,7 @@
 #include "config/units.h"
 #include "core/base/check.h"
 #include "core/topology/names.h"
-#include "core/wire/fabric_key.h"
+#include "core/wire/key_ring.h"
 #include "input.h"
 
 namespace weft {
@@ -17,6 +17,7 @@ void fuzz(Input input) {
   if (const auto rate = parse_rate(text)) WEFT_CHECK(parse_rate(format_rate(*rate)).ok());
   if (const auto node = NodeId::parse(text)) WEFT_CHECK(NodeId::parse(node->name()) == node);
   if (const auto key = FabricKey::parse(text)) WEFT_CHECK(FabricKey::parse(key->to_text()) == key);
+  if (const auto keys = KeyRing::parse(text)) WEFT_CHECK(KeyRing::parse(keys->to_text()) == keys);
   if (const auto node = parse_node(text, shape)) {
     WEFT_CHECK(shape.contains(*node) || node->is_controller());
   }

@@ -3,6 +3,7 @@ import pytest
 
 from c_api import Library
 from fabrics import Fabric
+from product import switches  # A fixture.
 
 
 @pytest.fixture

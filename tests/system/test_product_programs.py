@@ -5,31 +5,8 @@ import re
 import pytest
 
 from c_api import check_sum
-from fabrics import PATIENCE, Fabric, wait_for
-
-HOSTS = range(4)
-
-
-@pytest.fixture
-def switches(program, tmp_path):
-    """A fabric of which only the switches run. Every other node has a loopback address to itself."""
-    fabric = Fabric(program, tmp_path / "fabric")
-    network = "127.{}.{}".format(1 + os.urandom(1)[0] % 254, os.urandom(1)[0])
-    fabric.run("init", "--leaves", 2, "--spines", 2, "--hosts-per-leaf", 2, "--unshaped", f"{network}.1")
-    path = fabric.directory / "cluster.toml"
-    machines = ["leaf0-1 spine0-1", "controller", *(f"host{host}" for host in HOSTS)]
-    path.write_text(path.read_text().split("[[machine]]")[0] + "".join(
-        f'[[machine]]\naddress = "{network}.{1 + index}"\nnodes = "{nodes}"\n'
-        for index, nodes in enumerate(machines)))
-    fabric.start("start", "--machine", 0, stderr=None)
-    yield fabric
-    fabric.close()
-
-
-def start_daemon(fabric, host):
-    daemon = fabric.spawn(fabric.program.with_name("weftd"), f"host{host}", stderr=None)
-    wait_for(fabric.socket(host).exists, f"the socket of host{host}")
-    return daemon
+from fabrics import PATIENCE
+from product import HOSTS, start_daemon
 
 
 def test_they_carry_an_all_reduce_and_a_file(switches, library, tmp_path):

@@ -100,8 +100,8 @@ Launcher::Launcher(const Cluster& cluster, int machine) : cluster_(cluster), mac
 
 Result<std::unique_ptr<Launcher>> Launcher::open(const Cluster& cluster, int machine) {
   raise_descriptor_limit();
-  const Result<FabricKey> key = cluster.read_key();
-  if (!key) return key.error();
+  const Result<KeyRing> keys = cluster.read_keys();
+  if (!keys) return keys.error();
   if (const Status fits = check_mtu(cluster); !fits) return fits.error();
   std::unique_ptr<Launcher> launcher(new Launcher(cluster, machine));
 
@@ -116,7 +116,7 @@ Result<std::unique_ptr<Launcher>> Launcher::open(const Cluster& cluster, int mac
   Result<std::unique_ptr<SharedTables>> tables = SharedTables::create(here.nodes.size());
   if (!tables) return tables.error();
   launcher->tables_ = std::move(*tables);
-  launcher->tables_->fault_table().switch_secret = ControlCodec::secret_for_switches(*key);
+  launcher->tables_->fault_table().switch_secret = keys->switch_secret;
   if (Status built = launcher->build_kernel_switches(); !built) return built.error();
   return launcher;
 }

@@ -11,9 +11,10 @@ Result<std::unique_ptr<Ports>> Ports::open(EventLoop& loop, const Cluster& clust
   std::unique_ptr<Ports> ports(new Ports(loop, cluster, self));
   if (cluster.plan().is_native()) return ports;
   if (self.is_host()) {
-    const Result<FabricKey> key = cluster.read_key();
-    if (!key) return key.error();
-    ports->codec_.emplace(KeyRing::of(*key), self, fresh_seed());
+    const Result<KeyWatch> keys = KeyWatch::start(cluster);
+    if (!keys) return keys.error();
+    ports->keys_ = *keys;
+    ports->codec_.emplace(keys->keys(), self, fresh_seed());
   }
   for (Port port = 0; port < cluster.settings().shape.ports(self); ++port) {
     Result<UdpLink> link = UdpLink::open(cluster, self, port);
@@ -39,6 +40,7 @@ void Ports::expect(Port port) {
 }
 
 bool Ports::receive(std::vector<Arrival>& arrivals) {
+  if (keys_) keys_->refresh(*codec_);
   std::erase_if(readable_, [&](Port port) {
     ends_[port].is_readable = receive_from(port, arrivals);
     return !ends_[port].is_readable;

@@ -4,6 +4,7 @@
 #include <queue>
 #include <vector>
 
+#include "config/key_watch.h"
 #include "daemon/udp/udp_link.h"
 #include "lab/network/node_links.h"
 #include "lab/testbed/nodes/capture/tap.h"
@@ -87,6 +88,7 @@ class Ports {
   bool is_shaped_;
   bool meters_load_;
   Duration oldest_age_;
+  std::optional<KeyWatch> keys_;
   std::optional<Codec> codec_;  // Only at a host: a switch holds no key for packets.
   NodeLinks links_;
   ReceivePool pool_;

@@ -10,8 +10,9 @@
 
 namespace weft {
 
-ConfigPublisher::ConfigPublisher(const Shape& shape, const Topology& planned, ControlStore& store)
-    : shape_(shape), store_(store) {
+ConfigPublisher::ConfigPublisher(const Shape& shape, const Topology& planned, ControlStore& store,
+                                 ProtocolRange protocols)
+    : shape_(shape), store_(store), protocols_(protocols) {
   draft_.may_lack_members = true;
   draft_.members.resize(shape.hosts());
   use_topology(planned);
@@ -40,6 +41,7 @@ bool ConfigPublisher::yields_to(CablingVersion other) const {
 
 bool ConfigPublisher::learn(const FabricConfig& copy, const std::string& plan) {
   if (copy == published_) return true;
+  raise_protocol(copy.protocol);
   if (yields_to(copy.cabling)) {
     if (hash_of(plan) != copy.plan_digest) return false;
     std::optional<PathPlan> newer = read_plan(plan, shape_);
@@ -77,6 +79,12 @@ void ConfigPublisher::admit(HostId host) {
   has_changes_ = true;
 }
 
+void ConfigPublisher::raise_protocol(uint8_t version) {
+  if (version <= draft_.protocol) return;
+  draft_.protocol = version;
+  has_changes_ = true;
+}
+
 void ConfigPublisher::apply_drain_requests() {
   for (const auto& [drain, drained] : drain_requests_) {
     const bool changed =
@@ -86,6 +94,13 @@ void ConfigPublisher::apply_drain_requests() {
 }
 
 Status ConfigPublisher::publish() {
+  if (draft_.protocol == 0) draft_.protocol = protocols_.oldest;
+  if (!protocols_.contains(draft_.protocol)) {
+    return Error{ErrorCode::kRefused,
+                 fmt::format("this controller speaks {}, and the fabric protocol {}; install a "
+                             "release that can",
+                             protocols_.text(), draft_.protocol)};
+  }
   // A version is never tried twice, since a save that seems to fail may have happened.
   draft_.version = needs_epoch_ ? (uint64_t{draft_.epoch() + 1} << 32) + 1 : draft_.version + 1;
   needs_epoch_ = false;

@@ -3,6 +3,7 @@
 #include <map>
 #include <span>
 
+#include "core/base/protocol.h"
 #include "core/control/fabric_config.h"
 #include "core/control/store.h"
 #include "core/topology/path_plan.h"
@@ -16,7 +17,8 @@ class ConfigPublisher {
  public:
   // `planned` is what the controller's own files say. It may be out of date, or an operator may not
   // have applied it yet, so the cabling of any copy takes its place.
-  ConfigPublisher(const Shape& shape, const Topology& planned, ControlStore& store);
+  ConfigPublisher(const Shape& shape, const Topology& planned, ControlStore& store,
+                  ProtocolRange protocols);
 
   // Takes in a copy from the disk or from a node. The cabling and the drains that changed last win,
   // and all members that the cabling has are kept. It may come at any time: a node may have been
@@ -27,6 +29,10 @@ class ConfigPublisher {
   void start_new_fabric() { draft_.may_lack_members = false; }
 
   void admit(HostId host);
+
+  // Those that this controller speaks. Until it is raised, a new fabric speaks the oldest.
+  ProtocolRange protocols() const { return protocols_; }
+  void raise_protocol(uint8_t version);
 
   // Whether there is something to publish.
   bool has_changes() const { return has_changes_; }
@@ -52,6 +58,7 @@ class ConfigPublisher {
 
   const Shape shape_;
   ControlStore& store_;
+  const ProtocolRange protocols_;
   PathPlan plan_;
   std::string plan_bytes_;
   Topology topology_;

@@ -1,5 +1,7 @@
 #include "core/control/control_client.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 #include <numeric>
 
@@ -33,6 +35,7 @@ ControlClient::ControlClient(const Settings& settings, HostId self, uint64_t see
     : shape_(settings.shape),
       controllers_(settings.controllers),
       timing_(settings),
+      protocols_(settings.protocols),
       self_(NodeId::host(self)),
       incarnation_(mix(seed, self_.bits()) | 1),
       started_(now),
@@ -66,6 +69,9 @@ void ControlClient::receive(const ControlMessage& message, const Reporter& repor
 
 void ControlClient::answer(const pb::Poll& poll, NodeId controller, const Reporter& reporter,
                            Instant now) {
+  if (poll.incarnation() == incarnation_ && !is_admitted_ && controller != kReadOnlyController) {
+    admissibility_ = check_protocols(read_protocols(poll.acceptable_protocols()));
+  }
   if (poll.incarnation() == incarnation_ && poll.has_config()) {
     take_config(poll.config());
     // Admission by a controller with an older config than ours does not count: it has been
@@ -85,6 +91,7 @@ void ControlClient::answer(const pb::Poll& poll, NodeId controller, const Report
   answer.set_serial(poll.serial());
   answer.set_incarnation(incarnation_);
   answer.set_version(config_.version);
+  write_protocols(protocols_, *answer.mutable_protocols());
   answer.set_plan_digest(plan_.digest);
   if (poll.wants_config() && config_.version != 0) {
     write_config(config_, *answer.mutable_config());
@@ -124,6 +131,10 @@ void ControlClient::add_page(const pb::PlanPage& page) {
 // A plan that is malformed, or has no place for this host, is refused, and the last one stays.
 void ControlClient::adopt_if_complete() {
   if (offered_.version == config_.version) return;
+  if (offered_.protocol != 0) {
+    admissibility_ = check_protocols({offered_.protocol, offered_.protocol});
+    if (!admissibility_) return;
+  }
   if (plan_.bytes.empty() || offered_.plan_digest != plan_.digest) {
     if (hash_of(arriving_.bytes) != offered_.plan_digest) return;
     const std::optional<PathPlan> plan = read_plan(arriving_.bytes, shape_);
@@ -132,6 +143,14 @@ void ControlClient::adopt_if_complete() {
   }
   config_ = offered_;
   has_changes_ = true;
+}
+
+Status ControlClient::check_protocols(ProtocolRange acceptable) const {
+  if (protocols_.overlaps(acceptable)) return {};
+  return Error{ErrorCode::kRefused,
+               fmt::format("{} speaks {}, and the fabric {}; install a release that can",
+                           self_.name(), protocols_.text(), acceptable.text()),
+               self_.index()};
 }
 
 bool ControlClient::may_use_config() const {
@@ -187,6 +206,7 @@ std::optional<PathSet> ControlClient::take_paths() {
   has_changes_ = false;
   PathSet paths = read_plan(plan_.bytes, shape_)->paths_of(self_.index(), shape_);
   paths.version = config_.version;
+  paths.protocol = config_.protocol;
   paths.members = config_.members;
   paths.drained = links_of(config_.drains, shape_);
   paths.may_be_old =

@@ -52,6 +52,9 @@ class ControlClient {
   // next message leaves, since that message may confirm it.
   std::optional<PathSet> take_paths();
 
+  // Why this host may not join, while the fabric speaks a protocol that it does not.
+  const Status& admissibility() const { return admissibility_; }
+
   // What to keep on the disk.
   std::string record() const;
 
@@ -63,6 +66,7 @@ class ControlClient {
   void answer(const pb::Poll& poll, NodeId controller, const Reporter& reporter, Instant now);
   void add_page(const pb::PlanPage& page);
   void take_config(const pb::FabricConfig& offered);
+  Status check_protocols(ProtocolRange acceptable) const;
   void adopt_if_complete();
   bool may_use_config() const;
   void answer_hello(NodeId asker, const pb::Hello& hello);
@@ -72,6 +76,7 @@ class ControlClient {
   const Shape shape_;
   const int controllers_;
   const ControlTiming timing_;
+  const ProtocolRange protocols_;
   const NodeId self_;
   const uint64_t incarnation_;
   const Instant started_;
@@ -88,6 +93,7 @@ class ControlClient {
   // host's may be old too: only a controller knows who has joined.
   bool has_been_answered_ = false;
   bool is_admitted_ = false;
+  Status admissibility_;
 
   std::optional<HostId> suggested_peer_;
   const std::vector<bool> planned_;  // See Settings::planned_hosts.

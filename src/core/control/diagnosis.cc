@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <map>
 
+#include "core/control/mismatches.h"
 #include "core/control/rank_directory.h"
 
 namespace weft {
@@ -37,12 +38,26 @@ std::string describe_failed_switch(const Topology& topology, NodeId node) {
   return text + fmt::format("and has cut off {}", fmt::join(hosts, ", "));
 }
 
+void find_mismatches(const LeaderTerm& term, Instant now, std::vector<Problem>& problems) {
+  for (const NodeId host : term.poller().hosts()) {
+    const std::string text = describe_mismatch(term, host, now);
+    if (text.empty()) continue;
+    problems.push_back({ProblemKind::kMismatch, host.name(), host.name() + " " + text});
+  }
+}
+
 void find_silent_nodes(const LeaderTerm& term, const std::map<NodeId, Instant>& failed, Instant now,
                        std::vector<Problem>& problems) {
   for (const NodeId node : term.expected_nodes()) {
-    if (!term.liveness(node).is_silent(now) || failed.contains(node)) continue;
+    const Liveness& liveness = term.liveness(node);
+    if (!liveness.is_silent(now) || liveness.is_misfit(now) || failed.contains(node)) continue;
+    if (node.is_host() && !term.config().has_member(node.index())) {
+      problems.push_back({ProblemKind::kAbsentHost, node.name(),
+                          node.name() + " is in the plan, but has never joined: start its daemon"});
+      continue;
+    }
     problems.push_back({ProblemKind::kSilentNode, node.name(), node.name() + " has not answered",
-                        term.liveness(node).unanswered_since});
+                        liveness.unanswered_since});
   }
 }
 
@@ -184,8 +199,9 @@ struct Gathered {
 }  // namespace
 
 std::string_view name_of(ProblemKind kind) {
-  constexpr std::string_view kNames[] = {"failed_switch", "silent_node", "failed_link",
-                                         "lossy_link",    "slow_link",   "slow_host"};
+  constexpr std::string_view kNames[] = {"failed_switch", "mismatch",   "silent_node",
+                                         "failed_link",   "lossy_link", "slow_link",
+                                         "slow_host",     "absent_host"};
   return kNames[static_cast<int>(kind)];
 }
 
@@ -226,6 +242,7 @@ std::vector<Problem> diagnose(const LeaderTerm& term, Instant now) {
     problems.push_back({ProblemKind::kFailedSwitch, node.name(),
                         describe_failed_switch(term.topology(), node), since});
   }
+  find_mismatches(term, now, problems);
   find_silent_nodes(term, switches, now, problems);
   find_unwell_links(telemetry, switches, problems);
   find_slow_links(telemetry, problems);

@@ -16,11 +16,13 @@ namespace weft {
 // The gravest first.
 enum class ProblemKind : uint8_t {
   kFailedSwitch,
+  kMismatch,
   kSilentNode,
   kFailedLink,
   kLossyLink,
   kSlowLink,
-  kSlowHost
+  kSlowHost,
+  kAbsentHost
 };
 std::string_view name_of(ProblemKind kind);
 

@@ -30,6 +30,7 @@ class DurableControlClient {
 
   std::optional<ControlMessage> take_message() { return client_.take_message(); }
   void suggest_peer(HostId peer) { client_.suggest_peer(peer); }
+  const Status& admissibility() const { return client_.admissibility(); }
   Instant deadline() const { return deadline_; }
 
  private:

@@ -71,12 +71,24 @@ std::optional<pb::Envelope> unwrap(const ControlMessage& message) {
   return envelope;
 }
 
+void write_protocols(ProtocolRange range, pb::ProtocolRange& out) {
+  out.set_oldest(range.oldest);
+  out.set_newest(range.newest);
+}
+
+// Version 2 was the last that did not say what it was.
+ProtocolRange read_protocols(const pb::ProtocolRange& in) {
+  if (in.oldest() == 0) return {2, 2};
+  return {static_cast<uint8_t>(in.oldest()), static_cast<uint8_t>(in.newest())};
+}
+
 void write_config(const FabricConfig& config, pb::FabricConfig& out) {
   out.set_version(config.version);
   out.set_drains_version(config.drains_version);
   out.set_may_lack_members(config.may_lack_members);
   out.set_plan_digest(config.plan_digest);
   out.set_cabling_version(config.cabling.bits());
+  out.set_protocol(config.protocol);
   out.set_members(write_bitmap(config.members));
   for (const Drain& drain : config.drains) out.add_drains(drain.bits());
 }
@@ -86,6 +98,7 @@ std::optional<FabricConfig> read_config(const pb::FabricConfig& in, const Shape&
                       .drains_version = in.drains_version(),
                       .plan_digest = in.plan_digest(),
                       .cabling = CablingVersion::from_bits(in.cabling_version()),
+                      .protocol = static_cast<uint8_t>(in.protocol()),
                       .may_lack_members = in.may_lack_members()};
   // The last epoch would leave no room for another after it.
   if (config.epoch() == 0 || config.epoch() == UINT32_MAX) return std::nullopt;

@@ -5,6 +5,7 @@
 #include <string_view>
 #include <vector>
 
+#include "core/base/protocol.h"
 #include "core/control/fabric_config.h"
 #include "core/control/messages.pb.h"
 #include "core/topology/path_plan.h"
@@ -20,6 +21,9 @@ std::optional<pb::Envelope> unwrap(const ControlMessage& message);
 inline NodeId read_node(uint32_t bits) {
   return NodeId::from_bits(static_cast<int>(bits & 0xffff));
 }
+
+void write_protocols(ProtocolRange range, pb::ProtocolRange& out);
+ProtocolRange read_protocols(const pb::ProtocolRange& in);
 
 void write_config(const FabricConfig& config, pb::FabricConfig& out);
 std::optional<FabricConfig> read_config(const pb::FabricConfig& in, const Shape& shape);

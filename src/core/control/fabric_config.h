@@ -49,6 +49,9 @@ struct FabricConfig {
   uint64_t plan_digest = 0;  // Of the serialized PathPlan that goes with it.
   CablingVersion cabling;    // That plan's.
 
+  // The version of the protocol that the fabric speaks. It never goes down. Zero: not yet chosen.
+  uint8_t protocol = 0;
+
   // The controller had lost its record, and has heard from no host that still has one. Hosts that
   // are down may then be members without its knowing.
   bool may_lack_members = false;

@@ -45,10 +45,11 @@ LeaderTerm::LeaderTerm(const Settings& settings, const Topology& topology, NodeI
                        Duration telemetry_period, Instant now)
     : shape_(settings.shape),
       timing_(settings),
+      written_settings_(settings.as_written),
       is_read_only_(self == kReadOnlyController),
       telemetry_period_(telemetry_period),
       began_(now),
-      publisher_(shape_, topology, store),
+      publisher_(shape_, topology, store, settings.protocols),
       poller_(settings, self, seed, publisher_, now),
       switch_poller_(settings, self, seed),
       telemetry_(settings, publisher_.topology()),
@@ -87,6 +88,10 @@ void LeaderTerm::receive(const ControlMessage& message, Instant now) {
     telemetry_.take_answer(from, std::move(*envelope->mutable_answer()), now);
     if (topology().version() != followed_) follow_topology(now);
   }
+}
+
+void LeaderTerm::note_misfit(NodeId host, std::string how, Instant now) {
+  if (topology().contains(host)) poller_.note_misfit(host, std::move(how), now);
 }
 
 // A drain is confirmed only once every member holds it, so one member's answer would nearly always
@@ -151,9 +156,7 @@ void LeaderTerm::refresh(Instant now) {
 
 std::vector<NodeId> LeaderTerm::expected_nodes() const {
   std::vector<NodeId> nodes = polls_switches() ? topology().switches() : std::vector<NodeId>();
-  for (const NodeId host : poller_.hosts()) {
-    if (config().has_member(host.index())) nodes.push_back(host);
-  }
+  nodes.insert(nodes.end(), poller_.hosts().begin(), poller_.hosts().end());
   return nodes;
 }
 

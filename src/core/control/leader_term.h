@@ -25,6 +25,9 @@ class LeaderTerm {
   Instant deadline() const;
   void expire(Instant now, Ring<ControlMessage>& outbox);
 
+  // The driver has heard from a host that it cannot talk to, such as one with another key.
+  void note_misfit(NodeId host, std::string how, Instant now);
+
   bool is_serving() const { return publisher_.published().version != 0; }
 
   // Refuses to take away the last path between two leaves, unless forced.
@@ -44,8 +47,7 @@ class LeaderTerm {
   }
   const Topology& topology() const { return publisher_.topology(); }
 
-  // The nodes that ought to answer: the switches if they are polled, and the hosts that have
-  // joined.
+  // The nodes that ought to answer: the switches if they are polled, and the hosts.
   std::vector<NodeId> expected_nodes() const;
 
   // For a host or a switch of the topology.
@@ -53,6 +55,7 @@ class LeaderTerm {
   bool awaits_telemetry_from(NodeId node) const;
 
   bool polls_switches() const { return switch_poller_.is_enabled(); }
+  const WrittenSettings& written_settings() const { return written_settings_; }
   const Poller& poller() const { return poller_; }
   const TelemetryStore& telemetry() const { return telemetry_; }
   const Status& last_save() const { return last_save_; }
@@ -69,6 +72,7 @@ class LeaderTerm {
 
   const Shape shape_;
   const ControlTiming timing_;
+  const WrittenSettings written_settings_;
   const bool is_read_only_;
   const Duration telemetry_period_;
   const Instant began_;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <string>
 
 #include "core/base/time.h"
 
@@ -13,6 +14,10 @@ struct Liveness {
   Instant unanswered_since = kNever;
   uint64_t unanswered_polls = 0;
 
+  // How it has shown, since its last answer, that it runs but cannot be talked to.
+  std::string misfit;
+  Instant misfit_at = Instant::min();
+
   void note_poll(Instant now) {
     ++unanswered_polls;
     unanswered_since = std::min(unanswered_since, now);
@@ -22,6 +27,9 @@ struct Liveness {
   // Polls are counted as well as time, because it may have been the controller that stalled,
   // waiting for its store.
   bool is_silent(Instant now) const { return unanswered_polls >= 3 && unanswered_since < now - 1s; }
+
+  // Such a host is polled once a second, and gives itself away each time.
+  bool is_misfit(Instant now) const { return misfit_at > now - 5s; }
 };
 
 }  // namespace weft

@@ -80,7 +80,9 @@ bool Poller::receive_answer(NodeId node, const pb::Answer& answer, Instant now) 
   }
   state.version = answer.version();
   state.has_plan = answer.plan_digest() == publisher_.draft().plan_digest;
-  if (state.heard) publisher_.admit(node.index());
+  state.protocols = read_protocols(answer.protocols());
+  if (state.heard && can_join(node)) publisher_.admit(node.index());
+  choose_protocol();
   if (answer.has_telemetry()) state.wants_telemetry = false;
   if (answer.has_trace() && state.trace_to_leaf == answer.trace().leaf()) {
     state.trace_to_leaf.reset();
@@ -98,6 +100,29 @@ bool Poller::receive_answer(NodeId node, const pb::Answer& answer, Instant now) 
     schedule(node, now + timing_.first_retry);
   }
   return true;
+}
+
+void Poller::note_misfit(NodeId node, std::string how, Instant now) {
+  Liveness& liveness = states_[node.index()].liveness;
+  liveness.misfit = std::move(how);
+  liveness.misfit_at = now;
+}
+
+ProtocolRange Poller::acceptable_protocols() const {
+  const ProtocolRange protocols = publisher_.protocols();
+  const uint8_t chosen = publisher_.draft().protocol;
+  return chosen == 0 ? protocols : ProtocolRange{chosen, chosen};
+}
+
+// A fabric moves to a newer protocol only once every host of the plan, even one that has not joined
+// yet, is known to follow.
+void Poller::choose_protocol() {
+  uint8_t newest = publisher_.protocols().newest;
+  for (const NodeId node : hosts_) {
+    if (newest <= publisher_.draft().protocol) return;
+    newest = states_[node.index()].heard ? std::min(newest, state_of(node).protocols.newest) : 0;
+  }
+  if (publisher_.protocols().contains(newest)) publisher_.raise_protocol(newest);
 }
 
 void Poller::distribute(Instant now) {
@@ -124,7 +149,7 @@ bool Poller::is_in_sync(NodeId node) const {
 bool Poller::can_update(NodeId node) const {
   const FabricConfig& config = publisher_.published();
   const PollState& state = states_[node.index()];
-  return state.heard && config.version != 0 && state.version <= config.version &&
+  return state.heard && can_join(node) && config.version != 0 && state.version <= config.version &&
          config.has_member(node.index()) && config.plan_digest == publisher_.draft().plan_digest;
 }
 
@@ -134,6 +159,8 @@ bool Poller::needs_poll(NodeId node) const {
   // have lost its disk, and a host that an earlier one admitted will not say hello again.
   if (!state.heard) return true;
   if (state.wants_telemetry || state.trace_to_leaf) return true;
+  // It was refused, and the fabric has since come to speak its protocol.
+  if (can_join(node) && !publisher_.draft().has_member(node.index())) return true;
   return can_update(node) && (state.owed_config || !is_in_sync(node));
 }
 
@@ -168,6 +195,7 @@ void Poller::send_poll(NodeId node, Instant now, Ring<ControlMessage>& outbox) {
     poll.set_wants_plan(true);
     next_plan_request_ = now + timing_.first_retry / 2;
   }
+  write_protocols(acceptable_protocols(), *poll.mutable_acceptable_protocols());
   poll.set_wants_telemetry(state.wants_telemetry);
   if (state.trace_to_leaf) poll.set_trace_to_leaf(*state.trace_to_leaf);
   if (can_update(node) && (state.owed_config || !is_in_sync(node))) {

@@ -21,6 +21,7 @@ struct PollState {
   bool heard = false;  // It has answered in this incarnation, and shown its config.
   uint64_t version = 0;
   bool has_plan = false;
+  ProtocolRange protocols;  // That it speaks.
   Liveness liveness;
 
   bool owed_config = false;        // It has said hello, and will go on until it is sent one.
@@ -52,6 +53,14 @@ class Poller {
   // False if the answer is stale or replayed.
   bool receive_answer(NodeId node, const pb::Answer& answer, Instant now);
 
+  void note_misfit(NodeId node, std::string how, Instant now);
+
+  // The fabric's version of the protocol, or any of this controller's until one has been chosen.
+  ProtocolRange acceptable_protocols() const;
+  bool can_join(NodeId node) const {
+    return state_of(node).protocols.overlaps(acceptable_protocols());
+  }
+
   // The publisher has published a new version.
   void distribute(Instant now);
 
@@ -67,6 +76,7 @@ class Poller {
   const std::vector<NodeId>& hosts() const { return hosts_; }
 
  private:
+  void choose_protocol();
   bool can_update(NodeId node) const;
   bool needs_poll(NodeId node) const;
   void send_poll(NodeId node, Instant now, Ring<ControlMessage>& outbox);

@@ -107,6 +107,7 @@ const Path* FabricMap::sound_path_to(LeafId leaf, const Path* other_than) const 
 
 void FabricMap::send(Packet packet, HostId to, const Path* path) {
   if (outbox_.size() == kLongestOutbox || (path == nullptr && leaf_of(to) != own_leaf())) return;
+  packet.protocol = paths_->protocol;
   packet.source = self();
   packet.destination = NodeId::host(to);
   packet.segments = {{NodeId::leaf(own_leaf()), packet.destination}};

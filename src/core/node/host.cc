@@ -121,6 +121,10 @@ std::optional<Completion> Host::take_completion() {
   while (completion && files_.claim(*completion, last_event_)) {
     completion = transport_.take_completion();
   }
+  // The transport knows only that no path set came.
+  if (completion && !completion->status && !is_ready() && !admissibility()) {
+    completion->status = admissibility();
+  }
   if (completion) log_.end(*completion, last_event_);
   return completion;
 }

@@ -90,6 +90,9 @@ class Host : private Reporter {
   // Whether it has a path set and has caught up on the state of links. Requests wait until then.
   bool is_ready() const { return transport_.is_ready(); }
 
+  // An error while the fabric speaks a version of the protocol that this host does not.
+  const Status& admissibility() const { return control_.admissibility(); }
+
   void install(PathSet paths, Instant now);
 
   // How many hosts its path set names.
@@ -98,8 +101,10 @@ class Host : private Reporter {
   // Null, or something that lives until it is replaced.
   void set_rank_directory(const RankDirectory* ranks) { ranks_ = ranks; }
 
-  // What the driver has thrown away, for the host to report with its own counters.
+  // What the driver has thrown away, and which keys it holds, for the host to report with its own
+  // counters.
   void set_discards(const Discards& discards) { discards_ = discards; }
+  void set_key_fingerprint(std::string keys) { key_fingerprint_ = std::move(keys); }
   uint64_t stale_packets() const { return freshness_.stale_packets(); }
 
   const TransportCounters& counters() const { return transport_.counters(); }
@@ -128,6 +133,7 @@ class Host : private Reporter {
   OperationLog log_;
   BacklogMeter backlog_;
   Discards discards_;
+  std::string key_fingerprint_;
   uint64_t packets_in_a_row_ = 0;
   LinkArbiter arbiter_{timing_};
   Instant last_event_;  // The time given to the next completion in the log.

@@ -32,6 +32,15 @@ void report_counters(const TransportCounters& counters, pb::Telemetry& telemetry
   out.set_rejected_packets(counters.rejected_packets);
 }
 
+void report_settings(const Settings& settings, pb::Telemetry& telemetry) {
+  telemetry.set_release(settings.release);
+  for (const auto& [name, value] : settings.as_written) {
+    pb::Telemetry::Setting& out = *telemetry.add_settings();
+    out.set_name(name);
+    out.set_value(value);
+  }
+}
+
 void report_discards(const Discards& discards, uint64_t stale, pb::Telemetry::Discards& out) {
   out.set_malformed(discards.malformed);
   out.set_bad_tags(discards.bad_tags);
@@ -124,6 +133,8 @@ void Host::report(pb::Telemetry& telemetry, Instant now) const {
   cable.set_bytes_sent(counters().bytes_sent);
   report_backlog(backlog_, cable);
   report_counters(counters(), telemetry);
+  report_settings(settings_, telemetry);
+  telemetry.set_keys(key_fingerprint_);
   report_discards(discards_, stale_packets(), *telemetry.mutable_discards());
   if (counters().lost_packets > 0) report_losses(steering_.paths(), telemetry);
   report_links(steering_.links(), own_leaf, now, telemetry);

@@ -1,11 +1,13 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <span>
 #include <string>
 #include <string_view>
 #include <vector>
 
+#include "core/base/protocol.h"
 #include "core/base/rate.h"
 #include "core/base/result.h"
 #include "core/base/time.h"
@@ -69,6 +71,9 @@ struct Tuning {
   Status set(std::string_view name, double value);
 };
 
+// Settings by name, as a cluster file spells them.
+using WrittenSettings = std::map<std::string, std::string>;
+
 // Everything that the nodes of one fabric agree on. All timeouts and windows follow from it.
 struct Settings {
   Shape shape;
@@ -104,6 +109,11 @@ struct Settings {
   size_t incoming_files = 1024;
 
   Tuning tuning;
+
+  // This node's own, which need not be the others'. Hosts report them all.
+  std::string release;
+  ProtocolRange protocols = spoken_protocols();
+  WrittenSettings as_written;  // Empty if they come from no file.
 
   int paths() const { return paths_in_use > 0 ? paths_in_use : shape.spines; }
 

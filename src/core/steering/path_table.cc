@@ -50,6 +50,7 @@ PathGroup* PathTable::to_host(HostId destination) {
 void PathTable::address(Packet& packet, HostId destination, PathId path) const {
   packet.source = NodeId::host(self_);
   packet.destination = NodeId::host(destination);
+  packet.protocol = paths_.protocol;
   packet.path = path;
   packet.segments = {};
   const LeafId leaf = paths_.leaf_of[destination];

@@ -26,6 +26,9 @@ struct Census {
 struct PathSet {
   uint64_t version = 0;
 
+  // The version of the protocol that every member speaks, and in which packets are to be written.
+  uint8_t protocol = 0;
+
   // By host: whether it has joined. Requests to reach any other are refused.
   std::vector<bool> members;
 

@@ -24,15 +24,22 @@ Gmac::Nonce nonce_of(NodeId source, NodeId destination, uint32_t counter) {
 
 Authenticator::Authenticator(const KeyRing& keys, NodeId self, uint64_t entropy,
                              uint32_t first_counter)
-    : self_(self),
-      sending_key_number_(keys.sending),
-      session_(entropy & TagParameters::kSessionMask),
-      first_counter_(first_counter) {
+    : self_(self), session_(entropy & TagParameters::kSessionMask), first_counter_(first_counter) {
+  set_keys(keys);
+}
+
+void Authenticator::set_keys(const KeyRing& keys) {
+  WEFT_CHECK(keys.accepted.at(keys.sending).has_value());
   for (int number = 0; number < KeyRing::kNumbers; ++number) {
     const std::optional<FabricKey>& key = keys.accepted[number];
+    if (key == keys_.accepted[number]) continue;
+    derivers_[number].reset();
     if (key) derivers_[number].emplace(key->derive("packets").bytes);
+    std::erase_if(by_id_, [&](const auto& each) { return each.first.key_number == number; });
+    sessions_.remove_if([&](const Session& each) { return each.key.id.key_number == number; });
   }
-  WEFT_CHECK(derivers_.at(keys.sending).has_value());
+  own_.id = candidate_.id = {};
+  keys_ = keys;
 }
 
 // NIST SP 800-108 in counter mode, with CMAC.
@@ -53,7 +60,7 @@ void Authenticator::derive(SessionKey& key, const SessionId& id) {
 TagParameters Authenticator::next_parameters(NodeId destination) {
   const size_t index = destination.index();
   if (index >= counters_.size()) counters_.resize(index + 1, first_counter_);
-  const TagParameters parameters{sending_key_number_, session_, counters_[index]};
+  const TagParameters parameters{keys_.sending, session_, counters_[index]};
   // At 400 Gb/s a counter runs out in six minutes.
   if (++counters_[index] == 0) {
     session_ = (session_ + 1) & TagParameters::kSessionMask;

@@ -9,22 +9,11 @@
 
 #include "core/base/random.h"
 #include "core/topology/node_id.h"
-#include "core/wire/fabric_key.h"
+#include "core/wire/key_ring.h"
 #include "core/wire/mac.h"
 #include "core/wire/replay_window.h"
 
 namespace weft {
-
-// The fabric keys that a host accepts, by key number, and the one that it sends under. Holding two
-// at once is what lets a fabric change its key one host at a time.
-struct KeyRing {
-  static constexpr int kNumbers = 4;
-
-  std::array<std::optional<FabricKey>, kNumbers> accepted;
-  uint8_t sending = 0;
-
-  static KeyRing of(const FabricKey& key) { return {{key}}; }
-};
 
 // What a packet says about how its tag was made.
 struct TagParameters {
@@ -45,6 +34,9 @@ class Authenticator {
  public:
   // `entropy` must come from the operating system's generator, afresh for each object.
   Authenticator(const KeyRing& keys, NodeId self, uint64_t entropy, uint32_t first_counter = 0);
+
+  // The windows of keys that stay are kept, and the counters run on.
+  void set_keys(const KeyRing& keys);
 
   // Uses up one nonce. Each result must be passed to tag() at most once, before the next call.
   TagParameters next_parameters(NodeId destination);
@@ -89,9 +81,9 @@ class Authenticator {
   std::list<Session>::iterator keep_candidate();
 
   NodeId self_;
+  KeyRing keys_;
   std::array<std::optional<Cmac>, KeyRing::kNumbers> derivers_;  // By key number.
 
-  uint8_t sending_key_number_;
   uint64_t session_;
   uint32_t first_counter_;
   std::vector<uint32_t> counters_;  // By destination, so that each sees an unbroken run.

@@ -1,5 +1,7 @@
 #include "core/wire/codec.h"
 
+#include <algorithm>
+
 #include "core/base/check.h"
 #include "core/wire/bytes.h"
 #include "core/wire/ip_header.h"
@@ -7,7 +9,6 @@
 namespace weft {
 namespace {
 
-constexpr uint64_t kProtocolVersion = 3;
 constexpr int kVersionShift = 60;
 constexpr int kKeyNumberShift = 6;
 constexpr uint8_t kWantsAck = 0x20;
@@ -29,8 +30,8 @@ constexpr size_t kFieldsAt = kIpv6Bytes + kUdpBytes;
 static_assert(kFieldsAt + offsetof(Fields, key_flag_and_kind) == kKindAt);
 static_assert(sizeof(Fields) + sizeof(Tag) == sizeof(OwnHeaderBytes));
 
-Fields fields_of(const Packet& packet, const TagParameters& parameters) {
-  return {.version_and_session = kProtocolVersion << kVersionShift | parameters.session,
+Fields fields_of(const Packet& packet, uint64_t version, const TagParameters& parameters) {
+  return {.version_and_session = version << kVersionShift | parameters.session,
           .counter = parameters.counter,
           .key_flag_and_kind = static_cast<uint8_t>(parameters.key_number << kKeyNumberShift |
                                                     (packet.wants_ack ? kWantsAck : 0) |
@@ -43,6 +44,7 @@ Fields fields_of(const Packet& packet, const TagParameters& parameters) {
 }
 
 TagParameters read_fields(const Fields& fields, Packet& packet) {
+  packet.protocol = static_cast<uint8_t>(fields.version_and_session >> kVersionShift);
   packet.kind = static_cast<PacketKind>(fields.key_flag_and_kind & kKindMask);
   packet.wants_ack = (fields.key_flag_and_kind & kWantsAck) != 0;
   packet.attempt = fields.attempt;
@@ -61,7 +63,7 @@ OwnHeaderBytes Codec::encode_own_header(const Packet& packet) {
   WEFT_CHECK(packet.source == self_);
   OwnHeaderBytes header;
   const TagParameters parameters = authenticator_.next_parameters(packet.destination);
-  store(fields_of(packet, parameters), header.data());
+  store(fields_of(packet, std::max(packet.protocol, protocols_.oldest), parameters), header.data());
   const auto fields = std::span(header).first(sizeof(Fields));
   store(authenticator_.tag(parameters, packet.destination, fields, packet.body()),
         &header[sizeof(Fields)]);
@@ -106,8 +108,7 @@ Decoded Codec::decode_own_header(NodeId source, std::span<const std::byte> heade
                                  std::span<const std::byte> body, Packet& packet) {
   const auto fields = load<Fields>(header.data());
   const TagParameters parameters = read_fields(fields, packet);
-  if (fields.version_and_session >> kVersionShift != kProtocolVersion ||
-      static_cast<int>(packet.kind) >= kPacketKinds) {
+  if (!protocols_.contains(packet.protocol) || static_cast<int>(packet.kind) >= kPacketKinds) {
     return malformed();
   }
   const Authenticator::Finding finding = authenticator_.verify(

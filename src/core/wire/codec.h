@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <span>
 
+#include "core/base/protocol.h"
 #include "core/wire/authenticator.h"
 #include "core/wire/discards.h"
 #include "core/wire/ip_header.h"
@@ -19,7 +20,7 @@ using OwnHeaderBytes = std::array<std::byte, kHeaderBytes - kIpv6Bytes - kUdpByt
 
 enum class Decoded : uint8_t {
   kAccepted,
-  kMalformed,  // Not a packet of this version of Weft, cut short, or addressed to another host.
+  kMalformed,  // Not in a version that this host speaks, cut short, or addressed to another host.
   kBadTag,     // Forged, corrupted, or made with a key that this host does not hold.
   kReplayed,   // Genuine, but this object has accepted it before, or can no longer tell.
 };
@@ -29,8 +30,11 @@ enum class Decoded : uint8_t {
 class Codec {
  public:
   // `entropy` must come from the operating system's generator, afresh for each object.
-  Codec(const KeyRing& keys, NodeId self, uint64_t entropy)
-      : self_(self), authenticator_(keys, self, entropy) {}
+  Codec(const KeyRing& keys, NodeId self, uint64_t entropy,
+        ProtocolRange protocols = spoken_protocols())
+      : self_(self), protocols_(protocols), authenticator_(keys, self, entropy) {}
+
+  void set_keys(const KeyRing& keys) { authenticator_.set_keys(keys); }
 
   // The packet's source must be this host. Each call uses a new nonce, even for the same packet.
   HeaderBytes encode_header(const Packet& packet);
@@ -57,6 +61,7 @@ class Codec {
                             std::span<const std::byte> body, Packet& packet);
 
   NodeId self_;
+  ProtocolRange protocols_;
   Authenticator authenticator_;
   Discards discards_;
 };

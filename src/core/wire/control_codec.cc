@@ -19,23 +19,28 @@ Tag tag_of(std::span<const std::byte> datagram, Cmac& cmac) {
 
 }  // namespace
 
-ControlCodec::ControlCodec(const FabricKey& key)
-    : ControlCodec(secret_for_switches(key), Cmac(key.derive("control").bytes)) {}
-
-Cmac* ControlCodec::cmac_between(NodeId from, NodeId to) {
-  if ((from.is_switch() && to.is_controller()) || (from.is_controller() && to.is_switch())) {
-    return &for_switches_;
+void ControlCodec::set_keys(const KeyRing& keys) {
+  for_switches_.clear();
+  for_switches_.emplace_back(keys.switch_secret.bytes);
+  for_others_.clear();
+  for (const int number : keys.numbers()) {
+    for_others_.emplace_back(keys.accepted[number]->derive("control").bytes);
   }
-  return for_others_ ? &*for_others_ : nullptr;
+}
+
+std::vector<Cmac>& ControlCodec::cmacs_between(NodeId from, NodeId to) {
+  const bool is_for_a_switch =
+      (from.is_switch() && to.is_controller()) || (from.is_controller() && to.is_switch());
+  return is_for_a_switch ? for_switches_ : for_others_;
 }
 
 std::vector<std::byte> ControlCodec::seal(const ControlMessage& message) {
-  Cmac* const cmac = cmac_between(message.from, message.to);
-  if (cmac == nullptr) return {};
+  std::vector<Cmac>& cmacs = cmacs_between(message.from, message.to);
+  if (cmacs.empty()) return {};
   std::vector<std::byte> datagram(sizeof(Header) + message.body.size());
   store(Header{.from = message.from.bits(), .to = message.to.bits()}, datagram.data());
   std::copy(message.body.begin(), message.body.end(), datagram.begin() + sizeof(Header));
-  store(tag_of(datagram, *cmac), &datagram[offsetof(Header, tag)]);
+  store(tag_of(datagram, cmacs.front()), &datagram[offsetof(Header, tag)]);
   return datagram;
 }
 
@@ -44,9 +49,16 @@ std::optional<ControlMessage> ControlCodec::open(std::span<const std::byte> data
   const auto header = load<Header>(datagram.data());
   const NodeId from = NodeId::from_bits(header.from);
   const NodeId to = NodeId::from_bits(header.to);
-  Cmac* const cmac = cmac_between(from, to);
-  if (cmac == nullptr || !are_equal(header.tag, tag_of(datagram, *cmac))) return std::nullopt;
-  return ControlMessage{from, to, {datagram.begin() + sizeof(Header), datagram.end()}};
+  for (Cmac& cmac : cmacs_between(from, to)) {
+    if (!are_equal(header.tag, tag_of(datagram, cmac))) continue;
+    return ControlMessage{from, to, {datagram.begin() + sizeof(Header), datagram.end()}};
+  }
+  return std::nullopt;
+}
+
+NodeId ControlCodec::claimed_sender(std::span<const std::byte> datagram) {
+  if (datagram.size() < sizeof(Header)) return {};
+  return NodeId::from_bits(load<Header>(datagram.data()).from);
 }
 
 }  // namespace weft

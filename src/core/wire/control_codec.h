@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "core/wire/control_message.h"
-#include "core/wire/fabric_key.h"
+#include "core/wire/key_ring.h"
 #include "core/wire/mac.h"
 
 namespace weft {
@@ -14,25 +14,28 @@ namespace weft {
 class ControlCodec {
  public:
   // For hosts, controllers and operators' tools.
-  explicit ControlCodec(const FabricKey& key);
+  explicit ControlCodec(const KeyRing& keys) { set_keys(keys); }
 
-  // A switch reports its counters to controllers, and is given a secret that is good for that
-  // alone. With it, nobody can make a packet, or a message to or from a host.
-  static FabricKey secret_for_switches(const FabricKey& key) { return key.derive("switches"); }
-  static ControlCodec for_switch(const FabricKey& secret) { return {secret, std::nullopt}; }
+  // With KeyRing::switch_secret alone, nobody can make a packet, or a message to or from a host.
+  static ControlCodec for_switch(const FabricKey& secret) {
+    return ControlCodec(KeyRing{.switch_secret = secret});
+  }
+
+  void set_keys(const KeyRing& keys);
 
   // The datagram is empty if this codec lacks the key for the message.
   std::vector<std::byte> seal(const ControlMessage& message);
   std::optional<ControlMessage> open(std::span<const std::byte> datagram);
 
+  // Whom a datagram says that it is from, unchecked.
+  static NodeId claimed_sender(std::span<const std::byte> datagram);
+
  private:
-  ControlCodec(const FabricKey& for_switches, std::optional<Cmac> for_others)
-      : for_switches_(for_switches.bytes), for_others_(std::move(for_others)) {}
+  // The one to send under comes first. A datagram has no key number, so each is tried in turn.
+  std::vector<Cmac>& cmacs_between(NodeId from, NodeId to);
 
-  Cmac* cmac_between(NodeId from, NodeId to);
-
-  Cmac for_switches_;
-  std::optional<Cmac> for_others_;
+  std::vector<Cmac> for_switches_;
+  std::vector<Cmac> for_others_;
 };
 
 }  // namespace weft

@@ -50,6 +50,7 @@ struct Packet {
   std::optional<uint8_t> traffic_class;  // DSCP and ECN. If empty, the kind decides.
 
   // Under the tag.
+  uint8_t protocol = 0;  // The version that it is written in. 0 means the oldest that we speak.
   PacketKind kind = PacketKind::kData;
   uint8_t attempt = 0;     // How often these bytes were sent before.
   bool wants_ack = false;  // The sender cannot wait for a batch.

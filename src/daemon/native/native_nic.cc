@@ -71,14 +71,14 @@ bool measures_delay(PacketKind kind) {
 
 Result<std::unique_ptr<NativeNic>> NativeNic::open(EventLoop& loop, const Cluster& cluster,
                                                    NodeId self) {
-  const Result<FabricKey> key = cluster.read_key();
-  if (!key) return key.error();
+  const Result<KeyWatch> keys = KeyWatch::start(cluster);
+  if (!keys) return keys.error();
   const Result<int> interface = srv6::check_host(cluster, self);
   if (!interface) return interface.error();
   Result<Descriptor> socket = open_socket(cluster.plan(), self, *interface);
   if (!socket) return socket.error();
   return std::unique_ptr<NativeNic>(
-      new NativeNic(loop, cluster.plan(), self, *key, std::move(*socket)));
+      new NativeNic(loop, cluster.plan(), self, *keys, std::move(*socket)));
 }
 
 bool NativeNic::may_group(const ClusterPlan& plan) {
@@ -86,11 +86,12 @@ bool NativeNic::may_group(const ClusterPlan& plan) {
          (!plan.network.shaped || plan.settings.packet_time() < kLongestPacketToGroup);
 }
 
-NativeNic::NativeNic(EventLoop& loop, const ClusterPlan& plan, NodeId self, const FabricKey& key,
+NativeNic::NativeNic(EventLoop& loop, const ClusterPlan& plan, NodeId self, KeyWatch keys,
                      Descriptor socket)
     : loop_(loop),
       self_(self),
-      codec_(KeyRing::of(key), self, fresh_seed()),
+      keys_(std::move(keys)),
+      codec_(keys_.keys(), self, fresh_seed()),
       socket_(std::move(socket)),
       wake_on_arrival_(loop, socket_.get(), [](uint32_t) {}),
       outgoing_(may_group(plan) && set_socket_option(socket_, SOL_UDP, UDP_SEGMENT, 0)),
@@ -101,6 +102,7 @@ NativeNic::NativeNic(EventLoop& loop, const ClusterPlan& plan, NodeId self, cons
 }
 
 void NativeNic::receive(const Receiver& receiver) {
+  keys_.refresh(codec_);
   for (size_t packets = 0; packets < kMostPacketsAtOnce;) {
     const std::span messages = incoming_.read(socket_);
     if (!messages.empty()) loop_.refresh_now();

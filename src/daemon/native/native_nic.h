@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "config/cluster.h"
+#include "config/key_watch.h"
 #include "daemon/native/receive_batch.h"
 #include "daemon/native/send_queue.h"
 #include "daemon/nic.h"
@@ -37,7 +38,7 @@ class NativeNic final : public Nic {
   static bool may_group(const ClusterPlan& plan);
 
  private:
-  NativeNic(EventLoop& loop, const ClusterPlan& plan, NodeId self, const FabricKey& key,
+  NativeNic(EventLoop& loop, const ClusterPlan& plan, NodeId self, KeyWatch keys,
             Descriptor socket);
 
   size_t deliver(const ReceiveBatch::Message& message, const Receiver& receiver);
@@ -45,6 +46,7 @@ class NativeNic final : public Nic {
 
   EventLoop& loop_;
   NodeId self_;
+  KeyWatch keys_;
   Codec codec_;
   Descriptor socket_;
   Watch wake_on_arrival_;

@@ -1,5 +1,6 @@
 #include "daemon/udp/udp_nic.h"
 
+#include "config/key_watch.h"
 #include "daemon/udp/udp_link.h"
 #include "io/clock.h"
 
@@ -11,13 +12,15 @@ constexpr int kMostReadsAtOnce = 4;
 
 class UdpNic final : public Nic {
  public:
-  UdpNic(EventLoop& loop, NodeId self, const FabricKey& key, UdpLink link)
+  UdpNic(EventLoop& loop, NodeId self, KeyWatch keys, UdpLink link)
       : loop_(loop),
-        codec_(KeyRing::of(key), self, fresh_seed()),
+        keys_(std::move(keys)),
+        codec_(keys_.keys(), self, fresh_seed()),
         link_(std::move(link)),
         wake_on_arrival_(loop, link_.descriptor(), [](uint32_t) {}) {}
 
   void receive(const Receiver& receiver) override {
+    keys_.refresh(codec_);
     const auto decode = [&](std::span<const std::byte> bytes, Instant arrived_at) {
       Packet packet;
       if (codec_.decode(bytes, pool_.block(), packet) != Decoded::kAccepted) return;
@@ -41,6 +44,7 @@ class UdpNic final : public Nic {
 
  private:
   EventLoop& loop_;
+  KeyWatch keys_;
   Codec codec_;
   ReceivePool pool_;
   UdpLink link_;
@@ -50,12 +54,12 @@ class UdpNic final : public Nic {
 }  // namespace
 
 Result<std::unique_ptr<Nic>> open_udp_nic(EventLoop& loop, const Cluster& cluster, NodeId self) {
-  const Result<FabricKey> key = cluster.read_key();
-  if (!key) return key.error();
+  const Result<KeyWatch> keys = KeyWatch::start(cluster);
+  if (!keys) return keys.error();
   if (const Status fits = check_mtu(cluster); !fits) return fits.error();
   Result<UdpLink> link = UdpLink::open(cluster, self, 0);
   if (!link) return link.error();
-  return std::unique_ptr<Nic>(std::make_unique<UdpNic>(loop, self, *key, std::move(*link)));
+  return std::unique_ptr<Nic>(std::make_unique<UdpNic>(loop, self, *keys, std::move(*link)));
 }
 
 }  // namespace weft

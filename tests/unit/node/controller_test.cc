@@ -50,6 +50,7 @@ TEST_F(ControllerTest, HandsOutThePlannedPathsAndFallsSilent) {
   for (HostId host = 0; host < kShape.hosts(); ++host) {
     PathSet expected = plan_paths(kShape, host);
     expected.version = network.term().config().version;
+    expected.protocol = spoken_protocols().newest;
     EXPECT_EQ(network.paths(host), expected);
   }
   const size_t messages = network.messages;

@@ -76,10 +76,10 @@ TEST_F(ClusterTest, ANodeOnTwoMachinesOrOnNoneIsNamed) {
 
 TEST_F(ClusterTest, AKeyThatOthersCanReadIsRefused) {
   const Result<Cluster> cluster = Cluster::create(directory_, plan_of({1, 1, 2}, 1));
-  ASSERT_TRUE(cluster->read_key());
-  EXPECT_NE(cluster->read_key()->to_text(), *cluster->read_token());
+  ASSERT_TRUE(cluster->read_keys());
+  EXPECT_NE(cluster->read_keys()->accepted[0]->to_text(), *cluster->read_token());
   fs::permissions(directory_ / "key", fs::perms::others_read, fs::perm_options::add);
-  EXPECT_THAT(cluster->read_key().error().message, HasSubstr("chmod 600"));
+  EXPECT_THAT(cluster->read_keys().error().message, HasSubstr("chmod 600"));
 }
 
 TEST_F(ClusterTest, AnOrdinaryNetworkGetsASmallerPayload) {

@@ -45,7 +45,7 @@ class PortsTest : public testing::TestWithParam<NetworkOptions> {
       }
     }
     // The leaf passes damage on, so go on to do what the receiving host would.
-    Codec codec(KeyRing::of(*cluster_.read_key()), kReceiver, fresh_seed());
+    Codec codec(*cluster_.read_keys(), kReceiver, fresh_seed());
     for (Arrival& arrival : std::exchange(arrivals_, {})) {
       Packet& packet = arrival.packet;
       packet.segments.shift();
@@ -118,8 +118,8 @@ TEST_P(PortsTest, AStrangerWithTheKeyIsNotHeard) {
   const Address target = cluster_.link_address(kLeaf, 0);
   Result<LinkSocket> stranger = LinkSocket::open(target.with_port(0), target, GetParam());
   Frame frame{.arrival = clock_now()};
-  frame.header = Codec(KeyRing::of(*cluster_.read_key()), kHost, fresh_seed())
-                     .encode_header(numbered_packet(1, 0));
+  frame.header =
+      Codec(*cluster_.read_keys(), kHost, fresh_seed()).encode_header(numbered_packet(1, 0));
   ASSERT_EQ(stranger->send({&frame, 1}, frame.arrival), 1);
   host_->send(0, numbered_packet(2, 0), loop_.now());
   deliver(1);

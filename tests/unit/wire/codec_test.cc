@@ -211,6 +211,53 @@ TEST_F(CodecTest, AKeyIsAcceptedOnlyUnderItsNumberAndWhileItIsHeld) {
   EXPECT_EQ(decode(under_next_key), Decoded::kBadTag);
 }
 
+// Five rotations, so that the key numbers come round.
+TEST_F(CodecTest, NodesThatAreOneStepApartInARotationHearEachOther) {
+  KeyRing keys = test_keys();
+  for (int rotation = 0; rotation < 5; ++rotation) {
+    const Bytes held_back = encode(data_packet(8));
+    const Bytes old_message = ControlCodec(keys).seal({kSender, kReceiver});
+    for (int step = 0; step < 3; ++step) {
+      const KeyRing next = keys.rotated(FabricKey{}.derive(std::to_string(rotation)));
+      ASSERT_EQ(KeyRing::parse(next.to_text()), next);
+      EXPECT_NE(next.fingerprint(), keys.fingerprint());
+      EXPECT_EQ(next.is_rotating(), step < 2);
+      EXPECT_TRUE(ControlCodec(keys).open(ControlCodec(next).seal({kSender, kReceiver})));
+      EXPECT_TRUE(ControlCodec(next).open(ControlCodec(keys).seal({kSender, kReceiver})));
+      for (Codec* first : {rotation % 2 == 0 ? &sender_ : &receiver_, &sender_, &receiver_}) {
+        const Bytes seen = encode(data_packet(8));
+        ASSERT_EQ(decode(seen), Decoded::kAccepted);
+        first->set_keys(next);
+        EXPECT_EQ(decode(seen), Decoded::kReplayed);
+      }
+      keys = next;
+    }
+    EXPECT_EQ(decode(held_back), Decoded::kBadTag);
+    EXPECT_FALSE(ControlCodec(keys).open(old_message));
+  }
+  EXPECT_EQ(keys.switch_secret, test_keys().switch_secret);
+}
+
+TEST(KeyRingTest, AFileThatIsHalfCopiedIsRefused) {
+  const std::string text = test_keys().rotated({}).to_text();
+  for (size_t size = 0; size + 1 < text.size(); ++size) {
+    EXPECT_FALSE(KeyRing::parse(text.substr(0, size))) << size;
+  }
+}
+
+TEST_F(CodecTest, APacketIsWrittenInTheFabricsProtocolAndReadOnlyByThoseWhoSpeakIt) {
+  sender_ = Codec(test_keys(), kSender, 1, {3, 4});
+  Packet packet = data_packet(8);
+  for (const uint8_t version : {3, 4}) {
+    packet.protocol = version;
+    for (const ProtocolRange spoken : {ProtocolRange{3, 3}, {3, 4}, {4, 5}}) {
+      receiver_ = Codec(test_keys(), kReceiver, 2, spoken);
+      EXPECT_EQ(decode(encode(packet)) == Decoded::kAccepted, spoken.contains(version));
+      EXPECT_EQ(decoded_.protocol, version);
+    }
+  }
+}
+
 TEST_F(CodecTest, RefusesEveryTruncation) {
   const Bytes bytes = encode(data_packet(64));
   for (size_t size = 0; size < bytes.size(); ++size) {
@@ -312,7 +359,7 @@ TEST(AuthenticatorTest, ForgeriesEvictNoKeyAndCostOneDerivationEach) {
 }
 
 TEST(ControlCodecTest, EveryBitIsAuthenticated) {
-  ControlCodec codec(FabricKey{});
+  ControlCodec codec(KeyRing::of({}));
   const ControlMessage message{NodeId::controller(), kReceiver, random_bytes(50, 2)};
   const Bytes sealed = codec.seal(message);
   const std::optional opened = codec.open(sealed);
@@ -329,9 +376,9 @@ TEST(ControlCodecTest, EveryBitIsAuthenticated) {
 }
 
 TEST(ControlCodecTest, TheSwitchesSecretIsGoodOnlyBetweenASwitchAndAController) {
-  const FabricKey secret = ControlCodec::secret_for_switches({});
+  const FabricKey secret = KeyRing::of({}).switch_secret;
   ControlCodec of_switch = ControlCodec::for_switch(secret);
-  ControlCodec of_others(FabricKey{});
+  ControlCodec of_others(KeyRing::of({}));
   EXPECT_TRUE(of_others.open(of_switch.seal({NodeId::leaf(0), NodeId::controller()})));
   EXPECT_TRUE(of_switch.open(of_others.seal({NodeId::controller(), NodeId::leaf(0)})));
 

@@ -1,0 +1,155 @@
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/file.h>
+
+#include <algorithm>
+#include <memory>
+
+#include "cli/operator_options.h"
+#include "config/units.h"
+#include "controller/operator_client.h"
+#include "io/clock.h"
+#include "io/descriptor.h"
+#include "io/shell.h"
+
+namespace weft::cli {
+namespace {
+
+using nlohmann::json;
+
+constexpr size_t kMostNamed = 8;
+
+struct Options : OperatorOptions {
+  std::string action = "show";
+  std::string copy_command;
+  std::string timeout = "10s";
+  bool ignores_silent = false;
+};
+
+// The nodes that are not known to hold these keys, and those among them that are part way through
+// a rotation.
+struct Laggards {
+  std::vector<std::string> names;
+  bool are_rotating = false;
+};
+
+Result<Laggards> find_laggards(const Cluster& cluster, const KeyRing& keys, bool ignores_silent) {
+  const Result<json> holders = fetch_key_holders(cluster);
+  if (!holders) return holders.error();
+  Laggards laggards;
+  for (const auto& [fingerprint, names] : holders->items()) {
+    if (fingerprint == keys.fingerprint() || (fingerprint == kUnknown && ignores_silent)) continue;
+    laggards.names.insert(laggards.names.end(), names.begin(), names.end());
+    laggards.are_rotating |= fingerprint.starts_with(keys.fingerprint() + "+");
+  }
+  return laggards;
+}
+
+Result<Laggards> wait_for_nodes(const Cluster& cluster, const KeyRing& keys,
+                                const Options& options) {
+  const Result<Duration> patience = parse_duration(options.timeout);
+  if (!patience) return patience.error();
+  if (!options.copy_command.empty()) {
+    if (const Status copied = run_shell(options.copy_command); !copied) return copied.error();
+  }
+  for (const Instant limit = clock_now() + *patience;; sleep_until(clock_now() + 200ms)) {
+    Result<Laggards> laggards = find_laggards(cluster, keys, options.ignores_silent);
+    if (!laggards || laggards->names.empty() || clock_now() >= limit) return laggards;
+  }
+}
+
+// A step is taken only once every node holds the one before, and the file says which that is. So
+// the command can be stopped at any point, and run again.
+Result<json> rotate(const Cluster& cluster, const Options& options) {
+  const Descriptor lock(open(cluster.directory().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (flock(lock.get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK) {
+    return Error{ErrorCode::kRefused, "another `weft key rotate` is under way; let it finish"};
+  }
+  Result<KeyRing> keys = cluster.read_keys();
+  if (!keys) return keys.error();
+  const Result<Laggards> at_first = find_laggards(cluster, *keys, options.ignores_silent);
+  if (!at_first) return at_first.error();
+
+  for (bool has_begun = at_first->are_rotating;; has_begun = true) {
+    const Result<Laggards> laggards = wait_for_nodes(cluster, *keys, options);
+    if (!laggards) return laggards.error();
+    if (!laggards->names.empty() || (has_begun && !keys->is_rotating())) {
+      return json{{"file", cluster.key_file()},
+                  {"keys", keys->fingerprint()},
+                  {"is_last_step", has_begun && !keys->is_rotating()},
+                  {"behind", laggards->names}};
+    }
+    FabricKey fresh;
+    fill_with_entropy(fresh.bytes);
+    *keys = keys->rotated(fresh);
+    if (const Status saved = cluster.write_keys(*keys); !saved) return saved.error();
+  }
+}
+
+std::string some_of(std::vector<std::string> names) {
+  const size_t count = names.size();
+  names.resize(std::min(count, kMostNamed));
+  return fmt::format("{}{}", fmt::join(names, " "),
+                     count > kMostNamed ? fmt::format(" and {} more", count - kMostNamed) : "");
+}
+
+void print_rotation(const json& outcome) {
+  const std::string keys = outcome["keys"];
+  if (outcome["behind"].empty()) {
+    return fmt::print("The key is now {}, and the old one is no longer accepted.\n", keys);
+  }
+  fmt::print("Not known to hold {}: {}\nCopy {} to their machines, and {}.\n", keys,
+             some_of(outcome["behind"]), outcome["file"].get<std::string>(),
+             outcome["is_last_step"] ? "the rotation is complete; `weft key` will show it"
+                                     : "run this command again");
+}
+
+Result<json> show(const Cluster& cluster) {
+  const Result<KeyRing> keys = cluster.read_keys();
+  if (!keys) return keys.error();
+  const Result<json> holders = fetch_key_holders(cluster);
+  if (!holders) return holders.error();
+  return json{{"keys", keys->fingerprint()}, {"holders", *holders}};
+}
+
+void print_holders(const json& outcome) {
+  fmt::print("{:<19}this machine's file\n", outcome["keys"].get<std::string>());
+  for (const auto& [fingerprint, names] : outcome["holders"].items()) {
+    fmt::print("{:<19}{}\n", fingerprint, some_of(names));
+  }
+}
+
+bool do_all_agree(const json& outcome) {
+  return outcome["holders"].size() == 1 && outcome["holders"].contains(outcome["keys"]);
+}
+
+Action declare(CLI::App& command) {
+  auto options = std::make_shared<Options>();
+  command.add_option("action", options->action, "Show who holds which keys, or replace the key")
+      ->check(CLI::IsMember({"show", "rotate"}))
+      ->capture_default_str();
+  command.add_option("--copy-with", options->copy_command,
+                     "A shell command that copies the key file to every machine");
+  command.add_option("--timeout", options->timeout, "How long to wait for the nodes at each step")
+      ->capture_default_str();
+  command.add_flag("--ignore-silent", options->ignores_silent,
+                   "Go on without nodes that do not answer; they need the last file to rejoin");
+  options->declare(command);
+  command.footer(
+      "A rotation changes the key file three times, and waits each time until every node has read\n"
+      "it. Jobs run on. The key never crosses Weft's networks: share the directory, or copy the "
+      "file.\n"
+      "Exit status: 0 if every node holds this machine's keys; 1 if not; 2 for bad input.");
+  return [options] {
+    if (options->action == "show") return options->run(show, print_holders, do_all_agree);
+    return options->run([&](const Cluster& cluster) { return rotate(cluster, *options); },
+                        print_rotation,
+                        [](const json& outcome) { return outcome["behind"].empty(); });
+  };
+}
+
+const Command kKey("key", "Show which keys the nodes hold, or rotate the key under running jobs",
+                   declare);
+
+}  // namespace
+}  // namespace weft::cli

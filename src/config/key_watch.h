@@ -1,0 +1,38 @@
+#pragma once
+
+#include <memory>
+
+#include "config/cluster.h"
+
+namespace weft {
+
+// One thread's view of the fabric's keys, which follows the key file through a rotation. While the
+// file is missing or damaged, the last keys stay.
+//
+// All the watches of a process share one reader of the file. So once refreshed, none is behind what
+// another has shown, and any one can speak for the process.
+class KeyWatch {
+ public:
+  static Result<KeyWatch> start(const Cluster& cluster);
+
+  // Returns whether the keys have changed since the last call. That takes one load if they have
+  // not.
+  bool refresh();
+
+  // Also hands them on, if they have.
+  template <typename Codec>
+  void refresh(Codec& codec) {
+    if (refresh()) codec.set_keys(keys_);
+  }
+
+  const KeyRing& keys() const { return keys_; }
+
+ private:
+  class Reader;
+
+  std::shared_ptr<Reader> reader_;
+  uint64_t changes_seen_ = 0;
+  KeyRing keys_;
+};
+
+}  // namespace weft

@@ -1,0 +1,37 @@
+#include "core/control/mismatches.h"
+
+#include <fmt/format.h>
+
+namespace weft {
+namespace {
+
+std::string compare_files(const WrittenSettings& ours, const pb::Telemetry& telemetry) {
+  std::vector<std::string> differences;
+  for (const pb::Telemetry::Setting& theirs : telemetry.settings()) {
+    // Another release may not have the same settings.
+    const auto own = ours.find(theirs.name());
+    if (own == ours.end() || own->second == theirs.value()) continue;
+    differences.push_back(
+        fmt::format("{} is {} there and {} here", own->first, theirs.value(), own->second));
+  }
+  return fmt::format("{}", fmt::join(differences, ", "));
+}
+
+}  // namespace
+
+std::string describe_mismatch(const LeaderTerm& term, NodeId host, Instant now) {
+  const PollState& state = term.poller().state_of(host);
+  if (state.liveness.is_silent(now)) {
+    return state.liveness.is_misfit(now) ? state.liveness.misfit : "";
+  }
+  if (state.liveness.has_answered && !term.poller().can_join(host)) {
+    return fmt::format("is refused: it speaks {}, and the fabric {}. Install a release that can",
+                       state.protocols.text(), term.poller().acceptable_protocols().text());
+  }
+  const std::string differences =
+      compare_files(term.written_settings(), term.telemetry().node(host).telemetry);
+  if (differences.empty()) return {};
+  return fmt::format("has another cluster.toml: {}. Copy the right one, and restart", differences);
+}
+
+}  // namespace weft

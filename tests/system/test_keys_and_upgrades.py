@@ -1,0 +1,215 @@
+"""Keys are rotated and nodes upgraded under a running job, and a node that does not fit is named."""
+import json
+import os
+import shutil
+import signal
+
+import numpy as np
+import pytest
+
+from c_api import REFUSED, RING, SUM, Failure
+from fabrics import PATIENCE, wait_for
+from operating import Job, page_of, request, status_of, wait_for_status
+from packets import Weft, capture, is_data
+from product import HOSTS
+
+NODES = ["controller", *(f"host{host}" for host in HOSTS)]
+
+
+class Machines:
+    """Each node runs from its own copy of the fabric's files, as on a machine of its own."""
+
+    def __init__(self, fabric):
+        self.fabric = fabric
+        self.processes = {}
+        cluster = fabric.directory / "cluster.toml"
+        cluster.write_text(f'state_root = "{fabric.directory}"\n' + cluster.read_text())
+        for node in NODES:
+            self.files(node).mkdir()
+            for name in "cluster.toml", "key", "token", "new-fabric":
+                shutil.copy2(fabric.directory / name, self.files(node))
+
+    def files(self, node):
+        return self.fabric.directory.with_name(f"etc-{node}")
+
+    def edit(self, node, old, new):
+        path = self.files(node) / "cluster.toml"
+        assert old in path.read_text()
+        path.write_text(path.read_text().replace(old, new))
+
+    def log(self, node):
+        return (self.files(node) / "log").read_text()
+
+    def start(self, node, protocols=None):
+        """Replaces the node's process. With `protocols`, such as "34", by one of another release."""
+        if node in self.processes:
+            self.processes[node].terminate()
+            self.processes[node].wait(PATIENCE)
+        ours, other = (("weft-controller", "other-controller") if node == "controller"
+                       else ("weftd", "other-daemon"))
+        program = self.fabric.program.parent / (f"tests/{other}" if protocols else ours)
+        with open(self.files(node) / "log", "a") as log:
+            self.processes[node] = self.fabric.spawn(
+                program, "--fabric", self.files(node), node, stderr=log,
+                env=os.environ | {"TEST_PROTOCOLS": protocols or ""})
+
+    def start_all(self, but=None):
+        nodes = [node for node in NODES if node != but]
+        for node in nodes:
+            self.start(node)
+        self.wait_for(lambda status: status["controller"]["hosts_in_sync"] == len(nodes) - 1)
+
+    def wait_for(self, condition):
+        return wait_for_status(self.fabric, lambda status: "error" not in status and condition(status),
+                               "the status")
+
+    def wait_for_problem(self, kind, subject, words):
+        def has_it(status):
+            return any((problem["kind"], problem["subject"]) == (kind, subject) and
+                       words in problem["text"] for problem in status["problems"])
+
+        status = self.wait_for(has_it)
+        assert sum(problem["subject"] == subject for problem in status["problems"]) == 1
+        assert words in self.fabric.run("status", status=1).stdout
+
+    def wait_until_well(self, protocol=3):
+        self.wait_for(lambda status: status["controller"]["hosts_in_sync"] == 4 and
+                      status["fabric"]["protocol"] == protocol and not status["problems"])
+
+
+@pytest.fixture
+def machines(switches):
+    # The launcher has read the cluster file by the time that its first switch has a log.
+    wait_for((switches.directory / "leaf0/log").exists, "the switches")
+    return Machines(switches)
+
+
+def data_headers(fabric, job, tmp_path):
+    with capture(fabric, tmp_path / "data.pcapng", "--snap", 200) as packets:
+        job.advance()
+    headers = [packet[Weft] for packet in packets if is_data(packet)]
+    assert headers
+    return headers
+
+
+def test_a_rotation_in_a_shared_directory_loses_no_packet(fabric, tmp_path):
+    old_key = (fabric.directory / "key").read_text().strip()
+    processes = [fabric.pid(node) for node in NODES]
+    with Job(fabric, list(HOSTS), count=1 << 14) as job:
+        assert "no longer accepted" in fabric.run("key", "rotate", "--timeout", "100s").stdout
+        assert {header.key_number for header in data_headers(fabric, job, tmp_path)} == {1}
+    assert old_key not in (fabric.directory / "key").read_text()
+    assert [fabric.pid(node) for node in NODES] == processes
+    status = status_of(fabric)
+    assert "bad_tag" not in status["discards"] and status["fabric"]["switches_answering"] == 4
+    fabric.run("key")
+
+
+def test_a_rotation_one_machine_at_a_time(machines):
+    fabric, key = machines.fabric, machines.fabric.directory / "key"
+    machines.start_all()
+    old_key = key.read_text()
+    with Job(fabric, list(HOSTS)) as job:
+        for step in range(3):
+            outcome = json.loads(fabric.run("key", "rotate", "--timeout", "0s", "--json", status=1).stdout)
+            assert (sorted(outcome["behind"]), outcome["is_last_step"]) == (NODES, step == 2)
+            for node in NODES[step:] + NODES[:step]:
+                if node == NODES[step - 1] and step < 2:  # One laggard holds up the next step.
+                    waiting = fabric.run("key", "rotate", "--timeout", "0s", status=1).stdout
+                    assert f"{outcome['keys']}: {node}\n" in waiting
+                shutil.copy2(key, machines.files(node))
+                wait_for(lambda: node in json.loads(fabric.run("key", "--json", status=None).stdout)
+                         ["holders"].get(outcome["keys"], []), f"{node} to read its keys")
+                job.advance()
+            machines.start(f"host{step}")
+            job.advance()
+            wait_for(lambda: fabric.run("key", status=None).returncode == 0, "the restarted host")
+        copy = "; ".join(f"cp -p {key} {machines.files(node)}" for node in NODES)
+        fabric.run("key", "rotate", "--copy-with", copy, "--timeout", "100s")
+        job.advance()
+    assert "bad_tag" not in status_of(fabric)["discards"]
+
+    (machines.files("host3") / "key").write_text(old_key)
+    machines.wait_for_problem("mismatch", "host3", "holds another key")
+
+
+def test_an_upgrade_one_node_at_a_time(machines, tmp_path):
+    fabric = machines.fabric
+    machines.start_all()
+    with Job(fabric, list(HOSTS), count=1 << 14) as job:
+        for node in NODES:
+            assert {header.protocol_version for header in data_headers(fabric, job, tmp_path)} == {3}
+            machines.start(node, protocols="34")
+            job.advance()
+        machines.wait_until_well(protocol=4)
+        job.advance()
+        assert {header.protocol_version for header in data_headers(fabric, job, tmp_path)} == {4}
+
+        # It is too late to go back, and the job does not need the controller that tries.
+        machines.start("controller")
+        machines.wait_for_problem("idle_controller", "controller",
+                                  "speaks protocol 3, and the fabric protocol 4")
+        job.advance()
+        for node in NODES:
+            machines.start(node, protocols="44")
+            job.advance()
+    machines.wait_until_well(protocol=4)
+    assert "malformed" not in status_of(fabric)["discards"]
+
+
+def test_a_host_that_speaks_another_protocol_is_refused(machines, library):
+    fabric = machines.fabric
+    machines.start_all(but="host3")
+    machines.start("host3", protocols="45")
+    words = "speaks protocol 4 to 5, and the fabric protocol 3"
+    machines.wait_for_problem("mismatch", "host3", words)
+    wait_for(lambda: f'event=refused error="host3 {words}' in machines.log("host3"), "its log")
+    assert status_of(fabric)["controller"]["members"] == 3
+
+    tensor = np.ones(8, np.float32)
+    reduction = library.form(fabric, [3, 0], 0.5)[0].allreduce(tensor, tensor, SUM, RING)
+    with pytest.raises(Failure, match=words) as failure:
+        reduction.wait(PATIENCE)
+    assert failure.value.status == REFUSED
+
+    for node in NODES[:-1]:
+        machines.start(node, protocols="34")
+    machines.wait_until_well(protocol=4)
+
+
+def test_a_host_with_a_wrong_key_is_named_and_joins_once_it_has_the_right_one(machines):
+    (machines.files("host2") / "key").write_text("ab" * 32)
+    machines.start_all(but="host2")
+    machines.start("host2")
+    machines.wait_for_problem("mismatch", "host2", "holds another key")
+    wait_for(lambda: "controller holds another key" in machines.log("host2"), "its log")
+    assert 'weft_host_mismatch{node="host2"} 1' in request(page_of(machines.fabric) + "metrics")[1]
+
+    machines.processes["controller"].send_signal(signal.SIGKILL)
+    machines.wait_for_problem("mismatch", "host2", "holds another key")
+    (machines.files("controller") / "key").write_text("cd" * 32)
+    machines.start("controller")
+    machines.wait_for_problem("idle_controller", "controller", "holds another key")
+
+    for node in "host2", "controller":
+        shutil.copy2(machines.fabric.directory / "key", machines.files(node))
+    machines.wait_until_well()
+
+
+@pytest.mark.parametrize("old, new, words", [
+    ('payload = "4KiB"', 'payload = "2KiB"', "payload is 2KiB there and 4KiB here"),
+    ('nodes = "host1"', 'port = 18000\nnodes = "host1"', ":18001 there and "),
+    ('nodes = "controller"', 'port = 18000\nnodes = "controller"', "the controller another address")])
+def test_a_cluster_file_that_differs_is_named(machines, old, new, words):
+    machines.edit("host1", old, new)
+    machines.start_all(but="host1")
+    machines.start("host1")
+    machines.wait_for_problem("mismatch", "host1", words)
+
+
+def test_a_planned_host_that_never_started_is_a_problem(machines):
+    machines.start_all(but="host3")
+    machines.wait_for_problem("absent_host", "host3", "has never joined")
+    assert 'weft_node_up{node="host3"} 0' in request(page_of(machines.fabric) + "metrics")[1]
+    machines.start("host3")
+    machines.wait_until_well()
