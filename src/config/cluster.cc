@@ -84,8 +84,9 @@ Status make_own_directory(const fs::path& directory) {
 
 // Each such host is a machine of its own, whatever the cluster file said of it before.
 Status add_hosts_of_cabling(ClusterPlan& plan) {
-  for (Machine& machine : plan.machines)
+  for (Machine& machine : plan.machines) {
     std::erase_if(machine.nodes, std::mem_fn(&NodeId::is_host));
+  }
   std::erase_if(plan.machines, [](const Machine& machine) { return machine.nodes.empty(); });
   for (const NodeId host : plan.cabling.topology.hosts()) {
     const Result<Address> address =
@@ -103,8 +104,9 @@ Status follow_cabling(ClusterPlan& plan) {
     return {};
   }
   settings.planned_hosts.assign(settings.shape.hosts(), false);
-  for (const NodeId host : plan.cabling.topology.hosts())
+  for (const NodeId host : plan.cabling.topology.hosts()) {
     settings.planned_hosts[host.index()] = true;
+  }
   return plan.has_hosts_in_cabling() ? add_hosts_of_cabling(plan) : Status();
 }
 

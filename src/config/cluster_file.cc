@@ -202,8 +202,9 @@ WrittenSettings settings_as_written(const ClusterPlan& plan) {
         value.value_or((std::ostringstream() << toml::node_view(value)).str());
   }
   std::vector<std::string> tuning;
-  for (const auto& [name, value] : plan.tuning)
+  for (const auto& [name, value] : plan.tuning) {
     tuning.push_back(fmt::format("{} = {}", name, value));
+  }
   written["[tuning]"] = fmt::format("{{{}}}", fmt::join(tuning, ", "));
   return written;
 }

@@ -61,8 +61,9 @@ void ManagementSocket::follow(const Labels& labels) {
   planned_.clear();
   for (const auto& [node, label] : labels) {
     if (label.address.empty()) continue;
-    if (const Result<Address> address = Cluster::management_address(label))
+    if (const Result<Address> address = Cluster::management_address(label)) {
       planned_[node] = *address;
+    }
   }
 }
 

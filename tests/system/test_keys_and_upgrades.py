@@ -22,12 +22,11 @@ class Machines:
     def __init__(self, fabric):
         self.fabric = fabric
         self.processes = {}
-        cluster = fabric.directory / "cluster.toml"
-        cluster.write_text(f'state_root = "{fabric.directory}"\n' + cluster.read_text())
         for node in NODES:
             self.files(node).mkdir()
             for name in "cluster.toml", "key", "token", "new-fabric":
                 shutil.copy2(fabric.directory / name, self.files(node))
+            self.edit(node, "[fabric]", f'state_root = "{fabric.directory}"\n[fabric]')
 
     def files(self, node):
         return self.fabric.directory.with_name(f"etc-{node}")
@@ -79,8 +78,6 @@ class Machines:
 
 @pytest.fixture
 def machines(switches):
-    # The launcher has read the cluster file by the time that its first switch has a log.
-    wait_for((switches.directory / "leaf0/log").exists, "the switches")
     return Machines(switches)
 
 

@@ -114,8 +114,9 @@ TEST_F(FreshnessTest, AFloodOfStalePacketsBringsFewChallengesAndLaterOnesTakeEve
   start(1, 1h);
   std::vector<bool> takes_every_path;
   for (const Instant end = now_ + 40 * timing_.probe_return; now_ < end;) {
-    if (const auto reply = deliver(from(1)).reply)
+    if (const auto reply = deliver(from(1)).reply) {
       takes_every_path.push_back(reply->takes_every_path);
+    }
   }
   EXPECT_LE(takes_every_path.size(), 12);
   EXPECT_FALSE(takes_every_path.front());
