@@ -69,6 +69,7 @@ void PlanOptions::declare(CLI::App& command) {
   group.add_option("--etcd", etcd_, "Endpoints, such as http://10.0.0.9:2379")->delimiter(',');
   group.add_option("--telemetry", telemetry_, "The polling period (default 1s; 0s is off)");
   group.add_option("--state-root", state_root_, "Where nodes keep their state and logs");
+  group.add_flag("--shared", is_shared_, "Serve every user of a host, and keep them apart");
   group.add_option("--port", port_, "The first port on each machine (default 17000)")
       ->check(CLI::Range(1, 65535));
   group.add_option("--cores", cores_, "Cores on each machine (default: as on this one)")
@@ -156,6 +157,7 @@ Result<ClusterPlan> PlanOptions::plan(const std::vector<std::string>& machines) 
   plan.network = network_;
   plan.etcd = etcd_;
   plan.state_root = state_root_;
+  plan.is_shared = is_shared_;
   if (!payload_ && plan.is_native() && network_.mtu > 0) {
     plan.settings.payload_bytes =
         std::min(settings.payload_bytes, (network_.mtu - kHeaderBytes) / 8 * 8);

@@ -39,6 +39,7 @@ class PlanOptions {
   int controllers_ = 1;
   std::vector<std::string> etcd_;
   std::string state_root_;
+  bool is_shared_ = false;
   std::optional<int> port_;
   std::optional<int> cores_;
   NetworkOptions network_;

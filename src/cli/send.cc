@@ -62,7 +62,7 @@ Result<Route> route_in_fabric(const SendOptions& options) {
 Result<Route> route_from_here(const SendOptions& options) {
   const std::optional<NodeId> to = NodeId::parse(options.to);
   if (!to || !to->is_host()) return Error{ErrorCode::kInvalid, "--to takes a host, such as host5"};
-  return Route{"", static_cast<HostId>(to->index()), kReceivedFolder};
+  return Route{"", static_cast<HostId>(to->index()), ""};
 }
 
 Result<Transfer> prepare(const SendOptions& options) {

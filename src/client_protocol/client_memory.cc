@@ -69,6 +69,7 @@ std::optional<std::span<std::byte>> ClientMemory::find(Extent extent) const {
 std::optional<Reply> Reply::open(std::shared_ptr<Account> account, uint32_t slot) {
   if (slot >= kSlots || account->requests >= kSlots) return std::nullopt;
   ++account->requests;
+  --account->budget->requests;
   return Reply(std::move(account), slot);
 }
 

@@ -9,6 +9,7 @@
 #include "client_protocol/protocol.h"
 #include "client_protocol/slot.h"
 #include "core/base/result.h"
+#include "core/base/users.h"
 
 namespace weft::clients {
 
@@ -38,11 +39,21 @@ class ClientMemory {
   std::byte* base_;
 };
 
+// How much more the daemon will hold for the clients that draw on this.
+struct Budget {
+  int64_t members = 0;       // Ranks in groups.
+  int64_t roster_ranks = 0;  // The sizes of those groups, added up.
+  int64_t requests = 0;
+  int64_t recalls = 0;  // These are never given back.
+  int64_t planned_ranges = 0;
+};
+
 // What the daemon holds on a client's behalf. Operations keep it after the client has gone.
 struct Account {
   std::shared_ptr<ClientMemory> memory;
+  UserId user = kOperator;
+  std::shared_ptr<Budget> budget;
   uint32_t requests = 0;
-  uint64_t planned_ranges = 0;
 };
 
 // The means to answer one request: its slot in the client's memory.
@@ -53,7 +64,9 @@ class Reply {
 
   Reply(Reply&&) = default;
   ~Reply() {
-    if (account_ != nullptr) --account_->requests;
+    if (account_ == nullptr) return;
+    --account_->requests;
+    ++account_->budget->requests;
   }
 
   Account& account() const { return *account_; }

@@ -146,6 +146,11 @@ Result<Cluster> Cluster::create(const fs::path& directory, const ClusterPlan& pl
   Status status = make_own_directory(cluster->directory_);
   if (status) status = write_private_file(directory / "key", new_secret());
   if (status) status = write_private_file(directory / "token", new_secret());
+  if (status) status = write_private_file(directory / "salt", new_secret());
+  // Hosts' sockets may lie inside. Each file there is private by its own mode.
+  if (status && plan.is_shared && chmod(directory.c_str(), 0711) != 0) {
+    status = system_error("cannot share " + directory.string(), ErrorCode::kStorage);
+  }
   if (status) status = write_private_file(cluster->new_fabric_mark(), "");
   if (status) status = write_private_file(directory / kClusterFile, text);
   if (status) unlink((directory / kCablingFile).c_str());
@@ -265,6 +270,10 @@ Status Cluster::write_keys(const KeyRing& keys) const {
     return system_error("cannot replace " + key_file().string(), ErrorCode::kStorage);
   }
   return {};
+}
+
+Result<FabricKey> Cluster::read_salt() const {
+  return read_secret(directory_ / "salt");
 }
 
 Result<std::string> Cluster::read_token() const {

@@ -63,6 +63,9 @@ struct ClusterPlan {
   // Where the nodes keep their state, logs and sockets. Empty means the fabric's directory.
   std::filesystem::path state_root;
 
+  // Whether daemons serve every user of their machine, and not only their own and root.
+  bool is_shared = false;
+
   // Whether hosts put their packets straight on an interface, and not in a tunnel to a process.
   bool is_native() const { return switches != SwitchKind::kProcess; }
 
@@ -106,6 +109,9 @@ class Cluster {
   // Replaces the key file all at once, and durably.
   Status write_keys(const KeyRing& keys) const;
   std::filesystem::path key_file() const { return directory() / "key"; }
+
+  // Of a shared fabric. Unlike the key it never changes, since tenants' names depend on it.
+  Result<FabricKey> read_salt() const;
 
   // A file that exists until a controller has saved its first record.
   std::filesystem::path new_fabric_mark() const { return directory() / "new-fabric"; }

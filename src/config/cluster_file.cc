@@ -139,6 +139,7 @@ Result<ClusterPlan> parse_cluster_file(std::string_view text, std::string_view f
   TableReader top(*document, file_name, "the file");
   top.require("fabric", "a [fabric] table");
   plan.state_root = top.text("state_root").value_or("");
+  top.boolean("shared", plan.is_shared);
 
   const toml::table* tuning = top.table("tuning");
   using Reader = std::function<void(TableReader&, ClusterPlan&)>;
@@ -171,6 +172,7 @@ std::string format_cluster_file(const ClusterPlan& plan) {
     text += "# The three sizes below are room to grow into. What exists is in cabling.toml.\n";
   }
   if (!plan.state_root.empty()) text += "state_root = " + quoted(plan.state_root.string()) + "\n";
+  if (plan.is_shared) text += "shared = true  # Hosts serve every user. They need `salt` too.\n";
   text += "\n";
   text +=
       fmt::format(kSettingsText, shape.leaves, shape.spines, shape.hosts_per_leaf,

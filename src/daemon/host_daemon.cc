@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "daemon/sharing.h"
 #include "daemon/success_file.h"
 
 namespace weft {
@@ -33,8 +34,16 @@ Result<std::unique_ptr<HostDaemon>> HostDaemon::start(EventLoop& loop, const Clu
     spdlog::warn("event=no_success_log error=\"{}\"", words.error().message);
   }
 
+  std::optional<FabricKey> salt;
+  if (cluster.plan().is_shared) {
+    const Result<FabricKey> secret = cluster.read_salt();
+    if (!secret) return secret.error();
+    if (Status opened = open_to_tenants(cluster, NodeId::host(self)); !opened)
+      return opened.error();
+    salt = *secret;
+  }
   auto server = clients::ClientServer::start(loop, {host, cluster.settings(), self},
-                                             cluster.client_socket(self));
+                                             cluster.client_socket(self), salt);
   if (!server) return server.error();
   daemon->clients_ = std::move(*server);
   host.set_rank_directory(&daemon->clients_->groups());

@@ -22,8 +22,9 @@ Result<std::unique_ptr<Nic>> open_nic(EventLoop& loop, const Cluster& cluster, N
 Status link_from_runtime_directory(const Cluster& cluster, NodeId self) {
   const char* const directory = getenv("RUNTIME_DIRECTORY");
   if (directory == nullptr) return {};
+  const std::filesystem::path state = cluster.state_directory(self);
   for (const auto& target :
-       {cluster.client_socket(self.index()), cluster.state_directory(self) / kReceivedFolder}) {
+       {cluster.client_socket(self.index()), state / kReceivedFolder, state / kTenantsFolder}) {
     const std::filesystem::path link = directory / target.filename();
     unlink(link.c_str());
     if (symlink(target.c_str(), link.c_str()) != 0) {

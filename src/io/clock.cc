@@ -18,6 +18,12 @@ Calendar read_calendar() {
   return {clock_now(), std::chrono::system_clock::now()};
 }
 
+Duration thread_time() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return time.tv_sec * 1s + time.tv_nsec * 1ns;
+}
+
 void sleep_until(Instant time) {
   const timespec until = to_timespec(time.time_since_epoch());
   while (clock_nanosleep(CLOCK_MONOTONIC, TIMER_ABSTIME, &until, nullptr) == EINTR) {

@@ -15,6 +15,9 @@ Instant clock_now();
 // Turns that time into the date, by the machine's wall clock as it is set now.
 Calendar read_calendar();
 
+// The processor time that this thread has used.
+Duration thread_time();
+
 void sleep_until(Instant time);
 
 timespec to_timespec(Duration duration);

@@ -86,11 +86,11 @@ std::string any_message(Input& input) {
 
 class Client {
  public:
-  Client(const Session::Services& services, Instant now) {
+  Client(User& user, const Session::Services& services, Instant now) {
     int ends[2];
     WEFT_CHECK(socketpair(AF_UNIX, SOCK_SEQPACKET, 0, ends) == 0);
     socket_ = Descriptor(ends[0]);
-    session_.emplace(Descriptor(ends[1]), services);
+    session_.emplace(Descriptor(ends[1]), user, services);
     WEFT_CHECK(ftruncate(memory_.get(), kClientMemoryBytes) == 0);
     WEFT_CHECK(fcntl(memory_.get(), F_ADD_SEALS, F_SEAL_SHRINK) == 0);
     WEFT_CHECK(say(encode(Hello{}), now, Descriptor(dup(memory_.get()))));
@@ -129,10 +129,11 @@ void fuzz(Input input) {
   const Session::Services services{daemon, groups, files, reclaimer, next_expiry};
   fabric.on_other_completion = [&](const Completion& done) { groups.complete(done, fabric.now()); };
 
+  User user;
   std::array<std::optional<Client>, 2> clients;
   for (int moves = 0; moves < 100 && !input.empty(); ++moves) {
     std::optional<Client>& client = clients[input.below(2)];
-    if (!client) client.emplace(services, fabric.now());
+    if (!client) client.emplace(user, services, fabric.now());
     if (input.below(8) == 1) client->scribble(input);
     if (!client->say(any_message(input), fabric.now())) {
       client->close(fabric.now());

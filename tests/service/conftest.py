@@ -31,7 +31,7 @@ def install(machine, network):
 
 
 def write_fabric(head, shared):
-    head.run("weft init --fabric /shared/fabric --state-root /var/lib/weft --unshaped "
+    head.run("weft init --fabric /shared/fabric --state-root /var/lib/weft --shared --unshaped "
              "--leaves 2 --spines 2 --hosts-per-leaf 1 switches")
     # No real switches are at hand, so the testbed's stand in, on a machine of their own.
     path = shared / "fabric/cluster.toml"

@@ -1,7 +1,11 @@
 """The Debian package and its units, under the real systemd."""
+import re
+
+import pytest
+
 from fabrics import wait_for
 
-USER = "weft"
+USER = "alice"
 PYTHON = "PYTHONPATH=/shared/python /opt/torch/bin/python"
 
 # One rank of two, which sums until the file /shared/stop exists, and checks every sum.
@@ -34,10 +38,40 @@ def test_all_of_it_loads_on_a_bare_system(cluster):
     assert bare.run("systemd-analyze verify /usr/lib/systemd/system/weft*.service") == ""
 
 
-def test_a_file_crosses_from_service_to_service(cluster):
-    cluster.node0.run("head -c 3000000 /dev/urandom >/shared/weights\n"
-                      "weft send /shared/weights --to host1", USER)
-    cluster.node1.run("cmp /shared/weights /run/weft/received/weights", USER)
+def test_a_private_file_crosses_and_stays_private(cluster):
+    for user, folder in ("alice", "users/2001"), ("root", "received"):
+        cluster.node0.run(f"""umask 077; head -c 3000000 /dev/urandom >/shared/{user}
+            weft send /shared/{user} --to host1 --as weights""", user)
+        cluster.node1.run(f"cmp /shared/{user} /run/weft/{folder}/weights", user)
+        assert "denied" in cluster.node1.run(f"cat /run/weft/{folder}/weights", "bob", status=1)
+    assert "denied" in cluster.node0.run("cat /etc/weft/key", "alice", status=1)
+    assert "denied" in cluster.node0.run("weft send /etc/weft/key --to host1", "alice", status=2)
+
+
+@pytest.mark.parametrize("mode, stays", [(600, True), (644, False)])
+def test_a_tenants_file_outlives_the_sending_daemon(cluster, mode, stays):
+    """A daemon that has restarted gets the file from the application, or opens it if it can."""
+    name = f"large{mode}"
+    cluster.switches.run("tc qdisc add dev eth0 root tbf rate 40mbit burst 1mb latency 100ms")
+    cluster.node0.run(f"head -c 50000000 /dev/urandom >/shared/{name}; chmod {mode} /shared/{name}", USER)
+    sender = cluster.node0.start(
+        f"echo $$; exec weft send /shared/{name} --to host1 --id {name} --timeout 100s", USER)
+    process = sender.stdout.readline()
+
+    def state():
+        return cluster.node0.run(f"weft send --ask --to host1 --id {name}", USER, status=None)
+
+    wait_for(lambda: re.match("partial: [1-9]", state()), "the first bytes")
+    cluster.switches.run("tc qdisc change dev eth0 root tbf rate 1mbit burst 1mb latency 100ms")
+    if not stays:
+        cluster.node0.run(f"kill {process}", USER)
+    cluster.node0.run("systemctl kill --signal KILL weft")
+    cluster.node1.run(f"test ! -e /run/weft/users/2001/{name}")
+    cluster.switches.run("tc qdisc delete dev eth0 root")
+    output = sender.communicate()[0]
+    assert sender.returncode == 0 or not stays, output
+    wait_for(lambda: state().startswith("saved"), "the file")
+    cluster.node1.run(f"cmp /shared/{name} /run/weft/users/2001/{name}", USER)
 
 
 def test_a_job_outlives_a_crash_and_an_upgrade_of_every_machine(cluster):

@@ -7,7 +7,7 @@ import pytest
 from fabrics import wait_for
 from scenarios import TRAIN, outcomes, write_scenario
 
-USER = "weft"
+USER = "alice"
 DEPLOY = "/usr/share/doc/weft/deploy"
 
 CONFIGURATION = """

@@ -14,6 +14,7 @@
 
 #include "core/base/result.h"
 #include "core/base/time.h"
+#include "core/base/users.h"
 
 namespace weft {
 
@@ -52,6 +53,7 @@ struct FileFacts {
   uint64_t version = 0;   // Differs if the file was replaced or changed. Never 0.
   uint64_t inode = 0;     // No two files that exist at once share it. A rename keeps it.
   CalendarTime modified;  // When its bytes last changed.
+  UserId owner = 0;
 };
 
 // An open file. Anybody may hold it, drop it or ask for its digest, none of which waits. The other
@@ -101,6 +103,14 @@ class Directory {
 
   // The files directly inside a folder, sorted, without the folder's name.
   virtual Result<std::vector<std::string>> list(const std::string& folder) = 0;
+
+  // For a file that is to grow to `size` and then move into a tenant's `folder`: lets that tenant
+  // read it, and use the folder. Fails if the tenant would then have more than its share of the
+  // disk. A disk that has no users does nothing.
+  virtual Status assign(const std::string& /*name*/, UserId /*tenant*/,
+                        const std::string& /*folder*/, uint64_t /*size*/) {
+    return {};
+  }
 };
 
 // Applications' files anywhere on the machine, as a job sees them. Every call may block.
@@ -108,7 +118,7 @@ class Sources {
  public:
   virtual ~Sources() = default;
 
-  // For reading only.
+  // For reading only. The error is kUnavailable if this node lacks the permission.
   virtual Result<std::unique_ptr<File>> open_source(const std::string& path) = 0;
 };
 

@@ -10,19 +10,39 @@ namespace {
 // for it. One that is merely slow sends a packet twice as often, if its own timeout is no longer.
 constexpr int kStallsPerTimeout = 4;
 
+// Or a tenant could push out any transfer, by giving its own a timeout of a millisecond.
+constexpr Duration kLeastTenantTimeout = 10s;
+
 }  // namespace
 
 bool Admission::admit(HostId sender, const files::Offer& offer, Instant now) {
   const auto known = files_.find({sender, offer.id()});
+  if (known == files_.end() && !has_share_left(offer.user())) return false;
   // Questions and cancellations are soon over, and have as many places again.
   if (!offer.has_manifest()) return known != files_.end() || files_.size() < 2 * places_;
   if (files_.size() < places_ || (known != files_.end() && known->second->has_place())) return true;
 
   Instant& next_search = next_search_for_[sender];
   if (now < next_search) return false;
-  if (make_room(sender, now - Duration(offer.timeout_ticks()) / kStallsPerTimeout)) return true;
+  const Duration timeout = std::max(Duration(offer.timeout_ticks()),
+                                    offer.user() == kOperator ? Duration{} : kLeastTenantTimeout);
+  if (make_room(sender, now - timeout / kStallsPerTimeout)) return true;
   next_search = now + shortest_offer_gap(context_.settings);
   return false;
+}
+
+// A tenant may send from many hosts, so fairness among hosts is not enough. The operator's
+// transfers do not shrink its share, or a busy operator would keep tenants out for good.
+bool Admission::has_share_left(UserId user) const {
+  if (user == kOperator) return true;
+  size_t own = 0;
+  size_t of_tenants = 0;
+  for (const auto& [key, file] : files_) {
+    if (file->user() == kOperator) continue;
+    ++of_tenants;
+    if (file->user() == user) ++own;
+  }
+  return is_within_share(user, own, places_ - std::min(places_, of_tenants));
 }
 
 // The place comes from a transfer that is over or stalled, or else from the sender that has the

@@ -24,6 +24,7 @@ class Admission {
   bool admit(HostId sender, const files::Offer& offer, Instant now);
 
  private:
+  bool has_share_left(UserId user) const;
   bool make_room(HostId sender, Instant stalled_before);
 
   const FileContext& context_;

@@ -8,7 +8,7 @@ FileQuery::FileQuery(FileContext& context, const FileRequest& request, Instant n
     : id_(request.id),
       receiver_(request.receiver),
       action_(request.action),
-      exchange_(context, request.id, request.receiver, request.timeout),
+      exchange_(context, request.id, request.user, request.receiver, request.timeout),
       give_up_at_(now + request.timeout) {
   exchange_.offer_now(now);
 }

@@ -15,6 +15,7 @@ class FileQuery {
   void advance(Instant now);
   Instant deadline() const { return std::min(exchange_.next_offer(), give_up_at_); }
 
+  UserId user() const { return exchange_.user(); }
   HostId receiver() const { return receiver_; }
   const std::optional<FileCompletion>& completion() const { return completion_; }
 

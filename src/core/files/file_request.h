@@ -4,6 +4,7 @@
 #include <functional>
 #include <string>
 
+#include "core/base/disk.h"
 #include "core/base/result.h"
 #include "core/base/time.h"
 #include "core/topology/node_id.h"
@@ -16,6 +17,7 @@ using TransferId = uint64_t;
 
 // Where files appear, inside the receiver's state directory.
 inline constexpr char kReceivedFolder[] = "received";
+inline constexpr char kTenantsFolder[] = "users";  // It has a folder for each, named by its UserId.
 inline constexpr size_t kLongestFileName = 255;
 
 enum class FileAction : uint8_t {
@@ -39,6 +41,12 @@ struct FileRequest {
   // Whether the application has been told that this request failed, as its library does when the
   // daemon stalls. Such a request must not take a turn, which would put it after later sends.
   std::function<bool()> was_given_up;
+
+  // A tenant's file appears in its own folder, and not in kReceivedFolder.
+  UserId user = kOperator;
+
+  // The source, as the application has opened it. Then `source` serves only after a restart.
+  std::shared_ptr<File> opened;
 };
 
 enum class FilePhase : uint8_t {

@@ -22,11 +22,24 @@ bool is_valid_timeout(Duration timeout) {
   return timeout > 0s && timeout <= kLongestTimeout;
 }
 
+bool is_valid_full_name(const std::string& full_name) {
+  return check_file_name(split_full_name(full_name).second).ok();
+}
+
 bool is_valid(const files::Offer& offer) {
   return is_valid_timeout(Duration(offer.timeout_ticks())) &&
-         (offer.turn_wanted_for().empty() || check_file_name(offer.turn_wanted_for())) &&
+         (offer.turn_wanted_for().empty() || is_valid_full_name(offer.turn_wanted_for())) &&
          (!offer.has_manifest() ||
-          (check_file_name(offer.manifest().name()) && offer.manifest().size() <= kLargestFile));
+          (is_valid_full_name(offer.manifest().name()) && offer.manifest().size() <= kLargestFile));
+}
+
+// Of a map of sends or of questions.
+template <typename Ends>
+bool has_room_for(UserId user, const Ends& ends) {
+  const auto is_own = [user](const auto& entry) { return entry.second->user() == user; };
+  return is_within_share(
+      user, user == kOperator ? 0 : std::ranges::count_if(ends, is_own),
+      FileService::kMostTransfers - std::min(FileService::kMostTransfers, ends.size()));
 }
 
 files::Answer bare_answer(files::Answer::State state) {
@@ -173,12 +186,16 @@ Status FileService::check(const FileRequest& request) const {
     return Error{ErrorCode::kInvalid, "the timeout must be more than 0 and at most a year"};
   }
   const bool is_query = request.action != FileAction::kSend;
-  const size_t others = is_query ? queries_.size() - queries_.count({request.id, request.action})
-                                 : outgoing_.size() - outgoing_.count(request.id);
-  if (others >= kMostTransfers) {
-    return Error{ErrorCode::kUnavailable,
-                 fmt::format("{} is busy with {} files already; wait for one to finish",
-                             host_name(context_.self), others)};
+  const bool has_room =
+      is_query
+          ? queries_.contains({request.id, request.action}) || has_room_for(request.user, queries_)
+          : outgoing_.contains(request.id) || has_room_for(request.user, outgoing_);
+  if (!has_room) {
+    return Error{
+        ErrorCode::kUnavailable,
+        fmt::format("{} is busy with {} files already{}; wait for one to finish",
+                    host_name(context_.self), is_query ? queries_.size() : outgoing_.size(),
+                    request.user == kOperator ? "" : ", and this user has its share")};
   }
   if (!is_query && context_.background_jobs.size() >= kMostBackgroundJobs) {
     return Error{ErrorCode::kStorage,
@@ -201,7 +218,7 @@ void FileService::receive_offer(HostId from, const files::Offer& offer, Instant 
   }
   std::unique_ptr<IncomingFile>& file = incoming_[{from, offer.id()}];
   if (!file || file->has_failed_other_than(offer)) {
-    file = std::make_unique<IncomingFile>(context_, from, offer.id(), now);
+    file = std::make_unique<IncomingFile>(context_, from, offer.id(), offer.user(), now);
   }
   file->receive(offer, now);
   file->advance(now);

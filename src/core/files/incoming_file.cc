@@ -58,9 +58,11 @@ void answer_offer(FileContext& context, HostId sender, const files::Offer& offer
   send_datagram(context, sender, datagram, offer.is_repeat(), now);
 }
 
-IncomingFile::IncomingFile(FileContext& context, HostId sender, TransferId id, Instant now)
+IncomingFile::IncomingFile(FileContext& context, HostId sender, TransferId id, UserId user,
+                           Instant now)
     : context_(context),
       sender_(sender),
+      user_(user),
       file_(context, {sender, id}, now),
       last_offer_(now),
       stream_(context, FileStream::End::kReceiver, sender, file_) {}

@@ -16,7 +16,9 @@ void answer_offer(FileContext& context, HostId sender, const files::Offer& offer
 // the journal by the next one, so a restart needs no code of its own.
 class IncomingFile {
  public:
-  IncomingFile(FileContext& context, HostId sender, TransferId id, Instant now);
+  IncomingFile(FileContext& context, HostId sender, TransferId id, UserId user, Instant now);
+
+  UserId user() const { return user_; }
 
   void receive(const files::Offer& offer, Instant now);
   void stream_ended(const Completion& completion);
@@ -47,6 +49,7 @@ class IncomingFile {
 
   FileContext& context_;
   HostId sender_;
+  UserId user_;
   PartialFile file_;
   Status status_;
   files::Offer offer_;                  // The latest.

@@ -48,9 +48,11 @@ Error error_in(const files::Answer& answer, HostId receiver) {
   return {static_cast<ErrorCode>(code), answer.error_message(), receiver};
 }
 
-OfferExchange::OfferExchange(FileContext& context, TransferId id, HostId receiver, Duration timeout)
+OfferExchange::OfferExchange(FileContext& context, TransferId id, UserId user, HostId receiver,
+                             Duration timeout)
     : context_(context),
       id_(id),
+      user_(user),
       receiver_(receiver),
       timeout_(timeout),
       session_(context.random.next()) {}
@@ -71,6 +73,7 @@ Status OfferExchange::offer(files::Offer content, Instant now) {
   files::Datagram datagram;
   files::Offer& offer = *datagram.mutable_offer() = std::move(content);
   offer.set_id(id_);
+  offer.set_user(user_);
   offer.mutable_nonce()->set_session(session_);
   offer.mutable_nonce()->set_serial(++last_offered_);
   offer.set_is_repeat(last_offered_ > last_answered_ + 2);

@@ -24,7 +24,8 @@ Status check_file_name(const std::string& name);
 // it from late and replayed ones.
 class OfferExchange {
  public:
-  OfferExchange(FileContext& context, TransferId id, HostId receiver, Duration timeout);
+  OfferExchange(FileContext& context, TransferId id, UserId user, HostId receiver,
+                Duration timeout);
 
   void set_timeout(Duration timeout) { timeout_ = timeout; }
 
@@ -50,11 +51,14 @@ class OfferExchange {
   // The error for a timeout that has run out without answers.
   Error silence(Instant now) const;
 
+  UserId user() const { return user_; }
+
  private:
   void test_own_link(bool is_unanswered, Instant now);
 
   FileContext& context_;
   TransferId id_;
+  UserId user_;
   HostId receiver_;
   Duration timeout_;
   uint64_t session_;

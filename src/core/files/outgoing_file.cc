@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "core/files/receiver_layout.h"
+
 namespace weft {
 namespace {
 
@@ -25,7 +27,7 @@ files::SenderJournal journal_of(const FileRequest& request) {
   journal.set_source(request.source);
   journal.set_source_version(request.source_version);
   journal.set_timeout_ticks(request.timeout.count());
-  journal.mutable_manifest()->set_name(request.name);
+  journal.mutable_manifest()->set_name(full_name_of(request.user, request.name));
   return journal;
 }
 
@@ -34,6 +36,7 @@ files::SenderJournal journal_of(const FileRequest& request) {
 OutgoingFile::OutgoingFile(FileContext& context, const FileRequest& request, Instant now)
     : OutgoingFile(context, journal_of(request),
                    DurableValue(context.disk, journal_name(request.id)), now) {
+  opened_ = request.opened;
   exchange_.offer_now(now);
 }
 
@@ -42,7 +45,8 @@ OutgoingFile::OutgoingFile(FileContext& context, files::SenderJournal journal, D
     : context_(context),
       journal_(std::move(journal)),
       record_(std::move(record)),
-      exchange_(context, journal_.id(), journal_.receiver(), timeout()),
+      exchange_(context, journal_.id(), split_full_name(journal_.manifest().name()).first,
+                journal_.receiver(), timeout()),
       last_progress_(now),
       last_answer_(now),
       stream_(context, FileStream::End::kSender, journal_.receiver(), *this) {
@@ -67,9 +71,10 @@ std::unique_ptr<OutgoingFile> OutgoingFile::resume(FileContext& context, Transfe
 bool OutgoingFile::join(const FileRequest& request, Instant now) {
   const bool is_same =
       request.receiver == journal_.receiver() && request.source == journal_.source() &&
-      request.name == journal_.manifest().name() &&
+      full_name_of(request.user, request.name) == journal_.manifest().name() &&
       (request.source_version == 0 || request.source_version == journal_.source_version());
   if (!is_same) return false;
+  if (!opened_) opened_ = request.opened;
   journal_.set_timeout_ticks(request.timeout.count());
   exchange_.set_timeout(request.timeout);
   last_progress_ = last_answer_ = now;
@@ -217,12 +222,16 @@ Status OutgoingFile::take_turn(const files::Turn& turn) {
 }
 
 void OutgoingFile::open_source(Instant now) {
+  if (needs_application_ && !opened_) return;
   source_step_.await(
-      SourceFile::open(context_.disk, journal_.source(), journal_.source_version(), now),
-      [this](SourceFile source, Instant then) {
-        journal_.set_source_version(source.version());
-        journal_.mutable_manifest()->set_size(source.size());
-        progress_.bytes_in_all = source.size();
+      SourceFile::open(context_.disk,
+                       {journal_.source(), journal_.source_version(), user(), opened_}, now),
+      [this](std::optional<SourceFile> source, Instant then) {
+        needs_application_ = !source;
+        if (!source) return Status();
+        journal_.set_source_version(source->version());
+        journal_.mutable_manifest()->set_size(source->size());
+        progress_.bytes_in_all = source->size();
         source_ = std::move(source);
         // A resumed transfer opens its source only once bytes are wanted. The next answer starts
         // the stream.
@@ -292,6 +301,11 @@ Instant OutgoingFile::give_up_at() const {
 }
 
 Error OutgoingFile::explain_timeout(Instant now) const {
+  if (needs_application_ && !opened_) {
+    return local_trouble({ErrorCode::kTimedOut,
+                          "its daemon has restarted, and may not open the file by itself; send it "
+                          "again under the same identity"});
+  }
   if (source_step_.is_pending() || (buffer_ && buffer_->reading_since() < now - timeout() / 2)) {
     return local_trouble({ErrorCode::kTimedOut, "the disk that holds it does not respond"});
   }

@@ -37,6 +37,7 @@ class OutgoingFile final : private Storage {
   void advance(Instant now);
   Instant deadline() const;
 
+  UserId user() const { return exchange_.user(); }
   HostId receiver() const { return static_cast<HostId>(journal_.receiver()); }
   const FileProgress& progress() const { return progress_; }
   const std::optional<FileCompletion>& completion() const { return completion_; }
@@ -72,6 +73,8 @@ class OutgoingFile final : private Storage {
   DurableValue record_;
   OfferExchange exchange_;
   std::vector<std::function<bool()>> were_given_up_;  // Of each request, until there is a turn.
+  std::shared_ptr<File> opened_;    // FileRequest::opened. None in a later incarnation, at first.
+  bool needs_application_ = false;  // To open the source for this daemon.
   std::optional<SourceFile> source_;
   DiskStep source_step_;             // Opening or hashing it.
   std::optional<ReadAhead> buffer_;  // Whenever the stream runs.

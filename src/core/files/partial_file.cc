@@ -172,8 +172,9 @@ Status PartialFile::look_under_name(Outcome otherwise, Instant now) {
 }
 
 Status PartialFile::open_or_start_over(Instant now) {
-  const auto reopen = [key = key_, least = journal_.saved()](Directory& directory) {
-    return reopen_partial_file(directory, key, least);
+  const auto reopen = [key = key_, manifest = manifest(),
+                       least = journal_.saved()](Directory& directory) {
+    return reopen_partial_file(directory, key, manifest, least);
   };
   return take_step(now, reopen, [this](std::shared_ptr<File> file, Instant then) {
     if (!file) return start_over(then);
@@ -191,8 +192,8 @@ Status PartialFile::start_over(Instant now) {
   journal_.set_group(context_.random.next());
   journal_.set_saved(0);
   saved_ = 0;
-  const auto make = [key = key_](Directory& directory) {
-    return make_partial_file(directory, key);
+  const auto make = [key = key_, manifest = manifest()](Directory& directory) {
+    return make_partial_file(directory, key, manifest);
   };
   return take_step(now, make, [this](std::shared_ptr<File> file, Instant then) {
     start_filling(std::move(file), then);

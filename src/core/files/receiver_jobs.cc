@@ -10,6 +10,16 @@ Result<std::shared_ptr<File>> shared(Result<std::unique_ptr<File>> opened) {
   return std::shared_ptr<File>(std::move(*opened));
 }
 
+Result<std::shared_ptr<File>> open_partial_file(Directory& directory, TransferKey key,
+                                                const files::Manifest& manifest) {
+  Result<std::shared_ptr<File>> file = shared(directory.open(partial_path(key)));
+  const UserId user = split_full_name(manifest.name()).first;
+  if (!file || user == kOperator) return file;
+  const Status assigned =
+      directory.assign(partial_path(key), user, folder_of(user), manifest.size());
+  return assigned ? file : assigned.error();
+}
+
 }  // namespace
 
 Result<StoredTransfer> load_transfer(Directory& directory, TransferKey key) {
@@ -24,16 +34,17 @@ Result<StoredTransfer> load_transfer(Directory& directory, TransferKey key) {
 }
 
 Result<std::shared_ptr<File>> reopen_partial_file(Directory& directory, TransferKey key,
-                                                  uint64_t least) {
+                                                  const files::Manifest& manifest, uint64_t least) {
   const Result<std::optional<FileFacts>> facts = directory.look_up(partial_path(key));
   if (!facts) return facts.error();
   if (!*facts || (*facts)->size < least) return std::shared_ptr<File>();
-  return shared(directory.open(partial_path(key)));
+  return open_partial_file(directory, key, manifest);
 }
 
-Result<std::shared_ptr<File>> make_partial_file(Directory& directory, TransferKey key) {
+Result<std::shared_ptr<File>> make_partial_file(Directory& directory, TransferKey key,
+                                                const files::Manifest& manifest) {
   if (Status removed = directory.remove(partial_path(key)); !removed) return removed.error();
-  return shared(directory.open(partial_path(key)));
+  return open_partial_file(directory, key, manifest);
 }
 
 Result<bool> is_still_partial(Directory& directory, TransferKey key, File& file) {

@@ -17,8 +17,9 @@ Result<StoredTransfer> load_transfer(Directory& directory, TransferKey key);
 
 // Both give the partial file, the first only if it is there and holds `least` bytes.
 Result<std::shared_ptr<File>> reopen_partial_file(Directory& directory, TransferKey key,
-                                                  uint64_t least);
-Result<std::shared_ptr<File>> make_partial_file(Directory& directory, TransferKey key);
+                                                  const files::Manifest& manifest, uint64_t least);
+Result<std::shared_ptr<File>> make_partial_file(Directory& directory, TransferKey key,
+                                                const files::Manifest& manifest);
 
 // Whether `file` still has the partial file's name.
 Result<bool> is_still_partial(Directory& directory, TransferKey key, File& file);

@@ -13,19 +13,35 @@ Error changed(const std::string& path) {
           fmt::format("{} changed while it was being sent; send it under a new identity", path)};
 }
 
+// Null if only the application may. The path is a tenant's to redirect, say to the fabric's key,
+// and a version can be forged. So the daemon opens for a tenant only what that tenant owns, and
+// does not even say why it could not.
+Result<std::shared_ptr<File>> open_by_path(Sources& sources, const SourceFile::Origin& origin) {
+  Result<std::unique_ptr<File>> file = sources.open_source(origin.path);
+  if (origin.user != kOperator) {
+    const Result<FileFacts> facts = file ? (*file)->facts() : file.error();
+    if (!facts || facts->owner != origin.user) return std::shared_ptr<File>();
+  }
+  if (file) return std::shared_ptr<File>(std::move(*file));
+  if (file.error().code == ErrorCode::kUnavailable) return std::shared_ptr<File>();
+  return file.error();
+}
+
 }  // namespace
 
-DiskTaskOf<SourceFile> SourceFile::open(Disk& disk, const std::string& path, uint64_t version,
-                                        Instant now) {
-  return disk.run_on_sources(now,
-                             [disk = &disk, path, version](Sources& sources) -> Result<SourceFile> {
-                               Result<std::unique_ptr<File>> file = sources.open_source(path);
-                               if (!file) return file.error();
-                               const Result<FileFacts> facts = (*file)->facts();
-                               if (!facts) return facts.error();
-                               if (version != 0 && version != facts->version) return changed(path);
-                               return SourceFile(*disk, path, std::move(*file), *facts);
-                             });
+DiskTaskOf<std::optional<SourceFile>> SourceFile::open(Disk& disk, const Origin& origin,
+                                                       Instant now) {
+  using Opened = std::optional<SourceFile>;
+  return disk.run_on_sources(now, [disk = &disk, origin](Sources& sources) -> Result<Opened> {
+    const Result<std::shared_ptr<File>> file =
+        origin.opened ? origin.opened : open_by_path(sources, origin);
+    if (!file) return file.error();
+    if (!*file) return Opened();
+    const Result<FileFacts> facts = (*file)->facts();
+    if (!facts) return facts.error();
+    if (origin.version != 0 && origin.version != facts->version) return changed(origin.path);
+    return Opened(SourceFile(*disk, origin.path, *file, *facts));
+  });
 }
 
 DiskTaskOf<std::vector<Chunk>> SourceFile::read(uint64_t offset, uint64_t chunks,

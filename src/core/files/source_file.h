@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -13,9 +14,16 @@ namespace weft {
 // fails if the file has changed by the time it is done, so no other version's bytes are ever sent.
 class SourceFile {
  public:
-  // A `version` of 0 accepts any.
-  static DiskTaskOf<SourceFile> open(Disk& disk, const std::string& path, uint64_t version,
-                                     Instant now);
+  // As in a FileRequest.
+  struct Origin {
+    std::string path;
+    uint64_t version = 0;
+    UserId user = kOperator;
+    std::shared_ptr<File> opened;
+  };
+
+  // Nothing if it is not open yet, and only its application may open it.
+  static DiskTaskOf<std::optional<SourceFile>> open(Disk& disk, const Origin& origin, Instant now);
 
   uint64_t size() const { return facts_.size; }
   uint64_t version() const { return facts_.version; }

@@ -2,7 +2,6 @@
 
 #include <optional>
 
-#include "core/base/hash.h"
 #include "core/base/random.h"
 #include "core/files/receiver_layout.h"
 #include "core/files/turn_notes.h"
@@ -33,7 +32,7 @@ bool is_no_earlier(const files::Turn& turn, const TurnNote& note, uint64_t incar
 Result<bool> allows(Directory& directory, const std::string& name, uint64_t present,
                     const files::Turn& turn, uint64_t incarnation) {
   if (present != kNoFile && present == turn.found()) return true;
-  const Result<std::optional<TurnNote>> noted = read_note(directory, hash_of(name));
+  const Result<std::optional<TurnNote>> noted = read_note(directory, hash_of_name(name));
   if (!noted) return noted.error();
   const std::optional<TurnNote>& note = *noted;
   if (!note) return present == kNoFile;
@@ -54,7 +53,7 @@ files::Turn issue_turn(Directory& directory, const std::string& name, uint64_t i
   turn.set_serial(serial);
   // If the disk cannot tell, the offer that follows meets the same error and reports it.
   if (const Result<uint64_t> present = fingerprint_under(directory, name)) turn.set_found(*present);
-  if (const auto note = read_note(directory, hash_of(name)); note && *note) {
+  if (const auto note = read_note(directory, hash_of_name(name)); note && *note) {
     turn.set_follows((*note)->turn_hash());
   }
   return turn;
@@ -76,7 +75,7 @@ Result<PlaceResult> place_file(Directory& directory, const std::string& from,
   if (!is_allowed) return is_allowed.error();
   if (!*is_allowed) return PlaceResult::kSuperseded;
   const TurnNote note{turn.incarnation(), turn.serial(), fingerprint_of(checked), *present};
-  if (Status noted = write_note(directory, hash_of(name), note); !noted) return noted.error();
+  if (Status noted = write_note(directory, hash_of_name(name), note); !noted) return noted.error();
 
   const Result<std::optional<FileFacts>> facts = directory.look_up(from);
   if (!facts) return facts.error();

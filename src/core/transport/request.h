@@ -8,6 +8,7 @@
 
 #include "core/base/result.h"
 #include "core/base/time.h"
+#include "core/base/users.h"
 #include "core/transport/participants.h"
 #include "core/transport/schedule.h"
 #include "core/transport/storage.h"
@@ -73,6 +74,7 @@ struct Request {
   Storage* storage = nullptr;  // Must live until the completion has been taken.
   Duration timeout = 10s;      // Without progress, here or where it waits.
   Weight weight = kDefaultWeight;
+  UserId user = kOperator;  // A tenant's groups together weigh no more than kDefaultWeight.
 
   // Must live as long as the storage. A file has none: its offers and answers say who takes part.
   Participants* participants = nullptr;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <iterator>
+#include <utility>
 
 namespace weft {
 namespace {
@@ -22,9 +23,9 @@ Turns::Classes::iterator Turns::find(const Request& request) {
 void Turns::add(Operation& operation, const Request& request) {
   auto found = find(request);
   if (found == classes_.end()) {
-    found = classes_.insert(classes_.begin(), {.group = class_of(request)});
+    found = classes_.insert(classes_.begin(), {.group = class_of(request), .user = request.user});
   }
-  found->weight = request.weight;
+  set_weight(*found, request.weight);
   found->operations.push_back(&operation);
 }
 
@@ -33,7 +34,22 @@ void Turns::remove(const Operation& operation, const Request& request) {
   if (found == classes_.end()) return;
   std::erase(found->operations, &operation);
   std::erase_if(first_, [&](const First& each) { return each.operation == &operation; });
-  if (found->operations.empty()) classes_.erase(found);
+  if (!found->operations.empty()) return;
+  set_weight(*found, 0);
+  classes_.erase(found);
+}
+
+void Turns::set_weight(Class& changed, Weight weight) {
+  const Weight before = std::exchange(changed.weight, weight);
+  if (changed.user == kOperator) return;
+  if ((tenant_weights_[changed.user] += weight - before) == 0) tenant_weights_.erase(changed.user);
+}
+
+// Or else a tenant could take the whole link, by forming many groups or heavy ones.
+uint64_t Turns::time_per_packet(const Class& sender) const {
+  const uint64_t time = kVirtualTimePerPacket / sender.weight;
+  if (sender.user == kOperator) return time;
+  return time * std::max(tenant_weights_.at(sender.user), kDefaultWeight) / kDefaultWeight;
 }
 
 void Turns::put_first(Operation& operation, const Request& request) {
@@ -48,7 +64,7 @@ void Turns::put_first(Operation& operation, const Request& request) {
 // A class that has been waiting goes first, but has saved up nothing meanwhile.
 void Turns::charge(Classes::iterator sender) {
   virtual_time_ = std::max(virtual_time_, sender->due);
-  sender->due = virtual_time_ + kVirtualTimePerPacket / sender->weight;
+  sender->due = virtual_time_ + time_per_packet(*sender);
   auto place = classes_.end();
   while (std::prev(place) != sender && std::prev(place)->due > sender->due) --place;
   classes_.splice(place, classes_, sender);

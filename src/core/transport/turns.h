@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <list>
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -59,6 +60,7 @@ class Turns {
  private:
   struct Class {
     std::optional<GroupId> group;  // None for the files.
+    UserId user = kOperator;
     Weight weight = 0;
     uint64_t due = 0;                  // The virtual time of its next packet.
     std::list<Operation*> operations;  // The next in line first.
@@ -81,11 +83,14 @@ class Turns {
   };
 
   Classes::iterator find(const Request& request);
+  void set_weight(Class& changed, Weight weight);
+  uint64_t time_per_packet(const Class& sender) const;
   void charge(Classes::iterator sender);
 
   std::vector<First> first_;
-  Classes classes_;            // The next in line first.
-  uint64_t virtual_time_ = 0;  // Of the latest packet.
+  std::map<UserId, Weight> tenant_weights_;  // Of all their groups together.
+  Classes classes_;                          // The next in line first.
+  uint64_t virtual_time_ = 0;                // Of the latest packet.
 };
 
 }  // namespace weft

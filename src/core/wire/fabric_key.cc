@@ -6,6 +6,7 @@
 
 #include <charconv>
 #include <cstdint>
+#include <cstring>
 
 #include "core/base/check.h"
 
@@ -37,6 +38,12 @@ FabricKey FabricKey::derive(std::string_view purpose) const {
                   reinterpret_cast<const unsigned char*>(purpose.data()), purpose.size(),
                   reinterpret_cast<unsigned char*>(derived.bytes.data()), nullptr) != nullptr);
   return derived;
+}
+
+uint64_t FabricKey::hash(std::string_view text) const {
+  uint64_t word = 0;
+  std::memcpy(&word, derive(text).bytes.data(), sizeof word);
+  return word;
 }
 
 }  // namespace weft

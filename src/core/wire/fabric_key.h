@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstddef>
+#include <cstdint>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -21,6 +22,9 @@ struct FabricKey {
 
   // A secret that reveals nothing of this one, nor of those derived for other purposes.
   FabricKey derive(std::string_view purpose) const;
+
+  // 64 bits of the same, for naming things.
+  uint64_t hash(std::string_view text) const;
 
   bool operator==(const FabricKey&) const = default;
 };

@@ -4,6 +4,9 @@
 #include <fmt/core.h>
 #include <spdlog/spdlog.h>
 #include <sys/socket.h>
+#include <sys/stat.h>
+
+#include "io/clock.h"
 
 namespace weft::clients {
 namespace {
@@ -13,8 +16,10 @@ constexpr size_t kMostClients = 256;
 // A client that floods gets no more than this before the link, and the others, have their turn.
 constexpr int kMessagesPerTurn = 16;
 
-// With this many waiting to be closed, a client that passes more descriptors is paused.
+// With this many of its user's waiting to be closed, a client that passes more descriptors is
+// paused. With the larger number, so are all that user's clients.
 constexpr size_t kMostDescriptorsWaiting = 16;
+constexpr size_t kMostDescriptorsStuck = 256;
 constexpr Duration kPause = 5ms;
 
 // In a process with threads, the kernel waits several milliseconds whenever its table of
@@ -26,19 +31,22 @@ void grow_descriptor_table(const Descriptor& any) {
 }  // namespace
 
 Result<std::unique_ptr<ClientServer>> ClientServer::start(EventLoop& loop, const Daemon& daemon,
-                                                          const std::filesystem::path& socket) {
+                                                          const std::filesystem::path& socket,
+                                                          const std::optional<FabricKey>& salt) {
   Result<Descriptor> listener = listen_at(socket);
   if (!listener) {
     return Error{ErrorCode::kUnavailable, fmt::format("{} cannot listen for applications at {}",
                                                       daemon.name(), listener.error().message)};
   }
+  if (salt && chmod(socket.c_str(), 0666) != 0)
+    return system_error("cannot share " + socket.string());
   grow_descriptor_table(*listener);
   return std::unique_ptr<ClientServer>(
-      new ClientServer(loop, daemon, socket, std::move(*listener)));
+      new ClientServer(loop, daemon, socket, std::move(*listener), salt));
 }
 
 ClientServer::ClientServer(EventLoop& loop, const Daemon& daemon, std::filesystem::path path,
-                           Descriptor listener)
+                           Descriptor listener, const std::optional<FabricKey>& salt)
     : loop_(loop),
       daemon_(daemon),
       path_(std::move(path)),
@@ -46,6 +54,7 @@ ClientServer::ClientServer(EventLoop& loop, const Daemon& daemon, std::filesyste
       listener_watch_(loop, listener_.get(), [this](uint32_t) { accept_client(); }),
       listener_rest_(loop, [this] { listener_watch_.change(EPOLLIN); }),
       resumption_(loop, [this] { resume_clients(); }),
+      salt_(salt),
       groups_(daemon_),
       files_(loop, daemon_),
       expiry_(loop, [this] { expire(); }),
@@ -65,7 +74,7 @@ void ClientServer::deliver_completions(Instant now) {
 void ClientServer::accept_client() {
   // A client must not be refused for want of addresses that are about to be freed.
   const bool is_behind =
-      reclaimer_.mappings_waiting() + reclaimer_.descriptors_waiting() >= kMostClients ||
+      reclaimer_.mappings_waiting() + sockets_.waiting() >= kMostClients ||
       (reclaimer_.mappings_waiting() > 0 && !ClientMemory::has_room_for_another());
   Descriptor socket(
       is_behind ? -1 : accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
@@ -74,22 +83,41 @@ void ClientServer::accept_client() {
     // Clients come and go faster than they can be cleared away, or descriptors have run out. The
     // client stays in the queue, and would keep us spinning.
     listener_watch_.change(0);
-    listener_rest_.set(loop_.now() + 100ms);
+    listener_rest_.set(loop_.now() + kPause);
     return;
   }
-  if (!is_peer_trusted(socket.get())) {
-    turn_away(socket.get(),
-              fmt::format("it serves only user {} and root: run as that user", geteuid()));
-    return hang_up(std::move(socket));
-  }
-  if (connections_.size() >= kMostClients) {
-    turn_away(socket.get(), fmt::format("it has {} clients already", kMostClients));
+  const Result<User*> user = identify(socket.get());
+  if (const Status room = user ? check_room_for(**user) : user.error(); !room) {
+    turn_away(socket.get(), room.error().message);
     return hang_up(std::move(socket));
   }
   Connection& connection = connections_[socket.get()];
   connection.session = std::make_unique<Session>(
-      std::move(socket), Session::Services{daemon_, groups_, files_, reclaimer_, next_expiry_});
+      std::move(socket), **user,
+      Session::Services{daemon_, groups_, files_, reclaimer_, next_expiry_});
   watch(connection);
+}
+
+Result<User*> ClientServer::identify(int socket) {
+  if (is_peer_trusted(socket)) return &users_[kOperator];
+  if (!salt_) {
+    return Error{ErrorCode::kUnavailable,
+                 fmt::format("it serves only user {} and root: run as that user, or have the "
+                             "fabric made with --shared",
+                             geteuid())};
+  }
+  const Result<uid_t> tenant = user_of_peer(socket);
+  if (!tenant) return tenant.error();
+  return &users_.try_emplace(*tenant, *tenant, *salt_).first->second;
+}
+
+Status ClientServer::check_room_for(const User& user) const {
+  const size_t unused = kMostClients - connections_.size();
+  if (is_within_share(user.id(), user.seats(), unused)) return {};
+  return Error{ErrorCode::kUnavailable,
+               user.is_tenant() ? fmt::format("user {} has {} clients already, which is its share",
+                                              user.id(), user.seats())
+                                : fmt::format("it has {} clients already", kMostClients)};
 }
 
 void ClientServer::watch(Connection& connection) {
@@ -99,36 +127,60 @@ void ClientServer::watch(Connection& connection) {
 
 void ClientServer::serve(Connection& connection) {
   Session& session = *connection.session;
+  User& user = session.user();
   last_served_ = loop_.now();
   const Instant expiry = next_expiry_;
   for (int turn = 0; turn < kMessagesPerTurn && connection.watch != nullptr; ++turn) {
-    Received received = receive_message(session.socket(), {buffer_.get(), kLongestMessage});
-    if (received.transfer == Transfer::kLater) break;
-    const bool is_message = received.transfer == Transfer::kDone;
-    const bool goes_on = is_message && session.handle(received, loop_.now());
-    if (received.attachment.is_open()) release_attachments(connection, received);
-    if (goes_on) continue;
-    if (is_message) spdlog::warn("dropped a client that broke the protocol");
-    drop(session);
-    break;
+    if (!user.has_time_left(loop_.now()) || user.closer().waiting() >= kMostDescriptorsStuck) {
+      pause(connection);
+      break;
+    }
+    const Duration before = user.is_tenant() ? thread_time() : Duration{};
+    const bool has_more = serve_one(connection);
+    if (user.is_tenant()) user.charge(thread_time() - before, loop_.now());
+    if (!has_more) break;
   }
   if (next_expiry_ != expiry) expiry_.set(next_expiry_);
 }
 
+// Returns false if there was no message, or the connection is gone.
+bool ClientServer::serve_one(Connection& connection) {
+  Session& session = *connection.session;
+  Received received = receive_message(session.socket(), {buffer_.get(), kLongestMessage});
+  if (received.transfer == Transfer::kLater) return false;
+  const bool is_message = received.transfer == Transfer::kDone;
+  const bool goes_on = is_message && session.handle(received, loop_.now());
+  release_attachments(connection, received);
+  if (goes_on) return true;
+  if (is_message)
+    spdlog::warn("dropped a client of user {} that broke the protocol", session.user().id());
+  drop(session);
+  return false;
+}
+
 void ClientServer::release_attachments(Connection& connection, Received& received) {
-  reclaimer_.close(std::move(received.attachment));
-  for (Descriptor& surplus : received.surplus) reclaimer_.close(std::move(surplus));
-  if (reclaimer_.descriptors_waiting() < kMostDescriptorsWaiting) return;
+  if (!received.attachment.is_open() && received.surplus.empty()) return;
+  const Closer& closer = connection.session->user().closer();
+  closer.close(std::move(received.attachment));
+  for (Descriptor& surplus : received.surplus) closer.close(std::move(surplus));
+  if (closer.waiting() >= kMostDescriptorsWaiting) pause(connection);
+}
+
+void ClientServer::pause(Connection& connection) {
   connection.watch.reset();
-  resumption_.set(loop_.now() + kPause);
+  // If each pause put the timer off, one client could keep the others paused.
+  if (!std::exchange(has_paused_, true)) resumption_.set(loop_.now() + kPause);
 }
 
 void ClientServer::resume_clients() {
-  if (reclaimer_.descriptors_waiting() >= kMostDescriptorsWaiting) {
-    return resumption_.set(loop_.now() + kPause);
-  }
+  has_paused_ = false;
   for (auto& [socket, connection] : connections_) {
-    if (connection.watch == nullptr) watch(connection);
+    if (connection.watch != nullptr) continue;
+    if (connection.session->user().closer().waiting() < kMostDescriptorsWaiting) {
+      watch(connection);
+    } else {
+      pause(connection);
+    }
   }
 }
 
@@ -142,7 +194,7 @@ void ClientServer::drop(Session& session) {
 // The client hears of it at once. Closing may take long, since unread messages can hold files.
 void ClientServer::hang_up(Descriptor socket) {
   shutdown(socket.get(), SHUT_RDWR);
-  reclaimer_.close(std::move(socket));
+  sockets_.close(std::move(socket));
 }
 
 void ClientServer::expire() {

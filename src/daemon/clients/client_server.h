@@ -15,8 +15,10 @@ namespace weft::clients {
 // It keeps nothing on disk. Destroying it fails no group: the clients wait for the next daemon.
 class ClientServer {
  public:
+  // With a salt it serves tenants too: see User.
   static Result<std::unique_ptr<ClientServer>> start(EventLoop& loop, const Daemon& daemon,
-                                                     const std::filesystem::path& socket);
+                                                     const std::filesystem::path& socket,
+                                                     const std::optional<FabricKey>& salt);
   ~ClientServer();
 
   void deliver_completions(Instant now);
@@ -33,12 +35,16 @@ class ClientServer {
   };
 
   ClientServer(EventLoop& loop, const Daemon& daemon, std::filesystem::path path,
-               Descriptor listener);
+               Descriptor listener, const std::optional<FabricKey>& salt);
 
   void accept_client();
+  Result<User*> identify(int socket);
+  Status check_room_for(const User& user) const;
   void watch(Connection& connection);
   void serve(Connection& connection);
+  bool serve_one(Connection& connection);
   void release_attachments(Connection& connection, Received& received);
+  void pause(Connection& connection);
   void resume_clients();
   void drop(Session& session);
   void hang_up(Descriptor socket);
@@ -51,6 +57,10 @@ class ClientServer {
   Watch listener_watch_;
   Timer listener_rest_;
   Timer resumption_;
+  bool has_paused_ = false;
+  std::optional<FabricKey> salt_;
+  std::map<UserId, User> users_;
+  Closer sockets_;
   Reclaimer reclaimer_;  // Declared first, to outlive all that holds a client's memory.
   GroupTable groups_;
   FileDispatcher files_;

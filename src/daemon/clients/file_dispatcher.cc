@@ -9,13 +9,15 @@
 namespace weft::clients {
 namespace {
 
-FileRequest request_of(const FileOrder& order, std::string_view name, const Reply& reply) {
+FileRequest request_of(const User& user, const FileOrder& order, std::string_view name,
+                       const Reply& reply) {
   FileRequest request{
-      .id = order.transfer,
+      .id = user.transfer_id(order.transfer),
       .receiver = static_cast<HostId>(std::min<uint32_t>(order.receiver, 0xffff)),
       .name = std::string(name),
       .timeout = std::chrono::milliseconds(order.timeout_ms),
-      .action = order.kind == MessageKind::kCancelFile ? FileAction::kCancel : FileAction::kQuery};
+      .action = order.kind == MessageKind::kCancelFile ? FileAction::kCancel : FileAction::kQuery,
+      .user = user.id()};
   // The library concludes the slot itself when it gives up on this daemon. A client that merely
   // leaves does not, so its memory is kept until the transfer has its turn.
   request.was_given_up = [memory = reply.account().memory, slot = &reply.slot()] {
@@ -32,9 +34,9 @@ Slot::FileState state_of(FilePhase phase) {
 
 }  // namespace
 
-void FileDispatcher::order(const FileOrder& order, std::string_view name, Descriptor& source,
-                           Reply reply, Instant now) {
-  FileRequest request = request_of(order, name, reply);
+void FileDispatcher::order(const User& user, const FileOrder& order, std::string_view name,
+                           Descriptor& source, Reply reply, Instant now) {
+  FileRequest request = request_of(user, order, name, reply);
   if (request.action == FileAction::kCancel) {
     for (Unproven& each : unproven_) {
       each.is_cancelled |=
@@ -45,10 +47,17 @@ void FileDispatcher::order(const FileOrder& order, std::string_view name, Descri
   if (request.action == FileAction::kCancel || !source.is_open() || request.timeout == 0s) {
     return submit(request, std::move(reply), true, now);
   }
-  const std::shared_ptr<Descriptor> file = share_descriptor(std::move(source));
+  // This also counts files that a thread is stuck on, long after their transfers have failed.
+  if (user.is_tenant() && user.closer().shared() >= FileService::kMostTransfers / 2) {
+    return reply.slot().conclude(
+        Error{ErrorCode::kUnavailable,
+              fmt::format("{} holds {} files of this user already; wait for one to finish",
+                          daemon_.name(), user.closer().shared())});
+  }
+  const std::shared_ptr<Descriptor> file = user.closer().share(std::move(source));
   const Instant give_up_at = now + request.timeout;
   DiskTaskOf<ProvenSource> proof = run_on<ProvenSource>(
-      file_threads(), [file] { return prove_source(file->get()); }, now);
+      file_threads(), [file] { return prove_source(file); }, now);
   proof_timer_.set(proof->deadline());
   unproven_.push_back({std::move(request), std::move(reply), std::move(proof), give_up_at});
 }
@@ -72,6 +81,7 @@ bool FileDispatcher::settle(Unproven& order, Instant now) {
     order.request.action = FileAction::kSend;
     order.request.source = (*proven)->path;
     order.request.source_version = (*proven)->version;
+    order.request.opened = (*proven)->file;
     submit(order.request, std::move(order.reply), order.is_awaited, now);
   } else if (proven) {
     order.reply.slot().conclude(proven->error());

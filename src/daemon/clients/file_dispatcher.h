@@ -6,6 +6,7 @@
 
 #include "core/files/file_request.h"
 #include "daemon/clients/local_group.h"
+#include "daemon/clients/user.h"
 #include "io/descriptor.h"
 #include "io/disk/directory_disk.h"
 #include "io/event_loop.h"
@@ -19,8 +20,8 @@ class FileDispatcher {
       : daemon_(daemon), proof_timer_(loop, [this, &loop] { follow_proofs(loop.now()); }) {}
 
   // Without a `source`, it is a question. If the file is to be sent, the descriptor is taken.
-  void order(const FileOrder& order, std::string_view name, Descriptor& source, Reply reply,
-             Instant now);
+  void order(const User& user, const FileOrder& order, std::string_view name, Descriptor& source,
+             Reply reply, Instant now);
   void hand_out_completions();
 
   // The client has gone. Its transfers go on.

@@ -1,7 +1,6 @@
 #include "daemon/clients/group_table.h"
 
 #include <fmt/core.h>
-#include <openssl/sha.h>
 
 #include <algorithm>
 
@@ -11,14 +10,6 @@ namespace {
 // A group with no rank present is kept for a while, for a rank that is late to hear how it ended.
 constexpr size_t kMostIdleGroups = 128;
 constexpr size_t kMostUses = 1 << 16;
-
-GroupId id_of(const GroupKey& key) {
-  std::array<unsigned char, SHA256_DIGEST_LENGTH> digest;
-  SHA256(reinterpret_cast<const unsigned char*>(key.data()), sizeof key, digest.data());
-  GroupId id = 0;
-  std::memcpy(&id, digest.data(), sizeof id);
-  return id;
-}
 
 Error already_used(int64_t rank, const Daemon& daemon) {
   return {ErrorCode::kInvalid,
@@ -36,7 +27,8 @@ Error other_roster(const Daemon& daemon) {
 
 }  // namespace
 
-Result<LocalGroup*> GroupTable::join(const Join& join, std::span<const HostId> hosts) {
+Result<LocalGroup*> GroupTable::join(const User& user, const Join& join,
+                                     std::span<const HostId> hosts) {
   Result<Roster> roster = Roster::make(hosts, daemon_.settings.shape);
   if (!roster) return roster.error();
   if (join.rank < 0 || join.rank >= roster->ranks() || hosts[join.rank] != daemon_.self) {
@@ -45,27 +37,30 @@ Result<LocalGroup*> GroupTable::join(const Join& join, std::span<const HostId> h
                              "there: list each rank's weft_host(), in the order of ranks",
                              join.rank, daemon_.name())};
   }
-  const GroupId id = id_of(join.key);
+  const GroupId id = user.group_id(join.key);
+  UserState& own = users_[user.id()];
   if (const auto known = groups_.find(id); known == groups_.end()) {
-    forget_idle_groups();
-  } else if (known->second.group->roster().hash() != roster->hash()) {
+    forget_idle_groups(user.id());
+  } else if (known->second.user != user.id() ||
+             known->second.group->roster().hash() != roster->hash()) {
     return other_roster(daemon_);
   }
-  if (Status recorded = record_use(id, *roster, join); !recorded) return recorded.error();
+  if (Status recorded = record_use(own, id, *roster, join); !recorded) return recorded.error();
 
   Entry& entry = groups_[id];
   if (entry.group == nullptr) {
-    entry.group = std::make_unique<LocalGroup>(daemon_, planner_, id, std::move(*roster));
+    entry.group = std::make_unique<LocalGroup>(daemon_, own.planner, id, std::move(*roster));
+    entry.user = user.id();
   }
   entry.last_join = ++joins_;
   if (!entry.group->admit(static_cast<int>(join.rank))) return already_used(join.rank, daemon_);
   return entry.group.get();
 }
 
-Status GroupTable::record_use(GroupId id, const Roster& roster, const Join& join) {
-  if (uses_.size() >= kMostUses) uses_.erase(uses_by_age_.pop());
-  const auto [use, is_new] = uses_.try_emplace(id, Use{roster.hash()});
-  if (is_new) uses_by_age_.push(id);
+Status GroupTable::record_use(UserState& own, GroupId id, const Roster& roster, const Join& join) {
+  if (own.uses.size() >= kMostUses) own.uses.erase(own.uses_by_age.pop());
+  const auto [use, is_new] = own.uses.try_emplace(id, Use{roster.hash()});
+  if (is_new) own.uses_by_age.push(id);
   if (use->second.roster_hash != roster.hash()) return other_roster(daemon_);
   if (!use->second.ranks.insert(static_cast<int>(join.rank)).second) {
     return already_used(join.rank, daemon_);
@@ -73,10 +68,10 @@ Status GroupTable::record_use(GroupId id, const Roster& roster, const Join& join
   return {};
 }
 
-void GroupTable::forget_idle_groups() {
+void GroupTable::forget_idle_groups(UserId user) {
   std::vector<std::pair<uint64_t, GroupId>> idle;
   for (const auto& [id, entry] : groups_) {
-    if (entry.group->is_idle()) idle.emplace_back(entry.last_join, id);
+    if (entry.user == user && entry.group->is_idle()) idle.emplace_back(entry.last_join, id);
   }
   if (idle.size() <= kMostIdleGroups) return;
   std::sort(idle.begin(), idle.end());
@@ -84,13 +79,13 @@ void GroupTable::forget_idle_groups() {
   for (const auto& [last_join, id] : idle) groups_.erase(id);
 }
 
-std::optional<HostId> GroupTable::caller_of(const GroupKey& key) const {
-  const GroupId id = id_of(key);
+std::optional<HostId> GroupTable::caller_of(const User& user, const GroupKey& key) const {
+  const GroupId id = user.group_id(key);
   return groups_.contains(id) ? daemon_.self : daemon_.host.caller_of(id);
 }
 
-void GroupTable::recall(const Recall& recall, Instant now) {
-  const GroupId id = id_of(recall.key);
+void GroupTable::recall(const User& user, const Recall& recall, Instant now) {
+  const GroupId id = user.group_id(recall.key);
   daemon_.host.recall_completed(id, recall.incarnation, recall.first_sequence,
                                 recall.last_sequence);
   if (const auto entry = groups_.find(id); entry != groups_.end()) {

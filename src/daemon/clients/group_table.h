@@ -7,6 +7,7 @@
 
 #include "core/base/ring.h"
 #include "daemon/clients/local_group.h"
+#include "daemon/clients/user.h"
 
 namespace weft::clients {
 
@@ -16,11 +17,11 @@ class GroupTable : public RankDirectory {
   explicit GroupTable(const Daemon& daemon) : daemon_(daemon) {}
 
   // The group stays for as long as the rank is present.
-  Result<LocalGroup*> join(const Join& join, std::span<const HostId> hosts);
+  Result<LocalGroup*> join(const User& user, const Join& join, std::span<const HostId> hosts);
 
-  std::optional<HostId> caller_of(const GroupKey& key) const;
+  std::optional<HostId> caller_of(const User& user, const GroupKey& key) const;
 
-  void recall(const Recall& recall, Instant now);
+  void recall(const User& user, const Recall& recall, Instant now);
   void complete(const Completion& completion, Instant now);
 
   // Returns when to call it next.
@@ -32,6 +33,7 @@ class GroupTable : public RankDirectory {
  private:
   struct Entry {
     std::unique_ptr<LocalGroup> group;
+    UserId user = kOperator;
     uint64_t last_join = 0;
   };
 
@@ -41,15 +43,20 @@ class GroupTable : public RankDirectory {
     std::set<int> ranks;
   };
 
-  Status record_use(GroupId id, const Roster& roster, const Join& join);
-  void forget_idle_groups();
+  // Kept apart, so that no user pushes out another's records, or keeps its plans waiting.
+  struct UserState {
+    Planner planner;
+    std::map<GroupId, Use> uses;
+    Ring<GroupId> uses_by_age;
+  };
+
+  Status record_use(UserState& own, GroupId id, const Roster& roster, const Join& join);
+  void forget_idle_groups(UserId user);
 
   const Daemon& daemon_;
-  Planner planner_;
+  std::map<UserId, UserState> users_;
   std::map<GroupId, Entry> groups_;
   uint64_t joins_ = 0;
-  std::map<GroupId, Use> uses_;
-  Ring<GroupId> uses_by_age_;
 };
 
 }  // namespace weft::clients

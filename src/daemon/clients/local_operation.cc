@@ -10,8 +10,6 @@
 namespace weft::clients {
 namespace {
 
-// About 100 MB of schedules for each client.
-constexpr uint64_t kMostPlannedRanges = 1 << 21;
 constexpr size_t kCacheLine = 64;
 
 }  // namespace
@@ -40,7 +38,7 @@ LocalOperation::LocalOperation(const Collective& collective, const Roster& roste
 }
 
 LocalOperation::~LocalOperation() {
-  if (charged_ != nullptr) charged_->planned_ranges -= charged_ranges_;
+  if (charged_ != nullptr) charged_->planned_ranges += charged_ranges_;
 }
 
 Status LocalOperation::add(Part part, const Collective& collective) {
@@ -106,6 +104,7 @@ Result<Request> LocalOperation::start(OperationId id, const Settings& settings) 
                  .storage = storage_.get(),
                  .timeout = timeout_,
                  .weight = weight_,
+                 .user = first.reply.account().user,
                  .participants = participants_.get(),
                  .requesters = this};
 }
@@ -123,17 +122,17 @@ Status LocalOperation::identify_ranks(std::span<uint64_t> deliveries) {
 }
 
 Status LocalOperation::charge(Account& account, const Schedule& schedule) {
-  uint64_t ranges = 0;
-  for (const Stream& stream : schedule.incoming) ranges += stream.ranges.size();
-  for (const Stream& stream : schedule.outgoing) ranges += stream.ranges.size();
-  if (account.planned_ranges + ranges > kMostPlannedRanges) {
+  int64_t ranges = 0;
+  for (const Stream& stream : schedule.incoming) ranges += std::ssize(stream.ranges);
+  for (const Stream& stream : schedule.outgoing) ranges += std::ssize(stream.ranges);
+  if (ranges > account.budget->planned_ranges) {
     return Error{
         ErrorCode::kUnavailable,
         fmt::format("the daemon has no room to plan \"{}\": keep fewer operations in flight",
                     description_)};
   }
-  account.planned_ranges += ranges;
-  charged_ = &account;
+  account.budget->planned_ranges -= ranges;
+  charged_ = account.budget.get();
   charged_ranges_ = ranges;
   return {};
 }

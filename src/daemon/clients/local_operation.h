@@ -91,8 +91,8 @@ class LocalOperation final : public Requesters {
   std::shared_ptr<PendingPlan> plan_;
   std::unique_ptr<MemoryStorage> storage_;
   std::unique_ptr<Participants> participants_;
-  Account* charged_ = nullptr;  // Kept alive by one of the parts.
-  uint64_t charged_ranges_ = 0;
+  Budget* charged_ = nullptr;  // Kept alive by one of the parts.
+  int64_t charged_ranges_ = 0;
 };
 
 }  // namespace weft::clients

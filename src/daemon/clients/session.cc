@@ -2,12 +2,12 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
+#include <cctype>
+
 namespace weft::clients {
 namespace {
 
-constexpr size_t kMostMembers = 4096;
-constexpr size_t kMostRosterRanks = 1 << 22;  // In all of a client's groups together.
-constexpr size_t kMostRecalls = 1 << 20;
 constexpr size_t kLongestReason = 500;
 
 Error out_of_descriptors(const Daemon& daemon) {
@@ -21,6 +21,14 @@ Error unknown_rank(const Daemon& daemon) {
   return {
       ErrorCode::kUnavailable,
       fmt::format("the daemon of {} no longer knows this rank: form a new group", daemon.name())};
+}
+
+// A client's words reach the operator's terminal through `weft status`.
+std::string without_control_characters(std::string_view text) {
+  std::string safe(text);
+  std::ranges::replace_if(
+      safe, [](unsigned char letter) { return std::iscntrl(letter) != 0 && letter != '\n'; }, ' ');
+  return safe;
 }
 
 }  // namespace
@@ -60,9 +68,17 @@ bool Session::handle(Received& received, Instant now) {
 }
 
 void Session::close(Instant now) {
-  for (const auto& [number, member] : members_) member.group->lose(member.rank, now);
+  for (const auto& [number, member] : members_) {
+    refund(member);
+    member.group->lose(member.rank, now);
+  }
   members_.clear();
   if (account_ != nullptr) services_.files.forget(*account_);
+}
+
+void Session::refund(const Member& member) {
+  ++account_->budget->members;
+  account_->budget->roster_ranks += member.group->roster().ranks();
 }
 
 bool Session::greet(const Received& received) {
@@ -82,7 +98,8 @@ bool Session::greet(const Received& received) {
     turn_away(socket(), mapped.error().message);
     return false;
   }
-  account_ = std::make_shared<Account>(Account{services_.reclaimer.adopt(std::move(*mapped))});
+  account_ = std::make_shared<Account>(Account{services_.reclaimer.adopt(std::move(*mapped), seat_),
+                                               user_.id(), user_.budget_for_client()});
   const Welcome welcome = make_welcome(services_.daemon.self, services_.daemon.settings);
   return send_message(socket(), encode(welcome)) == Transfer::kDone;
 }
@@ -105,23 +122,27 @@ bool Session::join(std::string_view message) {
 }
 
 Status Session::admit(const Join& join, std::span<const HostId> hosts) {
-  if (members_.size() >= kMostMembers || roster_ranks_ + hosts.size() > kMostRosterRanks) {
+  Budget& budget = *account_->budget;
+  if (budget.members == 0 || budget.roster_ranks < std::ssize(hosts)) {
     return Error{ErrorCode::kUnavailable,
-                 "this client is in too many groups: destroy those that it no longer uses"};
+                 fmt::format("this {} is in too many groups: destroy those that it no longer uses",
+                             user_.is_tenant() ? "user" : "client")};
   }
-  Result<LocalGroup*> group = services_.groups.join(join, hosts);
+  Result<LocalGroup*> group = services_.groups.join(user_, join, hosts);
   if (!group) return group.error();
   members_[join.member] = {*group, static_cast<int>(join.rank)};
-  roster_ranks_ += hosts.size();
+  --budget.members;
+  budget.roster_ranks -= std::ssize(hosts);
   return {};
 }
 
 bool Session::recall(std::string_view message, Instant now) {
   const std::optional<Recall> recall = take<Recall>(message);
-  if (!recall || recall->first_sequence > recall->last_sequence || ++recalls_ > kMostRecalls) {
+  if (!recall || recall->first_sequence > recall->last_sequence ||
+      --account_->budget->recalls < 0) {
     return false;
   }
-  services_.groups.recall(*recall, now);
+  services_.groups.recall(user_, *recall, now);
   return true;
 }
 
@@ -152,6 +173,12 @@ bool Session::submit(std::string_view message, Instant now) {
   if (peers->size() < words * sizeof(uint64_t) || submit->peers.offset % alignof(uint64_t) != 0) {
     return false;
   }
+  if (account_->budget->requests < 0) {
+    group->fail({ErrorCode::kUnavailable,
+                 fmt::format("user {} has too many operations in flight on {}: keep fewer",
+                             user_.id(), services_.daemon.name())},
+                now);
+  }
   Part part{.reply = std::move(*reply),
             .rank = rank,
             .receives = submit->receives != 0,
@@ -168,7 +195,8 @@ bool Session::abort(std::string_view message, Instant now) {
   const std::optional<Abort> abort = take<Abort>(message);
   if (!abort || abort->code > ErrorCode::kStorage) return false;
   if (const auto member = members_.find(abort->member); member != members_.end()) {
-    member->second.group->fail({abort->code, std::string(message.substr(0, kLongestReason))}, now);
+    member->second.group->fail(
+        {abort->code, without_control_characters(message.substr(0, kLongestReason))}, now);
   }
   return true;
 }
@@ -177,9 +205,8 @@ bool Session::leave(std::string_view message, Instant now) {
   const std::optional<Leave> leave = take<Leave>(message);
   if (!leave) return false;
   if (const auto member = members_.extract(leave->member)) {
-    const auto [group, rank] = member.mapped();
-    roster_ranks_ -= group->roster().ranks();
-    group->leave(rank, now);
+    refund(member.mapped());
+    member.mapped().group->leave(member.mapped().rank, now);
   }
   return true;
 }
@@ -189,7 +216,7 @@ bool Session::find_caller(std::string_view message) {
   if (!question) return false;
   const std::optional<Reply> reply = Reply::open(account_, question->slot);
   if (!reply) return false;
-  const std::optional<HostId> caller = services_.groups.caller_of(question->key);
+  const std::optional<HostId> caller = services_.groups.caller_of(user_, question->key);
   reply->slot().caller = caller ? *caller : -1;
   reply->slot().conclude({});
   return true;
@@ -219,7 +246,7 @@ bool Session::order_file(Received& received, Instant now) {
     // Without its file the order would read as a question, whose answer is a success.
     reply->slot().conclude(out_of_descriptors(services_.daemon));
   } else {
-    services_.files.order(*order, message, received.attachment, std::move(*reply), now);
+    services_.files.order(user_, *order, message, received.attachment, std::move(*reply), now);
   }
   return true;
 }

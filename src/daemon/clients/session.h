@@ -22,9 +22,10 @@ class Session {
     Instant& next_expiry;  // Brought forward for each operation that may have to wait for ranks.
   };
 
-  Session(Descriptor socket, const Services& services)
-      : socket_(std::move(socket)), services_(services) {}
+  Session(Descriptor socket, User& user, const Services& services)
+      : socket_(std::move(socket)), user_(user), seat_(user.take_seat()), services_(services) {}
 
+  User& user() const { return user_; }
   int socket() const { return socket_.get(); }
   Descriptor take_socket() { return std::move(socket_); }
 
@@ -51,13 +52,14 @@ class Session {
   bool order_file(Received& received, Instant now);
 
   Status admit(const Join& join, std::span<const HostId> hosts);
+  void refund(const Member& member);
 
   Descriptor socket_;
+  User& user_;
+  Seat seat_;
   Services services_;
   std::shared_ptr<Account> account_;  // None before the greeting.
   std::map<MemberNumber, Member> members_;
-  size_t roster_ranks_ = 0;
-  size_t recalls_ = 0;
 };
 
 // Tells a client why it will not be served.

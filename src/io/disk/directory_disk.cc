@@ -11,6 +11,7 @@
 #include "core/base/random.h"
 #include "io/disk/file_threads.h"
 #include "io/disk/syncer.h"
+#include "io/disk/tenant_folders.h"
 #include "io/disk/whole_io.h"
 #include "io/disk/worker_task.h"
 
@@ -28,7 +29,7 @@ FileFacts facts_in(const struct stat& facts) {
   const uint64_t changed = mix(facts.st_ctim.tv_sec, facts.st_ctim.tv_nsec);
   const uint64_t version = mix(mix(facts.st_ino, facts.st_size), changed);
   const CalendarTime modified(facts.st_mtim.tv_sec * 1s + facts.st_mtim.tv_nsec * 1ns);
-  return {static_cast<uint64_t>(facts.st_size), version | 1, facts.st_ino, modified};
+  return {static_cast<uint64_t>(facts.st_size), version | 1, facts.st_ino, modified, facts.st_uid};
 }
 
 Result<FileFacts> facts_of(int file, const std::string& name) {
@@ -131,6 +132,8 @@ class RealSources final : public Sources {
   Result<std::unique_ptr<File>> open_source(const std::string& path) override {
     // Without O_NONBLOCK, a pipe put in the file's place would hang this thread.
     const int number = ::open(path.c_str(), O_RDONLY | O_NONBLOCK | O_NOCTTY | O_CLOEXEC);
+    if (number < 0 && errno == EACCES)
+      return system_error("cannot open " + path, ErrorCode::kUnavailable);
     if (number < 0) return disk_error("open", path);
     auto file = share_descriptor(Descriptor(number));
     if (Result<FileFacts> facts = facts_of(number, path); !facts) return facts.error();
@@ -144,7 +147,8 @@ class RealDirectory final : public Directory {
   RealDirectory(const fs::path& directory, Descriptor root)
       : directory_(directory),
         root_(std::make_shared<Descriptor>(std::move(root))),
-        syncer_(directory) {}
+        syncer_(directory),
+        tenants_(directory) {}
 
   Result<std::unique_ptr<File>> open(const std::string& name) override {
     const Result<Entry> entry = find(name, Intent::kMake);
@@ -232,6 +236,15 @@ class RealDirectory final : public Directory {
     return names;
   }
 
+  Status assign(const std::string& name, UserId tenant, const std::string& folder,
+                uint64_t size) override {
+    // This makes the folder's parent, and has the next sync cover the folder's own entry.
+    const Result<Entry> entry = find(folder, Intent::kMake);
+    if (!entry) return entry.error();
+    note_folder(*entry);
+    return tenants_.assign(name, tenant, folder, size);
+  }
+
   void start_sync(std::shared_ptr<std::promise<Status>> outcome) {
     syncer_.start(std::move(outcome));
   }
@@ -279,6 +292,7 @@ class RealDirectory final : public Directory {
   fs::path directory_;
   SharedDescriptor root_;
   Syncer syncer_;
+  TenantFolders tenants_;
 };
 
 // One thread has the directory to itself, and passes syncs on to another so that writes go on.
@@ -343,7 +357,8 @@ Result<std::unique_ptr<Disk>> open_directory_disk(const fs::path& directory) {
   return std::unique_ptr<Disk>(std::make_unique<DirectoryDisk>(directory, std::move(root)));
 }
 
-Result<ProvenSource> prove_source(int descriptor) {
+Result<ProvenSource> prove_source(const SharedDescriptor& file) {
+  const int descriptor = file->get();
   const int flags = ::fcntl(descriptor, F_GETFL);
   const int access = flags & O_ACCMODE;
   if (flags < 0 || (flags & O_PATH) != 0 || (access != O_RDONLY && access != O_RDWR)) {
@@ -357,7 +372,8 @@ Result<ProvenSource> prove_source(int descriptor) {
   }
   const Result<FileFacts> facts = facts_of(descriptor, path);
   if (!facts) return facts.error();
-  return ProvenSource{path, facts->version};
+  ::posix_fadvise(descriptor, 0, 0, POSIX_FADV_SEQUENTIAL);
+  return ProvenSource{path, facts->version, std::make_shared<RealFile>(nullptr, file, path)};
 }
 
 }  // namespace weft

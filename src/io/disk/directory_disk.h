@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "core/base/disk.h"
+#include "io/descriptor.h"
 
 namespace weft {
 
@@ -16,7 +17,8 @@ Result<std::unique_ptr<Disk>> open_directory_disk(const std::filesystem::path& d
 struct ProvenSource {
   std::string path;
   uint64_t version = 0;
+  std::shared_ptr<File> file;  // Reads through the descriptor.
 };
-Result<ProvenSource> prove_source(int descriptor);
+Result<ProvenSource> prove_source(const std::shared_ptr<Descriptor>& file);
 
 }  // namespace weft

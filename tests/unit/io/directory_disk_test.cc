@@ -75,7 +75,7 @@ TEST_F(DirectoryDiskTest, OnlyAReadableDescriptorProvesASource) {
   const fs::path path = outside_ / "source";
   std::ofstream(path) << "text";
   const auto prove = [](const fs::path& what, int flags) {
-    return prove_source(Descriptor(::open(what.c_str(), flags)).get());
+    return prove_source(std::make_shared<Descriptor>(::open(what.c_str(), flags)));
   };
   EXPECT_FALSE(prove(path, O_WRONLY));
   EXPECT_FALSE(prove(path, O_PATH));

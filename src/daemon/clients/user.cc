@@ -1,0 +1,53 @@
+#include "daemon/clients/user.h"
+
+#include <fmt/core.h>
+#include <openssl/sha.h>
+
+#include <algorithm>
+
+namespace weft::clients {
+namespace {
+
+// Roughly 50 MB of rosters, 100 MB of recalled outcomes and 100 MB of schedules.
+constexpr Budget kClientBudget{.members = 4096,
+                               .roster_ranks = 1 << 22,
+                               .requests = kSlots,
+                               .recalls = 1 << 20,
+                               .planned_ranges = 1 << 21};
+
+// Enough for a job with eight ranks on the host. Those share their groups and schedules.
+constexpr Budget kTenantBudget{.members = 8192,
+                               .roster_ranks = 1 << 24,
+                               .requests = 8 * kSlots,
+                               .recalls = 1 << 20,
+                               .planned_ranges = 1 << 22};
+
+constexpr Duration kLongestBurst = 10ms;
+
+}  // namespace
+
+User::User(UserId tenant, const FabricKey& salt)
+    : id_(tenant), salt_(salt), budget_(std::make_shared<Budget>(kTenantBudget)) {}
+
+GroupId User::group_id(const GroupKey& key) const {
+  if (is_tenant()) return salt_.hash(fmt::format("group {} {} {}", id_, key[0], key[1]));
+  std::array<unsigned char, SHA256_DIGEST_LENGTH> digest;
+  SHA256(reinterpret_cast<const unsigned char*>(key.data()), sizeof key, digest.data());
+  GroupId id = 0;
+  std::memcpy(&id, digest.data(), sizeof id);
+  return id;
+}
+
+TransferId User::transfer_id(uint64_t identity) const {
+  return is_tenant() ? salt_.hash(fmt::format("transfer {} {}", id_, identity)) : identity;
+}
+
+std::shared_ptr<Budget> User::budget_for_client() const {
+  return is_tenant() ? budget_ : std::make_shared<Budget>(kClientBudget);
+}
+
+void User::charge(Duration processor_time, Instant now) {
+  resumes_at_ = std::max(resumes_at_, now - 2 * kLongestBurst) + 2 * processor_time;
+}
+
+}  // namespace weft::clients

@@ -1,0 +1,350 @@
+"""Several users share a fabric. Mallory tries to reach what is Alice's, and to leave her no room.
+
+A daemon knows a client by the effective user that connected, so most tests only change theirs for a
+moment. tests/service repeats the essentials with whole processes, and a daemon without privilege.
+"""
+import contextlib
+import os
+import shutil
+import socket
+import struct
+import subprocess
+import tempfile
+import threading
+import time
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+import local_protocol as protocol
+from c_api import (FILE_CANCELLED, FILE_SAVED, FILE_UNKNOWN, INVALID, OK, PENDING, Failure, check_sum,
+                   failure_of, wait_all)
+from fabrics import Fabric, wait_for
+from local_protocol import SUCCEEDED, RawClient
+
+ALICE, MALLORY = 2001, 2002
+PING = struct.pack("I", protocol.PING)
+
+pytestmark = [pytest.mark.sanitized,
+              pytest.mark.skipif(os.geteuid() != 0, reason="only root can act as another user")]
+
+
+@contextlib.contextmanager
+def acting_as(user):
+    os.setegid(user)
+    os.seteuid(user)
+    try:
+        yield
+    finally:
+        os.seteuid(0)
+        os.setegid(0)
+
+
+def succeeds_as(user, *command):
+    return subprocess.run(command, user=user, group=user, extra_groups=[],
+                          capture_output=True).returncode == 0
+
+
+@pytest.fixture
+def folder():
+    """Unlike tmp_path, other users can enter it."""
+    path = Path(tempfile.mkdtemp())
+    path.chmod(0o755)
+    yield path
+    shutil.rmtree(path)
+
+
+@pytest.fixture
+def fabric(program, folder):
+    shared = Fabric(program, folder / "fabric")
+    try:
+        shared.up("--shared", "--leaves", 2, "--spines", 2, "--hosts-per-leaf", 2)
+        daemons = [shared.pid("host0"), shared.pid("host2")]
+        yield shared
+        assert [shared.pid("host0"), shared.pid("host2")] == daemons
+    finally:
+        shared.close()
+
+
+@pytest.fixture
+def connect(fabric, library):
+    def connect_as(user, host):
+        with acting_as(user):
+            return library.connect(fabric.socket(host))
+    return connect_as
+
+
+def raw_client(fabric, user=MALLORY, host=0):
+    memory = protocol.make_memory()
+    with acting_as(user):
+        return RawClient(fabric.socket(host), memory)
+
+
+def file_of(user, folder, content):
+    path = folder / os.urandom(8).hex()
+    path.write_bytes(content)
+    os.chown(path, user, user)
+    path.chmod(0o600)
+    return path
+
+
+def received(fabric, user, name, host=2):
+    return fabric.directory / f"host{host}/state/users/{user}/{name}"
+
+
+def check_alice_is_served(fabric, connect, folder):
+    clients = [connect(ALICE, 0), connect(ALICE, 2)]
+    key = clients[0].draw_id()
+    check_sum([client.join(key, rank, [0, 2]) for rank, client in enumerate(clients)])
+    name = key.hex()
+    assert clients[0].send_file(name, 2, file_of(ALICE, folder, b"hers"), name).wait() == OK
+    assert received(fabric, ALICE, name).read_bytes() == b"hers"
+
+
+def test_secrets_stay_out_of_reach(fabric):
+    for name in "key", "token", "salt", "host0/successes":
+        assert (fabric.directory / name).exists()
+        assert not succeeds_as(MALLORY, "cat", fabric.directory / name)
+
+
+def test_knowing_a_groups_id_admits_no_other_user_on_any_host(fabric, connect, library):
+    hosts, key = [0, 2], os.urandom(16)
+
+    def enter(user, rank, value):
+        client = raw_client(fabric, user, hosts[rank])
+        assert client.request(protocol.join(key, rank, hosts), 0) == SUCCEEDED
+        struct.pack_into("i", client.memory.bytes, protocol.INPUT, value)
+        client.socket.send(protocol.submit(1))
+        return client
+
+    def total(client):
+        assert wait_for(lambda: client.memory.outcome(1)) == SUCCEEDED
+        return struct.unpack_from("i", client.memory.bytes, protocol.OUTPUT)[0]
+
+    alice = enter(ALICE, 0, 1)
+    caller = np.zeros(1, np.int32)
+    assert library.call("find_caller", connect(ALICE, 2).handle, key, 100.0, caller) == OK
+    for user in MALLORY, 0:
+        assert library.call("find_caller", connect(user, 2).handle, key, 0.1, caller) == PENDING
+        # First the rank that Alice is waiting for, then her own. They make a group by themselves.
+        intruders = [enter(user, 1, 100), enter(user, 0, 200)]
+        assert [total(intruder) for intruder in intruders] == [300, 300]
+        for intruder in intruders:
+            intruder.socket.send(struct.pack("IBQ", protocol.ABORT, 5, 1) + b"spite")
+    assert [total(enter(ALICE, 1, 2)), total(alice)] == [3, 3]
+
+
+def test_a_received_file_is_its_senders_alone(fabric, connect, folder):
+    for user, name in (ALICE, "run/weights"), (0, "weights"):
+        assert connect(user, 0).send_file("id", 2, file_of(user, folder, b"secret"), name).wait() == OK
+    hers = received(fabric, ALICE, "run/weights")
+    assert succeeds_as(ALICE, "grep", "secret", hers)
+    for path in hers, fabric.received(2, "weights"):
+        assert not succeeds_as(MALLORY, "cat", path) and not succeeds_as(MALLORY, "rm", "-f", path)
+    for private in "transfers", "transfers/records", "received", "users", f"users/{ALICE}":
+        assert not succeeds_as(MALLORY, "ls", fabric.directory / "host2/state" / private)
+    assert succeeds_as(ALICE, "rm", "-r", hers.parent)
+
+
+def test_the_same_identity_and_name_are_another_transfer_for_another_user(fabric, connect, folder):
+    alice, mallory = connect(ALICE, 0), connect(MALLORY, 0)
+    assert mallory.cancel_file("next", 2).state == FILE_CANCELLED
+    assert alice.send_file("next", 2, file_of(ALICE, folder, b"true"), "weights").wait() == OK
+    assert alice.send_file("hers", 2, file_of(ALICE, folder, b"more"), "other").wait() == OK
+    assert mallory.ask_file("hers", 2).state == FILE_UNKNOWN
+    assert mallory.send_file("hers", 2, file_of(MALLORY, folder, b"false"), "weights").wait() == OK
+    assert alice.ask_file("hers", 2).state == FILE_SAVED
+    assert received(fabric, ALICE, "weights").read_bytes() == b"true"
+    assert received(fabric, MALLORY, "weights").read_bytes() == b"false"
+
+
+def test_no_name_leads_into_another_users_folder(fabric, connect, folder):
+    check_alice_is_served(fabric, connect, folder)
+    source = file_of(MALLORY, folder, b"false")
+    for user in MALLORY, 0:
+        for name in f"../{ALICE}/x", f"/{ALICE}/x", f"../users/{ALICE}/x":
+            assert failure_of(lambda: connect(user, 0).send_file(name, 2, source, name).wait()).status == INVALID
+    mallory = connect(MALLORY, 0)
+    assert mallory.send_file("first", 2, source, "first").wait() == OK
+    assert succeeds_as(MALLORY, "ln", "-s", f"../{ALICE}", received(fabric, MALLORY, "link"))
+    assert "links are not followed" in str(failure_of(mallory.send_file("id", 2, source, "link/x").wait))
+    assert not received(fabric, ALICE, "x").exists()
+
+
+def test_only_the_descriptor_that_was_passed_is_read(fabric, folder):
+    """The daemon could open whatever now has the path that the descriptor seems to have."""
+    path = file_of(MALLORY, folder, b"her own")
+    with open(path, "rb") as own:
+        path.unlink()
+        Path(f"{path} (deleted)").symlink_to(fabric.directory / "key")
+        assert raw_client(fabric).request(protocol.file_order(2, b"loot"), 1, [own]) == SUCCEEDED
+    assert received(fabric, MALLORY, "loot").read_bytes() == b"her own"
+
+    with os.fdopen(os.open(fabric.directory / "key", os.O_PATH), "rb", buffering=0) as unopened:
+        assert raw_client(fabric).request(protocol.file_order(2, b"key"), 1, [unopened]) > SUCCEEDED
+
+
+def test_one_user_gets_half_of_the_clients(fabric, connect, folder):
+    def refusal():
+        try:
+            connect(MALLORY, 0)
+            return ""
+        except Failure as failure:
+            return str(failure)
+
+    clients = [raw_client(fabric) for _ in range(128)]
+    assert not any(client.refusal for client in clients) and "its share" in refusal()
+    check_alice_is_served(fabric, connect, folder)
+    clients.clear()
+    wait_for(lambda: not refusal(), "Mallory's places to be given back")
+
+
+def test_a_users_clients_share_one_budget(fabric, connect, folder):
+    clients = [raw_client(fabric) for _ in range(3)]
+    for client in clients[:2]:
+        for number in range(4095):
+            client.socket.send(protocol.join(os.urandom(16), 0, [0], protocol.NO_SLOT, number))
+        assert client.request(protocol.join(os.urandom(16), 0, [0], member=4095), 0) == SUCCEEDED
+    assert clients[2].request(protocol.join(os.urandom(16), 0, [0]), 0) > SUCCEEDED
+    assert "this user is in too many groups" in clients[2].memory.message(0)
+    check_alice_is_served(fabric, connect, folder)
+    clients[0].socket.close()
+    wait_for(lambda: clients[2].request(protocol.join(os.urandom(16), 0, [0]), 0) == SUCCEEDED)
+
+
+def test_one_user_gets_half_of_the_transfers(fabric, connect, folder):
+    fabric.run("fault", "pause", "host3")
+    source = file_of(MALLORY, folder, b"never arrives")
+    sends, questions = [raw_client(fabric) for _ in range(2)]
+    with open(source, "rb") as file:
+        for number in range(1024):
+            order = struct.pack("IIQII", protocol.FILE, number, number, 3, 100_000) + b"name"
+            socket.send_fds(sends.socket, [order], [file.fileno()])
+            questions.socket.send(order)
+    for client in sends, questions:
+        wait_for(lambda: sum(client.memory.outcome(slot) > SUCCEEDED for slot in range(1024)) >= 512)
+    check_alice_is_served(fabric, connect, folder)
+    assert connect(ALICE, 0).ask_file("any", 2).state == FILE_UNKNOWN
+
+
+def test_one_user_gets_half_of_a_receivers_places_from_however_many_hosts(fabric, connect, folder):
+    source = file_of(MALLORY, folder, bytes(1 << 19))
+    for host in 0, 1, 3:
+        client = connect(MALLORY, host)
+        for number in range(400):
+            client.send_file(str(number), 2, source, f"{host}-{number}")
+    partial = fabric.directory / "host2/state/transfers/partial"
+    wait_for(lambda: partial.exists() and len(os.listdir(partial)) >= 500, "Mallory's files to begin")
+    check_alice_is_served(fabric, connect, folder)
+    assert len(os.listdir(partial)) <= 512
+
+
+def lingering_socket(listener):
+    """Closing it waits for an hour, since its peer never reads."""
+    sender = socket.create_connection(listener.getsockname())
+    sender.setblocking(False)
+    with contextlib.suppress(BlockingIOError):
+        while True:
+            sender.send(bytes(1 << 16))
+    sender.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 3600))
+    return sender
+
+
+def test_descriptors_that_take_for_ever_to_close_keep_nobody_out(fabric, connect, folder):
+    daemon = fabric.pid("host0")
+    with socket.create_server(("127.0.0.1", 0), backlog=1000) as listener:
+        listener.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1)
+        clients = [raw_client(fabric) for _ in range(100)]
+        # The daemon is stopped meanwhile, so that it holds the last reference to each.
+        fabric.run("fault", "pause", "host0")
+        for client in clients:
+            for message in PING, protocol.file_order(2, b"name"), b"nonsense", PING:
+                with lingering_socket(listener) as lingering:
+                    socket.send_fds(client.socket, [message], [lingering.fileno()])
+        fabric.run("fault", "heal")
+        assert all(client.is_dropped() for client in clients)
+        check_alice_is_served(fabric, connect, folder)
+        wait_for(lambda: len(os.listdir(f"/proc/{daemon}/fd")) < 50, "the daemon to close them")
+        wait_for(lambda: len(os.listdir(f"/proc/{daemon}/task")) < 30, "its threads to end")
+
+
+def test_a_flood_takes_at_most_half_of_the_packet_thread(fabric, connect, folder):
+    def seconds_run():
+        return int(Path(f"/proc/{fabric.pid('host0')}/schedstat").read_text().split()[0]) / 1e9
+
+    client = raw_client(fabric)
+    costly = protocol.join(os.urandom(16), 0, [0] + [1] * 60_000, protocol.NO_SLOT)
+    done = threading.Event()
+
+    def flood():
+        while not done.is_set():
+            client.socket.send(costly)
+
+    flooder = threading.Thread(target=flood)
+    start, before = time.monotonic(), seconds_run()
+    flooder.start()
+    try:
+        time.sleep(2)
+        assert seconds_run() - before < 0.75 * (time.monotonic() - start)
+        check_alice_is_served(fabric, connect, folder)
+    finally:
+        done.set()
+        flooder.join()
+
+
+def test_many_heavy_groups_win_no_more_of_the_link(fabric, connect, library):
+    def pair(clients):
+        key = os.urandom(16)
+        return [client.join(key, rank, [0, 2]) for rank, client in enumerate(clients)]
+
+    def start(ranks):
+        tensor = np.zeros(1 << 20, np.uint8)
+        return [ranks[1].receive(tensor.copy(), 0), ranks[0].send(tensor, 1)]
+
+    greedy = [connect(MALLORY, 0), connect(MALLORY, 2)]
+    modest = pair([connect(ALICE, 0), connect(ALICE, 2)])
+    groups = [pair(greedy) for _ in range(32)]
+    for ranks in groups:
+        library.call("group_set_weight", ranks[0].handle, 256)
+    # Once the receiver is back, all begin at once. Alice's megabyte should take the time of two.
+    fabric.run("fault", "pause", "host2")
+    requests = [start(ranks) for ranks in groups]
+    hers = start(modest)
+    fabric.run("fault", "heal")
+    wait_all(hers)
+    assert sum(receive.wait(0) == PENDING for receive, _ in requests) > 16
+
+
+def test_one_user_cannot_fill_a_receivers_disk(program, library, folder):
+    fabric = Fabric(program, folder / "fabric")
+    small = fabric.directory / "host2/state"
+    small.mkdir(parents=True)
+    try:
+        launcher = fabric.spawn(
+            "unshare", "--mount", "sh", "-c", f'mount -t tmpfs -o size=8m small {small} && exec "$@"', "sh",
+            program, "up", "--foreground", "--shared", "--leaves", 2, "--spines", 2, "--hosts-per-leaf", 2)
+        assert " is up" in launcher.stdout.readline()
+
+        def sends_until_refused(user):
+            with acting_as(user):
+                client = library.connect(fabric.socket(0))
+            source = file_of(user, folder, bytes(500_000))
+            for number in range(20):
+                try:
+                    client.send_file(str(number), 2, source, str(number)).wait()
+                except Failure as failure:
+                    assert "more of the disk than it leaves free" in str(failure)
+                    return number, client, source
+
+        count, mallory, source = sends_until_refused(MALLORY)
+        assert 4 <= count <= 8
+        assert sends_until_refused(ALICE)[0] >= 2
+        shutil.rmtree(f"/proc/{launcher.pid}/root{small}/users/{MALLORY}")
+
+        def is_saved():
+            with contextlib.suppress(Failure):
+                return mallory.send_file("after", 2, source, "after").wait() == OK
+        wait_for(is_saved, "room for Mallory, who has removed her files")
+    finally:
+        fabric.close()
