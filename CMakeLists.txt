@@ -11,7 +11,7 @@ include(cmake/messages.cmake)
 # The protocol, which does no I/O:
 set(core base topology wire settings health steering transport collective files control node)
 # What makes programs and a library of it:
-set(product io config cabling srv6 client_protocol daemon controller client)
+set(product io config cabling srv6 check client_protocol daemon controller client)
 # What stands in for a datacenter, or measures one. Nothing above knows of it:
 set(lab scenario network sim soak testbed)
 

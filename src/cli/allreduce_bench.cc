@@ -6,6 +6,7 @@
 #include <mutex>
 
 #include "client/status.h"
+#include "core/base/hash.h"
 #include "core/base/random.h"
 #include "io/clock.h"
 
@@ -13,6 +14,8 @@ namespace weft::cli {
 namespace {
 
 using clients::status_of;
+
+constexpr double kSecondsForAllToStart = 60;
 
 // Rank r holds `weight(r) * pattern + r % 2`. All are small whole numbers, so sums are exact, and a
 // rank left out or added twice, or an element out of place, shows.
@@ -68,29 +71,43 @@ class AllReduceBench::Race {
   Duration total_{};
 };
 
-Status AllReduceBench::form_group(const std::vector<std::string>& socket_of_rank,
+Result<weft_group_id> AllReduceBench::choose_group_id(const std::string& job) const {
+  weft_group_id id;
+  if (job.empty()) {
+    const Status status = status_of(weft_draw_group_id(clients_.begin()->second.get(), &id));
+    if (!status) return status.error();
+    return id;
+  }
+  for (size_t at = 0; at < sizeof(id.bytes); ++at)
+    id.bytes[at] = static_cast<unsigned char>(hash_of(job, at));
+  return id;
+}
+
+Status AllReduceBench::form_group(const std::vector<Place>& place_of_rank, const std::string& job,
                                   uint64_t most_bytes) {
   std::vector<int> hosts;
-  for (const std::string& socket : socket_of_rank) {
-    if (!clients_.contains(socket)) {
-      weft_client* client = nullptr;
-      if (Status status = status_of(weft_connect(socket.c_str(), &client)); !status) return status;
-      clients_[socket] = {client, weft_disconnect};
-    }
-    hosts.push_back(weft_host(clients_[socket].get()));
+  for (const auto& [host, socket] : place_of_rank) {
+    hosts.push_back(host);
+    if (socket.empty() || clients_.contains(socket)) continue;
+    weft_client* client = nullptr;
+    if (Status status = status_of(weft_connect(socket.c_str(), &client)); !status) return status;
+    clients_[socket] = {client, weft_disconnect};
   }
-  weft_group_id id;
-  Status status = status_of(weft_draw_group_id(clients_.begin()->second.get(), &id));
-  const int size = static_cast<int>(hosts.size());
-  for (int rank = 0; rank < size && status; ++rank) {
-    weft_client* const client = clients_[socket_of_rank[rank]].get();
+  const Result<weft_group_id> id = choose_group_id(job);
+  if (!id) return id.error();
+  group_size_ = static_cast<int>(hosts.size());
+  const double timeout = job.empty() ? 0 : kSecondsForAllToStart;
+  Status status;
+  for (int rank = 0; rank < group_size_ && status; ++rank) {
+    if (place_of_rank[rank].socket.empty()) continue;
+    weft_client* const client = clients_[place_of_rank[rank].socket].get();
     const Result<float*> input = allocate(client, most_bytes);
     if (!input) return input.error();
     const Result<float*> output = allocate(client, most_bytes);
     if (!output) return output.error();
-    ranks_.push_back({nullptr, *input, *output});
-    status = status_of(
-        weft_group_create(client, &id, rank, size, hosts.data(), 0, &ranks_.back().group));
+    ranks_.push_back({rank, nullptr, *input, *output});
+    status = status_of(weft_group_create(client, &*id, rank, group_size_, hosts.data(), timeout,
+                                         &ranks_.back().group));
   }
   return status;
 }
@@ -112,9 +129,9 @@ Result<AllReduceBench::Measure> AllReduceBench::measure(uint64_t count, bool in_
   ++measures_;
   Race race(ranks_.size());
   std::vector<std::future<Record>> players;
-  for (int rank = 0; rank < std::ssize(ranks_); ++rank) {
+  for (const Rank& rank : ranks_) {
     players.push_back(
-        std::async(std::launch::async, [&, rank] { return play(rank, count, in_place, race); }));
+        std::async(std::launch::async, [&] { return play(rank, count, in_place, race); }));
   }
   Measure measure;
   for (std::future<Record>& player : players) {
@@ -126,13 +143,13 @@ Result<AllReduceBench::Measure> AllReduceBench::measure(uint64_t count, bool in_
   return measure;
 }
 
-AllReduceBench::Record AllReduceBench::play(int rank, uint64_t count, bool in_place,
+AllReduceBench::Record AllReduceBench::play(const Rank& own, uint64_t count, bool in_place,
                                             Race& race) const {
-  const Rank& own = ranks_[rank];
+  const int rank = own.number;
   float* const output = in_place ? own.input : own.output;
   float weights = 0;
-  for (int other = 0; other < std::ssize(ranks_); ++other) weights += weight_of(other);
-  const auto odd_ranks = static_cast<float>(ranks_.size() / 2);
+  for (int other = 0; other < group_size_; ++other) weights += weight_of(other);
+  const auto odd_ranks = static_cast<float>(group_size_ >> 1);
 
   Record record;
   for (int run = -method_.warmups; run < method_.iterations; ++run) {
@@ -141,6 +158,8 @@ AllReduceBench::Record AllReduceBench::play(int rank, uint64_t count, bool in_pl
     for (uint64_t index = 0; index < count; ++index) {
       own.input[index] = weight_of(rank) * pattern_at(seed, index) + static_cast<float>(rank % 2);
     }
+    if (record.status && group_size_ > std::ssize(ranks_))
+      record.status = status_of(weft_barrier(own.group, nullptr));
     race.start();
     // A rank that has failed still lines up, or the others would wait for it for ever.
     if (record.status) {

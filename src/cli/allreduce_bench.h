@@ -22,17 +22,25 @@ class AllReduceBench {
   };
 
   struct Measure {
-    double seconds = 0;  // The mean, from when all ranks start to when the last has its result.
-    uint64_t wrong = 0;  // Elements, over all ranks and runs.
+    double seconds = 0;  // The mean, from when ranks start to when the last here has its result.
+    uint64_t wrong = 0;  // Elements, over all ranks here and all runs.
   };
 
   explicit AllReduceBench(const Method& method) : method_(method) {}
 
-  Status form_group(const std::vector<std::string>& socket_of_rank, uint64_t most_bytes);
+  struct Place {
+    int host = 0;
+    std::string socket;  // Empty if the rank is run on another machine.
+  };
+
+  // All machines must give the same `job`, and a new one each time. One alone needs none.
+  Status form_group(const std::vector<Place>& place_of_rank, const std::string& job,
+                    uint64_t most_bytes);
   Result<Measure> measure(uint64_t count, bool in_place);
 
  private:
   struct Rank {
+    int number = 0;
     weft_group* group = nullptr;
     float* input = nullptr;
     float* output = nullptr;
@@ -41,12 +49,14 @@ class AllReduceBench {
   class Race;
 
   Result<float*> allocate(weft_client* client, uint64_t bytes);
-  Record play(int rank, uint64_t count, bool in_place, Race& race) const;
+  Result<weft_group_id> choose_group_id(const std::string& job) const;
+  Record play(const Rank& own, uint64_t count, bool in_place, Race& race) const;
 
   Method method_;
   std::vector<std::unique_ptr<float[]>> ordinary_buffers_;
   std::map<std::string, std::shared_ptr<weft_client>> clients_;
-  std::vector<Rank> ranks_;
+  std::vector<Rank> ranks_;  // Those on this machine.
+  int group_size_ = 0;
   uint64_t measures_ = 0;
 };
 

@@ -9,6 +9,7 @@
 #include "cli/command.h"
 #include "cli/fabric_option.h"
 #include "config/units.h"
+#include "core/base/invalid.h"
 #include "core/collective/collective.h"
 #include "core/topology/names.h"
 #include "io/descriptor.h"
@@ -19,6 +20,7 @@ namespace {
 struct Options {
   std::string directory;
   std::string hosts;
+  std::string job;
   int ranks_per_host = 1;
   std::string smallest = "8B";
   std::string largest;
@@ -27,25 +29,37 @@ struct Options {
   bool json = false;
 };
 
-Result<std::vector<std::string>> sockets_of_ranks(const Options& options, const Cluster& cluster) {
-  const Shape& shape = cluster.settings().shape;
-  const std::string all = fmt::format("0-{}", shape.hosts() - 1);
-  const auto hosts = parse_hosts(options.hosts.empty() ? all : options.hosts, shape);
+Result<std::vector<HostId>> hosts_of(const Options& options, const Cluster& cluster) {
+  if (!options.hosts.empty()) return parse_hosts(options.hosts, cluster.settings().shape);
+  std::vector<HostId> all;
+  for (const NodeId host : cluster.topology().hosts()) all.push_back(host.index());
+  return all;
+}
+
+Result<std::vector<AllReduceBench::Place>> places_of_ranks(const Options& options,
+                                                           const Cluster& cluster) {
+  const Result<std::vector<HostId>> hosts = hosts_of(options, cluster);
   if (!hosts) return hosts.error();
   const std::vector<int> here = cluster.machines_here();
-  std::vector<std::string> sockets;
+  std::vector<AllReduceBench::Place> places;
+  bool has_one_here = false;
   for (const HostId host : *hosts) {
     const NodeId node = NodeId::host(host);
-    if (!cluster.contains(node) ||
-        std::find(here.begin(), here.end(), cluster.machine_of(node)) == here.end()) {
-      return Error{ErrorCode::kInvalid,
-                   fmt::format("{} is not on this machine: choose --hosts that are, or use `weft "
-                               "run` for a job on many machines",
-                               node.name())};
+    if (!cluster.topology().contains(node))
+      return invalid("{} is not in the cabling plan", node.name());
+    const bool is_here = std::ranges::count(here, cluster.machine_of(node)) > 0;
+    if (!is_here && options.job.empty()) {
+      return invalid(
+          "{} is not on this machine: choose --hosts that are, or run this on every machine with "
+          "the same --job",
+          node.name());
     }
-    sockets.insert(sockets.end(), options.ranks_per_host, cluster.client_socket(host));
+    has_one_here |= is_here;
+    places.insert(places.end(), options.ranks_per_host,
+                  {host, is_here ? cluster.client_socket(host) : ""});
   }
-  return sockets;
+  if (!has_one_here) return invalid("none of those hosts is on this machine; run this on theirs");
+  return places;
 }
 
 // By default the largest is what a link carries in about a tenth of a second.
@@ -106,15 +120,15 @@ ExitStatus bench_allreduce(const Options& options) {
   if (!cluster) return report(cluster.error());
   const Result<std::vector<int64_t>> sizes = sizes_of(options, cluster->settings());
   if (!sizes) return report(sizes.error());
-  const Result<std::vector<std::string>> sockets = sockets_of_ranks(options, *cluster);
-  if (!sockets) return report(sockets.error());
+  const auto places = places_of_ranks(options, *cluster);
+  if (!places) return report(places.error());
   raise_descriptor_limit();
   AllReduceBench bench(options.method);
-  if (Status formed = bench.form_group(*sockets, sizes->back()); !formed) {
+  if (Status formed = bench.form_group(*places, options.job, sizes->back()); !formed) {
     return report(formed.error());
   }
 
-  if (!options.json) print_heading(options, cluster->settings(), sockets->size());
+  if (!options.json) print_heading(options, cluster->settings(), places->size());
   nlohmann::ordered_json rows;
   uint64_t wrong = 0;
   for (const int64_t bytes : *sizes) {
@@ -122,7 +136,7 @@ ExitStatus bench_allreduce(const Options& options) {
     for (const bool in_place : {false, true}) {
       const Result<AllReduceBench::Measure> measure = bench.measure(bytes / 4, in_place);
       if (!measure) return report(measure.error());
-      row[in_place ? "in_place" : "out_of_place"] = cell_of(*measure, bytes, sockets->size());
+      row[in_place ? "in_place" : "out_of_place"] = cell_of(*measure, bytes, places->size());
       wrong += measure->wrong;
     }
     if (!options.json) print_row(row);
@@ -140,7 +154,11 @@ Action declare(CLI::App& bench) {
   const auto options = std::make_shared<Options>();
   AllReduceBench::Method& method = options->method;
   declare_fabric_option(command, options->directory);
-  command.add_option("--hosts", options->hosts, "Such as 0-63,128-255/2 (default all)");
+  command.add_option("--hosts", options->hosts,
+                     "Names or numbers, such as 0-63,128-255/2 (default all)");
+  command.add_option(
+      "--job", options->job,
+      "To span machines, run this on each with the same word here, and a new one each time");
   command.add_option("-g,--ranks-per-host", options->ranks_per_host)->check(CLI::Range(1, 64));
   command.add_option("-b,--min-size", options->smallest, "The size of the first tensor");
   command.add_option("-e,--max-size", options->largest,

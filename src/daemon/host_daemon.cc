@@ -65,6 +65,9 @@ Instant HostDaemon::poll() {
 }
 
 void HostDaemon::receive_control(const ControlMessage& message) {
+  if (message.from == check::kChecker && devices_.responder != nullptr) {
+    return devices_.send_control(devices_.responder->answer(message));
+  }
   host_.set_discards(devices_.nic.discards());
   if (keys_.refresh()) host_.set_key_fingerprint(keys_.keys().fingerprint());
   const bool was_admissible = host_.admissibility().ok();

@@ -3,6 +3,7 @@
 #include <functional>
 #include <memory>
 
+#include "check/responder.h"
 #include "config/cluster.h"
 #include "config/key_watch.h"
 #include "core/node/host.h"
@@ -21,6 +22,7 @@ class HostDaemon {
     Disk& disk;
     Observer& observer;
     std::function<void(const ControlMessage&)> send_control;  // To the management network.
+    check::Responder* responder = nullptr;  // For `weft check`, if the NIC is a real one.
   };
 
   static Result<std::unique_ptr<HostDaemon>> start(EventLoop& loop, const Cluster& cluster,

@@ -51,6 +51,8 @@ Status run_daemon(const Cluster& cluster, NodeId self) {
   // The ports come first: a second daemon for this host fails here, before it touches any file.
   const Result<std::unique_ptr<Nic>> nic = open_nic(loop, cluster, self);
   if (!nic) return nic.error();
+  const auto responder = check::Responder::open(loop, cluster, self);
+  if (!responder) return responder.error();
   HostDaemon* receiver = nullptr;
   const auto management = ManagementSocket::open(
       loop, cluster, self,
@@ -63,8 +65,8 @@ Status run_daemon(const Cluster& cluster, NodeId self) {
 
   CablingFollower observer(**management);
   const auto send_control = [&](const ControlMessage& message) { (*management)->send(message); };
-  const auto daemon =
-      HostDaemon::start(loop, cluster, self.index(), {**nic, **disk, observer, send_control});
+  const auto daemon = HostDaemon::start(loop, cluster, self.index(),
+                                        {**nic, **disk, observer, send_control, responder->get()});
   if (!daemon) return daemon.error();
   receiver = daemon->get();
 

@@ -1,11 +1,7 @@
-"""weftd and weft-controller, unchanged and unprivileged, over switches that we did not write.
-These tests take over the machine's network, so `./dev referee` runs them in a virtual one."""
+"""weftd and weft-controller, unchanged and unprivileged, over switches that we did not write."""
 import contextlib
 import os
-import shutil
 import sys
-import tempfile
-from pathlib import Path
 
 import pytest
 
@@ -22,16 +18,9 @@ STEP_BYTES = 2 * 1.5 * 4 * COUNT  # From one leaf to the other, in a step.
 ALL_SPINES = [f"spine{spine}" for spine in range(SPINES)]
 
 
-@pytest.fixture(scope="module")
-def installed(program):
-    """The programs, where a user without privileges can reach them."""
-    assert Path("/run/command").exists(), "run these tests with ./dev referee"
-    folder = Path(tempfile.mkdtemp())
-    folder.chmod(0o755)
-    for name in "weft", "weftd", "weft-controller", "libweft.so":
-        shutil.copy(program.with_name(name), folder)
+@pytest.fixture(scope="module", autouse=True)
+def cables(installed):
     lay_cables()
-    return folder / "weft"
 
 
 @contextlib.contextmanager

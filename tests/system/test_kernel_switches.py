@@ -156,3 +156,10 @@ def test_other_faults_are_refused(program, tmp_path, fault):
     done = subprocess.run([program, "run", scenario], capture_output=True, text=True, timeout=PATIENCE)
     assert done.returncode == 2
     assert f'"{fault["kind"]} leaf0>spine0" cannot be made: kernel switches take only' in done.stderr
+
+
+def test_the_check_passes_them_and_then_names_a_dead_link(make_fabric):
+    fabric = make_fabric("--switches", "kernel")
+    assert fabric.json("check")["cables_proven"] == 8
+    fabric.run("fault", "blackhole", "spine1>leaf0")
+    assert "Nothing passes from spine1's port to leaf0 to leaf0's port to spine1" in fabric.run("check", status=1).stdout

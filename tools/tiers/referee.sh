@@ -38,5 +38,19 @@ guest=$CACHE/guest
   touch "$guest/is-whole"
 ) 9>"$guest.lock"
 
-tests/referee/in-guest.sh "$guest" "$VIRTUAL_ENV/bin/pytest" tests/referee --color=no \
-  -p no:cacheprovider -p no:xdist --exitfirst --verbose "$@"
+in_guest() {
+  tests/referee/in-guest.sh "$guest" "$VIRTUAL_ENV/bin/pytest" --color=no \
+    -p no:cacheprovider -p no:xdist --exitfirst --verbose "$@"
+}
+
+# With cores to spare, each file of tests gets a machine of its own.
+if (($# > 0 || $(nproc) < 8)); then
+  in_guest tests/referee "$@"
+else
+  in_guest tests/referee/test_bring_up.py >build/referee.log &
+  status=0
+  in_guest tests/referee/test_stock_linux.py || status=$?
+  wait $! || status=$?
+  cat build/referee.log
+  ((status == 0))
+fi

@@ -10,7 +10,9 @@
 namespace weft {
 namespace {
 
-Result<std::unique_ptr<Nic>> open_nic(TestbedNode& node, const Cluster& cluster, NodeId self) {
+// Also opens the responder, if the NIC is a real one.
+Result<std::unique_ptr<Nic>> open_nic(TestbedNode& node, const Cluster& cluster, NodeId self,
+                                      std::unique_ptr<check::Responder>& responder) {
   std::unique_ptr<Nic> nic;
   if (!cluster.plan().is_native()) {
     nic = std::make_unique<ShapedNic>(node.loop(), node.ports(), cluster.plan());
@@ -20,6 +22,9 @@ Result<std::unique_ptr<Nic>> open_nic(TestbedNode& node, const Cluster& cluster,
     Result<std::unique_ptr<NativeNic>> native = NativeNic::open(node.loop(), cluster, self);
     if (!native) return native.error();
     nic = std::make_unique<MeteredNic>(std::move(*native), node.ports());
+    auto opened = check::Responder::open(node.loop(), cluster, self);
+    if (!opened) return opened.error();
+    responder = std::move(*opened);
     return {};
   };
   Status status;
@@ -46,11 +51,13 @@ Status run_host(const Cluster& cluster, NodeId self) {
   const std::unique_ptr<Disk> disk =
       with_power_cuts(std::move(*real_disk), cluster.state_directory(self));
 
-  const Result<std::unique_ptr<Nic>> nic = open_nic(node, cluster, self);
+  std::unique_ptr<check::Responder> responder;
+  const Result<std::unique_ptr<Nic>> nic = open_nic(node, cluster, self, responder);
   if (!nic) return nic.error();
   const auto send_control = [&](const ControlMessage& message) { node.send_control(message); };
-  const auto started = HostDaemon::start(node.loop(), cluster, self.index(),
-                                         {**nic, *disk, node.recorder(), send_control});
+  const auto started =
+      HostDaemon::start(node.loop(), cluster, self.index(),
+                        {**nic, *disk, node.recorder(), send_control, responder.get()});
   if (!started) return started.error();
   HostDaemon& daemon = **started;
   const Host& host = daemon.host();

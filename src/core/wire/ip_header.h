@@ -12,6 +12,7 @@ namespace weft {
 inline constexpr int kIpv6Bytes = 40;
 inline constexpr int kUdpBytes = 8;
 inline constexpr uint16_t kUdpPort = 22342;  // "WF", at both ends. IANA has not assigned it to us.
+inline constexpr uint16_t kCheckPort = kUdpPort - 1;  // For the probes of `weft check`.
 
 // Writes both headers into `header`, the rest of which must already hold ours. `body` is needed
 // only for the checksum.

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "config/cluster.h"
+#include "core/wire/segment_list.h"
+#include "io/descriptor.h"
+
+namespace weft::check {
+
+// The packets of `weft check`. They have a UDP port of their own and no tag, since all that they
+// can change is the check's report, and only for somebody who knows the round's random number.
+class ProbeSocket {
+ public:
+  struct Label {
+    uint64_t round = 0;
+    uint32_t probe = 0;
+    bool is_priority = false;
+  };
+  struct Received {
+    Label label;
+    bool is_marked_priority = false;
+    int64_t delay_nanoseconds = 0;  // With the difference between two hosts' clocks in it.
+  };
+
+  // In the calling thread's network namespace.
+  static Result<ProbeSocket> open(const Cluster& cluster, NodeId self);
+
+  int descriptor() const { return socket_.get(); }
+
+  // Returns the bytes that it costs a link. A packet that the kernel refuses is simply lost.
+  int send(const SegmentList& segments, const Label& label, bool is_full_size);
+
+  // Nothing if no probe is waiting.
+  std::optional<Received> receive();
+
+ private:
+  ProbeSocket(Descriptor socket, size_t full_size)
+      : socket_(std::move(socket)), buffer_(full_size) {}
+
+  Descriptor socket_;
+  std::vector<std::byte> buffer_;
+};
+
+}  // namespace weft::check

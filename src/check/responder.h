@@ -1,0 +1,56 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <map>
+#include <memory>
+
+#include "check/messages.pb.h"
+#include "check/probe_socket.h"
+#include "check/protocol.h"
+#include "io/event_loop.h"
+
+namespace weft::check {
+
+// A daemon's part in `weft check`: it sends the probes that it is told to, and reports those that
+// arrive. It needs no paths and no controller, so it can test cables that are not yet in use.
+class Responder {
+ public:
+  // Null on a fabric of switch processes.
+  static Result<std::unique_ptr<Responder>> open(EventLoop& loop, const Cluster& cluster,
+                                                 NodeId self);
+
+  // For a message from kChecker.
+  ControlMessage answer(const ControlMessage& message);
+
+ private:
+  struct Arrivals {
+    uint32_t marked_priority = 0;
+    std::vector<int64_t> data_delays;
+    std::vector<int64_t> priority_delays;
+  };
+
+  Responder(EventLoop& loop, Rate link_rate, NodeId self, ProbeSocket socket);
+
+  void send_what_is_due();
+  void receive();
+  void report(pb::Reply& reply) const;
+
+  EventLoop& loop_;
+  const Rate link_rate_;
+  const NodeId self_;
+  ProbeSocket socket_;
+  Watch watch_;
+  Timer pace_;
+
+  uint64_t ticket_ = fresh_seed();
+  uint64_t round_ = fresh_seed();
+  bool has_order_ = false;
+  std::deque<pb::Probe> unsent_;
+  uint32_t sent_of_first_ = 0;
+  Rate rate_;
+  Instant next_send_;
+  std::map<uint32_t, Arrivals> arrivals_;  // By probe.
+};
+
+}  // namespace weft::check
