@@ -22,16 +22,18 @@ class SharedNameDrawer {
         transfer_time_(8 * plan.disks.sync + 12 * plan.round_trip),
         start_(up_to(random, plan.fault_phase_ends / 2)) {}
 
-  // As in add_overtaking(), but the newer file is moved away and the receiver restarts, perhaps
-  // several times, before the first sender is back.
+  // As in add_overtaking(), but either the newer file or its note is taken away, and the receiver
+  // restarts twice, before the first sender is back.
   SharedName draw_consumed(HostId receiver) {
     name_.receiver = receiver;
     name_.name = "consumed";
     const int older = add_version();
     FileStep send = first_send(older);
     send.timeout = short_timeout();
-    name_.fault_phase.push_back(
-        {send, request(kSend, add_version(/*may_reuse_identity=*/false)), {.kind = kMoveAway}});
+    const FileStep newer = request(kSend, add_version(/*may_reuse_identity=*/false));
+    const FileStep loss{.kind = one_of(random_, {kMoveAway, kMoveAway, kRemoveFolder}),
+                        .target = FileStep::kTurnNotes};
+    name_.fault_phase.push_back({send, newer, loss});
     const Duration absence = send.timeout + 6 * transfer_time_;
     add_stop(name_.sender_of(older), start_ + up_to(random_, transfer_time_ / 2), absence);
     add_stop(receiver, start_ + up_to(random_, send.timeout), pause());
