@@ -92,3 +92,4 @@ dead relays, digests, and catching up after a restart. Each of twelve rules take
 | `test_faults_that_spare_some_packets_hit_data_and_cost_only_time` | Its blackhole lasts for the whole run instead of 50 ms. The old test was wrong; see [a-fault-that-missed](a-fault-that-missed.md). |
 | `ACancellationWithoutAnAnswerFailsButStopsTheSender` | The send must now time out instead of being aborted, since its file may still appear; see [saved-and-superseded](saved-and-superseded.md#aborted-needs-the-receivers-word). |
 | soak: shared names | Stricter: a failed send must not follow a newer file that was moved away. Some seeds draw that case, and some a receiver with two to four places. |
+| soak: freshness | Excuses an old packet by the two hosts' true clock errors, not by one bound for all. That is stricter where clocks nearly agree, and lets seed 7552 pass: see [replays](replays.md#tests). |

@@ -60,3 +60,5 @@ and wrong clocks. The soak's *freshness* checker holds every dated packet to the
 
 Two wrong guesses in the tests. The first `replay_test` counted as replays some packets that a paused host had never received, and those
 are rightly taken, once. And the checker took a source and a date to name a packet, until seed 305 set a host's clock back and it used a date twice.
+It also allowed every pair of hosts one bound on their clocks' difference, which it took from the wrong settings. In seed 7552 two clocks came within
+a packet's lifetime of each other by chance. It now allows each packet what the two clocks' true errors explain, and no more.

@@ -109,9 +109,9 @@ void SimulatedHost::runs_again() {
 }
 
 void SimulatedHost::create_machine(uint64_t seed) {
-  const Duration error =
+  wall_clock_error_ =
       scaled(context_.wall_clock_error, 2 * Random(mix(seed, kDateStream)).unit() - 1);
-  const Calendar calendar(own_now(), Calendar({}, kFirstDate).date_of(now_ + error));
+  const Calendar calendar(own_now(), Calendar({}, kFirstDate).date_of(now_ + wall_clock_error_));
   host_ = std::make_unique<Host>(context_.settings, self_.index(), seed, *this, disk_, own_now(),
                                  calendar);
   host_->keep_successes_in(SuccessLog(successes_));

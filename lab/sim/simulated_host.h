@@ -20,6 +20,7 @@ class SimulatedHost final : public SimulatedNode {
   Host* machine() { return host_.get(); }
 
   MemoryDisk& disk() { return disk_; }
+  Duration wall_clock_error() const { return wall_clock_error_; }  // Since it last started.
   uint64_t disks_replaced() const { return disks_replaced_; }
 
   // Only from one of this host's own actions.
@@ -57,6 +58,7 @@ class SimulatedHost final : public SimulatedNode {
   MemoryDisk disk_;
   MemoryDisk::Snapshot old_disk_;
   uint64_t disks_replaced_ = 0;
+  Duration wall_clock_error_{};
   std::array<uint64_t, SuccessLog::words_for(64)> successes_{};  // Survives all but a power cut.
   std::unique_ptr<Host> host_;
   bool may_have_packet_ = false;

@@ -3,13 +3,14 @@
 #include <map>
 #include <tuple>
 
+#include "lab/sim/simulation.h"
 #include "lab/soak/checker.h"
 
 namespace weft::soak {
 namespace {
 
 // A host acts on a dated packet at most once, and never on one that was sent before its daemon
-// started. The exception is a sender whose wall clock runs a little ahead of the host's: what it
+// started. The exception is a sender whose wall clock runs ahead of the host's: what it
 // sent within that lead of the start looks as if it came after.
 class FreshPackets final : public Checker {
  public:
@@ -19,7 +20,7 @@ class FreshPackets final : public Checker {
 
   bool packet_sent(Link link, const Packet& packet, const Passage&, Instant now) override {
     if (link.from == packet.source && Freshness::is_dated(packet.kind)) {
-      sent_.try_emplace(identity_of(packet), Sent{now});
+      sent_.try_emplace(identity_of(packet), Sent{now, error_of(packet.source)});
     }
     return true;
   }
@@ -31,7 +32,7 @@ class FreshPackets final : public Checker {
       report_violation("{} acted twice on a packet from {}", host.name(), packet.source.name());
     }
     sent.admitted_at = now;
-    if (sent.at < started - allowance()) {
+    if (sent.at < started - slack(now) && !looks_fresh(sent, host, now)) {
       report_violation("{}, started at {:.1f}, acted on a packet that {} sent at {:.1f}",
                        host.name(), state_.in_round_trips(started), packet.source.name(),
                        state_.in_round_trips(sent.at));
@@ -41,6 +42,7 @@ class FreshPackets final : public Checker {
  private:
   struct Sent {
     Instant at;
+    Duration clock_error;
     Instant admitted_at = Instant::min();
   };
 
@@ -50,14 +52,23 @@ class FreshPackets final : public Checker {
     return {packet.source, packet.offset, packet.sent_at.bits};
   }
 
-  // Clocks that differ by more than a packet's lifetime are not trusted at all.
-  Duration allowance() const {
-    const Duration drift =
-        scaled(state_.fabric.now().time_since_epoch(), 2 * sim::NodeClock::kLargestDrift);
-    const Duration lifetime = Timing(state_.plan.scenario.settings).packet_lifetime;
-    return std::min(2 * state_.plan.wall_clock_error, 2 * lifetime) + drift + 2ns;
+  Duration error_of(NodeId host) const {
+    return state_.fabric.host(host.index()).wall_clock_error();
   }
 
+  // Whether, by the host's own clock, the packet's date lies between its start and the near future.
+  bool looks_fresh(const Sent& sent, NodeId host, Instant now) const {
+    const Instant date = sent.at + sent.clock_error - error_of(host);
+    return date >= started_.at(host) - slack(now) && date <= now + lifetime_ + slack(now);
+  }
+
+  // Clocks drift, and dates are whole nanoseconds.
+  static Duration slack(Instant now) {
+    return scaled(now.time_since_epoch(), 2 * sim::NodeClock::kLargestDrift) + 2ns;
+  }
+
+  const Duration lifetime_ =
+      Timing(sim::settings_in_simulation(state_.plan.scenario)).packet_lifetime;
   std::map<NodeId, Instant> started_;
   std::map<Identity, Sent> sent_;
 };
