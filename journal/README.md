@@ -54,6 +54,7 @@ and commits, why one won, and what we guessed wrong. If you read three, read the
 | [replays](replays.md) | A window over each counter, and a date in each control packet, so that strangers need no handshake unless a clock is wrong. |
 | [bounding-http](bounding-http.md) | A library's limits each leave something out, so we count the bytes on the wire. |
 | [releasing-client-memory](releasing-client-memory.md) | Another thread is not enough: `munmap` holds a lock that the packet thread needs. |
+| [seeing-load-and-faults](seeing-load-and-faults.md) | Load without switches' counters, a cable's history, and why a job's name is not in its description. |
 | [finding-the-slow-one](finding-the-slow-one.md) | What `weft status` may conclude, and from what. |
 
 **The two drivers**

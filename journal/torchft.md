@@ -30,3 +30,17 @@ because it may have committed a step that the others failed, and must first offe
 The probe is `ask_file` about a transfer that does not exist, which a daemon answers by itself. Our first
 version asked several hosts at once under one identity. An identity names one transfer of its host, so
 a sound replica heard nothing from its sound neighbour and stayed away too.
+
+## From the cut to the survivors' next step
+
+`bench/torchft_recovery.py`, five runs each, in seconds. The timeout is 5 s. The machine was busy, but timers make up these figures.
+
+| | Gloo | Weft |
+|---|---|---|
+| process killed | 5.32 to 5.35 | 1.17 to 1.29 |
+| host frozen and cut off | 5.31 to 5.37 | 5.65 to 5.72 |
+| fabric's cable alone | no cable to cut on the loopback interface | 7.48 to 7.58 |
+
+Gloo's time after a kill equals its timeout, presumably because only a ring's neighbour sees the connection close. After a silent loss
+Weft is 0.4 s slower, since it grants 8% more than the timeout. It could be far quicker: hosts test their own cables. But
+Weft promises that a job outlasts any outage shorter than its timeout, so that choice stays with the user's timeout.

@@ -1,4 +1,4 @@
-// Draws the page that --html writes. `report` is {title, summary, results}.
+// Draws the page that --html writes. `report` is {title, summary, results, table}.
 "use strict";
 
 const SVG = "http://www.w3.org/2000/svg";
@@ -6,6 +6,16 @@ const PROMISED_SLOWDOWN = 1.3;
 const ROW = 24;
 const TOP = 10;
 const BOTTOM = 26;
+
+const POLICIES = {
+  weft: "Rotates over the paths, with weights nudged by the queueing that its own packets met.",
+  rotate: "Rotates evenly, close to MRC: Weft without the feedback.",
+  spray: "A random path for each packet.",
+  reps: "Reuses a path whose last packet met no long queue, or else draws one.",
+  flowlet: "Draws a new path after any pause in a flow.",
+  ecmp: "Hashes eight flows for each pair of hosts, as switches do today.",
+  greedy: "The least loaded path by the switches' reports, so all hosts jump together.",
+};
 
 function add(parent, tag, attributes = {}, text = "") {
   const isDrawn = tag === "svg" || parent.namespaceURI === SVG;
@@ -50,6 +60,28 @@ function row(svg, index, left, name) {
   return y;
 }
 
+// `rows` are the command's own figures, as text.
+function drawTable(section, {job, rows}) {
+  add(section, "h2", {}, job);
+  const table = add(section, "table");
+  const heading = add(add(table, "thead"), "tr");
+  for (const name of ["policy", "median", "worst", "overload", "sent again", "wrong"]) add(heading, "th", {scope: "col"}, name);
+  add(heading, "th", {scope: "col", class: "words"}, "how it chooses a path");
+  const body = add(table, "tbody");
+  for (const figures of rows) {
+    const line = add(body, "tr");
+    add(line, "th", {scope: "row"}, figures.policy);
+    for (const column of ["median", "worst"]) {
+      const slowdown = Number(figures[column]);  // NaN for "failed".
+      const isBest = rows.every((other) => !(Number(other[column]) < slowdown)) && !Number.isNaN(slowdown);
+      const marks = [isBest && "best", !(slowdown <= PROMISED_SLOWDOWN) && "missed"].filter(Boolean);
+      add(line, "td", {class: marks.join(" "), title: `Each seed: ${figures.by_seed}`}, figures[column]);
+    }
+    for (const column of ["overload", "resent", "wrong"]) add(line, "td", {}, figures[column]);
+    add(line, "td", {class: "words"}, POLICIES[figures.policy]);
+  }
+}
+
 function drawSteps(section, results, job) {
   const byPolicy = new Map(results.map((result) => [result.policy, []]));
   for (const result of results) byPolicy.get(result.policy).push(...result.jobs[job].steps);
@@ -80,11 +112,10 @@ function hasFault(result, link) {
   return result.faults.some((fault) => names.includes(fault.link ?? fault.node));
 }
 
-function drawLoads(parent, result, links) {
+function drawLoads(parent, result, links, {top, longest}) {
   const [left, height, bin] = [44, 150, result.link_load.bin_s];
-  const top = largest(links.flatMap(([, loads]) => loads), 1.2);
   const y = (load) => TOP + height * (1 - load / top);
-  const {svg, x} = plot(parent, {width: 520, height, left, low: 0, high: bin * links[0][1].length, label: timeText});
+  const {svg, x} = plot(parent, {width: 520, height, left, low: 0, high: longest, label: timeText});
   for (const tick of ticksBetween(0, top)) {
     add(svg, "text", {x: left - 6, y: y(tick) + 4, "text-anchor": "end"}, `${Math.round(100 * tick)}%`);
   }
@@ -97,7 +128,7 @@ function drawLoads(parent, result, links) {
   }
 }
 
-function drawBothDirections(section, result) {
+function drawBothDirections(section, result, axes) {
   const links = Object.entries(result.link_load.links);
   const pair = add(section, "div", {class: "pair"});
   for (const [from, words] of [["leaf", "from"], ["spine", "to"]]) {
@@ -105,14 +136,25 @@ function drawBothDirections(section, result) {
     if (chosen.length === 0) continue;
     const half = add(pair, "div");
     add(half, "h3", {}, `${result.policy}: ${words} ${chosen[0][0].match(/leaf\d+/)}`);
-    drawLoads(half, result, chosen);
+    drawLoads(half, result, chosen, axes);
   }
 }
 
-function drawFaults(section, result) {
-  const since = (fault, time) => Math.max((time ?? fault.at_s) - fault.at_s, 0);
-  const detected = result.faults.filter((fault) => fault.detected_s !== null);
-  const high = 1.6 * largest(detected.flatMap((fault) => [since(fault, fault.detected_s), since(fault, fault.last_packet_s)]), 1e-5);
+const since = (fault, time) => Math.max((time ?? fault.at_s) - fault.at_s, 0);
+
+// Wide enough for all results, so that their plots can be compared by eye.
+function axesFor(results) {
+  const series = results.flatMap(({link_load: {bin_s: bin, links}}) => Object.values(links).map((loads) => ({bin, loads})));
+  const detected = results.flatMap(({faults}) => faults).filter((fault) => fault.detected_s !== null);
+  const reactions = detected.flatMap((fault) => [since(fault, fault.detected_s), since(fault, fault.last_packet_s)]);
+  return {
+    top: largest(series.flatMap(({loads}) => loads), 1.2),
+    longest: largest(series.map(({bin, loads}) => bin * loads.length), 1e-9),
+    reaction: 1.6 * largest(reactions, 1e-5),
+  };
+}
+
+function drawFaults(section, result, {reaction: high}) {
   const left = 280;
 
   add(section, "h3", {}, result.policy);
@@ -133,15 +175,19 @@ function drawFaults(section, result) {
   });
 }
 
-function draw({title, summary, results}) {
+function draw({title, summary, results, table}) {
   const section = (id) => document.getElementById(id);
   document.title = section("title").textContent = `Weft: ${title}`;
   section("summary").textContent = summary;
+  section("policies").hidden = !table;
+  for (const job of table ?? []) drawTable(section("policies"), job);
   results[0].jobs.forEach((_, job) => drawSteps(section("steps"), results, job));
   section("faults").hidden = results[0].faults.length === 0;
-  for (const result of results.filter((each) => each.link_load)) {
-    drawBothDirections(section("loads"), result);
-    if (result.faults.length > 0) drawFaults(section("faults"), result);
+  const plotted = results.filter((each) => each.link_load);
+  const axes = axesFor(plotted);
+  for (const result of plotted) {
+    drawBothDirections(section("loads"), result, axes);
+    if (result.faults.length > 0) drawFaults(section("faults"), result, axes);
   }
 }
 

@@ -53,6 +53,11 @@ WEFT_API weft_status weft_connect(const char* socket_path, weft_client** client)
 /* Destroys the client's groups, requests and buffers too. NULL is allowed. */
 WEFT_API void weft_disconnect(weft_client* client);
 
+/* Names the job that this process belongs to, for `weft status`, the page and the metrics. Until
+ * then the name is $WEFT_JOB, or else Slurm's name for the job. The first 64 characters count, and
+ * any but letters, digits and ".-_" are shown as "_". Ranks need not agree. */
+WEFT_API weft_status weft_name_job(weft_client* client, const char* name);
+
 /* The number of the daemon's host: 5 for host5. */
 WEFT_API int weft_host(const weft_client* client);
 

@@ -34,7 +34,7 @@ std::string longest_overload(Seeds seeds) {
   return fmt::format("{:.1f} ms", worst);
 }
 
-std::string row_for(Seeds seeds, size_t job) {
+Json row_for(Seeds seeds, size_t job) {
   std::vector<double> slowdowns;
   std::vector<std::string> by_seed;
   uint64_t wrong = 0;
@@ -46,25 +46,52 @@ std::string row_for(Seeds seeds, size_t job) {
   }
   std::ranges::sort(slowdowns);
   const double median = (slowdowns[(seeds.size() - 1) / 2] + slowdowns[seeds.size() / 2]) / 2;
-  return fmt::format(kRow, seeds.front()["policy"].get<std::string>(), slowdown_text(median),
-                     slowdown_text(slowdowns.back()), longest_overload(seeds),
-                     percent_resent(seeds), wrong, fmt::join(by_seed, " "));
+  return {{"policy", seeds.front()["policy"]},
+          {"median", slowdown_text(median)},
+          {"worst", slowdown_text(slowdowns.back())},
+          {"overload", longest_overload(seeds)},
+          {"resent", percent_resent(seeds)},
+          {"wrong", std::to_string(wrong)},
+          {"by_seed", fmt::format("{}", fmt::join(by_seed, " "))}};
+}
+
+size_t count_seeds(std::span<const Json> results) {
+  return std::ranges::count_if(
+      results, [&](const Json& result) { return result["policy"] == results.front()["policy"]; });
 }
 
 }  // namespace
 
+std::string comparison_heading(std::span<const ScenarioResult> results) {
+  return fmt::format("{}; seeds {} to {}\n", summarize_fabric(results.front()),
+                     results.front()["seed"].dump(),
+                     results[count_seeds(results) - 1]["seed"].dump());
+}
+
+ScenarioResult tabulate_comparison(std::span<const ScenarioResult> results) {
+  const Json& jobs = results.front()["jobs"];
+  const size_t seeds = count_seeds(results);
+  Json table = Json::array();
+  for (size_t job = 0; job < jobs.size(); ++job) {
+    Json rows = Json::array();
+    for (size_t start = 0; start < results.size(); start += seeds) {
+      rows.push_back(row_for(results.subspan(start, seeds), job));
+    }
+    table.push_back({{"job", name_job(jobs[job])}, {"rows", std::move(rows)}});
+  }
+  return table;
+}
+
 std::string summarize_comparison(std::span<const ScenarioResult> results) {
-  const Json& first = results.front();
-  const auto seeds = static_cast<size_t>(std::ranges::count_if(
-      results, [&](const Json& result) { return result["policy"] == first["policy"]; }));
-  std::string lines = fmt::format("{}; seeds {} to {}\n", summarize_fabric(first),
-                                  first["seed"].dump(), results[seeds - 1]["seed"].dump());
-  for (size_t job = 0; job < first["jobs"].size(); ++job) {
-    lines += fmt::format("\n{}\n", name_job(first["jobs"][job]));
+  std::string lines = comparison_heading(results);
+  for (const Json& job : tabulate_comparison(results)) {
+    lines += fmt::format("\n{}\n", job["job"].get<std::string>());
     lines +=
         fmt::format(kRow, "policy", "median", "worst", "overload", "resent", "wrong", "each seed");
-    for (size_t start = 0; start < results.size(); start += seeds) {
-      lines += row_for(results.subspan(start, seeds), job);
+    for (const Json& row : job["rows"]) {
+      const auto cell = [&](const char* column) { return row[column].get<std::string>(); };
+      lines += fmt::format(kRow, cell("policy"), cell("median"), cell("worst"), cell("overload"),
+                           cell("resent"), cell("wrong"), cell("by_seed"));
     }
   }
   return lines +

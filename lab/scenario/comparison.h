@@ -11,4 +11,8 @@ namespace weft {
 // policy together, and every policy on the same seeds.
 std::string summarize_comparison(std::span<const ScenarioResult> results);
 
+// Its first line, and its figures: for each job, a row of texts for each policy.
+std::string comparison_heading(std::span<const ScenarioResult> results);
+ScenarioResult tabulate_comparison(std::span<const ScenarioResult> results);
+
 }  // namespace weft

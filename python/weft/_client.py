@@ -62,6 +62,10 @@ class Client:
         self.host: int = library().weft_host(connection)
         atexit.register(self._close_at_exit)
 
+    def name_job(self, name: str) -> None:
+        """Names this process's job for operators, in place of $WEFT_JOB."""
+        call("weft_name_job", self._open(), text(name.encode()))
+
     def zeros(self, shape: int | Sequence[int], dtype: DTypeLike = numpy.float32) -> Array:
         """An array in memory that the daemon shares, so that operations on it copy nothing."""
         like = numpy.broadcast_to(numpy.zeros((), dtype), shape)

@@ -26,6 +26,7 @@ _SIGNATURES: dict[str, list] = {
     "weft_last_error": [c_char_p],
     "weft_connect": [c_int, c_char_p, _OUT],
     "weft_disconnect": [None, _HANDLE],
+    "weft_name_job": [c_int, _HANDLE, c_char_p],
     "weft_host": [c_int, _HANDLE],
     "weft_alloc": [c_int, _HANDLE, c_size_t, _OUT],
     "weft_free": [c_int, _HANDLE, _ARRAY],

@@ -204,6 +204,9 @@ weft_status weft_connect(const char* socket_path, weft_client** client) {
     }
     Result<std::unique_ptr<Client>> connected = Client::connect(socket_path);
     if (!connected) return connected.error();
+    const char* job = std::getenv("WEFT_JOB");
+    if (job == nullptr) job = std::getenv("SLURM_JOB_NAME");
+    if (job != nullptr) (*connected)->name_job(job);
     *client = new weft_client{std::move(*connected)};
     return {};
   });
@@ -211,6 +214,14 @@ weft_status weft_connect(const char* socket_path, weft_client** client) {
 
 void weft_disconnect(weft_client* client) {
   if (client != nullptr && !client->client->is_inherited()) delete client;
+}
+
+weft_status weft_name_job(weft_client* owner, const char* name) {
+  return with_client(client_of(owner), [&](Client& client) -> Status {
+    if (name == nullptr) return invalid("weft_name_job was given a null pointer");
+    client.name_job(name);
+    return {};
+  });
 }
 
 int weft_host(const weft_client* client) {

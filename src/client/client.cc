@@ -57,6 +57,12 @@ std::string encode_join(const Membership& membership, uint32_t slot) {
                        membership.hosts.size() * sizeof(HostId)});
 }
 
+void Client::name_job(std::string_view name) {
+  const std::lock_guard lock(mutex_);
+  job_ = name.substr(0, kLongestJobName);
+  send({encode(NameJob{}, job_)});
+}
+
 Result<void*> Client::allocate(uint64_t bytes) {
   const std::lock_guard lock(mutex_);
   return arena_.allocate(bytes);

@@ -29,6 +29,8 @@ class Client {
   // In a child of the process that connected, nothing else may be called, not even the destructor.
   bool is_inherited() const { return fork_depth_ != DaemonLink::fork_depth(); }
 
+  void name_job(std::string_view name);
+
   Result<void*> allocate(uint64_t bytes);
   Status free(void* buffer);
 
@@ -96,6 +98,7 @@ class Client {
   Welcome welcome_;
   int fork_depth_ = DaemonLink::fork_depth();
   std::optional<Error> broken_;
+  std::string job_;
 
   std::deque<Operation> operations_;  // By slot. Never shrinks, so a stale request can be told.
   std::vector<uint32_t> free_slots_;

@@ -139,6 +139,7 @@ void Client::tend_link(Instant now) {
 
 // Tells a new daemon all that the last one knew of this client.
 void Client::reintroduce() {
+  if (!job_.empty()) link_.send({encode(NameJob{}, job_)});
   std::vector<Operation*> succeeded_unheard;
   for (Operation& operation : operations_) {
     if (!operation.is_active) continue;

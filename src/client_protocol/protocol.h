@@ -23,6 +23,7 @@ namespace weft::clients {
 inline constexpr uint32_t kProtocolVersion = 3;
 inline constexpr int kMostRanks = 1 << 16;
 inline constexpr size_t kLongestMessage = kMostRanks * sizeof(HostId) + 256;
+inline constexpr size_t kLongestJobName = 64;
 inline constexpr uint32_t kNoSlot = 0xffffffff;
 
 // Where the daemon can be found when systemd runs it: see deploy/weft.service.
@@ -42,6 +43,7 @@ enum class MessageKind : uint32_t {
   kFindCaller,
   kCancelFile,
   kFindSender,
+  kNameJob,
 };
 
 // The secret that admits to a group. The GroupId, which operators and the wire see, is its hash.
@@ -82,6 +84,11 @@ inline Welcome make_welcome(HostId host, const Settings& settings) {
 // Asks the daemon to move the heartbeat.
 struct Ping {
   MessageKind kind = MessageKind::kPing;
+};
+
+// Tail: the name by which operators are shown the client's groups.
+struct NameJob {
+  MessageKind kind = MessageKind::kNameJob;
 };
 
 // Tail: the HostId of each rank.

@@ -10,7 +10,7 @@
 namespace weft {
 namespace {
 
-// Every label's value is a name that we made, so none needs escaping.
+// Every label's value is a name that we made or checked, so none needs escaping.
 class Exposition {
  public:
   void family(std::string_view name, std::string_view help) {
@@ -50,21 +50,34 @@ struct Counter {
   uint64_t (Message::*read)() const;
 };
 
-void write_links(Exposition& out, const LeaderTerm& term) {
-  using Counters = pb::Telemetry::Port;
-  const Counter<Counters> counters[] = {
-      {"link_sent_bytes_total", "Bytes that a switch has sent on a link.", &Counters::bytes_sent},
-      {"link_dropped_packets_total", "Packets that a switch dropped because the queue was full.",
-       &Counters::packets_dropped}};
+void write_traffic(Exposition& out, const LeaderTerm& term) {
   const TelemetryStore& telemetry = term.telemetry();
-  for (const Counter<Counters>& counter : counters) {
-    out.family(counter.name, counter.help);
-    for (const Link link : telemetry.measured_links()) {
-      if (link.from.is_host()) continue;
-      const Counters& port = telemetry.port(link)->counters;
-      out.sample(labels_of(link), static_cast<double>((port.*counter.read)()));
+  std::vector<Link> counted = telemetry.measured_links();
+  std::erase_if(counted, [](Link link) { return link.from.is_host(); });
+  out.family("link_sent_bytes_total",
+             "Bytes that a switch has sent on a link or, where switches are not polled, that hosts "
+             "have sent towards it.");
+  for (const Link link : counted) {
+    out.sample(labels_of(link), static_cast<double>(telemetry.port(link)->counters.bytes_sent()));
+  }
+  if (!term.polls_switches()) {
+    for (const Link cable : term.topology().cables()) {
+      for (const Link link : {cable, cable.reversed()}) {
+        if (link.from.is_host()) continue;
+        out.sample(labels_of(link), static_cast<double>(telemetry.bytes_sent_towards(link)));
+      }
     }
   }
+  out.family("link_dropped_packets_total",
+             "Packets that a switch dropped because the queue was full.");
+  for (const Link link : counted) {
+    out.sample(labels_of(link),
+               static_cast<double>(telemetry.port(link)->counters.packets_dropped()));
+  }
+}
+
+void write_links(Exposition& out, const LeaderTerm& term) {
+  const TelemetryStore& telemetry = term.telemetry();
   out.family("link_speed_ratio", "True over nominal rate, for links that are slow.");
   for (const Link link : telemetry.measured_links()) {
     if (telemetry.port(link)->is_slow()) out.sample(labels_of(link), telemetry.port(link)->speed);
@@ -166,15 +179,25 @@ void write_operations(Exposition& out, const LeaderTerm& term, const Shape& shap
 
   double seconds = 0;
   double ideal = 0;
+  std::map<std::string, std::pair<double, double>> by_job;
   for (const StepView* step : term.telemetry().steps_in_order()) {
     if (!step->error.empty() || step->ended < now - 60s) continue;
     seconds += step->shortest_seconds;
     ideal += step->ideal_seconds;
+    if (step->job.empty() || step->ideal_seconds == 0) continue;
+    by_job[step->job].first += step->shortest_seconds;
+    by_job[step->job].second += step->ideal_seconds;
   }
   out.single("recent_step_seconds",
              "Time that the last minute's operations took once all had entered.", seconds);
   out.single("recent_step_ideal_seconds", "Time that their bytes need at the hosts' link rate.",
              ideal);
+  out.family("job_slowdown_ratio",
+             "A named job's recent operations' time over their ideal, leaving out the smallest.");
+  for (const auto& [job, times] : by_job) {
+    // Prometheus keeps the label `job` for itself.
+    out.sample(fmt::format(R"({{job_name="{}"}})", job), times.first / times.second);
+  }
 }
 
 }  // namespace
@@ -194,6 +217,7 @@ std::string write_metrics(Controller& controller, const Settings& settings, Inst
   out.single("members_in_sync", "Members that hold the newest path set.", summary.hosts_in_sync);
   out.single("link_rate_bytes_per_second", "The nominal rate of every link.",
              settings.link_rate.bytes_per_second());
+  write_traffic(out, *term);
   write_links(out, *term);
   write_failed_switches(out, *term, now);
   write_nodes(out, *term, now);

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "controller/cable_view.h"
 #include "controller/metrics.h"
 #include "controller/views.h"
 #include "core/control/leader_term.h"
@@ -108,6 +109,28 @@ Result<json> OperatorApi::status(bool fresh) {
   if (!leads) return leads.error();
   view["controller"] = state();
   view["controller"]["telemetry"] = is_watching;
+  return view;
+}
+
+Result<json> OperatorApi::cable(const std::string& name) {
+  const Shape& shape = settings().shape;
+  json view;
+  const Status found = with_term([&](LeaderTerm& term, Instant now) -> Status {
+    Link link;
+    if (const Result<HostId> host = parse_host(name, shape); host) {
+      link.from = NodeId::host(*host);
+      if (term.topology().contains(link.from)) link.to = term.topology().leaf_of(*host);
+    } else if (const Result<std::vector<Link>> links = parse_link(name, shape); links) {
+      link = links->front();
+    }
+    if (!term.topology().has_cable(link.from, link.to)) {
+      return Error{ErrorCode::kInvalid,
+                   "name a host of this fabric, or a link such as leaf3>spine7"};
+    }
+    view = cable_view(term, shape, link, now);
+    return {};
+  });
+  if (!found) return found.error();
   return view;
 }
 

@@ -34,6 +34,9 @@ class OperatorApi {
 
   // If `fresh`, every node is asked first.
   Result<nlohmann::json> status(bool fresh);
+
+  // Of a link, or of a host's own cable.
+  Result<nlohmann::json> cable(const std::string& name);
   Result<nlohmann::json> trace(const std::string& from, const std::string& to);
 
   // Returns when every host has confirmed the change, or names those that have not.

@@ -72,6 +72,7 @@ http::Response answer(const http::Request& request, OperatorApi& api, const std:
   if (route == "GET /metrics") return reply(api.metrics(), "text/plain; version=0.0.4");
   if (route == "GET /api/controller") return reply(api.state());
   if (route == "GET /api/status") return reply(api.status(request.query.contains("fresh")));
+  if (route == "GET /api/cable") return reply(api.cable(http::value_of(request.query, "of")));
   if (route == "GET /api/trace") {
     return reply(
         api.trace(http::value_of(request.query, "from"), http::value_of(request.query, "to")));

@@ -4,7 +4,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <cmath>
 
 #include "config/units.h"
 #include "controller/api.h"
@@ -18,11 +17,6 @@ namespace weft {
 namespace {
 
 using nlohmann::json;
-
-double unix_time(Instant time) {
-  const std::chrono::duration<double> wall = std::chrono::system_clock::now().time_since_epoch();
-  return wall.count() - to_seconds(clock_now() - time);
-}
 
 json problems_view(const LeaderTerm& term, Instant now) {
   json list = json::array();
@@ -65,7 +59,8 @@ json operations_view(const LeaderTerm& term, const Shape& shape, Instant now) {
     }
     list.push_back({{"group", fmt::format("{:016x}", operation.key.first)},
                     {"sequence", operation.key.second},
-                    {"description", operation.description},
+                    {"job", operation.job},
+                    {"description", label_of(operation.job, operation.description)},
                     {"hosts", operation.hosts},
                     {"bytes_done", operation.bytes_done},
                     {"bytes_in_all", operation.bytes_in_all},
@@ -106,7 +101,8 @@ json hosts_by(const std::string& (pb::Telemetry::*read)() const, const LeaderTer
 json steps_view(const TelemetryStore& telemetry) {
   json list = json::array();
   for (const StepView* step : telemetry.steps_in_order()) {
-    list.push_back({{"description", step->description},
+    list.push_back({{"job", step->job},
+                    {"description", label_of(step->job, step->description)},
                     {"ended", unix_time(step->ended)},
                     {"seconds", step->longest_seconds},
                     {"seconds_after_last_entry", step->shortest_seconds},
@@ -118,17 +114,29 @@ json steps_view(const TelemetryStore& telemetry) {
   return list;
 }
 
-// By leaf and then spine. Null where there is no cable, or the sending switch is not answering.
-json load_view(const LeaderTerm& term, bool upwards, Instant now) {
+// By leaf and then spine.
+json load_view(const Topology& topology, const LinkLoads& loads, bool upwards) {
   json rows = json::array();
-  const std::vector<NodeId> spines = term.topology().spines();
-  for (const NodeId leaf : term.topology().leaves()) {
+  const std::vector<NodeId> spines = topology.spines();
+  for (const NodeId leaf : topology.leaves()) {
     json row = json::array();
     for (const NodeId spine : spines) {
-      const Link link = upwards ? Link{leaf, spine} : Link{spine, leaf};
-      const PortView* port = term.telemetry().port(link);
-      const bool known = port != nullptr && !term.liveness(link.from).is_silent(now);
-      row.push_back(known ? json(std::round(port->load * 1000) / 1000) : json());
+      row.push_back(or_null(loads.of(upwards ? Link{leaf, spine} : Link{spine, leaf})));
+    }
+    rows.push_back(std::move(row));
+  }
+  return rows;
+}
+
+// By leaf.
+json host_cables_view(const Topology& topology, const LinkLoads& loads) {
+  json rows = json::array();
+  for (const NodeId leaf : topology.leaves()) {
+    json row = json::array();
+    for (const NodeId host : topology.hosts_on(leaf)) {
+      row.push_back({{"host", host.name()},
+                     {"up", or_null(loads.of({host, leaf}))},
+                     {"down", or_null(loads.of({leaf, host}))}});
     }
     rows.push_back(std::move(row));
   }
@@ -202,6 +210,15 @@ json path_view(const std::vector<NodeId>& nodes) {
 
 }  // namespace
 
+double unix_time(Instant time) {
+  const std::chrono::duration<double> wall = std::chrono::system_clock::now().time_since_epoch();
+  return wall.count() - to_seconds(clock_now() - time);
+}
+
+std::string label_of(const std::string& job, const std::string& description) {
+  return job.empty() ? description : job + ": " + description.substr(0, description.rfind(" ("));
+}
+
 json controller_view(Controller& controller, NodeId self, Instant now) {
   const LeaderTerm* term = controller.term(now);
   const ControllerState summary = controller.state();
@@ -226,6 +243,8 @@ json drains_view(const FabricConfig& config) {
 
 json status_view(const LeaderTerm& term, const Settings& settings, Instant now) {
   const Shape& shape = settings.shape;
+  const Topology& topology = term.topology();
+  const LinkLoads loads(term, now);
   json events = json::array();
   for (const Incident& event : term.telemetry().events()) {
     events.push_back({{"time", unix_time(event.time)}, {"text", event.text}});
@@ -241,7 +260,9 @@ json status_view(const LeaderTerm& term, const Settings& settings, Instant now) 
           {"operations", operations_view(term, shape, now)},
           {"steps", steps_view(term.telemetry())},
           {"events", std::move(events)},
-          {"load", {{"up", load_view(term, true, now)}, {"down", load_view(term, false, now)}}}};
+          {"load",
+           {{"up", load_view(topology, loads, true)}, {"down", load_view(topology, loads, false)}}},
+          {"host_cables", host_cables_view(topology, loads)}};
 }
 
 json trace_view(const LeaderTerm& term, HostId from, HostId to) {

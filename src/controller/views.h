@@ -9,6 +9,16 @@
 
 namespace weft {
 
+double unix_time(Instant time);
+
+inline nlohmann::json or_null(std::optional<double> value) {
+  return value ? nlohmann::json(*value) : nlohmann::json();
+}
+
+// An operation as operators are shown it. The hash of a group's placement serves only to tell jobs
+// apart, so a job's name takes its place.
+std::string label_of(const std::string& job, const std::string& description);
+
 nlohmann::json controller_view(Controller& controller, NodeId self, Instant now);
 nlohmann::json status_view(const LeaderTerm& term, const Settings& settings, Instant now);
 nlohmann::json trace_view(const LeaderTerm& term, HostId from, HostId to);

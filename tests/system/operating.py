@@ -1,15 +1,21 @@
 """What the tests of the controller and of the operators' tools share."""
 import json
 import random
+import re
+import subprocess
 import threading
 import time
 import urllib.error
+import urllib.parse
 import urllib.request
+from pathlib import Path
 
 import numpy as np
 
 from c_api import OK, RING, SUM, Library
 from fabrics import PATIENCE, wait_for
+
+PROMETHEUS = Path(__file__).resolve().parents[2] / "deploy/prometheus"
 
 
 class Job:
@@ -111,3 +117,21 @@ def request(url, body=None, headers=None):
 def free_address():
     """A port on a loopback address drawn at random, so that tests can run side by side."""
     return f"127.{random.randrange(1, 255)}.{random.randrange(255)}.{random.randrange(1, 255)}:12379"
+
+
+def start_prometheus(fabric, tmp_path):
+    """Has it scrape the fabric's controller. Returns a function that gives a query's results."""
+    page, address = page_of(fabric), free_address()
+    configuration = (PROMETHEUS / "prometheus.yml").read_text().replace("15s", "500ms")
+    configuration = configuration.replace("alerts.yml", str(PROMETHEUS / "alerts.yml"))
+    configuration = re.sub(r"127\.0\.0\.1:\d+", urllib.parse.urlparse(page).netloc, configuration)
+    (tmp_path / "prometheus.yml").write_text(configuration)
+    fabric.spawn("prometheus", f"--config.file={tmp_path}/prometheus.yml",
+                 f"--storage.tsdb.path={tmp_path}/series", f"--web.listen-address={address}",
+                 stderr=subprocess.DEVNULL)
+
+    def query(expression):
+        code, text = request(f"http://{address}/api/v1/query?query={urllib.parse.quote(expression)}")
+        return code == 200 and json.loads(text)["data"]["result"]
+
+    return query

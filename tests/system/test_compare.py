@@ -50,6 +50,15 @@ def test_the_table_has_every_policy_on_every_seed(program, tmp_path):
     assert len(re.findall(r'<polyline class="load faulty"', dom)) == len(POLICIES)
     assert '<rect class="undetected"' in dom
 
+    rows = [re.findall(r">([^<]+)</t[hd]>", line) for line in re.findall(r"<tr>.*?</tr>", dom)[1:]]
+    assert [cells[0] for cells in rows] == POLICIES
+    assert rows[POLICIES.index("spray")][:3] == row[:3]
+    assert len({cells[-1] for cells in rows}) == len(POLICIES) and all(len(cells) == 7 for cells in rows)
+    for section in "loads", "faults":
+        plots = re.findall(r"<svg.*?</svg>", dom.split(f'id="{section}"')[1].split("</section>")[0])
+        ticks = {tuple(re.findall(r'<text[^>]*>[\d.]+(?:%| \w+)?</text>', plot)) for plot in plots}
+        assert len(plots) >= len(POLICIES) and len(ticks) == 1 and ticks.pop()
+
 
 def test_a_failed_step_shows_in_the_table_and_the_status(program, tmp_path):
     done = subprocess.run([program, "compare", write_scenario(tmp_path, [SHIFT], **FABRIC),

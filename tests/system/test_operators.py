@@ -3,15 +3,13 @@ import json
 import re
 import subprocess
 import urllib.parse
-from pathlib import Path
 
 import pytest
 
 from fabrics import PATIENCE, wait_for
-from operating import (Job, free_address, page_of, path_states, request, status_of,
+from operating import (PROMETHEUS, Job, page_of, path_states, request, start_prometheus, status_of,
                        wait_for_status)
 
-DEPLOY = Path(__file__).resolve().parents[2] / "deploy/prometheus"
 STRIPED = [0, 2, 1, 3]
 
 
@@ -200,24 +198,12 @@ def test_the_page_in_chromium(fabric, tmp_path):
 
 
 def test_the_alert_rules():
-    subprocess.run(["promtool", "check", "config", DEPLOY / "prometheus.yml"], check=True)
-    subprocess.run(["promtool", "test", "rules", DEPLOY / "alerts_test.yml"], check=True)
+    subprocess.run(["promtool", "check", "config", PROMETHEUS / "prometheus.yml"], check=True)
+    subprocess.run(["promtool", "test", "rules", PROMETHEUS / "alerts_test.yml"], check=True)
 
 
 def test_prometheus_scrapes_it_and_raises_an_alert(fabric, tmp_path):
-    page, address = page_of(fabric), free_address()
-    configuration = (DEPLOY / "prometheus.yml").read_text().replace("15s", "500ms")
-    configuration = configuration.replace("alerts.yml", str(DEPLOY / "alerts.yml"))
-    configuration = re.sub(r"127\.0\.0\.1:\d+", urllib.parse.urlparse(page).netloc, configuration)
-    (tmp_path / "prometheus.yml").write_text(configuration)
-    fabric.spawn("prometheus", f"--config.file={tmp_path}/prometheus.yml",
-                 f"--storage.tsdb.path={tmp_path}/series", f"--web.listen-address={address}",
-                 stderr=subprocess.DEVNULL)
-
-    def query(expression):
-        code, text = request(f"http://{address}/api/v1/query?query={urllib.parse.quote(expression)}")
-        return code == 200 and json.loads(text)["data"]["result"]
-
+    page, query = page_of(fabric), start_prometheus(fabric, tmp_path)
     with Job(fabric, STRIPED):
         fabric.run("fault", "degrade", "leaf1>spine0", "--share", 0.25)
         fabric.run("fault", "down", "leaf0>spine1")
@@ -226,5 +212,5 @@ def test_prometheus_scrapes_it_and_raises_an_alert(fabric, tmp_path):
         wait_for(lambda: query('rate(weft_host_sent_bytes_total{node="host3"}[1m]) > 0'), "traffic")
         metrics = request(page + "metrics")[1]
     subprocess.run(["promtool", "check", "metrics"], input=metrics, text=True, check=True)
-    for name in set(re.findall(r"weft_\w+", (DEPLOY / "alerts.yml").read_text())):
+    for name in set(re.findall(r"weft_\w+", (PROMETHEUS / "alerts.yml").read_text())):
         assert f"\n{name}" in metrics, "an alert rule reads a metric that is not there"

@@ -59,6 +59,7 @@ class RankProcess {
     join_status_ = status_of(weft_connect(rank_->role.socket().c_str(), &rank_->client));
     if (!join_status_) return reconnect_.set(clock_now() + kReconnectPeriod);
     if (rank_->job().durable) return;
+    weft_name_job(rank_->client, rank_->job().name.c_str());
     join_status_ = allocate();
     if (join_status_) join_status_ = form_group();
     if (join_status_ && step_) join_status_ = task_->prepare(*step_);

@@ -151,6 +151,7 @@ struct Gathered {
     const double idle = report.idle_seconds();
     operation.idle_seconds = operation.hosts++ == 0 ? idle : std::min(idle, operation.idle_seconds);
     operation.description = report.description();
+    if (operation.job.empty()) operation.job = report.job();
     operation.bytes_done += report.bytes_done();
     operation.bytes_in_all += report.bytes_in_all();
     entered.insert(host);

@@ -52,6 +52,7 @@ struct Awaited {
 
 struct OpenOperation {
   TelemetryStore::StepKey key;
+  std::string job;
   std::string description;
   int hosts = 0;
   uint64_t bytes_done = 0;

@@ -74,4 +74,15 @@ std::vector<Incident> EventLog::incidents() const {
   return all;
 }
 
+std::vector<Incident> EventLog::incidents_about(Link cable) const {
+  const std::set<Link> subjects = {cable, cable.reversed(), {cable.from, {}}, {cable.to, {}}};
+  std::vector<Incident> found;
+  for (const Entry& entry : entries_) {
+    std::ranges::copy_if(entry.incidents, std::back_inserter(found),
+                         [&](const Incident& each) { return subjects.contains(each.subject); });
+  }
+  std::ranges::stable_sort(found, {}, &Incident::time);
+  return found;
+}
+
 }  // namespace weft

@@ -12,6 +12,7 @@ namespace weft {
 struct Incident {
   Instant time;
   std::string text;
+  Link subject;  // A link, or a node as `from` alone. Neither for the fabric as a whole.
 };
 
 // The fabric's recent events, for operators.
@@ -31,6 +32,9 @@ class EventLog {
 
   // The oldest first.
   std::vector<Incident> incidents() const;
+
+  // Those of a cable and of the nodes at its ends, one by one.
+  std::vector<Incident> incidents_about(Link cable) const;
 
  private:
   // One incident, or the same change on several of a switch's links.

@@ -11,6 +11,9 @@ namespace {
 // Telemetry costs the same however large the fabric is: more hosts are each asked less often.
 constexpr size_t kHostsInSweep = 256;
 
+// Ten minutes at the usual period, which is 10 MB for 2,048 hosts.
+constexpr size_t kSweepsRemembered = 600;
+
 bool avoids(const Path& path, const std::set<Link>& links) {
   return std::ranges::none_of(path.links(), [&](Link link) { return links.contains(link); });
 }
@@ -58,8 +61,9 @@ LeaderTerm::LeaderTerm(const Settings& settings, const Topology& topology, NodeI
       next_publication_(now),
       next_sweep_(telemetry_period > 0s ? now + telemetry_period : kNever) {
   if (saved == ControlStore::kNewFabric) publisher_.start_new_fabric();
-  if (const auto record = read_record(saved, shape_))
+  if (const auto record = read_record(saved, shape_)) {
     publisher_.learn(record->config, record->plan);
+  }
   follow_topology(now);
 }
 
@@ -142,6 +146,8 @@ void LeaderTerm::expire(Instant now, Ring<ControlMessage>& outbox) {
 
 void LeaderTerm::sweep(Instant now) {
   next_sweep_ = now + telemetry_period_;
+  if (load_history_.size() == kSweepsRemembered) load_history_.pop_front();
+  load_history_.emplace_back(*this, now);
   switch_poller_.poll_all(now);
   const std::vector<NodeId>& hosts = poller_.hosts();
   for (size_t count = 0; count < std::min(kHostsInSweep, hosts.size()); ++count) {
@@ -223,7 +229,8 @@ Status LeaderTerm::set_drained(std::span<const Drain> drains, bool drained, bool
   if (!status) return status;
   for (const Drain& drain : drains) {
     telemetry_.note(
-        fmt::format("an operator {} {}", drained ? "drained" : "undrained", drain.name()), now);
+        fmt::format("an operator {} {}", drained ? "drained" : "undrained", drain.name()), now,
+        {drain.from, drain.to});
   }
   poller_.distribute(now);
   return {};

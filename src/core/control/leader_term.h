@@ -1,8 +1,10 @@
 #pragma once
 
+#include <deque>
 #include <span>
 
 #include "core/control/config_publisher.h"
+#include "core/control/link_loads.h"
 #include "core/control/load_relay.h"
 #include "core/control/poller.h"
 #include "core/control/switch_poller.h"
@@ -58,6 +60,7 @@ class LeaderTerm {
   const WrittenSettings& written_settings() const { return written_settings_; }
   const Poller& poller() const { return poller_; }
   const TelemetryStore& telemetry() const { return telemetry_; }
+  const std::deque<LinkLoads>& load_history() const { return load_history_; }
   const Status& last_save() const { return last_save_; }
 
  private:
@@ -81,6 +84,7 @@ class LeaderTerm {
   Poller poller_;
   SwitchPoller switch_poller_;
   TelemetryStore telemetry_;
+  std::deque<LinkLoads> load_history_;  // One for each recent sweep, the oldest first.
   LoadRelay loads_;
   CablingVersion followed_;  // What the pollers and the telemetry go by.
 

@@ -28,6 +28,7 @@ class RankDirectory {
 
   // Empty for an unknown group.
   virtual std::vector<int> ranks_on(GroupId group, HostId host) const = 0;
+  virtual std::string job_of(GroupId group) const = 0;
 };
 
 }  // namespace weft

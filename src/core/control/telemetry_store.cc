@@ -88,7 +88,7 @@ void TelemetryStore::follow_topology() {
 void TelemetryStore::take_answer(NodeId node, pb::Answer&& answer, Instant now) {
   NodeView& view = nodes_[node];
   if (view.incarnation != answer.incarnation()) {
-    if (view.incarnation != 0) note(node.name() + " has restarted", now);
+    if (view.incarnation != 0) note(node.name() + " has restarted", now, {node, {}});
     view = {.incarnation = answer.incarnation()};
   }
   if (answer.has_trace()) {
@@ -97,6 +97,7 @@ void TelemetryStore::take_answer(NodeId node, pb::Answer&& answer, Instant now) 
   }
   if (!answer.has_telemetry()) return;
   take_ports(node, answer.telemetry(), now);
+  take_traffic(node, answer.telemetry());
   take_links(node, answer.telemetry(), now);
   take_losses(node, answer.telemetry(), now);
   take_steps(node, answer.telemetry(), now);
@@ -111,7 +112,7 @@ void TelemetryStore::take_counters(NodeId node, const pb::Telemetry& fresh, Inst
   const double uptime_before = view.telemetry.uptime_seconds();
   if (view.reported &&
       fresh.uptime_seconds() < std::max(uptime_before, to_seconds(now - *view.reported) - 1)) {
-    note(node.name() + " has restarted", now);
+    note(node.name() + " has restarted", now, {node, {}});
     view = {};
   }
   take_ports(node, fresh, now);
@@ -137,8 +138,29 @@ void TelemetryStore::take_ports(NodeId node, const pb::Telemetry& fresh, Instant
     if (rate_is_known_) measure_speed(port);
     if (port.is_slow() == was_slow) continue;
     port.slow_since = now;
-    note(link.name() + (was_slow ? " has its speed back" : " " + describe_speed(port)), now);
+    note(link.name() + (was_slow ? " has its speed back" : " " + describe_speed(port)), now, link);
   }
+}
+
+void TelemetryStore::take_traffic(NodeId host, const pb::Telemetry& fresh) {
+  NodeView& view = nodes_[host];
+  const double seconds = fresh.uptime_seconds() - view.telemetry.uptime_seconds();
+  if (!view.reported || !(seconds > 0) || !topology_.contains(host)) return;
+  view.load_per_byte = 1 / seconds / link_rate_.bytes_per_second();
+  view.traffic = traffic_between(view.telemetry, fresh, link_numbers_);
+  for (const auto& [link, bytes] : view.traffic) bytes_towards_[link] += bytes;
+
+  const uint64_t before = view.telemetry.transport().bytes_received();
+  const uint64_t received = std::max(fresh.transport().bytes_received(), before) - before;
+  view.received_load = static_cast<double>(received) * view.load_per_byte;
+  if (const auto last_hop = link_numbers_.of({topology_.leaf_of(host.index()), host})) {
+    bytes_towards_[*last_hop] += received;
+  }
+}
+
+uint64_t TelemetryStore::bytes_sent_towards(Link link) const {
+  const std::optional<size_t> number = link_numbers_.of(link);
+  return number ? bytes_towards_[*number] : 0;
 }
 
 // A link counts as slow only after two slow measurements in a row, since one stall of the sender
@@ -182,7 +204,7 @@ void TelemetryStore::take_links(NodeId node, const pb::Telemetry& fresh, Instant
 
 void TelemetryStore::note_change(const LinkView& view) {
   const LinkState& state = view.state;
-  Incident incident{view.since, state.link.name() + " " + describe_failure(state)};
+  Incident incident{view.since, state.link.name() + " " + describe_failure(state), state.link};
   if (state.condition == Condition::kHealthy) {
     events_.note(state.link, EventLog::LinkChange::kHealed, std::move(incident));
   } else if (carries_nothing(state) && !state.spares_small_packets) {
@@ -232,9 +254,11 @@ void TelemetryStore::take_steps(NodeId node, const pb::Telemetry& fresh, Instant
     step.longest_seconds = std::max<double>(step.longest_seconds, finished.seconds());
     step.ideal_seconds = std::max<double>(step.ideal_seconds, finished.ideal_seconds());
     if (step.description.empty()) step.description = finished.description();
+    if (step.job.empty()) step.job = finished.job();
     if (step.error.empty() && !finished.error().empty()) {
       step.error = finished.error();
-      note(fmt::format("an operation failed on {}: {}", node.name(), step.error), step.ended);
+      note(fmt::format("an operation failed on {}: {}", node.name(), step.error), step.ended,
+           {node, {}});
     }
   }
   while (steps_.size() > kMostSteps) {

@@ -10,6 +10,7 @@
 #include "core/control/event_log.h"
 #include "core/control/messages.pb.h"
 #include "core/control/node_table.h"
+#include "core/control/traffic.h"
 #include "core/settings/settings.h"
 #include "core/topology/link_state.h"
 
@@ -39,6 +40,11 @@ struct NodeView {
   // When this host was last seen to have lost more packets on paths through a link.
   std::map<Link, Instant> last_loss;
 
+  // Between a host's last two reports.
+  std::vector<LinkTraffic> traffic;
+  double load_per_byte = 0;
+  double received_load = 0;
+
   std::optional<Instant> traced;
   pb::Trace trace;
 };
@@ -51,6 +57,7 @@ struct LinkView {
 
 // One finished operation, put together from what each of its hosts said.
 struct StepView {
+  std::string job;
   std::string description;
   std::string error;
   Instant ended;
@@ -75,11 +82,17 @@ class TelemetryStore {
 
   void take_answer(NodeId node, pb::Answer&& answer, Instant now);
   void take_counters(NodeId node, const pb::Telemetry& fresh, Instant now);  // A switch's.
-  void note(std::string text, Instant time) { events_.note({time, std::move(text)}); }
+  void note(std::string text, Instant time, Link subject = {}) {
+    events_.note({time, std::move(text), subject});
+  }
 
   const NodeView& node(NodeId node) const { return nodes_[node]; }
   const PortView* port(Link link) const;
   std::vector<Link> measured_links() const;
+
+  // Since this store began, by the hosts' own counts. Only where switches are not polled.
+  uint64_t bytes_sent_towards(Link link) const;
+  const LinkNumbers& link_numbers() const { return link_numbers_; }
 
   // Links that hosts have ever reported as unwell.
   const std::map<Link, LinkView>& links() const { return links_; }
@@ -93,9 +106,11 @@ class TelemetryStore {
   std::vector<const StepView*> steps_in_order() const;
   const StepView* step(const StepKey& key) const;
   std::vector<Incident> events() const { return events_.incidents(); }
+  std::vector<Incident> events_about(Link cable) const { return events_.incidents_about(cable); }
 
  private:
   void take_ports(NodeId node, const pb::Telemetry& fresh, Instant now);
+  void take_traffic(NodeId host, const pb::Telemetry& fresh);
   void measure_speed(PortView& port) const;
   void take_links(NodeId node, const pb::Telemetry& fresh, Instant now);
   void note_change(const LinkView& view);
@@ -109,7 +124,10 @@ class TelemetryStore {
   const bool rate_is_known_;
   const uint64_t bytes_to_tell_speed_;
 
+  const LinkNumbers link_numbers_{shape_};
+
   NodeTable<NodeView> nodes_;
+  std::vector<uint64_t> bytes_towards_ = std::vector<uint64_t>(link_numbers_.size());
   std::map<Link, LinkView> links_;
   std::map<StepKey, StepView> steps_;
   EventLog events_;

@@ -69,6 +69,7 @@ std::optional<Packet> Host::transmit(Instant now, Instant start) {
   if (packet && Freshness::is_dated(packet->kind)) freshness_.stamp(*packet, now);
   packets_in_a_row_ = packet ? packets_in_a_row_ + 1 : 0;
   if (packet) backlog_.count(packet->link_bytes(), packets_in_a_row_ > kLongestBurst, now);
+  if (packet) traffic_.count(*packet);
   return packet;
 }
 

@@ -6,6 +6,7 @@
 #include "core/control/durable_control_client.h"
 #include "core/control/operation_log.h"
 #include "core/control/rank_directory.h"
+#include "core/control/traffic.h"
 #include "core/files/file_service.h"
 #include "core/node/backlog_meter.h"
 #include "core/node/freshness.h"
@@ -132,6 +133,7 @@ class Host : private Reporter {
 
   OperationLog log_;
   BacklogMeter backlog_;
+  TrafficMeter traffic_{settings_};
   Discards discards_;
   std::string key_fingerprint_;
   uint64_t packets_in_a_row_ = 0;

@@ -139,6 +139,7 @@ void Host::report(pb::Telemetry& telemetry, Instant now) const {
   if (counters().lost_packets > 0) report_losses(steering_.paths(), telemetry);
   report_links(steering_.links(), own_leaf, now, telemetry);
   log_.report(telemetry, now);
+  traffic_.report(telemetry);
 
   for (OperationReport& operation : longest_idle(operations(now))) {
     pb::Telemetry::Unfinished& out = add_unfinished(operation, telemetry);
@@ -159,6 +160,8 @@ void Host::report(pb::Telemetry& telemetry, Instant now) const {
         .mutable_own_ranks_missing()
         ->Add(missing, missing + std::min<int64_t>(std::ssize(gathering.waiting_for), kMostRanks));
   }
+  for (auto& each : *telemetry.mutable_unfinished()) each.set_job(ranks_->job_of(each.group()));
+  for (auto& each : *telemetry.mutable_finished()) each.set_job(ranks_->job_of(each.group()));
 }
 
 void Host::trace(LeafId leaf, pb::Trace& trace) const {

@@ -110,6 +110,11 @@ std::vector<Gathering> GroupTable::gatherings(Instant now) const {
   return gatherings;
 }
 
+std::string GroupTable::job_of(GroupId group) const {
+  const auto entry = groups_.find(group);
+  return entry == groups_.end() ? std::string() : entry->second.group->job();
+}
+
 std::vector<int> GroupTable::ranks_on(GroupId group, HostId host) const {
   const auto entry = groups_.find(group);
   if (entry == groups_.end()) return {};

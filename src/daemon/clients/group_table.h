@@ -29,6 +29,7 @@ class GroupTable : public RankDirectory {
 
   std::vector<Gathering> gatherings(Instant now) const override;
   std::vector<int> ranks_on(GroupId group, HostId host) const override;
+  std::string job_of(GroupId group) const override;
 
  private:
   struct Entry {

@@ -39,6 +39,12 @@ class LocalGroup {
   GroupId id() const { return id_; }
   const Roster& roster() const { return *roster_; }
 
+  // For operators. The latest name that any of its ranks here has given.
+  const std::string& job() const { return job_; }
+  void name_job(const std::string& name) {
+    if (!name.empty()) job_ = name;
+  }
+
   // Ranks. `rank` is one of this host's. Returns false if it is here, or has been.
   bool admit(int rank);
   void leave(int rank, Instant now);
@@ -83,6 +89,7 @@ class LocalGroup {
   Planner& planner_;
   GroupId id_;
   std::shared_ptr<const Roster> roster_;  // Shared with the planner's thread.
+  std::string job_;
   std::set<int> present_;
   std::set<int> departed_;
   Operations operations_;

@@ -45,6 +45,8 @@ bool Session::handle(Received& received, Instant now) {
     case MessageKind::kPing:
       ++account_->memory->table().heartbeat;
       return true;
+    case MessageKind::kNameJob:
+      return name_job(front);
     case MessageKind::kJoin:
       return join(message);
     case MessageKind::kRecall:
@@ -104,6 +106,17 @@ bool Session::greet(const Received& received) {
   return send_message(socket(), encode(welcome)) == Transfer::kDone;
 }
 
+// Names reach terminals and the labels of metrics, so only harmless characters are kept.
+bool Session::name_job(std::string_view name) {
+  job_ = name.substr(0, kLongestJobName);
+  for (char& letter : job_) {
+    const bool is_plain = std::isalnum(static_cast<unsigned char>(letter)) != 0;
+    if (!is_plain && letter != '.' && letter != '-') letter = '_';
+  }
+  for (const auto& [number, member] : members_) member.group->name_job(job_);
+  return true;
+}
+
 bool Session::join(std::string_view message) {
   const std::optional<Join> join = take<Join>(message);
   std::vector<HostId> hosts(message.size() / sizeof(HostId));
@@ -130,6 +143,7 @@ Status Session::admit(const Join& join, std::span<const HostId> hosts) {
   }
   Result<LocalGroup*> group = services_.groups.join(user_, join, hosts);
   if (!group) return group.error();
+  (*group)->name_job(job_);
   members_[join.member] = {*group, static_cast<int>(join.rank)};
   --budget.members;
   budget.roster_ranks -= std::ssize(hosts);

@@ -42,6 +42,7 @@ class Session {
   };
 
   bool greet(const Received& received);
+  bool name_job(std::string_view name);
   bool join(std::string_view message);
   bool recall(std::string_view message, Instant now);
   bool submit(std::string_view message, Instant now);
@@ -60,6 +61,7 @@ class Session {
   Services services_;
   std::shared_ptr<Account> account_;  // None before the greeting.
   std::map<MemberNumber, Member> members_;
+  std::string job_;
 };
 
 // Tells a client why it will not be served.

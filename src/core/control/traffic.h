@@ -1,0 +1,63 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "core/settings/settings.h"
+#include "core/wire/packet.h"
+
+// Where switches give the controller no counters, the load of their links is worked out from what
+// hosts have sent. A packet's address names every link that it will cross.
+
+namespace weft {
+
+namespace pb {
+class Telemetry;
+}
+
+// Numbers each direction of each link that a fabric of this shape could have. Those between
+// switches come first.
+class LinkNumbers {
+ public:
+  explicit LinkNumbers(const Shape& shape) : shape_(shape) {}
+
+  size_t between_switches() const { return size_t{2} * shape_.leaves * shape_.spines; }
+  size_t size() const { return between_switches() + size_t{2} * shape_.hosts(); }
+  std::optional<size_t> of(Link link) const;
+
+ private:
+  Shape shape_;
+};
+
+// In a host: the bytes that it has sent towards each link between switches.
+class TrafficMeter {
+ public:
+  // Counts nothing, and costs nothing, if the controller can ask the switches.
+  explicit TrafficMeter(const Settings& settings)
+      : numbers_(settings.shape),
+        bytes_(settings.polls_switches ? 0 : numbers_.between_switches()) {}
+
+  // May be called from any thread that sends.
+  void count(const Packet& packet) {
+    if (!bytes_.empty()) count_on_each_link(packet);
+  }
+  void report(pb::Telemetry& telemetry) const;
+
+ private:
+  void count_on_each_link(const Packet& packet);
+
+  LinkNumbers numbers_;
+  std::vector<std::atomic<uint64_t>> bytes_;
+};
+
+// What one host sent towards a link between its last two reports.
+struct LinkTraffic {
+  uint32_t link = 0;  // See LinkNumbers.
+  uint64_t bytes = 0;
+};
+std::vector<LinkTraffic> traffic_between(const pb::Telemetry& earlier, const pb::Telemetry& later,
+                                         const LinkNumbers& numbers);
+
+}  // namespace weft
