@@ -93,3 +93,5 @@ dead relays, digests, and catching up after a restart. Each of twelve rules take
 | `ACancellationWithoutAnAnswerFailsButStopsTheSender` | The send must now time out instead of being aborted, since its file may still appear; see [saved-and-superseded](saved-and-superseded.md#aborted-needs-the-receivers-word). |
 | soak: shared names | Stricter: a failed send must not follow a newer file that was moved away. Some seeds draw that case, and some a receiver with two to four places. |
 | soak: freshness | Excuses an old packet by the two hosts' true clock errors, not by one bound for all. That is stricter where clocks nearly agree, and lets seed 7552 pass: see [replays](replays.md#tests). |
+| soak: resumption, `resent_acked_bytes` | A host's acknowledged offsets are forgotten when its operation changes its plan, since the new streams carry other bytes ([slow-cables](slow-cables.md)). |
+| soak: participation | A change of plan clears which streams were accepted, so those of the new plan must be. Stricter too: all hosts that succeed must have run one plan. |

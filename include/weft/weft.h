@@ -169,9 +169,13 @@ typedef enum weft_reduction {
 } weft_reduction;
 
 typedef enum weft_algorithm {
-  WEFT_AUTO = 0, /* Follows the topology and the size. */
+  /* Follows the topology and the size, and spares hosts whose cables are slow. All ranks get equal
+   * bits, but while a cable is slow a floating-point sum may be rounded differently. */
+  WEFT_AUTO = 0,
   WEFT_RING = 1,
-  WEFT_HALVING_DOUBLING = 2
+  WEFT_HALVING_DOUBLING = 2,
+  /* As WEFT_AUTO, but it waits for slow cables, and so gives the same bits on every run. */
+  WEFT_AUTO_FIXED = 3
 } weft_algorithm;
 
 /* Every rank starts the same collectives in the same order. Counts are in elements. An input and

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <climits>
 #include <cstdint>
 #include <map>
 #include <tuple>
@@ -25,6 +26,12 @@ class ResendMeter {
     if (known == acknowledged_.end() || known->second <= offset) return;
     resent_bytes_ += known->second - offset;
     known->second = offset;
+  }
+
+  // The operation starts again under another plan, whose streams carry other bytes.
+  void forget(HostId host, uint64_t group, uint64_t sequence) {
+    acknowledged_.erase(acknowledged_.lower_bound({host, group, sequence, 0}),
+                        acknowledged_.upper_bound({host, group, sequence, INT_MAX}));
   }
 
   uint64_t resent_bytes() const { return resent_bytes_; }

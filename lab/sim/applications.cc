@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "core/collective/rank_records.h"
+#include "core/collective/relief_choice.h"
 #include "lab/sim/checking_storage.h"
 #include "lab/sim/real_memory.h"
 
@@ -65,7 +66,15 @@ void Applications::submit_to(Host& host, Instant now) {
 void Applications::submit(Running& running, Host& host, Instant now) {
   const Task& task = *running.task;
   if (task.durable) return send_file(task, host, now);
-  Result<Schedule> schedule = plan(task.collective, *task.roster, self_, context_.settings);
+  const Settings& settings = context_.settings;
+  const auto advise_relief = [this, &task, &host](double part_left) {
+    return advise(task, host, part_left);
+  };
+  if (!running.relief && may_relieve(task.collective, *task.roster, settings)) {
+    running.relief = advise_relief(1);
+  }
+  Result<Schedule> schedule =
+      plan(task.collective, *task.roster, self_, settings, running.relief.value_or(Relief()));
   if (!schedule) {
     complete(Completion{task.id, schedule.error()}, now);
     return;
@@ -82,10 +91,29 @@ void Applications::submit(Running& running, Host& host, Instant now) {
                   .hosts = task.roster->hosts(),
                   .schedule = std::move(*schedule),
                   .timeout = task.timeout,
+                  .relief = running.relief,
+                  .advise_relief = advise_relief,
                   .participants = running.participants.get()};
   request.storage = &running.memory->attach(request.schedule);
   if (context_.watcher != nullptr) context_.watcher->submitted(self_, request, now);
   host.submit(std::move(request), clock_.read(now));
+}
+
+Relief Applications::advise(const Task& task, const Host& host, double part_left) {
+  if (task.opinions.empty()) {
+    return choose_relief(task.collective, *task.roster, context_.settings, host.link_states(),
+                         part_left);
+  }
+  return task.opinions[mix(mix(task.data_seed, self_), ++opinions_drawn_) % task.opinions.size()];
+}
+
+void Applications::replan(const OperationId& id, const Relief& relief, Host& host, Instant now) {
+  Running& running = running_.at(id);
+  running.relief = relief;
+  running.deliveries.clear();
+  running.memory->forget_progress();
+  if (context_.watcher != nullptr) context_.watcher->replanned(self_, id, now);
+  submit(running, host, now);
 }
 
 void Applications::send_file(const Task& task, Host& host, Instant now) {

@@ -26,6 +26,7 @@ class Applications {
   // Hands in the tasks that the daemon has not been given since it last started.
   void submit_to(Host& host, Instant now);
   void complete(const Completion& completion, Instant now);
+  void replan(const OperationId& id, const Relief& relief, Host& host, Instant now);
   void complete(const FileCompletion& completion, Instant now);
 
   void daemon_died();
@@ -54,12 +55,14 @@ class Applications {
     std::shared_ptr<Member> member;
     std::vector<uint64_t> deliveries;
     std::unique_ptr<Participants> participants;
+    std::optional<Relief> relief;    // Chosen once, and kept through restarts of the daemon.
     Instant waiting_since = kNever;  // Set once the daemon is found to be away.
     bool has_ended = false;          // For the application, though not yet for the daemon.
   };
 
   std::shared_ptr<Member> join(const Task& task);
   void submit(Running& running, Host& host, Instant now);
+  Relief advise(const Task& task, const Host& host, double part_left);
   void send_file(const Task& task, Host& host, Instant now);
   void end(Running& running, Status status, Instant now);
 
@@ -72,6 +75,7 @@ class Applications {
   std::vector<OperationId> unsubmitted_;
   std::map<GroupId, std::shared_ptr<Member>> members_;
   uint64_t members_made_ = 0;
+  uint64_t opinions_drawn_ = 0;
   bool must_replay_successes_ = false;
 };
 

@@ -19,6 +19,10 @@ class CheckingStorage final : public TaskMemory, public Storage {
   CheckingStorage(const Task& task, HostId host, int slot_bytes);
 
   Storage& attach(const Schedule& schedule) override;
+  void forget_progress() override {
+    incoming_.clear();
+    last_stream_ = -1;
+  }
   std::optional<std::string> find_flaw() const override;
 
   Payload read(const Range& range, uint64_t at, int length) override;

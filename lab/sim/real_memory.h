@@ -11,6 +11,7 @@ class RealMemory final : public TaskMemory {
   RealMemory(const Task& task, HostId host, int slot_bytes);
 
   Storage& attach(const Schedule& schedule) override;
+  void forget_progress() override { progress_.clear(); }
   std::optional<std::string> find_flaw() const override;
 
  private:

@@ -64,7 +64,13 @@ void SimulatedHost::work() {
     if (packet) send(0, std::move(*packet), now_);
   }
   while (const auto completion = host_->take_completion()) {
-    applications_.complete(*completion, now_);
+    if (completion->superseded_by) {
+      if (resends_) resends_->forget(self_.index(), completion->id.group, completion->id.sequence);
+      applications_.replan(completion->id, *completion->superseded_by, *host_, now_);
+      may_have_packet_ = true;
+    } else {
+      applications_.complete(*completion, now_);
+    }
   }
   while (const auto completion = host_->files().take_completion()) {
     applications_.complete(*completion, now_);

@@ -27,6 +27,9 @@ struct Task {
   // and how many each member may have had. A right result is made of one input from each member.
   int edition = 0;
   std::vector<int> editions;  // By member. Empty if each has one.
+
+  // If there are any, a host that is to choose a relief draws one of these, whatever it believes.
+  std::vector<Relief> opinions;
 };
 
 // A send involves the hosts of two ranks, and anything else the whole group.
@@ -63,6 +66,9 @@ class TaskMemory {
 
   // Called again after each restart of the daemon. The storage is valid until the next call.
   virtual Storage& attach(const Schedule& schedule) = 0;
+
+  // For another plan. What the last one has written stays where it is.
+  virtual void forget_progress() = 0;
 
   // What is wrong with a result that was reported as good.
   virtual std::optional<std::string> find_flaw() const = 0;

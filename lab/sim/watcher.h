@@ -47,6 +47,8 @@ class Watcher {
 
   // Again after each restart of the daemon.
   virtual void submitted(HostId /*host*/, const Request& /*request*/, Instant /*now*/) {}
+  // The host gives up its plan for a greater one, which it is about to submit.
+  virtual void replanned(HostId /*host*/, const OperationId& /*operation*/, Instant /*now*/) {}
   virtual void completed(HostId /*host*/, const Completion& /*completion*/, Instant /*now*/) {}
 };
 

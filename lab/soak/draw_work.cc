@@ -42,7 +42,7 @@ class WorkDrawer {
           random_, {kAllReduce, kAllReduce, kAllReduce, kAllReduce, kReduceScatter, kAllGather,
                     kBroadcast, kAllToAll, kBarrier, kSend, kPermutation, kGather});
       if (collective.kind == kSend && roster.members() > 2) continue;
-      collective.algorithm = static_cast<Algorithm>(random_.below(count_algorithms()));
+      collective.algorithm = draw_algorithm();
       collective.root = between(random_, 0, ranks - 1);
       collective.peer = between(random_, 0, ranks - 1);
       const bool is_sum = collective.kind == kAllReduce || collective.kind == kReduceScatter;
@@ -94,10 +94,11 @@ class WorkDrawer {
     return edge < 0.3 ? (bytes / slot + 1) * slot : bytes;
   }
 
-  static int count_algorithms() {
-    int count = 0;
-    while (!name_of(static_cast<Algorithm>(count)).empty()) ++count;
-    return count;
+  // kAutoFixed has no plan that kAuto lacks.
+  Algorithm draw_algorithm() {
+    using enum Algorithm;
+    return one_of(random_,
+                  {kAuto, kRing, kHalvingDoubling, kRecursiveDoubling, kCirculant, kTwoLevel});
   }
 
   const Plan& plan_;

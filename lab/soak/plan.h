@@ -92,6 +92,10 @@ struct Plan {
 
 Plan draw_plan(uint64_t seed);
 
+// Another family of seeds, whose hosts start their all-reduces with different plans, change their
+// minds and restart, on top of all the usual faults.
+Plan draw_disputed_plan(uint64_t seed);
+
 // A seed's faults and work, with applications and operators that behave.
 Plan draw_well_behaved_plan(uint64_t seed);
 

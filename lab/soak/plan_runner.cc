@@ -68,6 +68,7 @@ class PlanRunner final : private sim::Watcher {
 
  private:
   void fabric_up(Instant origin) override { state_.origin = origin; }
+  void replanned(HostId, const OperationId&, Instant) override { ++outcome_.changes_of_plan; }
 
   // Returns when every host has come to the end of each session, or to its first failure there.
   void play(const std::vector<Session>& sessions, Instant origin) {

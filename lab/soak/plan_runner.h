@@ -16,6 +16,7 @@ struct Outcome {
   uint64_t tasks_failed = 0;     // Explicitly, and for an allowed reason.
   uint64_t data_packets = 0;
   uint64_t replays = 0;
+  uint64_t changes_of_plan = 0;
   Duration ended_at{};
 };
 

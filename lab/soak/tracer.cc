@@ -17,6 +17,12 @@ class Tracer final : public Checker {
     say(now, fmt::format("host{} begins {:x}/{}", host, task.id.group, task.id.sequence));
   }
 
+  void submitted(HostId host, const Request& request, Instant now) override {
+    if (!request.relief) return;
+    say(now, fmt::format("host{} plans {:x}/{} to relieve [{}]", host, request.id.group,
+                         request.id.sequence, fmt::join(request.relief->hosts, " ")));
+  }
+
   void task_ended(const sim::Ending& ending) override {
     say(ending.time, fmt::format("host{} ends {:x}/{}: {}", ending.host, ending.task->id.group,
                                  ending.task->id.sequence,

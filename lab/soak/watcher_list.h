@@ -42,6 +42,9 @@ class WatcherList final : public sim::Watcher {
   void file_renamed(HostId host, const MemoryDisk::Renaming& renaming, Instant now) override {
     tell(&Watcher::file_renamed, host, renaming, now);
   }
+  void replanned(HostId host, const OperationId& operation, Instant now) override {
+    tell(&Watcher::replanned, host, operation, now);
+  }
   void submitted(HostId host, const Request& request, Instant now) override {
     tell(&Watcher::submitted, host, request, now);
   }

@@ -16,7 +16,7 @@ if TYPE_CHECKING:
 
 # Both are in the order of their C enumerations.
 Reduction = Literal["sum", "average", "product", "min", "max"]
-Algorithm = Literal["auto", "ring", "halving-doubling"]
+Algorithm = Literal["auto", "ring", "halving-doubling", "auto-fixed"]
 
 
 def _code_of(choice: str, choices: object) -> int:
@@ -51,7 +51,10 @@ class Group:
         op: Reduction = "sum",
         algorithm: Algorithm = "auto",
     ) -> Request[Array]:
-        """Reduces every rank's array, in place unless `out` is given. All get the same bits."""
+        """Reduces every rank's array, in place unless `out` is given. All get the same bits.
+
+        While a host's cable is slow, "auto" adds in another order. "auto-fixed" never does.
+        """
         source = as_input(array)
         output = Output(array if out is None else out, source.dtype, source.size)
         elements = elements_of(source, reduced=True)

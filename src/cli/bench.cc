@@ -169,8 +169,10 @@ Action declare(CLI::App& bench) {
       ->check(CLI::PositiveNumber);
   command.add_option("-w,--warmups", method.warmups, "Untimed runs before those")
       ->check(CLI::NonNegativeNumber);
-  const std::map<std::string, int> algorithms{
-      {"auto", WEFT_AUTO}, {"ring", WEFT_RING}, {"halving-doubling", WEFT_HALVING_DOUBLING}};
+  const std::map<std::string, int> algorithms{{"auto", WEFT_AUTO},
+                                              {"ring", WEFT_RING},
+                                              {"halving-doubling", WEFT_HALVING_DOUBLING},
+                                              {"auto-fixed", WEFT_AUTO_FIXED}};
   command
       .add_option_function<std::string>(
           "--algorithm",

@@ -25,6 +25,11 @@ struct SoakOptions {
   uint64_t most_failures = 10;
   std::optional<uint64_t> replay;
   bool packets = false;
+  bool disputes = false;
+
+  soak::Plan draw(uint64_t seed) const {
+    return disputes ? soak::draw_disputed_plan(seed) : soak::draw_plan(seed);
+  }
 };
 
 // Formatted in advance, because formatting is not safe in a signal handler.
@@ -55,7 +60,7 @@ class Soak {
       if (failures_ >= options_.most_failures) return;
       const uint64_t seed = options_.first + index;
       crash_note = fmt::format("seed {} broke \"no crash\"\n", seed);
-      const soak::Plan plan = soak::draw_plan(seed);
+      const soak::Plan plan = options_.draw(seed);
       note(plan, soak::run_plan(plan));
     }
   }
@@ -67,6 +72,7 @@ class Soak {
     totals_.tasks_succeeded += outcome.tasks_succeeded;
     totals_.tasks_failed += outcome.tasks_failed;
     totals_.data_packets += outcome.data_packets;
+    totals_.changes_of_plan += outcome.changes_of_plan;
     totals_.replays += outcome.replays;
     if (outcome.violation) {
       ++failures_;
@@ -81,6 +87,7 @@ class Soak {
 
   void summarise() const {
     for (const auto& [kind, count] : faults_) fmt::print("{:>9}  {}\n", count, kind);
+    fmt::print("{:>9}  changes of plan\n", totals_.changes_of_plan);
     fmt::print("{} tasks succeeded and {} failed explicitly; {} data packets, {} replays\n",
                totals_.tasks_succeeded, totals_.tasks_failed, totals_.data_packets,
                totals_.replays);
@@ -126,12 +133,14 @@ Action declare(CLI::App& command) {
   command.add_option("--stop-after", options->most_failures, "Stop after so many have failed")
       ->check(CLI::PositiveNumber)
       ->capture_default_str();
+  command.add_flag("--disputes", options->disputes,
+                   "Draw all-reduces whose hosts disagree about which cables are slow");
   CLI::Option* one =
       command.add_option("--replay", options->replay, "Run one seed and print its events");
   command.add_flag("--packets", options->packets, "Print every packet too")->needs(one);
   return [options] {
     if (!options->replay) return Soak(*options).run();
-    return replay(soak::draw_plan(*options->replay),
+    return replay(options->draw(*options->replay),
                   options->packets ? soak::Detail::kPackets : soak::Detail::kEvents);
   };
 }

@@ -35,7 +35,7 @@ namespace {
 
 static_assert(static_cast<int>(Element::kByte) == WEFT_BYTES);
 static_assert(static_cast<int>(Reduction::kMax) == WEFT_MAX);
-static_assert(static_cast<int>(Algorithm::kHalvingDoubling) == WEFT_HALVING_DOUBLING);
+static_assert(static_cast<int>(Algorithm::kAutoFixed) == WEFT_AUTO_FIXED);
 static_assert(static_cast<int>(Slot::FileState::kSaved) == WEFT_FILE_SAVED);
 
 constexpr double kDefaultTimeoutSeconds = 10;

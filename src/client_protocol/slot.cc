@@ -12,7 +12,7 @@
 namespace weft::clients {
 
 void Slot::clear() {
-  schedule_fingerprint = 0;
+  plans = 0;
   incarnation = 0;
   state_ = kPending;
 }

@@ -48,8 +48,8 @@ class Slot {
   void sleep(Duration at_most);
   void wake();
 
-  // Names the schedule that the workspace's progress words belong to. Zero until they are cleared.
-  std::atomic<uint64_t> schedule_fingerprint;
+  // How many plans the operation has had. While it is zero, the workspace holds nothing of worth.
+  std::atomic<uint64_t> plans;
 
   // That of the host's ranks in the operation. Zero until it has started with this rank in it.
   std::atomic<uint64_t> incarnation;

@@ -8,7 +8,7 @@ local UDP_PORT, VERSION, HEADER_BYTES, NO_PATH = 22342, 3, 48, 0xffff
 local KINDS = { [0] = "data", "open", "ack", "abort", "message", "probe", "loss report", "notice",
                 "warning", "progress query", "progress report", "scout", "reference", "path check",
                 "challenge", "response" }
-local STANDINGS = { [0] = "open", "not submitted", "completed" }
+local STANDINGS = { [0] = "open", "not submitted", "completed", "disputed" }
 local TIERS = { "leaf", "spine", "controller" }
 
 local fields = {}

@@ -9,7 +9,8 @@ namespace weft::soak {
 namespace {
 
 // A success holds only for the very ranks that took part. Right bytes do not show that: a sender
-// has no output, and neither has a barrier.
+// has no output, and neither has a barrier. All that succeed have run one plan, which right bytes
+// do not show either, since whole numbers add up alike in any order.
 class Participation final : public Checker {
  public:
   explicit Participation(RunState& state) : Checker("participation", state) {}
@@ -21,9 +22,15 @@ class Participation final : public Checker {
     part.accepted.clear();
   }
 
+  void replanned(HostId host, const OperationId& id, Instant) override {
+    parts_[{id, host}].accepted.clear();
+  }
+
   void submitted(HostId host, const Request& request, Instant) override {
     Part& part = parts_[{request.id, host}];
     const Schedule& schedule = request.schedule;
+    part.relief = request.relief;
+    part.receivers.clear();
     for (int index = 0; index < std::ssize(schedule.outgoing); ++index) {
       const Stream& stream = schedule.outgoing[index];
       if (stream.ranges.empty()) continue;
@@ -48,6 +55,9 @@ class Participation final : public Checker {
       report_violation("{:x}/{} succeeded on host{}, but host{} {}", id.group, id.sequence,
                        ending.host, peer, reason);
     };
+    const auto& [first, relief] =
+        first_success_.try_emplace(id, ending.host, part.relief).first->second;
+    if (part.relief != relief) object(first, "succeeded by another plan");
     for (const HostId peer : part.peers) {
       const Part& other = parts_[{id, peer}];
       if (other.calls > 0 && other.call != part.call) object(peer, "called " + other.call);
@@ -64,12 +74,14 @@ class Participation final : public Checker {
     std::string call;
     int calls = 0;  // More than one if its ranks have crashed and come back.
     int successes = 0;
+    std::optional<Relief> relief;
     std::set<HostId> peers;           // Those that it sends to or receives from.
     std::map<int, HostId> receivers;  // By outgoing stream.
     std::set<int> accepted;           // Outgoing streams, since its latest call.
   };
 
   std::map<std::pair<OperationId, HostId>, Part> parts_;
+  std::map<OperationId, std::pair<HostId, std::optional<Relief>>> first_success_;
 };
 
 }  // namespace

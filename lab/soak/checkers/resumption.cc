@@ -19,9 +19,12 @@ class Resumption final : public Checker {
 
   // Ranks that come back have sent nothing yet, whatever those before them had.
   void task_begun(HostId host, const sim::Task& task, Instant) override {
-    if (task.durable) return;
-    acknowledged_.erase(acknowledged_.lower_bound({host, task.id, 0}),
-                        acknowledged_.upper_bound({host, task.id, INT_MAX}));
+    if (!task.durable) forget(host, task.id);
+  }
+
+  // The streams of another plan carry other bytes.
+  void replanned(HostId host, const OperationId& operation, Instant) override {
+    forget(host, operation);
   }
 
   void file_step(const SharedName& name, const FileStep& step, Instant) override {
@@ -45,6 +48,11 @@ class Resumption final : public Checker {
   }
 
  private:
+  void forget(HostId host, const OperationId& operation) {
+    acknowledged_.erase(acknowledged_.lower_bound({host, operation, 0}),
+                        acknowledged_.upper_bound({host, operation, INT_MAX}));
+  }
+
   bool may_have_lost_its_disk(HostId sender) const {
     return std::ranges::any_of(state_.plan.fault_phase, [&](const Session& session) {
       return session.is_file() && session.hosts()[0] == sender &&

@@ -9,7 +9,7 @@ namespace weft {
 
 Gate Builder::add(Inlet& inlet, const Range& range, uint64_t origin) {
   if (range.length == 0) return {};
-  const uint64_t start = append(schedule_.incoming, inlet, range, origin);
+  const uint64_t start = append(schedule_.incoming, incoming_index_, inlet, range, origin);
   WEFT_CHECK(static_cast<uint64_t>(inlet.index) < Gate::kOpen);
   return Gate{.offset = start, .stream = static_cast<uint64_t>(inlet.index)};
 }
@@ -28,12 +28,13 @@ Schedule Builder::finish() && {
   return std::move(schedule_);
 }
 
-uint64_t Builder::append(std::vector<Stream>& streams, Channel& channel, const Range& range,
-                         uint64_t origin) const {
+uint64_t Builder::append(std::vector<Stream>& streams, StreamIndex& index, Channel& channel,
+                         const Range& range, uint64_t origin) const {
   if (range.length == 0) return 0;
   if (channel.index < 0) {
-    channel.index = static_cast<int>(streams.size());
-    streams.push_back({.peer = channel.peer, .ordinal = channel.ordinal});
+    const auto [entry, is_new] = index.try_emplace({channel.peer, channel.ordinal}, streams.size());
+    channel.index = entry->second;
+    if (is_new) streams.push_back({.peer = channel.peer, .ordinal = channel.ordinal});
   }
   return streams[channel.index].append(range, slot_bytes_, origin);
 }

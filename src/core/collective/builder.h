@@ -33,13 +33,34 @@ class Builder {
   int slot_bytes() const { return slot_bytes_; }
 
   // The nth outlet from one host to another meets the nth inlet there from here.
-  Outlet outlet_to(HostId peer) { return {{peer, outlets_to_[peer]++}}; }
-  Inlet inlet_from(HostId peer) { return {{peer, inlets_from_[peer]++}}; }
+  Outlet outlet_to(HostId peer) { return {next_channel(outlets_to_, peer)}; }
+  Inlet inlet_from(HostId peer) { return {next_channel(inlets_from_, peer)}; }
   Inlet local_work() { return inlet_from(self_); }
 
+  // From here on, outlets and inlets are counted from `first` again. So a plan that is repeated for
+  // each slice of a tensor can use the streams of an earlier slice.
+  void count_channels_from(int first) {
+    first_ordinal_ = first;
+    outlets_to_.clear();
+    inlets_from_.clear();
+  }
+
+  // Whether any bytes have been planned to go there, or to come from there.
+  bool sends_to(HostId peer) const { return has_stream_with(outgoing_index_, peer); }
+  bool receives_from(HostId peer) const { return has_stream_with(incoming_index_, peer); }
+
+  // Range::turn, for what is sent from here on.
+  void set_turn(int turn) {
+    schedule_.has_turns = true;
+    turn_ = static_cast<uint16_t>(turn);
+  }
+  void expect_incast() { schedule_.is_incast = true; }
+  void set_pace(double pace) { schedule_.pace = pace; }
+
   // `origin` says which bytes these are, as for Stream::append. Local work needs none.
-  void add(Outlet& outlet, const Range& range, uint64_t origin) {
-    append(schedule_.outgoing, outlet, range, origin);
+  void add(Outlet& outlet, Range range, uint64_t origin) {
+    range.turn = turn_;
+    append(schedule_.outgoing, outgoing_index_, outlet, range, origin);
   }
 
   // Returns the gate that opens as the range is written.
@@ -51,14 +72,27 @@ class Builder {
   Schedule finish() &&;
 
  private:
-  uint64_t append(std::vector<Stream>& streams, Channel& channel, const Range& range,
-                  uint64_t origin) const;
+  using StreamIndex = std::map<std::pair<HostId, uint16_t>, int>;
+
+  Channel next_channel(std::map<HostId, uint16_t>& counts, HostId peer) const {
+    return {peer, static_cast<uint16_t>(first_ordinal_ + counts[peer]++)};
+  }
+  static bool has_stream_with(const StreamIndex& index, HostId peer) {
+    const auto first = index.lower_bound({peer, 0});
+    return first != index.end() && first->first.first == peer;
+  }
+  uint64_t append(std::vector<Stream>& streams, StreamIndex& index, Channel& channel,
+                  const Range& range, uint64_t origin) const;
 
   HostId self_;
   int slot_bytes_;
   Schedule schedule_;
   std::map<HostId, uint16_t> outlets_to_;
   std::map<HostId, uint16_t> inlets_from_;
+  StreamIndex outgoing_index_;
+  StreamIndex incoming_index_;
+  int first_ordinal_ = 0;
+  uint16_t turn_ = 0;
 };
 
 }  // namespace weft

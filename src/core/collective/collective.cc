@@ -2,11 +2,13 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <array>
 #include <bit>
 
 #include "core/base/invalid.h"
 #include "core/collective/operations/operations.h"
+#include "core/collective/relief_choice.h"
 
 namespace weft {
 namespace {
@@ -86,6 +88,17 @@ Status validate_rank(std::string_view kind, int rank, const Roster& roster) {
   if (rank >= 0 && rank < roster.ranks()) return {};
   return invalid("{} names rank {}, but the group has only ranks 0 to {}", kind, rank,
                  roster.ranks() - 1);
+}
+
+// A relief comes from a peer, or from memory that an application can write.
+std::optional<Grid> grid_for(const Planning& planning, const Relief& relief) {
+  const auto is_member = [&](HostId host) {
+    return planning.roster.member_at(host) != Roster::kNoMember;
+  };
+  if (!relief.is_well_formed() || !std::ranges::all_of(relief.hosts, is_member))
+    return std::nullopt;
+  return Grid::best(planning.roster, static_cast<int>(relief.hosts.size()), planning.bytes,
+                    planning.latency_bytes, planning.spines);
 }
 
 }  // namespace
@@ -171,7 +184,7 @@ BufferSizes buffer_sizes(const Collective& collective, const Roster& roster, int
 }
 
 Result<Schedule> plan(const Collective& collective, const Roster& roster, HostId self,
-                      const Settings& settings) {
+                      const Settings& settings, const Relief& relief) {
   if (Status status = validate(collective, roster); !status) return status.error();
   if (roster.member_at(self) == Roster::kNoMember) {
     return invalid("host{} has no rank in this group; connect to the daemon of the rank's own host",
@@ -185,17 +198,25 @@ Result<Schedule> plan(const Collective& collective, const Roster& roster, HostId
       .self = self,
       .builder = builder,
       .bytes = collective.count * size_of(collective.element),
-      .latency_bytes =
-          static_cast<uint64_t>(settings.link_rate.bytes_in(settings.base_round_trip() / 2)),
+      .latency_bytes = settings.latency_bytes(),
       .spines = settings.shape.spines,
   };
-  if (planning.bytes == 0 && collective.kind != CollectiveKind::kSend) {
+  const bool has_other_plans = may_relieve(collective, roster, settings);
+  if (!relief.empty()) {
+    const std::optional<Grid> grid = has_other_plans ? grid_for(planning, relief) : std::nullopt;
+    if (!grid) {
+      return invalid("\"{}\" cannot relieve hosts {}; run one build of Weft on every host",
+                     describe(collective, roster), fmt::join(relief.hosts, ", "));
+    }
+    plan_relieved_all_reduce(planning, relief, *grid);
+  } else if (planning.bytes == 0 && collective.kind != CollectiveKind::kSend) {
     // Even with no bytes to move the hosts exchange a token, so that one that asked for a different
     // operation is noticed.
     plan_barrier(planning);
   } else {
     traits_of(collective).plan(planning);
   }
+  if (has_other_plans) plan_stream_to_sponsor(planning);
   return std::move(builder).finish();
 }
 

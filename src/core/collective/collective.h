@@ -10,6 +10,7 @@
 #include "core/collective/roster.h"
 #include "core/settings/settings.h"
 #include "core/transport/schedule.h"
+#include "core/wire/relief.h"
 
 namespace weft {
 
@@ -27,18 +28,21 @@ enum class CollectiveKind : uint8_t {
   kGather,         // 1            N at root    an incast
 };
 
-// For all-reduce. Only kAuto and kTwoLevel look at the topology; the rest keep the members' order.
+// For all-reduce. Only kAuto, kAutoFixed and kTwoLevel look at the topology; the rest keep the
+// members' order.
 enum class Algorithm : uint8_t {
   kAuto,
   kRing,
   kHalvingDoubling,
+  kAutoFixed,  // As kAuto on a healthy fabric. It relieves no host, so its bits never change.
   kRecursiveDoubling,
   kCirculant,
   kTwoLevel,
 };
 
-inline constexpr std::array<std::string_view, 6> kAlgorithmNames = {
-    "auto", "ring", "halving-doubling", "recursive-doubling", "circulant", "two-level"};
+inline constexpr std::array<std::string_view, 7> kAlgorithmNames = {
+    "auto",      "ring",     "halving-doubling", "auto-fixed", "recursive-doubling",
+    "circulant", "two-level"};
 
 // Empty for an unknown value.
 std::string_view name_of(CollectiveKind kind);
@@ -73,8 +77,9 @@ BufferSizes buffer_sizes(const Collective& collective, const Roster& roster, int
 // The part of host `self`, to be submitted once all of its ranks have asked (for kSend: those of
 // the two that it has). It needs Schedule::scratch_bytes of scratch for the whole host, and one
 // progress word for each of Schedule::incoming. The same arguments always give the same schedule.
-// Of `settings` it uses the shape, link_rate, payload_bytes and hop_delay.
+// Of `settings` it uses the shape, link_rate, payload_bytes and hop_delay. All hosts must come to
+// use the same `relief`, which can be other than empty only if may_relieve().
 Result<Schedule> plan(const Collective& collective, const Roster& roster, HostId self,
-                      const Settings& settings);
+                      const Settings& settings, const Relief& relief = {});
 
 }  // namespace weft

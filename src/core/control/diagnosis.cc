@@ -61,6 +61,27 @@ void find_silent_nodes(const LeaderTerm& term, const std::map<NodeId, Instant>& 
   }
 }
 
+// What a host's slow cable is costing, by the last operation there that was large enough to tell.
+std::string describe_cost(const TelemetryStore& telemetry, NodeId host, Instant since) {
+  const auto& finished = telemetry.node(host).telemetry.finished();
+  for (int index = finished.size() - 1; index >= 0; --index) {
+    const StepView* step = telemetry.step({finished[index].group(), finished[index].sequence()});
+    if (step == nullptr || step->ended < since || step->ideal_seconds == 0 ||
+        !step->error.empty()) {
+      continue;
+    }
+    return fmt::format(", with operations taking {:.2f} times their ideal,",
+                       step->shortest_seconds / step->ideal_seconds);
+  }
+  return "";
+}
+
+Problem slow_host(const TelemetryStore& telemetry, NodeId host, const std::string& symptom,
+                  Instant since) {
+  return {ProblemKind::kSlowHost, host.name(),
+          host.name() + " is slow: " + symptom + describe_cost(telemetry, host, since), since};
+}
+
 Problem unwell_link(const TelemetryStore& telemetry, const LinkView& seen, bool is_dark) {
   const LinkState& state = seen.state;
   const std::string name = state.link.name();
@@ -84,6 +105,7 @@ void find_unwell_links(const TelemetryStore& telemetry, const std::map<NodeId, I
   std::set<Link> dark = telemetry.dark_links();
   for (const auto& [link, seen] : telemetry.links()) {
     if (seen.state.condition == Condition::kHealthy || is_explained(link)) continue;
+    if (seen.state.is_slow_host_cable()) continue;
     problems.push_back(unwell_link(telemetry, seen, dark.erase(link) > 0));
   }
   for (const Link link : dark) {
@@ -104,10 +126,22 @@ void find_slow_links(const TelemetryStore& telemetry, std::vector<Problem>& prob
       return other.kind == ProblemKind::kSlowLink && other.subject == link.name();
     });
     const NodeId host = link.from.is_host() ? link.from : link.to;
-    std::string text = link.name() + " " + describe_speed(port);
-    if (host.is_host()) text = host.name() + " is slow: " + text;
-    problems.push_back({host.is_host() ? ProblemKind::kSlowHost : ProblemKind::kSlowLink,
-                        host.is_host() ? host.name() : link.name(), text, port.slow_since});
+    const std::string text = link.name() + " " + describe_speed(port);
+    problems.push_back(host.is_host()
+                           ? slow_host(telemetry, host, text, port.slow_since)
+                           : Problem{ProblemKind::kSlowLink, link.name(), text, port.slow_since});
+  }
+}
+
+// A host's own finding is about both directions, so it counts only where no port has told which.
+void find_slow_host_cables(const TelemetryStore& telemetry, std::vector<Problem>& problems) {
+  for (const auto& [link, seen] : telemetry.links()) {
+    if (!seen.state.is_slow_host_cable()) continue;
+    const auto [host, leaf] = link.from.is_host() ? link : link.reversed();
+    if (std::ranges::count(problems, host.name(), &Problem::subject) > 0) continue;
+    const std::string symptom =
+        fmt::format("its cable {}-{} {}", host.name(), leaf.name(), describe_failure(seen.state));
+    problems.push_back(slow_host(telemetry, host, symptom, seen.since));
   }
 }
 
@@ -247,6 +281,7 @@ std::vector<Problem> diagnose(const LeaderTerm& term, Instant now) {
   find_silent_nodes(term, switches, now, problems);
   find_unwell_links(telemetry, switches, problems);
   find_slow_links(telemetry, problems);
+  find_slow_host_cables(telemetry, problems);
   // Beside a slow cable, hosts do not finish together, and an early finisher would seem late.
   if (std::ranges::count(problems, ProblemKind::kSlowHost, &Problem::kind) == 0) {
     find_latecomers(telemetry, now, problems);

@@ -353,7 +353,7 @@ std::optional<LinkState> CableMonitor::find_rate(Direction direction) const {
 
 bool CableMonitor::may_recover(Direction direction) const {
   const Condition condition = states_[direction].condition;
-  if (condition == Condition::kHealthy) return false;
+  if (condition == Condition::kHealthy || states_[direction].is_slow_host_cable()) return false;
   if (was_slow(states_[direction]) && rate_ && rate_->is_over() &&
       rate_->share(direction).value_or(0) < (is_failure(condition) ? kTooSlowBelow : 1)) {
     return false;

@@ -91,7 +91,7 @@ Duration Prober::probation_turn(Link up) const {
   Duration shortest = Duration::max();
   for (const Link link : {up, up.reversed()}) {
     const LinkState state = links_.state_of(link);
-    if (state.condition == Condition::kHealthy) continue;
+    if (state.condition == Condition::kHealthy || state.is_slow_host_cable()) continue;
     const Duration lasts =
         std::max(timing_.probation(state),
                  state.spares_small_packets ? kPacketsPerFullProbation * timing_.packet : 0s);

@@ -105,6 +105,7 @@ void Host::expire(Instant now) {
     if (auto paths = control_.expire(now)) install(std::move(*paths), now);
   }
   steering_.expire(now);
+  if (steering_.take_news_of_host_cables()) transport_.review_plans(now);
   transport_.start_waiting_operations(now);
   transport_.expire(now);
   if (now >= files_.deadline()) files_.advance(now);
@@ -126,7 +127,7 @@ std::optional<Completion> Host::take_completion() {
   if (completion && !completion->status && !is_ready() && !admissibility()) {
     completion->status = admissibility();
   }
-  if (completion) log_.end(*completion, last_event_);
+  if (completion && !completion->superseded_by) log_.end(*completion, last_event_);
   return completion;
 }
 

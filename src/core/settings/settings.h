@@ -129,6 +129,11 @@ struct Settings {
 
   // A full packet across an empty fabric, and its acknowledgement back.
   Duration base_round_trip() const;
+
+  // What a link carries while one packet crosses the fabric.
+  uint64_t latency_bytes() const {
+    return static_cast<uint64_t>(link_rate.bytes_in(base_round_trip() / 2));
+  }
 };
 
 // The names that Settings::policy may take.

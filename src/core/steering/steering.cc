@@ -14,6 +14,7 @@ Steering::Steering(const Settings& settings, const Timing& timing, HostId self, 
       paths_(settings, timing, self, links_, random_),
       map_(self, links_, random_),
       prober_(settings, timing, map_, links_, random_),
+      own_cable_(settings, timing, map_, links_, mix(seed, 1)),
       reporter_(timing, map_, links_, prober_, random_),
       gossip_(timing, map_, links_, random_),
       path_checker_(settings, timing, map_, links_, paths_),
@@ -65,7 +66,9 @@ void Steering::receive(const Packet& packet, Instant now, Instant arrived_at) {
   const HostId from = packet.source.index();
   if (!map_.knows(from)) return;
   if (packet.kind == PacketKind::kProbe) {
-    prober_.probe_returned(packet, arrived_at, now);
+    if (!own_cable_.probe_returned(packet, arrived_at, now)) {
+      prober_.probe_returned(packet, arrived_at, now);
+    }
   } else if (packet.kind == PacketKind::kLossReport) {
     if (const auto report = LossReport::from(packet)) receive_loss_report(*report, from, now);
   } else if (packet.kind == PacketKind::kNotice) {
@@ -109,10 +112,12 @@ void Steering::send(const Packet& packet, HostId to, bool by_every_path) {
 }
 
 std::optional<Packet> Steering::next_packet(Instant now) {
-  std::optional<Packet> packet = map_.transmit();
+  // Neither kind of train may be cut in two.
+  std::optional<Packet> packet = own_cable_.is_mid_train() ? std::nullopt : map_.transmit();
   if (packet) return packet;
-  packet = prober_.transmit(now);
-  deadline_ = std::min(deadline_, prober_.deadline(now));
+  if (!own_cable_.is_mid_train()) packet = prober_.transmit(now);
+  if (!packet) packet = own_cable_.transmit(now);
+  deadline_ = std::min({deadline_, prober_.deadline(now), own_cable_.deadline()});
   may_have_packet_ = packet.has_value();
   return packet;
 }
@@ -128,10 +133,11 @@ void Steering::expire(Instant now) {
   path_checker_.expire(now);
   reporter_.expire(now);
   gossip_.announce(prober_.advance(now), now);
+  gossip_.announce(own_cable_.advance(now), now);
   follow_changes(now);
   may_have_packet_ = true;
   deadline_ = std::min({idle_check_at_, gossip_.deadline(), path_checker_.deadline(),
-                        reporter_.deadline(), prober_.deadline(now)});
+                        reporter_.deadline(), prober_.deadline(now), own_cable_.deadline()});
 }
 
 void Steering::follow_changes(Instant now) {
@@ -139,6 +145,8 @@ void Steering::follow_changes(Instant now) {
   if (changes.empty()) return;
   for (const LinkState& state : changes) {
     prober_.link_changed(state, now);
+    own_cable_.link_changed(state, now);
+    has_news_of_host_cables_ |= state.link.touches_host();
     reporter_.link_changed(state);
   }
   gossip_.link_changed(now);

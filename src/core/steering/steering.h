@@ -2,8 +2,10 @@
 
 #include <optional>
 #include <string>
+#include <utility>
 
 #include "core/health/gossip.h"
+#include "core/health/host_cable_meter.h"
 #include "core/health/loss_reporter.h"
 #include "core/health/prober.h"
 #include "core/steering/path_checker.h"
@@ -26,6 +28,8 @@ class Steering {
   PathTable& paths() { return paths_; }
   const PathTable& paths() const { return paths_; }
   const LinkTable& links() const { return links_; }
+  double own_cable_share() const { return own_cable_.known_share(); }
+  bool take_news_of_host_cables() { return std::exchange(has_news_of_host_cables_, false); }
   bool has_caught_up() const { return gossip_.has_caught_up(); }
   std::string explain_cut(HostId peer, bool own_cable_works) const {
     return map_.explain_cut(peer, own_cable_works);
@@ -45,14 +49,18 @@ class Steering {
   void report_delay(HostId destination, PathId path, Instant now);
 
   // Traffic earns the routine checks, so that they keep in proportion to it.
-  void count_traffic(Instant now) {
+  void count_traffic(HostCableMeter::Direction direction, Instant now) {
+    if (own_cable_.count(direction, now)) wake(now);
     prober_.note_traffic(now);
     if (++packets_ % kPacketsPerComparison == 0) run_routine_checks(now);
   }
 
   // Probes, loss reports, notices and path checks.
   void receive(const Packet& packet, Instant now, Instant arrived_at);
-  void note_link_free(Instant start) { prober_.note_link_free(start); }
+  void note_link_free(Instant start) {
+    prober_.note_link_free(start);
+    own_cable_.note_link_free(start);
+  }
   std::optional<Packet> transmit(Instant now) {
     return may_have_packet_ ? next_packet(now) : std::nullopt;
   }
@@ -83,6 +91,7 @@ class Steering {
   PathTable paths_;
   FabricMap map_;
   Prober prober_;
+  HostCableMeter own_cable_;
   LossReporter reporter_;
   Gossip gossip_;
   PathChecker path_checker_;
@@ -90,6 +99,7 @@ class Steering {
   uint32_t packets_;
   Instant idle_check_at_ = kNever;
   bool may_have_packet_ = false;
+  bool has_news_of_host_cables_ = false;
   Instant deadline_ = kNever;
 };
 

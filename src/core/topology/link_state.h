@@ -46,6 +46,9 @@ struct LinkState {
   bool failed() const { return is_failure(condition); }
   bool is_named() const { return condition != Condition::kHealthy && !failed(); }
 
+  // Only the host's HostCableMeter says this, and only it takes it back.
+  bool is_slow_host_cable() const { return condition == Condition::kSlow && link.touches_host(); }
+
   // Every host keeps the greatest state that it has heard, so all agree in whatever order notices
   // arrive. Between two probers who speak at once, the worse news wins.
   bool supersedes(const LinkState& other) const {

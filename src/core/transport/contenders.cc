@@ -46,8 +46,9 @@ void Contenders::count_packet(Weight weight, Instant now) {
   last_packet_at_ = now;
 }
 
-bool Contenders::is_busy(Instant now) const {
-  return now - last_packet_at_ < timing_.feedback && scaled(mean_gap_, kBusyLoad) < timing_.packet;
+bool Contenders::is_busy(Instant now, double cable_share) const {
+  return now - last_packet_at_ < timing_.feedback &&
+         scaled(mean_gap_, kBusyLoad * cable_share) < timing_.packet;
 }
 
 // The fraction of the link that these streams have lately used.

@@ -27,7 +27,8 @@ class Contenders {
   int hosts(Weight weight, HostId sender) const;
 
   // Whether data has lately come nearly back to back. If not, none of it has queued for this link.
-  bool is_busy(Instant now) const;
+  // It runs at `cable_share` of its nominal rate.
+  bool is_busy(Instant now, double cable_share) const;
 
   // The fraction of the link that one stream of this weight may use: 1 if nothing is heavier.
   float share(Weight weight, Instant now) const;

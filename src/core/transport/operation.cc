@@ -13,6 +13,8 @@ constexpr float kRoundTripsOpenedAhead = 3;
 constexpr size_t kFewestOpenedAhead = 4;
 constexpr size_t kMostOpenedAhead = 512;
 
+constexpr int kRoundTripsMadeUp = 4;  // By a paced schedule.
+
 // Local work is done in turns of this many slots, with packets in between.
 constexpr int kLocalSlotsPerTurn = 64;
 
@@ -66,6 +68,29 @@ bool Operation::is_resumed() const {
   return std::ranges::any_of(saved_, [](uint64_t saved) { return saved > 0; });
 }
 
+// Whether some of this host's input has yet to be added to anything, so that no host can have the
+// whole result. Only saved bytes are passed on, so this holds across restarts too.
+bool Operation::holds_back_input() const {
+  return std::ranges::any_of(receivers_, [this](const Receiver& receiver) {
+    const auto is_held_back = [&](const Range& range) {
+      return range.with.buffer == Buffer::kInput && saved_[receiver.index()] <= range.start;
+    };
+    return receiver.peer() != context_.self &&
+           std::ranges::any_of(request_.schedule.incoming[receiver.index()].ranges, is_held_back);
+  });
+}
+
+std::optional<Relief> Operation::find_better_plan(Instant now) const {
+  const HostId self = context_.self;
+  if (!request_.relief || request_.relief->contains(self)) return std::nullopt;
+  if (!request_.advise_relief(1).contains(self) || !holds_back_input()) return std::nullopt;
+  const OperationReport progress = report(now);
+  Relief relief = request_.advise_relief(1 - static_cast<double>(progress.bytes_done) /
+                                                 static_cast<double>(progress.bytes_in_all));
+  if (relief <= *request_.relief || !relief.contains(self)) return std::nullopt;
+  return relief;
+}
+
 void Operation::start(Instant now) {
   started_ = true;
   const Schedule& schedule = request_.schedule;
@@ -75,6 +100,7 @@ void Operation::start(Instant now) {
     }
     if (receiver.is_finished()) continue;
     ++receivers_left_;
+    if (schedule.is_incast) receiver.expect_data();
     if (receiver.peer() == context_.self) {
       local_.push_back(&receiver);
     } else if (has_gates(schedule.incoming[receiver.index()])) {
@@ -88,7 +114,8 @@ void Operation::start(Instant now) {
   const Participants* participants = request_.participants;
 
   // Gated streams may wait on one another across hosts in any order, so none can be put off.
-  const bool opens_all = !gated_.empty() || std::ranges::any_of(schedule.outgoing, has_gates);
+  const bool opens_all =
+      schedule.has_turns || !gated_.empty() || std::ranges::any_of(schedule.outgoing, has_gates);
   for (int index = 0; index < std::ssize(schedule.outgoing); ++index) {
     if (schedule.outgoing[index].ranges.empty()) continue;
     if (participants != nullptr && participants->delivery(index) == Delivery::kFinished) {
@@ -252,18 +279,36 @@ Status Operation::receive_ack(Sender& sender, const Ack& ack, Instant now) {
     open_more_senders(now);
   } else {
     deadline_ = std::min(deadline_, std::max(now, sender.open_due_at()));
+    keep_in_turn(sender);
   }
   return {};
 }
 
+void Operation::keep_in_turn(Sender& sender) {
+  if (request_.schedule.has_turns && sender.update_turn()) {
+    std::ranges::stable_sort(senders_, {}, &Sender::turn);
+  }
+}
+
 bool Operation::transmit(Packet& packet, Instant now, Instant& paced_until) {
   if (!strangers_.empty()) return false;
+  if (pace_opens_at_ > context_.start) {
+    paced_until = std::min(paced_until, pace_opens_at_);
+    return false;
+  }
   for (const auto& sender : senders_) {
     // While there are streams yet to open, nothing waits for the last packets of this one.
     if (unopened_.empty() && sender->take_tail_probe(packet)) return true;
     if (!sender->transmit(packet, now, paced_until)) continue;
     deadline_ = std::min(deadline_, now + kRoundTripsUntilReview * context_.timing.round_trip);
     if (sender->slots_unsent() == 0) open_more_senders(now);
+    if (request_.schedule.pace < 1 && packet.kind == PacketKind::kData) {
+      // What probes or a late wake have held up is made up for, within a few round trips.
+      pace_opens_at_ =
+          std::max(pace_opens_at_, now - kRoundTripsMadeUp * context_.timing.round_trip) +
+          scaled(context_.timing.packet, 1 / request_.schedule.pace);
+    }
+    keep_in_turn(*sender);
     return true;
   }
   return false;

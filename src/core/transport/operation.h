@@ -64,6 +64,9 @@ class Operation {
     return started_ && receivers_left_ == 0 && senders_.empty() && unopened_.empty() && !dissenter_;
   }
 
+  // A greater plan that spares this host, if it is worth starting again and not too late for that.
+  std::optional<Relief> find_better_plan(Instant now) const;
+
   bool awaits_bytes_from(HostId peer) const;
   void note_answer_from(HostId peer, Instant asked_at);
 
@@ -83,7 +86,9 @@ class Operation {
     bool may_be_held_up = false;  // Its ranks may only be waiting in another operation.
   };
 
+  bool holds_back_input() const;
   void open_sender(int index, Instant now);
+  void keep_in_turn(Sender& sender);
   void open_more_senders(Instant now);
   void incoming_advanced(Receiver& receiver, Instant now);
   void do_local_work(Instant now);
@@ -121,6 +126,7 @@ class Operation {
 
   std::vector<std::unique_ptr<Sender>> senders_;  // Opened and unfinished, the most urgent first.
   Ring<int> unopened_;
+  Instant pace_opens_at_ = Instant::min();
   uint64_t slots_sent_ = 0;  // By finished senders.
 
   // The first receivers that have yet to accept a stream from these ranks. No data leaves until all

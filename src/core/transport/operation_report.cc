@@ -20,7 +20,7 @@ std::vector<Operation::Suspect> Operation::suspects(Instant now) const {
     if (has_asked && sender->is_unanswered() && !is_waiting_too(sender->peer(), now)) {
       found.push_back({sender->peer(), ErrorCode::kTimedOut,
                        "does not answer; check that its daemon runs and its link is up"});
-    } else if (sender->is_unknown_there() && sender->was_accepted()) {
+    } else if (sender->is_forgotten_there()) {
       found.push_back({sender->peer(), ErrorCode::kPeerLost,
                        "has restarted and its ranks' memory is lost; form the group again"});
     } else if (sender->is_unknown_there() && !is_waiting_too(sender->peer(), now)) {

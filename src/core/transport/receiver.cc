@@ -152,11 +152,14 @@ Packet Receiver::make_ack(Instant now) {
   }
   granted_ = std::max(granted_, limit());
   if (std::exchange(has_news_, false)) news_sent_at_ = now;
-  const int contenders = context_.contenders.hosts(request_.weight, peer());
+  // To its senders, a slow cable is like a sound one that has that many more of them.
+  const double cable_share = context_.steering.own_cable_share();
+  const auto contenders =
+      static_cast<int>(context_.contenders.hosts(request_.weight, peer()) / cable_share);
   const Ack ack{.stream_id = stream_id_,
                 .serial = serial_,
                 .contenders = static_cast<uint16_t>(std::min(contenders, UINT16_MAX)),
-                .is_busy = context_.contenders.is_busy(now),
+                .is_busy = context_.contenders.is_busy(now, cable_share),
                 .number = ++acks_sent_,
                 .previous_path = ack_path_,
                 .saved = saved_[index_] / context_.slot_bytes,

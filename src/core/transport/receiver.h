@@ -28,6 +28,9 @@ class Receiver {
   void receive_open(const Open& open, int attempt, Instant now);
   AckNeed receive_data(const Packet& packet, Instant now);
 
+  // Counts its sender among those that want the link, though it has not said so yet.
+  void expect_data() { set_contending(true); }
+
   // Its gates may have opened further.
   AckNeed review_limit();
 

@@ -2,7 +2,14 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
+#include <utility>
+
 namespace weft {
+
+HostId Request::sponsor_of(HostId host) const {
+  return std::ranges::min(hosts, {}, [host](HostId each) { return std::pair(each <= host, each); });
+}
 
 Error rejoined_with_old_id(HostId host) {
   return {ErrorCode::kPeerLost,

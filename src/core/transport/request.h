@@ -2,6 +2,7 @@
 
 #include <compare>
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
@@ -12,6 +13,7 @@
 #include "core/transport/participants.h"
 #include "core/transport/schedule.h"
 #include "core/transport/storage.h"
+#include "core/wire/relief.h"
 
 namespace weft {
 
@@ -60,6 +62,9 @@ class Requesters {
   virtual Status claim_success() = 0;
 };
 
+// The relief that this host would choose now, if that part of the usual plan were still to do.
+using ReliefAdvice = std::function<Relief(double part_left)>;
+
 // Asks a host to play its part in an operation. Submitting it again to a restarted daemon, with
 // the same storage, resumes it.
 struct Request {
@@ -75,6 +80,14 @@ struct Request {
   Duration timeout = 10s;      // Without progress, here or where it waits.
   Weight weight = kDefaultWeight;
   UserId user = kOperator;  // A tenant's groups together weigh no more than kDefaultWeight.
+
+  // Which plan the schedule is a part of, for a call that has several.
+  std::optional<Relief> relief;
+  ReliefAdvice advise_relief;  // Along with a relief.
+
+  // Under every plan of such a call, a host sends to this one: the next by number, in a circle. So
+  // it knows the host's ranks, and can tell them from any that come back under the old group id.
+  HostId sponsor_of(HostId host) const;
 
   // Must live as long as the storage. A file has none: its offers and answers say who takes part.
   Participants* participants = nullptr;
@@ -99,6 +112,10 @@ Error finished_without(HostId peer, HostId self, const Request& request);
 struct Completion {
   OperationId id;
   Status status;
+
+  // If set, the status is an error, but nothing has failed: the plan has given way to this greater
+  // one. The request is to be planned anew, and submitted again with no progress.
+  std::optional<Relief> superseded_by;
 };
 
 // An unfinished operation, for an operator who wants to know what it is waiting for.

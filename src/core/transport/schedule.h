@@ -56,7 +56,8 @@ struct Gate {
 // bytes could not otherwise have come, to be needed no more.
 struct Range {
   uint64_t start = 0;  // In the stream. Set by Stream::append.
-  uint64_t length : 63 = 0;
+  uint64_t length : 47 = 0;
+  uint64_t turn : 16 = 0;  // Outgoing: of the ranges that could be sent, the lowest goes first.
   bool completes_reduction : 1 = false;  // An average is divided here.
   Place from;
   Place with;
@@ -100,6 +101,13 @@ struct Schedule {
   std::vector<Stream> outgoing;  // The earlier goes first when several could send.
   std::vector<Stream> incoming;
   uint64_t scratch_bytes = 0;
+
+  bool has_turns = false;  // Whether Range::turn comes before the order of the outgoing streams.
+
+  // All incoming streams will start at once, so each sender is told of the others beforehand.
+  bool is_incast = false;
+
+  double pace = 1;  // The most of the host's link that the outgoing streams may take together.
 };
 
 }  // namespace weft

@@ -200,10 +200,11 @@ void Sender::finish() {
 
 Result<bool> Sender::receive(const Ack& ack, Instant now) {
   if (ack.standing == Ack::Standing::kCompleted) return receive_completed(ack);
-  if (ack.standing == Ack::Standing::kNotSubmitted) {
+  if (ack.standing != Ack::Standing::kOpen) {
     if (ack.serial != serial_) return false;
     unanswered_opens_ = 0;
     unknown_there_ = true;
+    is_disputed_ = ack.standing == Ack::Standing::kDisputed;
     release_windows();  // What was sent to its last life will never be acknowledged.
     return false;
   }
@@ -402,14 +403,18 @@ Packet Sender::make_open(bool is_backlogged, Instant now) {
     // Behind a backlog the last open may not even have left, and an inquiry would lengthen it.
     if (!is_backlogged) context_.steering.report_doubt(peer(), open_path_, now);
   }
-  const Open open{.group = request_.id.group,
-                  .sequence = request_.id.sequence,
-                  .ordinal = stream_.ordinal,
-                  .serial = ++serial_,
-                  .has_data = has_new_data(),
-                  .fingerprint = fingerprint_of(request_.description, stream_, map_.slots()),
-                  .incarnation = request_.own_incarnation(),
-                  .description = unanswered_opens_ > 0 ? request_.description : std::string()};
+  Open open{.group = request_.id.group,
+            .sequence = request_.id.sequence,
+            .ordinal = stream_.ordinal,
+            .serial = ++serial_,
+            .has_data = has_new_data(),
+            .fingerprint = fingerprint_of(request_.description, stream_, map_.slots()),
+            .incarnation = request_.own_incarnation(),
+            .relief = request_.relief.value_or(Relief())};
+  // Fingerprints of different plans cannot show that the calls are the same.
+  if (unanswered_opens_ > 0 || !open.relief.empty()) open.description = request_.description;
+  open.is_sponsored = !open.relief.empty() &&
+                      request_.participants->is_known_to(request_.sponsor_of(context_.self));
   Packet packet = open.to_packet();
   packet.stream_id = stream_id_;
   packet.attempt = static_cast<uint8_t>(std::min(unanswered_opens_++, UINT8_MAX));

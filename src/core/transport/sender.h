@@ -54,9 +54,18 @@ class Sender {
   uint64_t slots_unsent() const { return map_.slots() - scoreboard_.next_new(); }
   uint64_t slots_received() const { return finished_ ? map_.slots() : scoreboard_.arrived(); }
 
+  // Range::turn of what it would send next, as of the last update. That returns whether it changed.
+  int turn() const { return turn_; }
+  bool update_turn() {
+    const uint64_t slot = scoreboard_.next_repeat().value_or(scoreboard_.next_new());
+    const int turn = slot < map_.slots() ? map_.piece(slot).range.turn : 0;
+    return std::exchange(turn_, turn) != turn;
+  }
+
   // Whether the receiver has failed to answer lately, or says that it has no such operation.
   bool is_unanswered() const { return unanswered_opens_ >= 2; }
   bool is_unknown_there() const { return unknown_there_; }
+  bool is_forgotten_there() const { return unknown_there_ && !is_disputed_ && was_accepted(); }
   bool has_no_path() const { return paths_ != nullptr && !paths_->is_reachable(); }
   bool has_started() const { return receiver_id_ != 0; }
 
@@ -112,12 +121,14 @@ class Sender {
   uint64_t limit_ = 0;
   uint64_t received_ = 0;
   uint64_t acknowledged_ = 0;
+  int turn_ = 0;
   bool finished_ = false;
   bool has_just_scouted_ = false;
   bool wants_tail_probes_ = false;
   bool unknown_there_ = false;
-  bool is_sending_ = false;  // Whether the last-hop window has been set up for this stream.
-  float& share_;             // In Destination::shares.
+  bool is_disputed_ = false;  // It is unknown there only because the receiver runs another plan.
+  bool is_sending_ = false;   // Whether the last-hop window has been set up for this stream.
+  float& share_;              // In Destination::shares.
   Instant share_used_at_ = Instant::min();
 
   uint32_t serial_ = 0;

@@ -18,6 +18,13 @@ void date_query(Packet& packet, Instant now) {
   packet.payload = query->to_packet().payload;
 }
 
+// For the same call, as far as the open says. Any other is left to be found a mismatch.
+bool is_of_another_plan(const Open& open, const Request& request) {
+  if (!request.relief || open.relief == *request.relief) return false;
+  return open.description == request.description ||
+         (open.description.empty() && open.relief.empty());
+}
+
 }  // namespace
 
 Transport::Transport(const Settings& settings, Timing& timing, HostId self, uint64_t seed,
@@ -55,9 +62,12 @@ Status Transport::check(const Request& request) const {
 
 void Transport::submit(Request request, Instant now) {
   const OperationId id = request.id;
+  const auto earlier = superseded_.extract(id);
   if (Status checked = check(request); !checked) return completions_.push({id, std::move(checked)});
   auto& operation = operations_[id];
   operation = std::make_unique<Operation>(context_, streams_, outbox_, std::move(request), now);
+  // To change the plan is no progress, and must not put off the timeout.
+  if (earlier) operation->progress() = earlier.mapped();
   deadline_ = std::min(deadline_, operation->deadline());
   if (is_ready()) return start(*operation, now);
   waiting_.push_back(id);
@@ -79,10 +89,18 @@ void Transport::start(Operation& operation, Instant now) {
   if (stranger != request.hosts.end() && !operation.is_resumed()) {
     return abort(id.group, request.hosts, refusal_of(*stranger), now);
   }
+  if (const auto better = operation.find_better_plan(now)) return supersede(operation, *better);
   operation.start(now);
   if (!request.schedule.outgoing.empty()) turns_.add(operation, request);
   follow_up(operation, now);
   for (const Packet& packet : early_opens_.take(id)) receive_open(packet, now);
+}
+
+void Transport::review_plans(Instant now) {
+  for (auto next = operations_.begin(); next != operations_.end();) {
+    Operation& operation = *next++->second;
+    if (const auto better = operation.find_better_plan(now)) supersede(operation, *better);
+  }
 }
 
 Error Transport::refusal_of(HostId stranger) const {
@@ -162,6 +180,7 @@ void Transport::abort(GroupId group, const std::vector<HostId>& hosts, const Err
 void Transport::fail(GroupId group, const Error& error) {
   if (outcomes_.failure_of(group) != nullptr) return;
   outcomes_.record_failure(group, error);
+  std::erase_if(superseded_, [group](const auto& each) { return each.first.group == group; });
   for (const Operation* operation : operations_of(group)) {
     completions_.push({operation->request().id, error});
     remove(*operation);
@@ -326,7 +345,7 @@ void Transport::receive_data(const Packet& packet, Instant now) {
     return;
   }
   Operation& operation = *holder->operation;
-  context_.steering.count_traffic(now);
+  context_.steering.count_traffic(HostCableMeter::kReceived, now);
   Receiver& receiver = *holder->receiver;
   operation.receive_data(receiver, packet, now);
   // A peer may need no more than this one stream to succeed, though the operation goes on here.
@@ -371,14 +390,40 @@ void Transport::receive_open(const Packet& packet, Instant now) {
   const auto found = operations_.find(id);
   if (found == operations_.end() || !found->second->has_started()) {
     early_opens_.keep(id, open->ordinal, packet);
-    // To deny an operation that only waits for a path set would say that its memory is lost.
-    if (found != operations_.end()) return;
+    // To deny an operation that only waits for a path set or a plan would say that its memory is
+    // lost.
+    if (found != operations_.end() || superseded_.contains(id)) return;
     answer(packet, {.standing = Ack::Standing::kNotSubmitted, .serial = open->serial}, now);
     return;
   }
+  const Request& request = found->second->request();
+  if (is_of_another_plan(*open, request)) return settle_dispute(request, *open, packet, now);
   if (const Status agreed = found->second->receive_open(*open, packet, now); !agreed) {
-    abort(id.group, found->second->request().hosts, agreed.error(), now);
+    abort(id.group, request.hosts, agreed.error(), now);
   }
+}
+
+// The greater plan wins. A sender of the lesser is put off, until this host's own opens, or those
+// of hosts that follow it, bring it round. So is one that its sponsor may yet refuse.
+void Transport::settle_dispute(const Request& request, const Open& open, const Packet& packet,
+                               Instant now) {
+  const HostId sender = packet.source.index();
+  if (open.relief < *request.relief || std::ranges::count(request.hosts, sender) == 0 ||
+      (!open.is_sponsored && request.sponsor_of(sender) != context_.self)) {
+    return answer(packet, {.standing = Ack::Standing::kDisputed, .serial = open.serial}, now);
+  }
+  if (!request.participants->recognize(sender, open.incarnation)) {
+    return abort(request.id.group, request.hosts, rejoined_with_old_id(sender), now);
+  }
+  early_opens_.keep(request.id, open.ordinal, packet);
+  supersede(*operations_.at(request.id), open.relief);
+}
+
+void Transport::supersede(Operation& operation, const Relief& greater) {
+  const OperationId id = operation.request().id;
+  superseded_.insert_or_assign(id, operation.progress());
+  completions_.push({id, Error{ErrorCode::kAborted, "its plan has been superseded"}, greater});
+  remove(operation);
 }
 
 void Transport::answer(const Packet& open_packet, const Ack& ack, Instant now) {
@@ -422,7 +467,7 @@ std::optional<Packet> Transport::transmit_data(Instant now) {
   });
   paced_until_ = has_packet ? kNever : paced_until;
   if (has_packet) {
-    context_.steering.count_traffic(now);
+    context_.steering.count_traffic(HostCableMeter::kSent, now);
   } else {
     packet.reset();
   }

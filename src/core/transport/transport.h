@@ -53,6 +53,9 @@ class Transport {
   // To be called whenever is_ready() may have become true.
   void start_waiting_operations(Instant now);
 
+  // To be called when the state of some host's cable has changed.
+  void review_plans(Instant now);
+
   // A datagram for another host's file service, which may be lost, late or replayed. `is_repeat`
   // says that earlier ones have been lost, so the path that this takes is checked.
   // It replaces one about the same `subject` that has not left yet.
@@ -92,6 +95,8 @@ class Transport {
   void start(Operation& operation, Instant now);
   void follow_up(Operation& operation, Instant now);
   void feed_if_starved(Operation& operation);
+  void settle_dispute(const Request& request, const Open& open, const Packet& packet, Instant now);
+  void supersede(Operation& operation, const Relief& greater);
   void remove(const Operation& operation);
   void fail(GroupId group, const Error& error);
   void announce(Instant now);
@@ -112,6 +117,8 @@ class Transport {
   std::map<OperationId, std::unique_ptr<Operation>> operations_;
   Turns turns_;                       // Those that have started and have something to send.
   std::vector<OperationId> waiting_;  // For is_ready(), in the order of their submission.
+
+  std::map<OperationId, Progress> superseded_;  // Until they are submitted again.
 
   int bytes_owed_to_data_ = 0;  // In return for control packets that have filled the link.
 

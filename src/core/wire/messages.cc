@@ -5,12 +5,16 @@
 namespace weft {
 namespace {
 
-constexpr size_t kOpenBytes = 39;
+constexpr size_t kOpenBytes = 40;
 constexpr size_t kAckBytes = 34;
 constexpr size_t kReceiptBytes = 8;
 constexpr size_t kAbortBytes = 11;
 constexpr size_t kWarningBytes = 10;
 constexpr size_t kProgressBytes = 24;
+
+// An open's flags.
+constexpr uint8_t kHasData = 1;
+constexpr uint8_t kIsSponsored = 2;
 
 // A receipt packs its kind, attempt and path into 16 bits.
 constexpr uint16_t kPathMask = 0x03ff;
@@ -64,14 +68,17 @@ std::optional<Message> get_progress(ByteReader& reader) {
 Packet Open::to_packet() const {
   const auto text = std::string_view(description).substr(0, kLongestDescription);
   Packet packet;
-  ByteWriter writer = start_body(packet, PacketKind::kOpen, kOpenBytes + text.size());
+  const size_t bytes = kOpenBytes + relief.hosts.size() * sizeof(uint16_t) + text.size();
+  ByteWriter writer = start_body(packet, PacketKind::kOpen, bytes);
   writer.put(group);
   writer.put(sequence);
   writer.put(ordinal);
   writer.put(serial);
-  writer.put<uint8_t>(has_data);
+  writer.put<uint8_t>((has_data ? kHasData : 0) | (is_sponsored ? kIsSponsored : 0));
   writer.put(fingerprint);
   writer.put(incarnation);
+  writer.put(static_cast<uint8_t>(relief.hosts.size()));
+  for (const HostId host : relief.hosts) writer.put<uint16_t>(host);
   writer.put_text(text);
   return packet;
 }
@@ -83,10 +90,16 @@ std::optional<Open> Open::from(const Packet& packet) {
   open.sequence = reader.get<uint64_t>();
   open.ordinal = reader.get<uint16_t>();
   open.serial = reader.get<uint32_t>();
-  open.has_data = reader.get<uint8_t>() != 0;
+  const auto flags = reader.get<uint8_t>();
+  open.has_data = (flags & kHasData) != 0;
+  open.is_sponsored = (flags & kIsSponsored) != 0;
   open.fingerprint = reader.get<uint64_t>();
   open.incarnation = reader.get<uint64_t>();
-  if (!reader.ok() || reader.left() > kLongestDescription) return std::nullopt;
+  open.relief.hosts.resize(reader.get<uint8_t>());
+  for (HostId& host : open.relief.hosts) host = reader.get<uint16_t>();
+  if (!reader.ok() || reader.left() > kLongestDescription || !open.relief.is_well_formed()) {
+    return std::nullopt;
+  }
   open.description = reader.get_rest_as_text();
   return open;
 }
@@ -149,7 +162,7 @@ std::optional<Ack> Ack::from(const Packet& packet, std::span<Receipt, kMostRecei
   }
   if ((flags & kHasEcho) != 0) ack.echo = Timestamp{reader.get<uint32_t>()};
   ack.bitmap = reader.get_bytes(bitmap_bytes);
-  if (!reader.ok() || ack.standing > Standing::kCompleted || ack.saved > ack.received ||
+  if (!reader.ok() || ack.standing > Standing::kDisputed || ack.saved > ack.received ||
       ack.received >= kSlotBound || bitmap_bytes > kMostBitmapBytes || count > kMostReceipts ||
       reader.left() != count * kReceiptBytes) {
     return std::nullopt;

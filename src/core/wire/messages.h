@@ -10,6 +10,7 @@
 #include "core/base/result.h"
 #include "core/base/time.h"
 #include "core/wire/packet.h"
+#include "core/wire/relief.h"
 
 // The bodies of the packets that have one, data apart. None is longer than 1,024 bytes.
 // docs/protocol.md has the layouts.
@@ -24,10 +25,12 @@ struct Open {
   uint64_t sequence = 0;
   uint16_t ordinal = 0;
   uint32_t serial = 0;  // Counts the stream's opens from 1, so that an answer can say which it saw.
-  bool has_data = false;     // It would send now if it were allowed.
-  uint64_t fingerprint = 0;  // Of the description, and the stream's length and layout.
-  uint64_t incarnation = 0;  // Of the sender's ranks.
-  std::string description;   // Left out until the first has gone unanswered.
+  bool has_data = false;      // It would send now if it were allowed.
+  uint64_t fingerprint = 0;   // Of the description, and the stream's length and layout.
+  uint64_t incarnation = 0;   // Of the sender's ranks.
+  Relief relief;              // Which plan it runs.
+  bool is_sponsored = false;  // With a relief: its sponsor has accepted the sender's ranks.
+  std::string description;    // Only with a relief, or once the first has gone unanswered.
 
   Packet to_packet() const;
   static std::optional<Open> from(const Packet& packet);
@@ -60,6 +63,7 @@ struct Ack {
     kOpen,
     kNotSubmitted,  // The receiver's application has not got this far.
     kCompleted,     // The operation has succeeded there, for ranks of this `incarnation`.
+    kDisputed,      // The receiver runs another plan, and one of the two will give way.
   };
 
   Standing standing = Standing::kOpen;

@@ -67,6 +67,10 @@ ClientServer::~ClientServer() {
 void ClientServer::deliver_completions(Instant now) {
   while (const std::optional<Completion> completion = daemon_.host.take_completion()) {
     groups_.complete(*completion, now);
+    if (completion->superseded_by && now + kPlanCheckPeriod < next_expiry_) {
+      next_expiry_ = now + kPlanCheckPeriod;
+      expiry_.set(next_expiry_);
+    }
   }
   files_.hand_out_completions();
 }

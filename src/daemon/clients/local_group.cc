@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "core/collective/relief_choice.h"
+
 namespace weft::clients {
 namespace {
 
@@ -84,14 +86,24 @@ Instant LocalGroup::add(const Submit& submit, Part part, Instant now) {
 Status LocalGroup::start_if_gathered(uint64_t sequence, LocalOperation& operation, Instant now) {
   if (!operation.missing_ranks().empty()) return check_nobody_left(operation);
   if (operation.plan() == nullptr) {
+    const Result<Relief> relief = operation.settle_relief(advice_on(operation.collective()));
+    if (!relief) return relief.error();
     operation.set_plan(
-        planner_.start(operation.collective(), roster_, daemon_.self, daemon_.settings));
+        planner_.start(operation.collective(), roster_, daemon_.self, daemon_.settings, *relief));
   }
   if (!operation.plan()->is_ready) return {};
   Result<Request> request = operation.start({id_, sequence}, daemon_.settings);
   if (!request) return request.error();
   daemon_.host.submit(std::move(*request), now);
   return {};
+}
+
+ReliefAdvice LocalGroup::advice_on(const Collective& collective) const {
+  if (!may_relieve(collective, *roster_, daemon_.settings)) return nullptr;
+  return [this, collective](double part_left) {
+    return choose_relief(collective, *roster_, daemon_.settings, daemon_.host.link_states(),
+                         part_left);
+  };
 }
 
 Status LocalGroup::check_nobody_left(const LocalOperation& operation) const {
@@ -109,11 +121,23 @@ void LocalGroup::complete(const Completion& completion, Instant now) {
   const uint64_t sequence = completion.id.sequence;
   const auto entry = operations_.find(sequence);
   if (entry == operations_.end()) return;
-  if (completion.status) {
+  if (completion.superseded_by) {
+    replan(entry, *completion.superseded_by, now);
+  } else if (completion.status) {
     conclude(entry, {}, now);
   } else {
     record_failure(name_ranks(completion.status.error(), *roster_), now);
     conclude(entry, *failure_, now);
+  }
+}
+
+void LocalGroup::replan(Operations::iterator entry, const Relief& relief, Instant now) {
+  LocalOperation& operation = *entry->second.operation;
+  operation.give_up_plan(relief);
+  if (failure_) {
+    conclude(entry, *failure_, now);
+  } else if (const Status started = start_if_gathered(entry->first, operation, now); !started) {
+    fail(started.error(), now);
   }
 }
 

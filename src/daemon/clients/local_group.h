@@ -53,6 +53,7 @@ class LocalGroup {
   // Operations. `submit` has been validated against the roster. add() returns when expire() is
   // next due.
   Instant add(const Submit& submit, Part part, Instant now);
+  // After one that is superseded, expire() is due within kPlanCheckPeriod.
   void complete(const Completion& completion, Instant now);
   void recall(const Recall& recall, Instant now);
 
@@ -80,6 +81,8 @@ class LocalGroup {
   using Operations = std::map<uint64_t, Entry>;
 
   Status start_if_gathered(uint64_t sequence, LocalOperation& operation, Instant now);
+  ReliefAdvice advice_on(const Collective& collective) const;
+  void replan(Operations::iterator entry, const Relief& relief, Instant now);
   Status check_nobody_left(const LocalOperation& operation) const;
   Operations::iterator conclude(Operations::iterator entry, const Status& status, Instant now);
   void record_failure(const Error& error, Instant now);

@@ -38,7 +38,7 @@ LocalOperation::LocalOperation(const Collective& collective, const Roster& roste
 }
 
 LocalOperation::~LocalOperation() {
-  if (charged_ != nullptr) charged_->planned_ranges += charged_ranges_;
+  refund();
 }
 
 Status LocalOperation::add(Part part, const Collective& collective) {
@@ -81,16 +81,41 @@ bool LocalOperation::has_only_parts_of(Incarnation incarnation) const {
       parts_, [&](const Part& part) { return part.reply.slot().incarnation == incarnation; });
 }
 
+// Its workspace, slot and account serve the whole host.
+Part& LocalOperation::first_part() {
+  return *std::ranges::min_element(
+      parts_, {}, [](const Part& part) { return std::pair(part.rank, part.receives); });
+}
+
+PlanRecords LocalOperation::plan_records() {
+  Part& first = first_part();
+  return {first.workspace.data(), first.reply.slot().plans};
+}
+
+Result<Relief> LocalOperation::settle_relief(ReliefAdvice advise) {
+  if (Status waiting = check_waiting(); !waiting) return waiting.error();
+  if (Status fits = check_workspace(PlanRecords::kBytes); !fits) return fits.error();
+  advise_relief_ = std::move(advise);
+  PlanRecords records = plan_records();
+  if (records.is_empty()) records.replace(advise_relief_ ? advise_relief_(1) : Relief());
+  return relief_ = records.current().relief();
+}
+
+void LocalOperation::give_up_plan(const Relief& greater) {
+  if (check_waiting()) plan_records().replace(greater);
+  refund();
+  plan_ = nullptr;
+  storage_ = nullptr;
+}
+
 Result<Request> LocalOperation::start(OperationId id, const Settings& settings) {
   if (Status waiting = check_waiting(); !waiting) return waiting.error();
   Result<Schedule>& schedule = *plan_->schedule;
   if (!schedule) return schedule.error();
 
-  Part& first = *std::min_element(parts_.begin(), parts_.end(), [](const Part& a, const Part& b) {
-    return std::pair(a.rank, a.receives) < std::pair(b.rank, b.receives);
-  });
+  Part& first = first_part();
   if (Status charged = charge(first.reply.account(), *schedule); !charged) return charged.error();
-  const Result<Workspace> workspace = open_workspace(first, *schedule);
+  const Result<Workspace> workspace = open_workspace(*schedule);
   if (!workspace) return workspace.error();
   if (Status same = identify_ranks(workspace->deliveries); !same) return same.error();
   auto storage = MemoryStorage::make(collective_, roster_, self_, *schedule, settings.slot_bytes(),
@@ -105,6 +130,8 @@ Result<Request> LocalOperation::start(OperationId id, const Settings& settings) 
                  .timeout = timeout_,
                  .weight = weight_,
                  .user = first.reply.account().user,
+                 .relief = advise_relief_ ? std::optional(relief_) : std::nullopt,
+                 .advise_relief = advise_relief_,
                  .participants = participants_.get(),
                  .requesters = this};
 }
@@ -137,23 +164,33 @@ Status LocalOperation::charge(Account& account, const Schedule& schedule) {
   return {};
 }
 
-Result<LocalOperation::Workspace> LocalOperation::open_workspace(Part& first,
-                                                                 const Schedule& schedule) const {
-  const size_t words = schedule.incoming.size() + schedule.outgoing.size();
-  const size_t scratch_at = round_up(words * sizeof(uint64_t), kCacheLine);
-  const std::span<std::byte> workspace = first.workspace;
-  if (workspace.size() < scratch_at + schedule.scratch_bytes ||
-      reinterpret_cast<uintptr_t>(workspace.data()) % kCacheLine != 0) {
-    return Error{ErrorCode::kInvalid,
-                 fmt::format("\"{}\" needs an aligned workspace of {} bytes, and rank {} gave {}: "
-                             "use the library that came with this daemon",
-                             description_, scratch_at + schedule.scratch_bytes, first.rank,
-                             workspace.size())};
+void LocalOperation::refund() {
+  if (charged_ != nullptr) std::exchange(charged_, nullptr)->planned_ranges += charged_ranges_;
+}
+
+Status LocalOperation::check_workspace(size_t bytes) {
+  const Part& first = first_part();
+  if (first.workspace.size() >= bytes &&
+      reinterpret_cast<uintptr_t>(first.workspace.data()) % kCacheLine == 0) {
+    return {};
   }
-  const std::span<uint64_t> state(reinterpret_cast<uint64_t*>(workspace.data()), words);
+  return Error{ErrorCode::kInvalid,
+               fmt::format("\"{}\" needs an aligned workspace of {} bytes, and rank {} gave {}: "
+                           "use the library that came with this daemon",
+                           description_, bytes, first.rank, first.workspace.size())};
+}
+
+Result<LocalOperation::Workspace> LocalOperation::open_workspace(const Schedule& schedule) {
+  const size_t words = schedule.incoming.size() + schedule.outgoing.size();
+  const size_t scratch_at = round_up(PlanRecords::kBytes + words * sizeof(uint64_t), kCacheLine);
+  if (Status fits = check_workspace(scratch_at + schedule.scratch_bytes); !fits)
+    return fits.error();
+  const std::span<std::byte> workspace = first_part().workspace;
+  const std::span<uint64_t> state(reinterpret_cast<uint64_t*>(&workspace[PlanRecords::kBytes]),
+                                  words);
 
   const uint64_t fingerprint = plan_->fingerprint;
-  std::atomic<uint64_t>& recorded = first.reply.slot().schedule_fingerprint;
+  std::atomic<uint64_t>& recorded = plan_records().current().fingerprint;
   if (recorded == 0) {
     std::ranges::fill(state, 0);
     recorded = fingerprint;

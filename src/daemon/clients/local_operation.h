@@ -9,6 +9,7 @@
 #include "core/collective/memory_storage.h"
 #include "core/collective/rank_records.h"
 #include "core/transport/request.h"
+#include "daemon/clients/plan_record.h"
 #include "daemon/clients/planner.h"
 
 namespace weft::clients {
@@ -46,14 +47,19 @@ class LocalOperation final : public Requesters {
   // Whether every rank that has come was in it when it ran under this incarnation.
   bool has_only_parts_of(Incarnation incarnation) const;
 
-  // Once none is missing, it is given a plan, which may not be ready yet.
+  // Once none is missing, it is given a plan, which may not be ready yet. The relief is the one on
+  // record if the operation has run before, and else that which `advise` gives.
   const Collective& collective() const { return collective_; }
+  Result<Relief> settle_relief(ReliefAdvice advise);
   void set_plan(std::shared_ptr<PendingPlan> plan) { plan_ = std::move(plan); }
   const PendingPlan* plan() const { return plan_.get(); }
 
   // Once the plan is ready. Resumes from whatever progress the workspace holds.
   Result<Request> start(OperationId id, const Settings& settings);
   bool is_running() const { return storage_ != nullptr; }
+
+  // Once the transport has let go of it. It then has no plan, no progress, and `greater` on record.
+  void give_up_plan(const Relief& greater);
 
   Status check_waiting() const override;
   Status claim_success() override;
@@ -76,7 +82,11 @@ class LocalOperation final : public Requesters {
   };
 
   Status charge(Account& account, const Schedule& schedule);
-  Result<Workspace> open_workspace(Part& first, const Schedule& schedule) const;
+  void refund();
+  Part& first_part();
+  PlanRecords plan_records();
+  Status check_workspace(size_t bytes);
+  Result<Workspace> open_workspace(const Schedule& schedule);
   std::vector<RankMemory> rank_memories() const;
   Status identify_ranks(std::span<uint64_t> deliveries);
 
@@ -88,6 +98,8 @@ class LocalOperation final : public Requesters {
   std::string description_;
   std::vector<Role> missing_;
   std::vector<Part> parts_;
+  ReliefAdvice advise_relief_;  // Null for a call that has only one plan.
+  Relief relief_;
   std::shared_ptr<PendingPlan> plan_;
   std::unique_ptr<MemoryStorage> storage_;
   std::unique_ptr<Participants> participants_;

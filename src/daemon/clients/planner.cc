@@ -31,12 +31,13 @@ uint64_t fingerprint_of(const Schedule& schedule, int slot_bytes) {
 
 std::shared_ptr<PendingPlan> Planner::start(const Collective& collective,
                                             const std::shared_ptr<const Roster>& roster,
-                                            HostId self, const Settings& settings) {
+                                            HostId self, const Settings& settings,
+                                            const Relief& relief) {
   auto result = std::make_shared<PendingPlan>();
-  const auto job = [wanted = std::weak_ptr(result), collective, roster, self, &settings] {
+  const auto job = [wanted = std::weak_ptr(result), collective, roster, self, &settings, relief] {
     if (const std::shared_ptr<PendingPlan> pending = wanted.lock()) {
       const Result<Schedule>& schedule =
-          pending->schedule.emplace(plan(collective, *roster, self, settings));
+          pending->schedule.emplace(plan(collective, *roster, self, settings, relief));
       if (schedule) pending->fingerprint = fingerprint_of(*schedule, settings.slot_bytes());
       pending->is_ready = true;
     }

@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include <numeric>
+
 #include "client/operation.h"
 
 namespace weft::clients {
@@ -26,6 +28,28 @@ void expect_all_covered(const Roster& roster, const Settings& settings) {
     }
     for (const auto algorithm : {Algorithm::kAuto, Algorithm::kRing, Algorithm::kHalvingDoubling}) {
       expect_covered({.algorithm = algorithm, .count = count}, roster, settings);
+    }
+  }
+}
+
+TEST(Workspace, CoversEveryPlanThatRelievesHosts) {
+  const Settings settings{.shape = {8, 8, 8}, .link_rate = Rate::from_bits_per_second(400e9)};
+  for (const int members : {3, 4, 5, 9, 16, 37}) {
+    std::vector<HostId> hosts(members);
+    std::iota(hosts.begin(), hosts.end(), 0);
+    const Roster roster = *Roster::make(hosts, settings.shape);
+    for (int relieved = 1; relieved < members; ++relieved) {
+      const Relief relief{{hosts.begin(), hosts.begin() + relieved}};
+      for (const uint64_t count : {300'001, 3'000'001, 30'000'001}) {
+        const Collective sum{.count = count};
+        const uint64_t room =
+            workspace_bytes(sum, roster, buffer_sizes(sum, roster, 0), make_welcome(0, settings));
+        for (const HostId host : hosts) {
+          const Result<Schedule> schedule = plan(sum, roster, host, settings, relief);
+          if (!schedule) continue;  // Too few hosts are left.
+          EXPECT_LE(schedule->scratch_bytes + 4096, room) << relieved << " of " << members;
+        }
+      }
     }
   }
 }

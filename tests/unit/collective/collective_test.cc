@@ -4,8 +4,10 @@
 
 #include <algorithm>
 #include <cstring>
+#include <map>
 #include <numeric>
 
+#include "core/collective/relief_choice.h"
 #include "unit/collective/executor.h"
 
 namespace weft {
@@ -177,6 +179,94 @@ TEST_P(EveryAllReduce, GivesEqualBitsOnEveryRankAndRun) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Reducing, EveryAllReduce, kAllReduces, variant_name);
+
+// Any set of hosts for which there is a plan, whether or not it would be a wise choice.
+std::optional<Relief> draw_relief(ProbeRun& trial, const Roster& roster) {
+  Relief relief{roster.hosts()};
+  trial.random.shuffle(relief.hosts);
+  relief.hosts.resize(1 + trial.random.below(roster.members() / 2 + 1));
+  std::ranges::sort(relief.hosts);
+  if (!plan(trial.collective, roster, trial.hosts[0], trial.settings, relief)) return std::nullopt;
+  return relief;
+}
+
+TEST(RelievedAllReduce, IsRightAndGivesEqualBitsInAnyOrderAndThroughCrashes) {
+  for (uint64_t seed = 0, runs = 0; runs < 200; ++seed) {
+    ProbeRun trial(kAllReduce, Algorithm::kAuto, seed);
+    const bool has_exact_sum = runs % 2 == 0;
+    if (!has_exact_sum) trial.collective.element = Element::kFloat32;
+    const Roster roster = roster_of(trial.hosts, trial.settings);
+    const std::optional<Relief> relief = draw_relief(trial, roster);
+    if (!relief) continue;
+    ++runs;
+    SCOPED_TRACE(describe(trial.collective, roster) + ", seed " + std::to_string(seed));
+    const std::vector<Bytes> inputs = random_inputs(trial.collective, roster, trial.random);
+
+    Executor executor(trial.collective, roster, trial.settings, inputs, seed, *relief);
+    ASSERT_EQ(executor.run(), "");
+    const Bytes expected =
+        has_exact_sum ? reduced(inputs, trial.collective.reduction) : executor.output_of(0);
+    for (int rank = 0; rank < roster.ranks(); ++rank) {
+      ASSERT_TRUE(executor.output_of(rank) == expected) << "rank " << rank;
+    }
+  }
+}
+
+uint64_t bytes_sent_by(HostId self, const Schedule& schedule) {
+  uint64_t bytes = 0;
+  for (const Stream& stream : schedule.outgoing)
+    bytes += stream.peer != self ? stream.length(1) : 0;
+  return bytes;
+}
+
+TEST(RelievedAllReduce, HalvesTheLoadOfSlowHostsAndAddsLittleToOthers) {
+  const Settings settings = full_size();
+  const uint64_t size = 3'000'000'000;
+  for (const int hosts : {2048, 2039, 100}) {
+    const Roster roster = roster_of(first_hosts(hosts), settings);
+    const Relief relief{{3, 4, 77}};
+    for (const HostId host : {0, 3, 5, 77, hosts - 1}) {
+      const uint64_t sent =
+          bytes_sent_by(host, *plan({.count = size / 4}, roster, host, settings, relief));
+      EXPECT_LE(sent, relief.contains(host) ? size + 8 : size * 2.03) << host << " of " << hosts;
+    }
+  }
+}
+
+TEST(RelievedAllReduce, RefusesWhatNoHostCouldHaveChosen) {
+  const Settings settings = full_size();
+  const Roster roster = roster_of(first_hosts(8), settings);
+  const Collective large{.count = 1 << 24};
+  EXPECT_TRUE(plan(large, roster, 0, settings, {{1, 2}}).ok());
+  for (const Relief& relief :
+       {Relief{{2, 1}}, Relief{{1, 1}}, Relief{{8}}, Relief{first_hosts(8)}}) {
+    EXPECT_FALSE(plan(large, roster, 0, settings, relief).ok());
+  }
+  EXPECT_FALSE(plan({.count = 4}, roster, 0, settings, {{1}}).ok());
+  EXPECT_FALSE(
+      may_relieve({.algorithm = Algorithm::kAutoFixed, .count = 1 << 24}, roster, settings));
+}
+
+TEST(ChooseRelief, RelievesOnlyHostsForWhichItPays) {
+  const Settings settings = full_size();
+  const Roster roster = roster_of(first_hosts(64), settings);
+  const auto choose = [&](const std::map<HostId, int>& percents, double part_left = 1) {
+    std::vector<LinkState> links;
+    for (const auto& [host, percent] : percents) {
+      links.push_back({.link = {NodeId::host(host), NodeId::leaf(settings.shape.leaf_of(host))},
+                       .condition = Condition::kSlow,
+                       .rate_in_percent = static_cast<uint8_t>(percent)});
+    }
+    return choose_relief({.count = 1 << 26}, roster, settings, links, part_left).hosts;
+  };
+  EXPECT_THAT(choose({{9, 60}, {5, 50}}), testing::ElementsAre(5, 9));
+  EXPECT_THAT(choose({{9, 60}, {5, 10}}), testing::ElementsAre(5)) << "host9 keeps up with host5";
+  EXPECT_THAT(choose({{64, 50}}), testing::IsEmpty()) << "it is not in the group";
+  EXPECT_THAT(choose({{5, 50}}, 0.4), testing::IsEmpty()) << "it is too late to start again";
+  std::map<HostId, int> all;
+  for (const HostId host : roster.hosts()) all[host] = 50;
+  EXPECT_THAT(choose(all), testing::IsEmpty());
+}
 
 // Runs a ring whose schedule on one host has been spoilt, and says whether that was ever noticed.
 template <typename Spoil>

@@ -16,7 +16,7 @@ constexpr double kCrashesPerSlot = 0.03;
 }  // namespace
 
 Executor::Executor(const Collective& collective, const Roster& roster, const Settings& settings,
-                   std::vector<Bytes> inputs, uint64_t seed)
+                   std::vector<Bytes> inputs, uint64_t seed, const Relief& relief)
     : collective_(collective),
       roster_(roster),
       slot_bytes_(settings.slot_bytes()),
@@ -27,7 +27,7 @@ Executor::Executor(const Collective& collective, const Roster& roster, const Set
   }
   for (const HostId id : roster.hosts()) {
     Host& host = hosts_.emplace_back();
-    host.schedule = std::move(*plan(collective, roster, id, settings));
+    host.schedule = std::move(*plan(collective, roster, id, settings, relief));
     host.scratch.assign(host.schedule.scratch_bytes, kRubbish);
     host.progress.assign(host.schedule.incoming.size(), 0);
   }

@@ -19,7 +19,7 @@ using Bytes = std::vector<std::byte>;
 class Executor {
  public:
   Executor(const Collective& collective, const Roster& roster, const Settings& settings,
-           std::vector<Bytes> inputs, uint64_t seed);
+           std::vector<Bytes> inputs, uint64_t seed, const Relief& relief = {});
 
   // For tests of the executor itself, which spoil a schedule.
   Schedule& schedule_of(int member) { return hosts_[member].schedule; }

@@ -15,6 +15,17 @@ TEST(Soak, KeepsEveryPromiseOnTheFirstSeeds) {
   }
 }
 
+TEST(Soak, KeepsEveryPromiseWhileHostsDisputeThePlan) {
+  uint64_t changes_of_plan = 0;
+  for (uint64_t seed = 1; seed <= 40; ++seed) {
+    const Outcome outcome = run_plan(draw_disputed_plan(seed));
+    EXPECT_FALSE(outcome.violation)
+        << "weft soak --disputes --replay " << seed << ": " << outcome.violation->what;
+    changes_of_plan += outcome.changes_of_plan;
+  }
+  EXPECT_GT(changes_of_plan, 20);
+}
+
 // A seed tells the same trace only while plans are drawn the same way. These seeds are older than
 // shared names.
 TEST(Soak, KeepsEveryPromiseOnSeedsThatOnceBrokeOne) {

@@ -32,26 +32,6 @@ Algorithm choose_for_one_level(const Planning& planning, int positions, uint64_t
   return Algorithm::kCirculant;
 }
 
-void run_on_one_level(Algorithm algorithm, Dataflow& flow, const Team& team, Extent extent) {
-  const Partition blocks = in_whole_slots(extent, team.size(), flow.builder().slot_bytes());
-  if (team.size() == 1) {
-    flow.set_aside(extent);
-    Inlet local = flow.builder().local_work();
-    flow.deliver(local, extent, output_at(extent.offset));
-  } else if (algorithm == Algorithm::kRing) {
-    RingPattern ring(flow, team, blocks);
-    ring.reduce_scatter(Outcome::kResult);
-    ring.all_gather();
-  } else if (algorithm == Algorithm::kHalvingDoubling) {
-    halving_doubling(flow, team, extent);
-  } else if (algorithm == Algorithm::kRecursiveDoubling) {
-    recursive_doubling(flow, team, extent);
-  } else {
-    circulant_reduce_scatter(flow, team, blocks, Outcome::kResult);
-    circulant_all_gather(flow, team, blocks);
-  }
-}
-
 // The longest row sets the time within rows, and the shortest the time across them. Keeping
 // rounds inside leaves is worth a few percent of the bytes, and a latency each way.
 bool are_even_enough(const Planning& planning, const Rows& rows) {
@@ -155,6 +135,26 @@ void run_the_best(const Planning& planning, Dataflow& flow) {
 
 }  // namespace
 
+void run_on_one_level(Algorithm algorithm, Dataflow& flow, const Team& team, Extent extent) {
+  const Partition blocks = in_whole_slots(extent, team.size(), flow.builder().slot_bytes());
+  if (team.size() == 1) {
+    flow.set_aside(extent);
+    Inlet local = flow.builder().local_work();
+    flow.deliver(local, extent, output_at(extent.offset));
+  } else if (algorithm == Algorithm::kRing) {
+    RingPattern ring(flow, team, blocks);
+    ring.reduce_scatter(Outcome::kResult);
+    ring.all_gather();
+  } else if (algorithm == Algorithm::kHalvingDoubling) {
+    halving_doubling(flow, team, extent);
+  } else if (algorithm == Algorithm::kRecursiveDoubling) {
+    recursive_doubling(flow, team, extent);
+  } else {
+    circulant_reduce_scatter(flow, team, blocks, Outcome::kResult);
+    circulant_all_gather(flow, team, blocks);
+  }
+}
+
 void plan_all_reduce(const Planning& planning) {
   Dataflow flow(planning.builder,
                 {.landing_bytes = planning.landing_bytes(), .partials_in_output = true});
@@ -162,7 +162,7 @@ void plan_all_reduce(const Planning& planning) {
   flow.hold(tensor, input_at(0));
 
   const Algorithm algorithm = planning.collective.algorithm;
-  if (algorithm == Algorithm::kAuto) {
+  if (algorithm == Algorithm::kAuto || algorithm == Algorithm::kAutoFixed) {
     run_the_best(planning, flow);
   } else if (algorithm == Algorithm::kTwoLevel) {
     run_on_two_levels(planning, flow, rows_for(planning));

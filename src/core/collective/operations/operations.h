@@ -5,6 +5,8 @@
 
 #include "core/collective/builder.h"
 #include "core/collective/collective.h"
+#include "core/collective/dataflow.h"
+#include "core/collective/grid.h"
 
 // One file for each collective. There, N is the number of hosts and S the bytes in
 // Collective::count elements, which only a send or a barrier has as 0.
@@ -45,7 +47,12 @@ struct Planning {
   uint64_t landing_bytes() const { return 4 * latency_bytes; }
 };
 
+// An all-reduce of one extent within one team, by a pattern that ignores the topology.
+void run_on_one_level(Algorithm algorithm, Dataflow& flow, const Team& team, Extent extent);
+
 void plan_all_reduce(const Planning& planning);
+void plan_relieved_all_reduce(const Planning& planning, const Relief& relief, const Grid& grid);
+void plan_stream_to_sponsor(const Planning& planning);
 void plan_reduce_scatter(const Planning& planning);
 void plan_all_gather(const Planning& planning);
 void plan_broadcast(const Planning& planning);

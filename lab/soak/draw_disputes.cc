@@ -1,0 +1,87 @@
+#include <algorithm>
+
+#include "core/collective/grid.h"
+#include "core/collective/relief_choice.h"
+#include "lab/sim/simulation.h"
+#include "lab/soak/draws.h"
+#include "lab/soak/plan.h"
+
+namespace weft::soak {
+namespace {
+
+constexpr int kFewestHosts = 3;  // Two have nobody to hand their work to.
+
+Relief draw_relief(const Plan& plan, Random& random, const sim::Task& task) {
+  const Settings settings = sim::settings_in_simulation(plan.scenario);
+  Relief relief{task.roster->hosts()};
+  random.shuffle(relief.hosts);
+  int count = between(random, 0, task.roster->members() / 2);
+  while (count > 0 && !Grid::best(*task.roster, count, task.collective.count * sizeof(float),
+                                  settings.latency_bytes(), settings.shape.spines)) {
+    --count;
+  }
+  relief.hosts.resize(count);
+  std::ranges::sort(relief.hosts);
+  return relief;
+}
+
+Session draw_disputing_group(const Plan& plan, Random& random) {
+  const Settings settings = sim::settings_in_simulation(plan.scenario);
+  const int hosts = between(random, kFewestHosts, plan.shape().hosts());
+  Session session = draw_group(plan, random, hosts, between(random, 1, 3), 0);
+  session.start = up_to(random, plan.fault_phase_ends / 2);
+  for (std::shared_ptr<const sim::Task>& each : session.tasks) {
+    auto task = std::make_shared<sim::Task>(*each);
+    Collective& call = task->collective = {.count = 1 + random.below(settings.slot_bytes())};
+    while (!may_relieve(call, *task->roster, settings)) call.count += 1 + random.below(call.count);
+    call.count *= one_of(random, {1, 1, 3});
+    // With none, the hosts go by what they measure, and by what news of it has reached them.
+    for (int count = one_of(random, {0, 1, 2, 2, 4}); count > 0; --count) {
+      task->opinions.push_back(draw_relief(plan, random, *task));
+    }
+    each = std::move(task);
+  }
+  return session;
+}
+
+// Restarts, and cables that slow down or lose packets, all while the group is likely to be at work.
+void draw_faults_in_dispute(Plan& plan, Random& random, const Session& session) {
+  using enum FaultKind;
+  for (int count = between(random, 1, 6); count > 0; --count) {
+    const NodeId host = NodeId::host(session.hosts()[random.below(session.hosts().size())]);
+    Fault fault{.kind = one_of(random, {kKill, kKill, kKill, kDegrade, kLoss})};
+    fault.at = session.start + spread_up_to(random, plan.fault_phase_ends * 3 / 8);
+    const Duration longest = fault.kind == kKill ? 16 * plan.round_trip : 4 * plan.fault_phase_ends;
+    fault.until = std::min(fault.at + spread_up_to(random, longest), plan.fault_phase_ends);
+    if (fault.is_on_link()) {
+      const Link up{host, plan.shape().neighbour(host, 0)};
+      fault.links = {random.chance(0.5) ? up : up.reversed()};
+      fault.share = one_of(random, {0.25, 0.5});
+    } else {
+      fault.node = host;
+    }
+    plan.scenario.faults.push_back(fault);
+  }
+}
+
+}  // namespace
+
+Plan draw_disputed_plan(uint64_t seed) {
+  Plan plan;
+  Random random(mix(seed, 5));
+  while (plan.shape().hosts() < kFewestHosts) {
+    plan = {};
+    plan.scenario.seed = seed;
+    draw_fabric(plan, random);
+  }
+  draw_work(plan, random);
+  std::erase_if(plan.fault_phase, [](const Session& session) { return !session.is_file(); });
+  plan.fault_phase.push_back(draw_disputing_group(plan, random));
+  draw_faults_in_dispute(plan, random, plan.fault_phase.back());
+  draw_faults(plan, random);
+  draw_group_behaviour(plan);
+  draw_rough_world(plan);
+  return plan;
+}
+
+}  // namespace weft::soak

@@ -1,0 +1,171 @@
+#include "core/health/host_cable_meter.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "core/wire/health_messages.h"
+
+namespace weft {
+namespace {
+
+// Of the nominal rate. Headers and acknowledgements leave data about 0.96 of it.
+constexpr double kSlowBelow = 0.91;
+
+// While traffic is all that prompts them, tests take a thousandth of what the cable carries.
+constexpr int kPacketsPerProbe = 1024;
+
+// So many trains in a row must show a new rate, each within this factor of the best of the others.
+constexpr int kTrainsForVerdict = 6;
+constexpr double kSameRateWithin = 1.07;
+
+// Between the trains of one test, data has the link for this many times as long as they do.
+constexpr int kPauseInTrains = 4;
+
+// A cable that seems to have healed is watched more closely, in case it is slow only in spells.
+constexpr int kTrainsPerProbation = 16;
+constexpr int kRarerWhileSlow = 4;
+
+// A cable that has been sound for this many probations starts afresh.
+constexpr int kProbationsRemembered = 16;
+constexpr int kMostRelapses = 16;
+
+bool are_alike(double share, double other) {
+  return std::max(share, other) < kSameRateWithin * std::min(share, other);
+}
+
+}  // namespace
+
+void HostCableMeter::Gaps::add(Instant at) {
+  if (probes++ > 0) shortest = std::min(shortest, at - last);
+  last = at;
+}
+
+HostCableMeter::HostCableMeter(const Settings& settings, const Timing& timing, const FabricMap& map,
+                               LinkTable& links, uint64_t id)
+    : settings_(settings), timing_(timing), map_(map), links_(links), id_(id) {}
+
+// One slow stretch may be the pause between two steps.
+bool HostCableMeter::end_stretch(Stretch& stretch, Instant now) {
+  const bool is_slow =
+      scaled(now - stretch.began, kSlowBelow) > kPacketsInStretch * settings_.packet_time();
+  const bool is_suspect = is_slow && stretch.was_slow;
+  stretch = {.began = now, .was_slow = is_slow};
+  stretches_until_test_ = std::max(stretches_until_test_ - 1, 0);
+  if (!is_suspect || stretches_until_test_ > 0 || deadline_ != kNever) return false;
+  if (settings_.rate_is_nominal || !map_.knows(map_.self().index())) return false;
+  deadline_ = now;
+  return true;
+}
+
+std::optional<Packet> HostCableMeter::transmit(Instant now) {
+  if (!is_sending_) return std::nullopt;
+  const uint64_t number = trains_ * timing_.probe_train + left_.probes;
+  left_.add(start_);
+  is_sending_ = left_.probes < timing_.probe_train;
+  deadline_ = now + timing_.probe_patience;
+  return make_probe(map_.self(), {{up().to, map_.self()}}, id_, number, settings_.slot_bytes());
+}
+
+bool HostCableMeter::probe_returned(const Packet& probe, Instant arrived_at, Instant now) {
+  if (probe.stream_id != id_) return false;
+  if (left_.probes == 0 || probe.offset / timing_.probe_train != trains_) return true;
+  returned_.add(arrived_at);
+  const bool is_last = (probe.offset + 1) % timing_.probe_train == 0;
+  deadline_ = is_last ? now : now + timing_.probe_patience;
+  return true;
+}
+
+// A daemon that has restarted learns in this way that its cable is held to be slow.
+void HostCableMeter::link_changed(const LinkState& state, Instant now) {
+  const bool is_own = state.link == up() || state.link == up().reversed();
+  if (!is_own) return;
+  read_table();
+  if (deadline_ == kNever) rest(now);
+}
+
+void HostCableMeter::read_table() {
+  int percent = 100;
+  for (const Link link : {up(), up().reversed()}) {
+    const LinkState state = links_.state_of(link);
+    if (state.condition == Condition::kSlow)
+      percent = std::min<int>(percent, state.rate_in_percent);
+  }
+  known_share_ = std::max(percent, 1) / 100.0;
+}
+
+void HostCableMeter::rest(Instant now) {
+  dissenting_trains_ = 0;
+  stretches_until_test_ = kPacketsPerProbe * timing_.probe_train / kPacketsInStretch;
+  const Duration pause = timing_.probation({}) / kTrainsPerProbation;
+  const double known = known_share();
+  if (known == 1) sound_since_ = kNever;
+  const double rarer = sound_since_ == kNever ? kRarerWhileSlow / known : 1;
+  deadline_ = known < 1 ? now + scaled(pause, rarer) : kNever;
+}
+
+// Returns the share of the nominal rate that the train shows, which is 1 unless it is clearly less.
+std::optional<double> HostCableMeter::end_train(Instant now) {
+  ++trains_;
+  const Gaps left = std::exchange(left_, {});
+  const Gaps returned = std::exchange(returned_, {});
+  // A cable that loses most probes is for the tests of loss to judge.
+  if (2 * returned.probes <= left.probes) {
+    rest(now);
+    return std::nullopt;
+  }
+  const Duration gap = std::max({left.shortest, returned.shortest, settings_.packet_time()});
+  const double share = std::max(ratio(settings_.packet_time(), gap), 0.01);
+  return weigh(share < kSlowBelow ? share : 1, now);
+}
+
+// Returns a new share once the evidence for it is enough.
+std::optional<double> HostCableMeter::weigh(double share, Instant now) {
+  const double known = known_share();
+  const Duration probation = timing_.probation({.relapses = relapses_});
+  sound_since_ = share == 1 && known < 1 ? std::min(sound_since_, now) : kNever;
+  if (sound_since_ <= now - probation) {
+    healed_at_ = now;
+    return 1;
+  }
+  if (share == 1 || (known < 1 && are_alike(share, known)) ||
+      std::lround(100 * share) == std::lround(100 * known) ||
+      (dissenting_trains_ > 0 && !are_alike(share, dissenting_share_))) {
+    rest(now);
+    return std::nullopt;
+  }
+  dissenting_share_ = dissenting_trains_++ == 0 ? share : std::max(dissenting_share_, share);
+  if (dissenting_trains_ < kTrainsForVerdict) {
+    deadline_ = now + scaled(settings_.packet_time(), kPauseInTrains * timing_.probe_train / share);
+    return std::nullopt;
+  }
+  if (known == 1) {
+    const bool is_relapse = healed_at_ > now - kProbationsRemembered * probation;
+    relapses_ = is_relapse ? std::min(relapses_ + 1, kMostRelapses) : 0;
+  }
+  return dissenting_share_;
+}
+
+std::vector<LinkState> HostCableMeter::advance(Instant now) {
+  if (now < deadline()) return {};
+  if (left_.probes == 0) {
+    is_sending_ = true;
+    return {};
+  }
+  const std::optional<double> share = end_train(now);
+  if (!share) return {};
+
+  std::vector<LinkState> verdicts;
+  for (const Link link : {up(), up().reversed()}) {
+    const Condition held = links_.condition_of(link);
+    if (*share == 1 ? held != Condition::kSlow : is_failure(held)) continue;
+    const LinkState finding{.link = link,
+                            .condition = *share == 1 ? Condition::kHealthy : Condition::kSlow,
+                            .rate_in_percent = static_cast<uint8_t>(std::lround(100 * *share))};
+    verdicts.push_back(links_.judge(finding, now));
+  }
+  read_table();
+  rest(now);
+  return verdicts;
+}
+
+}  // namespace weft

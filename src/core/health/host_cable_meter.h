@@ -1,0 +1,105 @@
+#pragma once
+
+#include <array>
+#include <optional>
+#include <vector>
+
+#include "core/health/fabric_map.h"
+#include "core/settings/settings.h"
+
+namespace weft {
+
+// Finds out whether this host's own cable is slow, and when it has healed.
+//
+// A host that is busy or late, or whose link carries another job too, also moves less than it
+// should. What sets a slow cable apart is that no two packets ever cross it back to back at the
+// nominal rate. So the meter sends trains of full-size probes to the leaf and back, ahead of all
+// data, and goes by the shortest gap between two of them, on leaving or on return. Whatever else
+// delays a probe lengthens one gap, or shortens the next, and so cannot convict a sound cable.
+//
+// The loop crosses both directions, so a verdict is about both.
+class HostCableMeter {
+ public:
+  enum Direction : uint8_t { kSent, kReceived };
+
+  HostCableMeter(const Settings& settings, const Timing& timing, const FabricMap& map,
+                 LinkTable& links, uint64_t id);
+
+  // For each packet of data. Returns true if the meter now has something to do: traffic that runs
+  // well below the link's rate is what prompts a test.
+  bool count(Direction direction, Instant now) {
+    Stretch& stretch = stretches_[direction];
+    return ++stretch.packets == kPacketsInStretch && end_stretch(stretch, now);
+  }
+
+  // The host's link is free for a packet that would start at this time.
+  void note_link_free(Instant start) { start_ = start; }
+
+  std::optional<Packet> transmit(Instant now);
+  bool is_mid_train() const { return left_.probes > 0 && left_.probes < timing_.probe_train; }
+
+  // Returns whether the probe is one of this meter's.
+  bool probe_returned(const Packet& probe, Instant arrived_at, Instant now);
+
+  // The part of its nominal rate at which the cable is held to run.
+  double known_share() const { return known_share_; }
+
+  void link_changed(const LinkState& state, Instant now);
+  Instant deadline() const { return is_sending_ ? kNever : deadline_; }
+
+  // Returns this host's new verdicts.
+  std::vector<LinkState> advance(Instant now);
+
+ private:
+  static constexpr int kPacketsInStretch = 128;
+
+  struct Stretch {
+    int packets = 0;
+    Instant began;
+    bool was_slow = false;  // The one before.
+  };
+
+  // A train, as seen at one end of its loop.
+  struct Gaps {
+    void add(Instant at);
+
+    int probes = 0;
+    Instant last;
+    Duration shortest = Duration::max();
+  };
+
+  bool end_stretch(Stretch& stretch, Instant now);
+  Link up() const { return map_.cable_of(map_.self().index()); }
+  std::optional<double> end_train(Instant now);
+  std::optional<double> weigh(double share, Instant now);
+  void read_table();
+  void rest(Instant now);
+
+  const Settings& settings_;
+  const Timing& timing_;
+  const FabricMap& map_;
+  LinkTable& links_;
+  uint64_t id_;
+
+  double known_share_ = 1;
+  std::array<Stretch, 2> stretches_;
+  int stretches_until_test_ = 0;
+
+  // For the next train to start, or for this one to be given up.
+  Instant deadline_ = kNever;
+  bool is_sending_ = false;
+  uint64_t trains_ = 0;
+  Instant start_;
+  Gaps left_;
+  Gaps returned_;
+
+  // Trains in a row that have shown a rate other than the known one, and the best of those rates.
+  int dissenting_trains_ = 0;
+  double dissenting_share_ = 0;
+
+  Instant sound_since_ = kNever;  // While the cable is still held to be slow.
+  Instant healed_at_ = Instant::min();
+  uint8_t relapses_ = 0;
+};
+
+}  // namespace weft

@@ -1,0 +1,117 @@
+#include "unit/sim/simulate.h"
+
+namespace weft::sim {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+// A step takes about 1.4 ms.
+std::string scenario(const std::string& faults, const std::string& job = "steps = 3",
+                     const std::string& fabric = "") {
+  return fmt::format(
+      "fabric = {{leaves = 4, spines = 4, hosts_per_leaf = 4, link_rate = '400Gbps' {}}}\n"
+      "job = [{{name = 'a', kind = 'allreduce', size = '32MiB', {}}}]\n{}",
+      fabric, job, faults.empty() ? "" : "fault = [" + faults + "]");
+}
+
+std::string slow(const std::string& link, const std::string& keys = "share = 0.5") {
+  return fmt::format("{{kind = 'degrade', link = '{}', {}}},", link, keys);
+}
+
+double seconds_of(const ScenarioResult& result, int step) {
+  return result["jobs"][0]["steps"][step]["seconds"];
+}
+
+// Which hosts each plan of host0 has relieved, and its view of each change of a link.
+struct Plans : Watcher {
+  void submitted(HostId host, const Request& request, Instant) override {
+    if (host == 0 && request.relief) reliefs.push_back(request.relief->hosts);
+  }
+  void link_changed(NodeId node, const LinkState& state, Instant) override {
+    if (node == NodeId::host(0) && state.link.from.is_host()) conditions.push_back(state.condition);
+  }
+
+  std::vector<std::vector<HostId>> reliefs;
+  std::vector<Condition> conditions;
+};
+
+class SlowCables : public testing::TestWithParam<Case> {};
+
+// Waiting for them would take 1.95, so even the first step must have changed its plan.
+TEST_P(SlowCables, AreNamedAndCostLittle) {
+  const ScenarioResult result = simulate(scenario(GetParam().keys));
+  EXPECT_LT(slowdown_of(result), 1.35);
+  EXPECT_THAT(result["named"].dump(), testing::HasSubstr("host5>leaf1"));
+  EXPECT_THAT(result["blamed"], IsEmpty());
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    Sim, SlowCables,
+    testing::Values(Case{"Outwards", slow("host5>leaf1")}, Case{"Inwards", slow("leaf1>host5")},
+                    Case{"AQuarter", slow("host5-leaf1", "share = 0.25")},
+                    Case{"TwoInALeaf", slow("host5-leaf1") + slow("host6-leaf1")},
+                    Case{"TwoApart", slow("host5-leaf1") + slow("leaf3>host15", "share = 0.6")}),
+    testing::PrintToStringParamName());
+
+TEST(SlowCable, SumsRealBytesOfEightRanksOnEachOfThirteenHosts) {
+  Plans plans;
+  expect_every_step_ok(
+      simulate("fabric = {leaves = 4, spines = 4, hosts_per_leaf = 4, link_rate = '25Gbps'}\n"
+               "job = [{name = 'a', kind = 'allreduce', size = '2000004B', hosts = '0-12', "
+               "ranks_per_host = 8, steps = 2}]\nfault = [" +
+                   slow("host5-leaf1") + "]",
+               {.payloads = Payloads::kReal, .watcher = &plans}));
+  EXPECT_THAT(plans.reliefs.back(), ElementsAre(5));
+}
+
+TEST(SlowCable, GetsItsWorkBackOnceItHasHealed) {
+  Plans plans;
+  const ScenarioResult result =
+      simulate(scenario(slow("host5-leaf1", "share = 0.5, at = '2ms', until = '4ms'"), "steps = 9"),
+               {.watcher = &plans});
+  EXPECT_THAT(plans.conditions, ElementsAre(Condition::kSlow, Condition::kHealthy));
+  EXPECT_THAT(plans.reliefs.back(), IsEmpty());
+  EXPECT_LT(seconds_of(result, 8), 1.01 * seconds_of(simulate(scenario("", "steps = 9")), 8));
+}
+
+TEST(SlowCable, ThatComesAndGoesChangesThePlanOnce) {
+  std::string faults;
+  for (int start = 0; start < 12; start += 3) {
+    faults += slow("host5-leaf1",
+                   fmt::format("share = 0.5, at = '{}ms', until = '{}.5ms'", start, start + 1));
+  }
+  Plans plans;
+  expect_every_step_ok(simulate(scenario(faults, "steps = 8"), {.watcher = &plans}));
+  EXPECT_THAT(plans.conditions, ElementsAre(Condition::kSlow));
+}
+
+TEST(SlowCable, IsWaitedForByAutoFixed) {
+  Plans plans;
+  const ScenarioResult result =
+      simulate(scenario(slow("host5-leaf1"), "algorithm = 'auto-fixed'"), {.watcher = &plans});
+  EXPECT_GT(slowdown_of(result), 1.8);
+  EXPECT_THAT(plans.reliefs, IsEmpty());
+}
+
+TEST(SoundCables, CostAutoNothing) {
+  EXPECT_EQ(simulate(scenario(""))["jobs"][0]["steps"],
+            simulate(scenario("", "steps = 3, algorithm = 'auto-fixed'"))["jobs"][0]["steps"]);
+}
+
+TEST(SoundCables, AreNotNamedForHostsThatAreLateOrShareTheirLinks) {
+  const std::string cases[] = {
+      scenario("{kind = 'background', link = 'host5-leaf1', share = 0.5}"),
+      scenario("{kind = 'pause', node = 'host5', at = '1ms', until = '2ms'}",
+               "steps = 3, skew = '1ms'"),
+      scenario("", "steps = 3", ", host_jitter = '50us'"),
+      scenario("", "steps = 3}, {name = 'b', kind = 'incast', hosts = '5-12', size = '16MiB'")};
+  for (const std::string& text : cases) {
+    const ScenarioResult result = simulate(text);
+    expect_every_step_ok(result);
+    EXPECT_THAT(result["named"], IsEmpty()) << text;
+  }
+}
+
+}  // namespace
+}  // namespace weft::sim
