@@ -63,6 +63,7 @@ and commits, why one won, and what we guessed wrong. If you read three, read the
 | | |
 |---|---|
 | [layout](layout.md) | What ships is in `src/`, what stands in for a datacenter is in `lab/`, and a test keeps them apart. |
+| [memory-for-each-file](memory-for-each-file.md) | A receiver grew by 240 bytes a file because its garbage collector listed whole folders. |
 | [tenants](tenants.md) | Users share a daemon without the key: their names are hashed apart, files go by descriptor and access list, and each may hold no more than it leaves. |
 | [testing-the-service](testing-the-service.md) | The package runs under the real systemd and Slurm in containers made of plain namespaces. |
 | [baseline](baseline.md) | Commit `6773153`, the first that did the main job, and its figures. |

@@ -5,6 +5,18 @@
 
 namespace weft {
 
+// This serves a disk that is in memory anyway.
+Listing Directory::browse(const std::string& folder) {
+  using Names = std::vector<std::string>;
+  const Result<Names> names = list(folder);
+  return [rest = std::make_shared<Names>(names ? *names : Names())](size_t most) {
+    const auto first = rest->end() - static_cast<ptrdiff_t>(std::min(most, rest->size()));
+    Names some(first, rest->end());
+    rest->erase(first, rest->end());
+    return some;
+  };
+}
+
 bool is_contained_name(const std::string& name) {
   const auto is_control = [](unsigned char letter) { return letter < 0x20 || letter == 0x7f; };
   if (std::ranges::any_of(name, is_control)) return false;

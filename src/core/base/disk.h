@@ -71,6 +71,10 @@ class File {
   virtual DigestTask digest(Instant now) = 0;
 };
 
+// Gives the names of some more of a folder's files, in no order, and fewer than `most` only at the
+// end. A file that comes or goes meanwhile may be left out. It may block, and is for jobs.
+using Listing = std::function<std::vector<std::string>(size_t most)>;
+
 // A node's state directory, as a job sees it. Every call may block.
 //
 // A change is visible at once and survives the death of the process. A power cut may undo any
@@ -103,6 +107,10 @@ class Directory {
 
   // The files directly inside a folder, sorted, without the folder's name.
   virtual Result<std::vector<std::string>> list(const std::string& folder) = 0;
+
+  // The same files, for a folder that may have too many to hold in memory. It ends early if the
+  // folder cannot be read.
+  virtual Listing browse(const std::string& folder);
 
   // For a file that is to grow to `size` and then move into a tenant's `folder`: lets that tenant
   // read it, and use the folder. Fails if the tenant would then have more than its share of the

@@ -17,6 +17,9 @@ constexpr int kFilesInAStep = 4;
 constexpr Duration kLongestStepPeriod = 1ms;
 constexpr int kStepsInASweepPeriod = 16;  // At least.
 
+// A receiver has three files for each transfer of the last day, so it lists them a part at a time.
+constexpr size_t kFilesInAPart = 1024;
+
 using Names = std::vector<std::string>;
 
 // A missing file counts as old too.
@@ -89,13 +92,15 @@ void GarbageCollector::begin_next_stage(Instant now) {
     case Stage::kRecords:
       return begin_removing(Stage::kArchivedRecords, now);
     case Stage::kArchivedRecords:
-      return begin_listing(Stage::kPartialFiles, kPartialFolder, now);
+      return listing_ ? begin_listing(Stage::kRecords, kRecordsFolder, now)
+                      : begin_listing(Stage::kPartialFiles, kPartialFolder, now);
     case Stage::kPartialFiles:
-      return begin_listing(Stage::kTurns, kTurnsFolder, now);
+      return listing_ ? begin_listing(Stage::kPartialFiles, kPartialFolder, now)
+                      : begin_listing(Stage::kTurns, kTurnsFolder, now);
     case Stage::kTurns:
       return begin_removing(Stage::kArchivedTurns, now);
     case Stage::kArchivedTurns:
-      return rest(now);
+      return listing_ ? begin_listing(Stage::kTurns, kTurnsFolder, now) : rest(now);
   }
 }
 
@@ -107,14 +112,22 @@ void GarbageCollector::begin_removing(Stage stage, Instant now) {
   });
 }
 
+// Takes the next part of the folder, or its first.
 void GarbageCollector::begin_listing(Stage stage, const char* folder, Instant now) {
-  stage_ = stage;
-  const auto job = [folder](Directory& directory) -> Result<Names> {
-    const Result<Names> names = directory.list(folder);
-    return names ? names : Names();
+  struct Part {
+    Names names;
+    Listing rest;
   };
-  step_.await(disk_.run(now, job), [this](Names names, Instant) {
-    to_visit_ = std::move(names);
+  stage_ = stage;
+  const auto job = [folder, begun = std::exchange(listing_, nullptr)](Directory& directory) {
+    const Listing listing = begun ? begun : directory.browse(folder);
+    Part part{listing(kFilesInAPart)};
+    if (part.names.size() == kFilesInAPart) part.rest = listing;
+    return Result<Part>(std::move(part));
+  };
+  step_.await(disk_.run(now, job), [this](Part part, Instant) {
+    to_visit_ = std::move(part.names);
+    listing_ = std::move(part.rest);
     return Status();
   });
 }
@@ -154,6 +167,7 @@ void GarbageCollector::visit_some(Instant now) {
 }
 
 void GarbageCollector::rest(Instant now) {
+  listing_ = nullptr;
   to_visit_.clear();
   archived_.clear();
   stage_ = Stage::kIdle;

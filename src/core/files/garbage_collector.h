@@ -52,6 +52,7 @@ class GarbageCollector {
   Instant next_step_;
   Stage stage_ = Stage::kIdle;
   CalendarTime old_before_;
+  Listing listing_;  // The rest of the folder in hand, if there is any.
   std::vector<std::string> to_visit_;
   std::vector<std::string> archived_;
   DiskStep step_;

@@ -236,6 +236,20 @@ class RealDirectory final : public Directory {
     return names;
   }
 
+  Listing browse(const std::string& folder) override {
+    std::error_code missing;
+    return [entry = std::make_shared<fs::directory_iterator>(directory_ / folder, missing)](
+               size_t most) {
+      std::vector<std::string> names;
+      std::error_code error;
+      for (; !error && *entry != fs::end(*entry) && names.size() < most; entry->increment(error)) {
+        std::error_code vanished;
+        if ((*entry)->is_regular_file(vanished)) names.push_back((*entry)->path().filename());
+      }
+      return names;
+    };
+  }
+
   Status assign(const std::string& name, UserId tenant, const std::string& folder,
                 uint64_t size) override {
     // This makes the folder's parent, and has the next sync cover the folder's own entry.

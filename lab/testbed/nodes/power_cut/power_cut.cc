@@ -75,6 +75,7 @@ class LoggedDirectory final : public Directory {
   Result<std::vector<std::string>> list(const std::string& folder) override {
     return real_.list(folder);
   }
+  Listing browse(const std::string& folder) override { return real_.browse(folder); }
   Status assign(const std::string& name, UserId tenant, const std::string& folder,
                 uint64_t size) override {
     return real_.assign(name, tenant, folder, size);
