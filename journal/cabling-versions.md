@@ -15,8 +15,11 @@ daemon, and the end of the running job.
 
 Switches have a fixed number of ports, so a limit on the room is no new kind of limit. The default is twice the plan in each dimension. So the arithmetic in
 `roster.cc` stays, on purpose. Wherever the numbers stood for *how many there are* (the windows' floors, the pacer's allowance for neighbours, the
-paths that a full rate needs), hosts now count their path set. One estimate still reads the room: the cost model of `auto` takes the number of spines from it, because
-all hosts must agree on that too.
+paths that a full rate needs), hosts now count their path set. The cost model of `auto` cannot: all hosts must choose alike, so it keeps
+the number of spines that the fabric was made with, as `planned_spines` in `cluster.toml`.
+
+On a full grid nothing changed: five simulated scenarios gave the same results, to the last digit, just before and after `c9d3713` (`sim-gray` in full, and
+the first 3 ms of `sim-tail`, `sim-crawling-links`, `sim-background` and `sim-controller-lost`).
 
 ## Who is believed
 

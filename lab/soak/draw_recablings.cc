@@ -16,8 +16,9 @@ Topology draw_topology(const Plan& plan, Random& random) {
   for (const Link cable : topology.cables()) {
     const bool may_go =
         cable.to.is_host() ? cable.from == spare_leaf : cable.to.index() != plan.spared_spine;
-    if (may_go && random.chance(cable.to.is_host() ? 0.3 : 0.1))
+    if (may_go && random.chance(cable.to.is_host() ? 0.3 : 0.1)) {
       topology.remove_cable(cable.from, cable.to);
+    }
   }
   const int spine = between(random, 0, shape.spines - 1);
   if (spine != plan.spared_spine && random.chance(0.5)) topology.remove_node(NodeId::spine(spine));

@@ -40,8 +40,9 @@ class Numberer {
       for (const auto step : {&Numberer::take_own, &Numberer::take_earlier,
                               &Numberer::take_from_name, &Numberer::take_free}) {
         for (size_t index = 0; index < nodes_.size(); ++index) {
-          if ((nodes_[index].role == Role::kHost) == hosts && numbers_[index].is_none())
+          if ((nodes_[index].role == Role::kHost) == hosts && numbers_[index].is_none()) {
             (this->*step)(index);
+          }
         }
         if (const Status status = mistakes_.status(); !status) return status.error();
       }
@@ -149,8 +150,9 @@ Shape room_for(const Drawing& drawing) {
   for (const Drawing::Node& node : drawing.nodes) {
     used.leaves += node.role == Role::kLeaf;
     used.spines += node.role == Role::kSpine;
-    if (node.role == Role::kHost)
+    if (node.role == Role::kHost) {
       used.hosts_per_leaf = std::max(used.hosts_per_leaf, ++hosts_on[node.leaf]);
+    }
   }
   const auto doubled = [](int count) {
     return std::clamp(2 * count, kLeastRoom, NodeId::kMostSwitchesPerTier);

@@ -73,8 +73,9 @@ class Check {
         if (!order) return order.error();
         report_.ports_with_priority += *order == Order::kPriorityFirst;
         report_.ports_not_filled += *order == Order::kUnknown;
-        if (*order == Order::kByArrival)
+        if (*order == Order::kByArrival) {
           without.push_back(name_of_port(plan_.cabling, {node, far}));
+        }
       }
       if (without.empty()) continue;
       report_.findings.push_back(
@@ -153,8 +154,9 @@ class Check {
   }
 
   Result<Order> find_order(const std::vector<Probe>& streams) {
-    if (!has_filled_a_port_ && report_.ports_not_filled >= kPortsBeforeGivingUp)
+    if (!has_filled_a_port_ && report_.ports_not_filled >= kPortsBeforeGivingUp) {
       return Order::kUnknown;
+    }
     const Duration least =
         std::max(kLeastPacketsQueued * plan_.settings.packet_time(), kLeastQueueing);
     int by_arrival = 0;
@@ -188,8 +190,9 @@ class Check {
 Result<Report> check_network(const ClusterPlan& plan, Network& network, PriorityTest priority) {
   Check check(plan, network);
   Status status = check.probe_cables();
-  if (status && priority != PriorityTest::kNone)
+  if (status && priority != PriorityTest::kNone) {
     status = check.test_priority(priority == PriorityTest::kEveryPort);
+  }
   if (!status) return status.error();
   return check.report();
 }

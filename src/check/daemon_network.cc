@@ -44,8 +44,9 @@ Result<std::unique_ptr<DaemonNetwork>> DaemonNetwork::open(const Cluster& cluste
   auto socket =
       ManagementSocket::open(made.loop_, cluster, kChecker, [&made](const ControlMessage& message) {
         pb::Reply reply;
-        if (unwrap(message, reply) && reply.serial() == made.serial_)
+        if (unwrap(message, reply) && reply.serial() == made.serial_) {
           made.replies_[message.from] = std::move(reply);
+        }
       });
   if (!socket) return socket.error();
   made.socket_ = std::move(*socket);
@@ -89,8 +90,9 @@ std::set<NodeId> DaemonNetwork::hosts_that_answer(const std::vector<NodeId>& hos
   Requests requests;
   for (const NodeId host : hosts) requests[host];
   std::set<NodeId> answering(hosts.begin(), hosts.end());
-  for (const NodeId host : ask(requests, [](const pb::Reply&) { return true; }))
+  for (const NodeId host : ask(requests, [](const pb::Reply&) { return true; })) {
     answering.erase(host);
+  }
   return answering;
 }
 
@@ -115,8 +117,9 @@ Status DaemonNetwork::run_round(std::span<const Probe> probes, double share_of_l
     request.set_round(round);
     request.set_share_of_link(share_of_link);
     Requests requests;
-    for (const Probe& probe : probes)
+    for (const Probe& probe : probes) {
       requests[probe.route.front()] = requests[probe.route.back()] = request;
+    }
     return requests;
   };
   Requests orders = requests_to_all(pb::Request::SEND);
@@ -151,10 +154,12 @@ Status DaemonNetwork::collect(const Requests& requests, std::span<const Probe> p
       }
     }
     if (is_last ||
-        std::ranges::equal(fates, probes, std::greater_equal(), &Fate::packets, &Probe::packets))
+        std::ranges::equal(fates, probes, std::greater_equal(), &Fate::packets, &Probe::packets)) {
       return {};
-    if (has_all_left)
+    }
+    if (has_all_left) {
       limit = std::min(limit, clock_now() + kLongestFlight + settings_.stall_allowance);
+    }
   }
 }
 

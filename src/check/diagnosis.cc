@@ -204,8 +204,9 @@ class Diagnosis {
     std::vector<std::string> names;
     for (const Link cable : topology_.cables()) {
       for (const Link link : {cable, cable.reversed()}) {
-        if (!explained_.contains(link) && evidence_.doubts_about(Step{link}) > 0)
+        if (!explained_.contains(link) && evidence_.doubts_about(Step{link}) > 0) {
           names.push_back(link.name());
+        }
       }
     }
     if (names.empty()) return;

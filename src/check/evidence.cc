@@ -9,8 +9,9 @@ std::vector<Step> steps_of(const Route& route) {
   for (size_t next = 1; next < route.size(); ++next) {
     const Link link{route[next - 1], route[next]};
     steps.push_back({link});
-    if (next + 1 < route.size() && route[next + 1] == link.from)
+    if (next + 1 < route.size() && route[next + 1] == link.from) {
       steps.push_back({link, /*is_turn=*/true});
+    }
   }
   return steps;
 }

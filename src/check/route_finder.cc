@@ -53,8 +53,9 @@ std::vector<Route> RouteFinder::through_host_cable(Link up, bool is_reversed) co
            evidence_.doubts_about(Step{is_reversed ? Link{spine, up.to} : Link{up.to, spine}}) == 0;
   };
   std::vector<NodeId> spines = choose(topology_.neighbours(leaf), {}, leads_on);
-  if (spines.empty())
+  if (spines.empty()) {
     spines = choose(topology_.neighbours(leaf), {}, std::mem_fn(&NodeId::is_spine));
+  }
   for (const NodeId spine : spines) {
     for (const NodeId far : far_leaves({leaf, spine})) {
       routes.push_back({host, leaf, spine, far, host_on(far, host.index(), is_reversed)});
@@ -92,8 +93,9 @@ std::vector<Route> RouteFinder::routes_for(Step step, size_t most) const {
   for (Route& route : routes) {
     if (is_reversed) std::ranges::reverse(route);
     if (!hosts_.contains(route.front()) || !hosts_.contains(route.back())) continue;
-    if (std::ranges::count(steps_of(route), step) > 0)
+    if (std::ranges::count(steps_of(route), step) > 0) {
       by_doubts.emplace(evidence_.doubts_about(route), std::move(route));
+    }
   }
   routes.clear();
   for (auto& [doubts, route] : by_doubts) {

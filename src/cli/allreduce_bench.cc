@@ -78,8 +78,9 @@ Result<weft_group_id> AllReduceBench::choose_group_id(const std::string& job) co
     if (!status) return status.error();
     return id;
   }
-  for (size_t at = 0; at < sizeof(id.bytes); ++at)
+  for (size_t at = 0; at < sizeof(id.bytes); ++at) {
     id.bytes[at] = static_cast<unsigned char>(hash_of(job, at));
+  }
   return id;
 }
 
@@ -159,8 +160,9 @@ AllReduceBench::Record AllReduceBench::play(const Rank& own, uint64_t count, boo
     for (uint64_t index = 0; index < count; ++index) {
       own.input[index] = weight_of(rank) * pattern_at(seed, index) + static_cast<float>(rank % 2);
     }
-    if (record.status && group_size_ > std::ssize(ranks_))
+    if (record.status && group_size_ > std::ssize(ranks_)) {
       record.status = status_of(weft_barrier(own.group, nullptr));
+    }
     race.start();
     // A rank that has failed still lines up, or the others would wait for it for ever.
     if (record.status) {

@@ -45,8 +45,9 @@ Result<std::vector<AllReduceBench::Place>> places_of_ranks(const Options& option
   bool has_one_here = false;
   for (const HostId host : *hosts) {
     const NodeId node = NodeId::host(host);
-    if (!cluster.topology().contains(node))
+    if (!cluster.topology().contains(node)) {
       return invalid("{} is not in the cabling plan", node.name());
+    }
     const bool is_here = std::ranges::count(here, cluster.machine_of(node)) > 0;
     if (!is_here && options.job.empty()) {
       return invalid(

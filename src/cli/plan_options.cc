@@ -140,6 +140,7 @@ Result<ClusterPlan> PlanOptions::plan(const std::vector<std::string>& machines) 
   if (!status) return status.error();
   const Result<Cabling> cabling = choose_cabling(settings.shape, scenario.switches);
   if (!cabling) return cabling.error();
+  settings.planned_spines = static_cast<int>(cabling->topology.spines().size());
 
   std::vector<Address> addresses;
   for (const std::string& machine : machines) {

@@ -42,6 +42,20 @@ Status write_private_file(const fs::path& path, const std::string& text) {
   return {};
 }
 
+// In one step, since a node may read it at any moment. It gets the owner of `model`: root may write
+// it for nodes that run as another user.
+Status replace_private_file(const fs::path& path, const std::string& text, const fs::path& model) {
+  const fs::path draft = path.string() + ".new";
+  if (Status written = write_private_file(draft, text); !written) return written;
+  struct stat old {};
+  const Descriptor folder(open(path.parent_path().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (stat(model.c_str(), &old) != 0 || lchown(draft.c_str(), old.st_uid, old.st_gid) != 0 ||
+      rename(draft.c_str(), path.c_str()) != 0 || fsync(folder.get()) != 0) {
+    return system_error("cannot replace " + path.string(), ErrorCode::kStorage);
+  }
+  return {};
+}
+
 std::string new_secret() {
   FabricKey secret;
   fill_with_entropy(secret.bytes);
@@ -160,23 +174,14 @@ Result<Cluster> Cluster::create(const fs::path& directory, const ClusterPlan& pl
   return cluster;
 }
 
-// A daemon may start at any moment, so the file is replaced in one step. It keeps the owner of the
-// directory, since root may write it for a daemon that runs as somebody else.
 Status Cluster::save_cabling(const Cabling& cabling) const {
   ClusterPlan changed = plan_;
   changed.cabling = cabling;
   if (const Result<Cluster> fits = arrange(directory_, std::move(changed)); !fits) {
     return fits.error();
   }
-  const fs::path path = directory_ / kCablingFile;
-  const fs::path draft = path.string() + ".new";
-  if (Status done = write_private_file(draft, format_cabling_file(cabling)); !done) return done;
-  struct stat owner {};
-  if (geteuid() == 0 && stat(directory_.c_str(), &owner) == 0) {
-    std::ignore = lchown(draft.c_str(), owner.st_uid, owner.st_gid);
-  }
-  if (rename(draft.c_str(), path.c_str()) == 0) return {};
-  return system_error("cannot write " + path.string(), ErrorCode::kStorage);
+  return replace_private_file(directory_ / kCablingFile, format_cabling_file(cabling),
+                              directory_ / kClusterFile);
 }
 
 Result<Cluster> Cluster::load(const fs::path& directory) {
@@ -260,16 +265,7 @@ Result<KeyRing> read_key_file(const fs::path& path) {
 }
 
 Status Cluster::write_keys(const KeyRing& keys) const {
-  const fs::path draft = directory_ / "key.new";
-  if (Status written = write_private_file(draft, keys.to_text()); !written) return written;
-  // Root may rotate the key of nodes that run as another user.
-  struct stat old {};
-  const Descriptor folder(open(directory_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (stat(key_file().c_str(), &old) != 0 || chown(draft.c_str(), old.st_uid, old.st_gid) != 0 ||
-      rename(draft.c_str(), key_file().c_str()) != 0 || fsync(folder.get()) != 0) {
-    return system_error("cannot replace " + key_file().string(), ErrorCode::kStorage);
-  }
-  return {};
+  return replace_private_file(key_file(), keys.to_text(), key_file());
 }
 
 Result<FabricKey> Cluster::read_salt() const {

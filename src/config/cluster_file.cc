@@ -61,6 +61,7 @@ void read_fabric(TableReader& table, ClusterPlan& plan) {
   read_fabric_settings(table, settings);
   table.choice("switches", plan.switches, kSwitchKindNames);
   settings.polls_switches = !plan.is_native();
+  table.integer("planned_spines", settings.planned_spines, 1, settings.shape.spines);
   table.integer("controllers", settings.controllers, 1, 16);
   table.parsed("hop_delay", settings.hop_delay, parse_duration);
   table.parsed("stall_allowance", settings.stall_allowance, parse_duration);
@@ -180,6 +181,10 @@ std::string format_cluster_file(const ClusterPlan& plan) {
                   format_size(settings.buffer_bytes), settings.paths(), settings.policy,
                   settings.controllers, name_of(plan.switches), format_duration(settings.hop_delay),
                   format_duration(settings.stall_allowance));
+  if (settings.planned_spines > 0) {
+    text += fmt::format("planned_spines = {}  # For choosing a collective's algorithm.\n",
+                        settings.planned_spines);
+  }
   if (!plan.tuning.empty()) text += "\n[tuning]\n";
   for (const auto& [name, value] : plan.tuning) text += fmt::format("{} = {}\n", name, value);
   const NetworkOptions& network = plan.network;

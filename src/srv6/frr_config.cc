@@ -27,8 +27,9 @@ exit
 std::string as_comments(const char* program, const std::string& commands) {
   std::string text;
   std::istringstream lines(commands);
-  for (std::string line; std::getline(lines, line);)
+  for (std::string line; std::getline(lines, line);) {
     text += fmt::format("! $ {} {}\n", program, line);
+  }
   return text;
 }
 
@@ -41,8 +42,9 @@ std::string commands_in_comments(const ClusterPlan& plan, NodeId node, const Por
       "! $ ip link set dev sr0 up\n";
   for (const SwitchPort& port : ports) {
     text += as_comments("ip", link_commands(plan, node, port));
-    if (plan.network.shaped)
+    if (plan.network.shaped) {
       text += as_comments("tc", queue_commands(plan.settings, port.name, true));
+    }
   }
   return text;
 }
@@ -57,8 +59,9 @@ std::string frr_config(const ClusterPlan& plan, NodeId node, const Ports& ports)
       node.name(), commands_in_comments(plan, node, ports));
   for (const auto& [name, far] : ports) {
     text += fmt::format("!\ninterface {}\n description to {}\n", name, far.name());
-    if (far.is_host())
+    if (far.is_host()) {
       text += fmt::format(" ipv6 address {}/{}\n", gateway_of(far), kGatewayPrefix);
+    }
     text += "exit\n";
   }
   text += fmt::format("!\nipv6 route {} blackhole\n", block_prefix());

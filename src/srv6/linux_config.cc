@@ -41,9 +41,11 @@ std::string sid_commands(NodeId node) {
 
 Ports ports_named_after_neighbours(const ClusterPlan& plan, NodeId node) {
   Ports ports;
-  for (const NodeId far : plan.cabling.topology.neighbours(node))
+  for (const NodeId far : plan.cabling.topology.neighbours(node)) {
     ports.push_back({far.numbered_name(), far});
-  std::ranges::stable_partition(ports, &NodeId::is_host, &SwitchPort::neighbour);
+  }
+  std::stable_partition(ports.begin(), ports.end(),
+                        [](const SwitchPort& port) { return port.neighbour.is_host(); });
   return ports;
 }
 

@@ -122,6 +122,16 @@ def test_hosts_leaves_and_spines_come_and_go_under_a_job(hall, library):
         job.advance()
 
 
+def test_a_job_whose_host_is_removed_by_force_fails_and_names_it(hall, library):
+    hall.up("--cabling", hall.write_plan(CABLES))
+    ranks = library.form(hall, hall.numbers("gpu-a1", "gpu-c1"))
+    check_sum(ranks)
+    hall.update(without(CABLES, "leaf-c"))
+    hall.apply("--force")
+    assert "does not know gpu-c1" in str(failure_of(lambda: check_sum(ranks)))
+    check_sum(library.form(hall, hall.numbers("gpu-a1", "gpu-b1")))
+
+
 def loopback():
     return free_address().split(":")[0]
 

@@ -199,7 +199,7 @@ Result<Schedule> plan(const Collective& collective, const Roster& roster, HostId
       .builder = builder,
       .bytes = collective.count * size_of(collective.element),
       .latency_bytes = settings.latency_bytes(),
-      .spines = settings.shape.spines,
+      .spines = settings.spines_to_reckon_with(),
   };
   const bool has_other_plans = may_relieve(collective, roster, settings);
   if (!relief.empty()) {

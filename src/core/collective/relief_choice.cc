@@ -72,8 +72,9 @@ Relief choose_relief(const Collective& collective, const Roster& roster, const S
   for (size_t count = 1; count <= std::min(cables.size(), Relief::kMostHosts); ++count) {
     const double slowest_left = count < cables.size() ? cables[count].first : 1;
     if (slowest_left == cables[count - 1].first) continue;
-    const std::optional<Grid> grid = Grid::best(roster, static_cast<int>(count), bytes,
-                                                settings.latency_bytes(), settings.shape.spines);
+    const std::optional<Grid> grid =
+        Grid::best(roster, static_cast<int>(count), bytes, settings.latency_bytes(),
+                   settings.spines_to_reckon_with());
     if (!grid) break;
     const double time = std::max(once, grid->busy / slowest_left) + grid->idle;
     if (time >= least) continue;

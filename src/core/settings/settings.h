@@ -85,6 +85,10 @@ struct Settings {
   std::string policy = "weft";
   int controllers = 1;  // More than one means standbys.
 
+  // How many spines collectives reckon with when they choose an algorithm, or 0 for the shape's.
+  // All hosts must choose alike, so this does not follow changes of cabling.
+  int planned_spines = 0;
+
   // By host: whether this machine's copy of the cabling plan has it. These are the ones that a host
   // asks for its paths when it starts. Empty means all.
   std::vector<bool> planned_hosts;
@@ -115,6 +119,7 @@ struct Settings {
   ProtocolRange protocols = spoken_protocols();
   WrittenSettings as_written;  // Empty if they come from no file.
 
+  int spines_to_reckon_with() const { return planned_spines > 0 ? planned_spines : shape.spines; }
   int paths() const { return paths_in_use > 0 ? paths_in_use : shape.spines; }
 
   // The bytes in a full packet: whole elements of any type.

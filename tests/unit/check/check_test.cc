@@ -33,8 +33,9 @@ class FakeNetwork final : public Network {
         return std::ranges::any_of(steps_of(probe.route),
                                    [&](Step step) { return faulty.contains(step); });
       };
-      for (const Step step : steps_of(probe.route))
+      for (const Step step : steps_of(probe.route)) {
         EXPECT_TRUE(topology().has_cable(step.link.from, step.link.to));
+      }
       EXPECT_LE(probe.route.size(), 7);
       const int packets = meets(dead) || (probe.is_full_size && meets(narrow)) ? 0 : probe.packets;
       fates.push_back({packets, probe.priority_period > 0 && !meets(remarking) ? packets : 0});

@@ -13,8 +13,9 @@ constexpr NodeId kController = NodeId::controller();
 Topology cabling(uint32_t version, const std::vector<NodeId>& without, uint32_t origin = 7) {
   Topology topology = Topology::fully_cabled(kRoom);
   for (const NodeId node : without) topology.remove_node(node);
-  for (const NodeId host : topology.hosts())
+  for (const NodeId host : topology.hosts()) {
     topology.set_label(host, {"gpu-" + host.name(), "10.0.0.1"});
+  }
   topology.set_version({origin, version});
   return topology;
 }
