@@ -46,6 +46,23 @@ promises still hold, and a quarter of its seeds run so. [The threat model](../do
 A challenge must work when the fabric hardly does, for a host that cannot prove its clock cannot be heard at all. So a repeated one takes every
 path, like a path check. It has no timer of its own, so a replay from a dead host causes no lasting work.
 
+That was too eager on a slow cable. In seed 28713 of `784e504`, a host at a tenth of its rate took its own queue for loss, queued seven copies of each
+repeated challenge, and left a peer waiting 70 round trips for a response. Responses now go first, and nothing is sent by every path behind a queue.
+
+## What it costs
+
+`2326d60` against `fa2e48a`, simulating a permutation with one blackhole. The clocks were wrong by up to 1 ms, except where it says otherwise.
+
+| | before | after |
+|---|---|---|
+| instructions, 64 hosts (`valgrind --tool=cachegrind`) | 2,405 million | 2,415 million |
+| the simulator's memory, 2,048 hosts | 263 MiB | 301 MiB |
+| slowdown of one step of 8 MiB, 2,048 hosts | 1.16 to 1.17 | 1.17 to 1.21 |
+| the same, with clocks wrong by up to 250 us | | 1.16 to 1.17 |
+
+The third row is one challenge, of 6 us. A simulated job starts about 1.5 ms after its daemons, so a clock that is 2 ms behind still dates packets before
+the receiver's start. The simulator's clocks are now wrong by up to 250 us, and the soak keeps the larger errors.
+
 ## Versions
 
 The first idea was a hybrid logical clock: every verdict's version is the greater of the date and the last version plus one. That breaks the

@@ -25,8 +25,9 @@ struct Options {
   Watcher* watcher = nullptr;
   MemoryDisk::Timing disks;
 
-  // Each time a host starts, its wall clock is wrong by up to this, either way. NTP does as well.
-  Duration wall_clock_error = 1ms;
+  // Each time a host starts, its wall clock is wrong by up to this, either way. NTP on a local
+  // network does as well.
+  Duration wall_clock_error = 250us;
 
   // The cabling that the controller plans from, if it is not the full one.
   std::optional<Topology> topology;

@@ -106,7 +106,9 @@ const Path* FabricMap::sound_path_to(LeafId leaf, const Path* other_than) const 
 }
 
 void FabricMap::send(Packet packet, HostId to, const Path* path) {
-  if (outbox_.size() == kLongestOutbox || (path == nullptr && leaf_of(to) != own_leaf())) return;
+  // Until a host has its response it believes nothing else from us, so that goes first.
+  Ring<Packet>& queue = packet.kind == PacketKind::kResponse ? responses_ : outbox_;
+  if (queue.size() == kLongestOutbox || (path == nullptr && leaf_of(to) != own_leaf())) return;
   packet.protocol = paths_->protocol;
   packet.source = self();
   packet.destination = NodeId::host(to);
@@ -116,7 +118,7 @@ void FabricMap::send(Packet packet, HostId to, const Path* path) {
     std::ranges::copy(path->switches, packet.segments.nodes.begin());
     packet.segments.nodes[path->length()] = packet.destination;
   }
-  outbox_.push(std::move(packet));
+  queue.push(std::move(packet));
 }
 
 std::string FabricMap::explain_cut(HostId far, bool own_cable_works) const {

@@ -76,7 +76,8 @@ class FabricMap {
   // Queues a message. It is dropped if the queue is full: all that matters is sent again.
   void send(Packet packet, HostId to, const Path* path);
   void send(Packet packet, HostId to) { send(std::move(packet), to, sound_path_to(leaf_of(to))); }
-  std::optional<Packet> transmit() { return outbox_.try_pop(); }
+  std::optional<Packet> transmit() { return (responses_.empty() ? outbox_ : responses_).try_pop(); }
+  bool has_backlog() const { return !outbox_.empty() || !responses_.empty(); }
 
   // The failed links that cut this host off from another, in words; empty if none does.
   std::string explain_cut(HostId far, bool own_cable_works) const;
@@ -93,6 +94,7 @@ class FabricMap {
   std::vector<std::vector<HostId>> hosts_;  // The members, by leaf.
   std::vector<Link> uplinks_;
   Ring<Packet> outbox_;
+  Ring<Packet> responses_;
 };
 
 }  // namespace weft

@@ -107,7 +107,8 @@ void Steering::send(const Packet& packet, HostId to, bool by_every_path) {
   if (!map_.knows(to)) return;
   may_have_packet_ = true;
   const std::span<const Path> paths = map_.paths_to(map_.leaf_of(to));
-  if (!by_every_path || paths.empty()) return map_.send(packet, to);
+  // Behind a queue, the last one is more likely late than lost, and copies would make that worse.
+  if (!by_every_path || paths.empty() || map_.has_backlog()) return map_.send(packet, to);
   for (const Path& path : paths) map_.send(packet, to, &path);
 }
 

@@ -65,7 +65,8 @@ class Steering {
     return may_have_packet_ ? next_packet(now) : std::nullopt;
   }
 
-  // Queues a small message, by one path that is believed to work or by them all.
+  // Queues a small message, by one path that is believed to work or, if the link keeps up, by them
+  // all.
   void send(const Packet& packet, HostId to, bool by_every_path);
 
   Instant deadline() const { return deadline_; }

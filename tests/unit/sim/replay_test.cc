@@ -168,6 +168,27 @@ TEST(StaleNews, DoesNotReviveALinkAfterAllOtherHostsHaveRestarted) {
   }
 }
 
+// host0 has just restarted with a wrong clock, so it and every other host challenge each other, on
+// a cable that is too slow for their patience.
+TEST(Freshness, ChallengesDoNotFillASlowCable) {
+  struct Counter final : Watcher {
+    bool packet_sent(Link link, const Packet& packet, const Passage&, Instant) override {
+      count += link.from == NodeId::host(0) &&
+               (packet.kind == PacketKind::kChallenge || packet.kind == PacketKind::kResponse);
+      return true;
+    }
+    int count = 0;
+  } counter;
+  expect_every_step_ok(simulate(R"(
+    fabric = {leaves = 4, spines = 32, hosts_per_leaf = 4, link_rate = '400Gbps'}
+    job = [{name = 'a', kind = 'alltoall', size = '64KiB'}]
+    fault = [{kind = 'kill', node = 'host0', until = '1us'},
+             {kind = 'degrade', link = 'host0>leaf0', share = 0.002}]
+  )",
+                                {.watcher = &counter, .wall_clock_error = 24h}));
+  EXPECT_LT(counter.count, 15 * 10);
+}
+
 // Most of these hosts have never heard from those that bring them the news.
 TEST(Freshness, CostsNoPacketUnlessAClockIsWrongAndThenOnlyTime) {
   struct Challenges final : Watcher {
