@@ -61,6 +61,10 @@ reads a compressed list of hosts and one key of its own.
 
 ## Wrong guesses
 
+- That a version which lets Python supply a backend does so completely. We first tested for the feature
+  and not the version. But in 2.14 and 2.15 a receive forgets its sender, `batch_isend_irecv` recurses without
+  end, and, with those two worked round, 4 of the 90 tests still fail, since work never says that it is
+  completed. A script that polls would hang, so those versions get the whole group.
 - Hugging Face's Trainer trained without any all-reduce in our first test. It does the same over Gloo if
   `evaluate()` is called before `train()`. The test now counts all-reduces in the profiler.
 - A run of the example died at exit, and it was the reference run over Gloo. `torch.distributed.nn`

@@ -11,20 +11,13 @@ from .collectives import Collectives
 
 def create(options) -> Backend | dist.ProcessGroup:
     arguments = options.store, options.group_rank, options.group_size, options.timeout
-    if not _backends_can_be_written_in_python():
+    # Versions 2.14 and 2.15 take a backend from Python too, but its work never seems completed.
+    if torch.__version__ < "2.16":
         return WeftProcessGroup(*arguments)
     backend = WeftBackend(*arguments)
     # A group that has a backend for accelerators too is named after that one.
     is_alone = options.process_group.name() == "custom"
     return _NamedGroup(options.store, backend) if is_alone else backend
-
-
-def _backends_can_be_written_in_python() -> bool:
-    try:
-        Backend(0, 1)
-    except TypeError:  # It has no constructor.
-        return False
-    return True
 
 
 class WeftBackend(Collectives, Backend):
