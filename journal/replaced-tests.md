@@ -95,3 +95,4 @@ dead relays, digests, and catching up after a restart. Each of twelve rules take
 | soak: freshness | Excuses an old packet by the two hosts' true clock errors, not by one bound for all. That is stricter where clocks nearly agree, and lets seed 7552 pass: see [replays](replays.md#tests). |
 | soak: resumption, `resent_acked_bytes` | A host's acknowledged offsets are forgotten when its operation changes its plan, since the new streams carry other bytes ([slow-cables](slow-cables.md)). |
 | soak: participation | A change of plan clears which streams were accepted, so those of the new plan must be. Stricter too: all hosts that succeed must have run one plan. |
+| the `codec` fuzzer | The byte that was all `attempt` now makes `lane` and `attempt`, as on the wire, and both must survive. |

@@ -36,6 +36,7 @@ def parse_options():
     add("--with", dest="contenders", nargs="+", choices=[*weft_run.VARIANTS, *rivals.NAMES],
         default=["weft-ring", "weft-auto", *rivals.NAMES], help="what to time; weft-ring always is")
     add("--sizes", nargs="+", type=size_in_bytes, default=[16 << 20], help="such as 4KiB 1MiB")
+    add("--lanes", nargs="+", type=int, default=[None], help="run Weft with each of these counts")
     add("--placement", choices=["striped", "random", "packed"], default="striped", help="of ranks")
     add("--fault", choices=["loss", "blackhole", "spine", "daemon"], help="see README.md")
     add("--unshaped", action="store_true", help="let links run as fast as the machine can")
@@ -91,14 +92,15 @@ def show_worst(rows):
 
 def one_round(options, size, seed, programs):
     for name in options.contenders:
-        others = busy_cores()
-        if name in weft_run.VARIANTS:
-            # Weft goes first, so that the others get the very placement that it drew.
-            outcome, ranks = weft_run.measure(name, options, size, seed)
-        else:
-            outcome = rivals.measure(name, options, size, ranks, programs)
-        yield dict(contender=name, bytes=size, seed=seed, busy_cores_before=others,
-                   **describe(options, size, outcome))
+        for lanes in options.lanes if name in weft_run.VARIANTS else [None]:
+            others = busy_cores()
+            if name in weft_run.VARIANTS:
+                # Weft goes first, so that the others get the very placement that it drew.
+                outcome, ranks = weft_run.measure(name, options, size, seed, lanes)
+            else:
+                outcome = rivals.measure(name, options, size, ranks, programs)
+            yield dict(contender=f"{name}/{lanes}" if lanes else name, bytes=size, seed=seed,
+                       busy_cores_before=others, **describe(options, size, outcome))
 
 
 def main():

@@ -24,9 +24,10 @@ def towards(node):
 class Fabric:
     """Host h of leaf l has the address 10.<l>.<h within the leaf>.2."""
 
-    def __init__(self, options, policy="weft"):
+    def __init__(self, options, policy="weft", lanes=None):
         self.options = options
         self.policy = policy
+        self.lanes = lanes
         self.addresses = [f"10.{leaf}.{index}.2" for leaf in range(options.leaves)
                           for index in range(options.hosts_per_leaf)]
 
@@ -38,7 +39,8 @@ class Fabric:
                 "setpriv", "--pdeathsig", "TERM", options.weft, "up", "--foreground", "--switches", "kernel",
                 "--fabric", self.directory, "--leaves", options.leaves, "--spines", options.spines,
                 "--hosts-per-leaf", options.hosts_per_leaf, "--link-rate", f"{options.mbps}Mbps",
-                "--policy", self.policy, *["--unshaped"] * options.unshaped]), stdout=subprocess.PIPE))
+                "--policy", self.policy, *["--unshaped"] * options.unshaped,
+                *["--lanes", self.lanes] * bool(self.lanes)]), stdout=subprocess.PIPE))
             stack.callback(launcher.terminate)
             if not launcher.stdout.readline():
                 sys.exit("the fabric did not come up")

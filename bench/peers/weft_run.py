@@ -53,10 +53,10 @@ def run(fabric, name, options, size, seed, steps):
         return json.loads(result.read_text())["jobs"][0], busy_cpu_seconds() - cpu_before
 
 
-def measure(name, options, size, seed):
+def measure(name, options, size, seed, lanes):
     """The outcome, and the hosts in rank order."""
     # Starting and warming up are not counted for the others, so take a run of just that away.
-    with Fabric(options, VARIANTS[name][1]) as fabric:
+    with Fabric(options, VARIANTS[name][1], lanes) as fabric:
         _, cpu_of_warm_up = run(fabric, name, options, size, seed, 1)
         job, cpu = run(fabric, name, options, size, seed, options.steps + 1)
     good = [step["seconds"] for step in job["steps"][1:] if step["outcome"] == "ok"]

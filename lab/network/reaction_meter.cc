@@ -42,7 +42,7 @@ void ReactionMeter::note_before_faults_at_edge(const Packet& packet, Instant now
   const Link last = shape_.link_from(packet.destination, 0).reversed();
   for (const InjectedFault& injected : faults_at_edge_) {
     if (now < injected.at && (injected.covers(first) || injected.covers(last))) {
-      last_packet_[injected.id] = now;
+      last_packet_[injected.id] = std::max(last_packet_[injected.id], now);
     }
   }
 }
@@ -58,7 +58,7 @@ void ReactionMeter::note_through_faulty_spine(const Packet& packet, Instant now)
 
   for (const InjectedFault& injected : faults_) {
     if (now < (is_exempt ? injected.at : injected.until) && is_on_path(injected, spine, far_leaf)) {
-      last_packet_[injected.id] = now;
+      last_packet_[injected.id] = std::max(last_packet_[injected.id], now);
     }
   }
 }

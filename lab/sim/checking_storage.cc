@@ -8,6 +8,7 @@
 #include <cstring>
 
 #include "core/base/random.h"
+#include "core/collective/slicing.h"
 
 namespace weft::sim {
 namespace {
@@ -92,6 +93,11 @@ CheckingStorage::Pieces CheckingStorage::pieces_of(Place place, uint64_t length)
 }
 
 Payload CheckingStorage::read(const Range& range, uint64_t at, int length) {
+  // Scratch that no stream has written is read only for a token, whose value nobody uses.
+  if (range.from.buffer == Buffer::kScratch && range.gates[0].is_open() &&
+      range.length == kTokenBytes) {
+    return Payload::stand_in(Provenance().word());
+  }
   const Piece piece = first_piece(range.from + at, length, from_cursor_);
   if (piece.length == static_cast<uint64_t>(length)) {
     return Payload::stand_in(piece.provenance.word());

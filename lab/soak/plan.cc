@@ -77,8 +77,8 @@ const Session& Plan::session_of(GroupId group) const {
   return found != fault_phase.end() ? *found : *std::ranges::find(recovery_phase, group, group_of);
 }
 
-Plan draw_plan(uint64_t seed) {
-  Plan plan = draw_well_behaved_plan(seed);
+Plan draw_plan(uint64_t seed, int lanes) {
+  Plan plan = draw_well_behaved_plan(seed, lanes);
   draw_group_behaviour(plan);
   draw_shared_names(plan);
   draw_rough_world(plan);
@@ -89,9 +89,11 @@ Plan draw_plan(uint64_t seed) {
   return plan;
 }
 
-Plan draw_well_behaved_plan(uint64_t seed) {
+Plan draw_well_behaved_plan(uint64_t seed, int lanes) {
   Plan plan;
   plan.scenario.seed = seed;
+  plan.scenario.settings.lanes = lanes;
+  plan.scenario.settings.tuning.least_slice = 1;
   Random random(seed);
   draw_fabric(plan, random);
   draw_work(plan, random);

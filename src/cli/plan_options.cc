@@ -55,6 +55,10 @@ void PlanOptions::declare(CLI::App& command) {
       ->check(count);
   group.add_option("--link-rate", link_rate_, "The rate of every link, each way (default 100Mbps)");
   group.add_option("--paths", paths_, "Paths in use for each destination (default all)");
+  group
+      .add_option("--lanes", lanes_,
+                  "Cores that each daemon may keep busy (default: from --link-rate and --cores)")
+      ->check(CLI::Range(1, kMostLanes));
   group.add_option("--payload", payload_, "Most data in a packet (default 4096B, or what fits)");
   group.add_option("--policy", policy_, "How hosts choose paths (default weft)");
   group
@@ -156,6 +160,7 @@ Result<ClusterPlan> PlanOptions::plan(const std::vector<std::string>& machines) 
   Duration tick = plan.network.tick;
   status = apply(tick_, parse_duration, tick);
   plan.network = network_;
+  plan.settings.lanes = lanes_.value_or(settings.lanes);
   plan.etcd = etcd_;
   plan.state_root = state_root_;
   plan.is_shared = is_shared_;

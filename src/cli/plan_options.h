@@ -29,6 +29,7 @@ class PlanOptions {
   std::optional<int> spines_;
   std::optional<int> hosts_per_leaf_;
   std::optional<int> paths_;
+  std::optional<int> lanes_;
   std::optional<std::string> link_rate_;
   std::optional<std::string> payload_;
   std::optional<std::string> policy_;

@@ -24,11 +24,12 @@ struct SoakOptions {
   unsigned threads = std::max(1U, std::thread::hardware_concurrency());
   uint64_t most_failures = 10;
   std::optional<uint64_t> replay;
+  int lanes = 1;
   bool packets = false;
   bool disputes = false;
 
   soak::Plan draw(uint64_t seed) const {
-    return disputes ? soak::draw_disputed_plan(seed) : soak::draw_plan(seed);
+    return disputes ? soak::draw_disputed_plan(seed) : soak::draw_plan(seed, lanes);
   }
 };
 
@@ -135,6 +136,9 @@ Action declare(CLI::App& command) {
       ->capture_default_str();
   command.add_flag("--disputes", options->disputes,
                    "Draw all-reduces whose hosts disagree about which cables are slow");
+  command.add_option("--lanes", options->lanes, "How many lanes each host has")
+      ->check(CLI::Range(1, kMostLanes))
+      ->capture_default_str();
   CLI::Option* one =
       command.add_option("--replay", options->replay, "Run one seed and print its events");
   command.add_flag("--packets", options->packets, "Print every packet too")->needs(one);

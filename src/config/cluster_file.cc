@@ -110,6 +110,7 @@ link_rate = "{}"
 payload = "{}"
 buffer = "{}"
 paths = {}
+lanes = {}  # How many cores a daemon may keep busy. It must be the same on every host.
 policy = "{}"
 controllers = {}
 switches = "{}"
@@ -178,9 +179,9 @@ std::string format_cluster_file(const ClusterPlan& plan) {
   text +=
       fmt::format(kSettingsText, shape.leaves, shape.spines, shape.hosts_per_leaf,
                   format_rate(settings.link_rate), format_size(settings.payload_bytes),
-                  format_size(settings.buffer_bytes), settings.paths(), settings.policy,
-                  settings.controllers, name_of(plan.switches), format_duration(settings.hop_delay),
-                  format_duration(settings.stall_allowance));
+                  format_size(settings.buffer_bytes), settings.paths(), settings.lanes,
+                  settings.policy, settings.controllers, name_of(plan.switches),
+                  format_duration(settings.hop_delay), format_duration(settings.stall_allowance));
   if (settings.planned_spines > 0) {
     text += fmt::format("planned_spines = {}  # For choosing a collective's algorithm.\n",
                         settings.planned_spines);

@@ -1,6 +1,7 @@
 #include "config/fabric_table.h"
 
 #include "config/units.h"
+#include "core/wire/packet.h"
 
 namespace weft {
 namespace {
@@ -26,6 +27,7 @@ void read_fabric_settings(TableReader& table, Settings& settings) {
   if (settings.paths_in_use > shape.spines && shape.spines > 0) {
     table.fail("paths", fmt::format("each path needs a spine; write at most {}", shape.spines));
   }
+  table.integer("lanes", settings.lanes, 1, kMostLanes);
 
   int64_t payload = settings.payload_bytes;
   table.parsed("payload", payload, parse_size);

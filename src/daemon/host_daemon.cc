@@ -47,6 +47,13 @@ Result<std::unique_ptr<HostDaemon>> HostDaemon::start(EventLoop& loop, const Clu
   if (!server) return server.error();
   daemon->clients_ = std::move(*server);
   host.set_rank_directory(&daemon->clients_->groups());
+
+  const LaneNicOpener& open_nic = daemon->devices_.open_lane_nic;
+  for (int lane = 1; open_nic && lane < cluster.settings().lanes; ++lane) {
+    auto thread = LaneThread::start(loop, host, lane, open_nic);
+    if (!thread) return thread.error();
+    daemon->lanes_.push_back(std::move(*thread));
+  }
   return daemon;
 }
 
@@ -68,7 +75,9 @@ void HostDaemon::receive_control(const ControlMessage& message) {
   if (message.from == check::kChecker && devices_.responder != nullptr) {
     return devices_.send_control(devices_.responder->answer(message));
   }
-  host_.set_discards(devices_.nic.discards());
+  Discards discards = devices_.nic.discards();
+  for (const auto& lane : lanes_) discards += lane->discards();
+  host_.set_discards(discards);
   if (keys_.refresh()) host_.set_key_fingerprint(keys_.keys().fingerprint());
   const bool was_admissible = host_.admissibility().ok();
   host_.receive_control(message, loop_.now());

@@ -8,7 +8,7 @@
 #include "config/key_watch.h"
 #include "core/node/host.h"
 #include "daemon/clients/client_server.h"
-#include "daemon/link_driver.h"
+#include "daemon/lane_thread.h"
 
 namespace weft {
 
@@ -23,6 +23,9 @@ class HostDaemon {
     Observer& observer;
     std::function<void(const ControlMessage&)> send_control;  // To the management network.
     check::Responder* responder = nullptr;  // For `weft check`, if the NIC is a real one.
+
+    // Without it, all lanes share `nic` and the daemon's own thread.
+    LaneNicOpener open_lane_nic;
   };
 
   static Result<std::unique_ptr<HostDaemon>> start(EventLoop& loop, const Cluster& cluster,
@@ -45,6 +48,8 @@ class HostDaemon {
   Host host_;
   LinkDriver<Host> link_;
   std::unique_ptr<clients::ClientServer> clients_;
+  std::vector<std::unique_ptr<LaneThread>>
+      lanes_;  // Last, to stop while clients' memory is mapped.
 };
 
 }  // namespace weft

@@ -37,6 +37,7 @@ class LinkDriver {
  private:
   // After this many the NIC is read again, where news of a failed link may be waiting.
   static constexpr int kMostPacketsPerPoll = 60;
+  static constexpr int kRunsPerPoll = 8;
 
   Instant next_start() const { return nic_.next_start(ready_at_); }
 
@@ -56,8 +57,10 @@ class LinkDriver {
   int transmit(Instant woken_at) {
     const Instant now = loop_.now();
     ready_at_ = std::min(ready_at_, woken_at);
+    // The end of a batch cuts a run in two, and runs make packets cheap enough for a longer one.
+    const int most = std::max(kMostPacketsPerPoll, kRunsPerPoll * governor_.run_length());
     int sent = 0;
-    for (int count = 0; count < kMostPacketsPerPoll; ++count) {
+    for (int count = 0; count < most; ++count) {
       const Instant start = next_start();
       if (start > now) break;
       if (const std::optional<Packet> packet = machine_.transmit(now, start)) {

@@ -35,7 +35,7 @@ std::vector<bpf_insn> checksum_program() {
   program.skip_rest_if(BPF_JNE, kResult, IPPROTO_UDP);
   program.load_from_packet(BPF_H, kDestinationPortAt);
   program.skip_rest_if(BPF_JLT, kResult, kCheckPort);
-  program.skip_rest_if(BPF_JGT, kResult, kUdpPort);
+  program.skip_rest_if(BPF_JGE, kResult, port_of_lane(kMostLanes));
 
   program.apply(BPF_MOV, kSaved, 0);
   for (int segment = 0; segment < std::ssize(SegmentList().nodes); ++segment) {

@@ -18,8 +18,9 @@ constexpr NodeId kSender = NodeId::host(0);
 constexpr NodeId kReceiver = NodeId::host(1);
 
 auto signed_fields(const Packet& packet) {
-  return std::tie(packet.kind, packet.attempt, packet.wants_ack, packet.source, packet.destination,
-                  packet.path, packet.length, packet.stream_id, packet.offset, packet.sent_at);
+  return std::tie(packet.kind, packet.lane, packet.attempt, packet.wants_ack, packet.source,
+                  packet.destination, packet.path, packet.length, packet.stream_id, packet.offset,
+                  packet.sent_at);
 }
 
 // Two of the four key numbers are in use, as while a fabric changes its key.
@@ -34,7 +35,9 @@ Packet some_packet(Input& input) {
   packet.source = kSender;
   packet.destination = kReceiver;
   packet.segments = {{kReceiver}};
-  packet.attempt = input.number<uint8_t>();
+  const auto lane_and_attempt = input.number<uint8_t>();
+  packet.lane = lane_and_attempt / (kHighestAttempt + 1);
+  packet.attempt = lane_and_attempt % (kHighestAttempt + 1);
   packet.wants_ack = input.below(2) == 1;
   packet.path = input.number<PathId>();
   packet.sent_at = input.number<Timestamp>();

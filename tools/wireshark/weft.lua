@@ -25,7 +25,8 @@ declare(ProtoField.uint32, "counter", "Counter")
 declare(ProtoField.uint8, "key_number", "Key number", base.DEC, nil, 0xc0)
 declare(ProtoField.bool, "wants_ack", "Wants an acknowledgement", 8, nil, 0x20)
 declare(ProtoField.uint8, "kind", "Kind", base.DEC, KINDS, 0x1f)
-declare(ProtoField.uint8, "attempt", "Attempt")
+declare(ProtoField.uint8, "lane", "Lane", base.DEC, nil, 0xe0)
+declare(ProtoField.uint8, "attempt", "Attempt", base.DEC, nil, 0x1f)
 declare(ProtoField.uint16, "path", "Path")
 declare(ProtoField.uint16, "length", "Length")
 declare(ProtoField.uint64, "stream_id", "Stream id", base.HEX)
@@ -97,6 +98,7 @@ function weft.dissector(bytes, packet, root)
   tree:add(fields.key_number, bytes(12, 1))
   tree:add(fields.wants_ack, bytes(12, 1))
   tree:add(fields.kind, bytes(12, 1))
+  tree:add(fields.lane, bytes(13, 1))
   tree:add(fields.attempt, bytes(13, 1))
   if bytes(14, 2):uint() ~= NO_PATH then tree:add(fields.path, bytes(14, 2)) end
   tree:add(fields.stream_id, bytes(16, 8))
@@ -114,4 +116,6 @@ function weft.dissector(bytes, packet, root)
   return bytes:len()
 end
 
-DissectorTable.get("udp.port"):add(UDP_PORT, weft)
+for lane = 0, 7 do
+  DissectorTable.get("udp.port"):add(UDP_PORT + lane, weft)
+end

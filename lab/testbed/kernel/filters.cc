@@ -34,7 +34,8 @@ void count_if_ours(BpfAssembler& program, int id, const Descriptor& counters) {
   program.load_packet_length();
   program.unless(BPF_JLT, kResult, srv6::kIpv6At + kHeaderBytes, [&] {
     program.load_from_packet(BPF_H, srv6::kUdpAt);
-    program.unless(BPF_JNE, kResult, kUdpPort, [&] {
+    program.apply(BPF_SUB, kResult, kUdpPort);
+    program.unless(BPF_JGE, kResult, kMostLanes, [&] {
       program.count(counters.get(), packets_hit_entry(id));
       program.load_from_packet(BPF_B, srv6::kIpv6At + kKindAt);
       program.apply(BPF_AND, kResult, kKindMask);

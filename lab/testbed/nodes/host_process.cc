@@ -10,34 +10,59 @@
 namespace weft {
 namespace {
 
-// Also opens the responder, if the NIC is a real one.
-Result<std::unique_ptr<Nic>> open_nic(TestbedNode& node, const Cluster& cluster, NodeId self,
-                                      std::unique_ptr<check::Responder>& responder) {
-  std::unique_ptr<Nic> nic;
-  if (!cluster.plan().is_native()) {
-    nic = std::make_unique<ShapedNic>(node.loop(), node.ports(), cluster.plan());
+// Opens a host's NICs, one for each lane that has a socket of its own.
+class NicOpener {
+ public:
+  NicOpener(TestbedNode& node, const Cluster& cluster, NodeId self)
+      : node_(node), cluster_(cluster), self_(self) {}
+
+  // Lane 0 must come first.
+  Result<std::unique_ptr<Nic>> open(EventLoop& loop, int lane) {
+    std::unique_ptr<Nic> nic;
+    if (!cluster_.plan().is_native()) {
+      nic = std::make_unique<ShapedNic>(loop, node_.ports(), cluster_.plan());
+      return nic;
+    }
+    const Status status = in_own_namespace([&]() -> Status {
+      Result<std::unique_ptr<NativeNic>> native = lane == 0
+                                                      ? NativeNic::open(loop, cluster_, self_)
+                                                      : first_->open_lane(loop, cluster_, lane);
+      if (!native) return native.error();
+      if (lane == 0) {
+        first_ = native->get();
+        auto responder = check::Responder::open(loop, cluster_, self_);
+        if (!responder) return responder.error();
+        responder_ = std::move(*responder);
+      }
+      nic = std::make_unique<MeteredNic>(std::move(*native), node_.ports(), meters_);
+      return {};
+    });
+    if (!status) return status.error();
     return nic;
   }
-  const auto open_native = [&]() -> Status {
-    Result<std::unique_ptr<NativeNic>> native = NativeNic::open(node.loop(), cluster, self);
-    if (!native) return native.error();
-    nic = std::make_unique<MeteredNic>(std::move(*native), node.ports());
-    auto opened = check::Responder::open(node.loop(), cluster, self);
-    if (!opened) return opened.error();
-    responder = std::move(*opened);
-    return {};
-  };
-  Status status;
-  if (cluster.plan().switches == SwitchKind::kKernel) {
-    // Only the NIC is in the host's namespace. The management network is the machine's loopback.
-    const auto own = NetworkNamespace::open(KernelFabric::namespace_path(cluster, self));
-    status = own ? own->enter(open_native) : own.error();
-  } else {
-    status = open_native();
+
+  LaneNicOpener for_side_lanes() {
+    return first_ != nullptr ? std::bind_front(&NicOpener::open, this) : LaneNicOpener();
   }
-  if (!status) return status.error();
-  return nic;
-}
+
+  check::Responder* responder() const { return responder_.get(); }  // If the NIC is a real one.
+  std::mutex& meters() { return meters_; }
+
+ private:
+  // Only the NIC is in the host's namespace. The management network is the machine's loopback.
+  Status in_own_namespace(const std::function<Status()>& action) const {
+    if (cluster_.plan().switches != SwitchKind::kKernel) return action();
+    const auto own = NetworkNamespace::open(KernelFabric::namespace_path(cluster_, self_));
+    return own ? own->enter(action) : own.error();
+  }
+
+  TestbedNode& node_;
+  const Cluster& cluster_;
+  NodeId self_;
+  const NativeNic* first_ = nullptr;
+  std::unique_ptr<check::Responder> responder_;
+  std::mutex meters_;
+};
 
 }  // namespace
 
@@ -51,22 +76,25 @@ Status run_host(const Cluster& cluster, NodeId self) {
   const std::unique_ptr<Disk> disk =
       with_power_cuts(std::move(*real_disk), cluster.state_directory(self));
 
-  std::unique_ptr<check::Responder> responder;
-  const Result<std::unique_ptr<Nic>> nic = open_nic(node, cluster, self, responder);
+  NicOpener nics(node, cluster, self);
+  const Result<std::unique_ptr<Nic>> nic = nics.open(node.loop(), 0);
   if (!nic) return nic.error();
   const auto send_control = [&](const ControlMessage& message) { node.send_control(message); };
-  const auto started =
-      HostDaemon::start(node.loop(), cluster, self.index(),
-                        {**nic, *disk, node.recorder(), send_control, responder.get()});
+  const auto started = HostDaemon::start(
+      node.loop(), cluster, self.index(),
+      {**nic, *disk, node.recorder(), send_control, nics.responder(), nics.for_side_lanes()});
   if (!started) return started.error();
   HostDaemon& daemon = **started;
   const Host& host = daemon.host();
 
   Instant deadline;
   do {
+    std::unique_lock meters(nics.meters());
     node.update_faults();
+    meters.unlock();
     while (const auto message = node.take_control()) daemon.receive_control(*message);
     deadline = daemon.poll();
+    meters.lock();
     node.publish(host.is_ready() ? host.members() : 0, host.counters());
   } while (node.wait(deadline));
   return {};

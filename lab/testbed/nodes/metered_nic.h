@@ -1,6 +1,9 @@
 #pragma once
 
 #include <memory>
+#include <mutex>
+#include <utility>
+#include <vector>
 
 #include "daemon/native/native_nic.h"
 #include "lab/testbed/nodes/ports.h"
@@ -8,30 +11,38 @@
 namespace weft {
 
 // The testbed's NIC where switches are not processes: the product's own, with the meters that are
-// taken where packets leave a host.
+// taken where packets leave a host. Each lane has one, on its own thread, so whoever uses the
+// meters in `ports` must hold `meters`.
 class MeteredNic final : public Nic {
  public:
-  MeteredNic(std::unique_ptr<NativeNic> nic, Ports& ports) : nic_(std::move(nic)), ports_(ports) {}
+  MeteredNic(std::unique_ptr<NativeNic> nic, Ports& ports, std::mutex& meters)
+      : nic_(std::move(nic)), ports_(ports), meters_(meters) {}
 
-  void receive(const Receiver& receiver) override {
-    nic_->receive(receiver);
-    ports_.set_native_discards(nic_->discards());
-  }
-
+  void receive(const Receiver& receiver) override { nic_->receive(receiver); }
   Instant next_start(Instant ready_at) const override { return nic_->next_start(ready_at); }
+  int packets_per_message() const override { return nic_->packets_per_message(); }
 
   void send(const Packet& packet, Instant start) override {
-    ports_.links().note_departure(packet, nic_->next_departure());
+    departures_.emplace_back(packet, nic_->next_departure());
     nic_->send(packet, start);
   }
 
-  Instant flush() override { return nic_->flush(); }
-  int packets_per_message() const override { return nic_->packets_per_message(); }
+  Instant flush() override {
+    const Instant next_flush = nic_->flush();
+    const std::lock_guard lock(meters_);
+    for (const auto& [packet, time] : departures_) ports_.links().note_departure(packet, time);
+    departures_.clear();
+    ports_.set_native_discards(nic_->lane(), nic_->discards());
+    return next_flush;
+  }
+
   Discards discards() const override { return nic_->discards(); }
 
  private:
   std::unique_ptr<NativeNic> nic_;
   Ports& ports_;
+  std::mutex& meters_;
+  std::vector<std::pair<Packet, Instant>> departures_;
 };
 
 }  // namespace weft

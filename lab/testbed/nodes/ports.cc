@@ -130,6 +130,7 @@ Discards Ports::discards() const {
   Discards all = discards_;
   if (codec_) all += codec_->discards();
   for (const End& end : ends_) all += end.link.discards();
+  for (const Discards& lane : native_discards_) all += lane;
   return all;
 }
 

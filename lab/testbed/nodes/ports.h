@@ -51,7 +51,9 @@ class Ports {
   void offer(Port egress, const Packet& packet, Instant time);
 
   // On a native fabric there are no ends here, and the host's NIC does this counting.
-  void set_native_discards(const Discards& discards) { discards_ = discards; }
+  void set_native_discards(int lane, const Discards& discards) {
+    native_discards_[lane] = discards;
+  }
 
   NodeLinks& links() { return links_; }
   LinkMeasures measures();
@@ -93,6 +95,7 @@ class Ports {
   NodeLinks links_;
   ReceivePool pool_;
   Tap tap_;
+  std::array<Discards, kMostLanes> native_discards_;
   std::vector<End> ends_;
   std::vector<Port> readable_;
   std::priority_queue<Offer> offers_;  // Since the horizon: an earlier one may yet come.

@@ -9,7 +9,8 @@ namespace weft {
 
 Gate Builder::add(Inlet& inlet, const Range& range, uint64_t origin) {
   if (range.length == 0) return {};
-  const uint64_t start = append(schedule_.incoming, incoming_index_, inlet, range, origin);
+  const uint64_t start =
+      append(schedule_.incoming, incoming_index_, origins_.incoming, inlet, range, origin);
   WEFT_CHECK(static_cast<uint64_t>(inlet.index) < Gate::kOpen);
   return Gate{.offset = start, .stream = static_cast<uint64_t>(inlet.index)};
 }
@@ -21,20 +22,29 @@ Place Builder::allocate_scratch(uint64_t bytes) {
   return place;
 }
 
-Schedule Builder::finish() && {
+Result<Schedule> Builder::finish() && {
+  if (stripes_.lanes > 1) {
+    const Status sliced = slice_among_lanes(schedule_, origins_, stripes_, self_, slot_bytes_);
+    if (!sliced) return sliced.error();
+  }
   // A ring has thousands of ranges, and a simulator holds thousands of rings.
   for (Stream& stream : schedule_.outgoing) stream.ranges.shrink_to_fit();
   for (Stream& stream : schedule_.incoming) stream.ranges.shrink_to_fit();
   return std::move(schedule_);
 }
 
-uint64_t Builder::append(std::vector<Stream>& streams, StreamIndex& index, Channel& channel,
-                         const Range& range, uint64_t origin) const {
+uint64_t Builder::append(std::vector<Stream>& streams, StreamIndex& index,
+                         Origins::OfStreams& origins, Channel& channel, const Range& range,
+                         uint64_t origin) const {
   if (range.length == 0) return 0;
   if (channel.index < 0) {
     const auto [entry, is_new] = index.try_emplace({channel.peer, channel.ordinal}, streams.size());
     channel.index = entry->second;
     if (is_new) streams.push_back({.peer = channel.peer, .ordinal = channel.ordinal});
+  }
+  if (stripes_.lanes > 1) {
+    origins.resize(streams.size());
+    origins[channel.index].push_back(origin);
   }
   return streams[channel.index].append(range, slot_bytes_, origin);
 }

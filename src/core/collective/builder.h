@@ -3,7 +3,7 @@
 #include <cstdint>
 #include <map>
 
-#include "core/transport/schedule.h"
+#include "core/collective/slicing.h"
 
 namespace weft {
 
@@ -28,7 +28,8 @@ struct Inlet : Channel {};
 // Puts a Schedule together.
 class Builder {
  public:
-  Builder(HostId self, int slot_bytes) : self_(self), slot_bytes_(slot_bytes) {}
+  Builder(HostId self, int slot_bytes, Stripes stripes)
+      : self_(self), slot_bytes_(slot_bytes), stripes_(stripes) {}
 
   int slot_bytes() const { return slot_bytes_; }
 
@@ -57,10 +58,11 @@ class Builder {
   void expect_incast() { schedule_.is_incast = true; }
   void set_pace(double pace) { schedule_.pace = pace; }
 
-  // `origin` says which bytes these are, as for Stream::append. Local work needs none.
+  // `origin` says which bytes these are, as for Stream::append. Ranges that wait for one another
+  // must agree on it, and other local work needs none.
   void add(Outlet& outlet, Range range, uint64_t origin) {
     range.turn = turn_;
-    append(schedule_.outgoing, outgoing_index_, outlet, range, origin);
+    append(schedule_.outgoing, outgoing_index_, origins_.outgoing, outlet, range, origin);
   }
 
   // Returns the gate that opens as the range is written.
@@ -69,7 +71,7 @@ class Builder {
   // Scratch is never used twice, so nothing in it can be overwritten too soon.
   Place allocate_scratch(uint64_t bytes);
 
-  Schedule finish() &&;
+  Result<Schedule> finish() &&;
 
  private:
   using StreamIndex = std::map<std::pair<HostId, uint16_t>, int>;
@@ -81,12 +83,14 @@ class Builder {
     const auto first = index.lower_bound({peer, 0});
     return first != index.end() && first->first.first == peer;
   }
-  uint64_t append(std::vector<Stream>& streams, StreamIndex& index, Channel& channel,
-                  const Range& range, uint64_t origin) const;
+  uint64_t append(std::vector<Stream>& streams, StreamIndex& index, Origins::OfStreams& origins,
+                  Channel& channel, const Range& range, uint64_t origin) const;
 
   HostId self_;
   int slot_bytes_;
+  Stripes stripes_;
   Schedule schedule_;
+  Origins origins_;  // Kept only if there are lanes to slice it among.
   std::map<HostId, uint16_t> outlets_to_;
   std::map<HostId, uint16_t> inlets_from_;
   StreamIndex outgoing_index_;

@@ -101,6 +101,26 @@ std::optional<Grid> grid_for(const Planning& planning, const Relief& relief) {
                     planning.latency_bytes, planning.spines);
 }
 
+// Each lane gets an equal part of every block, so that all are busy in every round. A small
+// operation stays on one lane, since waking the others would cost more than they save.
+Stripes stripes_for(const Collective& collective, const Roster& roster, const Settings& settings) {
+  // A Gate can name twice this many streams, and some plans have one from each host.
+  constexpr int kMostPeersInAllLanes = 1 << 15;
+  const CollectiveKind kind = collective.kind;
+  if (kind == CollectiveKind::kBarrier ||
+      roster.members() * settings.lanes > kMostPeersInAllLanes) {
+    return {};
+  }
+  const uint64_t bytes = collective.count * size_of(collective.element);
+  const bool has_part_for_each =
+      kind == CollectiveKind::kAllGather || kind == CollectiveKind::kReduceScatter;
+  const uint64_t whole = has_part_for_each ? bytes * roster.ranks() : bytes;
+  const uint64_t least = static_cast<uint64_t>(settings.tuning.least_slice) * settings.slot_bytes();
+  if (whole < settings.lanes * least) return {};
+  const uint64_t block = kind == CollectiveKind::kAllReduce ? bytes / roster.members() : bytes;
+  return {settings.lanes, std::max(least, round_up(block / settings.lanes, settings.slot_bytes()))};
+}
+
 }  // namespace
 
 std::string_view name_of(CollectiveKind kind) {
@@ -191,7 +211,7 @@ Result<Schedule> plan(const Collective& collective, const Roster& roster, HostId
                    self);
   }
 
-  Builder builder(self, settings.slot_bytes());
+  Builder builder(self, settings.slot_bytes(), stripes_for(collective, roster, settings));
   const Planning planning{
       .collective = collective,
       .roster = roster,

@@ -1,5 +1,7 @@
 #include "core/collective/rank_records.h"
 
+#include <atomic>
+
 #include "core/base/random.h"
 #include "core/transport/request.h"
 
@@ -9,9 +11,11 @@ namespace {
 // A peer's word holds its incarnation, with the lowest bit given up to say that it knows ours.
 constexpr uint64_t kKnowsUs = 1;
 
+// The words are atomic because a host's lanes share them, and may each have a thread.
 bool recognize_in(uint64_t& word, Incarnation incarnation) {
-  if (word == 0) word = incarnation & ~kKnowsUs;
-  return (word | kKnowsUs) == (incarnation | kKnowsUs);
+  uint64_t known = 0;
+  if (std::atomic_ref(word).compare_exchange_strong(known, incarnation & ~kKnowsUs)) return true;
+  return (known | kKnowsUs) == (incarnation | kKnowsUs);
 }
 
 class RecordedParticipants final : public Participants {
@@ -24,8 +28,10 @@ class RecordedParticipants final : public Participants {
   bool recognize(HostId peer, Incarnation incarnation) override {
     return recognize_in(word_of(peer), incarnation);
   }
-  bool is_known_to(HostId peer) const override { return (word_of(peer) & kKnowsUs) != 0; }
-  void record_known_to(HostId peer) override { word_of(peer) |= kKnowsUs; }
+  bool is_known_to(HostId peer) const override {
+    return (std::atomic_ref(word_of(peer)) & kKnowsUs) != 0;
+  }
+  void record_known_to(HostId peer) override { std::atomic_ref(word_of(peer)) |= kKnowsUs; }
 
   Delivery delivery(int stream) const override {
     return static_cast<Delivery>(deliveries_[stream]);

@@ -20,15 +20,15 @@ Host::Host(const Settings& settings, HostId self, uint64_t seed, Observer& obser
       observer_(observer),
       freshness_(timing_, calendar, mix(seed, 9), now),
       steering_(settings_, timing_, self, mix(seed, 1), observer, calendar),
-      transport_(settings_, timing_, self, mix(seed, 2), steering_, observer),
+      transport_(settings_, lane_timing_, self, mix(seed, 2), steering_, observer),
+      lanes_(settings_, self, mix(seed, 7), transport_, steering_, freshness_, observer),
       files_(settings_, self, mix(seed, 4), transport_, disk, now),
       control_(settings_, self, mix(seed, 3), disk, now),
       log_(settings_) {}
 
 void Host::receive(const Packet& packet, Instant now, Instant arrived_at) {
-  if (packet.destination != NodeId::host(self_)) return;
+  if (!packet.is_from_a_host_for(self_, settings_.shape.hosts())) return;
   last_event_ = now;
-  if (!packet.source.is_host() || packet.source.index() >= settings_.shape.hosts()) return;
   control_.suggest_peer(packet.source.index());
   if (Freshness::is_dated(packet.kind)) return receive_dated(packet, now, arrived_at);
   dispatch(packet, now, arrived_at);
@@ -48,6 +48,7 @@ void Host::receive_dated(const Packet& packet, Instant now, Instant arrived_at) 
 }
 
 void Host::dispatch(const Packet& packet, Instant now, Instant arrived_at) {
+  if (packet.lane > 0) return lanes_.receive_aside(packet, now, arrived_at);
   switch (packet.kind) {
     case PacketKind::kProbe:
     case PacketKind::kLossReport:
@@ -63,9 +64,8 @@ void Host::dispatch(const Packet& packet, Instant now, Instant arrived_at) {
 
 std::optional<Packet> Host::transmit(Instant now, Instant start) {
   steering_.note_link_free(start);
-  std::optional<Packet> packet =
-      arbiter_.next([&] { return steering_.transmit(now); },
-                    [&] { return next_from_transport(now, start); }, start);
+  std::optional<Packet> packet = arbiter_.next([&] { return steering_.transmit(now); },
+                                               [&] { return lanes_.transmit(now, start); }, start);
   if (packet && Freshness::is_dated(packet->kind)) freshness_.stamp(*packet, now);
   packets_in_a_row_ = packet ? packets_in_a_row_ + 1 : 0;
   if (packet) backlog_.count(packet->link_bytes(), packets_in_a_row_ > kLongestBurst, now);
@@ -73,12 +73,10 @@ std::optional<Packet> Host::transmit(Instant now, Instant start) {
   return packet;
 }
 
-// A packet for which there is no path, or none yet, is dropped here as a router would drop it.
-std::optional<Packet> Host::next_from_transport(Instant now, Instant start) {
-  while (true) {
-    std::optional<Packet> packet = transport_.transmit(now, start);
-    if (!packet || !packet->segments.current().is_none()) return packet;
-  }
+void Host::hear_from_lane(int number, const LaneNews& news, Instant now) {
+  last_event_ = now;
+  lanes_.hear(number, news, now);
+  for (const Packet& packet : news.dated_packets) receive(packet, now);
 }
 
 void Host::receive_control(const ControlMessage& message, Instant now) {
@@ -95,7 +93,7 @@ std::optional<ControlMessage> Host::take_control() {
 
 Instant Host::deadline() const {
   return std::min(
-      {steering_.deadline(), transport_.deadline(), files_.deadline(), control_.deadline()});
+      {steering_.deadline(), lanes_.deadline(), files_.deadline(), control_.deadline()});
 }
 
 void Host::expire(Instant now) {
@@ -107,7 +105,7 @@ void Host::expire(Instant now) {
   steering_.expire(now);
   if (steering_.take_news_of_host_cables()) transport_.review_plans(now);
   transport_.start_waiting_operations(now);
-  transport_.expire(now);
+  lanes_.expire(now);
   if (now >= files_.deadline()) files_.advance(now);
 }
 
@@ -143,7 +141,7 @@ void Host::recall_completed(GroupId group, Incarnation incarnation, uint64_t fir
 void Host::install(PathSet paths, Instant now) {
   members_ = static_cast<int>(std::count(paths.members.begin(), paths.members.end(), true));
   if (paths.labels != steering_.paths().path_set().labels) observer_.labels_changed(paths.labels);
-  transport_.set_census(paths.census(self_));
+  lanes_.set_census(paths.census(self_));
   steering_.install(std::move(paths), now);
   transport_.start_waiting_operations(now);
 }

@@ -10,6 +10,7 @@
 #include "core/files/file_service.h"
 #include "core/node/backlog_meter.h"
 #include "core/node/freshness.h"
+#include "core/node/lane_set.h"
 #include "core/node/link_arbiter.h"
 #include "core/settings/observer.h"
 #include "core/settings/settings.h"
@@ -46,11 +47,15 @@ class Host : private Reporter {
   std::optional<Packet> transmit(Instant now, Instant start);
 
   // After transmit() has returned nothing: a later start at which it may have a packet, or kNever.
-  Instant paced_until() const { return transport_.paced_until(); }
+  Instant paced_until() const { return lanes_.paced_until(); }
 
   // Lets a stream send this many packets in a row by one path. More than one spares a driver's
   // processor, and spreads the load on the fabric less evenly.
   void set_run_length(int packets) { transport_.set_run_length(packets); }
+
+  // For a driver that gives lanes threads of their own. See LaneSet.
+  SideLane& lend_lane(int number, LaneLock& lock) { return lanes_.lend(number, lock, traffic_); }
+  void hear_from_lane(int number, const LaneNews& news, Instant now);
 
   // The management network.
   void receive_control(const ControlMessage& message, Instant now);
@@ -108,7 +113,7 @@ class Host : private Reporter {
   void set_key_fingerprint(std::string keys) { key_fingerprint_ = std::move(keys); }
   uint64_t stale_packets() const { return freshness_.stale_packets(); }
 
-  const TransportCounters& counters() const { return transport_.counters(); }
+  TransportCounters counters() const { return lanes_.counters(); }
   std::vector<OperationReport> operations(Instant now) const { return transport_.operations(now); }
   std::vector<PathReport> paths_to(LeafId leaf) const { return steering_.paths().report(leaf); }
   std::vector<LinkState> link_states() const { return steering_.links().states(); }
@@ -116,17 +121,18 @@ class Host : private Reporter {
  private:
   void receive_dated(const Packet& packet, Instant now, Instant arrived_at);
   void dispatch(const Packet& packet, Instant now, Instant arrived_at);
-  std::optional<Packet> next_from_transport(Instant now, Instant start);
   void report(pb::Telemetry& telemetry, Instant now) const override;
   void trace(LeafId leaf, pb::Trace& trace) const override;
 
   const Settings settings_;
   Timing timing_;  // The transport keeps its round trip up to date.
+  Timing lane_timing_ = Timing::for_lane(settings_, timing_);
   const HostId self_;
   Observer& observer_;
   Freshness freshness_;
   Steering steering_;
-  Transport transport_;
+  Transport transport_;  // Of the first lane, which also has all files and small operations.
+  LaneSet lanes_;
   FileService files_;
   DurableControlClient control_;
   int members_ = 0;

@@ -41,6 +41,7 @@ constexpr Knob kKnobs[] = {
     {"ack_every", &Tuning::ack_every, 1, 48},
     {"reference_every", &Tuning::reference_every, 4, 1024},
     {"path_base_gain", &Tuning::path_base_gain, 0, 1},
+    {"least_slice", &Tuning::least_slice, 1, 1e6},
     {"deaf_target_delay", &Tuning::deaf_target_delay, 0.01, 10},
     {"ecmp_flows", &Tuning::ecmp_flows, 1, 1024},
     {"flowlet_gap", &Tuning::flowlet_gap, 1, 1e6},

@@ -57,6 +57,9 @@ struct Tuning {
   double path_base_gain =
       0.125;  // How much one reference corrects what is known of its path's length.
 
+  // Lanes. An operation that would give each fewer packets than this runs on one.
+  double least_slice = 32;
+
   // The rivals.
   double deaf_target_delay = 2;  // See Settings::target_delay.
   double ecmp_flows = 8;         // For each pair of hosts: one for each accelerator.
@@ -83,6 +86,7 @@ struct Settings {
   int64_t buffer_bytes = 1 << 20;  // The most that a switch holds for one outgoing link.
   int paths_in_use = 0;            // For each destination. 0 means all of them.
   std::string policy = "weft";
+  int lanes = 1;        // Transports in each host, which a driver may run on a core each.
   int controllers = 1;  // More than one means standbys.
 
   // How many spines collectives reckon with when they choose an algorithm, or 0 for the shape's.

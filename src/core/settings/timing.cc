@@ -27,6 +27,7 @@ double Timing::sluggishness() const {
 }
 
 void Timing::set_round_trip(Duration measured, Duration deviation) {
+  if (whole_link_ != nullptr) whole_link_->set_round_trip(measured, deviation);
   round_trip = measured;
   reordering = round_trip + kDeviationsOfReordering * deviation;
   ack_delay = std::max(round_trip / 4, batch * 5 / 4);
@@ -46,6 +47,7 @@ void Timing::set_round_trip(Duration measured, Duration deviation) {
 }
 
 void Timing::set_census(const Census& counted) {
+  if (whole_link_ != nullptr) whole_link_->set_census(counted);
   census = counted;
   set_harmless_loads();
 }
@@ -59,9 +61,16 @@ void Timing::set_harmless_loads() {
   harmless_imbalance = std::max(1 / sluggishness(), 1 + kImbalancePerNeighbour * neighbours);
 }
 
-Timing::Timing(const Settings& settings)
+Timing Timing::for_lane(const Settings& settings, Timing& whole_link) {
+  // A nominal rate stands for what one core can move, so each lane may have all of it.
+  Timing timing(settings, settings.rate_is_nominal ? 1 : settings.lanes);
+  timing.whole_link_ = &whole_link;
+  return timing;
+}
+
+Timing::Timing(const Settings& settings, int lanes)
     : census{settings.shape.hosts(), settings.shape.hosts_per_leaf, settings.shape.spines},
-      packet(settings.packet_time()),
+      packet(lanes * settings.packet_time()),
       batch(scaled(packet, settings.tuning.ack_every)),
       full_queue(settings.link_rate.time_for(settings.buffer_bytes)),
       longest_unit(scaled(full_queue, settings.tuning.buffer_part)),

@@ -10,7 +10,12 @@ namespace weft {
 // Every interval of the protocol, in one place. The figures in brackets are for 400 Gb/s hardware
 // and for processes at 250 Mb/s.
 struct Timing {
-  explicit Timing(const Settings& settings);
+  explicit Timing(const Settings& settings) : Timing(settings, 1) {}
+
+  // For one of a host's lanes, which sees a link that has only its share of the rate. So their
+  // windows, pacers and allowances add up to those of one host. `whole_link` is told of each round
+  // trip and census that this is, and must outlive it.
+  static Timing for_lane(const Settings& settings, Timing& whole_link);
 
   // Works out again the intervals that follow from the round trip, which at first is only a guess.
   void set_round_trip(Duration measured, Duration deviation);
@@ -55,8 +60,10 @@ struct Timing {
   Duration packet_lifetime;  // [1 s, 1 s]
 
  private:
+  Timing(const Settings& settings, int lanes);
   void set_harmless_loads();
 
+  Timing* whole_link_ = nullptr;
   Duration stall_allowance_;
   Duration configured_round_trip_;
 };

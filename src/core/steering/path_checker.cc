@@ -37,7 +37,7 @@ void PathChecker::send(PathCheck check, HostId peer) {
 void PathChecker::receive(const PathCheck& check, HostId peer, PathId path, Instant now) {
   PathGroup* group = paths_.to_host(peer);
   if (group == nullptr || !group->contains(path)) return;
-  if (check.step > 0) group->prove(check.id, check.heard);
+  if (check.step > 0) paths_.prove(peer, check.id, check.heard);
   if (check.step + 1 == PathCheck::kSteps) return;
 
   // The answer waits for the copies on the other paths.

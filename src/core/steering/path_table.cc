@@ -16,6 +16,13 @@ PathTable::PathTable(const Settings& settings, const Timing& timing, HostId self
 
 void PathTable::install(PathSet paths) {
   WEFT_CHECK(paths.to_leaf.size() == groups_.size() && paths.leaf_of[self_] != kNoLeaf);
+  if (copy_to_lanes_) {
+    copy_to_lanes_([&](PathTable& table) {
+      table.install(paths);
+      // To make a group is to read the link table, which a lane's own thread must never do.
+      for (size_t leaf = 0; leaf < groups_.size(); ++leaf) table.to_leaf(static_cast<LeafId>(leaf));
+    });
+  }
   own_leaf_ = paths.leaf_of[self_];
   std::swap(paths_, paths);
   has_path_set_ = true;
@@ -70,6 +77,7 @@ void PathTable::address_control(Packet& packet, HostId destination) {
 }
 
 void PathTable::follow(std::span<const LinkState> changes) {
+  if (copy_to_lanes_) copy_to_lanes_([&](PathTable& table) { table.follow(changes); });
   std::vector<bool> touched(groups_.size());
   for (const LinkState& state : changes) {
     if (state.link.touches_host()) continue;
@@ -79,6 +87,16 @@ void PathTable::follow(std::span<const LinkState> changes) {
   for (size_t leaf = 0; leaf < groups_.size(); ++leaf) {
     if (touched[leaf] && groups_[leaf]) groups_[leaf]->review(links_, paths_.drained);
   }
+}
+
+void PathTable::learn(FabricLoads&& loads) {
+  if (copy_to_lanes_) copy_to_lanes_([&](PathTable& table) { table.learn(FabricLoads(loads)); });
+  policy_->learn(std::move(loads));
+}
+
+void PathTable::prove(HostId peer, uint32_t check, std::span<const PathId> paths) {
+  if (copy_to_lanes_) copy_to_lanes_([&](PathTable& table) { table.prove(peer, check, paths); });
+  to_host(peer)->prove(check, paths);
 }
 
 std::vector<PathReport> PathTable::report(LeafId leaf) const {

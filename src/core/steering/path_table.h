@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <span>
 #include <vector>
@@ -29,7 +30,17 @@ class PathTable {
   // Takes the paths that cross these links out of use, or back into it.
   void follow(std::span<const LinkState> changes);
 
-  void learn(FabricLoads&& loads) { policy_->learn(std::move(loads)); }
+  void learn(FabricLoads&& loads);
+
+  // See PathGroup::prove. `peer` must be on another leaf.
+  void prove(HostId peer, uint32_t check, std::span<const PathId> paths);
+
+  // A host's other lanes have tables of their own. Each of the four changes above is also given to
+  // `copy_to_lanes`, which must make it to all of those before it returns.
+  using Change = std::function<void(PathTable&)>;
+  void lead(std::function<void(const Change&)> copy_to_lanes) {
+    copy_to_lanes_ = std::move(copy_to_lanes);
+  }
 
   // A group lives as long as this does. There is none for this host's own leaf, within which there
   // is only one way: to_host() then gives null.
@@ -52,6 +63,7 @@ class PathTable {
   const LinkTable& links_;
   Random& random_;
 
+  std::function<void(const Change&)> copy_to_lanes_;
   PathSet paths_;
   bool has_path_set_ = false;
   std::unique_ptr<PathPolicy> policy_;

@@ -8,8 +8,8 @@
 #include "core/health/host_cable_meter.h"
 #include "core/health/loss_reporter.h"
 #include "core/health/prober.h"
+#include "core/steering/lane_steering.h"
 #include "core/steering/path_checker.h"
-#include "core/steering/path_table.h"
 
 namespace weft {
 
@@ -18,38 +18,28 @@ namespace weft {
 // A failure climbs three steps. The loss reporter asks a prober on each leaf of a troubled path to
 // test its half. A prober's verdict goes into its link table, and gossip takes it to every host.
 // There the path table takes the link's paths out of use.
-class Steering {
+class Steering final : public LaneSteering {
  public:
   Steering(const Settings& settings, const Timing& timing, HostId self, uint64_t seed,
            Observer& observer, Calendar calendar = {});
 
   void install(PathSet paths, Instant now);
 
-  PathTable& paths() { return paths_; }
+  PathTable& paths() override { return paths_; }
   const PathTable& paths() const { return paths_; }
   const LinkTable& links() const { return links_; }
-  double own_cable_share() const { return own_cable_.known_share(); }
+  double own_cable_share() const override { return own_cable_.known_share(); }
   bool take_news_of_host_cables() { return std::exchange(has_news_of_host_cables_, false); }
-  bool has_caught_up() const { return gossip_.has_caught_up(); }
-  std::string explain_cut(HostId peer, bool own_cable_works) const {
+  bool has_caught_up() const override { return gossip_.has_caught_up(); }
+  std::string explain_cut(HostId peer, bool own_cable_works) const override {
     return map_.explain_cut(peer, own_cable_works);
   }
 
-  // A data packet has vanished on this path, and congestion does not explain it.
-  void report_loss(HostId destination, PathId path, Instant now);
-
-  // An acknowledgement has vanished on its way here.
-  void report_lost_ack(HostId from, PathId path, Instant now);
-
-  // A control packet on this path had no answer, which is more often the other host's doing.
-  void report_doubt(HostId destination, PathId path, Instant now);
-
-  // The path has been suspended, or has lost a packet among long delays. Congestion is the likely
-  // cause, but it may hide a slow or faulty link.
-  void report_delay(HostId destination, PathId path, Instant now);
-
-  // Traffic earns the routine checks, so that they keep in proportion to it.
-  void count_traffic(HostCableMeter::Direction direction, Instant now) {
+  void report_loss(HostId destination, PathId path, Instant now) override;
+  void report_lost_ack(HostId from, PathId path, Instant now) override;
+  void report_doubt(HostId destination, PathId path, Instant now) override;
+  void report_delay(HostId destination, PathId path, Instant now) override;
+  void count_traffic(HostCableMeter::Direction direction, Instant now) override {
     if (own_cable_.count(direction, now)) wake(now);
     prober_.note_traffic(now);
     if (++packets_ % kPacketsPerComparison == 0) run_routine_checks(now);

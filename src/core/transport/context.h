@@ -2,22 +2,23 @@
 
 #include "core/base/random.h"
 #include "core/settings/observer.h"
-#include "core/steering/steering.h"
+#include "core/steering/lane_steering.h"
 #include "core/transport/congestion.h"
 #include "core/transport/contenders.h"
 #include "core/transport/request.h"
+#include "core/transport/side_lanes.h"
 #include "core/wire/messages.h"
 
 namespace weft {
 
-// What all the streams of one host share.
+// What all the streams of one lane share.
 struct Context {
   const Settings& settings;
   const Timing& timing;
   HostId self;
   uint64_t slot_bytes;
   int ack_every;
-  Steering& steering;
+  LaneSteering& steering;
   Observer& observer;
   Congestion congestion;
   Random random;
@@ -27,7 +28,8 @@ struct Context {
   Instant start;
   Instant arrived_at;
 
-  int run_length = 1;  // See Host::set_run_length.
+  SideLanes* side_lanes = nullptr;  // Only the first of several lanes has them.
+  int run_length = 1;               // See Host::set_run_length.
 
   Instant lost_at = Instant::min();  // When any data packet was last found to be lost.
   Contenders contenders{timing};

@@ -54,6 +54,12 @@ Operation::Operation(Context& context, StreamTable& streams, Outbox& outbox, Req
       roll_call_at_(now),
       timeout_(scaled(request_.timeout, 1 - kTimeoutSpread * context.random.unit())),
       deadline_(now + timeout_) {
+  for (const auto* each_way : {&request_.schedule.outgoing, &request_.schedule.incoming}) {
+    for (const Stream& stream : *each_way) {
+      bytes_in_all_ += stream.length(context.settings.slot_bytes());
+    }
+  }
+  if (!request_.is_on_side_lane && has_side_lanes(request_.schedule)) hand_out_slices(now);
   for (int index = 0; index < std::ssize(saved_); ++index) {
     receivers_.emplace_back(context, request_, index, saved_);
   }
@@ -134,6 +140,13 @@ void Operation::start(Instant now) {
   deadline_ = now;
 }
 
+Status Operation::claim_success_if_due() {
+  const bool is_due =
+      started_ && receivers_left_ == 0 && senders_.empty() && unopened_.empty() && !dissenter_;
+  if (!is_due || std::exchange(has_claimed_, true) || request_.requesters == nullptr) return {};
+  return request_.requesters->claim_success();
+}
+
 void Operation::open_sender(int index, Instant now) {
   StreamTable::Holder& holder = streams_.issue(*this, context_.random);
   senders_.push_back(
@@ -187,7 +200,7 @@ Status Operation::receive_open(const Open& open, const Packet& packet, Instant n
       return Error{
           ErrorCode::kMismatch,
           fmt::format("{} and {} plan \"{}\" differently; run one build of Weft, with "
-                      "one cluster file, on every host",
+                      "one cluster file and so one number of lanes, on every host",
                       packet.source.name(), host_name(context_.self), request_.description),
           dissenter_};
     }
@@ -314,8 +327,7 @@ bool Operation::transmit(Packet& packet, Instant now, Instant& paced_until) {
   return false;
 }
 
-Status Operation::expire(Instant now) {
-  if (now < deadline_) return {};
+Status Operation::watch_timeout(Instant now) {
   // On a choked link an acknowledgement may leave long after its data came, and a query never.
   if (now - progress_.anywhere() > timeout_ / 2) {
     for (const Receiver& receiver : receivers_) progress_.hear(receiver.news_sent_at());
@@ -333,6 +345,16 @@ Status Operation::expire(Instant now) {
     if (!found.empty() || now >= give_up_at) return explain_timeout(found, now);
   }
   deadline_ = now < name_at ? name_at : give_up_at;
+  return {};
+}
+
+Status Operation::expire(Instant now) {
+  if (now < deadline_) return {};
+  if (request_.is_on_side_lane) {
+    deadline_ = kNever;
+  } else if (Status alive = watch_timeout(now); !alive) {
+    return alive;
+  }
   if (!started_) return {};
 
   if (has_local_work_) do_local_work(now);
@@ -340,7 +362,7 @@ Status Operation::expire(Instant now) {
   const bool is_roll_call = now >= std::max(progress_.here(), roll_call_at_) + between_roll_calls;
   if (is_roll_call) {
     roll_call_at_ = now;
-    ask_about_progress(now);
+    if (!request_.is_on_side_lane) ask_about_progress(now);
     is_starved_ = std::ranges::any_of(senders_, &Sender::has_data_to_send);
   }
   if (now >= ask_again_at_) ask_again(now);

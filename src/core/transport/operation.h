@@ -20,6 +20,7 @@ namespace weft {
 // One request in progress: the ends of its streams, and the gates between them.
 class Operation {
  public:
+  // Hands the side lanes their slices, if the schedule has any.
   Operation(Context& context, StreamTable& streams, Outbox& outbox, Request request, Instant now);
   ~Operation();
   Operation(const Operation&) = delete;
@@ -60,9 +61,14 @@ class Operation {
   // Answers the hosts that have asked about its progress. `is_last` is for when it has finished.
   void report_progress(Instant now, bool is_last = false);
 
-  bool is_finished() const {
-    return started_ && receivers_left_ == 0 && senders_.empty() && unopened_.empty() && !dissenter_;
-  }
+  // Asks the requesters, once, when this lane's streams have ended. An error if they have given up.
+  Status claim_success_if_due();
+  bool is_finished() const { return has_claimed_ && (!has_slices() || joint_claim_->is_won()); }
+
+  bool has_slices() const { return joint_claim_ != nullptr; }
+
+  // Takes the side lanes' progress for its own, if it has had none here for a while.
+  void follow_slices(Instant now);
 
   // A greater plan that spares this host, if it is worth starting again and not too late for that.
   std::optional<Relief> find_better_plan(Instant now) const;
@@ -86,6 +92,11 @@ class Operation {
     bool may_be_held_up = false;  // Its ranks may only be waiting in another operation.
   };
 
+  // Visits this lane's slice, and then those of the side lanes that have not ended.
+  void for_each_slice(const std::function<void(const Operation&)>& visit) const;
+
+  void hand_out_slices(Instant now);
+  Status watch_timeout(Instant now);
   bool holds_back_input() const;
   void open_sender(int index, Instant now);
   void keep_in_turn(Sender& sender);
@@ -98,8 +109,10 @@ class Operation {
   void send(Packet packet, HostId peer, const OperationId& subject);
   Receiver* find_receiver(HostId peer, uint16_t ordinal);
   std::vector<Suspect> suspects(Instant now) const;
+  std::vector<Suspect> suspects_in(const Operation& slice, Instant now) const;
   bool is_waiting_too(HostId peer, Instant now) const;
   std::vector<HostId> awaited_peers() const;
+  std::vector<HostId> peers_awaited_here() const;
   std::string explain_cut(HostId peer) const;
   bool hears_no_peer(Instant now) const;
   bool is_cut_off(Instant now) const;
@@ -110,7 +123,10 @@ class Operation {
   StreamTable& streams_;
   Outbox& outbox_;
   Request request_;
+  std::unique_ptr<JointClaim> joint_claim_;  // Null unless side lanes have slices of it.
+  uint64_t bytes_in_all_ = 0;                // On all lanes.
   bool started_ = false;
+  bool has_claimed_ = false;
   bool is_starved_ = false;
 
   // A host whose open does not fit. Success here would answer its next one, and hide the mismatch.

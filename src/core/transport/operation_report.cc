@@ -10,13 +10,24 @@ namespace weft {
 
 std::vector<Operation::Suspect> Operation::suspects(Instant now) const {
   std::vector<Suspect> found;
-  if (dissenter_) {
-    found.push_back({*dissenter_, ErrorCode::kMismatch,
+  for_each_slice([&](const Operation& slice) {
+    const std::vector<Suspect> more = suspects_in(slice, now);
+    const bool is_surer = !found.empty() && !more.empty() && found.front().may_be_held_up &&
+                          !more.front().may_be_held_up;
+    found.insert(is_surer ? found.begin() : found.end(), more.begin(), more.end());
+  });
+  return found;
+}
+
+std::vector<Operation::Suspect> Operation::suspects_in(const Operation& slice, Instant now) const {
+  std::vector<Suspect> found;
+  if (slice.dissenter_) {
+    found.push_back({*slice.dissenter_, ErrorCode::kMismatch,
                      "calls something else; make every rank call the same operations in order"});
   }
   // Silence proves nothing while the questions wait for this host's own link.
-  const bool has_asked = !outbox_.is_backlogged(now);
-  for (const auto& sender : senders_) {
+  const bool has_asked = !slice.outbox_.is_backlogged(now);
+  for (const auto& sender : slice.senders_) {
     if (has_asked && sender->is_unanswered() && !is_waiting_too(sender->peer(), now)) {
       found.push_back({sender->peer(), ErrorCode::kTimedOut,
                        "does not answer; check that its daemon runs and its link is up"});
@@ -32,7 +43,7 @@ std::vector<Operation::Suspect> Operation::suspects(Instant now) const {
   // A live sender would have answered several roll calls by now. One never heard from may not have
   // reached this stream yet, so it is a suspect only where there is no other.
   for (bool was_heard : {true, false}) {
-    for (const Receiver& receiver : receivers_) {
+    for (const Receiver& receiver : slice.receivers_) {
       if (receiver.is_finished() || receiver.peer() == context_.self) continue;
       if (was_heard != (receiver.stream_id() != 0) || receiver.heard_at > now - timeout_ / 2 ||
           is_waiting_too(receiver.peer(), now)) {
@@ -46,7 +57,7 @@ std::vector<Operation::Suspect> Operation::suspects(Instant now) const {
     if (!found.empty()) return found;
   }
   // A peer that was only waiting in turn would answer queries. One that is deaf still sends opens.
-  for (const HostId peer : awaited_peers()) {
+  for (const HostId peer : slice.peers_awaited_here()) {
     const auto asked = unanswered_since_.find(peer);
     if (!has_asked || asked == unanswered_since_.end() || asked->second > now - timeout_ / 8) {
       continue;
@@ -57,7 +68,7 @@ std::vector<Operation::Suspect> Operation::suspects(Instant now) const {
   }
   if (!found.empty()) return found;
   // Control packets still try links that are out of use, so a peer may answer and yet get no data.
-  for (const auto& sender : senders_) {
+  for (const auto& sender : slice.senders_) {
     if (!sender->has_no_path()) continue;
     found.push_back({sender->peer(), ErrorCode::kTimedOut, "is cut off; see weft status"});
   }
@@ -73,6 +84,14 @@ bool Operation::is_waiting_too(HostId peer, Instant now) const {
 
 std::vector<HostId> Operation::awaited_peers() const {
   std::vector<HostId> peers;
+  for_each_slice([&](const Operation& slice) {
+    std::ranges::copy(slice.peers_awaited_here(), std::back_inserter(peers));
+  });
+  return peers;
+}
+
+std::vector<HostId> Operation::peers_awaited_here() const {
+  std::vector<HostId> peers;
   for (const Receiver& receiver : receivers_) {
     if (receiver.is_finished() || receiver.peer() == context_.self) continue;
     peers.push_back(receiver.peer());
@@ -82,13 +101,18 @@ std::vector<HostId> Operation::awaited_peers() const {
 }
 
 bool Operation::awaits_bytes_from(HostId peer) const {
-  return std::ranges::any_of(receivers_, [peer](const Receiver& receiver) {
-    return receiver.peer() == peer && !receiver.is_finished();
+  bool awaits = false;
+  for_each_slice([&](const Operation& slice) {
+    awaits |= std::ranges::any_of(slice.receivers_, [peer](const Receiver& receiver) {
+      return receiver.peer() == peer && !receiver.is_finished();
+    });
   });
+  return awaits;
 }
 
 std::optional<Warning> Operation::find_hold_up(Instant now) const {
-  if (!started_ || now < progress_.anywhere() + timeout_ / 2) return std::nullopt;
+  if (!started_ || request_.is_on_side_lane || now < progress_.anywhere() + timeout_ / 2)
+    return std::nullopt;
   if (const std::vector<Suspect> found = suspects(now); !found.empty()) {
     return Warning{context_.self, found.front().host, found.front().symptom, now};
   }
@@ -191,17 +215,23 @@ Error Operation::explain_timeout(const std::vector<Suspect>& suspects, Instant n
 OperationReport Operation::report(Instant now) const {
   OperationReport report{.id = request_.id,
                          .description = request_.description,
-                         .since_progress = now - progress_.anywhere()};
+                         .since_progress = std::max(now - progress_.anywhere(), Duration())};
   const auto slot_bytes = static_cast<int>(context_.slot_bytes);
-  report.bytes_done = slots_sent_ * slot_bytes;
-  for (const auto& sender : senders_) report.bytes_done += sender->slots_received() * slot_bytes;
-  for (const Stream& stream : request_.schedule.outgoing) {
-    report.bytes_in_all += stream.length(slot_bytes);
-  }
-  for (const Receiver& receiver : receivers_) {
-    report.bytes_done += receiver.slots_received() * slot_bytes;
-    report.bytes_in_all += receiver.slots() * slot_bytes;
-  }
+  uint64_t bytes_left = 0;
+  for_each_slice([&](const Operation& slice) {
+    report.since_progress =
+        std::clamp(now - slice.progress_.here(), Duration(), report.since_progress);
+    for (const Stream& stream : slice.request_.schedule.outgoing) {
+      bytes_left += stream.length(slot_bytes);
+    }
+    bytes_left -= slice.slots_sent_ * slot_bytes;
+    for (const auto& sender : slice.senders_) bytes_left -= sender->slots_received() * slot_bytes;
+    for (const Receiver& receiver : slice.receivers_) {
+      bytes_left += (receiver.slots() - receiver.slots_received()) * slot_bytes;
+    }
+  });
+  report.bytes_in_all = bytes_in_all_;
+  report.bytes_done = bytes_in_all_ - bytes_left;
 
   std::vector<bool> listed(context_.settings.shape.hosts());
   const auto list = [&](HostId host) {

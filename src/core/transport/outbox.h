@@ -44,9 +44,10 @@ class Outbox {
     delayed_.push({receiver.stream_id(), receiver.ack_due_at});
   }
 
+  bool empty() const { return acks_.empty() && packets_.empty(); }
+
   std::optional<Packet> pop(Instant now) {
-    const bool is_empty = acks_.empty() && packets_.empty();
-    busy_since_ = is_empty ? kNever : std::min(busy_since_, now);
+    busy_since_ = empty() ? kNever : std::min(busy_since_, now);
     if (packets_popped_ >= mark_.position) {
       sent_through_ = packets_.empty() ? now : mark_.time;
       mark_ = {packets_popped_ + packets_.size(), now};

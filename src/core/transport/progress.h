@@ -32,6 +32,7 @@ class Progress {
     hear(earlier.anywhere_);
   }
 
+  bool has_askers() const { return !askers_.empty(); }
   void add_asker(HostId host, const ProgressQuery& query, Instant now) {
     askers_[{host, query.sequence}] = {query, now};
   }

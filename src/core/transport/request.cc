@@ -28,4 +28,16 @@ Error finished_without(HostId peer, HostId self, const Request& request) {
       self};
 }
 
+TransportCounters& TransportCounters::operator+=(const TransportCounters& other) {
+  data_packets += other.data_packets;
+  retransmitted_packets += other.retransmitted_packets;
+  dropped_packets += other.dropped_packets;
+  lost_packets += other.lost_packets;
+  bytes_sent += other.bytes_sent;
+  bytes_received += other.bytes_received;
+  duplicate_packets += other.duplicate_packets;
+  rejected_packets += other.rejected_packets;
+  return *this;
+}
+
 }  // namespace weft

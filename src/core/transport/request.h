@@ -97,6 +97,9 @@ struct Request {
   // Must live as long as the storage. None if nobody can end the operation but this host.
   Requesters* requesters = nullptr;
 
+  // Set by the transport, for the slices that it makes (side_lanes.h).
+  bool is_on_side_lane = false;
+
   // What observers are told instead of `id`. A file that starts again from nothing does so in a new
   // group, and must still be seen to repeat itself.
   std::optional<OperationId> known_as;
@@ -116,6 +119,9 @@ struct Completion {
   // If set, the status is an error, but nothing has failed: the plan has given way to this greater
   // one. The request is to be planned anew, and submitted again with no progress.
   std::optional<Relief> superseded_by;
+
+  // For a success: when it last made progress. It may have been complete when it was resumed.
+  Instant advanced_at{};
 };
 
 // An unfinished operation, for an operator who wants to know what it is waiting for.
@@ -137,6 +143,8 @@ struct TransportCounters {
   uint64_t bytes_received = 0;
   uint64_t duplicate_packets = 0;
   uint64_t rejected_packets = 0;  // Malformed, or for a stream that is no more.
+
+  TransportCounters& operator+=(const TransportCounters& other);
 };
 
 }  // namespace weft

@@ -70,6 +70,7 @@ struct Range {
 struct Stream {
   HostId peer = 0;       // This host itself for local work, which is listed among the incoming.
   uint16_t ordinal = 0;  // Tells apart the streams of one operation from one host to another.
+  uint8_t lane = 0;  // Which of the hosts' lanes carries it. Its gates are on streams of that lane.
   std::vector<Range> ranges;
 
   // A digest of which bytes of the operation's data lie where in the stream. The two ends compare

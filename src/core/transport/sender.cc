@@ -24,6 +24,8 @@ constexpr int kRoundTripsOfCaution = 256;
 // Runs are shortened so that even a small block is spread over this many paths.
 constexpr uint64_t kFewestRunsInRange = 4;
 
+constexpr int kMostReferenceStretch = 4;
+
 }  // namespace
 
 Sender::Sender(Context& context, const Request& request, int index, std::span<const uint64_t> saved,
@@ -121,8 +123,11 @@ Instant Sender::share_opens_at() const {
 }
 
 void Sender::pace(const Packet& packet) {
+  if (context_.settings.rate_is_nominal) return;  // There is no rate to take a share of.
   Pacer& pacer = context_.congestion.pacer();
-  const PathRoom room = paths_->room();
+  PathRoom room = paths_->room();
+  // Runs wait for one another in their own host, which makes equal paths look unequal.
+  if (context_.run_length > 1) room.evenness = 1;
   if (room.share < std::exchange(destination_.fair_share, room.share)) pacer.forget();
   const double length =
       static_cast<double>(packet.length) / static_cast<double>(context_.slot_bytes);
@@ -156,7 +161,9 @@ bool Sender::take_measuring_packet(Packet& packet, Instant now) {
                         destination_.reference_sent_at;
   PathId path = kNoPath;
   if (destination_.packets_until_reference <= 0 || is_stale) {
-    const auto spacing = static_cast<int>(context_.settings.tuning.reference_every);
+    // A reference costs a busy processor as much as a whole run of data.
+    const int spacing = static_cast<int>(context_.settings.tuning.reference_every) *
+                        std::min(context_.run_length, kMostReferenceStretch);
     destination_.packets_until_reference =
         destination_.delays.is_settled() ? spacing : spacing / kExtraReferencesAtFirst;
     destination_.reference_sent_at = now;

@@ -28,7 +28,7 @@ bool is_of_another_plan(const Open& open, const Request& request) {
 }  // namespace
 
 Transport::Transport(const Settings& settings, Timing& timing, HostId self, uint64_t seed,
-                     Steering& steering, Observer& observer)
+                     LaneSteering& steering, Observer& observer)
     : context_{.settings = settings,
                .timing = timing,
                .self = self,
@@ -73,6 +73,11 @@ void Transport::submit(Request request, Instant now) {
   waiting_.push_back(id);
 }
 
+Operation* Transport::find(const OperationId& id) const {
+  const auto found = operations_.find(id);
+  return found != operations_.end() ? found->second.get() : nullptr;
+}
+
 void Transport::start_waiting_operations(Instant now) {
   if (waiting_.empty() || !is_ready()) return;
   for (const OperationId& id : std::exchange(waiting_, {})) {
@@ -86,10 +91,11 @@ void Transport::start(Operation& operation, Instant now) {
   const OperationId id = request.id;
   const auto stranger = std::ranges::find_if(
       request.hosts, [&](HostId host) { return host != context_.self && !is_member(host); });
-  if (stranger != request.hosts.end() && !operation.is_resumed()) {
+  if (stranger != request.hosts.end() && !operation.is_resumed() && !request.is_on_side_lane) {
     return abort(id.group, request.hosts, refusal_of(*stranger), now);
   }
   if (const auto better = operation.find_better_plan(now)) return supersede(operation, *better);
+  for_each_side_slice(operation, now, &Transport::start);
   operation.start(now);
   if (!request.schedule.outgoing.empty()) turns_.add(operation, request);
   follow_up(operation, now);
@@ -113,25 +119,25 @@ Error Transport::refusal_of(HostId stranger) const {
 
 // Must follow every call that may have finished an operation or brought its deadline forward.
 void Transport::follow_up(Operation& operation, Instant now) {
+  const Request& request = operation.request();
+  // Acknowledgements are written only as they leave, so the last one has not been yet.
+  if (const Status claimed = operation.claim_success_if_due(); !claimed) {
+    return abort(GroupId{request.id.group}, request.hosts, claimed.error(), now);
+  }
   if (!operation.is_finished()) {
     operation.report_progress(now);
     deadline_ = std::min(deadline_, operation.deadline());
     return;
   }
-  const Request& request = operation.request();
   const OperationId id = request.id;
-  // Acknowledgements are written only as they leave, so the last one has not been yet.
-  if (request.requesters != nullptr) {
-    const Status claimed = request.requesters->claim_success();
-    if (!claimed) return abort(id.group, request.hosts, claimed.error(), now);
-  }
+  const Instant advanced_at = operation.progress().here();
   operation.flush_acks(now);
   operation.progress().advance(now);
   operation.report_progress(now, /*is_last=*/true);
   if (Operation* next = next_in_queue(id)) next->progress().follow(operation.progress());
   outcomes_.record_success(id.group, request.own_incarnation(), id.sequence, id.sequence);
   if (!request.is_file()) success_log_.append(id, request.own_incarnation());
-  completions_.push({id, {}});
+  completions_.push({.id = id, .advanced_at = advanced_at});
   remove(operation);
 }
 
@@ -147,9 +153,18 @@ void Transport::feed_if_starved(Operation& operation) {
   turns_.put_first(operation, operation.request());
 }
 
+void Transport::feed_if_asked_after(Operation& operation, Instant now) {
+  operation.note_query(now);
+  feed_if_starved(operation);
+  for_each_side_slice(operation, now, &Transport::feed_if_asked_after);
+}
+
 void Transport::remove(const Operation& operation) {
   turns_.remove(operation, operation.request());
   const OperationId id = operation.request().id;
+  // Even after a success, a lane may not yet have let go of the storage.
+  for_each_side_slice(operation, Instant::min(),
+                      [](Transport& lane, const Operation& slice, Instant) { lane.remove(slice); });
   std::erase(waiting_, id);
   operations_.erase(id);
 }
@@ -196,6 +211,10 @@ void Transport::recall_completed(GroupId group, Incarnation incarnation, uint64_
                                  uint64_t last_sequence) {
   if (first_sequence > last_sequence) return;
   outcomes_.record_success(group, incarnation, first_sequence, last_sequence);
+  if (context_.side_lanes == nullptr) return;
+  context_.side_lanes->for_each(Instant::min(), [&](int, Transport& lane, Instant) {
+    lane.recall_completed(group, incarnation, first_sequence, last_sequence);
+  });
 }
 
 void Transport::keep_successes_in(SuccessLog log) {
@@ -307,13 +326,11 @@ void Transport::receive_query(const ProgressQuery& query, HostId asker, Instant 
   const auto first =
       operations_.lower_bound({asked.group, queue_of(asked.sequence) << kSendNumberBits});
   if (first == operations_.end() || first->first > asked) return;
-  if (first->first == asked) {
-    first->second->note_query(now);
-    feed_if_starved(*first->second);
-  }
+  if (first->first == asked) feed_if_asked_after(*first->second, now);
 
   Operation* latest = first->second.get();
   for (auto next = first; next != operations_.end() && next->first <= asked; ++next) {
+    next->second->follow_slices(now);
     if (next->second->progress().anywhere() > latest->progress().anywhere()) {
       latest = next->second.get();
     }
@@ -435,7 +452,15 @@ void Transport::answer(const Packet& open_packet, const Ack& ack, Instant now) {
   if (open_packet.attempt > 1) context_.steering.report_doubt(peer, path, now);
 }
 
+// A packet for which there is no path, or none yet, is dropped here as a router would drop it.
 std::optional<Packet> Transport::transmit(Instant now, Instant start) {
+  while (true) {
+    std::optional<Packet> packet = next_packet(now, start);
+    if (!packet || !packet->segments.current().is_none()) return packet;
+  }
+}
+
+std::optional<Packet> Transport::next_packet(Instant now, Instant start) {
   context_.start = start;
   // On a link so slow that control packets fill it, data gets half of the bytes. Only data is
   // progress, so they would otherwise run out the very timeout that they are sent to watch.
@@ -482,6 +507,7 @@ void Transport::expire(Instant now) {
   for (auto next = operations_.begin(); next != operations_.end();) {
     const OperationId id = next->first;
     Operation& operation = *next->second;
+    operation.follow_slices(now);
     if (Operation* behind = next_in_queue(id)) behind->progress().follow(operation.progress());
     if (const Status alive = operation.expire(now); alive) {
       if (const auto warning = operation.warning_due(now)) warn(operation.request(), *warning);

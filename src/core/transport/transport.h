@@ -19,7 +19,7 @@ namespace weft {
 class Transport {
  public:
   Transport(const Settings& settings, Timing& timing, HostId self, uint64_t seed,
-            Steering& steering, Observer& observer);
+            LaneSteering& steering, Observer& observer);
 
   // Every request leads to exactly one completion, unless its group is forgotten first.
   void submit(Request request, Instant now);
@@ -38,6 +38,18 @@ class Transport {
     return early_opens_.awaited_operations(group);
   }
   void storage_advanced(const OperationId& id, Instant now);
+
+  // For the first of several lanes. The others must outlive it.
+  void set_side_lanes(SideLanes& lanes) { context_.side_lanes = &lanes; }
+
+  // A side lane has yielded this completion, perhaps some time ago.
+  void slice_ended(const Completion& completion, Instant now);
+
+  // A side lane has sent or received something.
+  void side_lane_was_busy(Instant now);
+
+  // Null if it is not here.
+  Operation* find(const OperationId& id) const;
 
   bool is_ready() const {
     return context_.steering.paths().has_path_set() && context_.steering.has_caught_up();
@@ -65,6 +77,7 @@ class Transport {
   // Everything that concerns a stream, an operation or a group.
   void receive(const Packet& packet, Instant now, Instant arrived_at);
   std::optional<Packet> transmit(Instant now, Instant start);
+  bool has_control_waiting() const { return !outbox_.empty(); }
   Instant paced_until() const { return paced_until_; }
   void set_run_length(int packets) { context_.run_length = packets; }
 
@@ -84,6 +97,7 @@ class Transport {
     int times_sent = 0;
   };
 
+  std::optional<Packet> next_packet(Instant now, Instant start);
   std::optional<Packet> transmit_data(Instant now);
   void receive_data(const Packet& packet, Instant now);
   void receive_ack(const Packet& packet, Instant now);
@@ -95,6 +109,10 @@ class Transport {
   void start(Operation& operation, Instant now);
   void follow_up(Operation& operation, Instant now);
   void feed_if_starved(Operation& operation);
+  void feed_if_asked_after(Operation& operation, Instant now);
+  void for_each_side_slice(
+      const Operation& operation, Instant now,
+      const std::function<void(Transport& lane, Operation& slice, Instant now)>& action) const;
   void settle_dispute(const Request& request, const Open& open, const Packet& packet, Instant now);
   void supersede(Operation& operation, const Relief& greater);
   void remove(const Operation& operation);

@@ -12,6 +12,8 @@ namespace {
 constexpr int kVersionShift = 60;
 constexpr int kKeyNumberShift = 6;
 constexpr uint8_t kWantsAck = 0x20;
+constexpr int kLaneShift = 5;
+static_assert(kHighestAttempt == (1 << kLaneShift) - 1 && kMostLanes << kLaneShift == 256);
 static_assert(kPacketKinds <= kKindMask + 1);
 
 // Our header, which follows UDP's. All of it is under the tag, and the tag follows it.
@@ -19,7 +21,7 @@ struct Fields {
   BigEndian<uint64_t> version_and_session;
   BigEndian<uint32_t> counter;
   uint8_t key_flag_and_kind;
-  uint8_t attempt;
+  uint8_t lane_and_attempt;
   BigEndian<uint16_t> path;
   BigEndian<uint64_t> stream_id;
   BigEndian<uint64_t> offset;
@@ -36,7 +38,8 @@ Fields fields_of(const Packet& packet, uint64_t version, const TagParameters& pa
           .key_flag_and_kind = static_cast<uint8_t>(parameters.key_number << kKeyNumberShift |
                                                     (packet.wants_ack ? kWantsAck : 0) |
                                                     static_cast<uint8_t>(packet.kind)),
-          .attempt = packet.attempt,
+          .lane_and_attempt = static_cast<uint8_t>(packet.lane << kLaneShift |
+                                                   std::min(packet.attempt, kHighestAttempt)),
           .path = packet.path,
           .stream_id = packet.stream_id,
           .offset = packet.offset,
@@ -47,7 +50,8 @@ TagParameters read_fields(const Fields& fields, Packet& packet) {
   packet.protocol = static_cast<uint8_t>(fields.version_and_session >> kVersionShift);
   packet.kind = static_cast<PacketKind>(fields.key_flag_and_kind & kKindMask);
   packet.wants_ack = (fields.key_flag_and_kind & kWantsAck) != 0;
-  packet.attempt = fields.attempt;
+  packet.lane = fields.lane_and_attempt >> kLaneShift;
+  packet.attempt = fields.lane_and_attempt & kHighestAttempt;
   packet.path = fields.path;
   packet.stream_id = fields.stream_id;
   packet.offset = fields.offset;

@@ -14,6 +14,12 @@ inline constexpr int kUdpBytes = 8;
 inline constexpr uint16_t kUdpPort = 22342;  // "WF", at both ends. IANA has not assigned it to us.
 inline constexpr uint16_t kCheckPort = kUdpPort - 1;  // For the probes of `weft check`.
 
+// A lane that has a socket of its own has a port of its own, so that an adapter can give each its
+// own queue, and the kernel never joins the packets of two.
+constexpr uint16_t port_of_lane(int lane) {
+  return static_cast<uint16_t>(kUdpPort + lane);
+}
+
 // Writes both headers into `header`, the rest of which must already hold ours. `body` is needed
 // only for the checksum.
 //

@@ -33,6 +33,9 @@ enum class PacketKind : uint8_t {
 };
 inline constexpr int kPacketKinds = 16;
 
+inline constexpr int kMostLanes = 8;
+inline constexpr uint8_t kHighestAttempt = 31;  // The wire cannot tell more from this many.
+
 inline constexpr int kHeaderBytes = 96;    // IPv6's 40, UDP's 8, and 48 of ours with the tag.
 inline constexpr int kEthernetBytes = 38;  // Preamble, addresses, checksum and gap.
 inline constexpr uint8_t kHopLimit = 8;    // The longest loop crosses five switches.
@@ -54,6 +57,7 @@ struct Packet {
   PacketKind kind = PacketKind::kData;
   uint8_t attempt = 0;     // How often these bytes were sent before.
   bool wants_ack = false;  // The sender cannot wait for a batch.
+  uint8_t lane = 0;        // It leaves by this lane of its source, for the same of its destination.
   NodeId source;
   NodeId destination;
   PathId path = kNoPath;  // The path, which forwarding erases from the address.
@@ -78,6 +82,9 @@ struct Packet {
   uint8_t traffic_class_on_wire() const {
     const bool is_data = kind == PacketKind::kData || kind == PacketKind::kScout;
     return traffic_class.value_or((is_data ? kDataDscp : kPriorityDscp) << 2);
+  }
+  bool is_from_a_host_for(HostId self, int hosts) const {
+    return destination == NodeId::host(self) && source.is_host() && source.index() < hosts;
   }
   bool is_urgent() const { return traffic_class_on_wire() >> 2 == kPriorityDscp; }
   bool carries_application_bytes() const { return kind == PacketKind::kData; }

@@ -43,6 +43,12 @@ LocalOperation::~LocalOperation() {
 
 Status LocalOperation::add(Part part, const Collective& collective) {
   const Role role{part.rank, part.receives};
+  if (is_running()) {
+    // Other lanes' threads are reading the parts, so this one cannot join them.
+    const Error error = no_part_for(role.rank);
+    part.reply.slot().conclude(error);
+    return error;
+  }
   parts_.push_back(std::move(part));
   if (parts_.size() > 1) {
     const std::string description = describe(collective, roster_);
@@ -54,11 +60,13 @@ Status LocalOperation::add(Part part, const Collective& collective) {
                                role.rank, description)};
     }
   }
-  if (std::erase(missing_, role) == 0) {
-    return Error{ErrorCode::kInvalid,
-                 fmt::format("rank {} has no part to add to \"{}\"", role.rank, description_)};
-  }
+  if (std::erase(missing_, role) == 0) return no_part_for(role.rank);
   return {};
+}
+
+Error LocalOperation::no_part_for(int rank) const {
+  return {ErrorCode::kInvalid,
+          fmt::format("rank {} has no part to add to \"{}\"", rank, description_)};
 }
 
 std::vector<int> LocalOperation::missing_ranks() const {

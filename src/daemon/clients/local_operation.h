@@ -81,6 +81,7 @@ class LocalOperation final : public Requesters {
     std::span<std::byte> scratch;
   };
 
+  Error no_part_for(int rank) const;
   Status charge(Account& account, const Schedule& schedule);
   void refund();
   Part& first_part();

@@ -36,8 +36,8 @@ int send_buffer_bytes(const ClusterPlan& plan) {
   return static_cast<int>(std::min<double>(2 * queue, kLinkBufferBytes));
 }
 
-Result<Descriptor> open_socket(const ClusterPlan& plan, NodeId self, int interface) {
-  const Result<Address> local = Address::resolve(srv6::address_text(self), kUdpPort);
+Result<Descriptor> open_socket(const ClusterPlan& plan, NodeId self, int lane, int interface) {
+  const Result<Address> local = Address::resolve(srv6::address_text(self), port_of_lane(lane));
   if (!local) return local.error();
   Descriptor socket(::socket(AF_INET6, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   set_socket_option(socket, SOL_SOCKET, SO_BINDTOIFINDEX, interface);
@@ -71,14 +71,27 @@ bool measures_delay(PacketKind kind) {
 
 Result<std::unique_ptr<NativeNic>> NativeNic::open(EventLoop& loop, const Cluster& cluster,
                                                    NodeId self) {
+  return open(loop, cluster, self, 0);
+}
+
+Result<std::unique_ptr<NativeNic>> NativeNic::open_lane(EventLoop& loop, const Cluster& cluster,
+                                                        int lane) const {
+  Result<std::unique_ptr<NativeNic>> nic = open(loop, cluster, self_, lane);
+  if (nic) (*nic)->link_drained_at_ = link_drained_at_;
+  return nic;
+}
+
+// Each has its own Codec, and so a key session of its own: no two lanes can repeat a nonce.
+Result<std::unique_ptr<NativeNic>> NativeNic::open(EventLoop& loop, const Cluster& cluster,
+                                                   NodeId self, int lane) {
   const Result<KeyWatch> keys = KeyWatch::start(cluster);
   if (!keys) return keys.error();
   const Result<int> interface = srv6::check_host(cluster, self);
   if (!interface) return interface.error();
-  Result<Descriptor> socket = open_socket(cluster.plan(), self, *interface);
+  Result<Descriptor> socket = open_socket(cluster.plan(), self, lane, *interface);
   if (!socket) return socket.error();
   return std::unique_ptr<NativeNic>(
-      new NativeNic(loop, cluster.plan(), self, *keys, std::move(*socket)));
+      new NativeNic(loop, cluster.plan(), self, lane, *keys, std::move(*socket)));
 }
 
 bool NativeNic::may_group(const ClusterPlan& plan) {
@@ -86,15 +99,17 @@ bool NativeNic::may_group(const ClusterPlan& plan) {
          (!plan.network.shaped || plan.settings.packet_time() < kLongestPacketToGroup);
 }
 
-NativeNic::NativeNic(EventLoop& loop, const ClusterPlan& plan, NodeId self, KeyWatch keys,
+NativeNic::NativeNic(EventLoop& loop, const ClusterPlan& plan, NodeId self, int lane, KeyWatch keys,
                      Descriptor socket)
     : loop_(loop),
       self_(self),
+      lane_(lane),
       keys_(std::move(keys)),
       codec_(keys_.keys(), self, fresh_seed()),
       socket_(std::move(socket)),
       wake_on_arrival_(loop, socket_.get(), [](uint32_t) {}),
-      outgoing_(may_group(plan) && set_socket_option(socket_, SOL_UDP, UDP_SEGMENT, 0)),
+      outgoing_(port_of_lane(lane),
+                may_group(plan) && set_socket_option(socket_, SOL_UDP, UDP_SEGMENT, 0)),
       packets_per_message_(static_cast<int>(
           outgoing_.most_in_message(sizeof(OwnHeaderBytes) + plan.settings.slot_bytes()))),
       longest_queue_(longest_queue(plan.settings)) {
@@ -123,7 +138,8 @@ size_t NativeNic::deliver(const ReceiveBatch::Message& message, const Receiver& 
     if (!source) {
       ++from_strangers_;
     } else if (codec_.decode_datagram(*source, rest.first(size), packet) == Decoded::kAccepted) {
-      receiver(packet, last_arrival_);
+      // The port is outside the tag, so somebody may have moved a packet to another lane's.
+      if (packet.lane == lane_) receiver(packet, last_arrival_);
     }
     rest = rest.subspan(size);
     ++packets;
@@ -131,19 +147,30 @@ size_t NativeNic::deliver(const ReceiveBatch::Message& message, const Receiver& 
   return packets;
 }
 
-// A start may be in the past, so that a sender that paces itself makes up for a late wake.
+// A start may be in the past, so that a sender that paces itself makes up for a late wake. A lane
+// waits only for its own packets, so that the others cannot keep it from the link.
 Instant NativeNic::next_start(Instant ready_at) const {
   if (is_blocked_) return kNever;
-  return std::max({ready_at, last_start_, next_departure() - longest_queue_});
+  return std::max({ready_at, last_start_, std::max(drained_at_, loop_.now()) - longest_queue_});
 }
 
 void NativeNic::send(const Packet& packet, Instant start) {
   // The wait in our own queue is no sign of congestion, so the stamp says when that will end.
   Packet stamped = packet;
-  if (measures_delay(packet.kind)) stamped.sent_at = Timestamp::of(next_departure());
+  const Instant departure =
+      rate_ ? take_link_for(rate_->time_for(packet.link_bytes())) : loop_.now();
+  if (measures_delay(packet.kind)) stamped.sent_at = Timestamp::of(departure);
   outgoing_.push(codec_.encode_own_header(stamped), stamped);
   last_start_ = start;
-  if (rate_) drained_at_ = next_departure() + rate_->time_for(packet.link_bytes());
+}
+
+// Returns when that time begins.
+Instant NativeNic::take_link_for(Duration time) {
+  Instant before = link_drained_at_->load();
+  do {
+    drained_at_ = std::max(before, loop_.now()) + time;
+  } while (!link_drained_at_->compare_exchange_weak(before, drained_at_));
+  return drained_at_ - time;
 }
 
 Instant NativeNic::flush() {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <atomic>
 #include <memory>
 #include <optional>
 
@@ -24,6 +25,10 @@ class NativeNic final : public Nic {
   static Result<std::unique_ptr<NativeNic>> open(EventLoop& loop, const Cluster& cluster,
                                                  NodeId self);
 
+  // Another socket on the same link, for a side lane. The result may be used on another thread.
+  Result<std::unique_ptr<NativeNic>> open_lane(EventLoop& loop, const Cluster& cluster,
+                                               int lane) const;
+
   void receive(const Receiver& receiver) override;
   Instant next_start(Instant ready_at) const override;
   void send(const Packet& packet, Instant start) override;
@@ -31,21 +36,28 @@ class NativeNic final : public Nic {
   int packets_per_message() const override { return packets_per_message_; }
   Discards discards() const override;
 
+  int lane() const { return lane_; }
+
   // When a packet that is sent now will have waited out the kernel's queue.
-  Instant next_departure() const { return std::max(drained_at_, loop_.now()); }
+  Instant next_departure() const { return std::max(link_drained_at_->load(), loop_.now()); }
 
   // Whether hosts may hand the kernel several packets as one.
   static bool may_group(const ClusterPlan& plan);
 
  private:
-  NativeNic(EventLoop& loop, const ClusterPlan& plan, NodeId self, KeyWatch keys,
+  NativeNic(EventLoop& loop, const ClusterPlan& plan, NodeId self, int lane, KeyWatch keys,
             Descriptor socket);
+  static Result<std::unique_ptr<NativeNic>> open(EventLoop& loop, const Cluster& cluster,
+                                                 NodeId self, int lane);
+
+  Instant take_link_for(Duration time);
 
   size_t deliver(const ReceiveBatch::Message& message, const Receiver& receiver);
   void complain(int refusal);
 
   EventLoop& loop_;
   NodeId self_;
+  int lane_;
   KeyWatch keys_;
   Codec codec_;
   Descriptor socket_;
@@ -56,7 +68,9 @@ class NativeNic final : public Nic {
 
   std::optional<Rate> rate_;  // Empty if the link is unshaped.
   Duration longest_queue_;
-  Instant drained_at_{};  // When the link will have sent all that it has been given.
+  // When the link will have sent all that it has been given: by any lane, and by this one.
+  std::shared_ptr<std::atomic<Instant>> link_drained_at_ = std::make_shared<std::atomic<Instant>>();
+  Instant drained_at_{};
   Instant last_start_{};
   bool is_blocked_ = false;  // The socket is full: the link is slower than its rate.
 

@@ -38,12 +38,17 @@ void SendQueue::push(const OwnHeaderBytes& header, const Packet& packet) {
 }
 
 void SendQueue::bring_groups_together() {
+  const Entry* previous = nullptr;
   for (Entry& entry : entries_) {
-    const auto first = std::ranges::find_if(entries_, [&](const Entry& other) {
+    const auto is_alike = [&](const Entry& other) {
       return other.segments == entry.segments && other.traffic_class == entry.traffic_class;
-    });
-    entry.group = first - entries_.begin();
+    };
+    entry.group = previous != nullptr && is_alike(*previous)
+                      ? previous->group
+                      : std::ranges::find_if(entries_, is_alike) - entries_.begin();
+    previous = &entry;
   }
+  if (std::ranges::is_sorted(entries_, {}, &Entry::group)) return;
   std::ranges::stable_sort(entries_, {}, &Entry::group);
 }
 
@@ -68,7 +73,7 @@ void SendQueue::add_message(size_t first, size_t count) {
   const Entry& entry = entries_[first];
   Envelope& envelope = envelopes_[messages_.size()];
   envelope.to = {.sin6_family = AF_INET6,
-                 .sin6_port = htons(kUdpPort),
+                 .sin6_port = htons(port_),
                  .sin6_addr = srv6::address_of(entry.segments)};
   msghdr message{.msg_name = &envelope.to,
                  .msg_namelen = sizeof(envelope.to),

@@ -16,7 +16,7 @@ class SendQueue {
  public:
   // With `groups`, packets for one path are brought together, and go to the kernel as one message
   // that it cuts up as late as it can (GSO). Each path keeps its order.
-  explicit SendQueue(bool groups) : groups_(groups) {}
+  SendQueue(uint16_t port, bool groups) : port_(port), groups_(groups) {}
 
   void push(const OwnHeaderBytes& header, const Packet& packet);
 
@@ -52,6 +52,7 @@ class SendQueue {
   void lay_out();
   void add_message(size_t first, size_t count);
 
+  uint16_t port_;
   bool groups_;
   std::vector<Entry> entries_;
   std::vector<mmsghdr> messages_;

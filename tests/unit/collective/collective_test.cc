@@ -8,6 +8,7 @@
 #include <numeric>
 
 #include "core/collective/relief_choice.h"
+#include "core/transport/side_lanes.h"
 #include "unit/collective/executor.h"
 
 namespace weft {
@@ -148,6 +149,30 @@ TEST_P(EveryCollective, IsRightInAnyOrderAndThroughCrashes) {
       ASSERT_TRUE(executor.input_of(rank) == inputs[rank]) << "rank " << rank;
     }
   }
+}
+
+// Random bits include NaNs, whose payloads give away even the order of two operands.
+TEST_P(EveryCollective, GivesEqualBitsOnAnyNumberOfLanes) {
+  int sliced = 0;
+  for (uint64_t seed = 0; seed < 200; ++seed) {
+    ProbeRun trial(GetParam().first, GetParam().second, seed);
+    trial.collective.element = static_cast<Element>(seed % 7);
+    const Roster roster = roster_of(trial.hosts, trial.settings);
+    SCOPED_TRACE(describe(trial.collective, roster) + ", seed " + std::to_string(seed));
+    const std::vector<Bytes> inputs = random_inputs(trial.collective, roster, trial.random);
+    Executor one(trial.collective, roster, trial.settings, inputs, seed);
+
+    trial.settings.lanes = 2 + static_cast<int>(trial.random.below(7));
+    trial.settings.tuning.least_slice = 1 + trial.random.below(2);
+    Executor several(trial.collective, roster, trial.settings, inputs, seed);
+    ASSERT_EQ(one.run() + several.run(), "");
+    for (int rank = 0; rank < roster.ranks(); ++rank) {
+      ASSERT_TRUE(several.output_of(rank) == one.output_of(rank)) << "rank " << rank;
+    }
+    const HostId host = roster.host_of(trial.collective.root);
+    sliced += has_side_lanes(*plan(trial.collective, roster, host, trial.settings));
+  }
+  EXPECT_EQ(sliced > 10, GetParam().first != kBarrier) << sliced;
 }
 
 INSTANTIATE_TEST_SUITE_P(Reducing, EveryCollective, kAllReduces, variant_name);

@@ -26,6 +26,13 @@ TEST(Soak, KeepsEveryPromiseWhileHostsDisputeThePlan) {
   EXPECT_GT(changes_of_plan, 20);
 }
 
+TEST(Soak, KeepsEveryPromiseOnSeveralLanes) {
+  for (uint64_t seed = 1; seed <= 100; ++seed) {
+    const std::optional<Violation> violation = run_plan(draw_plan(seed, 3)).violation;
+    EXPECT_FALSE(violation) << "weft soak --lanes 3 --replay " << seed << ": " << violation->what;
+  }
+}
+
 // A seed tells the same trace only while plans are drawn the same way. These seeds are older than
 // shared names.
 TEST(Soak, KeepsEveryPromiseOnSeedsThatOnceBrokeOne) {

@@ -35,6 +35,7 @@ Packet data_packet(uint16_t length) {
   packet.segments = {{kReceiver}};
   packet.sent_at = {0x1234'5678};
   packet.attempt = 3;
+  packet.lane = 5;
   packet.wants_ack = true;
   packet.source = kSender;
   packet.destination = kReceiver;
@@ -80,8 +81,9 @@ TEST_F(CodecTest, KeepsEveryField) {
     ASSERT_EQ(decode(bytes), Decoded::kAccepted) << length;
     const auto fields = [](const Packet& packet) {
       return std::tie(packet.segments, packet.sent_at, packet.hop_limit, packet.kind,
-                      packet.attempt, packet.wants_ack, packet.source, packet.destination,
-                      packet.path, packet.length, packet.stream_id, packet.offset);
+                      packet.attempt, packet.lane, packet.wants_ack, packet.source,
+                      packet.destination, packet.path, packet.length, packet.stream_id,
+                      packet.offset);
     };
     EXPECT_TRUE(fields(decoded_) == fields(sent));
     EXPECT_TRUE(std::ranges::equal(decoded_.body(), sent.body()));

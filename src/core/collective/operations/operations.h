@@ -13,9 +13,6 @@
 
 namespace weft {
 
-// What is sent when only the fact of sending matters: one element of the largest type.
-inline constexpr uint64_t kTokenBytes = 8;
-
 // All that planning one host's part needs.
 struct Planning {
   const Collective& collective;

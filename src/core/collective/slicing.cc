@@ -1,0 +1,129 @@
+#include "core/collective/slicing.h"
+
+#include <algorithm>
+
+#include "core/base/invalid.h"
+
+namespace weft {
+namespace {
+
+// A stretch of a stream that goes to one lane.
+struct Cut {
+  size_t range = 0;
+  uint64_t at = 0;  // In that range.
+  uint64_t length = 0;
+  uint64_t origin = 0;
+  int lane = 0;
+  uint64_t start = 0;          // In the stream.
+  uint64_t start_in_lane = 0;  // In the lane's slice of the stream.
+};
+
+class Slicer {
+ public:
+  Slicer(Schedule& schedule, const Origins& origins, Stripes stripes, HostId self, int slot_bytes)
+      : schedule_(schedule), stripes_(stripes), self_(self), slot_bytes_(slot_bytes) {
+    for (size_t index = 0; index < schedule.incoming.size(); ++index) {
+      incoming_.push_back(cut(schedule.incoming[index], origins.incoming[index]));
+    }
+    for (size_t index = 0; index < schedule.outgoing.size(); ++index) {
+      outgoing_.push_back(cut(schedule.outgoing[index], origins.outgoing[index]));
+    }
+  }
+
+  Status run() {
+    schedule_.outgoing = slice_all(schedule_.outgoing, outgoing_, &Range::from);
+    schedule_.incoming = slice_all(schedule_.incoming, incoming_, &Range::to);
+    if (!has_gate_between_lanes_) return {};
+    return invalid("this operation cannot be divided among lanes; set lanes = 1, and report it");
+  }
+
+ private:
+  using Cuts = std::vector<Cut>;
+
+  Cuts cut(const Stream& stream, const std::vector<uint64_t>& origins) const {
+    Cuts cuts;
+    std::vector<uint64_t> filled(stripes_.lanes);
+    for (size_t index = 0; index < stream.ranges.size(); ++index) {
+      const Range& range = stream.ranges[index];
+      for (uint64_t at = 0; at < range.length; at += cuts.back().length) {
+        const uint64_t origin = origins[index] + at;
+        const uint64_t room = round_up(stripes_.bytes - origin % stripes_.bytes, slot_bytes_);
+        const uint64_t length = std::min<uint64_t>(room, range.length - at);
+        const auto lane = static_cast<int>(origin / stripes_.bytes % stripes_.lanes);
+        cuts.push_back({index, at, length, origin, lane, range.start + at, filled[lane]});
+        filled[lane] += round_up(length, slot_bytes_);
+      }
+    }
+    return cuts;
+  }
+
+  // `own_end` is the place that a range of these streams has on this host.
+  std::vector<Stream> slice_all(const std::vector<Stream>& streams, const std::vector<Cuts>& cuts,
+                                Place Range::*own_end) {
+    std::vector<Stream> slices;
+    for (int lane = 0; lane < stripes_.lanes; ++lane) {
+      for (size_t index = 0; index < streams.size(); ++index) {
+        Stream& slice = slices.emplace_back(slice_of(streams[index], cuts[index], lane));
+        if (slice.ranges.empty() && slice.peer != self_) add_token(slice, own_end);
+        // Hosts that count their lanes differently must not take each other's streams.
+        slice.layout += mix(stripes_.lanes);
+      }
+    }
+    return slices;
+  }
+
+  Stream slice_of(const Stream& stream, const Cuts& cuts, int lane) {
+    Stream slice{.peer = stream.peer,
+                 .ordinal = static_cast<uint16_t>(stream.ordinal * stripes_.lanes + lane),
+                 .lane = static_cast<uint8_t>(lane)};
+    for (const Cut& cut : cuts) {
+      if (cut.lane != lane) continue;
+      Range range = stream.ranges[cut.range];
+      range.length = cut.length;
+      for (Place* place : {&range.from, &range.with, &range.to}) {
+        if (!place->is_none()) *place = *place + cut.at;
+      }
+      for (Gate& gate : range.gates) {
+        if (!gate.is_open()) gate = in_lane_of(cut, gate + cut.at);
+      }
+      slice.append(range, slot_bytes_, cut.origin);
+    }
+    return slice;
+  }
+
+  Gate in_lane_of(const Cut& waiting, Gate gate) {
+    const Cuts& cuts = incoming_[gate.stream];
+    const Cut& awaited = *(std::ranges::upper_bound(cuts, +gate.offset, {}, &Cut::start) - 1);
+    const uint64_t skipped = gate.offset - awaited.start;
+    has_gate_between_lanes_ |=
+        awaited.lane != waiting.lane || skipped + waiting.length > awaited.length;
+    return {.offset = awaited.start_in_lane + skipped,
+            .stream = waiting.lane * incoming_.size() + gate.stream};
+  }
+
+  // A lane sends no data until its first receivers have accepted its host's ranks. That keeps out
+  // a rank's successor only if all lanes ask the same hosts, so no lane may go without a stream.
+  void add_token(Stream& slice, Place Range::*own_end) {
+    Range token{.length = kTokenBytes};
+    token.*own_end = Place{.offset = schedule_.scratch_bytes, .buffer = Buffer::kScratch};
+    schedule_.scratch_bytes += kTokenBytes;
+    slice.append(token, slot_bytes_);
+  }
+
+  Schedule& schedule_;
+  Stripes stripes_;
+  HostId self_;
+  int slot_bytes_;
+  std::vector<Cuts> incoming_;  // By stream.
+  std::vector<Cuts> outgoing_;
+  bool has_gate_between_lanes_ = false;
+};
+
+}  // namespace
+
+Status slice_among_lanes(Schedule& schedule, const Origins& origins, Stripes stripes, HostId self,
+                         int slot_bytes) {
+  return Slicer(schedule, origins, stripes, self, slot_bytes).run();
+}
+
+}  // namespace weft

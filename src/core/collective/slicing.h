@@ -1,0 +1,35 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "core/base/result.h"
+#include "core/transport/schedule.h"
+
+namespace weft {
+
+// What is sent when only the fact of sending matters: one element of the largest type.
+inline constexpr uint64_t kTokenBytes = 8;
+
+// Deals an operation's data out among lanes, a stripe to each in turn.
+struct Stripes {
+  int lanes = 1;
+  uint64_t bytes = 0;  // In each stripe. Whole slots.
+};
+
+// For each range of each stream of a schedule, the `origin` that Stream::append was given.
+struct Origins {
+  using OfStreams = std::vector<std::vector<uint64_t>>;
+  OfStreams outgoing;
+  OfStreams incoming;
+};
+
+// Replaces each stream by one for each lane. A slot goes to the lane whose stripe it begins in.
+//
+// A byte waits only for bytes of the same origin, so no lane waits for another. And each byte meets
+// the same operands in the same order as before, so the result does not depend on the lanes.
+// Fails, on a plan that breaks the first of these rules, rather than let two lanes race.
+Status slice_among_lanes(Schedule& schedule, const Origins& origins, Stripes stripes, HostId self,
+                         int slot_bytes);
+
+}  // namespace weft

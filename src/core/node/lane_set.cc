@@ -1,0 +1,148 @@
+#include "core/node/lane_set.h"
+
+#include <algorithm>
+
+namespace weft {
+
+LaneSet::LaneSet(const Settings& settings, HostId self, uint64_t seed, Transport& first,
+                 Steering& steering, const Freshness& freshness, Observer& observer)
+    : first_(first), steering_(steering), observer_(observer), turn_bytes_(settings.slot_bytes()) {
+  if (settings.lanes == 1) return;
+  for (int number = 1; number < settings.lanes; ++number) {
+    sides_.push_back({std::make_unique<SideLane>(settings, self, number, mix(seed, number),
+                                                 steering.links(), freshness)});
+  }
+  first.set_side_lanes(*this);
+  steering.paths().lead([this](const PathTable::Change& change) {
+    for (Side& side : sides_) {
+      visit(side, [&](SideLane& lane) {
+        change(lane.paths());
+        lane.set_own_cable_share(steering_.own_cable_share());
+      });
+    }
+  });
+}
+
+SideLane& LaneSet::lend(int number, LaneLock& lock, TrafficMeter& traffic) {
+  Side& side = sides_.at(number - 1);
+  side.lock = &lock;
+  side.lane->count_packets_in(traffic);
+  return *side.lane;
+}
+
+void LaneSet::visit(Side& side, const std::function<void(SideLane&)>& action) {
+  if (side.lock != nullptr) side.lock->lock();
+  action(*side.lane);
+  if (side.lock != nullptr) side.lock->unlock();
+}
+
+void LaneSet::for_each(Instant now, const Action& action) {
+  for (Side& side : sides_) {
+    visit(side,
+          [&](SideLane& lane) { action(lane.number(), lane.transport(), lane.advance_to(now)); });
+  }
+}
+
+void LaneSet::hear(int number, const LaneNews& news, Instant now) {
+  sides_[number - 1].counters = news.counters;
+  for (const auto way : {HostCableMeter::kSent, HostCableMeter::kReceived}) {
+    for (int packet = 0; packet < news.traffic[way]; ++packet) steering_.count_traffic(way, now);
+  }
+  for (const auto& [report, peer, path] : news.troubles) (steering_.*report)(peer, path, now);
+  for (const auto& [tell, operation, stream, offset] : news.stream_events) {
+    (observer_.*tell)(operation, stream, offset);
+  }
+  if (news.was_busy()) first_.side_lane_was_busy(now);
+  for (const Completion& completion : news.completions) first_.slice_ended(completion, now);
+}
+
+void LaneSet::collect_news(Side& side, Instant now) {
+  if (side.lane->has_news()) hear(side.lane->number(), side.lane->take_news(), now);
+}
+
+void LaneSet::receive_aside(const Packet& packet, Instant now, Instant arrived_at) {
+  if (packet.lane > sides_.size()) return;
+  Side& side = sides_[packet.lane - 1];
+  visit(side, [&](SideLane& lane) {
+    lane.transport().receive(packet, lane.advance_to(now), arrived_at);
+  });
+  if (side.lock == nullptr) collect_news(side, now);
+}
+
+// The first lane's control packets speak for the whole host, so on a choked link they do not wait
+// for their turn. They may get no more than a full packet ahead of what the turns have sent.
+std::optional<Packet> LaneSet::transmit(Instant now, Instant start) {
+  if (sides_.empty()) return first_.transmit(now, start);
+  if (bytes_out_of_turn_ < turn_bytes_ && first_.has_control_waiting()) {
+    if (std::optional<Packet> packet = first_.transmit(now, start)) {
+      bytes_out_of_turn_ += packet->link_bytes();
+      return packet;
+    }
+  }
+  std::optional<Packet> packet = transmit_in_turn(now, start);
+  bytes_out_of_turn_ = packet ? std::max(bytes_out_of_turn_ - packet->link_bytes(), 0) : 0;
+  return packet;
+}
+
+// A turn is a full packet's worth of bytes. Were it one packet, each acknowledgement would wait for
+// a data packet of every other lane, which on a choked link outlasts its sender's patience.
+std::optional<Packet> LaneSet::transmit_in_turn(Instant now, Instant start) {
+  std::optional<Packet> packet;
+  for (size_t asked = 0; asked <= sides_.size() && !packet; ++asked) {
+    if (turn_ == 0) {
+      packet = first_.transmit(now, start);
+    } else if (Side& side = sides_[turn_ - 1]; side.lock == nullptr) {
+      packet = side.lane->transmit(now, start);
+    }
+    bytes_in_turn_ += packet ? packet->link_bytes() : turn_bytes_;
+    if (bytes_in_turn_ < turn_bytes_) continue;
+    bytes_in_turn_ = 0;
+    turn_ = (turn_ + 1) % (sides_.size() + 1);
+  }
+  return packet;
+}
+
+Instant LaneSet::paced_until() const {
+  Instant until = first_.paced_until();
+  for (const Side& side : sides_) {
+    if (side.lock == nullptr) until = std::min(until, side.lane->paced_until());
+  }
+  return until;
+}
+
+Instant LaneSet::deadline() const {
+  Instant deadline = first_.deadline();
+  for (const Side& side : sides_) {
+    if (side.lock != nullptr) continue;
+    // A slice may end as soon as it is started, while the first lane cannot listen.
+    deadline =
+        std::min(deadline, side.lane->has_urgent_news() ? side.lane->now() : side.lane->deadline());
+  }
+  return deadline;
+}
+
+void LaneSet::expire(Instant now) {
+  for (Side& side : sides_) {
+    if (side.lock != nullptr) continue;
+    side.lane->expire(now);
+    collect_news(side, now);
+  }
+  first_.expire(now);
+}
+
+void LaneSet::set_census(const Census& census) {
+  first_.set_census(census);
+  for (Side& side : sides_) {
+    visit(side, [&](SideLane& lane) { lane.transport().set_census(census); });
+  }
+}
+
+TransportCounters LaneSet::counters() const {
+  TransportCounters all = first_.counters();
+  for (const Side& side : sides_) {
+    all += side.lock == nullptr ? side.lane->transport().counters() : side.counters;
+  }
+  return all;
+}
+
+}  // namespace weft

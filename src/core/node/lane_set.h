@@ -1,0 +1,73 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "core/node/side_lane.h"
+#include "core/steering/steering.h"
+
+namespace weft {
+
+// Keeps a lane's own thread out of it. The driver supplies it, since the core knows no threads.
+class LaneLock {
+ public:
+  virtual ~LaneLock() = default;
+
+  // Returns once that thread is between two turns, and holds no pointer into an application's
+  // memory.
+  virtual void lock() = 0;
+
+  // The lane may now have something to send, and another deadline.
+  virtual void unlock() = 0;
+};
+
+// All of a host's lanes, which share its link in turn. A driver that has cores to spare may borrow
+// the side lanes, and then serves the link and the time for each by itself.
+class LaneSet final : private SideLanes {
+ public:
+  // `first` is the transport of lane 0.
+  LaneSet(const Settings& settings, HostId self, uint64_t seed, Transport& first,
+          Steering& steering, const Freshness& freshness, Observer& observer);
+
+  // For good. The driver must pass the lane's news on, in order.
+  SideLane& lend(int number, LaneLock& lock, TrafficMeter& traffic);
+  void hear(int number, const LaneNews& news, Instant now);
+
+  // For a side lane. If it is dated, it has been found fresh.
+  void receive_aside(const Packet& packet, Instant now, Instant arrived_at);
+
+  // As in Host, for the lanes that have not been lent.
+  std::optional<Packet> transmit(Instant now, Instant start);
+  Instant paced_until() const;
+  Instant deadline() const;
+  void expire(Instant now);
+
+  void set_census(const Census& census);
+
+  // Of all lanes, as last heard.
+  TransportCounters counters() const;
+
+ private:
+  struct Side {
+    std::unique_ptr<SideLane> lane;
+    LaneLock* lock = nullptr;  // Null unless it is lent.
+    TransportCounters counters;
+  };
+
+  void for_each(Instant now, const Action& action) override;
+  void visit(Side& side, const std::function<void(SideLane&)>& action);
+  std::optional<Packet> transmit_in_turn(Instant now, Instant start);
+  void collect_news(Side& side, Instant now);
+
+  Transport& first_;
+  Steering& steering_;
+  Observer& observer_;
+  std::vector<Side> sides_;  // Lane 1 first.
+  size_t turn_ = 0;          // The lane that has the link.
+  int turn_bytes_;
+  int bytes_in_turn_ = 0;
+  int bytes_out_of_turn_ = 0;
+};
+
+}  // namespace weft

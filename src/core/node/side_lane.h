@@ -1,0 +1,114 @@
+#pragma once
+
+#include <array>
+#include <optional>
+#include <vector>
+
+#include "core/control/traffic.h"
+#include "core/node/freshness.h"
+#include "core/transport/transport.h"
+
+namespace weft {
+
+// What a side lane has to tell its host.
+struct LaneNews {
+  struct PathTrouble {
+    void (LaneSteering::*report)(HostId, PathId, Instant);
+    HostId peer;
+    PathId path;
+  };
+  struct StreamEvent {
+    void (Observer::*tell)(const OperationId&, int, uint64_t);
+    OperationId operation;
+    int stream;
+    uint64_t offset;
+  };
+
+  std::vector<Packet> dated_packets;  // For the host to judge, and hand back if they are fresh.
+  std::vector<PathTrouble> troubles;
+  std::vector<StreamEvent> stream_events;
+  std::vector<Completion> completions;
+  std::array<int, 2> traffic{};  // Packets, by HostCableMeter::Direction.
+  TransportCounters counters;    // Since the lane began.
+
+  bool was_busy() const { return traffic[0] + traffic[1] > 0 || !stream_events.empty(); }
+};
+
+// One of a host's lanes other than the first: a transport with its own streams, windows and path
+// weights. It is passive, and has the same calls for the link and for time as Host. Those touch
+// nothing of the host's, so a driver may make them on a thread of the lane's own.
+class SideLane final : private LaneSteering, private Observer {
+ public:
+  // Only the host's calls read `links`. Of `freshness` it uses only stamp(), which changes nothing.
+  SideLane(const Settings& settings, HostId self, int number, uint64_t seed, const LinkTable& links,
+           const Freshness& freshness);
+
+  int number() const { return number_; }
+
+  void receive(const Packet& packet, Instant now, Instant arrived_at);
+  std::optional<Packet> transmit(Instant now, Instant start);
+  Instant paced_until() const { return transport_.paced_until(); }
+  void set_run_length(int packets) { transport_.set_run_length(packets); }
+  Instant deadline() const { return transport_.deadline(); }
+  void expire(Instant now) { transport_.expire(advance_to(now)); }
+
+  // Whether any of the news should reach the host at once. The rest is for counters and meters.
+  bool has_urgent_news();
+  bool has_news() { return has_urgent_news() || news_.was_busy(); }
+  LaneNews take_news();
+
+  // For the host.
+  Transport& transport() { return transport_; }
+  void count_packets_in(TrafficMeter& traffic) { traffic_ = &traffic; }
+  void set_own_cable_share(double share) { own_cable_share_ = share; }
+  PathTable& paths() override { return paths_; }
+
+  // Two threads read the clock for a lane, and its time must still never go back.
+  Instant advance_to(Instant now) { return now_ = std::max(now_, now); }
+  Instant now() const { return now_; }
+
+ private:
+  // The first lane starts this one's slices when the host is ready, and explains their failures.
+  bool has_caught_up() const override { return false; }
+  std::string explain_cut(HostId, bool) const override { return {}; }
+
+  void report_loss(HostId destination, PathId path, Instant) override {
+    news_.troubles.push_back({&LaneSteering::report_loss, destination, path});
+  }
+  void report_lost_ack(HostId from, PathId path, Instant) override {
+    news_.troubles.push_back({&LaneSteering::report_lost_ack, from, path});
+  }
+  void report_doubt(HostId destination, PathId path, Instant) override {
+    news_.troubles.push_back({&LaneSteering::report_doubt, destination, path});
+  }
+  void report_delay(HostId destination, PathId path, Instant) override {
+    news_.troubles.push_back({&LaneSteering::report_delay, destination, path});
+  }
+  void count_traffic(HostCableMeter::Direction direction, Instant) override {
+    ++news_.traffic[direction];
+  }
+  double own_cable_share() const override { return own_cable_share_; }
+
+  void stream_acknowledged(const OperationId& operation, int stream, uint64_t offset) override {
+    news_.stream_events.push_back({&Observer::stream_acknowledged, operation, stream, offset});
+  }
+  void stream_started(const OperationId& operation, int stream, uint64_t offset) override {
+    news_.stream_events.push_back({&Observer::stream_started, operation, stream, offset});
+  }
+
+  const Settings& settings_;
+  const HostId self_;
+  const int number_;
+  const Freshness& freshness_;
+  Timing link_timing_;
+  Timing timing_;
+  Random random_;
+  PathTable paths_;
+  Transport transport_;
+  TrafficMeter* traffic_ = nullptr;  // Null while its packets pass through the host.
+  double own_cable_share_ = 1;
+  LaneNews news_;
+  Instant now_ = Instant::min();
+};
+
+}  // namespace weft

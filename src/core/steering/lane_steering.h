@@ -1,0 +1,38 @@
+#pragma once
+
+#include <string>
+
+#include "core/health/host_cable_meter.h"
+#include "core/steering/path_table.h"
+
+namespace weft {
+
+// What one lane's transport needs of steering: paths of its own, and somewhere to report how they
+// have fared. A host's lanes pool their reports, and one Steering acts on them all.
+class LaneSteering {
+ public:
+  virtual ~LaneSteering() = default;
+
+  virtual PathTable& paths() = 0;
+  virtual double own_cable_share() const = 0;  // Of its nominal rate.
+  virtual bool has_caught_up() const = 0;
+  virtual std::string explain_cut(HostId peer, bool own_cable_works) const = 0;
+
+  // A data packet has vanished on this path, and congestion does not explain it.
+  virtual void report_loss(HostId destination, PathId path, Instant now) = 0;
+
+  // An acknowledgement has vanished on its way here.
+  virtual void report_lost_ack(HostId from, PathId path, Instant now) = 0;
+
+  // A control packet on this path had no answer, which is more often the other host's doing.
+  virtual void report_doubt(HostId destination, PathId path, Instant now) = 0;
+
+  // The path has been suspended, or has lost a packet among long delays. Congestion is the likely
+  // cause, but it may hide a slow or faulty link.
+  virtual void report_delay(HostId destination, PathId path, Instant now) = 0;
+
+  // Traffic earns the routine checks, so that they keep in proportion to it.
+  virtual void count_traffic(HostCableMeter::Direction direction, Instant now) = 0;
+};
+
+}  // namespace weft

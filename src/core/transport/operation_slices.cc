@@ -1,0 +1,67 @@
+// How the first lane's part of an operation keeps track of the side lanes' (side_lanes.h).
+
+#include <algorithm>
+
+#include "core/transport/transport.h"
+
+namespace weft {
+
+// They wait, since a side lane is never ready by itself, until this lane's transport starts them.
+void Operation::hand_out_slices(Instant now) {
+  joint_claim_ = std::make_unique<JointClaim>(request_.requesters, context_.settings.lanes);
+  request_.requesters = joint_claim_.get();
+  context_.side_lanes->for_each(now, [&](int number, Transport& lane, Instant then) {
+    lane.submit(take_slice(request_, number), then);
+  });
+}
+
+void Operation::for_each_slice(const std::function<void(const Operation&)>& visit) const {
+  visit(*this);
+  if (!has_slices()) return;
+  context_.side_lanes->for_each(Instant::min(), [&](int, const Transport& lane, Instant) {
+    if (const Operation* slice = lane.find(request_.id)) visit(*slice);
+  });
+}
+
+void Operation::follow_slices(Instant now) {
+  // Looking stops each lane for a moment, and this much out of date costs the timeout nothing.
+  constexpr int kLooksPerTimeout = 256;
+  if (!has_slices() || now - progress_.here() < timeout_ / kLooksPerTimeout) return;
+  for_each_slice([&](const Operation& slice) {
+    progress_.advance(std::clamp(slice.progress_.here(), progress_.here(), now));
+    for (const Receiver& receiver : slice.receivers_) {
+      progress_.hear(std::min(receiver.news_sent_at(), now));
+    }
+  });
+}
+
+void Transport::slice_ended(const Completion& completion, Instant now) {
+  Operation* operation = find(completion.id);
+  if (operation == nullptr) return;
+  if (completion.status) {
+    operation->progress().advance(
+        std::clamp(completion.advanced_at, operation->progress().here(), now));
+    return follow_up(*operation, now);
+  }
+  abort(completion.id.group, operation->request().hosts, completion.status.error(), now);
+}
+
+void Transport::for_each_side_slice(
+    const Operation& operation, Instant now,
+    const std::function<void(Transport& lane, Operation& slice, Instant now)>& action) const {
+  if (!operation.has_slices()) return;
+  context_.side_lanes->for_each(now, [&](int, Transport& lane, Instant then) {
+    if (Operation* slice = lane.find(operation.request().id)) action(lane, *slice, then);
+  });
+}
+
+// Those who have asked must hear of progress that is made after their query, on whichever lane.
+void Transport::side_lane_was_busy(Instant now) {
+  for (const auto& [id, operation] : operations_) {
+    if (!operation->has_slices() || !operation->progress().has_askers()) continue;
+    operation->follow_slices(now);
+    operation->report_progress(now);
+  }
+}
+
+}  // namespace weft

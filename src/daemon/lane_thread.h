@@ -1,0 +1,66 @@
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <memory>
+#include <thread>
+
+#include "core/node/host.h"
+#include "daemon/link_driver.h"
+
+namespace weft {
+
+// Opens the NIC of a side lane, to be watched by that lane's loop.
+using LaneNicOpener = std::function<Result<std::unique_ptr<Nic>>(EventLoop& loop, int lane)>;
+
+// Runs one of a host's side lanes on a thread of its own, with its own loop and NIC.
+//
+// The thread holds the lane's lock for one turn at a time, and takes no other. The host's thread
+// takes it for whatever it must do to the lane, such as to start or remove a slice, so each of
+// those is done when its call returns. News goes the other way by post, and waits for nobody.
+class LaneThread final : private LaneLock {
+ public:
+  // `host_loop` must not be run again once this is destroyed, nor `host` be called.
+  static Result<std::unique_ptr<LaneThread>> start(EventLoop& host_loop, Host& host, int lane,
+                                                   const LaneNicOpener& open_nic);
+  ~LaneThread() override;
+
+  Discards discards();
+
+ private:
+  // A mutex that serves in order of arrival. With an ordinary one, a busy lane would have it again
+  // before the host's thread had woken.
+  class FairMutex {
+   public:
+    void lock() {
+      const uint32_t ticket = next_ticket_++;
+      for (uint32_t seen = serving_; seen != ticket; seen = serving_) serving_.wait(seen);
+    }
+    void unlock() {
+      ++serving_;
+      serving_.notify_all();
+    }
+
+   private:
+    std::atomic<uint32_t> next_ticket_ = 0;
+    std::atomic<uint32_t> serving_ = 0;
+  };
+
+  LaneThread(EventLoop& host_loop, Host& host) : host_loop_(host_loop), host_(host) {}
+
+  void lock() override { mutex_.lock(); }
+  void unlock() override;
+
+  void run(SideLane& lane);
+  Instant pass_on_news(SideLane& lane);
+
+  EventLoop& host_loop_;
+  Host& host_;
+  EventLoop loop_;
+  std::unique_ptr<Nic> nic_;
+  FairMutex mutex_;
+  Instant next_routine_news_{};
+  std::thread thread_;
+};
+
+}  // namespace weft

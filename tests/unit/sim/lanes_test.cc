@@ -1,0 +1,35 @@
+#include "unit/sim/simulate.h"
+
+namespace weft::sim {
+namespace {
+
+ScenarioResult on_lanes(int lanes, const std::string& rest) {
+  return simulate(
+      fmt::format("fabric = {{leaves = 4, spines = 4, hosts_per_leaf = 4, link_rate = '400Gbps', "
+                  "lanes = {}}}\n{}",
+                  lanes, rest));
+}
+
+TEST(Lanes, FillTheLinkBetweenThem) {
+  EXPECT_LT(slowdown_of(on_lanes(4, ring_job(2))), 1.03 * slowdown_of(on_lanes(1, ring_job(2))));
+}
+
+TEST(Lanes, ShareTheAllowanceForAnIncast) {
+  const std::string incast = "job = [{name = 'a', kind = 'incast', size = '4MiB'}]";
+  const ScenarioResult on_one = on_lanes(1, incast);
+  const ScenarioResult result = on_lanes(4, incast);
+  EXPECT_LT(slowdown_of(result), 1.05 * slowdown_of(on_one));
+  EXPECT_LE(result["dropped_packets"], 2 * on_one["dropped_packets"].get<int>() + 16);
+  EXPECT_THAT(result["blamed"], testing::IsEmpty());
+}
+
+TEST(Lanes, AllLeaveALinkThatHasFailed) {
+  const ScenarioResult result = on_lanes(
+      4, ring_job(3) + "fault = [{kind = 'blackhole', link = 'leaf0>spine1', at = '200us'}]");
+  EXPECT_LT(slowdown_of(result), 1.3);
+  EXPECT_THAT(result["blamed"], testing::ElementsAre("leaf0>spine1"));
+  EXPECT_LT(result["faults"][0]["last_packet_s"], 200e-6 + 300e-6);
+}
+
+}  // namespace
+}  // namespace weft::sim
