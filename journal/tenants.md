@@ -39,5 +39,16 @@ the disk. Memory for groups has no common pool to divide, so there a tenant has 
 Closing descriptors on a pool of threads that grows was not enough: a user could use up the pool's 1,100 threads, and a refused
 connection must be closed too, with whatever lingering sockets its unread messages hold. A timer's signal now ends that wait.
 
-None of these options was measured against another; the choices were made by reading. Each attack is a test in
+One attack was found only by trying. The first budget allowed 8,192 operations, so that eight ranks could each use all their slots.
+Operations whose peers never came then slowed another user badly, because the transport asks every operation for each packet. On a
+busy machine, with links of 100 Mb/s, three all-reduces of 2 MB took these times:
+
+| another user's waiting operations | 0 | 2,000 | 8,000 |
+|---|---|---|---|
+| seconds | 0.18, 0.18, 0.18 | 0.21, 0.20, 0.19 | 6.3, 1.7, 0.5 |
+
+So a tenant may have 2,048. Faster links will feel even those. The real mend is a list of the operations that are ready to send,
+which has not been built.
+
+No other option here was measured against another; the choices were made by reading. Each attack is a test in
 `tests/system/test_tenants.py`, and [the threat model](../docs/threat-model.md#where-it-stops) lists those that remain.

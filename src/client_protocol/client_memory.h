@@ -44,7 +44,8 @@ struct Budget {
   int64_t members = 0;       // Ranks in groups.
   int64_t roster_ranks = 0;  // The sizes of those groups, added up.
   int64_t requests = 0;
-  int64_t recalls = 0;  // These are never given back.
+  int64_t operations = 0;  // In the transport. The ranks of a host make one of a collective.
+  int64_t recalls = 0;     // These are never given back.
   int64_t planned_ranges = 0;
 };
 

@@ -213,6 +213,19 @@ def test_a_users_clients_share_one_budget(fabric, connect, folder):
     wait_for(lambda: clients[2].request(protocol.join(os.urandom(16), 0, [0]), 0) == SUCCEEDED)
 
 
+def test_operations_that_only_wait_are_bounded_for_each_user(fabric, connect, folder):
+    clients = [raw_client(fabric) for _ in range(3)]
+    for client, operations in zip(clients, [1000, 1000, 48]):
+        assert client.request(protocol.join(os.urandom(16), 0, [0, 1, 2, 3]), 0) == SUCCEEDED
+        for number in range(operations):
+            client.socket.send(protocol.submit(1000, 2 + number, number=number))
+        assert client.request(protocol.join(os.urandom(16), 0, [0], member=2), 0) == SUCCEEDED
+    check_alice_is_served(fabric, connect, folder)
+    assert clients[2].request(protocol.submit(4, member=2), 1) > SUCCEEDED
+    assert "keep fewer operations" in clients[2].memory.message(1)
+    assert clients[0].memory.outcome(2) == protocol.PENDING
+
+
 def test_one_user_gets_half_of_the_transfers(fabric, connect, folder):
     fabric.run("fault", "pause", "host3")
     source = file_of(MALLORY, folder, b"never arrives")

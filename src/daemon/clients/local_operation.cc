@@ -160,20 +160,23 @@ Status LocalOperation::charge(Account& account, const Schedule& schedule) {
   int64_t ranges = 0;
   for (const Stream& stream : schedule.incoming) ranges += std::ssize(stream.ranges);
   for (const Stream& stream : schedule.outgoing) ranges += std::ssize(stream.ranges);
-  if (ranges > account.budget->planned_ranges) {
+  if (ranges > account.budget->planned_ranges || account.budget->operations == 0) {
     return Error{
         ErrorCode::kUnavailable,
         fmt::format("the daemon has no room to plan \"{}\": keep fewer operations in flight",
                     description_)};
   }
   account.budget->planned_ranges -= ranges;
+  --account.budget->operations;
   charged_ = account.budget.get();
   charged_ranges_ = ranges;
   return {};
 }
 
 void LocalOperation::refund() {
-  if (charged_ != nullptr) std::exchange(charged_, nullptr)->planned_ranges += charged_ranges_;
+  if (charged_ == nullptr) return;
+  ++charged_->operations;
+  std::exchange(charged_, nullptr)->planned_ranges += charged_ranges_;
 }
 
 Status LocalOperation::check_workspace(size_t bytes) {

@@ -12,13 +12,17 @@ namespace {
 constexpr Budget kClientBudget{.members = 4096,
                                .roster_ranks = 1 << 22,
                                .requests = kSlots,
+                               .operations = kSlots,
                                .recalls = 1 << 20,
                                .planned_ranges = 1 << 21};
 
-// Enough for a job with eight ranks on the host. Those share their groups and schedules.
+// Enough for a job with eight ranks on the host. Those share their groups and schedules. The
+// transport looks at every operation for each packet, so with more of them, even if they only
+// waited, other users' packets would leave late.
 constexpr Budget kTenantBudget{.members = 8192,
                                .roster_ranks = 1 << 24,
                                .requests = 8 * kSlots,
+                               .operations = 2 * kSlots,
                                .recalls = 1 << 20,
                                .planned_ranges = 1 << 22};
 
