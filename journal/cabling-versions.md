@@ -35,6 +35,12 @@ The names make the plan larger: about 30 bytes for each host, so about 65 KB in 
 A failed link that is then removed would never be cleared, and a restarted host would never learn of it, so the digests of their tables would differ for good. Hosts now drop
 such links when they install a path set, with their tests.
 
+## What the soak does and does not try
+
+Its operator removes only hosts that have no work, and never the one spine that faults spare, so that every other promise can still be held against the run. Once, by hand, any host
+and any cable could go, with the checkers of completion, patience, reaction, blame and freshness switched off. In 2,604 such seeds no sum or file was wrong, and nothing hung. One seed removed every
+host, after which a restarted controller waited for ever; such a cabling is now refused.
+
 ## Names
 
 Nearly every message names a node. Passing a table of names to all of them would have touched most of the core, and translating messages afterwards means parsing our own

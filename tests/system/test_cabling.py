@@ -122,6 +122,25 @@ def test_hosts_leaves_and_spines_come_and_go_under_a_job(hall, library):
         job.advance()
 
 
+def test_a_removed_spine_is_forgotten_and_unplugging_it_harms_nothing(hall):
+    hall.up("--cabling", hall.write_plan(CABLES))
+    with Job(hall, hall.numbers(*HOSTS)) as job:
+        hall.run("fault", "blackhole", "leaf-a>spine-x")
+        wait_for_status(hall, lambda status: status["failed_links"], "a verdict")
+        hall.update(without(CABLES, "spine-x"))
+        hall.apply()
+        hall.run("fault", "down", "leaf-b-spine0")  # By its number, since it has no name any more.
+        job.advance(4)
+        assert set(path_states(hall, "gpu-a1", "gpu-b1")) == {"spine-y"}
+        wait_for_status(hall, lambda status: not status["problems"], "a clean status")
+
+        hall.run("fault", "heal")
+        hall.update(CABLES)
+        hall.apply()
+        wait_for(lambda: path_states(hall, "gpu-a1", "gpu-b1")["spine-x"] == "in use", "its return")
+        job.advance()
+
+
 def test_a_job_whose_host_is_removed_by_force_fails_and_names_it(hall, library):
     hall.up("--cabling", hall.write_plan(CABLES))
     ranks = library.form(hall, hall.numbers("gpu-a1", "gpu-c1"))

@@ -193,6 +193,8 @@ Status LeaderTerm::set_topology(const Topology& next, bool force, Instant now) {
                              "follow it. Update from the cabling.toml that was applied last",
                              topology().version().number, next.version().number)};
   }
+  // A controller that restarted would wait for ever for a host to answer.
+  if (next.hosts().empty()) return Error{ErrorCode::kInvalid, "a cabling must have a host"};
   Status status = force ? Status() : check_hosts_remain(next, now);
   if (status && !force) status = check_paths_remain(make_plan(next, shape_), {});
   if (status) status = publisher_.set_topology(next);

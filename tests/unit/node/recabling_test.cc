@@ -125,6 +125,7 @@ TEST_F(RecablingTest, RefusesAnOldVersionARunningHostsRemovalAndALastPath) {
               HasSubstr("version 1 of the cabling is in force"));
   EXPECT_THAT(apply(cabling(2, {NodeId::host(1)})).error().message,
               HasSubstr("host1, or its number"));
+  EXPECT_FALSE(apply(cabling(2, Topology::fully_cabled(kRoom).leaves()), /*force=*/true));
   ASSERT_TRUE(network.drain("spine0"));
   EXPECT_THAT(apply(cabling(2, {NodeId::spine(1), NodeId::spine(2)})).error().message,
               HasSubstr("last healthy path from leaf0 to leaf1"));
