@@ -44,6 +44,7 @@ Json describe_fabric(const Scenario& scenario) {
           {"link_delay_max", format_duration(scenario.delays.link_delay_max())},
           {"host_delay", format_duration(scenario.delays.host_delay)},
           {"host_jitter", format_duration(scenario.delays.host_jitter)},
+          {"switch_jitter", format_duration(scenario.delays.switch_jitter)},
           {"down_notice", format_duration(scenario.delays.down_notice)},
           {"control_delay", format_duration(scenario.delays.control_delay)}};
 }

@@ -40,6 +40,7 @@ void read_fabric(TableReader& table, Scenario& scenario) {
   delays.link_delay_spread = longest - delays.link_delay;
   table.parsed("host_delay", delays.host_delay, parse_duration);
   table.parsed("host_jitter", delays.host_jitter, parse_duration);
+  table.parsed("switch_jitter", delays.switch_jitter, parse_duration);
   table.parsed("down_notice", delays.down_notice, parse_duration);
   table.parsed("control_delay", delays.control_delay, parse_duration);
   settings.hop_delay = delays.link_delay;

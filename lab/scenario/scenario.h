@@ -52,6 +52,7 @@ struct SimulatedDelays {
   // The protocol is never told these.
   Duration link_delay_spread{};  // link_delay_max less link_delay.
   Duration host_jitter{};
+  Duration switch_jitter{};
 
   Duration link_delay_max() const { return link_delay + link_delay_spread; }
 };

@@ -8,6 +8,8 @@ namespace {
 // A paused process's socket buffer is bounded, so this backlog is too.
 constexpr size_t kMostHeldControlMessages = 4096;
 
+constexpr double kLongestSpell = 16;  // Of one lateness, in units of `switch_jitter`.
+
 }  // namespace
 
 SimulatedNode::SimulatedNode(const Context& context, NodeId self, NodeGroup& group)
@@ -17,7 +19,9 @@ SimulatedNode::SimulatedNode(const Context& context, NodeId self, NodeGroup& gro
       links_(context.settings, self, context.seed),
       may_use_fast_path_(context.watcher == nullptr && context.payloads == Payloads::kLeftOut),
       wires_(context.settings.shape.ports(self)),
-      inbox_(context.settings.shape.ports(self)) {
+      inbox_(context.settings.shape.ports(self)),
+      jitter_random_(mix(mix(context.seed, kJitterStream), self.bits())),
+      lateness_(wires_.size()) {
   group.nodes.push_back(this);
 }
 
@@ -28,7 +32,21 @@ void SimulatedNode::connect(Port port, SimulatedNode& neighbour) {
   // A host acts on a packet one host delay after its arrival, so that is when it is handed in.
   wire.delay = context_.delay_of_cable(self_, neighbour.self_);
   if (neighbour.self_.is_host()) wire.delay += context_.delays.host_delay;
+  wire.has_jitter =
+      context_.delays.switch_jitter > 0s && self_.is_switch() && neighbour.self_.is_switch();
   neighbour.inbox_.connect(wire.ingress, wire.buffer);
+}
+
+// A process that has fallen behind its neighbour stays so for several wakes. So one draw holds for
+// a spell, and no packet overtakes the one ahead of it.
+Instant SimulatedNode::jitter(const Wire& wire, Instant arrival) {
+  Lateness& late = lateness_[&wire - wires_.data()];
+  if (arrival >= late.until) {
+    late.by = scaled(context_.delays.switch_jitter, jitter_random_.unit());
+    late.until =
+        arrival + scaled(context_.delays.switch_jitter, kLongestSpell * jitter_random_.unit());
+  }
+  return late.last_arrival = std::max(late.last_arrival, arrival + late.by);
 }
 
 void SimulatedNode::at(Instant time, Action action) {

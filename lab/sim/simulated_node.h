@@ -122,7 +122,14 @@ class SimulatedNode : public Observer {
     ArrivalBuffer buffer;
     Duration delay{};
     Port ingress = 0;  // At the neighbour.
+    bool has_jitter = false;
     SimulatedNode* neighbour = nullptr;
+  };
+
+  struct Lateness {
+    Duration by{};
+    Instant until;
+    Instant last_arrival;
   };
 
   void run(const Window& window);
@@ -132,10 +139,11 @@ class SimulatedNode : public Observer {
   void send_on_slow_path(Port port, Packet&& packet, const Passage& passage, Instant start);
   bool decode(Packet& packet);
   void start_buffer(Wire& wire);
+  Instant jitter(const Wire& wire, Instant arrival);
 
   void enqueue(Wire& wire, Packet&& packet, Instant sent) {
     if (wire.buffer.empty()) start_buffer(wire);
-    const Instant time = sent + wire.delay;
+    const Instant time = wire.has_jitter ? jitter(wire, sent + wire.delay) : sent + wire.delay;
     group_.first_arrival_sent = std::min(group_.first_arrival_sent, time);
     wire.buffer.emplace_back(time, wire.ingress, std::move(packet));
   }
@@ -152,7 +160,9 @@ class SimulatedNode : public Observer {
 
   int outages_ = 0;  // Faults that keep it dead.
   uint64_t incarnations_ = 0;
-  std::unique_ptr<Codec> codec_;  // Only at a host, and with real payloads.
+  Random jitter_random_;
+  std::vector<Lateness> lateness_;  // By port, where there is jitter.
+  std::unique_ptr<Codec> codec_;    // Only at a host, and with real payloads.
   std::multimap<Instant, Action> actions_;
   std::vector<Arrival> held_packets_;
   int64_t held_bytes_ = 0;

@@ -72,8 +72,9 @@ Status Simulation::bring_up() {
     if (node->id().is_host()) started.push_back(node->id().index());
   }
   const SimulatedDelays& delays = context_.delays;
-  const Duration longest_round_trip =
-      context_.settings.base_round_trip() + 8 * delays.link_delay_spread + 2 * delays.host_jitter;
+  const Duration longest_round_trip = context_.settings.base_round_trip() +
+                                      8 * delays.link_delay_spread + 2 * delays.host_jitter +
+                                      4 * delays.switch_jitter;
   // By design the controller waits out two stalls for a host that is absent, and hosts that start
   // together wait out one for anybody who knows more than they do.
   const Duration patience = std::max<Duration>(100ms, 3 * context_.settings.stall_allowance) +
