@@ -83,6 +83,7 @@ dead relays, digests, and catching up after a restart. Each of twelve rules take
 | test or checker | change |
 |---|---|
 | soak: nothing hangs | A task's success counts as progress. The old checker was wrong; see [timeouts-without-cause](timeouts-without-cause.md). |
+| `Messages.FitAnOrdinaryNetworkAtTheirLargest` | The same bound. The bitmap now grows with the payload, so the test takes the largest that an ordinary network allows. |
 | soak: reaction | Stricter: fewer faults excuse a host, and not for ever. The planted bug that it could not catch is back. |
 | `test_no_nonce_is_used_twice` | It now compares whole nonces, with the destination, which they always held. Counters are now kept for each destination ([replays](replays.md)). |
 | `codec_test`, the `codec` fuzzer | Altered packets go to a receiver that has not seen the original, so that the tag must refuse them and the replay window cannot. |

@@ -38,6 +38,8 @@ constexpr Knob kKnobs[] = {
     {"most_packets", &Tuning::most_packets, 1, 1e9},
     {"incast_allowance", &Tuning::incast_allowance, 0, 100},
     {"pacing_gain", &Tuning::pacing_gain, 1, 100},
+    {"pause_gain", &Tuning::pause_gain, 0, 10},
+    {"noise_margin", &Tuning::noise_margin, 0, 100},
     {"ack_every", &Tuning::ack_every, 1, 48},
     {"reference_every", &Tuning::reference_every, 4, 1024},
     {"path_base_gain", &Tuning::path_base_gain, 0, 1},

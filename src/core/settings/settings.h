@@ -48,8 +48,11 @@ struct Tuning {
   double incast_allowance = 2;  // The same, shared by new senders to one receiver.
   double most_packets = 1e9;    // In any window, however long the round trip turns out to be.
 
-  // How many times its delivered rate a host may send at, beyond its share of the paths left.
+  // How many times its delivered rate a host may send at, beyond its share of the paths left,
+  // where feedback is too slow to end an overload in time. Where it is quicker, so is the gain.
   double pacing_gain = 1.02;
+  double pause_gain = 1.2;  // A periodic pause, as a multiple of the queue that stands.
+  double noise_margin = 1;  // Scales the measured noise, within which a delay is no evidence.
 
   // Acknowledgements.
   double ack_every = 8;         // Packets.

@@ -40,6 +40,11 @@ void Timing::set_round_trip(Duration measured, Duration deviation) {
   feedback = std::max(round_trip, 32 * packet);
   queue_unit = std::min(feedback, longest_unit);
 
+  // Two periods fit in the longest overload. A pause is of use only if the sender has heard its
+  // effect well before the next.
+  pause_period = kLongestOverload * 2 / 5;
+  longest_pause = std::max(pause_period - 2 * feedback, Duration()) / 4;
+
   const double caution = std::max(sluggishness(), 1.0);
   steering_loop =
       std::max(feedback, std::min(scaled(feedback, caution), kPacketsInCalmSteering * packet));

@@ -44,6 +44,14 @@ struct Timing {
   Duration queue_unit;    // The scale of queues: the same, if the buffers allow.
   Duration steering_loop;  // The least time over which path weights answer a delay. [10 us, 15 ms]
 
+  // By how much a packet's delay varies with no queue in its way, as measured: on average, and at
+  // the peaks that chance alone brings.
+  Duration noise{};
+  Duration peak_noise() const { return 4 * noise; }
+
+  Duration pause_period;   // Between pauses for a standing queue. [800 us]
+  Duration longest_pause;  // [195 us, none]
+
   // What the pacer lets pass, as too small to overload a link for long or to be told from chance.
   Duration harmless_queue;    // A standing queue. [250 us, 1 ms]
   double harmless_imbalance;  // The busiest path's load over the mean. [50, 1.14]

@@ -6,6 +6,7 @@ namespace weft {
 namespace {
 
 constexpr int kDelaysInMean = 16;
+constexpr int kErrorsInNoise = 64;
 
 // The uplinks serve all destinations at once, so their window may be this many times one's.
 constexpr float kFabricWindows = 2;
@@ -41,10 +42,16 @@ void Congestion::learn_delay(Destination& to, Duration delay) {
   const Duration least = std::min(delay, to.delays.least_delay());
   const Duration common = least + scaled(delay - least, settings_.tuning.excess_part);
   to.window.learn(common, delay);
+  to.queue.add_delay(least, timing_);
   if (!to.crosses_spines) return;
   const Duration in_fabric = to.is_crowded ? Duration() : common;
   fabric_delay_ += (in_fabric - fabric_delay_) / kDelaysInMean;
   fabric_.learn(in_fabric, delay);
+}
+
+void Congestion::learn_noise(Duration error) {
+  const Duration sample = scaled(std::chrono::abs(error), settings_.tuning.noise_margin);
+  timing_.noise += (sample - timing_.noise) / kErrorsInNoise;
 }
 
 void Congestion::learn_round_trip(const Destination& to, Duration sample) {

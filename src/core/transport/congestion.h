@@ -7,6 +7,7 @@
 #include "core/transport/pacer.h"
 #include "core/transport/request.h"
 #include "core/transport/round_trip_meter.h"
+#include "core/transport/standing_queue.h"
 #include "core/transport/window.h"
 
 namespace weft {
@@ -17,6 +18,7 @@ struct Destination {
   bool crosses_spines;
   Window window;
   DelayMeter delays;
+  StandingQueue queue;
   int contenders = 1;  // The hosts that are sending there, as it last said.
   bool is_crowded =
       false;  // Several are, and its link is full: a queue on the way may be that link's.
@@ -49,6 +51,10 @@ class Congestion {
 
   void packet_sent(Destination& to, Random& random, Instant now) {
     to.window.packet_sent(random, now);
+    if (const Duration queue = to.queue.take_if_due(timing_, now); queue > 0s) {
+      const Duration pause = scaled(queue, settings_.tuning.pause_gain);
+      to.window.pause_until(now + std::min(pause, timing_.longest_pause));
+    }
     if (to.crosses_spines) fabric_.packet_sent(random, now);
   }
 
@@ -63,6 +69,8 @@ class Congestion {
   void learn_delivered(const Destination& to, int packets, Instant now) {
     pacer_.packets_delivered(packets, to.is_crowded ? Duration() : to.delays.mean_delay(), now);
   }
+  // `error` is how far a reference's delay was from what earlier ones had led to expect.
+  void learn_noise(Duration error);
   void learn_round_trip(const Destination& to, Duration sample);
 
   // A short stream may end before it has measured any delay, but its packets meet the same uplinks

@@ -24,6 +24,9 @@ constexpr double kDeepestDrain = 0.04;
 // shares, and hosts that at once tried for more again would overload the link in every cycle.
 constexpr double kDrainFade = 0.001;
 
+// However quick the feedback, a rate no more than doubles in one period.
+constexpr double kQuickestGain = 2;
+
 // The most acknowledgements that one period may hand on to the next, as missing or as surplus.
 constexpr double kLateBatches = 2;
 constexpr double kEarlyBatches = 1;
@@ -31,7 +34,15 @@ constexpr double kEarlyBatches = 1;
 }  // namespace
 
 Pacer::Pacer(const Settings& settings, const Timing& timing)
-    : timing_(timing), gain_(settings.tuning.pacing_gain) {}
+    : tuning_(settings.tuning), timing_(timing) {}
+
+// A small excess is the longest overload of all, as it is slow to fill the queue that the windows
+// wait for. So it is kept small only where they would answer too late anyway.
+double Pacer::gain() const {
+  const double sluggishness = std::min(timing_.sluggishness(), 1.0);
+  return std::min(1 + (tuning_.pacing_gain - 1) / (sluggishness * sluggishness),
+                  std::max(tuning_.pacing_gain, kQuickestGain));
+}
 
 void Pacer::packet_sent(double length, PathRoom room, Instant start) {
   // After a pause the other hosts may be starting again too, as they do at every step.
@@ -47,8 +58,9 @@ void Pacer::packet_sent(double length, PathRoom room, Instant start) {
 }
 
 void Pacer::packets_delivered(int packets, Duration queue, Instant now) {
+  const Duration sure = queue - timing_.peak_noise();
   const double drain =
-      kDeepestDrain * std::clamp(ratio(queue, timing_.harmless_queue) - 1, 0.0, 1.0);
+      kDeepestDrain * std::clamp(ratio(sure, timing_.harmless_queue) - 1, 0.0, 1.0);
   drain_ = std::max(drain_, drain);
   if (counting_since_ == kNever) {
     counting_since_ = now;
@@ -62,13 +74,14 @@ void Pacer::packets_delivered(int packets, Duration queue, Instant now) {
   // So the rate moves by small steps, and what a step leaves unexplained counts towards the next.
   // If that were dropped, the steps would be a random walk that ends far above what is delivered.
   const double most = std::min(rate_, 1.0);
-  const double proven = std::clamp(delivered_ / slots, most / (gain_ * gain_), most);
+  const double gain = this->gain();
+  const double proven = std::clamp(delivered_ / slots, most / (gain * gain), most);
   const double batch = ratio(timing_.batch, timing_.packet);
   delivered_ =
       std::clamp(delivered_ - proven * slots, -kLateBatches * batch, kEarlyBatches * batch);
 
-  const double boldness = proven * gain_ < most ? 0 : kBoldness * (proven / fair_share_ - 1);
-  const double growth = drain_ > 0 ? 1 - drain : std::max(gain_, 1 + boldness);
+  const double boldness = proven * gain < most ? 0 : kBoldness * (proven / fair_share_ - 1);
+  const double growth = drain_ > 0 ? 1 - drain : std::max(gain, 1 + boldness);
   allowed_ = proven * growth / evenness_;
   drain_ = std::max(drain_ - kDrainFade, drain);
 }

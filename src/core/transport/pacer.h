@@ -36,8 +36,10 @@ class Pacer {
   void forget();
 
  private:
+  double gain() const;
+
+  const Tuning& tuning_;
   const Timing& timing_;
-  double gain_;
   double allowed_ = 0;  // By what has been delivered, were all paths used as much as the busiest.
   double drain_ = 0;    // The part of the rate that is given up to shorten a queue.
 

@@ -39,7 +39,7 @@ void Receiver::receive_open(const Open& open, int attempt, Instant now) {
 
 uint64_t Receiver::limit() {
   const uint64_t room = request_.storage->writable(index_) / context_.slot_bytes;
-  const uint64_t furthest = std::clamp(room, received_, received_ + kReorderSlots);
+  const uint64_t furthest = std::clamp(room, received_, received_ + reorder_slots());
   return std::clamp(map_.frontier(saved_, furthest), received_, furthest);
 }
 
@@ -87,7 +87,7 @@ AckNeed Receiver::receive_data(const Packet& packet, Instant now) {
 void Receiver::add_receipt(const Packet& packet, Receipt::Of of, uint64_t slot) {
   if (receipts_.size() == Ack::kMostReceipts) return;
   // A copy from long ago still tells of its path's delay, though a receipt cannot name its slot.
-  if (slot + kReorderSlots < received_) slot = received_ - kReorderSlots;
+  if (slot + reorder_slots() < received_) slot = received_ - reorder_slots();
   const int links = 1 + std::clamp(kHopLimit - packet.hop_limit, 0, int{kHopLimit});
   const Instant first_bit =
       context_.arrived_at - links * context_.settings.link_rate.time_for(packet.link_bytes());

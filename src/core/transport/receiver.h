@@ -61,7 +61,9 @@ class Receiver {
 
  private:
   static constexpr uint64_t kBitmapBytes = Ack::kMostBitmapBytes;
-  static constexpr uint64_t kReorderSlots = 8 * (kBitmapBytes - 1);
+
+  // How far beyond the first gap the sender may go.
+  uint64_t reorder_slots() const { return 8 * (Ack::bitmap_bytes_for(context_.slot_bytes) - 1); }
 
   std::byte& byte_of(uint64_t slot) { return (*bitmap_)[slot / 8 % kBitmapBytes]; }
   static std::byte bit_of(uint64_t slot) { return std::byte{1} << slot % 8; }

@@ -320,6 +320,7 @@ void Sender::learn(const Receipt& receipt, Instant now) {
 void Sender::learn_reference(const Receipt& receipt, Duration extra_length) {
   const bool was_settled = destination_.delays.is_settled();
   const Duration error = destination_.delays.add_reference(receipt.one_way_delay, extra_length);
+  if (was_settled) context_.congestion.learn_noise(error);
   if (paths_ != nullptr && was_settled) paths_->correct_length(receipt.path, error);
 }
 

@@ -63,6 +63,7 @@ class Window {
     }
     has_sent_since_cut_ = size_ < 1;
   }
+  void pause_until(Instant time) { opens_at_ = std::max(opens_at_, time); }
   void add_in_flight(int packets) { in_flight_ += packets; }
   int in_flight() const { return in_flight_; }
   bool is_idle() const { return in_flight_ == 0; }

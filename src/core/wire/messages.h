@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <optional>
@@ -57,7 +58,13 @@ struct Receipt {
 // Positions count slots, which is offsets divided by the full payload.
 struct Ack {
   static constexpr size_t kMostReceipts = 64;
-  static constexpr size_t kMostBitmapBytes = 256;
+  static constexpr size_t kMostBitmapBytes = 1024;
+
+  // The bitmap must cover the two or three round trips that a repair takes, but an acknowledgement
+  // must fit wherever a data packet does.
+  static constexpr size_t bitmap_bytes_for(size_t payload_bytes) {
+    return std::clamp<size_t>(payload_bytes / 4, 256, kMostBitmapBytes);
+  }
 
   enum class Standing : uint8_t {
     kOpen,

@@ -39,6 +39,34 @@ TEST(Performance, FourFailedLinksKeepThePromises) {
   EXPECT_LT(result["overload_ms"], kPromisedOverloadMs);
 }
 
+// The spine that one leaf has lost leaves a queue at that leaf's other links. Acknowledgements then
+// overload the next hop by a fraction of a percent, for as long as the queue takes to move there.
+TEST(Performance, AStandingQueueOverloadsNoLinkForLong) {
+  const std::string scenario = R"(
+    fabric = {leaves = 3, spines = 4, hosts_per_leaf = 6, link_rate = '400Gbps', buffer = '8MiB', host_jitter = '20us'}
+    job = [{name = 'a', kind = 'allreduce', algorithm = 'ring', placement = 'striped', size = '192MiB', skew = '300us'}]
+    fault = [{kind = 'blackhole', link = 'spine2>leaf1'}, {kind = 'background', link = 'leaf0-spine3', share = 0.3}]
+  )";
+  EXPECT_LT(simulate(scenario)["overload_ms"], kPromisedOverloadMs);
+  EXPECT_GT(simulate(scenario + "tuning = {pause_gain = 0}")["overload_ms"], kPromisedOverloadMs);
+}
+
+TEST(Performance, OneStreamFillsALinkThatHoldsThousandsOfPackets) {
+  EXPECT_LT(slowdown_of(simulate(R"(
+    fabric = {leaves = 2, spines = 4, hosts_per_leaf = 1, link_rate = '800Gbps', buffer = '16MiB', host_jitter = '50us'}
+    job = [{name = 'a', kind = 'permutation', size = '1GiB'}])")),
+            1.1);
+}
+
+TEST(Performance, NoiseBetweenSwitchesIsNotTakenForCongestion) {
+  const std::string scenario = R"(
+    fabric = {leaves = 4, spines = 8, hosts_per_leaf = 8, link_rate = '250Mbps', switch_jitter = '3ms'}
+    job = [{name = 'a', kind = 'allreduce', algorithm = 'ring', placement = 'striped', size = '16MiB'}]
+  )";
+  const double heeding_noise = slowdown_of(simulate(scenario + "tuning = {noise_margin = 0}"));
+  EXPECT_LT(slowdown_of(simulate(scenario)), std::min(1.1, heeding_noise - 0.02));
+}
+
 TEST(Performance, AnIncastFillsItsReceiversLinkAndBlamesNothing) {
   const ScenarioResult result = simulate(R"(
     fabric = {leaves = 8, spines = 4, hosts_per_leaf = 8, link_rate = '400Gbps'}

@@ -62,7 +62,7 @@ TEST(Ack, IsRejectedWhenCutShortAnywhere) {
 
 TEST(Messages, FitAnOrdinaryNetworkAtTheirLargest) {
   const std::vector<Receipt> receipts(Ack::kMostReceipts);
-  const std::vector<std::byte> bitmap(Ack::kMostBitmapBytes);
+  const std::vector<std::byte> bitmap(Ack::bitmap_bytes_for(1500));
   const std::string essay(5000, 'x');
   for (const Packet& packet :
        {Ack{.bitmap = bitmap, .receipts = receipts}.to_packet(),

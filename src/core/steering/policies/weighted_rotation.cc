@@ -161,12 +161,16 @@ class WeightedRotation final : public PathChooser {
     const auto paths = static_cast<float>(turns_.size());
     mean = {mean.delay / paths, mean.weight / paths};
     const float gain = static_cast<float>(tuning_.weight_gain) * round_trips;
+    // A path's base delay is known no better than the noise. Hosts err differently, so no queue can
+    // cancel all their errors, and weights that added them up would drift ever further apart.
+    const auto noise = static_cast<float>(ratio(timing_.noise, loop_));
     const float kept = 1 - static_cast<float>(tuning_.weight_leak) * round_trips;
     for (const Turn& turn : turns_) {
       Gauge& gauge = gauge_of(turn.path);
+      const float excess = gauge.delay - mean.delay;
+      const float sure = excess - std::clamp(excess, -noise, noise);
       gauge.weight =
-          std::clamp((gauge.weight - mean.weight) * kept - gain * (gauge.delay - mean.delay),
-                     kLeastWeight, kMostWeight);
+          std::clamp((gauge.weight - mean.weight) * kept - gain * sure, kLeastWeight, kMostWeight);
     }
   }
 
