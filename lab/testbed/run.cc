@@ -44,6 +44,11 @@ std::string describe(const Settings& settings) {
 }
 
 Status check_fit(const Scenario& scenario, const Cluster& cluster) {
+  if (cluster.plan().cabling.is_planned()) {
+    return Error{ErrorCode::kInvalid,
+                 "scenarios describe full grids, and this fabric has a cabling plan; measure it "
+                 "with `weft bench`"};
+  }
   if (describe(scenario.settings) != describe(cluster.settings())) {
     return Error{ErrorCode::kInvalid,
                  fmt::format("the scenario asks for {}, but the fabric in {} has {}; change one to "

@@ -61,7 +61,11 @@ def test_the_plans_names_are_used_everywhere(hall, switches, tmp_path):
         wait_for_status(hall, lambda status: "leaf-a>spine-x" in [link["link"] for link in status["failed_links"]],
                         "a verdict")
         assert 'link="leaf-a>spine-x"' in request(page_of(hall) + "metrics")[1]
+        hall.run("fault", "kill", "spine-x")
+        wait_for_status(hall, lambda status: "spine-x" in [problem["subject"] for problem in status["problems"]],
+                        "the spine's death")
         job.advance()
+        assert "healed fault 1: kill spine-x" in hall.run("fault", "heal").stdout
 
 
 def test_hosts_leaves_and_spines_come_and_go_under_a_job(hall, library):

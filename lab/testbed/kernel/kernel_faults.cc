@@ -59,7 +59,10 @@ Result<std::unique_ptr<KernelFaults>> KernelFaults::open(const Cluster& cluster,
 }
 
 std::vector<Link> KernelFaults::links_of(const InjectedFault& injected) const {
-  return injected.fault.directions(plan_.settings.shape);
+  std::vector<Link> links = injected.fault.directions(plan_.settings.shape);
+  std::erase_if(
+      links, [this](Link link) { return !plan_.cabling.topology.has_cable(link.from, link.to); });
+  return links;
 }
 
 void KernelFaults::set(const InjectedFault& injected) {
@@ -139,7 +142,7 @@ Status KernelFaults::apply_rates(Instant now) {
   for (const auto& [link, share] : shares_of_rate_) shares[link] = 1;
   for (const auto& [id, injected] : wanted_) {
     if (injected.fault.kind != FaultKind::kDegrade || !injected.is_active(now)) continue;
-    for (const Link link : injected.fault.links) {
+    for (const Link link : links_of(injected)) {
       shares.try_emplace(link, 1).first->second *= injected.fault.share;
     }
   }

@@ -147,8 +147,6 @@ Status Launcher::start_all(const std::vector<NodeId>& except) {
   // In the order of their ids: switches, controllers, and then the hosts that need both.
   for (const auto& [node, child] : children_) {
     if (std::ranges::find(except, node) != except.end()) continue;
-    // Switches that the cabling plan lacks are started all the same, so that it can gain them.
-    if (node.is_host() && !cluster_.topology().contains(node)) continue;
     if (Status started = start(node); !started) return started;
   }
   return {};
@@ -157,6 +155,8 @@ Status Launcher::start_all(const std::vector<NodeId>& except) {
 Status Launcher::start(NodeId node) {
   Child& child = children_.at(node);
   if (child.process) return {};
+  // Switches that the cabling plan lacks are started all the same, so that it can gain them.
+  if (node.is_host() && !cluster_.topology().contains(node)) return {};
   std::error_code error;
   fs::create_directories(cluster_.state_directory(node), error);
   if (error) return disk_error(cluster_.state_directory(node), error);
