@@ -31,6 +31,23 @@ def test_they_carry_an_all_reduce_and_a_file(switches, library, tmp_path):
         assert process.wait(PATIENCE) == 0
 
 
+@pytest.mark.sanitized
+def test_a_daemon_stops_cleanly_while_a_send_waits_for_its_turn(switches, library, tmp_path, monkeypatch):
+    """Such a send holds its client's memory for longer than anything else in the daemon does."""
+    # Freed memory is spoilt at once, so that its use shows.
+    monkeypatch.setenv("GLIBC_TUNABLES", "glibc.malloc.perturb=165:glibc.malloc.tcache_count=0")
+    switches.spawn(switches.program.with_name("weft-controller"), stderr=None)
+    daemons = [start_daemon(switches, host) for host in HOSTS]
+    check_sum(library.form(switches, [0, 1, 2]))
+    daemons[2].kill()
+    client = library.connect(switches.socket(0))
+    (tmp_path / "weights").write_text("1")
+    client.send_file("waits", 2, tmp_path / "weights", "weights")
+    client.send_file("behind it", 1, tmp_path / "weights", "weights").wait()
+    daemons[0].terminate()
+    assert daemons[0].wait(PATIENCE) == 0
+
+
 @pytest.mark.parametrize("arguments, advice", [
     ([], "puts 4 hosts on this machine; name the one to run"),
     (["leaf0"], "has no host called leaf0"),

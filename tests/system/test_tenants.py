@@ -5,6 +5,7 @@ moment. tests/service repeats the essentials with whole processes, and a daemon 
 """
 import contextlib
 import os
+import resource
 import shutil
 import socket
 import struct
@@ -251,6 +252,25 @@ def test_one_user_gets_half_of_a_receivers_places_from_however_many_hosts(fabric
     wait_for(lambda: partial.exists() and len(os.listdir(partial)) >= 500, "Mallory's files to begin")
     check_alice_is_served(fabric, connect, folder)
     assert len(os.listdir(partial)) <= 512
+
+
+def test_deep_names_use_up_none_of_a_receivers_descriptors(fabric, connect, folder):
+    """Every new folder must be synced, and these names make 4,800."""
+    resource.prlimit(fabric.pid("host2"), resource.RLIMIT_NOFILE, (700, 700))
+    mallory, source = connect(MALLORY, 0), file_of(MALLORY, folder, b"deep")
+    sends = [mallory.send_file(str(number), 2, source, f"{number}/{'a/' * 120}file") for number in range(40)]
+    check_alice_is_served(fabric, connect, folder)
+    wait_all(sends)
+
+
+def test_users_who_have_gone_leave_no_threads(fabric):
+    """Whoever may run rootless containers has 65,536 ids, and a large group is planned on a thread."""
+    for user in range(3000, 3060):
+        client = raw_client(fabric, user)
+        assert client.request(protocol.join(os.urandom(16), 0, [0] + [1, 2] * 600), 0) == SUCCEEDED
+        client.socket.send(protocol.submit(1))
+        client.socket.close()
+    wait_for(lambda: len(os.listdir(f"/proc/{fabric.pid('host0')}/task")) < 30, "the threads to end")
 
 
 def lingering_socket(listener):

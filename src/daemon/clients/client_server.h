@@ -61,7 +61,7 @@ class ClientServer {
   std::optional<FabricKey> salt_;
   std::map<UserId, User> users_;
   Closer sockets_;
-  Reclaimer reclaimer_;  // Declared first, to outlive all that holds a client's memory.
+  Reclaimer reclaimer_;
   GroupTable groups_;
   FileDispatcher files_;
   Instant last_served_{};

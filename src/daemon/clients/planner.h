@@ -29,7 +29,7 @@ class Planner {
                                      const Settings& settings, const Relief& relief);
 
  private:
-  Worker worker_;
+  Worker worker_{/*ends_when_idle=*/true};  // Each user has one, and users come and go.
 };
 
 }  // namespace weft::clients

@@ -4,11 +4,12 @@ namespace weft::clients {
 
 std::shared_ptr<ClientMemory> Reclaimer::adopt(std::shared_ptr<ClientMemory> memory, Seat seat) {
   ClientMemory* const address = memory.get();
-  return {address, [this, owner = std::move(memory), seat = std::move(seat)](ClientMemory*) {
-            ++mappings_waiting_;
-            unmapper_.add([this, owner, seat] {
+  return {address,
+          [state = state_, owner = std::move(memory), seat = std::move(seat)](ClientMemory*) {
+            ++state->mappings_waiting;
+            state->unmapper.add([&waiting = state->mappings_waiting, owner, seat] {
               owner->unmap_gradually();
-              --mappings_waiting_;
+              --waiting;
               return true;
             });
           }};

@@ -13,16 +13,21 @@ namespace weft::clients {
 // go of it pays for freeing it.
 class Reclaimer {
  public:
-  // The same memory, unmapped in the background once every copy of the result is gone. None may
-  // outlive the reclaimer. The seat stays taken until then.
+  // The same memory, unmapped in the background once every copy of the result is gone. The seat
+  // stays taken until then.
   std::shared_ptr<ClientMemory> adopt(std::shared_ptr<ClientMemory> memory, Seat seat);
 
   // What has been let go of and is not yet unmapped. Callers keep this bounded.
-  size_t mappings_waiting() const { return mappings_waiting_; }
+  size_t mappings_waiting() const { return state_->mappings_waiting; }
 
  private:
-  std::atomic<size_t> mappings_waiting_ = 0;
-  Worker unmapper_;
+  struct State {
+    std::atomic<size_t> mappings_waiting = 0;
+    Worker unmapper;  // Last, so that it stops first.
+  };
+
+  // Shared with the copies, since the host's file service may keep one after the clients are gone.
+  std::shared_ptr<State> state_ = std::make_shared<State>();
 };
 
 }  // namespace weft::clients

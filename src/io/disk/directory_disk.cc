@@ -301,7 +301,7 @@ class RealDirectory final : public Directory {
     return entry;
   }
 
-  void note_folder(const Entry& entry) { syncer_.note_folder(entry.folder_name, entry.folder); }
+  void note_folder(const Entry& entry) { syncer_.note_folder(entry.folder); }
 
   fs::path directory_;
   SharedDescriptor root_;

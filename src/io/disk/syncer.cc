@@ -1,27 +1,52 @@
 #include "io/disk/syncer.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 
 #include "io/disk/whole_io.h"
 
 namespace weft {
+namespace {
 
 namespace fs = std::filesystem;
 
+constexpr size_t kMostFolders = 128;
+constexpr size_t kMostEntriesSearched = 1 << 16;
+
+Descriptor open_folder(const fs::path& path) {
+  return Descriptor(::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+}
+
+}  // namespace
+
+void Syncer::Folders::add(ino_t inode, const std::shared_ptr<Descriptor>& folder) {
+  if (open.contains(inode)) return;
+  are_too_many |= open.size() == kMostFolders;
+  if (!are_too_many) open[inode] = folder;
+}
+
+void Syncer::note_folder(const std::shared_ptr<Descriptor>& folder) {
+  struct stat facts {};
+  folders_.are_too_many |= ::fstat(folder->get(), &facts) != 0;
+  folders_.add(facts.st_ino, folder);
+}
+
 void Syncer::start(std::shared_ptr<std::promise<Status>> outcome) {
-  const std::lock_guard lock(mutex_);
-  if (!next_) {
-    next_ = std::make_unique<Batch>();
-    worker_.add([this] {
-      run_next();
-      return true;
-    });
-  }
-  next_->descriptors.insert(files_.begin(), files_.end());
-  for (const auto& [name, folder] : folders_) next_->descriptors.try_emplace(folder->get(), folder);
-  files_.clear();
-  folders_.clear();
+  std::unique_lock lock(mutex_);
+  const bool is_new = !next_;
+  if (is_new) next_ = std::make_unique<Batch>();
+  next_->files.insert(files_.begin(), files_.end());
+  next_->folders.are_too_many |= folders_.are_too_many;
+  for (const auto& [inode, folder] : folders_.open) next_->folders.add(inode, folder);
   next_->outcomes.push_back(std::move(outcome));
+  lock.unlock();
+  files_.clear();
+  folders_ = {};
+  if (!is_new) return;
+  worker_.add([this] {
+    run_next();
+    return true;
+  });
 }
 
 void Syncer::run_next() {
@@ -34,34 +59,58 @@ void Syncer::run_next() {
 
 Status Syncer::sync(const Batch& batch) {
   // Only a hint, which lets the device work on all the files at once.
-  for (const auto& [number, owner] : batch.descriptors) {
+  for (const auto& [number, owner] : batch.files) {
     ::sync_file_range(number, 0, 0, SYNC_FILE_RANGE_WRITE);
   }
-  for (const auto& [number, owner] : batch.descriptors) {
-    if (::fdatasync(number) == 0) continue;
-    Error error = disk_error("sync", directory_);
-    error.message += "; mend the disk, then restart this node";
-    return error;
+  for (const auto& [number, owner] : batch.files) {
+    if (::fdatasync(number) != 0) return failure();
   }
-  return std::exchange(is_first_, false) ? sync_all_folders() : Status();
+  const bool is_first = std::exchange(is_first_, false);
+  if (batch.folders.are_too_many) return sync_file_system();
+  for (const auto& [inode, folder] : batch.folders.open) {
+    if (::fdatasync(folder->get()) != 0) return failure();
+  }
+  return is_first ? sync_all_folders() : Status();
 }
 
 // An earlier incarnation of this node may have died between a rename and its sync. Files need no
 // such care, since opening one counts as changing it.
+//
+// Tenants can write here. They may make the search long, cut it short, or turn a folder into a link
+// to a file system that cannot be synced, which is no fault of this disk.
 Status Syncer::sync_all_folders() const {
   std::vector<fs::path> folders = {directory_, directory_ / ".."};
   std::error_code error;
   fs::recursive_directory_iterator entry(directory_, fs::directory_options::skip_permission_denied,
                                          error);
-  for (; !error && entry != fs::end(entry); entry.increment(error)) {
+  for (size_t searched = 0; !error && entry != fs::end(entry); entry.increment(error)) {
+    if (folders.size() == kMostFolders || ++searched == kMostEntriesSearched) {
+      return sync_file_system();
+    }
     std::error_code vanished;
     if (entry->is_directory(vanished) && !entry->is_symlink(vanished)) folders.push_back(*entry);
   }
+  if (error) return sync_file_system();
   for (const fs::path& path : folders) {
-    const Descriptor folder(::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-    if (folder.is_open() && ::fsync(folder.get()) != 0) return disk_error("sync", path);
+    const Descriptor folder = open_folder(path);
+    if (folder.is_open() && ::fsync(folder.get()) != 0 && errno != EINVAL) return failure();
   }
   return {};
+}
+
+Status Syncer::sync_file_system() const {
+  const Descriptor root = open_folder(directory_);
+  if (!root.is_open()) {
+    ::sync();  // This needs no descriptor.
+    return {};
+  }
+  return ::syncfs(root.get()) == 0 ? Status() : failure();
+}
+
+Error Syncer::failure() const {
+  Error error = disk_error("sync", directory_);
+  error.message += "; mend the disk, then restart this node";
+  return error;
 }
 
 }  // namespace weft

@@ -1,11 +1,12 @@
 #pragma once
 
+#include <sys/types.h>
+
 #include <filesystem>
 #include <future>
 #include <map>
 #include <memory>
 #include <mutex>
-#include <string>
 #include <vector>
 
 #include "core/base/disk.h"
@@ -21,27 +22,37 @@ class Syncer {
 
   // A file that was written to, or a folder whose entries changed.
   void note_file(const std::shared_ptr<Descriptor>& file) { files_.try_emplace(file->get(), file); }
-  void note_folder(const std::string& name, const std::shared_ptr<Descriptor>& folder) {
-    folders_.insert_or_assign(name, folder);
-  }
+  void note_folder(const std::shared_ptr<Descriptor>& folder);
 
   void start(std::shared_ptr<std::promise<Status>> outcome);
 
  private:
+  // Senders' names decide how many folders change, so only a few are kept open. With more, the
+  // whole file system is synced. They are known by inode, since a consumer may move one away.
+  struct Folders {
+    std::map<ino_t, std::shared_ptr<Descriptor>> open;
+    bool are_too_many = false;
+
+    void add(ino_t inode, const std::shared_ptr<Descriptor>& folder);
+  };
+
   struct Batch {
-    std::map<int, std::shared_ptr<Descriptor>> descriptors;
+    std::map<int, std::shared_ptr<Descriptor>> files;
+    Folders folders;
     std::vector<std::shared_ptr<std::promise<Status>>> outcomes;
   };
 
   void run_next();
   Status sync(const Batch& batch);
   Status sync_all_folders() const;
+  Status sync_file_system() const;
+  Error failure() const;
 
   const std::filesystem::path directory_;
 
   // Only for the thread that changes the directory.
   std::map<int, std::shared_ptr<Descriptor>> files_;
-  std::map<std::string, std::shared_ptr<Descriptor>> folders_;
+  Folders folders_;
 
   std::mutex mutex_;
   std::unique_ptr<Batch> next_;

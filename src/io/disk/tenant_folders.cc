@@ -18,6 +18,7 @@ constexpr uint64_t kBytesBesideFile = 16 << 10;
 // A tenant decides how much is in its folder, and others wait for the disk while that is counted.
 constexpr int kRestAfterCounting = 20;  // Times as long as the count took.
 constexpr std::chrono::seconds kLongestCount(2);
+constexpr int kDeepestCounted = 128;  // No name goes deeper, and each level takes a descriptor.
 
 // The ledger is counted again at this length, to forget the files that have arrived.
 constexpr size_t kUsualMostArriving = 4096;
@@ -88,6 +89,7 @@ void TenantFolders::count(Ledger& ledger, const std::string& folder) const {
                                          fs::directory_options::skip_permission_denied, error);
   for (; !error && entry != fs::end(entry) && Clock::now() < start + kLongestCount;
        entry.increment(error)) {
+    if (entry.depth() >= kDeepestCounted) entry.disable_recursion_pending();
     struct stat facts {};
     if (lstat(entry->path().c_str(), &facts) == 0) bytes += facts.st_blocks * 512;
     bytes += kBytesBesideFile;
