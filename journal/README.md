@@ -15,6 +15,8 @@ and commits, why one won, and what we guessed wrong. If you read three, read the
 | [failure-from-hosts-alone](failure-from-hosts-alone.md) | The same over switches that only forward: probes of two sizes, one test, one budget, and news from host to host. |
 | [what-probes-cost](what-probes-cost.md) | One host's probes hold up every host. Lost data now says how much a link loses, and probes only where. |
 | [losses-at-the-tail](losses-at-the-tail.md) | A header behind the last packet on each path repairs it in one round trip, and not four. |
+| [one-state-for-each-link](one-state-for-each-link.md) | Failure detection written again round one table of phases: what was deleted, why lossy links were found late, and why one size of probe lost. |
+| [settings-that-ship](settings-that-ship.md) | A real network got the lab's delays, and took 100 ms over a blackhole. Now an operator sets none. |
 | [streams-and-tickets](streams-and-tickets.md) | No connections and no retransmission timer. One packet is handshake, tail probe and recovery. |
 | [timeouts-without-cause](timeouts-without-cause.md) | Fair turns at the link can starve a group of a window; and two hangs that were the checker's. |
 | [queues-that-creep](queues-that-creep.md) | An excess of 1% is the longest overload of all. Senders pause together, timed by the queue that they share. |

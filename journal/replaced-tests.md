@@ -97,3 +97,7 @@ dead relays, digests, and catching up after a restart. Each of twelve rules take
 | soak: resumption, `resent_acked_bytes` | A host's acknowledged offsets are forgotten when its operation changes its plan, since the new streams carry other bytes ([slow-cables](slow-cables.md)). |
 | soak: participation | A change of plan clears which streams were accepted, so those of the new plan must be. Stricter too: all hosts that succeed must have run one plan. |
 | the `codec` fuzzer | The byte that was all `attempt` now makes `lane` and `attempt`, as on the wire, and both must survive. |
+| soak: just blame | Stricter: a mark of gray or slow needs a fault in the last 300 round trips, as a failure does. Any earlier fault used to do. |
+| the audit | Stricter: the faults and episodes that `69e0b66` had put behind `--rough` are in every run again, and the option is gone. |
+| planted bugs `blaming-without-controls`, `blaming-both-directions`, `links-never-return` | The same bugs in the new code. |
+| the referee's fabric | It asks for its allowance of 1 s with `--stall-allowance`, where it edited the file. |

@@ -44,7 +44,7 @@ Settings settings_in_simulation(const Scenario& scenario) {
 Simulation::Simulation(Scenario scenario, Options options)
     : scenario_(std::move(scenario)),
       options_(std::move(options)),
-      context_{settings_in_simulation(scenario_),
+      context_{options_.settings.value_or(settings_in_simulation(scenario_)),
                scenario_.delays,
                scenario_.seed,
                options_.payloads,
@@ -77,7 +77,7 @@ Status Simulation::bring_up() {
                                       4 * delays.switch_jitter;
   // By design the controller waits out two stalls for a host that is absent, and hosts that start
   // together wait out one for anybody who knows more than they do.
-  const Duration patience = std::max<Duration>(100ms, 3 * context_.settings.stall_allowance) +
+  const Duration patience = std::max<Duration>(100ms, 3 * context_.settings.longest_stall()) +
                             100 * (delays.control_delay + longest_round_trip);
   while (fabric_.next_event() < Instant(patience)) {
     fabric_.run_window();

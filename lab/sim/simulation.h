@@ -32,6 +32,9 @@ struct Options {
   // The cabling that the controller plans from, if it is not the full one.
   std::optional<Topology> topology;
 
+  // What the nodes are told, if it is not settings_in_simulation().
+  std::optional<Settings> settings;
+
   // On the scenario's clock. A step that is still under way then fails with kAborted.
   Duration time_limit = kForever;
 

@@ -56,6 +56,7 @@ Action declare(CLI::App& command) {
   auto given = std::make_shared<CompareOptions>();
   given->simulation.declare(command);
   command.remove_option(command.get_option("--policy"));
+  command.remove_option(command.get_option("--fabric"));
   command.add_option("--policies", given->policies, "Which to compare, separated by commas")
       ->delimiter(',')
       ->allow_extra_args(false)

@@ -80,7 +80,9 @@ void PlanOptions::declare(CLI::App& command) {
       ->check(count);
   group.add_option("--tick", tick_, "How often a busy node wakes (default: from --cores)");
   group.add_option("--hop-delay", hop_delay_,
-                   "The delay that one node adds (default: from --tick)");
+                   "A first guess at the delay of one hop (hosts measure it)");
+  group.add_option("--stall-allowance", stall_allowance_,
+                   "For how long a virtual switch may stall (default: 0s for external switches)");
   group.add_option("--mtu", network_.mtu, "The MTU between the machines (default: ask the kernel)");
   group.add_flag("!--unshaped", network_.shaped, "Let links run as fast as the machine can");
   group.add_flag("!--no-offload", network_.offload, "Do without GSO and GRO");
@@ -171,7 +173,9 @@ Result<ClusterPlan> PlanOptions::plan(const std::vector<std::string>& machines) 
     plan.settings.payload_bytes = std::min(settings.payload_bytes, largest_payload(plan));
   }
   set_tick(plan, tick);
+  if (plan.switches == SwitchKind::kExternal) suit_to_hardware(plan.settings);
   if (status) status = apply(hop_delay_, parse_duration, plan.settings.hop_delay);
+  if (status) status = apply(stall_allowance_, parse_duration, plan.settings.stall_allowance);
   if (status) status = apply(telemetry_, parse_duration, plan.telemetry_period);
   if (!status) return status.error();
   if (!network_.shaped) fit_window_to_sockets(plan);

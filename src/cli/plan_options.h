@@ -36,6 +36,7 @@ class PlanOptions {
   std::optional<std::string> switches_;
   std::optional<std::string> tick_;
   std::optional<std::string> hop_delay_;
+  std::optional<std::string> stall_allowance_;
   std::optional<std::string> telemetry_;
   int controllers_ = 1;
   std::vector<std::string> etcd_;

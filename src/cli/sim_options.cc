@@ -7,6 +7,7 @@
 #include <cstdio>
 #include <thread>
 
+#include "config/cluster.h"
 #include "config/units.h"
 
 namespace weft::cli {
@@ -34,13 +35,37 @@ std::function<void(const sim::Progress&)> progress_printer() {
   };
 }
 
-Result<sim::Options> options_for(const SimOptions& given, const Shape& shape) {
+// The scenario still says what the network really is, so the two must describe the same one.
+Result<Settings> settings_of(const std::string& directory, const Settings& scenario) {
+  const Result<Cluster> cluster = Cluster::load(directory);
+  if (!cluster) return cluster.error();
+  const auto describe = [](const Settings& settings) {
+    return fmt::format(
+        "{} leaves, {} spines, {} hosts a leaf, {} paths, {}, payload {}, buffer {}, policy {}",
+        settings.shape.leaves, settings.shape.spines, settings.shape.hosts_per_leaf,
+        settings.paths(), format_rate(settings.link_rate), format_size(settings.payload_bytes),
+        format_size(settings.buffer_bytes), settings.policy);
+  };
+  if (describe(cluster->settings()) == describe(scenario)) return cluster->settings();
+  return Error{ErrorCode::kInvalid,
+               fmt::format("{} has {}, but the scenario has {}; make them agree, or write the "
+                           "fabric with `weft init --scenario`",
+                           directory, describe(cluster->settings()), describe(scenario))};
+}
+
+Result<sim::Options> options_for(const SimOptions& given, const Settings& scenario) {
+  const Shape& shape = scenario.shape;
   sim::Options options{.threads = given.threads, .report_progress = progress_printer()};
   if (options.threads == 0) {
     const int cores = static_cast<int>(std::thread::hardware_concurrency());
     options.threads = std::clamp(cores, 1, std::min(shape.leaves, shape.hosts() / 8 + 1));
   }
   if (given.real_payloads) options.payloads = sim::Payloads::kReal;
+  if (!given.fabric.empty()) {
+    const Result<Settings> settings = settings_of(given.fabric, scenario);
+    if (!settings) return settings.error();
+    options.settings = *settings;
+  }
   if (!given.until.empty()) {
     const Result<Duration> limit = parse_duration(given.until);
     if (!limit) return limit.error();
@@ -61,6 +86,10 @@ void SimOptions::declare(CLI::App& command) {
   command.add_option("--set", settings, "Override a key of the scenario's [tuning] table")
       ->type_name("NAME=NUMBER")
       ->allow_extra_args(false);
+  command
+      .add_option("--fabric", fabric,
+                  "Give the nodes exactly the settings that `weft init` wrote in this directory")
+      ->excludes("--set");
 }
 
 Result<Scenario> SimOptions::load() const {
@@ -73,7 +102,7 @@ Result<Scenario> SimOptions::load() const {
 }
 
 Result<Record> SimOptions::simulate(const Scenario& loaded) const {
-  const Result<sim::Options> options = options_for(*this, loaded.settings.shape);
+  const Result<sim::Options> options = options_for(*this, loaded.settings);
   if (!options) return options.error();
   sim::Simulation simulation(loaded, *options);
   Result<Record> record = simulation.run();

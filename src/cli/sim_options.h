@@ -14,6 +14,7 @@ struct SimOptions {
   int threads = 0;
   bool real_payloads = false;
   std::string until;
+  std::string fabric;  // If not empty, the nodes take their settings from this directory.
   std::vector<std::string> settings;
 
   void declare(CLI::App& command);

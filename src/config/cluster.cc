@@ -256,6 +256,7 @@ Result<Cluster> Cluster::arrange(const fs::path& directory, ClusterPlan plan) {
   plan.settings.release = release();
   plan.settings.as_written = settings_as_written(plan);
   plan.settings.rate_is_nominal = !plan.network.shaped;
+  plan.settings.management_stall = 100ms;  // Daemons and controllers share cores on any network.
   cluster.plan_ = std::move(plan);
   return cluster;
 }

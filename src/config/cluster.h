@@ -75,6 +75,14 @@ struct ClusterPlan {
   }
 };
 
+// What `weft init` writes for a network of real switches, and what the simulator assumes unless a
+// scenario says otherwise: a microsecond of cable, and an eighth of the two hosts' half
+// microseconds. The hosts measure the rest, and no such switch stalls.
+inline void suit_to_hardware(Settings& settings) {
+  settings.hop_delay = 1125ns;
+  settings.stall_allowance = 0s;
+}
+
 Result<KeyRing> read_key_file(const std::filesystem::path& path);
 
 // A fabric, as every command and node finds it: a directory with cluster.toml, the key, the

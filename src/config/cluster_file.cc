@@ -114,8 +114,8 @@ lanes = {}  # How many cores a daemon may keep busy. It must be the same on ever
 policy = "{}"
 controllers = {}
 switches = "{}"
-hop_delay = "{}"  # What crossing one process adds to a packet's time. Windows follow from it.
-stall_allowance = "{}"  # A shorter silence is never blamed on anything.
+hop_delay = "{}"  # A first guess at what one hop adds to a packet's time. Hosts measure the rest.
+stall_allowance = "{}"  # For switches that are software: a shorter silence is never blamed.
 )";
 
 constexpr const char* kServicesText = R"(

@@ -229,7 +229,7 @@ void OperatorApi::await_confirmation(uint64_t version, Duration timeout, json& v
 // The last packets on a link that has gone out of use may still be in two switches' queues.
 void OperatorApi::let_queues_empty() const {
   const Duration queues = settings().link_rate.time_for(2 * settings().buffer_bytes);
-  sleep_until(clock_now() + std::min<Duration>(queues + settings().stall_allowance, 5s));
+  sleep_until(clock_now() + std::min<Duration>(queues + settings().longest_stall(), 5s));
 }
 
 }  // namespace weft

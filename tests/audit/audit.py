@@ -17,11 +17,11 @@ from mutations import MUTATIONS, shortened, try_mutations
 from nemesis import Nemesis
 
 
-def run(program, directory, seed, seconds, rough):
+def run(program, directory, seed, seconds):
     cluster = Cluster(program, directory, seed)
     cluster.record.crashes_of_threads()
     try:
-        Nemesis(cluster, rough).play(seconds)
+        Nemesis(cluster).play(seconds)
     except Stuck:
         pass
     except Exception:
@@ -72,14 +72,13 @@ def main():
     parser.add_argument("seed", type=int, nargs="?", default=1)
     parser.add_argument("seconds", type=float, nargs="?", default=90)
     parser.add_argument("--weft", type=Path, default=Path("build/weft"), help="the program to audit")
-    parser.add_argument("--rough", action="store_true", help="add harder faults and episodes on links")
     parser.add_argument("--keep", action="store_true", help="keep the history even if it is clean")
     parser.add_argument("--judge", type=Path, metavar="DIR", help="run nothing; judge a folder of records")
     options = parser.parse_args()
     if options.judge:
         return judge(History.read(options.judge))
     directory = Path(tempfile.mkdtemp(prefix=f"weft-audit-{options.seed}-"))
-    clean = judge(run(options.weft.resolve(), directory, options.seed, options.seconds, options.rough))
+    clean = judge(run(options.weft.resolve(), directory, options.seed, options.seconds))
     if clean and not options.keep:
         shutil.rmtree(directory)
     else:

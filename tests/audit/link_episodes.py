@@ -18,7 +18,6 @@ PLAIN_FAULTS = [("blackhole", {}), ("blackhole", {"over": "1500B"}), ("loss", {"
 SUBTLE_FAULTS = [("loss", {"share": 0.02, "by_size": True}), ("corrupt", {"share": 0.02, "by_size": True}),
                  ("loss", {"share": 0.05, "burst": "5ms"})]
 ALL_FAULTS = PLAIN_FAULTS + SUBTLE_FAULTS
-USUAL_FAULTS = [("blackhole", {}), ("loss", {"share": 0.02}), ("corrupt", {"share": 0.02})]
 
 
 def spine_of(link):

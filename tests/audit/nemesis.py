@@ -17,8 +17,8 @@ from workload import LONG_TIMEOUT, SHORT_TIMEOUT, digest, file_contents
 
 
 class Nemesis:
-    def __init__(self, cluster, rough):
-        self.cluster, self.rng, self.rough = cluster, cluster.rng, rough
+    def __init__(self, cluster):
+        self.cluster, self.rng = cluster, cluster.rng
         rng = self.rng
         # The first host has only hasty ranks, so that it can lose its memory.
         self.fragile, *sturdy = rng.sample(cluster.busy_hosts, len(cluster.busy_hosts))
@@ -34,9 +34,9 @@ class Nemesis:
         self.watcher = Watcher(cluster, cluster.hosts)
         self.episodes = [self.storm, self.storm, self.storm, self.silent_link, self.last_path,
                          self.outage, self.rank_dies, self.memory_lost, self.resume_file,
-                         self.resume_message, self.controller_forgets, *[self.split_path] * rough,
+                         self.resume_message, self.controller_forgets, self.split_path,
                          *(types.MethodType(each, cluster) for each in [
-                             *[link_episodes.lone_witness, link_episodes.congestion] * rough,
+                             link_episodes.lone_witness, link_episodes.congestion,
                              *client_episodes.EPISODES])]
 
     def play(self, seconds):
@@ -117,7 +117,7 @@ class Nemesis:
             ("blackhole", link, {}), ("loss", link, {"share": share}),
             ("corrupt", link, {"share": share}), ("duplicate", link, {"share": 0.3}),
             ("reorder", link, {"share": share, "delay": self.between(1, 20)}),
-            ("degrade", link, {"share": 0.25}), *(self.rough_faults(link, share) if self.rough else [])])
+            ("degrade", link, {"share": 0.25}), *self.rough_faults(link, share)])
 
     def rough_faults(self, link, share):
         rng = self.rng
@@ -150,8 +150,7 @@ class Nemesis:
         link = link_episodes.link_of_a_sound_spine(cluster)
         if self.rng.random() < 0.5:
             cluster.inject("kill", "controller")
-        faults = link_episodes.ALL_FAULTS if self.rough else link_episodes.USUAL_FAULTS
-        with link_episodes.failing(cluster, link, faults):
+        with link_episodes.failing(cluster, link, link_episodes.ALL_FAULTS):
             self.expect_progress("beside a failed link")
 
     def split_path(self):

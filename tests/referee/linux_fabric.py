@@ -54,11 +54,10 @@ class LinuxFabric(Fabric):
     def __init__(self, program, directory, *options):
         super().__init__(program, directory)
         machines = [f"10.0.0.{number}" for number in [*range(1, len(HOSTS) + 1), 254]]
-        self.run("init", "--switches", "external", "--leaves", LEAVES, "--spines", SPINES,
-                 "--hosts-per-leaf", HOSTS_PER_LEAF, "--hop-delay", "2ms", *options, *machines)
         # An emulated processor, on a machine that has other work, stops for longer than a real one.
-        file = directory / "cluster.toml"
-        file.write_text(file.read_text().replace('stall_allowance = "100ms"', 'stall_allowance = "1s"'))
+        self.run("init", "--switches", "external", "--leaves", LEAVES, "--spines", SPINES,
+                 "--hosts-per-leaf", HOSTS_PER_LEAF, "--hop-delay", "2ms", "--stall-allowance", "1s",
+                 *options, *machines)
         for path in [directory, *directory.iterdir()]:
             shutil.chown(path, NOBODY, NOBODY)
 

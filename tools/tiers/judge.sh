@@ -10,8 +10,8 @@ elif ((CORES < 16)); then
 else
   # These have met their aims too, and are held to them.
   at_aims=(scenarios/wider/*.toml scenarios/sim-{buckets,controller-lost,few-paths,herd,hot-receivers}.toml)
-  # The two at full size take too long. The other does not keep its limits yet.
-  left_out=(scenarios/sim-{,rough-}full-size.toml scenarios/sim-late-hosts.toml)
+  # The two at full size take too long.
+  left_out=(scenarios/sim-{,rough-}full-size.toml)
   mapfile -t at_limits < <(printf '%s\n' scenarios/sim-*.toml |
     grep --invert-match --fixed-strings --file=<(printf '%s\n' "${at_aims[@]}" "${left_out[@]}"))
   status=0

@@ -21,11 +21,11 @@ class Blame final : public Checker {
   static constexpr int kMemory = 300;  // Round trips for which evidence may be gathered.
 
   bool is_just(NodeId prober, const LinkState& state, Duration time) const {
-    // A name keeps a link in use, and rests on all that its test has seen. It must fit the cable.
+    // A mark of gray or slow keeps a link in use. It must fit the cable, if not the direction.
     if (state.is_named()) {
       return std::ranges::any_of(state_.plan.scenario.faults, [&](const Fault& fault) {
-        return fault.at <= time && (explains(fault, state.link, state.condition) ||
-                                    explains(fault, state.link.reversed(), state.condition));
+        return is_recent(fault, time) && (explains(fault, state.link, state.condition) ||
+                                          explains(fault, state.link.reversed(), state.condition));
       });
     }
     const auto is_guilty = [&](Link link) {
@@ -34,6 +34,10 @@ class Blame final : public Checker {
     };
     return is_guilty(state.link) ||
            (is_guilty(state.link.reversed()) && !can_tell_directions(prober, state, time));
+  }
+
+  bool is_recent(const Fault& fault, Duration time) const {
+    return fault.at <= time && fault.until >= time - kMemory * state_.plan.round_trip;
   }
 
   static bool explains(const Fault& fault, Link link, Condition name) {
@@ -45,10 +49,8 @@ class Blame final : public Checker {
   }
 
   bool was_harmed(Link link, Duration time) const {
-    const Plan& plan = state_.plan;
-    return std::ranges::any_of(plan.scenario.faults, [&](const Fault& fault) {
-      return fault.at <= time && fault.until >= time - kMemory * plan.round_trip &&
-             harms(fault, link);
+    return std::ranges::any_of(state_.plan.scenario.faults, [&](const Fault& fault) {
+      return is_recent(fault, time) && harms(fault, link);
     });
   }
 

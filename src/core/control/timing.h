@@ -10,9 +10,9 @@ namespace weft {
 // message, and one that is too long a slower start.
 struct ControlTiming {
   explicit ControlTiming(const Settings& settings)
-      : first_retry(std::max(std::min<Duration>(settings.stall_allowance, 200ms),
+      : first_retry(std::max(std::min<Duration>(settings.longest_stall(), 200ms),
                              6 * settings.control_delay)),
-        poll_spacing(std::min<Duration>(settings.stall_allowance / 1000, 50us)) {}
+        poll_spacing(std::min<Duration>(settings.longest_stall() / 1000, 50us)) {}
 
   Duration next_retry(Duration last) const {
     return std::max(first_retry, std::min(2 * last, kLongestRetry));

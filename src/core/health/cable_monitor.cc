@@ -6,49 +6,49 @@
 namespace weft {
 namespace {
 
-// The least that a loss report buys: enough small probes to convict a blackhole, and enough full
-// ones to meet a wrong MTU.
-constexpr int kScreeningProbes = 160;
-constexpr int kLeastFullProbes = 8;
-constexpr int kPatrolProbes = 8;  // Small ones: two round each kind of loop.
+// Small probes: two round each loop, enough to prove a blackhole, and enough to meet a loss of 2%.
+constexpr int kSmallForCheck = 8;
+constexpr int kSmallForBlackhole = 160;
+constexpr int kSmallForLoss = 1024;
 
-// The first few reports of loss each buy enough small ones, in haste, to meet a loss of 2%.
-constexpr int kReportsScreened = 3;
-constexpr int kScreeningProbesAfterLoss = 1024;
-
-// The first full-size probe that is lost buys these, to see whether small ones are lost too.
-constexpr int kScreeningProbesForSize = 2048;
-
-// Each reported loss buys more than the last, so a link that keeps losing data is soon watched
-// without a break, which is what it takes to meet a burst or a rare loss.
-constexpr int kFullProbesPerReport = 64;
-constexpr int kFullProbesWhenGray = 16;
-constexpr int kMostReportsPaid = 32;
+// Each report of loss buys more full-size probes than the last, so a link that keeps losing data is
+// soon watched without a break, which is what it takes to meet a burst or a rare loss.
+constexpr int kFullPerReport = 64;
+constexpr int kFullWhenGray = 16;
 constexpr int kSmallPerFull = 8;
-constexpr int kSmallPerFullForBursts = 128;  // Dense enough for one burst to convict.
+constexpr int kSmallPerFullForBursts = 128;  // Dense enough for one burst to be proof.
 
-// Data lost to or from this many other leaves points to this link and not to theirs.
-constexpr size_t kWitnessesOfGray = 4;
-constexpr size_t kFewestWitnesses = 3;  // In a fabric that has no more.
+// What it takes to fail a link with full-size probes: so many lost in excess of the control, and
+// one on each of so many detours. Small probes can afford twice as many.
+constexpr int kExcessToFail = 10;
+constexpr int kDetoursToFail = 8;
+constexpr int kToLocate = 4;  // Of both, where data has shown how much is lost.
 
-// Heavy bit errors take some small probes too, and must not pass for a slight loss of all sizes.
-constexpr int kFullProbesBeforeNaming = 128;
+constexpr int kExcessForGray = 12;
+constexpr int kFarLeavesForGray = 4;
+constexpr int kLossesInABlackhole = 8;
 
-// A probation lasts long enough to meet a cable's next flap. This many cables do not flap together,
-// so a spine that has been out for the first time need wait only for the probes.
-constexpr int kCablesOfADeadSpine = 8;
-constexpr int kShorteningForASpine = 16;
+// An expected loss is ruled out by a clean run in which it would have taken this many probes.
+constexpr double kLossesToRuleOut = 8;
+constexpr double kUsualLoss = 0.02;
 
-constexpr double kMostLossInBursts = 0.99;
+// Heavy bit errors take some small probes too, but fewer than this.
+constexpr double kFaintLoss = 0.002;
+
+// In this many probes a link that loses 1% all but surely loses some.
+constexpr int kLongRun = 700;
 
 // A tenth, with room for the error of measuring.
 constexpr double kTooSlowBelow = 0.108;
 
-constexpr int kRoundTripsOfCredit = 400;
-constexpr int kRoundTripsBetweenRateTests = 50;
-constexpr int kRoundTripsRemembered = 4000;
+// In round trips. Older losses lead to no verdict: the fault may have ended, and failing the link
+// now would only waste its capacity.
+constexpr int kFreshness = 100;
+constexpr int kLongestWatch = 400;
+constexpr int kMemory = 4000;
+constexpr int kBetweenMeasurements = 50;
 
-bool was_slow(const LinkState& state) {
+bool is_slow(const LinkState& state) {
   return state.condition == Condition::kSlow || state.condition == Condition::kTooSlow;
 }
 
@@ -58,362 +58,462 @@ CableMonitor::CableMonitor(const Settings& settings, const Timing& timing, const
                            const LinkTable& links, Random& random, Link up, Instant now)
     : settings_(settings),
       timing_(timing),
-      self_(map.self()),
+      map_(map),
       random_(random),
       up_(up),
-      witnesses_of_gray_(std::clamp(map.leaves() - 1, kFewestWitnesses, kWitnessesOfGray)),
-      was_spine_out_(map.leaves_cut_from(up.to) >= kCablesOfADeadSpine),
-      loops_(map.loops_through(up)),
-      states_{links.state_of(up), links.state_of(up.reversed())} {
+      loops_(map.loops_through(up)) {
+  for (const Link link : {up, up.reversed()}) {
+    links_[direction_of(link)].state = links.state_of(link);
+    if (links.has_failed(link)) apply(direction_of(link), LinkEvent::kFailure, now);
+  }
   restart(now);
+}
+
+void CableMonitor::apply(Direction direction, LinkEvent event, Instant now) {
+  OneWay& link = links_[direction];
+  const LinkPhase next = after(link.phase, event);
+  if (std::exchange(link.phase, next) != next) link.since = now;
+  if (event == LinkEvent::kLoss) lost_at_ = now;
 }
 
 void CableMonitor::restart(Instant now) {
-  losses_.clear();
+  detectors_.clear();
   for (const int length : {0, settings_.slot_bytes()}) {
-    const bool is_thrifty = length > 0 || probation_since_ != kNever;
-    losses_.emplace_back(loops_, timing_, length, is_thrifty, random_.next(), now);
+    detectors_.emplace_back(loops_, length, random_.next());
   }
-  losses_stand_at_ = kNever;
-  screening_ = probation_since_ == kNever ? kScreeningProbes : 0;
-  credit_ = std::max(credit_, kLeastFullProbes);
+  for (const Direction direction : Loops::kDirections) apply(direction, LinkEvent::kRetracted, now);
+  check(now);
+}
+
+void CableMonitor::check(Instant now) {
   active_at_ = now;
+  if (links_[0].state.failed() && links_[1].state.failed()) return;
+  small_owed_ = std::max(small_owed_, kSmallForCheck);
+  full_owed_ = std::max(full_owed_, 1);
 }
 
-void CableMonitor::start_rate_test(Instant now) {
+void CableMonitor::measure_rate(Instant now) {
   // A host's own cable has no control to tell its rate from the host's jitter.
-  if (up_.touches_host() || settings_.rate_is_nominal || (rate_ && !rate_->is_over())) return;
-  const int known = std::min(states_[0].rate_in_percent, states_[1].rate_in_percent);
-  rate_.emplace(loops_, timing_, settings_.slot_bytes(), known / 100.0, random_.next(), now);
-  rate_tested_at_ = now;
+  if (up_.touches_host() || settings_.rate_is_nominal || (meter_ && !meter_->is_over())) return;
+  const int known = std::min(links_[0].state.rate_in_percent, links_[1].state.rate_in_percent);
+  meter_.emplace(loops_, timing_, settings_.slot_bytes(), known / 100.0, random_.next(), now);
+  measured_at_ = now;
 }
 
-void CableMonitor::suspect(const LossReport& report, Instant now) {
-  active_at_ = suspected_at_ = now;
-  if (rate_tested_at_ < now - kRoundTripsBetweenRateTests * timing_.round_trip) {
-    start_rate_test(now);
-  }
-  if (report.losses == 0) {
-    if (report.age > timing_.probe_return) pursued_at_ = now;
-    credit_ = std::max(credit_, is_only_patrol_ ? 1 : kLeastFullProbes);
+void CableMonitor::receive(const LossReport& report, Instant now) {
+  active_at_ = now;
+  if (measured_at_ < now - kBetweenMeasurements * timing_.round_trip) measure_rate(now);
+  full_owed_ = std::max(full_owed_, 1);
+  if (report.losses == 0) return;
+  const Direction direction = direction_of(report.link);
+  OneWay& link = links_[direction];
+  apply(direction, LinkEvent::kLoss, now);
+  link.reported.add(report, timing_, now);
+  // Where a gray link explains some loss, all that is left to see is whether it has got worse.
+  if (report.is_explained || link.state.condition == Condition::kGray) {
+    full_owed_ = std::max(full_owed_, kFullWhenGray);
     return;
   }
-  if (std::exchange(is_only_patrol_, false)) screening_ = kScreeningProbes;
-  const Direction direction = report.link == up_ ? Loops::kUp : Loops::kDown;
-  weigh_data(direction, report.losses, now);
-  Reports& reports = reports_[direction];
-  reports.count = std::min(reports.count + 1, kMostReportsPaid);
-  if (report.far_leaf.is_leaf()) reports.far_leaves.insert(report.far_leaf);
-  // A link that is known to lose a little is watched only for getting worse.
-  const bool is_gray = states_[direction].condition == Condition::kGray;
-  if (reports.count <= kReportsScreened && !is_gray) screening_ = kScreeningProbesAfterLoss;
-  credit_ = std::max(credit_, is_gray ? kFullProbesWhenGray : kFullProbesPerReport * reports.count);
-}
-
-// Nobody counts the packets that cross a link, but they cannot outnumber what it could have
-// carried. So this is the least that the loss can be, and close to the truth when it matters most.
-void CableMonitor::weigh_data(Direction direction, int losses, Instant now) {
-  Reports& reports = reports_[direction];
-  reports.evidence.count_batch(losses,
-                               ratio(now - std::exchange(reports.weighed_at, now), timing_.packet));
-  if (reports.evidence.has_failed()) {
-    reports.heavy_since = std::min(reports.heavy_since, now);
-    pursued_at_ = now;
-  }
-  if (!reports.evidence.is_in_doubt()) reports.heavy_since = kNever;
-}
-
-// A blackhole anywhere on a spine takes much of the data of all its links. So full-size probes wait
-// until small ones have had time to find it.
-bool CableMonitor::loses_data(Direction direction, Size size, Instant now) const {
-  const Instant since = reports_[direction].heavy_since;
-  if (size == kSmall) return since != kNever;
-  return since < now - timing_.probe_patience && !is_loss_of_any_size();
-}
-
-// Hosts patrol without cause, and a slow or busy peer raises doubts without end. So these must cost
-// next to nothing, even on a slow cable. One lost probe raises the alarm, and buys the rest.
-void CableMonitor::limit_to_patrol() {
-  is_only_patrol_ = true;
-  screening_ = kPatrolProbes;
-  credit_ = 1;
-}
-
-bool CableMonitor::outlive(const LinkState& state) {
-  if (!is_whole() || !state.failed() || probation_since_ != kNever) return false;
-  const Direction direction = state.link == up_ ? Loops::kUp : Loops::kDown;
-  states_[direction] = state;
-  reports_[direction] = {};
-  losses_stand_at_ = kNever;
-  credit_ = std::min(credit_, kLeastFullProbes);
-  return true;
-}
-
-void CableMonitor::drop_credit() {
-  credit_ = std::min(credit_, kLeastFullProbes);
-  screening_ = std::min(screening_, kScreeningProbes);
-  reports_ = {};
+  if (link.reported.count() == 1) small_owed_ = kSmallForLoss;
+  full_owed_ = std::max(full_owed_, kFullPerReport * link.reported.count());
 }
 
 void CableMonitor::start_probation(Instant now) {
-  // It would wipe out the evidence against the other direction, which a host is still asking about.
-  const bool is_pursued = pursued_at_ > now - 2 * timing_.probe_patience;
-  if (probation_since_ != kNever || losses_stand_at_ != kNever || is_pursued) return;
-  probation_since_ = now;
-  restart(now);
-  if (was_slow(states_[0]) || was_slow(states_[1])) start_rate_test(now);
+  if (is_in(LinkPhase::kProbation) || is_in(LinkPhase::kConfirming)) return;
+  for (const Direction direction : Loops::kDirections) {
+    const LinkState& state = links_[direction].state;
+    if (state.condition == Condition::kHealthy || state.is_slow_host_cable()) continue;
+    apply(direction, LinkEvent::kTurn, now);
+    if (is_slow(state)) measure_rate(now);
+    for (LossDetector& detector : detectors_) {
+      detector.forget(direction);
+      detector.forget(Loops::kCable);
+    }
+  }
+  check(now);  // The other direction may have failed as well.
 }
 
-bool CableMonitor::has_cleared(Link link, Instant time) const {
-  return !is_alarming(kSmall) && !is_alarming(kFull) &&
-         losses_[kFull].crossed_at(link == up_ ? Loops::kUp : Loops::kDown) >= time;
+bool CableMonitor::follow(const LinkState& state, Instant now) {
+  if (!is_whole() || !state.failed()) return false;
+  const Direction direction = direction_of(state.link);
+  links_[direction].state = state;
+  apply(direction, LinkEvent::kFailure, now);
+  small_owed_ = full_owed_ = 0;
+  check(now);
+  return true;
 }
 
-bool CableMonitor::is_passing_probation() const {
-  return probation_since_ != kNever && losses_[kSmall].lost_in_all() == 0;
+// The cable's own loop crosses no other cable. But it always loses if the other direction does, so
+// then only the detours can tell.
+Loops::Kind CableMonitor::telling_loop(Direction direction) const {
+  const OneWay& reverse = reverse_of(direction);
+  const bool reverse_loses = reverse.state.failed() || reverse.phase == LinkPhase::kConfirming;
+  return reverse_loses && loops_.has_detours() ? direction : Loops::kCable;
 }
 
-bool CableMonitor::is_control_alarming() const {
-  return std::ranges::any_of(losses_, &LossDetector::is_control_alarming);
+// What lost data says that full-size probes will lose in this direction, if that is enough to fail
+// it.
+double CableMonitor::expected_loss(Direction direction, Instant now) const {
+  // A blackhole takes much of the data of every link that shares a path with it. So the loss must
+  // last until small probes have had time to find that.
+  const ReportedLoss& reported = links_[direction].reported;
+  const double share = reported.heavy_share(patience(), timing_, now);
+  if (share > 0) return small_probes_explain(share / 2) ? 0 : share;
+  // Bit errors mostly harm both ways, so once one has failed a few reports are enough for the
+  // other.
+  const LinkState& reverse = reverse_of(direction).state;
+  const bool shares_fault =
+      reverse.failed() && reverse.spares_small_packets && reported.count() >= kToLocate;
+  return shares_fault ? kUsualLoss : 0;
 }
 
-bool CableMonitor::is_alarming(Size size) const {
+bool CableMonitor::expects_loss(Instant now) const {
   return std::ranges::any_of(Loops::kDirections, [&](Direction direction) {
-    return !states_[direction].failed() &&
-           losses_[size].is_alarming(direction, is_reverse_sound(direction));
+    return !links_[direction].state.failed() && expected_loss(direction, now) > 0;
   });
 }
 
-CableMonitor::Haste CableMonitor::haste_of(Size size, Instant now) const {
-  if (rate_ && rate_->may_be_crawling()) return Haste::kNone;
-  if (size == kSmall && screening_ > 0) return Haste::kUrgent;
-  // While a verdict waits, the control has more chances to show that the fault is this host's.
-  if (losses_stand_at_ != kNever) return size == kSmall ? Haste::kRoutine : Haste::kNone;
-  if (size == kSmall && wants_small_probes()) return Haste::kSoon;
-  if (size == kFull && wants_full_probes(now)) return Haste::kUrgent;
-  return credit_ > 0 || probation_since_ != kNever ? Haste::kRoutine : Haste::kNone;
+// Whether they lose `least` or more, and about as often as full-size ones, which then need not
+// hurry.
+bool CableMonitor::small_probes_explain(double least) const {
+  const LossDetector& small = detectors_[kSmall];
+  const LossDetector& full = detectors_[kFull];
+  return is_whole() && small.excess(Loops::kCable) > 0 && small.loss() > least &&
+         full.lost() < kToLocate + 2 * small.loss() * full.sent();
 }
 
-bool CableMonitor::wants_small_probes() const {
-  if (!is_whole()) return is_alarming(kSmall);
-  // They stand in for full-size ones, so a chance loss among them must soon be shown up as that.
-  // They spend no credit, so only the part of it that expires may keep them going.
-  const bool stands_in = credit_ > kLeastFullProbes && !is_gray() && is_loss_of_any_size();
-  return stands_in || losses_[kSmall].may_fail(Loops::kCable, 0, is_gray());
+// Whether more probes of this size could well fail a link soon.
+bool CableMonitor::is_undecided(Size size, Instant now) const {
+  return std::ranges::any_of(Loops::kDirections, [&](Direction direction) {
+    const Loops::Kind loop = telling_loop(direction);
+    if (links_[direction].phase != LinkPhase::kSuspect || detectors_[size].excess(loop) < 0) {
+      return false;
+    }
+    const LossEvidence& evidence = detectors_[size].evidence(loop);
+    if (size == kFull) {
+      const double expected = expected_loss(direction, now);
+      if (expected > 0) return evidence.returned_in_a_row() * expected < kLossesToRuleOut;
+      if (small_probes_explain(kFaintLoss)) return false;
+    }
+    return evidence.has_lost_lately() &&
+           (!is_marked(Condition::kGray) || evidence.may_have_failed());
+  });
 }
 
-bool CableMonitor::wants_full_probes(Instant now) const {
-  return !is_loss_of_any_size() &&
-         std::ranges::any_of(Loops::kDirections, [&](Direction direction) {
-           const double data_loss =
-               loses_data(direction, kFull, now) ? reports_[direction].evidence.loss() : 0;
-           // A cable whose other direction has failed always loses, so then only the detours tell.
-           const Loops::Kind loop = is_reverse_sound(direction) ? Loops::kCable : direction;
-           return !states_[direction].failed() &&
-                  (is_whole() || losses_[kFull].has_lost_lately()) &&
-                  losses_[kFull].may_fail(loop, data_loss, is_gray());
-         });
+ProbeRate CableMonitor::rate_of(Size size, Instant now) const {
+  // On a very slow link probes would be late, and spoil the measurement too.
+  if (meter_ && meter_->may_be_too_slow()) return ProbeRate::kNone;
+  if ((size == kSmall && small_owed_ > 0) || is_undecided(size, now)) return ProbeRate::kFast;
+  const bool is_watched =
+      full_owed_ > 0 || is_in(LinkPhase::kProbation) || is_in(LinkPhase::kConfirming);
+  return is_watched ? ProbeRate::kRoutine : ProbeRate::kNone;
 }
 
-CableMonitor::Haste CableMonitor::haste(Instant now) const {
-  const Haste loss = std::max(haste_of(kSmall, now), haste_of(kFull, now));
-  if (!rate_ || !rate_->has_probe(now)) return loss;
-  // A link that is merely slow stays in use, so there is no hurry to name it.
-  return rate_->may_be_crawling() ? Haste::kUrgent : std::max(loss, Haste::kRoutine);
+ProbeRate CableMonitor::rate(Instant now) const {
+  const ProbeRate for_loss = std::max(rate_of(kSmall, now), rate_of(kFull, now));
+  if (!meter_ || !meter_->has_probe(now)) return for_loss;
+  // A link that is merely slow stays in use, so there is no hurry to mark it.
+  return meter_->may_be_too_slow() ? ProbeRate::kFast : std::max(for_loss, ProbeRate::kRoutine);
 }
 
 int CableMonitor::small_per_full() const {
-  const bool is_on_probation = probation_since_ != kNever;
-  if (is_on_probation && (states_[0].spares_small_packets || states_[1].spares_small_packets)) {
-    return 1;
+  if (!is_in(LinkPhase::kProbation)) {
+    return detectors_[kSmall].has_met_burst() ? kSmallPerFullForBursts : kSmallPerFull;
   }
-  return is_on_probation || losses_[kSmall].has_met_burst() ? kSmallPerFullForBursts
-                                                            : kSmallPerFull;
+  const bool size_matters =
+      links_[0].state.spares_small_packets || links_[1].state.spares_small_packets;
+  return size_matters ? 1 : kSmallPerFullForBursts;
+}
+
+// Full-size probes are dear, so they take the control and the detours only after a loss.
+LossDetector::LoopSet CableMonitor::loops_for(Size size, Instant now) const {
+  LossDetector::LoopSet loops;
+  const LossDetector& detector = detectors_[size];
+  const bool is_searching = small_owed_ + full_owed_ > 0 || is_undecided(size, now);
+  for (const Direction direction : Loops::kDirections) {
+    const OneWay& link = links_[direction];
+    if (link.phase == LinkPhase::kProbation) {
+      loops.set(Loops::kCable);
+      if (reverse_of(direction).state.failed() && detector.evidence(Loops::kCable).has_lost()) {
+        loops.set(direction);
+      }
+    } else if (link.phase == LinkPhase::kConfirming ||
+               (link.phase != LinkPhase::kFailed && is_searching)) {
+      const Loops::Kind loop = telling_loop(direction);
+      loops.set(loop);
+      const bool is_wanted = size == kSmall || expected_loss(direction, now) > 0;
+      if (is_wanted || detector.evidence(loop).has_lost()) loops.set(Loops::kControl);
+      // While data is being lost only the other way, this direction's detours would waste probes.
+      const bool is_spared = link.reported.count() == 0 && expects_loss(now);
+      if (is_wanted || (detector.evidence(loop).has_lost_lately() && !is_spared))
+        loops.set(direction);
+    }
+  }
+  return loops;
 }
 
 Packet CableMonitor::next_probe(Instant now) {
   active_at_ = now;
-  const Haste small = haste_of(kSmall, now);
-  const Haste full = haste_of(kFull, now);
-  if (is_mid_train() || (rate_ && rate_->has_probe(now) && small < Haste::kUrgent)) {
-    return rate_->next_probe(self_, now);
+  if (is_mid_train() ||
+      (meter_ && meter_->has_probe(now) && (small_owed_ == 0 || meter_->may_be_too_slow()))) {
+    return meter_->next_probe(map_.self(), now);
   }
-  // Where small probes can settle it, they do so at a fraction of the cost.
-  // Only a full-size one can clear the link, though, so those are never left out for long.
-  const int along = full == Haste::kUrgent  ? 1
-                    : small == Haste::kSoon ? kSmallPerFullForBursts
-                                            : small_per_full();
-  const bool is_small = small == Haste::kUrgent || full == Haste::kNone ||
-                        (small != Haste::kNone && small_in_a_row_ < along);
-  small_in_a_row_ = is_small ? small_in_a_row_ + 1 : 0;
-  const Size size = is_small ? kSmall : kFull;
-  if (!is_small && full == Haste::kRoutine) credit_ = std::max(credit_ - 1, 0);
-  screening_ = std::max(screening_ - is_small, 0);
-  Packet probe = losses_[size].next_probe(self_, now);
+  // Only a full-size probe can clear a link, so those are never left out for long.
+  const int along = rate_of(kFull, now) == ProbeRate::kFast    ? 1
+                    : rate_of(kSmall, now) == ProbeRate::kFast ? kSmallPerFullForBursts
+                                                               : small_per_full();
+  const bool is_expected = along == 1 && expects_loss(now);
+  const bool small_go_first = small_owed_ > 0 && (!is_expected || is_in(LinkPhase::kConfirming));
+  const Size size = small_go_first || small_in_a_row_ < along ? kSmall : kFull;
+  // Detours on which even small probes are lost say nothing of this cable, so more must be tried.
+  const bool is_narrow =
+      size == kFull && detectors_[kSmall].set_aside_among(kToLocate) < kToLocate - 1;
+  const int detours = !is_narrow ? 2 * kDetoursToFail : is_expected ? kToLocate : kDetoursToFail;
+  Packet probe = detectors_[size].next_probe(loops_for(size, now), detours, map_.self(), now);
   probe.sent_at = Timestamp::of(now);
+  small_in_a_row_ = size == kSmall ? small_in_a_row_ + 1 : 0;
+  int& owed = size == kSmall ? small_owed_ : full_owed_;
+  owed = std::max(owed - 1, 0);
   return probe;
 }
 
 void CableMonitor::probe_returned(const Packet& probe, Instant arrived_at, Instant now) {
-  if (rate_ && rate_->id() == probe.stream_id) {
-    return rate_->probe_returned(probe.offset, arrived_at, now);
+  if (meter_ && meter_->id() == probe.stream_id) {
+    return meter_->probe_returned(probe.offset, arrived_at, now);
   }
-  const auto test = std::ranges::find(losses_, probe.stream_id, &LossDetector::id);
-  if (test == losses_.end() || test->probe_returned(probe.offset, now)) return;
-  // Slowness is not loss. The test starts again, and waits longer.
+  const auto detector = std::ranges::find(detectors_, probe.stream_id, &LossDetector::id);
+  if (detector == detectors_.end() || detector->probe_returned(probe.offset, now)) return;
+  // Slowness is not loss. The count starts again, and probes are given longer.
   lateness_ = std::clamp(Timestamp::of(now).since(probe.sent_at), lateness_,
-                         std::max(lateness_, 2 * timing_.probe_patience));
-  if (probation_failed_at_ > now - timing_.probe_patience) probation_since_ = now;
+                         std::max(2 * lateness_, 2 * timing_.probe_patience));
   restart(now);
 }
 
 double CableMonitor::in_flight() const {
   const double small =
       std::max(0.125, static_cast<double>(kHeaderBytes) / (kHeaderBytes + settings_.slot_bytes()));
-  return static_cast<double>(losses_[kSmall].in_flight()) * small +
-         static_cast<double>(losses_[kFull].in_flight());
+  return static_cast<double>(detectors_[kSmall].in_flight()) * small +
+         static_cast<double>(detectors_[kFull].in_flight());
 }
 
 Instant CableMonitor::deadline(Instant now) const {
   const Instant oldest =
-      std::min(losses_[kSmall].oldest_sent_at(), losses_[kFull].oldest_sent_at());
-  const Instant train = rate_ && !rate_->has_probe(now) ? rate_->deadline() : kNever;
-  return std::min({losses_stand_at_, train, oldest == kNever ? kNever : oldest + overdue_after()});
-}
-
-void CableMonitor::expire(Instant now) {
-  const bool had_lost = losses_[kFull].lost_in_all() > 0;
-  for (LossDetector& test : losses_) test.count(now - overdue_after(), now);
-  if (!had_lost && losses_[kFull].lost_in_all() > 0 && is_whole()) {
-    screening_ = kScreeningProbesForSize;
-  }
-  // Several in a row, with no small one among them, leave no doubt that size matters.
-  if (losses_[kFull].has_met_burst() && losses_[kSmall].lost_in_all() == 0 &&
-      losses_stand_at_ == kNever) {
-    screening_ = 0;
-  }
-  // What was lost while this host was itself cut off would outweigh all later evidence.
-  if (std::ranges::any_of(losses_, &LossDetector::has_outlived_outage)) restart(now);
-  if (rate_) rate_->expire(now);
-  for (const Direction direction : Loops::kDirections) weigh_data(direction, 0, now);
-  if (suspected_at_ < now - kRoundTripsOfCredit * timing_.round_trip) {
-    credit_ = std::min(credit_, kLeastFullProbes);
-  }
+      std::min(detectors_[kSmall].oldest_sent_at(), detectors_[kFull].oldest_sent_at());
+  const Instant train = meter_ && !meter_->has_probe(now) ? meter_->deadline() : kNever;
+  return std::min({confirmed_at(), train, oldest == kNever ? kNever : oldest + overdue_after()});
 }
 
 bool CableMonitor::is_over(Instant now) const {
-  const int remembered = reports_[0].count + reports_[1].count > 0 ? kRoundTripsRemembered
-                                                                   : kRoundTripsBetweenRateTests;
-  return now > active_at_ + remembered * timing_.round_trip && haste(now) == Haste::kNone &&
+  // On a link that delays packets, each probation would otherwise fail before it had learnt to
+  // wait.
+  const int remembered =
+      is_in(LinkPhase::kSuspect) || lateness_ > 0s ? kMemory : kBetweenMeasurements;
+  return now > active_at_ + remembered * timing_.round_trip && rate(now) == ProbeRate::kNone &&
          deadline(now) == kNever;
 }
 
+bool CableMonitor::has_cleared(Link link, Instant time) const {
+  return detectors_[kFull].crossed_at(direction_of(link)) >= time && !is_control_troubled();
+}
+
+bool CableMonitor::is_control_troubled() const {
+  return std::ranges::any_of(detectors_, [](const LossDetector& detector) {
+    return detector.evidence(Loops::kControl).is_troubled();
+  });
+}
+
+// Three things must be shown: that the loss is heavy, that it is this cable's and not the prober's
+// own, and that it is in this direction.
+bool CableMonitor::has_failed(Direction direction, Size size, Instant now) const {
+  // Only small probes are many enough to tell 0.3% each way from a failure.
+  if (size == kFull && small_probes_explain(kFaintLoss)) return false;
+  const LossDetector& detector = detectors_[size];
+  const Instant fresh = now - kFreshness * timing_.round_trip;
+  const bool is_expected =
+      loops_.has_detours() &&
+      (size == kFull ? expected_loss(direction, now)
+                     : links_[direction].reported.heavy_share(patience(), timing_, now)) > 0;
+  const int excess = (is_expected ? kToLocate : kExcessToFail) * (size == kSmall ? 2 : 1);
+
+  // Detours cross other cables too and overstate the loss, so the cable's own loop tells if it can.
+  const Loops::Kind loop =
+      reverse_of(direction).state.failed() && loops_.has_detours() ? direction : Loops::kCable;
+  const LossEvidence& evidence = detector.evidence(loop);
+  if (!(is_expected ? evidence.may_have_failed() : evidence.has_failed()) ||
+      evidence.lost_at() <= fresh || detector.excess(loop) < excess) {
+    return false;
+  }
+  const LossEvidence& detours = detector.evidence(direction);
+  return !loops_.has_detours() ||
+         (detector.all_lost_at(direction) > fresh && detector.excess(direction) > 0 &&
+          (is_expected ? detours.is_troubled() : detours.has_failed()));
+}
+
+bool CableMonitor::is_gray(Direction direction, Size size, Instant now) const {
+  const auto is_mild = [](const LossDetector& detector) {
+    return detector.sent() >= kLongRun && detector.loss() <= detector.break_even() &&
+           !detector.evidence(Loops::kCable).is_troubled();
+  };
+  const OneWay& link = links_[direction];
+  // Marking a link gray reduces its probing, so never mark one that loses in bursts: the probes
+  // would then miss its next. Probes see too few losses to tell the direction, so reports do.
+  if (link.state.condition != Condition::kHealthy || !is_whole() ||
+      2 * link.reported.count() < reverse_of(direction).reported.count() ||
+      detectors_[kSmall].has_met_burst() || !is_mild(detectors_[kSmall]) ||
+      !(is_mild(detectors_[kFull]) ||
+        (small_probes_explain(kFaintLoss) && detectors_[kFull].sent() >= kLongRun / 5))) {
+    return false;
+  }
+  const LossDetector& detector = detectors_[size];
+  // Data lost to or from many other leaves points to this link and not to theirs, so the more there
+  // are, the fewer probes must be lost, down to a single one.
+  const int enough = std::clamp<int>(map_.leaves() - 1, kFarLeavesForGray - 1, kFarLeavesForGray);
+  const int missing = std::max<int>(enough - link.reported.far_leaves(), 0);
+  const int excess = detector.evidence(Loops::kControl).has_lost()
+                         ? kExcessForGray
+                         : std::min(missing * kExcessForGray / 2, kExcessForGray);
+  return detector.evidence(Loops::kCable).lost_at() > now - kFreshness * timing_.round_trip &&
+         detector.excess(Loops::kCable) >= excess;
+}
+
 std::optional<LinkState> CableMonitor::find_loss(Direction direction, Instant now) const {
-  if (states_[direction].failed()) return std::nullopt;
-  LinkState state{.link = link_of(direction)};
-  const bool is_most_reported =
-      2 * reports_[direction].count >= reports_[Loops::reverse_of(direction)].count;
-  // A name ends the close watch, which a link that loses in bursts must have until it fails.
-  const bool may_name =
-      is_most_reported && !losses_[kSmall].has_met_burst() &&
-      states_[direction].condition == Condition::kHealthy && is_whole() &&
-      losses_[kSmall].is_mild() &&
-      (losses_[kFull].is_mild() ||
-       (is_loss_of_any_size() && losses_[kFull].sent_in_all() >= kFullProbesBeforeNaming));
-  // In the midst of a burst a link looks dead, and would get too short a probation.
-  const bool is_bursty = losses_[kSmall].has_outlived_burst();
-  for (const LossDetector& test : losses_) {
-    double loss = 0;
-    const bool needs_only_locating = loses_data(direction, test.length() > 0 ? kFull : kSmall, now);
-    if (test.has_failed(direction, is_reverse_sound(direction), needs_only_locating, now)) {
-      loss = is_bursty ? std::min(test.loss_in_all(), kMostLossInBursts) : test.loss(direction);
+  if (links_[direction].state.failed()) return std::nullopt;
+  for (const Size size : {kSmall, kFull}) {
+    const LossDetector& detector = detectors_[size];
+    const LossEvidence& evidence =
+        detector.evidence(loops_.has_detours() ? direction : Loops::kCable);
+    LinkState state{.link = links_[direction].state.link, .spares_small_packets = size == kFull};
+    double loss = detector.loss();
+    if (has_failed(direction, size, now)) {
+      loss = evidence.lost_in_a_row() >= kLossesInABlackhole ? 1 : std::min(evidence.loss(), 0.99);
       state.condition = loss == 1 ? Condition::kBlackholed : Condition::kLossy;
-    } else if (may_name &&
-               test.is_gray(reports_[direction].far_leaves.size() >= witnesses_of_gray_)) {
-      loss = test.loss_in_all();
+    } else if (is_gray(direction, size, now)) {
       state.condition = Condition::kGray;
     } else {
       continue;
     }
     state.loss_in_ten_thousand = static_cast<uint16_t>(std::ceil(loss * 10'000));
-    state.spares_small_packets = test.length() > 0 && !is_bursty;
     return state;
   }
   return std::nullopt;
 }
 
 std::optional<LinkState> CableMonitor::find_rate(Direction direction) const {
-  const double share = rate_ ? rate_->share(direction).value_or(1) : 1;
+  const double share = meter_ ? meter_->share(direction).value_or(1) : 1;
   const Condition condition = share < kTooSlowBelow ? Condition::kTooSlow : Condition::kSlow;
-  if (share == 1 || condition <= states_[direction].condition) return std::nullopt;
-  return LinkState{.link = link_of(direction),
+  if (share == 1 || condition <= links_[direction].state.condition) return std::nullopt;
+  return LinkState{.link = links_[direction].state.link,
                    .condition = condition,
                    .rate_in_percent = static_cast<uint8_t>(std::lround(100 * share))};
 }
 
-bool CableMonitor::may_recover(Direction direction) const {
-  const Condition condition = states_[direction].condition;
-  if (condition == Condition::kHealthy || states_[direction].is_slow_host_cable()) return false;
-  if (was_slow(states_[direction]) && rate_ && rate_->is_over() &&
-      rate_->share(direction).value_or(0) < (is_failure(condition) ? kTooSlowBelow : 1)) {
-    return false;
+// Probes are given up early, to keep them moving, so a verdict waits for any that were only late.
+// Unless later ones have come through, a switch that is a process may merely be stalled. So may the
+// host's kernel, which only the control would show, and a host's own cable has none.
+Instant CableMonitor::confirmed_at() const {
+  Instant latest = Instant::min();
+  for (const Direction direction : Loops::kDirections) {
+    const OneWay& link = links_[direction];
+    if (link.phase != LinkPhase::kConfirming) continue;
+    const bool is_flowing = detectors_[kSmall].crossed_at(direction) >= link.since;
+    const Duration stall =
+        std::max(settings_.stall_allowance, up_.touches_host() ? timing_.host_stall : 0s);
+    latest = std::max(latest, link.since + patience() - timing_.probe_return + lateness_ +
+                                  (is_flowing ? 0s : stall));
   }
-  return std::ranges::none_of(losses_, [&](const LossDetector& test) {
-    return condition == Condition::kGray ? test.lost_in_all() > 0
-                                         : test.is_troubled(direction, is_reverse_sound(direction));
+  return latest == Instant::min() ? kNever : latest;
+}
+
+bool CableMonitor::has_relapsed(Direction direction) const {
+  const LinkState& state = links_[direction].state;
+  if (is_slow(state) && meter_ && meter_->is_over() &&
+      meter_->share(direction).value_or(0) < (state.failed() ? kTooSlowBelow : 1)) {
+    return true;
+  }
+  return std::ranges::any_of(detectors_, [&](const LossDetector& detector) {
+    const LossEvidence& cable = detector.evidence(Loops::kCable);
+    if (state.condition == Condition::kGray) return cable.has_lost();
+    return cable.is_troubled() && (telling_loop(direction) == Loops::kCable ||
+                                   detector.all_lost_at(direction) != Instant::min());
   });
 }
 
 bool CableMonitor::has_recovered(Direction direction, Instant now) const {
-  const LinkState& state = states_[direction];
-  const LossDetector& decisive = losses_[state.spares_small_packets ? kFull : kSmall];
-  const bool is_short = was_spine_out_ && state.relapses == 0 &&
-                        state.condition == Condition::kBlackholed && !state.spares_small_packets;
-  const Duration probation = timing_.probation(state) / (is_short ? kShorteningForASpine : 1);
-  return decisive.is_sound_since(direction, now - probation) &&
-         losses_[kFull].crossed_at(direction) >= probation_since_ && (!rate_ || rate_->is_over());
+  const OneWay& link = links_[direction];
+  const LossDetector& detector = detectors_[link.state.spares_small_packets ? kFull : kSmall];
+  return (detector.evidence(Loops::kCable).is_sound() || detector.evidence(direction).is_sound()) &&
+         detectors_[kFull].crossed_at(direction) >= link.since && (!meter_ || meter_->is_over()) &&
+         now >= link.since + map_.probation(link.state, timing_, link.since);
 }
 
-// Probes are given up early, to keep the test moving. So a verdict waits for any that were only
-// late, and waits anew if the second direction joins the first.
-bool CableMonitor::have_losses_stood(size_t directions, Instant now) {
-  if (losses_stand_at_ == kNever || directions > directions_waiting_) {
-    directions_waiting_ = directions;
-    screening_ = kScreeningProbes;  // They show whether it was only a burst.
-    const bool is_flowing = std::ranges::all_of(losses_, &LossDetector::is_flowing);
-    losses_stand_at_ = now + timing_.probe_patience - timing_.probe_return + lateness_ -
-                       (is_flowing ? settings_.stall_allowance : 0s);
+void CableMonitor::count_probes(Instant now) {
+  const bool had_lost_full = detectors_[kFull].lost() > 0;
+  for (LossDetector& detector : detectors_) {
+    detector.count(now - overdue_after(), now);
+    for (const Direction direction : Loops::kDirections) {
+      if (links_[direction].phase != LinkPhase::kProbation &&
+          detector.evidence(telling_loop(direction)).lost_at() == now) {
+        apply(direction, LinkEvent::kLoss, now);
+      }
+    }
   }
-  if (now < losses_stand_at_) return false;
-  // With no control, one moment's overflow of a queue or a socket could convict a host's cable.
-  if (!up_.touches_host() || std::exchange(is_second_opinion_, true)) return true;
-  restart(now);
-  return false;
+  // Whether small ones are lost too decides which size is worth hurrying.
+  if (!had_lost_full && detectors_[kFull].lost() > 0 && is_whole()) small_owed_ = kSmallForLoss;
 }
 
-std::vector<LinkState> CableMonitor::take_findings(Instant now) {
+std::vector<LinkState> CableMonitor::judge_losses(Instant now) {
   std::vector<LinkState> findings;
   for (const Direction direction : Loops::kDirections) {
-    if (const auto found = find_loss(direction, now)) findings.push_back(*found);
+    const std::optional<LinkState> found = find_loss(direction, now);
+    if (found) findings.push_back(*found);
+    // These show whether it was only a burst, or the prober's own cable.
+    if (found && links_[direction].phase != LinkPhase::kConfirming)
+      small_owed_ = kSmallForBlackhole;
+    apply(direction, found ? LinkEvent::kEvidence : LinkEvent::kRetracted, now);
   }
-  if (!findings.empty()) {
-    return have_losses_stood(findings.size(), now) ? findings : std::vector<LinkState>();
-  }
-  losses_stand_at_ = kNever;
+  if (now < confirmed_at()) findings.clear();
+  return findings;
+}
 
-  // Any finding ends the test, so a link that has passed its probation waits for the other.
+// A recovery ends the monitor, so a link that has passed its probation waits for the other.
+std::vector<LinkState> CableMonitor::judge_probation(Instant now) {
   std::vector<LinkState> recovered;
-  size_t on_probation = 0;
+  for (const Direction direction : Loops::kDirections) {
+    const OneWay& link = links_[direction];
+    if (link.phase != LinkPhase::kProbation) continue;
+    if (has_relapsed(direction)) {
+      apply(direction, link.state.failed() ? LinkEvent::kFailure : LinkEvent::kLoss, now);
+    } else if (has_recovered(direction, now)) {
+      recovered.push_back({.link = link.state.link});
+    }
+  }
+  if (std::ssize(recovered) < std::ranges::count(links_, LinkPhase::kProbation, &OneWay::phase)) {
+    return {};
+  }
+  for (const LinkState& state : recovered) apply(direction_of(state.link), LinkEvent::kPassed, now);
+  return recovered;
+}
+
+std::vector<LinkState> CableMonitor::advance(Instant now) {
+  count_probes(now);
+  if (meter_) meter_->expire(now);
+  if (lost_at_ < now - kLongestWatch * timing_.round_trip) full_owed_ = std::min(full_owed_, 1);
+  // What an old fault lost must not count against the link for ever.
+  if (lost_at_ < now - kMemory * timing_.round_trip && is_in(LinkPhase::kSuspect) &&
+      !is_in(LinkPhase::kProbation)) {
+    for (const Direction direction : Loops::kDirections) {
+      apply(direction, LinkEvent::kQuiet, now);
+      links_[direction].reported = {};
+    }
+    restart(now);
+  }
+
+  std::vector<LinkState> findings = judge_losses(now);
+  if (is_in(LinkPhase::kConfirming)) return findings;
   for (const Direction direction : Loops::kDirections) {
     if (const auto found = find_rate(direction)) findings.push_back(*found);
-    if (probation_since_ == kNever || !may_recover(direction)) continue;
-    ++on_probation;
-    if (has_recovered(direction, now)) recovered.push_back({.link = link_of(direction)});
   }
-  if (on_probation == 0 && std::exchange(probation_since_, kNever) != kNever) {
-    probation_failed_at_ = now;
-  }
-  return findings.empty() && recovered.size() == on_probation ? recovered : findings;
+  return findings.empty() ? judge_probation(now) : findings;
 }
 
 }  // namespace weft

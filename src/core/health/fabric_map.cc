@@ -13,6 +13,12 @@ constexpr size_t kMostLinksNamed = 4;
 // Enough that faults elsewhere are unlikely to spoil them all.
 constexpr size_t kMostDetours = 36;
 
+// A probation lasts long enough to meet a cable's next flap. So many cables do not flap together,
+// so a spine that has been out for the first time need wait only for the probes.
+constexpr size_t kCablesOfADeadSpine = 8;
+constexpr size_t kFewestOfADeadSpine = 3;  // In a fabric that has no more.
+constexpr int kShorteningForASpine = 16;
+
 }  // namespace
 
 void FabricMap::install(const PathSet& paths) {
@@ -39,12 +45,20 @@ HostId FabricMap::prober_of(Link link, int turn) const {
   return hosts.empty() ? self_ : hosts[(other.index() + turn) % hosts.size()];
 }
 
-int FabricMap::leaves_cut_from(NodeId spine) const {
-  int cut = 0;
-  for (size_t leaf = 0; leaf < leaves(); ++leaf) {
-    cut += links_.condition_of({NodeId::leaf(leaf), spine}) == Condition::kBlackholed;
+Duration FabricMap::probation(const LinkState& state, const Timing& timing, Instant start) const {
+  const Duration usual = timing.probation(state);
+  if (state.condition != Condition::kBlackholed || state.relapses > 0 ||
+      state.spares_small_packets) {
+    return usual;
   }
-  return cut;
+  const NodeId spine = state.link.to.is_leaf() ? state.link.from : state.link.to;
+  size_t cables = 0;
+  for (size_t leaf = 0; leaf < leaves(); ++leaf) {
+    cables += links_.was_failed_since({NodeId::leaf(leaf), spine}, start - usual);
+  }
+  const bool was_spine_out =
+      cables >= std::clamp(leaves(), kFewestOfADeadSpine, kCablesOfADeadSpine);
+  return was_spine_out ? usual / kShorteningForASpine : usual;
 }
 
 std::optional<Link> FabricMap::own_cable_of(Link link) const {
@@ -62,27 +76,36 @@ Loops FabricMap::loops_through(Link up) const {
 }
 
 // Those over links that are believed to work come first. The others follow, as labels can be wrong.
+// Neighbours in the list differ in both leaf and spine, so that one fault elsewhere spoils few.
 std::vector<SegmentList> FabricMap::detours(Link up, bool goes_up) const {
-  std::vector<std::pair<NodeId, NodeId>> turns;  // A far leaf, and another spine.
+  std::vector<std::vector<const Path*>> others;  // To each leaf that this cable reaches.
   for (const std::vector<Path>& paths : paths_->to_leaf) {
-    if (std::ranges::find(paths, up, &Path::uplink) == paths.end()) continue;
+    if (paths.size() < 2 || std::ranges::find(paths, up, &Path::uplink) == paths.end()) continue;
+    others.emplace_back();
     for (const Path& path : paths) {
-      if (path.uplink() != up) turns.emplace_back(path.switches[2], path.switches[1]);
+      if (path.uplink() != up) others.back().push_back(&path);
     }
   }
   std::vector<SegmentList> sound;
-  std::vector<SegmentList> doubtful;
-  for (size_t left = turns.size(); left > 0 && sound.size() < kMostDetours; --left) {
-    std::swap(turns[left - 1], turns[random_.below(left)]);
-    const auto [far, other] = turns[left - 1];
-    const auto [out, home] = goes_up ? std::pair(up.to, other) : std::pair(other, up.to);
-    const bool is_sound = !links_.has_failed(Link{out, far}) &&
-                          !links_.has_failed(Link{far, home}) &&
-                          !links_.has_failed(goes_up ? Link{home, up.from} : Link{up.from, out});
-    (is_sound ? sound : doubtful).push_back({{up.from, out, far, home, up.from, self()}});
+  std::vector<SegmentList> failed;
+  const uint64_t first_leaf = random_.below(leaves());
+  const uint64_t first_spine = random_.below(uplinks_.size());
+  for (size_t round = 0; round < uplinks_.size(); ++round) {
+    for (size_t step = 0; step < others.size() && sound.size() < kMostDetours; ++step) {
+      const std::vector<const Path*>& paths = others[(first_leaf + step) % others.size()];
+      if (round >= paths.size()) continue;
+      const Path& path = *paths[(first_spine + round + step) % paths.size()];
+      const NodeId far = path.switches[2];
+      const NodeId other = path.switches[1];
+      const auto [out, home] = goes_up ? std::pair(up.to, other) : std::pair(other, up.to);
+      const bool is_sound = !links_.has_failed(Link{out, far}) &&
+                            !links_.has_failed(Link{far, home}) &&
+                            !links_.has_failed(goes_up ? Link{home, up.from} : Link{up.from, out});
+      (is_sound ? sound : failed).push_back({{up.from, out, far, home, up.from, self()}});
+    }
   }
-  doubtful.resize(std::min(doubtful.size(), kMostDetours - sound.size()));
-  sound.insert(sound.end(), doubtful.begin(), doubtful.end());
+  failed.resize(std::min(failed.size(), kMostDetours - sound.size()));
+  sound.insert(sound.end(), failed.begin(), failed.end());
   return sound;
 }
 

@@ -29,6 +29,7 @@ struct Loops {
 
   // By kind. There may be no detours, and a host's own cable has no control either.
   std::array<std::vector<SegmentList>, kKinds> routes;
+  bool has_detours() const { return !routes[kUp].empty(); }
 };
 
 // The fabric as one host's path set shows it, and the way to any other host for small messages.
@@ -62,8 +63,8 @@ class FabricMap {
   // it is tested once and the work is spread over the leaf.
   HostId prober_of(Link link, int turn) const;
 
-  // How many leaves are held to have no way up to this spine.
-  int leaves_cut_from(NodeId spine) const;
+  // For how long a failed or marked link must be probed, if that begins at `start`.
+  Duration probation(const LinkState& state, const Timing& timing, Instant start) const;
 
   // The upward direction of a link's cable, if this host can test it.
   std::optional<Link> own_cable_of(Link link) const;

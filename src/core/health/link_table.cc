@@ -30,6 +30,12 @@ bool LinkTable::has_failed(const Path& path) const {
          std::ranges::any_of(path.links(), [this](Link link) { return has_failed(link); });
 }
 
+bool LinkTable::was_failed_since(Link link, Instant time) const {
+  const auto found = entries_.find(link);
+  return found != entries_.end() &&
+         (found->second.state.failed() || found->second.returned_at > time);
+}
+
 LinkState LinkTable::judge(LinkState finding, Instant now) {
   const Entry& last = entries_[finding.link];
   // Tables are lost when all hosts restart, so a count alone would start again, and lose to older

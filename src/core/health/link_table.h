@@ -13,7 +13,7 @@
 
 namespace weft {
 
-// One host's view of every link that has ever been failed or named.
+// One host's view of every link that has ever been failed or marked.
 class LinkTable {
  public:
   LinkTable(const Timing& timing, NodeId self, Observer& observer, Calendar calendar = {})
@@ -26,6 +26,9 @@ class LinkTable {
 
   // When the link's state last changed here. It must have.
   Instant changed_at(Link link) const { return entries_.at(link).changed_at; }
+
+  // Whether it is failed, or came back into use after `time`.
+  bool was_failed_since(Link link, Instant time) const;
 
   // Records this host's own finding, and returns it with its version, relapses and prober.
   LinkState judge(LinkState finding, Instant now);

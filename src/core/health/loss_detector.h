@@ -1,8 +1,9 @@
 #pragma once
 
 #include <array>
+#include <bit>
+#include <bitset>
 #include <set>
-#include <vector>
 
 #include "core/base/ring.h"
 #include "core/health/fabric_map.h"
@@ -10,22 +11,22 @@
 
 namespace weft {
 
-// A stream of probes of one size, taking a cable's loops in turn, and what their fates show.
-// Probes travel in the priority class, where data does not reach, so a loss among short delays is a
-// fault.
+// A stream of probes of one size round a cable's loops, and what their fates show. Probes travel in
+// the priority class, where data cannot crowd them out, so a lost one means a fault.
 class LossDetector {
  public:
   using Direction = Loops::Kind;
+  using LoopSet = std::bitset<Loops::kKinds>;
 
-  // A thrifty test sends probes round the control and the detours only after a loss.
-  LossDetector(const Loops& loops, const Timing& timing, int length, bool is_thrifty, uint64_t id,
-               Instant now);
+  LossDetector(const Loops& loops, int length, uint64_t id);
 
   uint64_t id() const { return id_; }
-  int length() const { return length_; }
   size_t in_flight() const { return in_flight_; }
+  double break_even() const { return length_ > 0 ? LossEvidence::kQuick : LossEvidence::kStrict; }
 
-  Packet next_probe(NodeId self, Instant now);
+  // Takes the `wanted` loops in turn, by no more than their first so many routes. The cable's own
+  // loop serves if none of them has any.
+  Packet next_probe(LoopSet wanted, size_t routes, NodeId self, Instant now);
 
   // Returns false if the probe had been counted as lost: the evidence is then worthless.
   bool probe_returned(uint64_t number, Instant now);
@@ -34,76 +35,56 @@ class LossDetector {
   void count(Instant overdue, Instant now);
   Instant oldest_sent_at() const { return probes_.empty() ? kNever : probes_.front().sent_at; }
 
-  // Worth probing in haste.
-  bool is_alarming(Direction direction, bool reverse_is_sound) const;
+  const LossEvidence& evidence(Loops::Kind loop) const { return loops_[loop].evidence; }
+  void forget(Loops::Kind loop) { loops_[loop] = {.evidence = LossEvidence(break_even())}; }
 
-  // With `loses_data`, how much is lost is known already, and probes need only show where.
-  bool has_failed(Direction direction, bool reverse_is_sound, bool loses_data, Instant now) const;
+  // By how many probes a loop has lost more than the prober's own cable can explain.
+  int excess(Loops::Kind loop) const { return loops_[loop].excess; }
 
-  // Loses probes, at whatever rate. `has_witnesses` says that lost data points to this cable alone.
-  bool is_gray(bool has_witnesses) const;
+  // A detour crosses other cables too, so its losses say little until each of several detours that
+  // share only this direction has lost. This is when that last happened.
+  Instant all_lost_at(Direction direction) const { return loops_[direction].all_lost_at; }
 
-  // For a probation. The first is proof that it loses too much to come back.
-  bool is_troubled(Direction direction, bool reverse_is_sound) const;
-  bool is_sound_since(Direction direction, Instant time) const;
+  // How many of the first so many detours have lost since then.
+  int set_aside_among(int first) const {
+    const uint64_t either = loops_[Loops::kUp].set_aside | loops_[Loops::kDown].set_aside;
+    return std::popcount(either & ((uint64_t{1} << first) - 1));
+  }
 
   // When the latest probe left that is known to have crossed this direction.
   Instant crossed_at(Direction direction) const {
-    return std::max(returned_sent_at_[direction], returned_sent_at_[Loops::kCable]);
+    return std::max(loops_[direction].returned_sent_at, loops_[Loops::kCable].returned_sent_at);
   }
 
-  // Whether the cable is carrying probes, so that no switch on it can merely be stalled.
-  bool is_flowing() const { return evidence_[Loops::kCable].lost_in_a_row() == 0; }
-  // Whether a loop has lately lost enough that more probes could well convict the cable, or not yet
-  // carried enough to rule out `data_loss`.
-  bool may_fail(Loops::Kind loop, double data_loss, bool is_known_gray) const;
-  // Whether it has carried many probes, and lost too few to fail.
-  bool is_mild() const;
-  // Whether this cable loses so often that `other`, a test with larger probes, shows nothing new.
-  bool accounts_for(const LossDetector& other) const;
-  bool has_lost_lately() const { return evidence_[Loops::kCable].has_lost_lately(); }
+  // These are of the cable's own loop, since the detector was made.
+  int sent() const { return sent_; }
+  int lost() const { return lost_; }
+  double loss() const { return lost_ / std::max<double>(sent_, 1); }
   bool has_met_burst() const { return has_met_burst_; }
-  bool has_outlived_burst() const { return has_outlived_burst_; }
-  // Whether the control has lost everything for a time, and has since been returning again.
-  bool has_outlived_outage() const;
-  bool is_control_alarming() const { return evidence_[Loops::kControl].is_troubled(); }
-  int sent_in_all() const { return sent_in_all_; }
-  int lost_in_all() const { return lost_in_all_; }
-  double loss_in_all() const { return static_cast<double>(lost_in_all_) / sent_in_all_; }
-  double loss(Direction direction) const;
 
  private:
   struct Probe {
     Instant sent_at;
     Loops::Kind loop;
     uint8_t route;
-    bool has_control = false;  // Whether the control was being probed alongside.
+    uint8_t routes;    // That it was chosen from.
+    bool has_control;  // Whether the control was being probed alongside.
     bool has_returned = false;
   };
 
-  // A detour crosses other cables too. One that loses is set aside, so probes gather on any that is
-  // sound. Only when all have lost is it shown that the direction which they share is at fault.
-  struct Detours {
-    std::vector<uint8_t> unspoilt;
+  struct Loop {
+    LossEvidence evidence;
+    int excess = 0;
+    Instant returned_sent_at = Instant::min();
+    uint64_t set_aside = 0;  // A bit for each route that has lost since `all_lost_at`.
     size_t turn = 0;
     Instant all_lost_at = Instant::min();
   };
 
-  double break_even() const { return length_ > 0 ? LossEvidence::kQuick : LossEvidence::kStrict; }
-  bool is_in_use(Loops::Kind loop) const;
-  bool has_detours() const { return !loops_.routes[Loops::kUp].empty(); }
-  bool beats_control(int lost, int lost_by_control) const;
   void count(const Probe& probe, Instant now);
-  void count_detour(const Probe& probe, Instant now);
-  bool is_located(Direction direction, bool reverse_is_sound, Instant fresh) const;
-  bool has_lost_widely(Direction direction) const;
-  size_t detours_in_use(Direction direction) const;
-  void restore_detours(Direction direction);
 
-  const Loops& loops_;
-  const Timing& timing_;
+  const Loops& routes_;
   int length_;
-  bool is_thrifty_;
   uint64_t id_;
 
   Ring<Probe> probes_;  // Not yet counted. The first has the number `counted_`.
@@ -112,19 +93,10 @@ class LossDetector {
   std::set<uint64_t> given_up_;
   int turn_ = 0;
 
-  std::array<LossEvidence, Loops::kKinds> evidence_;
-  std::array<Instant, Loops::kKinds> returned_sent_at_;
-  std::array<Detours, 2> detours_;
-  int sent_in_all_ = 0;  // These two on the cable's own loop.
-  int lost_in_all_ = 0;
-  int lost_by_control_ = 0;
-  bool has_met_outage_ = false;
+  std::array<Loop, Loops::kKinds> loops_;
+  int sent_ = 0;
+  int lost_ = 0;
   bool has_met_burst_ = false;
-  bool has_outlived_burst_ = false;
-  Duration quickest_ = Duration::max();  // Of the returns on the cable's own loop.
-  Duration slowest_{};
-  uint64_t furthest_return_ = 0;            // Its number, on the cable's own loop.
-  Instant overflowed_at_ = Instant::min();  // When one last came through a full queue.
 };
 
 }  // namespace weft

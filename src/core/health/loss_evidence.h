@@ -17,50 +17,33 @@ class LossEvidence {
   static constexpr double kQuick = 0.0058;
   static constexpr double kStrict = 0.008;
 
-  LossEvidence() : LossEvidence(kQuick, {}) {}
-  LossEvidence(double break_even, Instant now)
-      : per_return_(-kPerLoss * break_even / (1 - break_even)), troubled_at_(now) {}
-
-  // For data, whose losses are reported in batches, and whose deliveries are only estimated.
-  void count_batch(int lost, double delivered) {
-    score_ = std::max(score_ + delivered * per_return_, 0.0);
-    sent_ = (score_ > 0 ? sent_ + delivered : 0) + lost;
-    lost_ = (score_ > 0 ? lost_ : 0) + lost;
-    score_ = std::min(score_ + lost * kPerLoss, kHighest);
-  }
+  explicit LossEvidence(double break_even)
+      : per_return_(-kPerLoss * break_even / (1 - break_even)) {}
+  LossEvidence() : LossEvidence(kQuick) {}
 
   void count(bool is_lost, Instant now) {
     const double step = is_lost ? kPerLoss : per_return_;
     score_ = std::clamp(score_ + step, 0.0, kHighest);
-    since_trouble_ += step;
+    total_ += step;
     sent_ = score_ > 0 ? sent_ + 1 : 0;
     lost_ = score_ > 0 ? lost_ + is_lost : 0;
     lost_in_a_row_ = is_lost ? lost_in_a_row_ + 1 : 0;
     returned_in_a_row_ = is_lost ? 0 : returned_in_a_row_ + 1;
-    if (!is_lost) return;
-    lost_at_ = now;
-    if (!is_troubled()) return;
-    troubled_at_ = now;
-    since_trouble_ = 0;
+    if (is_lost) lost_at_ = now;
   }
 
-  bool has_lost_lately() const {
-    return lost_at_ != Instant::min() && returned_in_a_row_ < kReturnsThatCalm;
-  }
+  bool has_lost() const { return lost_at_ != Instant::min(); }
+  bool has_lost_lately() const { return has_lost() && returned_in_a_row_ < kReturnsThatCalm; }
 
-  // Rising degrees of suspicion. A route starts between the first two.
-  bool is_in_doubt() const { return score_ > kAlarm / 2; }
-  bool is_alarming() const { return score_ > kAlarm && has_lost_lately(); }
+  // Rising degrees of proof.
   bool is_troubled() const { return score_ > kTrouble; }
+  bool may_have_failed() const { return score_ > kMayFail; }
   bool has_failed() const { return score_ > kFailure; }
 
-  // Whether it has had no trouble since `time`, and enough probes to be sure.
-  bool is_sound_since(Instant time) const {
-    return troubled_at_ <= time && since_trouble_ < kSound;
-  }
+  // Whether enough probes have returned to rule out a loss of 1%: 1,700, if none was lost.
+  bool is_sound() const { return total_ < kSound; }
 
-  // These count from when the sum last left zero.
-  int lost() const { return lost_; }
+  // Since the sum last left zero.
   double loss() const { return lost_ / std::max(sent_, 1.0); }
 
   int returned_in_a_row() const { return returned_in_a_row_; }
@@ -69,24 +52,23 @@ class LossEvidence {
 
  private:
   static constexpr double kPerLoss = 1.204;
-  static constexpr double kAlarm = 2;
+  static constexpr double kAtFirst = 2;
   static constexpr double kTrouble = 3.5;
+  static constexpr double kMayFail = 6;
   static constexpr double kFailure = 10.5;
   static constexpr double kHighest = 14;
   static constexpr double kSound = -12;
 
-  // The sum takes 1,700 probes to fall from its highest, long after a passing fault is plainly
-  // over.
+  // The sum takes 2,000 probes to fall from its highest, long after a passing fault is over.
   static constexpr int kReturnsThatCalm = 256;
 
   double per_return_;
-  double score_ = kAlarm;
-  double since_trouble_ = 0;
+  double score_ = kAtFirst;
+  double total_ = 0;  // The same sum, without its floor.
   double sent_ = 0;
   int lost_ = 0;
   int lost_in_a_row_ = 0;
   int returned_in_a_row_ = 0;
-  Instant troubled_at_;
   Instant lost_at_ = Instant::min();
 };
 

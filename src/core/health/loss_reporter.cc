@@ -15,8 +15,8 @@ constexpr int kAsksPerBackoff = 8;
 constexpr int kAsksPerProber = 24;
 constexpr int kMostAsks = 4 * kAsksPerProber;
 
-// A silent peer raises doubts without end, so after an answer the next waits this many asks' time.
-constexpr int kPausesBetweenDoubts = 10;
+// A silent peer causes delays without end, so after an answer the next waits this many asks' time.
+constexpr int kPausesBetweenDelays = 10;
 
 }  // namespace
 
@@ -31,18 +31,20 @@ void LossReporter::report(Sign sign, HostId peer, PathId path_id, bool outwards,
   links.push_back(map_.cable_of(self));
   links.push_back(map_.cable_of(peer).reversed());
   for (Link& link : links) link = outwards ? link : link.reversed();
-  // A link that is known to lose explains a loss, but need not be the only one at fault.
-  const auto is_known_to_lose = [this](Link link) {
-    return links_.has_failed(link) || links_.condition_of(link) == Condition::kGray;
-  };
-  const Sign for_others = std::ranges::any_of(links, is_known_to_lose) ? Sign::kDoubt : sign;
+  // A gray link need not be the only one at fault, so the others' probers still hear of the loss.
+  const auto is_gray = [this](Link link) { return links_.condition_of(link) == Condition::kGray; };
+  if (std::ranges::any_of(links, [this](Link link) { return links_.has_failed(link); })) {
+    sign = Sign::kDelay;
+  }
+  const Sign for_others =
+      std::ranges::any_of(links, is_gray) ? std::min(sign, Sign::kExplainedLoss) : sign;
 
   const NodeId own_leaf = NodeId::leaf(map_.own_leaf());
   const NodeId peers_leaf = NodeId::leaf(map_.leaf_of(peer));
   if (!suspects_host_cables(for_others, path_id)) links.resize(between_switches);
   for (const Link link : links) {
     const bool is_near = link.from == own_leaf || link.to == own_leaf;
-    inquire(link, is_known_to_lose(link) ? sign : for_others, is_near ? self : peer,
+    suspect(link, is_gray(link) ? sign : for_others, is_near ? self : peer,
             is_near ? peers_leaf : own_leaf, now);
   }
 }
@@ -50,88 +52,88 @@ void LossReporter::report(Sign sign, HostId peer, PathId path_id, bool outwards,
 // A host's cable loses packets on all paths alike.
 bool LossReporter::suspects_host_cables(Sign sign, PathId path) {
   if (path == kNoPath || ++signs_ % kSignsPerLongShot == 0) return true;
-  if (sign == Sign::kDoubt || std::ranges::count(last_lossy_paths_, path) > 0) return false;
+  if (sign != Sign::kLoss || std::ranges::count(last_lossy_paths_, path) > 0) return false;
   const bool is_third = last_lossy_paths_[0] != kNoPath;
   last_lossy_paths_ = {last_lossy_paths_[1], path};
   return is_third;
 }
 
-void LossReporter::inquire(Link link, Sign sign, HostId near_host, NodeId far_leaf, Instant now) {
+void LossReporter::suspect(Link link, Sign sign, HostId near_host, NodeId far_leaf, Instant now) {
   if (links_.has_failed(link)) return;
-  const auto [entry, is_new] = inquiries_.try_emplace(link);
-  Inquiry& inquiry = entry->second;
-  const bool was_cleared = std::exchange(inquiry.is_cleared, false);
-  if (is_new || (inquiry.is_only_doubt && sign == Sign::kLoss)) deadline_ = inquiry.due_at = now;
-  if (!is_new && !was_cleared && sign == Sign::kDoubt) return;
-  inquiry.trouble_at = now;
-  inquiry.is_only_doubt &= sign == Sign::kDoubt;
-  inquiry.new_losses += sign == Sign::kLoss && inquiry.new_losses < UINT8_MAX;
-  inquiry.far_leaf = far_leaf;
-  inquiry.near_host = near_host;
+  const auto [entry, is_new] = open_.try_emplace(link);
+  OpenReport& open = entry->second;
+  const bool was_cleared = std::exchange(open.is_cleared, false);
+  if (is_new || (open.worst == Sign::kDelay && sign != Sign::kDelay)) deadline_ = open.due_at = now;
+  if (!is_new && !was_cleared && sign == Sign::kDelay) return;
+  open.trouble_at = now;
+  open.worst = std::max(open.worst, sign);
+  open.new_losses += sign != Sign::kDelay && open.new_losses < UINT8_MAX;
+  open.far_leaf = far_leaf;
+  open.near_host = near_host;
 }
 
-void LossReporter::clear(Inquiry& inquiry, Instant now) const {
-  inquiry = {.is_cleared = true,
-             .due_at = now + kPausesBetweenDoubts * timing_.probe_return,
-             .turn = inquiry.turn};
+void LossReporter::clear(OpenReport& open, Instant now) const {
+  open = {.is_cleared = true,
+          .due_at = now + kPausesBetweenDelays * timing_.probe_return,
+          .turn = open.turn};
 }
 
-bool LossReporter::ask(Link link, Inquiry& inquiry, Instant now) {
-  if (inquiry.is_cleared) return false;
-  // A host on a slow cable has doubts about everybody, and must not fill the cable with them.
-  if (inquiry.is_only_doubt) {
-    if (now < next_doubt_at_) {
-      inquiry.due_at = next_doubt_at_ + scaled(timing_.probe_return, random_.unit());
+bool LossReporter::ask(Link link, OpenReport& open, Instant now) {
+  if (open.is_cleared) return false;
+  // A host on a slow cable finds everybody late, and must not fill the cable with saying so.
+  if (open.worst == Sign::kDelay) {
+    if (now < next_delay_at_) {
+      open.due_at = next_delay_at_ + scaled(timing_.probe_return, random_.unit());
       return true;
     }
-    next_doubt_at_ = now + timing_.probe_return;
+    next_delay_at_ = now + timing_.probe_return;
   }
-  if (inquiry.unanswered >= 2 || inquiry.asks % kAsksPerProber == kAsksPerProber - 1) {
-    ++inquiry.turn;
+  if (open.unanswered >= 2 || open.asks % kAsksPerProber == kAsksPerProber - 1) {
+    ++open.turn;
   }
-  const HostId prober = map_.prober_of(link, inquiry.turn);
+  const HostId prober = map_.prober_of(link, open.turn);
   // The prober's own cable would explain such a loss as well as the link does.
-  const bool is_witness = inquiry.near_host != prober;
+  const bool is_independent = open.near_host != prober;
   const auto losses =
-      std::max<uint8_t>(std::exchange(inquiry.new_losses, 0), inquiry.is_loss_unheard ? 1 : 0);
-  inquiry.is_loss_unheard = losses > 0;
-  const LossReport report{link, losses, is_witness ? inquiry.far_leaf : NodeId(),
-                          now - inquiry.trouble_at};
-  inquiry.due_at = now + timing_.probe_return * (1 + inquiry.asks / kAsksPerBackoff);
+      std::max<uint8_t>(std::exchange(open.new_losses, 0), open.is_loss_unheard ? 1 : 0);
+  open.is_loss_unheard = losses > 0;
+  const LossReport report{link, losses, is_independent ? open.far_leaf : NodeId(),
+                          now - open.trouble_at, open.worst == Sign::kExplainedLoss};
+  open.due_at = now + timing_.probe_return * (1 + open.asks / kAsksPerBackoff);
   if (prober == map_.self().index()) {
-    inquiry.unanswered = 0;
-    inquiry.is_loss_unheard = false;
-    if (prober_.suspect(report, now)) clear(inquiry, now);
+    open.unanswered = 0;
+    open.is_loss_unheard = false;
+    if (prober_.receive(report, now)) clear(open, now);
   } else {
     // After silence, labels are not trusted every time.
     const LeafId leaf = map_.leaf_of(prober);
-    const bool tries_any = inquiry.unanswered++ % 4 == 3;
+    const bool tries_any = open.unanswered++ % 4 == 3;
     map_.send(report.to_packet(), prober,
               tries_any ? map_.any_path_to(leaf) : map_.sound_path_to(leaf));
   }
-  return ++inquiry.asks < (link.touches_host() ? kAsksPerBackoff : kMostAsks);
+  return ++open.asks < (link.touches_host() ? kAsksPerBackoff : kMostAsks);
 }
 
 void LossReporter::receive_answer(Link link, bool is_cleared, Instant now) {
-  const auto found = inquiries_.find(link);
-  if (found == inquiries_.end()) return;
+  const auto found = open_.find(link);
+  if (found == open_.end()) return;
   found->second.unanswered = 0;
   found->second.is_loss_unheard = false;
   if (is_cleared && found->second.new_losses == 0) clear(found->second, now);
 }
 
 void LossReporter::link_changed(const LinkState& state) {
-  if (state.failed()) inquiries_.erase(state.link);
+  if (state.failed()) open_.erase(state.link);
 }
 
 void LossReporter::expire(Instant now) {
   if (now < deadline_) return;
   deadline_ = kNever;
-  for (auto next = inquiries_.begin(); next != inquiries_.end();) {
-    auto& [link, inquiry] = *next;
-    const bool goes_on = now < inquiry.due_at || ask(link, inquiry, now);
-    if (goes_on) deadline_ = std::min(deadline_, inquiry.due_at);
-    next = goes_on ? std::next(next) : inquiries_.erase(next);
+  for (auto next = open_.begin(); next != open_.end();) {
+    auto& [link, open] = *next;
+    const bool goes_on = now < open.due_at || ask(link, open, now);
+    if (goes_on) deadline_ = std::min(deadline_, open.due_at);
+    next = goes_on ? std::next(next) : open_.erase(next);
   }
 }
 

@@ -7,13 +7,14 @@
 
 namespace weft {
 
-// Turns one host's signs of trouble on a path into loss reports of the path's links, and pursues
+// Turns one host's signs of trouble on a path into reports about the path's links, and repeats
 // each until a prober has cleared the link or it has failed. It judges nothing itself.
 class LossReporter {
  public:
   enum class Sign : uint8_t {
-    kLoss,   // A packet has vanished, and congestion does not explain it.
-    kDoubt,  // One is late or unanswered, which more often has another cause.
+    kDelay,          // A packet is late or unanswered, which most often has another cause.
+    kExplainedLoss,  // One has vanished, on a path with another link that is known to be gray.
+    kLoss,           // One has vanished, and nothing explains it.
   };
 
   LossReporter(const Timing& timing, FabricMap& map, const LinkTable& links, Prober& prober,
@@ -31,15 +32,15 @@ class LossReporter {
   void expire(Instant now);
 
  private:
-  struct Inquiry {
+  struct OpenReport {
     Instant trouble_at;
-    bool is_only_doubt = true;
+    Sign worst = Sign::kDelay;
     uint8_t new_losses = 0;
     bool is_loss_unheard = false;  // One has been reported, perhaps to a dead host.
     NodeId far_leaf;
     HostId near_host = 0;  // The end of the troubled path that hangs on the link's leaf.
 
-    bool is_cleared = false;  // It is then kept until it is due, to hold further doubts back.
+    bool is_cleared = false;  // It is then kept until it is due, to hold further delays back.
     Instant due_at;
     int asks = 0;
     int unanswered = 0;
@@ -47,12 +48,12 @@ class LossReporter {
   };
 
   bool suspects_host_cables(Sign sign, PathId path);
-  void inquire(Link link, Sign sign, HostId near_host, NodeId far_leaf, Instant now);
+  void suspect(Link link, Sign sign, HostId near_host, NodeId far_leaf, Instant now);
 
-  void clear(Inquiry& inquiry, Instant now) const;
+  void clear(OpenReport& open, Instant now) const;
 
-  // Returns whether the inquiry goes on.
-  bool ask(Link link, Inquiry& inquiry, Instant now);
+  // Returns whether the open goes on.
+  bool ask(Link link, OpenReport& open, Instant now);
 
   const Timing& timing_;
   FabricMap& map_;
@@ -60,9 +61,9 @@ class LossReporter {
   Prober& prober_;
   Random& random_;
 
-  std::map<Link, Inquiry> inquiries_;
+  std::map<Link, OpenReport> open_;
   Instant deadline_ = kNever;
-  Instant next_doubt_at_ = Instant::min();
+  Instant next_delay_at_ = Instant::min();
   std::array<PathId, 2> last_lossy_paths_ = {kNoPath, kNoPath};
   uint32_t signs_ = 0;
 };

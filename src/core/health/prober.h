@@ -8,17 +8,17 @@
 
 namespace weft {
 
-// Tests the cables of this host's leaf, and its own, out of one budget. Every host has one, so any
+// Probes the cables of this host's leaf, and its own, out of one budget. Every host has one, so any
 // survivor can do the work.
 class Prober {
  public:
   Prober(const Settings& settings, const Timing& timing, const FabricMap& map, LinkTable& links,
          Random& random);
 
-  // Returns whether the link has been cleared since the trouble that the loss report tells of.
-  bool suspect(const LossReport& report, Instant now);
+  // Returns whether the link has been cleared since the trouble that the report tells of.
+  bool receive(const LossReport& report, Instant now);
 
-  // Tests the next cable in turn, for faults that no data has met.
+  // Checks the next cable in turn, for faults that no data has met.
   void probe_next_cable(Instant now);
 
   // The map has a new path set, in which cables may have come or gone.
@@ -46,18 +46,15 @@ class Prober {
   void distrust_probes(Instant now);
 
  private:
-  using Haste = CableMonitor::Haste;
-  using Tests = std::map<Link, CableMonitor>;
+  using Monitors = std::map<Link, CableMonitor>;
 
-  CableMonitor& test_of(Link up, Instant now);
-  Instant may_send_at(Haste haste) const;
-  int cost_of(Haste haste, const Packet& probe, Instant now) const;
+  CableMonitor& monitor_of(Link up, Instant now);
+  Instant may_send_at(ProbeRate rate) const;
+  Monitors::iterator choose(Instant now);
+  int cost_of(const Packet& probe, Instant now) const;
   void pay(Duration link_time, int cost, Instant now);
   void pay_for_slowness(Instant left_at);
-  bool is_window_full() const;
-  std::pair<Tests::iterator, Haste> choose(Tests::iterator next, bool is_fair, Instant now);
-  bool has_room(const CableMonitor& test, bool is_window_full) const;
-  Duration probation_turn(Link up) const;
+  Duration probation_turn(Link up, Instant now) const;
   void schedule_probation(Link up, Instant now);
 
   const Settings& settings_;
@@ -67,14 +64,12 @@ class Prober {
   Random& random_;
 
   // Each by the cable's upward direction.
-  Tests tests_;
+  Monitors monitors_;
   std::map<Link, Instant> next_probation_;
   Link last_served_;
-  Link last_served_fairly_;
-  uint32_t probes_ = 0;
-  Haste last_haste_ = Haste::kNone;
+  ProbeRate last_rate_ = ProbeRate::kNone;
   int64_t bytes_this_turn_ = 0;
-  uint32_t patrols_ = 0;
+  uint32_t routine_checks_ = 0;
 
   Instant paid_until_;  // When the probes sent so far will have been paid for.
   Instant routine_paid_until_;

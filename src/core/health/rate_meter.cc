@@ -18,9 +18,9 @@ constexpr int kRounds = 12;
 constexpr double kRoundsBySlowdown = 18;
 constexpr int kFewestRounds = 3;
 
-constexpr double kMayCrawlAbove = 6;
+constexpr double kMayBeTooSlowAbove = 6;
 
-// Of the cable's trains. A link that loses them is for the loss tests to judge.
+// Of the cable's trains. A link that loses them is for the loss detectors to judge.
 constexpr int kMostSpoiltTrains = 2;
 
 // Two hosts that test one cable in step would each see half its rate. So trains are a random time
@@ -97,8 +97,9 @@ void RateMeter::end_train(Instant now) {
              rounds_ >= (has_both ? std::clamp<double>(needed, kFewestRounds, kRounds) : kRounds);
 }
 
-bool RateMeter::may_be_crawling() const {
-  return is_in_doubt() && quickest_[Loops::kCable] > scaled(nominal(), kMayCrawlAbove);
+bool RateMeter::may_be_too_slow() const {
+  return !is_over_ && quickest_[Loops::kCable] != Duration::max() &&
+         quickest_[Loops::kCable] > scaled(nominal(), kMayBeTooSlowAbove);
 }
 
 bool RateMeter::is_as_known(Duration spread) const {

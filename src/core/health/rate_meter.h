@@ -19,8 +19,7 @@ class RateMeter {
 
   uint64_t id() const { return id_; }
   bool is_over() const { return is_over_; }
-  bool is_in_doubt() const { return !is_over_ && quickest_[Loops::kCable] != Duration::max(); }
-  bool may_be_crawling() const;
+  bool may_be_too_slow() const;
   bool is_mid_train() const { return sent_ > 0 && sent_ < timing_.probe_train; }
   bool has_probe(Instant now) const { return !is_over_ && sent_ == 0 && now >= deadline_; }
 

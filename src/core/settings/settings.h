@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <map>
 #include <span>
@@ -103,15 +104,18 @@ struct Settings {
   // Whether the controller reads the switches' counters and light. Only the lab's switches answer.
   bool polls_switches = true;
 
-  // What crossing one link adds to a packet's own length: light in a cable, or a process's waking.
+  // A first guess at what crossing one link adds to a packet's own length. Hosts then measure.
   Duration hop_delay = 1us;
 
   // One way across the management network, at the usual worst.
   Duration control_delay = 500us;
 
-  // For how long a healthy node may be kept from running. Shorter silences are never blamed on
-  // anything. Zero for hardware; a tenth of a second or more for processes that share cores.
+  // For how long a sound switch may be kept from forwarding. Shorter silences are never blamed on a
+  // link. Zero for hardware; a tenth of a second or more for switches that are processes.
   Duration stall_allowance = 0s;
+
+  // For how long a process may take to answer on the management network. No packet waits for this.
+  Duration management_stall = 0s;
 
   // How often a host looks for old records and abandoned partial files on its disk.
   Duration sweep_period = 1h;
@@ -128,6 +132,8 @@ struct Settings {
 
   int spines_to_reckon_with() const { return planned_spines > 0 ? planned_spines : shape.spines; }
   int paths() const { return paths_in_use > 0 ? paths_in_use : shape.spines; }
+
+  Duration longest_stall() const { return std::max(stall_allowance, management_stall); }
 
   // The bytes in a full packet: whole elements of any type.
   int slot_bytes() const { return payload_bytes / 8 * 8; }

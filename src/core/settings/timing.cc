@@ -20,6 +20,9 @@ constexpr int kPacketsInCalmSteering = 112;
 // Each host's weights stray by chance, and the more hosts share a link, the more of that cancels.
 constexpr double kImbalancePerNeighbour = 0.02;
 
+// Ninety-nine sleeping processes in a hundred wake within a fifth of this.
+constexpr Duration kUsualHostStall = 1ms;
+
 }  // namespace
 
 double Timing::sluggishness() const {
@@ -35,6 +38,11 @@ void Timing::set_round_trip(Duration measured, Duration deviation) {
   // A measurement that is too short must never make a sound link look dead.
   probe_return = 3 * std::max(round_trip, configured_round_trip_);
   probe_patience = probe_return * 10 / 3 + stall_allowance_;
+  host_stall = std::max(probe_return, kUsualHostStall);
+  // Several hosts' probes must fit in one queue, and a link at a tenth of its rate must pass them
+  // on long before they are given up.
+  probe_window = static_cast<int>(
+      std::clamp<int64_t>(std::min(full_queue / 4, probe_return / 9) / packet, 4, 64));
 
   // On slow links a round trip is only a few packets, fewer than meet in a queue by chance.
   feedback = std::max(round_trip, 32 * packet);
@@ -86,15 +94,8 @@ Timing::Timing(const Settings& settings, int lanes)
   // Probes return on top of data, whose senders make room for them only as fast as they hear of it.
   const Duration burst = std::min(round_trip, kLongestOverload / 10);
   probe_burst = std::max(scaled(burst, 1 / std::max(sluggishness(), 1.0)), packet);
-  // Several hosts' probes must fit in one queue, and a link at a tenth of its rate must pass them
-  // on long before they are given up.
-  const int64_t window =
-      std::min(settings.buffer_bytes / 4 / settings.slot_bytes(), round_trip / packet / 3);
-  probe_window = static_cast<int>(std::clamp<int64_t>(window, 4, 64));
   probe_train =
       std::min(probe_window, static_cast<int>(std::clamp<int64_t>(probe_burst / packet, 4, 24)));
-  // No length of cable and no jitter explains three round trips.
-  probe_overflow = std::max(full_queue * 3 / 4, 3 * settings.base_round_trip());
   idle_check = std::max<Duration>(1s, 100 * round_trip);
   packet_lifetime = std::max<Duration>(1s, 100 * round_trip);
 }

@@ -59,10 +59,10 @@ struct Timing {
   Duration probe_return;    // After this a probe or a message is probably lost...
   Duration probe_patience;  // ...and after this, surely enough to blame a link. [100 us, 150 ms]
   Duration probe_burst;     // For how long probes may take all of a link. [10 us, 135 us]
-  Duration probe_overflow;  // A probe that takes this long has met a queue that is nearly full.
-  Duration idle_check;      // Between a host's routine checks while it has no traffic.
-  int probe_window;         // The most full-size probes in flight. [38, 12]
-  int probe_train;          // Probes that leave back to back, to measure a rate. [24, 4]
+  Duration host_stall;  // For how long a sound host may well be late, on any network. [1 ms, 15 ms]
+  Duration idle_check;  // Between a host's routine checks while it has no traffic.
+  int probe_window;     // The most full-size probes in flight. [38, 12]
+  int probe_train;      // Probes that leave back to back, to measure a rate. [24, 4]
 
   // A dated packet is stale after this, and wall clocks that differ by less are taken to agree.
   Duration packet_lifetime;  // [1 s, 1 s]

@@ -51,7 +51,7 @@ void Steering::report_doubt(HostId destination, PathId path, Instant now) {
 }
 
 void Steering::report_delay(HostId destination, PathId path, Instant now) {
-  reporter_.report(Sign::kDoubt, destination, path, /*outwards=*/true, now);
+  reporter_.report(Sign::kDelay, destination, path, /*outwards=*/true, now);
   wake(now);
 }
 
@@ -84,7 +84,7 @@ void Steering::receive(const Packet& packet, Instant now, Instant arrived_at) {
 // behind, or its own cable would spoil the test.
 void Steering::receive_loss_report(const LossReport& report, HostId from, Instant now) {
   if (!has_caught_up()) return;
-  const bool is_cleared = prober_.suspect(report, now);
+  const bool is_cleared = prober_.receive(report, now);
   const LinkState state = links_.state_of(report.link);
   if (!is_cleared && !state.failed() && links_.has_failed(map_.cable_of(map_.self().index()))) {
     return;
@@ -125,7 +125,7 @@ std::optional<Packet> Steering::next_packet(Instant now) {
 
 void Steering::expire(Instant now) {
   if (now < deadline_) return;
-  if (now - deadline_ > timing_.probe_return) prober_.distrust_probes(now);
+  if (now - deadline_ > timing_.host_stall) prober_.distrust_probes(now);
   if (now >= idle_check_at_) {
     idle_check_at_ = now + timing_.idle_check;
     if (has_caught_up()) prober_.probe_next_cable(now);

@@ -123,7 +123,9 @@ Decoded Codec::decode_own_header(NodeId source, std::span<const std::byte> heade
   }
   if (finding == Authenticator::Finding::kReplayed) {
     ++discards_.replays;
-    return Decoded::kReplayed;
+    // A prober numbers its own probes, and must see their copies: they take time on the links, and
+    // would otherwise make a link that repeats packets look slow.
+    if (packet.kind != PacketKind::kProbe || source != self_) return Decoded::kReplayed;
   }
   packet.source = source;
   packet.destination = self_;

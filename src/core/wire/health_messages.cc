@@ -7,7 +7,7 @@
 namespace weft {
 namespace {
 
-constexpr size_t kLossReportBytes = 15;
+constexpr size_t kLossReportBytes = 16;
 constexpr size_t kNoticeBytes = 6;
 constexpr size_t kLinkStateBytes = 20;
 constexpr size_t kPathCheckBytes = 7;
@@ -42,6 +42,7 @@ Packet LossReport::to_packet() const {
   writer.put(losses);
   writer.put(far_leaf.bits());
   writer.put(static_cast<uint64_t>(age.count()));
+  writer.put<uint8_t>(is_explained);
   return packet;
 }
 
@@ -52,7 +53,11 @@ std::optional<LossReport> LossReport::from(const Packet& packet) {
   report.losses = reader.get<uint8_t>();
   report.far_leaf = NodeId::from_bits(reader.get<uint16_t>());
   const auto ticks = reader.get<uint64_t>();
-  if (!reader.ok() || reader.left() != 0 || ticks > INT64_MAX / 2) return std::nullopt;
+  const auto is_explained = reader.get<uint8_t>();
+  if (!reader.ok() || reader.left() != 0 || ticks > INT64_MAX / 2 || is_explained > 1) {
+    return std::nullopt;
+  }
+  report.is_explained = is_explained == 1;
   report.age = Duration(static_cast<int64_t>(ticks));
   return report;
 }

@@ -19,9 +19,10 @@ Packet make_probe(NodeId self, const SegmentList& loop, uint64_t test_id, uint64
 // Asks a host to test a link of its leaf. It is repeated until a notice clears or fails the link.
 struct LossReport {
   Link link;
-  uint8_t losses = 0;  // Of packets that were to cross it, since the last time of asking.
-  NodeId far_leaf;     // The other end of the latest one's path, where that is evidence.
-  Duration age{};      // Since the latest sign of trouble.
+  uint8_t losses = 0;         // Of packets that were to cross it, since the last time of asking.
+  NodeId far_leaf;            // The other end of the latest one's path, where that is evidence.
+  Duration age{};             // Since the latest sign of trouble.
+  bool is_explained = false;  // Another link of those paths is known to be gray.
 
   Packet to_packet() const;
   static std::optional<LossReport> from(const Packet& packet);

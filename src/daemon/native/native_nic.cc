@@ -24,9 +24,12 @@ constexpr Duration kComplaintPeriod = 10s;
 // slower one, a group would only be a burst for its path.
 constexpr Duration kLongestPacketToGroup = 4us;
 
+// The queue carries the link over to the daemon's next wake, which can be this late.
+constexpr Duration kLateWake = 200us;
+
 // A round trip is reckoned as eight hops, and has a queue like this at each end.
 Duration longest_queue(const Settings& settings) {
-  return std::max(4 * settings.hop_delay, 4 * settings.packet_time());
+  return std::max({kLateWake, 4 * settings.hop_delay, 4 * settings.packet_time()});
 }
 
 // What the kernel may hold for the link. It is only reached if the link is slower than its rate.

@@ -30,7 +30,7 @@ TEST(LossEvidence, FailsTwoPercentQuicklyAndATenthOfAPercentNever) {
 }
 
 TEST(LossEvidence, ClearsACleanRouteAndNeverOneThatLosesOnePercent) {
-  const auto clears = [](const LossEvidence& evidence) { return evidence.is_sound_since({}); };
+  const auto clears = [](const LossEvidence& evidence) { return evidence.is_sound(); };
   EXPECT_EQ(routes_that(clears, 0, 1800), 1000);
   EXPECT_EQ(routes_that(clears, 0.01, 10'000), 0);
 }
