@@ -79,3 +79,5 @@ Two wrong guesses in the tests. The first `replay_test` counted as replays some 
 are rightly taken, once. And the checker took a source and a date to name a packet, until seed 305 set a host's clock back and it used a date twice.
 It also allowed every pair of hosts one bound on their clocks' difference, which it took from the wrong settings. In seed 7552 two clocks came within
 a packet's lifetime of each other by chance. It now allows each packet what the two clocks' true errors explain, and no more.
+That at once found a real gap, in one seed of 150: a correction learnt from a peer's new run was also applied to its old one, whose clock had been
+further on. A correction now holds only for the run that gave it.

@@ -85,8 +85,12 @@ void tell_a_lie(TinyFabric& fabric, Input& input) {
   packet.source = NodeId::host(static_cast<int>(input.below(shape.hosts())));
   packet.destination = NodeId::host(static_cast<int>(input.below(shape.hosts())));
   packet.path = mostly_below<PathId>(shape.spines, input);
-  const Timing timing(fabric.settings());
-  Freshness(timing, {}, 0, Instant()).stamp(packet, fabric.now());
+  // It takes the date and the age of its source's last dated packet, so that it is believed.
+  for (const TinyFabric::Crossing& past : fabric.past_packets) {
+    if (past.link.from != packet.source || !Freshness::is_dated(past.packet.kind)) continue;
+    packet.offset = past.packet.offset;
+    packet.sent_at = past.packet.sent_at;
+  }
   fabric.host(packet.destination.index()).receive(packet, fabric.now());
 }
 

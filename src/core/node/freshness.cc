@@ -16,6 +16,9 @@ constexpr size_t kMostHeld = 256;
 // Between challenges to a host that does not respond, in units of Timing::probe_return.
 constexpr int kLongestPause = 4;
 
+constexpr auto kAgeUnit = ceil<Date::duration>(Timestamp::kUnit);
+constexpr auto kRounding = 2 * kAgeUnit;
+
 uint64_t bits_of(Date date) {
   return static_cast<uint64_t>(date.time_since_epoch().count());
 }
@@ -29,9 +32,22 @@ Date date_in(const Packet& packet) {
   return date_from(packet.offset);
 }
 
-// No later than the true time: the packet's age field is rounded up, and stops at 69 s.
+// A sender's age stops at 69 s, and then says only that it started at least that long ago.
+bool is_age_exact(const Packet& packet) {
+  return packet.sent_at.bits < UINT32_MAX;
+}
+
+// The date of its start is what tells one run of a daemon from another.
 Date sender_started(const Packet& packet) {
-  return date_in(packet) - int64_t{packet.sent_at.bits} * ceil<Date::duration>(Timestamp::kUnit);
+  return date_in(packet) - int64_t{packet.sent_at.bits} * kAgeUnit;
+}
+
+bool sender_started_before(const Packet& packet, Date date) {
+  return sender_started(packet) + kRounding < date;
+}
+
+bool sender_started_after(const Packet& packet, Date date) {
+  return is_age_exact(packet) && sender_started(packet) - kRounding > date;
 }
 
 }  // namespace
@@ -41,8 +57,8 @@ Freshness::Freshness(const Timing& timing, Calendar calendar, uint64_t seed, Ins
 
 void Freshness::stamp(Packet& packet, Instant now) const {
   packet.offset = bits_of(calendar_.date_of(now));
-  packet.sent_at = {static_cast<uint32_t>(
-      std::min<int64_t>((now - started_) / Timestamp::kUnit + 2, UINT32_MAX))};
+  packet.sent_at = {
+      static_cast<uint32_t>(std::min<int64_t>((now - started_) / Timestamp::kUnit, UINT32_MAX))};
 }
 
 Freshness::Ruling Freshness::receive(const Packet& packet, Instant now) {
@@ -55,11 +71,20 @@ Freshness::Ruling Freshness::receive(const Packet& packet, Instant now) {
 }
 
 bool Freshness::admit(const Packet& packet, Instant now) {
-  const auto peer = peers_.find(packet.source.index());
-  const Date::duration lead = peer == peers_.end() ? Date::duration() : peer->second.clock_lead;
-  Date& earliest = earliest_from(packet.source.index());
-  if (date_in(packet) < earliest || !is_recent(date_in(packet), now, lead)) return false;
-  earliest = std::max(earliest, sender_started(packet));
+  const HostId host = packet.source.index();
+  const Date date = date_in(packet);
+  // A clock may be set between two runs, so what a response has shown holds for its own run alone.
+  if (const auto peer = peers_.find(host); peer != peers_.end() && peer->second.clock) {
+    const Clock& clock = *peer->second.clock;
+    return !sender_started_before(packet, clock.its_start) &&
+           !sender_started_after(packet, clock.its_start) && date >= clock.our_start &&
+           is_recent(date, now, clock.lead);
+  }
+  if (host >= latest_starts_.size()) latest_starts_.resize(host + 1, Date::min());
+  Date& latest_start = latest_starts_[host];
+  if (date < calendar_.date_of(started_) || !is_recent(date, now)) return false;
+  if (sender_started_before(packet, latest_start)) return false;
+  if (sender_started_after(packet, latest_start)) latest_start = sender_started(packet);
   return true;
 }
 
@@ -67,11 +92,6 @@ bool Freshness::is_recent(Date date, Instant now, Date::duration clock_lead) con
   const Date present = calendar_.date_of(now) + clock_lead;
   const auto lifetime = ceil<Date::duration>(timing_.packet_lifetime);
   return date >= present - lifetime && date <= present + lifetime;
-}
-
-Date& Freshness::earliest_from(HostId host) {
-  if (host >= earliest_.size()) earliest_.resize(host + 1, calendar_.date_of(started_));
-  return earliest_[host];
 }
 
 void Freshness::hold(const Packet& packet) {
@@ -122,10 +142,10 @@ std::vector<Packet> Freshness::receive_response(const Packet& response, Instant 
   // The peer read its clock at some time between the challenge and now. The first end of that range
   // puts our start latest on its clock, so nothing that it sent before then can pass.
   const Date::duration greatest_lead = date_in(response) - asked_at;
-  earliest_from(host) =
-      std::max(calendar_.date_of(started_) + greatest_lead, sender_started(response));
   Peer& peer = found->second;
-  peer.clock_lead = greatest_lead - (calendar_.date_of(now) - asked_at) / 2;
+  peer.clock = {.lead = greatest_lead - (calendar_.date_of(now) - asked_at) / 2,
+                .its_start = is_age_exact(response) ? sender_started(response) : Date::min(),
+                .our_start = calendar_.date_of(started_) + greatest_lead};
   peer.measured_at = asked_at;
   peer.unanswered_challenges = 0;
 

@@ -16,7 +16,7 @@ namespace weft {
 // acknowledgements and probes are safe even then, since they carry a number that this run of the
 // daemon has drawn. Every other packet is *dated*: it says what its sender's wall clock read, and
 // for how long the sender had been running. It is fresh if it was sent lately, after this daemon
-// started, and after its sender last did. So hosts that have never talked need no handshake.
+// started, and by the latest run of its sender. So hosts that have never talked need no handshake.
 //
 // A packet that fails may only be from a host whose clock disagrees with ours. So it is held while
 // a *challenge* asks that host for the time, and then judged again by the answer.
@@ -53,9 +53,16 @@ class Freshness {
   uint64_t stale_packets() const { return stale_packets_; }
 
  private:
+  // What a response has shown. The dates are on the peer's clock.
+  struct Clock {
+    Date::duration lead{};  // Over ours.
+    Date its_start;
+    Date our_start;
+  };
+
   // A peer that has challenged this host, or been challenged by it.
   struct Peer {
-    Date::duration clock_lead{};  // Of its clock over ours.
+    std::optional<Clock> clock;
     Date measured_at = Date::min();
     int unanswered_challenges = 0;
     Instant next_challenge_at = Instant::min();
@@ -67,7 +74,6 @@ class Freshness {
   std::optional<Message> challenge(HostId host, Instant now);
   std::optional<Message> respond(const Packet& challenge, Instant now);
   std::vector<Packet> receive_response(const Packet& response, Instant now);
-  Date& earliest_from(HostId host);
   bool is_recent(Date date, Instant now, Date::duration clock_lead = {}) const;
 
   const Timing& timing_;
@@ -75,7 +81,7 @@ class Freshness {
   const uint64_t run_id_;
   const Instant started_;
 
-  std::vector<Date> earliest_;  // By host, and on its clock: what it sent before this is stale.
+  std::vector<Date> latest_starts_;  // By host.
   std::map<HostId, Peer> peers_;
   std::vector<Packet> held_;  // Oldest first.
   uint64_t stale_packets_ = 0;

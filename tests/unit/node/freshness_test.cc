@@ -87,6 +87,35 @@ TEST_F(FreshnessTest, ASendersNewRunShutsOutItsOldOne) {
   EXPECT_FALSE(is_believed(held_back));
 }
 
+TEST_F(FreshnessTest, AnOldRunIsShutOutEvenIfTheNewOnesClockWasSetBack) {
+  for (const Duration age : {1s, 100s}) {
+    for (const Date::duration step : {-500ms, -5000ms}) {
+      start(0);
+      start(1);
+      now_ += age;
+      const Packet held_back = from(1);
+      start(1, step);
+      EXPECT_TRUE(is_believed(from(1)));
+      EXPECT_FALSE(is_believed(held_back));
+    }
+  }
+}
+
+TEST_F(FreshnessTest, ARunStaysTheSameWhenItsAgeStops) {
+  for (const Date::duration error : {0h, 1h}) {
+    start(0);
+    start(1, error);
+    now_ += 1ms;
+    ASSERT_TRUE(is_believed(from(1)));
+    for (int seconds = 0; seconds < 100; ++seconds) {
+      const Packet overtaken = from(1);
+      now_ += 100ms;
+      EXPECT_TRUE(deliver(from(1)).is_fresh && deliver(overtaken).is_fresh);
+      now_ += 900ms;
+    }
+  }
+}
+
 TEST_F(FreshnessTest, APacketThatWasHeldBackExpires) {
   const Packet held_back = from(1);
   now_ += timing_.packet_lifetime;
