@@ -1,11 +1,14 @@
 """The torch.distributed backend on a running fabric."""
 import os
+import random
 import re
 import signal
+import time
 from pathlib import Path
 
 import pytest
 
+from fabrics import wait_for
 from jobs import Job
 
 HERE = Path(__file__).parent
@@ -70,6 +73,21 @@ def test_training_matches_gloo_through_a_blackhole_and_a_daemons_death(fabric, t
     assert fabric.pid("host2") not in (None, daemon)
     [blackhole] = fabric.run("fault", "list").stdout.splitlines()[1:]
     assert int(blackhole.split()[-1]) > 0, "the blackhole swallowed nothing"
+
+
+def test_operations_of_several_steps_outlast_loss_and_many_restarts(fabric, tmp_path):
+    job = Job(fabric, tmp_path / "job")
+    job.start_ranks([0, 0, 2, 3, 2], HERE / "ranks/many_steps.py", tmp_path / "stop")
+    job.wait_for_step(1)
+    fabric.run("fault", "loss", "leaf0>spine1", "--share", 0.05)
+    chance = random.Random(1)
+    for _ in range(30):
+        time.sleep(chance.uniform(0, 0.05))  # So that the deaths fall in different operations.
+        host = chance.choice(["host0", "host2", "host3"])
+        os.kill(wait_for(lambda: fabric.pid(host)), signal.SIGKILL)
+        job.wait_for_step(max(job.losses()) + 2)
+    (tmp_path / "stop").touch()
+    job.succeed()
 
 
 def test_a_dead_rank_is_named_on_all_the_others(fabric, tmp_path):
