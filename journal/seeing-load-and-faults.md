@@ -27,7 +27,7 @@ The controller keeps each link's load for 600 polls, in two bytes each: 10 MB at
 from Prometheus would have made the page depend on it. Events now carry the link or node that they are
 about, so that finding a cable's events needs no search of their text.
 
-With 2,048 daemons on one busy machine, `/api/status` is 112 KB and takes about 15 ms, and `/metrics` is
+With 2,048 daemons on one busy machine, `/api/status` is 110 to 160 KB and takes 12 to 19 ms, and `/metrics` is
 45,000 lines. Looking at that page showed what four hosts had not: on one scale with the hosts' cables,
 the links between switches were all equally pale. Each kind now has its own.
 
