@@ -220,3 +220,15 @@ def test_waiting_senders_are_found_in_turn_and_across_a_daemons_restart(fabric, 
     senders[0].abort("enough")
     with pytest.raises(weft.AbortedError, match="enough"):
         wait_for(receiver.find_sender)
+
+
+def test_a_sender_is_found_whichever_lanes_its_message_takes(make_fabric):
+    fabric = make_fabric("--lanes", 4)
+    with weft.connect(fabric.socket(0)) as one, weft.connect(fabric.socket(2)) as other:
+        receiver, sender = form([one, other])
+        for size in 4 * [0, 1, 50_000, 3_000_000]:
+            send = sender.send(np.ones(size, np.uint8), 0)
+            assert wait_for(receiver.find_sender) == 1
+            assert receiver.receive(np.zeros(size, np.uint8), 1).wait().all()
+            send.wait()
+            assert receiver.find_sender() is None

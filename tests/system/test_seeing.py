@@ -110,8 +110,9 @@ def counters_of(fabric):
 
 
 @needs_root
-def test_without_counters_the_load_that_hosts_report_is_what_the_switches_carried(make_fabric):
-    fabric = make_fabric("--switches", "kernel", spines=3)
+@pytest.mark.parametrize("lanes", [1, 3])
+def test_without_counters_the_load_that_hosts_report_is_what_the_switches_carried(make_fabric, lanes):
+    fabric = make_fabric("--switches", "kernel", "--lanes", lanes, spines=3)
     fabric.run("drain", "leaf0>spine2")
 
     def carried():
@@ -124,11 +125,11 @@ def test_without_counters_the_load_that_hosts_report_is_what_the_switches_carrie
 
     assert not status_of(fabric)["fabric"]["switches_polled"]  # And every host has now reported.
     before, reported_before = carried(), counters_of(fabric)
-    with Job(fabric, STRIPED) as job:
+    with Job(fabric, STRIPED, count=1 << 20) as job:  # Large enough to take every lane.
         status = wait_for_status(fabric, lambda status: status["load"]["up"][0][0] > 0.01, "load")
         assert status["load"]["up"][0][2] < status["load"]["up"][0][0]
         wait_for_status(fabric, lambda status: status["host_cables"][1][0]["down"] > 0.01, "load")
-        job.advance(10)
+        job.advance(4)
     status_of(fabric)
     after, reported = carried(), counters_of(fabric)
 
