@@ -50,5 +50,8 @@ busy machine, with links of 100 Mb/s, three all-reduces of 2 MB took these times
 So a tenant may have 2,048. Faster links will feel even those. The real mend is a list of the operations that are ready to send,
 which has not been built.
 
+A share brought back a defect that [had been mended for the operator](places-at-a-receiver.md). When a tenant's host died with the tenant's whole
+share of a receiver, its other hosts were refused until those transfers timed out. A tenant at its share now gives up its own stalled transfers first.
+
 No other option here was measured against another; the choices were made by reading. Each attack is a test in
 `tests/system/test_tenants.py`, and [the threat model](../docs/threat-model.md#where-it-stops) lists those that remain.

@@ -13,28 +13,52 @@ constexpr int kStallsPerTimeout = 4;
 // Or a tenant could push out any transfer, by giving its own a timeout of a millisecond.
 constexpr Duration kLeastTenantTimeout = 10s;
 
+Instant stall_horizon(const files::Offer& offer, Instant now) {
+  const Duration timeout = std::max(Duration(offer.timeout_ticks()),
+                                    offer.user() == kOperator ? Duration{} : kLeastTenantTimeout);
+  return now - timeout / kStallsPerTimeout;
+}
+
+bool makes_way(const IncomingFile& file, Instant stalled_before) {
+  return file.may_stop() && (file.is_settled() || file.is_stalled_since(stalled_before));
+}
+
 }  // namespace
 
 bool Admission::admit(HostId sender, const files::Offer& offer, Instant now) {
   const auto known = files_.find({sender, offer.id()});
-  if (known == files_.end() && !has_share_left(offer.user())) return false;
+  const bool is_known = known != files_.end();
+  if (!is_known && !find_share(offer, now)) return false;
   // Questions and cancellations are soon over, and have as many places again.
-  if (!offer.has_manifest()) return known != files_.end() || files_.size() < 2 * places_;
-  if (files_.size() < places_ || (known != files_.end() && known->second->has_place())) return true;
+  if (!offer.has_manifest()) return is_known || files_.size() < 2 * places_;
+  if (files_.size() < places_ || (is_known && known->second->has_place())) return true;
 
   Instant& next_search = next_search_for_[sender];
   if (now < next_search) return false;
-  const Duration timeout = std::max(Duration(offer.timeout_ticks()),
-                                    offer.user() == kOperator ? Duration{} : kLeastTenantTimeout);
-  if (make_room(sender, now - timeout / kStallsPerTimeout)) return true;
+  if (make_room(sender, stall_horizon(offer, now))) return true;
   next_search = now + shortest_offer_gap(context_.settings);
+  return false;
+}
+
+// A tenant that has its whole share gives up those of its own transfers that are over or stalled.
+// Otherwise one of its hosts, by dying, would keep the others out until its transfers timed out.
+bool Admission::find_share(const files::Offer& offer, Instant now) {
+  const UserId user = offer.user();
+  if (user == kOperator) return true;
+  std::erase_if(next_count_for_, [now](const auto& entry) { return entry.second <= now; });
+  if (next_count_for_.contains(user)) return false;
+  if (has_share_left(user)) return true;
+  std::erase_if(files_, [user, before = stall_horizon(offer, now)](const auto& entry) {
+    return entry.second->user() == user && makes_way(*entry.second, before);
+  });
+  if (has_share_left(user)) return true;
+  next_count_for_[user] = now + shortest_offer_gap(context_.settings);
   return false;
 }
 
 // A tenant may send from many hosts, so fairness among hosts is not enough. The operator's
 // transfers do not shrink its share, or a busy operator would keep tenants out for good.
 bool Admission::has_share_left(UserId user) const {
-  if (user == kOperator) return true;
   size_t own = 0;
   size_t of_tenants = 0;
   for (const auto& [key, file] : files_) {
@@ -62,7 +86,7 @@ bool Admission::make_room(HostId sender, Instant stalled_before) {
     Holder& holder = holders[entry.first.sender];
     ++holder.places;
     if (!file.may_stop()) continue;
-    if (file.is_settled() || file.is_stalled_since(stalled_before)) victim = &entry;
+    if (makes_way(file, stalled_before)) victim = &entry;
     if (holder.least_advanced == nullptr ||
         file.bytes_arrived() < holder.least_advanced->second->bytes_arrived()) {
       holder.least_advanced = &entry;

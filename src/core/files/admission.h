@@ -24,6 +24,7 @@ class Admission {
   bool admit(HostId sender, const files::Offer& offer, Instant now);
 
  private:
+  bool find_share(const files::Offer& offer, Instant now);
   bool has_share_left(UserId user) const;
   bool make_room(HostId sender, Instant stalled_before);
 
@@ -31,8 +32,10 @@ class Admission {
   IncomingFiles& files_;
   size_t places_;
 
-  // A search looks at every transfer, and a sender may have a thousand waiting.
+  // A search or a count looks at every transfer, and a sender may have a thousand waiting. So after
+  // one that fails, that sender or that tenant is refused for a moment without another.
   std::map<HostId, Instant> next_search_for_;
+  std::map<UserId, Instant> next_count_for_;
 };
 
 }  // namespace weft

@@ -38,8 +38,9 @@ Result<std::unique_ptr<ClientServer>> ClientServer::start(EventLoop& loop, const
     return Error{ErrorCode::kUnavailable, fmt::format("{} cannot listen for applications at {}",
                                                       daemon.name(), listener.error().message)};
   }
-  if (salt && chmod(socket.c_str(), 0666) != 0)
+  if (salt && chmod(socket.c_str(), 0666) != 0) {
     return system_error("cannot share " + socket.string());
+  }
   grow_descriptor_table(*listener);
   return std::unique_ptr<ClientServer>(
       new ClientServer(loop, daemon, socket, std::move(*listener), salt));
@@ -156,8 +157,9 @@ bool ClientServer::serve_one(Connection& connection) {
   const bool goes_on = is_message && session.handle(received, loop_.now());
   release_attachments(connection, received);
   if (goes_on) return true;
-  if (is_message)
+  if (is_message) {
     spdlog::warn("dropped a client of user {} that broke the protocol", session.user().id());
+  }
   drop(session);
   return false;
 }

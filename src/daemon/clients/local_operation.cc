@@ -194,8 +194,9 @@ Status LocalOperation::check_workspace(size_t bytes) {
 Result<LocalOperation::Workspace> LocalOperation::open_workspace(const Schedule& schedule) {
   const size_t words = schedule.incoming.size() + schedule.outgoing.size();
   const size_t scratch_at = round_up(PlanRecords::kBytes + words * sizeof(uint64_t), kCacheLine);
-  if (Status fits = check_workspace(scratch_at + schedule.scratch_bytes); !fits)
+  if (Status fits = check_workspace(scratch_at + schedule.scratch_bytes); !fits) {
     return fits.error();
+  }
   const std::span<std::byte> workspace = first_part().workspace;
   const std::span<uint64_t> state(reinterpret_cast<uint64_t*>(&workspace[PlanRecords::kBytes]),
                                   words);

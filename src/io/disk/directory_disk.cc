@@ -132,8 +132,9 @@ class RealSources final : public Sources {
   Result<std::unique_ptr<File>> open_source(const std::string& path) override {
     // Without O_NONBLOCK, a pipe put in the file's place would hang this thread.
     const int number = ::open(path.c_str(), O_RDONLY | O_NONBLOCK | O_NOCTTY | O_CLOEXEC);
-    if (number < 0 && errno == EACCES)
+    if (number < 0 && errno == EACCES) {
       return system_error("cannot open " + path, ErrorCode::kUnavailable);
+    }
     if (number < 0) return disk_error("open", path);
     auto file = share_descriptor(Descriptor(number));
     if (Result<FileFacts> facts = facts_of(number, path); !facts) return facts.error();

@@ -11,6 +11,8 @@ using testing::HasSubstr;
 
 constexpr HostId kOther = 2;
 constexpr size_t kPlaces = 32;
+constexpr UserId kAlice = 2001;
+constexpr UserId kBob = 2002;
 constexpr uint64_t kLarge = 40 * kMegabyte;
 
 class FileAdmission : public FileTransfer {
@@ -26,6 +28,20 @@ class FileAdmission : public FileTransfer {
     }
     while (receivers_files("transfers/partial").size() < begun_) run_for(1ms);
   }
+
+  void send_as(UserId user, HostId from, size_t count, uint64_t size, Duration timeout = 1h) {
+    const std::string source = "/of-" + std::to_string(begun_);
+    disk(from).put_source(source, Contents::patterned(size, 2));
+    for (const size_t end = begun_ + count; begun_ < end; ++begun_) {
+      FileRequest request{1000 + begun_, kReceiver, source, 0, std::to_string(begun_), timeout};
+      request.user = user;
+      request.opened = std::move(*disk(from).open_source(source));
+      ASSERT_TRUE(host(from).files().send(request, now_));
+    }
+  }
+
+  size_t places_taken() { return receivers_files("transfers/partial").size(); }
+  size_t files_of(UserId user) { return receivers_files("users/" + std::to_string(user)).size(); }
 
   size_t begun_ = 0;
 };
@@ -75,6 +91,30 @@ TEST_F(FileAdmission, ASendOutwaitsItsTimeoutBehindTransfersThatAdvance) {
   begin(1000);
   expect_delivery();
   EXPECT_GT(now_ - began, 2 * request_.timeout);
+}
+
+TEST_F(FileAdmission, ATenantWaitsAtItsShareAndKeepsNoOtherWaiting) {
+  send_as(kAlice, kOther, 2 * kPlaces, 4 * kMegabyte);
+  run_until([&] { return places_taken() == kPlaces / 2; });
+  send_as(kBob, kSender, 1, 1000);
+  run_until([&] { return files_of(kBob) == 1; });
+  EXPECT_EQ(files_of(kAlice), 0u);
+  size_t most = 0;
+  run_until([&] {
+    most = std::max(most, places_taken());
+    return files_of(kAlice) == 2 * kPlaces;
+  });
+  EXPECT_EQ(most, kPlaces / 2);
+}
+
+TEST_F(FileAdmission, ATenantsDeadSenderGivesUpItsShare) {
+  send_as(kAlice, kOther, kPlaces / 2, kLarge);
+  run_until([&] { return places_taken() == kPlaces / 2; });
+  kill(kOther);
+  send_as(kAlice, kSender, 1, kMegabyte, 5s);
+  const Status status = finish().status;
+  EXPECT_TRUE(status) << status.error().message;
+  EXPECT_EQ(files_of(kAlice), 1u);
 }
 
 }  // namespace
