@@ -66,9 +66,11 @@ void Applications::submit_to(Host& host, Instant now) {
 void Applications::submit(Running& running, Host& host, Instant now) {
   const Task& task = *running.task;
   if (task.durable) return send_file(task, host, now);
+  ++submissions_;
   const Settings& settings = context_.settings;
-  const auto advise_relief = [this, &task, &host](double part_left) {
-    return advise(task, host, part_left);
+  const auto advise_relief = [this, &task, &host,
+                              has_resumed = running.relief.has_value()](double part_left) {
+    return advise(task, host, has_resumed, part_left);
   };
   if (!running.relief && may_relieve(task.collective, *task.roster, settings)) {
     running.relief = advise_relief(1);
@@ -99,12 +101,15 @@ void Applications::submit(Running& running, Host& host, Instant now) {
   host.submit(std::move(request), clock_.read(now));
 }
 
-Relief Applications::advise(const Task& task, const Host& host, double part_left) {
+Relief Applications::advise(const Task& task, const Host& host, bool has_resumed,
+                            double part_left) {
   if (task.opinions.empty()) {
     return choose_relief(task.collective, *task.roster, context_.settings, host.link_states(),
                          part_left);
   }
-  return task.opinions[mix(mix(task.data_seed, self_), ++opinions_drawn_) % task.opinions.size()];
+  const uint64_t occasion = mix(submissions_, host.link_states().size());
+  const size_t choices = task.opinions.size() - (has_resumed ? 0 : 1);
+  return task.opinions[mix(mix(task.data_seed, self_), occasion) % choices];
 }
 
 void Applications::replan(const OperationId& id, const Relief& relief, Host& host, Instant now) {

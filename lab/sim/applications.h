@@ -62,7 +62,7 @@ class Applications {
 
   std::shared_ptr<Member> join(const Task& task);
   void submit(Running& running, Host& host, Instant now);
-  Relief advise(const Task& task, const Host& host, double part_left);
+  Relief advise(const Task& task, const Host& host, bool has_resumed, double part_left);
   void send_file(const Task& task, Host& host, Instant now);
   void end(Running& running, Status status, Instant now);
 
@@ -75,7 +75,7 @@ class Applications {
   std::vector<OperationId> unsubmitted_;
   std::map<GroupId, std::shared_ptr<Member>> members_;
   uint64_t members_made_ = 0;
-  uint64_t opinions_drawn_ = 0;
+  uint64_t submissions_ = 0;
   bool must_replay_successes_ = false;
 };
 

@@ -28,7 +28,9 @@ struct Task {
   int edition = 0;
   std::vector<int> editions;  // By member. Empty if each has one.
 
-  // If there are any, a host that is to choose a relief draws one of these, whatever it believes.
+  // None, or two or more in rising order. A host then favours one of them, whatever it believes of
+  // the cables, and draws again whenever it hands in a task or hears of another link. The greatest
+  // occurs only to a host that has run the task before, so that some changes of plan come late.
   std::vector<Relief> opinions;
 };
 

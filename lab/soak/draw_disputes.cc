@@ -28,17 +28,18 @@ Relief draw_relief(const Plan& plan, Random& random, const sim::Task& task) {
 Session draw_disputing_group(const Plan& plan, Random& random) {
   const Settings settings = sim::settings_in_simulation(plan.scenario);
   const int hosts = between(random, kFewestHosts, plan.shape().hosts());
-  Session session = draw_group(plan, random, hosts, between(random, 1, 3), 0);
-  session.start = up_to(random, plan.fault_phase_ends / 2);
+  Session session = draw_group(plan, random, hosts, between(random, 1, 4), 0);
+  session.start = up_to(random, plan.fault_phase_ends / 4);
   for (std::shared_ptr<const sim::Task>& each : session.tasks) {
     auto task = std::make_shared<sim::Task>(*each);
     Collective& call = task->collective = {.count = 1 + random.below(settings.slot_bytes())};
     while (!may_relieve(call, *task->roster, settings)) call.count += 1 + random.below(call.count);
     call.count *= one_of(random, {1, 1, 3});
     // With none, the hosts go by what they measure, and by what news of it has reached them.
-    for (int count = one_of(random, {0, 1, 2, 2, 4}); count > 0; --count) {
+    for (int count = one_of(random, {0, 2, 3, 3, 5}); count > 0; --count) {
       task->opinions.push_back(draw_relief(plan, random, *task));
     }
+    std::ranges::sort(task->opinions);
     each = std::move(task);
   }
   return session;
@@ -47,10 +48,12 @@ Session draw_disputing_group(const Plan& plan, Random& random) {
 // Restarts, and cables that slow down or lose packets, all while the group is likely to be at work.
 void draw_faults_in_dispute(Plan& plan, Random& random, const Session& session) {
   using enum FaultKind;
-  for (int count = between(random, 1, 6); count > 0; --count) {
+  for (int count = between(random, 1, 10); count > 0; --count) {
     const NodeId host = NodeId::host(session.hosts()[random.below(session.hosts().size())]);
     Fault fault{.kind = one_of(random, {kKill, kKill, kKill, kDegrade, kLoss})};
-    fault.at = session.start + spread_up_to(random, plan.fault_phase_ends * 3 / 8);
+    const Duration room = plan.fault_phase_ends * 7 / 8 - session.start;
+    fault.at =
+        session.start + (random.chance(0.5) ? spread_up_to(random, room) : up_to(random, room));
     const Duration longest = fault.kind == kKill ? 16 * plan.round_trip : 4 * plan.fault_phase_ends;
     fault.until = std::min(fault.at + spread_up_to(random, longest), plan.fault_phase_ends);
     if (fault.is_on_link()) {

@@ -42,10 +42,10 @@ def build_with(bug, build, folder):
     return program
 
 
-def first_catch(program, promise, rarity):
+def first_catch(program, promise, rarity, options):
     """The soak's first complaint about that promise, or None."""
     command = [program, "soak", f"--threads={rarity ** 2}", f"--seeds={SEEDS * rarity}",
-               f"--stop-after={SEEDS}"]
+               f"--stop-after={SEEDS}", *options]
     with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL,
                           text=True) as soak:
         catch = next((line for line in soak.stdout if f'broke "{promise}"' in line), None)
@@ -57,7 +57,7 @@ def is_caught(name, build):
     bug = BUGS[name]
     with tempfile.TemporaryDirectory() as folder:
         catch = first_catch(build_with(bug, build, Path(folder)), bug["breaks"],
-                            bug.get("rarity", 1))
+                            bug.get("rarity", 1), bug.get("options", []))
     print(f"{name:36} {catch.strip()[:120] if catch else 'NOT CAUGHT'}", flush=True)
     return catch is not None
 

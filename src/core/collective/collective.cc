@@ -95,8 +95,9 @@ std::optional<Grid> grid_for(const Planning& planning, const Relief& relief) {
   const auto is_member = [&](HostId host) {
     return planning.roster.member_at(host) != Roster::kNoMember;
   };
-  if (!relief.is_well_formed() || !std::ranges::all_of(relief.hosts, is_member))
+  if (!relief.is_well_formed() || !std::ranges::all_of(relief.hosts, is_member)) {
     return std::nullopt;
+  }
   return Grid::best(planning.roster, static_cast<int>(relief.hosts.size()), planning.bytes,
                     planning.latency_bytes, planning.spines);
 }

@@ -87,8 +87,9 @@ void HostCableMeter::read_table() {
   int percent = 100;
   for (const Link link : {up(), up().reversed()}) {
     const LinkState state = links_.state_of(link);
-    if (state.condition == Condition::kSlow)
+    if (state.condition == Condition::kSlow) {
       percent = std::min<int>(percent, state.rate_in_percent);
+    }
   }
   known_share_ = std::max(percent, 1) / 100.0;
 }

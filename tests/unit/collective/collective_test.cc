@@ -239,8 +239,9 @@ TEST(RelievedAllReduce, IsRightAndGivesEqualBitsInAnyOrderAndThroughCrashes) {
 
 uint64_t bytes_sent_by(HostId self, const Schedule& schedule) {
   uint64_t bytes = 0;
-  for (const Stream& stream : schedule.outgoing)
+  for (const Stream& stream : schedule.outgoing) {
     bytes += stream.peer != self ? stream.length(1) : 0;
+  }
   return bytes;
 }
 
