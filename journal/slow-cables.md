@@ -65,3 +65,14 @@ that of a control loop, and a host's own cable has no control. The shortest gap 
 The price is that jitter hides a cable that is slow only towards the host.
 
 At first a slow cable was tested four times in a probation, less often the slower it was. A cable that was slow half of the time then passed for healed, because the trains fell into its good spells.
+One soak seed in 22,000 convicted a sound cable that repeated 60% of its packets: all 18 gaps of six short trains held a copy. A verdict now needs 36 gaps.
+
+The meter changes nothing for drawn worlds: 215 of the first 264 kept every limit with it, and 215 without.
+
+## What was left
+
+- **The step in which the cable slows** takes 1.38 in `sim-slow-cables`, against 1.3 aimed at. The fault comes 1.4 ms into it, and starting again cannot beat
+  (1.4 + 5.86) / 5.37 = 1.35. The ring's work until then is a half-finished sum of every block, each on another host, and the new plan has no use for those.
+- **Jitter and a cable that is slow only inwards:** 2.06, as before. Comparing a train's round trip with that of small probes would see through the jitter, but would
+  convict a host whose processor is the limit, since full-size probes cost it more.
+- **Lossy cables** were first counted as 15% slow from a loss of 0.5% on, by old figures for the ring. Relief then made things worse, since the ring takes only 1.07 at 0.5% and at 2% (64 hosts, 64 MiB).

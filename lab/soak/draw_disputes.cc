@@ -69,12 +69,13 @@ void draw_faults_in_dispute(Plan& plan, Random& random, const Session& session) 
 
 }  // namespace
 
-Plan draw_disputed_plan(uint64_t seed) {
+Plan draw_disputed_plan(uint64_t seed, int lanes) {
   Plan plan;
   Random random(mix(seed, 5));
   while (plan.shape().hosts() < kFewestHosts) {
     plan = {};
     plan.scenario.seed = seed;
+    set_lanes(plan, lanes);
     draw_fabric(plan, random);
   }
   draw_work(plan, random);

@@ -89,11 +89,15 @@ Plan draw_plan(uint64_t seed, int lanes) {
   return plan;
 }
 
+void set_lanes(Plan& plan, int lanes) {
+  plan.scenario.settings.lanes = lanes;
+  plan.scenario.settings.tuning.least_slice = 1;
+}
+
 Plan draw_well_behaved_plan(uint64_t seed, int lanes) {
   Plan plan;
   plan.scenario.seed = seed;
-  plan.scenario.settings.lanes = lanes;
-  plan.scenario.settings.tuning.least_slice = 1;
+  set_lanes(plan, lanes);
   Random random(seed);
   draw_fabric(plan, random);
   draw_work(plan, random);

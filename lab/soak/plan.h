@@ -90,15 +90,17 @@ struct Plan {
   bool ever_lacks(Link link) const;  // Whether any of the recablings does.
 };
 
-// With several lanes, even an operation of a few packets is sliced among them.
 Plan draw_plan(uint64_t seed, int lanes = 1);
 
 // Another family of seeds, whose hosts start their all-reduces with different plans, change their
 // minds and restart, on top of all the usual faults.
-Plan draw_disputed_plan(uint64_t seed);
+Plan draw_disputed_plan(uint64_t seed, int lanes = 1);
 
 // A seed's faults and work, with applications and operators that behave.
 Plan draw_well_behaved_plan(uint64_t seed, int lanes = 1);
+
+// With several lanes, even an operation of a few packets is sliced among them.
+void set_lanes(Plan& plan, int lanes);
 
 // The three parts of draw_well_behaved_plan(), in order.
 void draw_fabric(Plan& plan, Random& random);

@@ -29,7 +29,7 @@ struct SoakOptions {
   bool disputes = false;
 
   soak::Plan draw(uint64_t seed) const {
-    return disputes ? soak::draw_disputed_plan(seed) : soak::draw_plan(seed, lanes);
+    return disputes ? soak::draw_disputed_plan(seed, lanes) : soak::draw_plan(seed, lanes);
   }
 };
 

@@ -8,6 +8,7 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
+import pytest
 
 from c_api import AUTO, AUTO_FIXED, SUM, wait_all
 from fabrics import wait_for
@@ -46,8 +47,9 @@ def test_a_slow_host_is_named_and_relieved_until_its_cable_heals(make_fabric, li
     wait_for(lambda: sum_up(ranks) == usual, "the usual plan")
 
 
-def test_daemons_are_killed_while_cables_slow_down_and_heal(make_fabric, library):
-    fabric = make_fabric(hosts_per_leaf=3)
+@pytest.mark.parametrize("lanes", [1, 2])
+def test_daemons_are_killed_while_cables_slow_down_and_heal(make_fabric, library, lanes):
+    fabric = make_fabric("--lanes", lanes, hosts_per_leaf=3)
     ranks = library.form(fabric, [0, 1, 1, 2, 3, 4, 5])
     plans, calm = set(), threading.Event()
 

@@ -48,9 +48,7 @@ std::vector<std::pair<double, HostId>> slow_cables(const Roster& roster,
 }  // namespace
 
 bool may_relieve(const Collective& collective, const Roster& roster, const Settings& settings) {
-  // A plan may be given up only while no host can have finished it, which one lane cannot tell of
-  // the others.
-  return settings.lanes == 1 && collective.kind == CollectiveKind::kAllReduce &&
+  return collective.kind == CollectiveKind::kAllReduce &&
          collective.algorithm == Algorithm::kAuto && roster.members() > 2 &&
          collective.count * size_of(collective.element) >
              kFewestLatencies * settings.latency_bytes();

@@ -15,7 +15,9 @@ constexpr double kSlowBelow = 0.91;
 constexpr int kPacketsPerProbe = 1024;
 
 // So many trains in a row must show a new rate, each within this factor of the best of the others.
+// Short trains must be more: on a link that repeats packets, a few gaps may all be long by chance.
 constexpr int kTrainsForVerdict = 6;
+constexpr int kGapsForVerdict = 36;
 constexpr double kSameRateWithin = 1.07;
 
 // Between the trains of one test, data has the link for this many times as long as they do.
@@ -135,7 +137,8 @@ std::optional<double> HostCableMeter::weigh(double share, Instant now) {
     return std::nullopt;
   }
   dissenting_share_ = dissenting_trains_++ == 0 ? share : std::max(dissenting_share_, share);
-  if (dissenting_trains_ < kTrainsForVerdict) {
+  if (dissenting_trains_ <
+      std::max(kTrainsForVerdict, kGapsForVerdict / (timing_.probe_train - 1))) {
     deadline_ = now + scaled(settings_.packet_time(), kPauseInTrains * timing_.probe_train / share);
     return std::nullopt;
   }

@@ -425,7 +425,12 @@ void Transport::receive_open(const Packet& packet, Instant now) {
 void Transport::settle_dispute(const Request& request, const Open& open, const Packet& packet,
                                Instant now) {
   const HostId sender = packet.source.index();
-  if (open.relief < *request.relief || std::ranges::count(request.hosts, sender) == 0 ||
+  // The first lane settles it for all, and the open is answered then.
+  if (request.is_on_side_lane && open.relief > *request.relief) {
+    early_opens_.keep(request.id, open.ordinal, packet);
+  }
+  if (request.is_on_side_lane || open.relief < *request.relief ||
+      std::ranges::count(request.hosts, sender) == 0 ||
       (!open.is_sponsored && request.sponsor_of(sender) != context_.self)) {
     return answer(packet, {.standing = Ack::Standing::kDisputed, .serial = open.serial}, now);
   }

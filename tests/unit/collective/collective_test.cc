@@ -220,6 +220,8 @@ TEST(RelievedAllReduce, IsRightAndGivesEqualBitsInAnyOrderAndThroughCrashes) {
     ProbeRun trial(kAllReduce, Algorithm::kAuto, seed);
     const bool has_exact_sum = runs % 2 == 0;
     if (!has_exact_sum) trial.collective.element = Element::kFloat32;
+    trial.settings.lanes = runs % 3 == 0 ? 3 : 1;
+    trial.settings.tuning.least_slice = 1;
     const Roster roster = roster_of(trial.hosts, trial.settings);
     const std::optional<Relief> relief = draw_relief(trial, roster);
     if (!relief) continue;

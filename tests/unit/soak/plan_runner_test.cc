@@ -18,9 +18,10 @@ TEST(Soak, KeepsEveryPromiseOnTheFirstSeeds) {
 TEST(Soak, KeepsEveryPromiseWhileHostsDisputeThePlan) {
   uint64_t changes_of_plan = 0;
   for (uint64_t seed = 1; seed <= 40; ++seed) {
-    const Outcome outcome = run_plan(draw_disputed_plan(seed));
-    EXPECT_FALSE(outcome.violation)
-        << "weft soak --disputes --replay " << seed << ": " << outcome.violation->what;
+    const int lanes = seed % 4 == 0 ? 3 : 1;
+    const Outcome outcome = run_plan(draw_disputed_plan(seed, lanes));
+    EXPECT_FALSE(outcome.violation) << "weft soak --disputes --lanes " << lanes << " --replay "
+                                    << seed << ": " << outcome.violation->what;
     changes_of_plan += outcome.changes_of_plan;
   }
   EXPECT_GT(changes_of_plan, 20);
