@@ -65,6 +65,9 @@ class Operation {
   Status claim_success_if_due();
   bool is_finished() const { return has_claimed_ && (!has_slices() || joint_claim_->is_won()); }
 
+  // Before any slice starts. An error if the requesters have given up.
+  Status claim_success_if_resumed_complete();
+
   bool has_slices() const { return joint_claim_ != nullptr; }
 
   // Takes the side lanes' progress for its own, if it has had none here for a while.

@@ -23,6 +23,17 @@ void Operation::for_each_slice(const std::function<void(const Operation&)>& visi
   });
 }
 
+// After a restart with every byte saved, there is no telling which lane still owes its last
+// acknowledgement. So the claim must come before any lane can answer.
+Status Operation::claim_success_if_resumed_complete() {
+  if (!has_slices() || !request_.schedule.outgoing.empty()) return {};
+  bool is_complete = true;
+  for_each_slice([&](const Operation& slice) {
+    is_complete &= std::ranges::all_of(slice.receivers_, &Receiver::is_finished);
+  });
+  return is_complete ? joint_claim_->claim_for_all() : Status();
+}
+
 void Operation::follow_slices(Instant now) {
   // Looking stops each lane for a moment, and this much out of date costs the timeout nothing.
   constexpr int kLooksPerTimeout = 256;

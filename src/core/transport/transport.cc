@@ -95,6 +95,9 @@ void Transport::start(Operation& operation, Instant now) {
     return abort(id.group, request.hosts, refusal_of(*stranger), now);
   }
   if (const auto better = operation.find_better_plan(now)) return supersede(operation, *better);
+  if (const Status claimed = operation.claim_success_if_resumed_complete(); !claimed) {
+    return abort(id.group, request.hosts, claimed.error(), now);
+  }
   for_each_side_slice(operation, now, &Transport::start);
   operation.start(now);
   if (!request.schedule.outgoing.empty()) turns_.add(operation, request);
