@@ -162,7 +162,8 @@ Result<ClusterPlan> PlanOptions::plan(const std::vector<std::string>& machines) 
   Duration tick = plan.network.tick;
   status = apply(tick_, parse_duration, tick);
   plan.network = network_;
-  plan.settings.lanes = lanes_.value_or(settings.lanes);
+  plan.settings.lanes = lanes_.value_or(
+      settings.lanes > 1 ? settings.lanes : suitable_lanes(plan, cores_.value_or(usable_cores())));
   plan.etcd = etcd_;
   plan.state_root = state_root_;
   plan.is_shared = is_shared_;

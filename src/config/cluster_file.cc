@@ -64,6 +64,7 @@ void read_fabric(TableReader& table, ClusterPlan& plan) {
   table.integer("planned_spines", settings.planned_spines, 1, settings.shape.spines);
   table.integer("controllers", settings.controllers, 1, 16);
   table.parsed("hop_delay", settings.hop_delay, parse_duration);
+  table.parsed("quiet_hop_delay", settings.quiet_hop_delay, parse_duration);
   table.parsed("stall_allowance", settings.stall_allowance, parse_duration);
   size_t policy = 0;
   table.choice("policy", policy, policy_names());
@@ -182,6 +183,11 @@ std::string format_cluster_file(const ClusterPlan& plan) {
                   format_size(settings.buffer_bytes), settings.paths(), settings.lanes,
                   settings.policy, settings.controllers, name_of(plan.switches),
                   format_duration(settings.hop_delay), format_duration(settings.stall_allowance));
+  if (settings.quiet_hop_delay > 0s) {
+    text +=
+        fmt::format("quiet_hop_delay = \"{}\"  # For choosing a small all-reduce's algorithm.\n",
+                    format_duration(settings.quiet_hop_delay));
+  }
   if (settings.planned_spines > 0) {
     text += fmt::format("planned_spines = {}  # For choosing a collective's algorithm.\n",
                         settings.planned_spines);

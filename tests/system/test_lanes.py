@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from c_api import AUTO, MISMATCH, RING, SUM, check_sum, failure_of, wait_all
-from fabrics import wait_for
+from fabrics import Fabric, wait_for
 from namespaces import namespace_of, needs_root
 from scenarios import TRAIN, outcomes, run_scenario, write_scenario
 
@@ -58,6 +58,15 @@ def test_the_bits_of_a_sum_do_not_depend_on_the_lanes(make_lanes, library, switc
                      for each in ranks)
     assert np.allclose(sums[0], inputs.sum(axis=0), atol=1e-4)
     assert sums[0].tobytes() == sums[1].tobytes()
+
+
+@pytest.mark.parametrize("rate, cores, lanes", [
+    ("10Gbps", 64, 1), ("25Gbps", 64, 2), ("400Gbps", 64, 4), ("400Gbps", 6, 3), ("400Gbps", 1, 1)])
+def test_init_picks_the_lanes_from_the_rate_and_the_cores(program, tmp_path, rate, cores, lanes):
+    Fabric(program, tmp_path / "fabric").run(
+        "init", "--switches", "external", "--leaves", 2, "--hosts-per-leaf", 1, "--link-rate", rate,
+        "--cores", cores, "127.0.0.1", "127.0.0.2")
+    assert f"\nlanes = {lanes} " in (tmp_path / "fabric/cluster.toml").read_text()
 
 
 def test_success_needs_every_lane(fabric, library):

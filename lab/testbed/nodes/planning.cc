@@ -62,6 +62,7 @@ void set_native_tick(ClusterPlan& plan, Duration tick) {
   const bool has_ticks = plan.switches == SwitchKind::kKernel && plan.network.shaped;
   plan.network.tick = has_ticks ? tick : 0s;
   plan.settings.hop_delay = whole_microseconds(kHopOfAWakingProcess + plan.network.tick / 2);
+  plan.settings.quiet_hop_delay = has_ticks ? kHopOfAWakingProcess : 0s;
 }
 
 // Leaves out the numbers that are only room to grow into.
@@ -126,6 +127,22 @@ void set_tick(ClusterPlan& plan, Duration tick) {
   // Waiting for late processes slows small operations, and pays only where there are bursts. A
   // shorter tick does not make the scheduler any more punctual.
   plan.network.max_lag = has_bursts(plan) ? 3 * std::max(tick, kUsualShortestTick) : 0s;
+}
+
+int suitable_lanes(const ClusterPlan& plan, int cores) {
+  constexpr double kBitsPerSecondOfALane = 12.5e9;
+  constexpr int kMostWorthHaving = 4;  // Eight were no faster (docs/lanes.md).
+  constexpr int kCoresPerLane = 2;     // The applications need some too.
+  if (!plan.is_native()) return 1;
+  int64_t hosts = 1;
+  for (const Machine& machine : plan.machines) {
+    hosts = std::max<int64_t>(hosts, std::ranges::count_if(machine.nodes, &NodeId::is_host));
+  }
+  const double wanted = plan.network.shaped
+                            ? 8 * plan.settings.link_rate.bytes_in(1s) / kBitsPerSecondOfALane
+                            : kMostWorthHaving;
+  const auto affordable = static_cast<int>(cores / kCoresPerLane / hosts);
+  return std::clamp(std::min(static_cast<int>(wanted), affordable), 1, kMostWorthHaving);
 }
 
 void fit_window_to_sockets(ClusterPlan& plan) {

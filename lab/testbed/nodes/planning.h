@@ -30,4 +30,7 @@ ClusterPlan plan_local_cluster(const Settings& settings,
 // How many cores this process may use.
 int usable_cores();
 
+// As many lanes as the links' rate can use, and machines with this many cores can afford.
+int suitable_lanes(const ClusterPlan& plan, int cores);
+
 }  // namespace weft

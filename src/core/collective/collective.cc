@@ -220,6 +220,7 @@ Result<Schedule> plan(const Collective& collective, const Roster& roster, HostId
       .builder = builder,
       .bytes = collective.count * size_of(collective.element),
       .latency_bytes = settings.latency_bytes(),
+      .quiet_latency_bytes = settings.quiet_latency_bytes(),
       .spines = settings.spines_to_reckon_with(),
   };
   const bool has_other_plans = may_relieve(collective, roster, settings);

@@ -85,4 +85,10 @@ Duration Settings::base_round_trip() const {
   return 8 * hop_delay + 6 * packet_time();
 }
 
+uint64_t Settings::quiet_latency_bytes() const {
+  if (quiet_hop_delay == 0s || quiet_hop_delay >= hop_delay) return latency_bytes();
+  return static_cast<uint64_t>(
+      link_rate.bytes_in(base_round_trip() / 2 - 4 * (hop_delay - quiet_hop_delay)));
+}
+
 }  // namespace weft

@@ -107,6 +107,11 @@ struct Settings {
   // A first guess at what crossing one link adds to a packet's own length. Hosts then measure.
   Duration hop_delay = 1us;
 
+  // The same while nodes are quiet, if that is less: one that wakes only once a tick when it is
+  // busy wakes at once for a small operation. It decides which algorithm those use. 0 means
+  // hop_delay.
+  Duration quiet_hop_delay = 0s;
+
   // One way across the management network, at the usual worst.
   Duration control_delay = 500us;
 
@@ -152,6 +157,7 @@ struct Settings {
   uint64_t latency_bytes() const {
     return static_cast<uint64_t>(link_rate.bytes_in(base_round_trip() / 2));
   }
+  uint64_t quiet_latency_bytes() const;
 };
 
 // The names that Settings::policy may take.

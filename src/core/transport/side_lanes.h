@@ -38,9 +38,7 @@ class JointClaim final : public Requesters {
   }
 
   // Each lane calls it once.
-  Status claim_success() override {
-    return --lanes_left_ > 0 ? check_waiting() : claim_for_all();
-  }
+  Status claim_success() override { return --lanes_left_ > 0 ? check_waiting() : claim_for_all(); }
 
   Status claim_for_all() {
     Status claimed = requesters_ != nullptr && !is_won_ ? requesters_->claim_success() : Status();

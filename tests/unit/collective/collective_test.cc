@@ -183,6 +183,21 @@ INSTANTIATE_TEST_SUITE_P(Others, EveryCollective,
                                          Variant(kPermutation, {}), Variant(kGather, {})),
                          variant_name);
 
+TEST(AutoAllReduce, ReckonsWithQuietHostsForASmallTensor) {
+  Settings settings{
+      .shape = {8, 8, 8}, .link_rate = Rate::from_bits_per_second(250e6), .hop_delay = 500us};
+  const auto bytes_sent = [&] {
+    const Schedule schedule =
+        *plan({.count = 16 << 10}, roster_of(first_hosts(64), settings), 0, settings);
+    uint64_t bytes = 0;
+    for (const Stream& stream : schedule.outgoing) bytes += stream.length(settings.slot_bytes());
+    return bytes;
+  };
+  EXPECT_EQ(bytes_sent(), 384 << 10);
+  settings.quiet_hop_delay = 50us;
+  EXPECT_LT(bytes_sent(), 160 << 10);
+}
+
 class EveryAllReduce : public testing::TestWithParam<Variant> {};
 
 // Random bits include NaNs, whose payloads give away even the order of two operands.

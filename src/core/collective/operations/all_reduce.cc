@@ -22,7 +22,7 @@ bool doubling_is_quickest(const Planning& planning, int positions, uint64_t byte
   const auto count = static_cast<unsigned>(positions);
   const uint64_t halvings = std::bit_width(count - 1);
   const uint64_t doublings = std::has_single_bit(count) ? halvings : halvings + 1;
-  const uint64_t latency = planning.latency_bytes;
+  const uint64_t latency = planning.quiet_latency_bytes;
   return doublings * (bytes + latency) <= 2 * (bytes - bytes / positions + halvings * latency);
 }
 
@@ -125,7 +125,7 @@ void run_the_best(const Planning& planning, Dataflow& flow) {
       ring_beats_thin_uplinks(planning, everyone.size(), leaves)) {
     return run_on_one_level(Algorithm::kRing, flow, everyone, tensor);
   }
-  if (planning.bytes > planning.latency_bytes && leaves > 1 && leaves < everyone.size()) {
+  if (planning.bytes > planning.quiet_latency_bytes && leaves > 1 && leaves < everyone.size()) {
     const Rows rows = rows_for(planning);
     if (are_even_enough(planning, rows)) return run_on_two_levels(planning, flow, rows);
   }

@@ -23,6 +23,7 @@ struct Planning {
 
   // What a link carries while one packet crosses the fabric: the cost of a round, in bytes.
   uint64_t latency_bytes;
+  uint64_t quiet_latency_bytes;  // The same for a tensor too small to keep anything busy.
   int spines;
 
   std::span<const int> own_ranks() const { return roster.ranks_of(roster.member_at(self)); }
