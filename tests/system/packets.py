@@ -89,7 +89,7 @@ def checksum_of(packet):
 def open_packet(key, source, route, stream_id, hop_limit=8, padding=0):
     """Opens a stream of an operation that nobody runs. A host that accepts it says so, in an
     acknowledgement with the same stream id. Its age says that `source` has just started."""
-    body = struct.pack("!QQHIBQQ", 1, 0, 0, 1, 0, 0, 0) + bytes(padding)
+    body = struct.pack("!QQHIBQQB", 1, 0, 0, 1, 0, 0, 0, 0) + bytes(padding)
     packet = (IPv6(tc=PRIORITY_DSCP << 2, src=address(source), dst=address(*route), hlim=hop_limit)
               / UDP() / Weft(session=SESSION, counter=next(COUNTER), kind=OPEN, stream_id=stream_id,
                              offset=time.time_ns(), sent_at=0) / body)
