@@ -173,8 +173,9 @@ void PathGroup::select() {
 
 PathStatus PathGroup::status_of(PathId path) const {
   const State& state = states_[path];
-  if (is_failed(path)) return PathStatus::kFailed;
+  // Links are drained for repair, during which verdicts on them come and go. The drain lasts.
   if (state.drained) return PathStatus::kDrained;
+  if (is_failed(path)) return PathStatus::kFailed;
   if (state.suspended) return PathStatus::kResting;
   return std::ranges::find(in_use_, path) != in_use_.end() ? PathStatus::kInUse
                                                            : PathStatus::kSpare;
