@@ -1,4 +1,5 @@
 // Datagrams from somebody without the key: random ones, and genuine ones with changes.
+#include <algorithm>
 #include <vector>
 
 #include "core/base/check.h"
@@ -52,8 +53,8 @@ Packet some_packet(Input& input) {
 
 Bytes encode(Codec& sender, const Packet& packet) {
   const HeaderBytes header = sender.encode_header(packet);
-  Bytes bytes(header.begin(), header.end());
-  bytes.insert(bytes.end(), packet.body().begin(), packet.body().end());
+  Bytes bytes(packet.size());
+  std::ranges::copy(packet.body(), std::ranges::copy(header, bytes.begin()).out);
   return bytes;
 }
 
