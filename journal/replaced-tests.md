@@ -101,3 +101,5 @@ dead relays, digests, and catching up after a restart. Each of twelve rules take
 | the audit | Stricter: the faults and episodes that `69e0b66` had put behind `--rough` are in every run again, and the option is gone. |
 | planted bugs `blaming-without-controls`, `blaming-both-directions`, `links-never-return` | The same bugs in the new code. |
 | the referee's fabric | It asks for its allowance of 1 s with `--stall-allowance`, where it edited the file. |
+| `AStandingQueueOverloadsNoLinkForLong` | The same scenario and seed, and a bound of 1 ms where it was 2. The old test also demanded more than 2 ms with the pauses turned off, which is true of three seeds in ten (1.1 to 2.4 ms). With pauses all ten give 0.8 or 0.9 ms, so 1 ms tells the two apart on each. |
+| `test_intruders.py` | Its hand-made open was a byte short once opens had gained a count of relieved hosts, so no host answered it and the tests failed. It has that byte now. No assertion changed. |

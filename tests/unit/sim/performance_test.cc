@@ -47,8 +47,11 @@ TEST(Performance, AStandingQueueOverloadsNoLinkForLong) {
     job = [{name = 'a', kind = 'allreduce', algorithm = 'ring', placement = 'striped', size = '192MiB', skew = '300us'}]
     fault = [{kind = 'blackhole', link = 'spine2>leaf1'}, {kind = 'background', link = 'leaf0-spine3', share = 0.3}]
   )";
-  EXPECT_LT(simulate(scenario)["overload_ms"], kPromisedOverloadMs);
-  EXPECT_GT(simulate(scenario + "tuning = {pause_gain = 0}")["overload_ms"], kPromisedOverloadMs);
+  // Without pauses the length is a matter of chance, on either side of the promise. With them it
+  // cannot be much more than their period, so that is the bound that shows them at work.
+  constexpr double kBoundMs = kPromisedOverloadMs / 2;
+  EXPECT_LE(simulate(scenario)["overload_ms"], kBoundMs);
+  EXPECT_GT(simulate(scenario + "tuning = {pause_gain = 0}")["overload_ms"], kBoundMs);
 }
 
 TEST(Performance, OneStreamFillsALinkThatHoldsThousandsOfPackets) {
