@@ -84,6 +84,11 @@ struct SlotTable {
 };
 
 // A client shares one sparse file of this size. Only the pages that it uses take memory.
+#ifdef __SANITIZE_THREAD__
+// ThreadSanitizer leaves a process too few addresses for more than twenty clients of the full size.
+inline constexpr uint64_t kClientMemoryBytes = uint64_t{2} << 30;
+#else
 inline constexpr uint64_t kClientMemoryBytes = uint64_t{64} << 30;
+#endif
 
 }  // namespace weft::clients
