@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <condition_variable>
+#include <cstdlib>
 #include <future>
 #include <mutex>
 
@@ -102,7 +103,7 @@ Status AllReduceBench::form_group(const std::vector<Place>& place_of_rank, const
   for (int rank = 0; rank < group_size_ && status; ++rank) {
     if (place_of_rank[rank].socket.empty()) continue;
     weft_client* const client = clients_[place_of_rank[rank].socket].get();
-    weft_name_job(client, "weft-bench");
+    if (std::getenv("WEFT_JOB") == nullptr) weft_name_job(client, "weft-bench");
     const Result<float*> input = allocate(client, most_bytes);
     if (!input) return input.error();
     const Result<float*> output = allocate(client, most_bytes);

@@ -62,6 +62,15 @@ def test_a_job_goes_by_its_name_even_after_its_daemons_restart(fabric, monkeypat
     waiting.close()
 
 
+def test_the_benchmark_has_a_name_of_its_own_unless_it_is_given_one(fabric, monkeypatch):
+    monkeypatch.delenv("WEFT_JOB", raising=False)
+    fabric.run("bench", "allreduce", "-b", "64KiB", "-e", "64KiB")
+    last_step_is(fabric, "weft-bench: ")
+    monkeypatch.setenv("WEFT_JOB", "acceptance")
+    fabric.run("bench", "allreduce", "-b", "64KiB", "-e", "64KiB")
+    last_step_is(fabric, "acceptance: ")
+
+
 def test_a_click_shows_history_and_evidence_and_a_drain_hides_no_failure(fabric, browser, monkeypatch):
     monkeypatch.setenv("WEFT_JOB", "llama-70b")
     browser.goto(page_of(fabric))
