@@ -103,3 +103,4 @@ dead relays, digests, and catching up after a restart. Each of twelve rules take
 | the referee's fabric | It asks for its allowance of 1 s with `--stall-allowance`, where it edited the file. |
 | `AStandingQueueOverloadsNoLinkForLong` | The same scenario and seed, and a bound of 1 ms where it was 2. The old test also demanded more than 2 ms with the pauses turned off, which is true of three seeds in ten (1.1 to 2.4 ms). With pauses all ten give 0.8 or 0.9 ms, so 1 ms tells the two apart on each. |
 | `test_intruders.py` | Its hand-made open was a byte short once opens had gained a count of relieved hosts, so no host answered it and the tests failed. It has that byte now. No assertion changed. |
+| the documents' examples | Stricter: cabling plans are run too. The one fragment that names NCCL runs with Gloo in its place, since NCCL cannot start without a GPU; as written it could pass on no machine of CI's. |

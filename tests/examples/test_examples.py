@@ -114,7 +114,8 @@ def test_a_fragment_of_c_runs(example, shell, tmp_path):
 
 @each("python")
 def test_a_fragment_of_python_runs(example, shell, tmp_path):
-    (tmp_path / "rank.py").write_text(PYTHON_FRAME % example.text)
+    # NCCL cannot start without a GPU, so Gloo takes its place.
+    (tmp_path / "rank.py").write_text(PYTHON_FRAME % example.text.replace("cuda:nccl", "cuda:gloo"))
     shell(FABRIC, ONE_RANK, "python rank.py")
 
 
@@ -130,5 +131,11 @@ def test_a_file_is_accepted(example, shell, tmp_path):
         assert "has no host called" in shell("! weftd --fabric example host30000")
 
 
+@each("dot")
+def test_a_cabling_plan_carries_an_all_reduce(example, shell, tmp_path):
+    (tmp_path / "hall.dot").write_text(example.text)
+    shell("weft up --cabling hall.dot", "weft bench allreduce -b 64KiB -e 64KiB")
+
+
 def test_no_language_goes_unchecked():
-    assert {example.language for example in all_examples()} == {"sh", "c", "python", "toml"}
+    assert {example.language for example in all_examples()} == {"sh", "c", "python", "toml", "dot"}
