@@ -100,6 +100,24 @@ def test_a_job_outlives_a_crash_and_an_upgrade_of_every_machine(cluster):
     assert [(rank.communicate()[0], rank.returncode) for rank in ranks] == [("", 0)] * 2
 
 
+def test_root_rotates_the_key_of_daemons_without_privilege(cluster):
+    key = cluster.shared / "fabric/key"
+    old = key.read_text()
+    # Each run takes one of the three steps, and then asks for the file to be copied.
+    for _ in range(3):
+        assert "Copy /etc/weft/key" in cluster.head.run(
+            "weft key rotate --fabric /etc/weft --timeout 1s", status=1)
+        cluster.head.run("cp /etc/weft/key /shared/fabric")
+        for machine in cluster.node0, cluster.node1, cluster.switches:
+            machine.run("install -o weft -g weft -m 600 /shared/fabric/key /etc/weft")
+        wait_for(lambda: "all agree" in cluster.head.run(
+            "weft key --fabric /etc/weft && echo all agree", status=None), "every node to read the key")
+    assert key.read_text() != old and "+" not in cluster.head.run("weft key --fabric /etc/weft")
+    cluster.node1.run("systemctl restart weft")
+    cluster.node0.run("weft send /etc/hostname --to host1 --as rotated --timeout 100s", USER)
+    assert "denied" in cluster.head.run("cat /etc/weft/key", USER, status=1)
+
+
 def test_a_purge_stops_the_daemon_and_keeps_received_files(cluster):
     cluster.node1.run("weft send /etc/hostname --to host0 --as kept", USER)
     cluster.node0.run("""dpkg --purge weft
