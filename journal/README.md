@@ -94,6 +94,7 @@ and commits, why one won, and what we guessed wrong. If you read three, read the
 | [soak-of-files](soak-of-files.md) | Operators who tamper with files, and senders who share a name. One seed in 18 breaks the old code. |
 | [a-fault-that-missed](a-fault-that-missed.md) | A test failed one run in a hundred, because two of its faults kept data from the third. |
 | [black-box-audit](black-box-audit.md) | What real clients' records showed. |
+| [aimed-audit](aimed-audit.md) | Where features that were written side by side meet: four defects mended, two limits stated, and the ideas that came to nothing. |
 | [replaced-tests](replaced-tests.md) | A second reader compared each changed fault test with the old one, and tightened those that had weakened. |
 | [a-newcomers-reading](a-newcomers-reading.md) | What somebody who had seen only the listing and one page got wrong. |
 | [fuzzing](fuzzing.md) | Fuzzing a protocol whose packets are signed. |

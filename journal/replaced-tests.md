@@ -104,3 +104,5 @@ dead relays, digests, and catching up after a restart. Each of twelve rules take
 | `AStandingQueueOverloadsNoLinkForLong` | The same scenario and seed, and a bound of 1 ms where it was 2. The old test also demanded more than 2 ms with the pauses turned off, which is true of three seeds in ten (1.1 to 2.4 ms). With pauses all ten give 0.8 or 0.9 ms, so 1 ms tells the two apart on each. |
 | `test_intruders.py` | Its hand-made open was a byte short once opens had gained a count of relieved hosts, so no host answered it and the tests failed. It has that byte now. No assertion changed. |
 | the documents' examples | Stricter: cabling plans are run too. The one fragment that names NCCL runs with Gloo in its place, since NCCL cannot start without a GPU; as written it could pass on no machine of CI's. |
+| audit: `bits_are_equal_on_every_rank_and_run` | A sum by `auto` may differ from the job's first while the logs show one of its hosts' cables as slow or lossy, or did within 3 s. The old checker was wrong once `auto` [changed its plan](slow-cables.md). Ranks must still agree always, and the *slow cable* episode holds `auto-fixed` to the old rule. |
+| audit: episodes | Five more, so each seed draws other faults than before. Even seeds have three lanes. The verdict "too slow" is now read whole from the logs ([aimed-audit](aimed-audit.md)). |

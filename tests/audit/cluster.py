@@ -76,7 +76,7 @@ class Cluster:
                         "--hosts-per-leaf", self.hosts_per_leaf, "--cores", min(self.cores, 4),
                         "--paths", self.rng.choice([2, self.spines]), "--payload", f"{PAYLOAD}B",
                         "--link-rate", "100Mbps" if self.cores >= 8 else "40Mbps",
-                        network + "1", network + "2")
+                        "--lanes", 1 if self.seed % 2 else 3, network + "1", network + "2")
         node_lists = iter([f"leaf0-{self.leaves - 1} spine0-{self.spines - 1} controller "
                            f"host0-{self.late_host - 1}", f"host{self.late_host}"])
         path = self.fabric.directory / "cluster.toml"

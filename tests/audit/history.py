@@ -35,7 +35,7 @@ class Recorder:
 def log_events(text):
     """The verdicts on links and the starts that a node has logged, as events."""
     for line in text.splitlines():
-        fields = dict(re.findall(r"(\w+)=(\S+)", line))
+        fields = dict(re.findall(r"(\w+)=(too slow|\S+)", line))
         if fields.get("event") in ("verdict", "started"):
             yield fields | {"time": datetime.fromisoformat(fields["time"]).timestamp()}
 

@@ -1,6 +1,7 @@
 """Shows that every checker can fail: each must object to a real history in which one thing is changed."""
 from c_api import FILE_CANCELLED, FILE_PARTIAL, MISMATCH, OK, REFUSED, TIMED_OUT
 from checkers.external_faults import interrupted_files
+from checkers.groups import PLACE
 from history import EXTERNAL, INJECTED, History
 
 
@@ -87,12 +88,28 @@ def ranks(*statuses, buffer="right"):
     return {"ranks": [{"status": each, "buffer": buffer, "expected": "right"} for each in statuses]}
 
 
+def round_otherwise(history):
+    """Every rank of the last inexact sum gets the same other bits, though no cable is slow."""
+    sums = history.all("return", role="inexact", status=OK)
+    last = [first(reversed(sums))[name] for name in PLACE]
+    changed = {id(each) for each in sums if [each[name] for name in PLACE] == last}
+    return [each | {"output": "4:0"} if id(each) in changed else each
+            for each in history.events if each["event"] != "verdict"]
+
+
+def differ_beside_a_slow_cable(history):
+    slow = [{"event": "verdict", "time": 0, "link": f"host{host}>leaf9", "condition": "slow"}
+            for job in history.setup["jobs"].values() for host in job["hosts"]]
+    return slow + change("return", {"output": "4:0"}, role="inexact", status=OK)(history)
+
+
 WELCOME = {"name": "welcome", "began": 2e10}
 COMMON = {
     "results_are_exact": [change("return", {"output": "4:0"}, is_exact_collective, status=OK),
                           swap_two_messages],
     "bits_are_equal_on_every_rank_and_run": [
         change("return", {"output": "4:0"}, role="inexact", status=OK),
+        round_otherwise, differ_beside_a_slow_cable,
         change("return", {"last": 1e9}, role="inexact", status=OK)],
     "memory_is_left_alone": [change("return", {"input": "4:0"}, role="send"), add("late write"),
                              change("return", {"input": "4:0", "status": TIMED_OUT, "in_place": True},
@@ -141,6 +158,16 @@ MUTATIONS[INJECTED] = COMMON | {
                                  change("disagreed", ranks(MISMATCH, buffer="wrong"))],
     "a_timeout_means_no_progress": [change("slow work", {"status": TIMED_OUT}),
                                     change("slow work", {"seconds": 0})],
+    "changes_reach_every_node": [change("rotated", {"status": 1}), change("rotated", {"before": ""}),
+                                 change("rotated", {"held": ["one", "another"]}),
+                                 change("recabled", {"status": 1}), change("recabled", {"hosts": 99}),
+                                 change("recabled", {"has_spine": True}, wants_spine=False)],
+    "each_operation_has_one_outcome": [change("woken", {"send": OK, "receive": TIMED_OUT}),
+                                       change("woken", {"sums": [OK], "is_right": [False]}),
+                                       change("woken", {"is_untouched": False})],
+    "all_hosts_follow_one_plan": [change("summed", {"bits": ["one", "another"]}, is_fixed=False),
+                                  change("summed", {"bits": ["other"]}, is_fixed=True),
+                                  change("summed", {"is_close": False}), change("summed", {"status": MISMATCH})],
     "cancelling_is_final": [deliver_a_cancelled_file, change("cancelled", {"state": FILE_PARTIAL}, status=OK),
                             change("sent after cancel", {"status": TIMED_OUT})],
     "the_later_send_wins": [restore_an_earlier_file, change("sent later", {"digest": "4:0"}, status=OK),

@@ -6,6 +6,7 @@ from signal import SIGCONT, SIGKILL, SIGSTOP
 import numpy as np
 
 import c_api
+import change_episodes
 import client_episodes
 import link_episodes
 from cluster import ACK, DATA, PAYLOAD
@@ -37,7 +38,7 @@ class Nemesis:
                          self.resume_message, self.controller_forgets, self.split_path,
                          *(types.MethodType(each, cluster) for each in [
                              link_episodes.lone_witness, link_episodes.congestion,
-                             *client_episodes.EPISODES])]
+                             *client_episodes.EPISODES, *change_episodes.EPISODES])]
 
     def play(self, seconds):
         """Plays every episode once, and then as many more as fit."""

@@ -9,6 +9,7 @@ from workload import digest, steps_of_round
 from .registry import checker
 
 PLACE = ("job", "generation", "round", "step")
+NEWS_SLACK = 3  # In seconds.
 
 
 def size_of(history, event):
@@ -36,11 +37,29 @@ def results_are_exact(history):
                 yield "wrong bytes", result
 
 
+def had_slow_cable(history, calls, result):
+    """Whether a cable of the job's hosts was held to be slow or lossy during the operation, or so
+    shortly before it that some host may not have heard of its healing."""
+    hosts = {f"host{host}" for host in history.setup["jobs"][result["job"]]["hosts"]}
+    since = min((call["time"] for call in calls), default=result["time"]) - NEWS_SLACK
+    unwell = {}  # By link.
+    for verdict in history.all("verdict"):
+        if verdict["time"] <= result["time"] + history.clock_error and hosts & set(verdict["link"].split(">")):
+            is_unwell = verdict["condition"] not in ("healthy", "blackholed")
+            if is_unwell or verdict["time"] < since:
+                unwell[verdict["link"]] = is_unwell
+    return any(unwell.values())
+
+
 @checker(INJECTED, EXTERNAL)
 def bits_are_equal_on_every_rank_and_run(history):
-    first = {}
+    first, calls = {}, history.by("call", *PLACE)
     for result in history.all("return", status=OK, role="inexact"):
-        if first.setdefault(result["job"], result["output"]) != result["output"]:
+        place = tuple(result[name] for name in PLACE)
+        if first.setdefault(place, result["output"]) != result["output"]:
+            yield "other bits than another rank", result
+        if (first.get(result["job"]) != result["output"] and not had_slow_cable(history, calls[place], result)
+                and first.setdefault(result["job"], result["output"]) != result["output"]):
             yield "other bits than before", result
         if not math.isclose(result["last"], reference_of(history, result)[3], abs_tol=0.1):
             yield "not the sum", result

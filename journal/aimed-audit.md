@@ -1,0 +1,47 @@
+# An aimed audit of what was added after `8f8b5cc`
+
+## The problem
+
+One outcome for each operation, replay protection, key rotation, tenants, changes of cabling, relief for slow cables
+and lanes were written side by side. Random faults had twice found nothing where aimed tests then found nine defects. So a reader who
+had written none of it looked for a wrong success, lost data, a way from one user to another, a crash or a hang, above all in shared memory
+and where two features meet, and tried to reproduce each idea. [The black-box audit](../tests/audit/README.md) also gained five episodes.
+
+## What was found
+
+No way to a wrong result of a collective, to lost data, or to another user's bytes or the key.
+
+| defect | how it showed | mend |
+|---|---|---|
+| One tenant could make every other user's files fail. The receiver kept each changed folder open until its sync, and a name can make 120 | 500 deep names held 19,999 descriptors, and a bystander's sends failed with "Too many open files" | At most 128 folders are kept for a sync. Beyond that the whole file system is synced |
+| A daemon that was stopped while a send waited for its turn used freed memory. That send keeps its client's memory, whose deleter pointed into the server of clients | Nothing, until freed memory was spoilt; then `weftd` crashed on SIGTERM | The deleter shares what it needs |
+| Each user id that formed a large group left a planning thread for ever, and a worker whose thread could not start ended the daemon. A user with rootless containers has 65,536 ids | 60 ids left 60 threads | Idle planners end, and a worker with no thread runs its jobs in its caller |
+| After a restart the first sync searches every folder, tenants' too. A tenant could make that endless, cut it short, or have it fail for good by swapping a folder for a link to `/proc` | By reading only | The search is bounded, and falls back on syncing the file system |
+| Files know their sender by its number, which a change of cabling alters and reuses | A host that had moved had its retry delivered twice. A new machine was told "saved" for its predecessor's identity | **Not mended**; [stated](../docs/cabling.md). Names will not do instead, since they change too. It needs an identity that a host keeps on its disk |
+| A tenant's share of the disk counts only its folder, out of which it can move files | By reading only | **Not mended**; [stated](../docs/threat-model.md#where-it-stops). A daemon without privilege cannot give files away |
+
+A limit on the depth of names would also have mended the first. It was passed over because it refuses names that are fine, and still
+lets 1,024 transfers hold many thousands of descriptors.
+
+Lanes and relief did not fit together: a side lane can finish its slice under a plan that is then given up, and would vouch for it
+under the next. [There is no relief with several lanes](../docs/lanes.md).
+
+The audit itself had two faults. It read the verdict "too slow" as "too". And it demanded the same bits of `auto` on every run, which is no longer promised beside a
+slow cable; see [replaced-tests](replaced-tests.md).
+
+## What was tried and found sound
+
+| idea | how it was tried |
+|---|---|
+| A plan with relief or lanes outgrows the workspace, has a gate between lanes, or has streams that do not pair up | 635,000 plans, 19,000 of them with relief, for drawn fabrics of up to 16,384 hosts, payloads, rosters and sizes |
+| A host thinks that it still holds back input which it has also sent, as recursive doubling would, and gives up a plan that another host has finished | The same plans: `auto` never does both at a size that may be relieved |
+| Hosts end under different plans when daemons restart | The *slow cable* episode, in which the bits do change, and equally on all ranks |
+| A woken daemon writes or sends buffers that were given back; a socket's queue keeps pointers into them | The *daemon wakes* episode; reading |
+| A rotation, a change of cabling or replayed packets disturb work while hosts restart | The *new key*, *recable* and *replay* episodes, with one lane and three |
+| A nonce repeats across lanes, rotations, or a key that is put back | Reading: each socket draws its session, and counters run on through all of them |
+| A host that moves to another leaf cannot start with its old disk | Tried; it starts |
+| A tenant passes huge pages, a false record of a plan, or text that is not UTF-8; has the daemon open `/proc/self/fd`; or finds a name whose note is another user's | Reading |
+| Two lanes' threads share a packet's count of references, or take locks in a circle | Reading |
+
+One **wrong guess**: the crash at shutdown first seemed not to be real, since the test passed with `MALLOC_PERTURB_`. The allocator's
+cache for each thread does not spoil what it keeps, and had to be switched off too.
