@@ -3,6 +3,7 @@ from c_api import FILE_CANCELLED, FILE_PARTIAL, MISMATCH, OK, REFUSED, TIMED_OUT
 from checkers.external_faults import interrupted_files
 from checkers.groups import PLACE
 from history import EXTERNAL, INJECTED, History
+from workload import INEXACT
 
 
 class Untried(Exception):
@@ -43,7 +44,7 @@ def vaguer_errors(job):
 
 
 def is_exact_collective(_, result):
-    return result["role"] not in ("send", "receive", "barrier", "inexact")
+    return result["role"] not in ("send", "receive", "barrier", *INEXACT)
 
 
 def swap_two_messages(history):
@@ -88,19 +89,21 @@ def ranks(*statuses, buffer="right"):
     return {"ranks": [{"status": each, "buffer": buffer, "expected": "right"} for each in statuses]}
 
 
-def round_otherwise(history):
-    """Every rank of the last inexact sum gets the same other bits, though no cable is slow."""
-    sums = history.all("return", role="inexact", status=OK)
-    last = [first(reversed(sums))[name] for name in PLACE]
-    changed = {id(each) for each in sums if [each[name] for name in PLACE] == last}
-    return [each | {"output": "4:0"} if id(each) in changed else each
-            for each in history.events if each["event"] != "verdict"]
+def round_otherwise(role):
+    """Every rank of the last such sum gets the same other bits, and no cable was ever judged."""
+    def mutate(history):
+        sums = history.all("return", role=role, status=OK)
+        last = [first(reversed(sums))[name] for name in PLACE]
+        changed = {id(each) for each in sums if [each[name] for name in PLACE] == last}
+        return [each | {"output": "4:0"} if id(each) in changed else each
+                for each in history.events if each["event"] != "verdict"]
+    return mutate
 
 
-def differ_beside_a_slow_cable(history):
-    slow = [{"event": "verdict", "time": 0, "link": f"host{host}>leaf9", "condition": "slow"}
-            for job in history.setup["jobs"].values() for host in job["hosts"]]
-    return slow + change("return", {"output": "4:0"}, role="inexact", status=OK)(history)
+def beside_slow_cables(mutation):
+    return lambda history: mutation(history) + [
+        {"event": "verdict", "time": 0, "link": f"host{host}>leaf9", "condition": "slow"}
+        for job in history.setup["jobs"].values() for host in job["hosts"]]
 
 
 WELCOME = {"name": "welcome", "began": 2e10}
@@ -109,7 +112,8 @@ COMMON = {
                           swap_two_messages],
     "bits_are_equal_on_every_rank_and_run": [
         change("return", {"output": "4:0"}, role="inexact", status=OK),
-        round_otherwise, differ_beside_a_slow_cable,
+        round_otherwise("inexact"), beside_slow_cables(round_otherwise("inexact fixed")),
+        beside_slow_cables(change("return", {"output": "4:0"}, role="inexact", status=OK)),
         change("return", {"last": 1e9}, role="inexact", status=OK)],
     "memory_is_left_alone": [change("return", {"input": "4:0"}, role="send"), add("late write"),
                              change("return", {"input": "4:0", "status": TIMED_OUT, "in_place": True},

@@ -54,6 +54,7 @@ class Call:
         self.request = {
             "allreduce": reduce,
             "inexact": reduce,
+            "inexact fixed": reduce,
             "reduce_scatter": lambda: group.reduce_scatter(*buffers, step.reduction),
             "allgather": lambda: group.allgather(*buffers),
             "alltoall": lambda: group.alltoall(*buffers),

@@ -3,7 +3,7 @@ import functools
 import hashlib
 import random
 import zlib
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 
@@ -16,6 +16,8 @@ GROUP_SECONDS = 5
 LONGEST = 1 << 18
 COLLECTIVES = ["allreduce", "allreduce", "inexact", "reduce_scatter", "allgather", "alltoall",
                "broadcast", "barrier"]
+# Sums whose bits show the order of summation: by `auto`, and by `auto-fixed`.
+INEXACT = ("inexact", "inexact fixed")
 REDUCERS = {c_api.SUM: np.add, c_api.MIN: np.minimum, c_api.MAX: np.maximum}
 NOISE = np.random.default_rng(0).integers(-50_000, 50_000, 8 * LONGEST, dtype=np.int32)
 
@@ -37,7 +39,7 @@ class Step:
         start = salt % (len(NOISE) - count)
         values = (NOISE[start:start + count] + (salt >> 18)).astype(self.type)
         # Whole numbers add exactly in any order. Sevenths show the order of summation.
-        return values / np.float32(7) if self.kind == "inexact" else values
+        return values / np.float32(7) if self.kind in INEXACT else values
 
     def output_count(self, size):
         return self.count * (size if self.kind in ("allgather", "alltoall") else 1)
@@ -73,7 +75,8 @@ def steps_of_round(seed, job, size, generation, number):
         for _ in range(repeats):
             steps.append(Step(job, kind, 70_001, "float32", c_api.SUM, c_api.AUTO, 0)
                          if kind == "inexact" else Step(f"{name} {len(steps)}", kind, count, *details))
-    return steps
+    return steps + [replace(step, kind="inexact fixed", algorithm=c_api.AUTO_FIXED)
+                    for step in steps if step.kind == "inexact"][:1]
 
 
 def file_contents(name, size):

@@ -4,7 +4,7 @@ import math
 
 from c_api import INVALID, MISMATCH, OK, PEER_LOST, TIMED_OUT
 from history import EXTERNAL, INJECTED
-from workload import digest, steps_of_round
+from workload import INEXACT, digest, steps_of_round
 
 from .registry import checker
 
@@ -32,7 +32,7 @@ def reference_of(history, event):
 @checker(INJECTED, EXTERNAL)
 def results_are_exact(history):
     for result in history.all("return", status=OK):
-        if result["role"] not in ("send", "barrier", "inexact"):
+        if result["role"] not in ("send", "barrier", *INEXACT):
             if result["output"] != reference_of(history, result)[2][result["rank"]]:
                 yield "wrong bytes", result
 
@@ -61,6 +61,10 @@ def bits_are_equal_on_every_rank_and_run(history):
         if (first.get(result["job"]) != result["output"] and not had_slow_cable(history, calls[place], result)
                 and first.setdefault(result["job"], result["output"]) != result["output"]):
             yield "other bits than before", result
+    for result in history.all("return", status=OK, role="inexact fixed"):
+        if first.setdefault((result["job"], "fixed"), result["output"]) != result["output"]:
+            yield "other bits than before, though the plan is fixed", result
+    for result in (each for role in INEXACT for each in history.all("return", status=OK, role=role)):
         if not math.isclose(result["last"], reference_of(history, result)[3], abs_tol=0.1):
             yield "not the sum", result
 
