@@ -4,10 +4,13 @@ import contextlib
 import json
 import re
 import shutil
+import signal
+import time
 
+import numpy as np
 import pytest
 
-from c_api import check_sum, failure_of
+from c_api import check_sum, failure_of, wait_all
 from fabrics import wait_for
 from halls import Hall, without
 from namespaces import needs_root
@@ -153,6 +156,42 @@ def test_a_job_whose_host_is_removed_by_force_fails_and_names_it(hall, library):
     hall.apply("--force")
     assert "does not know gpu-c1" in str(failure_of(lambda: check_sum(ranks)))
     check_sum(library.form(hall, hall.numbers("gpu-a1", "gpu-b1")))
+
+
+@pytest.mark.parametrize("work", ["send", "sum"])
+def test_a_host_whose_disk_predates_a_peer_resumes_its_work_with_it(hall, library, work):
+    """Nobody answers the restarted host at first, so it falls back on the plan that its disk has."""
+    hall.run("init", "--cabling", hall.write_plan(CABLES), *SMALL_ROOM, "--port", 17000, loopback())
+    split_off_switches(hall)
+    hall.start("start", "--machine", 0, stderr=None)
+    controller = start(hall, "weft-controller")
+    daemons = {name: start(hall, "weftd", name) for name in HOSTS}
+    wait_for_hosts(hall, 4)
+    disk, backup = hall.directory / "gpu-a1/state", hall.directory.with_name("backup")
+    time.sleep(1)  # For its plan to reach the disk.
+    shutil.copytree(disk, backup)
+    hall.update(CABLES + NEW_LEAF)
+    daemons["gpu-d1"] = start(hall, "weftd", "gpu-d1")
+    hall.apply()
+    wait_for_hosts(hall, 5)
+
+    old, new = library.form(hall, hall.numbers("gpu-a1", "gpu-d1"))
+    values = np.arange(1 << 22)
+    outputs = [each.client.share(np.zeros_like(values)) for each in (old, new)]
+    requests = ([old.send(values, 1), new.receive(outputs[1], 0)] if work == "send" else
+                [each.allreduce(values, outputs[each.rank]) for each in (old, new)])
+    wait_for(lambda: outputs[1].any(), "the first bytes")
+    stop(daemons.pop("gpu-a1"))
+    shutil.rmtree(disk)
+    backup.rename(disk)
+    for process in controller, *daemons.values():
+        process.send_signal(signal.SIGSTOP)
+    start(hall, "weftd", "gpu-a1")
+    time.sleep(4)
+    for process in controller, *daemons.values():
+        process.send_signal(signal.SIGCONT)
+    wait_all(requests)
+    assert np.array_equal(outputs[1], values if work == "send" else 2 * values)
 
 
 def loopback():

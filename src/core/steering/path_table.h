@@ -22,8 +22,13 @@ class PathTable {
   const PathSet& path_set() const { return paths_; }
   bool has_path_set() const { return has_path_set_; }
   bool is_member(HostId host) const {
-    return host < paths_.members.size() && paths_.leaf_of[host] != kNoLeaf &&
-           (paths_.members[host] || paths_.may_be_old);
+    return host < paths_.members.size() &&
+           (paths_.may_be_old || (paths_.members[host] && paths_.leaf_of[host] != kNoLeaf));
+  }
+
+  // Whether the host may have been cabled since this path set was made, which has no way to it.
+  bool may_predate(HostId host) const {
+    return paths_.may_be_old && host < paths_.leaf_of.size() && paths_.leaf_of[host] == kNoLeaf;
   }
   NodeId own_leaf() const { return has_path_set_ ? NodeId::leaf(own_leaf_) : NodeId(); }
 

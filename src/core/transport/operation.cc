@@ -74,6 +74,13 @@ bool Operation::is_resumed() const {
   return std::ranges::any_of(saved_, [](uint64_t saved) { return saved > 0; });
 }
 
+std::optional<HostId> Operation::peer_beyond_path_set() const {
+  for (const HostId host : request_.hosts) {
+    if (context_.steering.paths().may_predate(host)) return host;
+  }
+  return std::nullopt;
+}
+
 // Whether some of this host's input has yet to be added to anything, so that no host can have the
 // whole result. Only saved bytes are passed on, so this holds across restarts too.
 bool Operation::holds_back_input() const {

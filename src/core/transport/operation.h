@@ -84,6 +84,11 @@ class Operation {
 
   const Request& request() const { return request_; }
   bool is_resumed() const;
+
+  // A host of the operation that only a newer path set can lead to. It must not start before then,
+  // since a sender keeps the paths that it began with.
+  std::optional<HostId> peer_beyond_path_set() const;
+
   OperationReport report(Instant now) const;
 
  private:

@@ -173,6 +173,12 @@ Error Operation::explain_timeout(const std::vector<Suspect>& suspects, Instant n
       return {ErrorCode::kUnavailable, stalled + ": it has no path set; start the controller",
               context_.self};
     }
+    if (const std::optional<HostId> peer = peer_beyond_path_set()) {
+      return {ErrorCode::kUnavailable,
+              fmt::format("{}: its cabling plan, which may be old, lacks {}; start the controller",
+                          stalled, host_name(*peer)),
+              *peer};
+    }
     return {ErrorCode::kUnavailable,
             fmt::format("{}: {} has not yet heard from any other; check its link to {}", stalled,
                         host_name(context_.self), paths.own_leaf().name()),

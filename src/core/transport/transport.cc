@@ -89,6 +89,7 @@ void Transport::start_waiting_operations(Instant now) {
 void Transport::start(Operation& operation, Instant now) {
   const Request& request = operation.request();
   const OperationId id = request.id;
+  if (operation.peer_beyond_path_set()) return waiting_.push_back(id);
   const auto stranger = std::ranges::find_if(
       request.hosts, [&](HostId host) { return host != context_.self && !is_member(host); });
   if (stranger != request.hosts.end() && !operation.is_resumed() && !request.is_on_side_lane) {

@@ -134,7 +134,7 @@ class Transport {
 
   std::map<OperationId, std::unique_ptr<Operation>> operations_;
   Turns turns_;                       // Those that have started and have something to send.
-  std::vector<OperationId> waiting_;  // For is_ready(), in the order of their submission.
+  std::vector<OperationId> waiting_;  // For is_ready() or a newer path set, oldest first.
 
   std::map<OperationId, Progress> superseded_;  // Until they are submitted again.
 
