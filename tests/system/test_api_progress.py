@@ -62,9 +62,7 @@ def progress_of_files(clients, to_hosts):
                for number, (client, to_host) in enumerate(zip(clients, to_hosts)))
 
 
-@pytest.mark.parametrize("from_hosts, to_hosts", [([0] * 4, [1, 2, 4, 5]), ([1, 2, 4, 5], [3] * 4)],
-                         ids=["leaving the sender", "reaching the receiver"])
-def test_files_yield_to_a_group_and_still_advance(fabric, library, tmp_path, from_hosts, to_hosts):
+def files_moved_beside_a_message(fabric, library, tmp_path, from_hosts, to_hosts):
     """Counts bytes, not seconds: with equal shares the files would move four times the message."""
     source = tmp_path / "checkpoint"
     source.write_bytes(os.urandom(int(RATE * 20)))
@@ -76,8 +74,19 @@ def test_files_yield_to_a_group_and_still_advance(fabric, library, tmp_path, fro
     sender, receiver = library.form(fabric, [0, 3])
     message = np.ones(int(RATE * 6), np.uint8)
     wait_all([sender.send(message, 1), receiver.receive(np.zeros_like(message), 0)])
-    moved = progress_of_files(clients, to_hosts) - before
-    assert 0.02 < moved / message.size < 0.5
+    return (progress_of_files(clients, to_hosts) - before) / message.size
+
+
+@pytest.mark.parametrize("from_hosts, to_hosts", [([0] * 4, [1, 2, 4, 5]), ([1, 2, 4, 5], [3] * 4)],
+                         ids=["leaving the sender", "reaching the receiver"])
+def test_files_yield_to_a_group_and_still_advance(fabric, library, tmp_path, from_hosts, to_hosts):
+    assert 0.02 < files_moved_beside_a_message(fabric, library, tmp_path, from_hosts, to_hosts) < 0.5
+
+
+def test_files_keep_their_share_of_a_link_that_lanes_divide(make_fabric, library, tmp_path):
+    """Their due is a sixteenth of the message, though they use only one of the lanes."""
+    fabric = make_fabric("--link-rate", "20Mbps", "--lanes", 6, leaves=2, spines=4, hosts_per_leaf=3)
+    assert 0.05 < files_moved_beside_a_message(fabric, library, tmp_path, [0] * 4, [1, 2, 4, 5]) < 0.5
 
 
 def test_groups_share_a_link_by_weight(fabric, library):

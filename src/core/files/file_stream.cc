@@ -28,7 +28,8 @@ void FileStream::start(GroupId group, uint64_t size, Duration timeout, Instant n
                   .hosts = {context_.self},
                   .storage = &storage_,
                   .timeout = timeout,
-                  .weight = kFileWeight,
+                  // Files use one lane, and must get there what is due to them on all.
+                  .weight = kFileWeight * context_.settings.lanes,
                   .known_as = OperationId{transfer, kFileSequence}};
   (end_ == End::kSender ? request.schedule.outgoing : request.schedule.incoming).push_back(stream);
   group_ = group;
