@@ -64,9 +64,9 @@ void draw_recablings(Plan& plan) {
   plan.recovery_phase.push_back(with_new_hosts);
 }
 
-bool Plan::ever_lacks(Link link) const {
-  return std::ranges::any_of(recablings, [link](const Recabling& each) {
-    return !each.topology.has_cable(link.from, link.to);
+bool Plan::has_lacked(Link link, Duration time) const {
+  return std::ranges::any_of(recablings, [&](const Recabling& each) {
+    return each.at <= time && !each.topology.has_cable(link.from, link.to);
   });
 }
 

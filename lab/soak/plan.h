@@ -87,7 +87,7 @@ struct Plan {
 
   const Shape& shape() const { return scenario.settings.shape; }
   const Session& session_of(GroupId group) const;
-  bool ever_lacks(Link link) const;  // Whether any of the recablings does.
+  bool has_lacked(Link link, Duration time) const;  // Whether any recabling up to then does.
 };
 
 Plan draw_plan(uint64_t seed, int lanes = 1);

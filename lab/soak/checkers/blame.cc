@@ -63,7 +63,7 @@ class Blame final : public Checker {
     const Link up = is_up ? state.link : state.link.reversed();
     const auto is_sound = [&](Link link) {
       const Link crossed = is_up ? link : link.reversed();
-      return !state_.plan.ever_lacks(crossed) && !was_harmed(crossed, time) &&
+      return !state_.plan.has_lacked(crossed, time) && !was_harmed(crossed, time) &&
              !has_crawled(crossed, time);
     };
     const Link own{prober, up.from};

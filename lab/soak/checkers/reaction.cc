@@ -46,7 +46,7 @@ class Reaction final : public Checker {
     if (!spine.is_spine() || failures_.empty()) return true;
     const NodeId far_leaf = packet.segments.nodes[2];
     for (const Link used : {Link{link.to, spine}, Link{spine, far_leaf}}) {
-      if (state_.plan.ever_lacks(used)) continue;  // Hosts forget what they knew of such a link.
+      if (has_lacked(used)) continue;  // Hosts forget what they knew of such a link.
       const bool was_told = views_[link.from][used];
       if (!was_told && !should_know(link.from, used, now)) continue;
       if (!knows_a_healthy_path(link, far_leaf)) continue;
@@ -100,7 +100,7 @@ class Reaction final : public Checker {
     }
     const Instant since = std::max(failure.judged_at, now - kRoundTripsPromised * plan.round_trip);
     // News passes neither to nor from a host that the cabling lacks.
-    const auto is_always_cabled = [&](NodeId end) { return !plan.ever_lacks({end, leaf_of(end)}); };
+    const auto is_always_cabled = [&](NodeId end) { return !has_lacked({end, leaf_of(end)}); };
     return is_always_cabled(host) && is_always_cabled(failure.witness) &&
            !was_troubled(leaf_of(host), since, now) &&
            !was_troubled(leaf_of(failure.witness), since, now);
@@ -117,6 +117,8 @@ class Reaction final : public Checker {
       return link.touches_host() && (link.from == leaf || link.to == leaf);
     });
   }
+
+  bool has_lacked(Link link) const { return state_.plan.has_lacked(link, state_.now()); }
 
   NodeId leaf_of(NodeId host) const {
     return NodeId::leaf(state_.plan.shape().leaf_of(host.index()));
@@ -149,7 +151,7 @@ class Reaction final : public Checker {
       const Link up{own_cable.to, spine};
       const Link down{spine, far_leaf};
       if (has_failed[up] || has_failed[down]) continue;
-      if (state_.plan.ever_lacks(up) || state_.plan.ever_lacks(down)) continue;
+      if (has_lacked(up) || has_lacked(down)) continue;
       if (!failures_.contains(up) && !failures_.contains(down)) return true;
     }
     return false;
