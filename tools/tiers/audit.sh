@@ -2,4 +2,17 @@
 # Checks real clients' histories under faults against the promises: ./dev audit [SEED [SECONDS]]
 build_in build all
 use_python tests tests/requirements.txt
-PYTHONPATH=tests/system OPENBLAS_NUM_THREADS=1 python tests/audit/audit.py "$@"
+
+audit() { PYTHONPATH=tests/system OPENBLAS_NUM_THREADS=1 python tests/audit/audit.py "$@"; }
+
+# Even seeds have several lanes. With cores to spare, one of them runs beside the first.
+if (($# > 0 || CORES < 16)); then
+  audit "$@"
+else
+  audit 2 >build/audit.log &
+  status=0
+  audit 1 || status=$?
+  wait $! || status=$?
+  cat build/audit.log
+  ((status == 0))
+fi
