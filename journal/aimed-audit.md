@@ -18,15 +18,17 @@ No way to a wrong result of a collective, to lost data, or to another user's byt
 | Each user id that formed a large group left a planning thread for ever, and a worker whose thread could not start ended the daemon. A user with rootless containers has 65,536 ids | 60 ids left 60 threads | Idle planners end, and a worker with no thread runs its jobs in its caller |
 | After a restart the first sync searches every folder, tenants' too. A tenant could make that endless, cut it short, or have it fail for good by swapping a folder for a link to `/proc` | By reading only | The search is bounded, and falls back on syncing the file system |
 | Files know their sender by its number, which a change of cabling alters and reuses | A host that had moved had its retry delivered twice. A new machine was told "saved" for its predecessor's identity | **Not mended**; [stated](../docs/cabling.md). Names will not do instead, since they change too. It needs an identity that a host keeps on its disk |
+| A daemon that restarted with a disk from before a peer was cabled, and at first heard from nobody, dropped its work with that peer | A send was refused. A sum stalled for good, since its sender kept the empty set of paths that it began with | Work waits for a newer plan while the host's own may be old; `test_cabling.py` |
+| With K lanes, files got 1/K of their share of a busy link | In the audit with three lanes, 4 MB took 40 s at 100 Mb/s | Files have K times their weight on the one lane that they use; `test_api_progress.py` |
 | A tenant's share of the disk counts only its folder, out of which it can move files | By reading only | **Not mended**; [stated](../docs/threat-model.md#where-it-stops). A daemon without privilege cannot give files away |
 
 A limit on the depth of names would also have mended the first. It was passed over because it refuses names that are fine, and still
 lets 1,024 transfers hold many thousands of descriptors.
 
 Lanes and relief did not fit together: a side lane can finish its slice under a plan that is then given up, and would vouch for it
-under the next. [There is no relief with several lanes](../docs/lanes.md).
+under the next. So [with several lanes](../docs/lanes.md) no host proposes a new plan once an operation is under way.
 
-The audit itself had two faults. It read the verdict "too slow" as "too". And it demanded the same bits of `auto` on every run, which is no longer promised beside a
+The audit itself had three faults. It read the verdict "too slow" as "too". It compared offsets across lanes. And it demanded the same bits of `auto` on every run, which is no longer promised beside a
 slow cable; see [replaced-tests](replaced-tests.md).
 
 ## What was tried and found sound
@@ -38,6 +40,9 @@ slow cable; see [replaced-tests](replaced-tests.md).
 | Hosts end under different plans when daemons restart | The *slow cable* episode, in which the bits do change, and equally on all ranks |
 | A woken daemon writes or sends buffers that were given back; a socket's queue keeps pointers into them | The *daemon wakes* episode; reading |
 | A rotation, a change of cabling or replayed packets disturb work while hosts restart | The *new key*, *recable* and *replay* episodes, with one lane and three |
+| A send succeeds without its receive when daemons die, as opposed to freezing | `hasty_job.py` through 960 kills and 146,000 requests, with one lane and with three on threads |
+| A change of plan is lost while a large group plans on its own thread, or spoils averages or sums in place | 83 ranks on six hosts, whose cables slow and whose daemons die or freeze |
+| A lane's thread misses a new key | Ten rotations in a row under sums, with four lanes on threads, while daemons die or freeze |
 | A nonce repeats across lanes, rotations, or a key that is put back | Reading: each socket draws its session, and counters run on through all of them |
 | A host that moves to another leaf cannot start with its old disk | Tried; it starts |
 | A tenant passes huge pages, a false record of a plan, or text that is not UTF-8; has the daemon open `/proc/self/fd`; or finds a name whose note is another user's | Reading |

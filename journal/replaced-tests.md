@@ -106,3 +106,26 @@ dead relays, digests, and catching up after a restart. Each of twelve rules take
 | the documents' examples | Stricter: cabling plans are run too. The one fragment that names NCCL runs with Gloo in its place, since NCCL cannot start without a GPU; as written it could pass on no machine of CI's. |
 | audit: `bits_are_equal_on_every_rank_and_run` | A sum by `auto` may differ from the job's first while the logs show one of its hosts' cables as slow or lossy, or did within 3 s. The old checker was wrong once `auto` [changed its plan](slow-cables.md). Ranks must still agree always, and the *slow cable* episode holds `auto-fixed` to the old rule. |
 | audit: episodes | Five more, so each seed draws other faults than before. Even seeds have three lanes. The verdict "too slow" is now read whole from the logs ([aimed-audit](aimed-audit.md)). |
+| audit: `resumes_from_the_acknowledged_offset` | The same rule, for each lane. With three lanes it held the greatest offset that one had acknowledged against the least that another sent, which are offsets in different streams. With one lane nothing changes. |
+
+A second reader, who had written none of the changes above but the last, then went through every change to `tests/`, `lab/soak/`,
+`scenarios/` and `tools/` since `8f8b5cc`, listed or not.
+
+| change | verdict |
+|---|---|
+| audit: `bits_are_equal_on_every_rank_and_run` | The excuse for `auto` is what is now promised. But the old promise, the same bits whatever the faults, had passed to `auto-fixed` and was checked in one episode only. **Tightened:** each round with an inexact sum repeats it by `auto-fixed`, which has no excuse. A mutation shows that a slow cable gives it none. |
+| soak: reaction and just blame, in seeds with changes of cabling | **Looser** than they needed to be: a link was excused from the seed's start if any later cabling lacked it. **Tightened:** the excuse begins with that cabling. Seeds 1 to 64,000 gave no new failure. |
+| soak: nothing hangs | **Looser**, and justified. A success needs bytes that no later look can see, and in both seeds the task ended within its timeout of one (267.9 < 118.3 + 154, and 176.4 < 94.2 + 84). Each host succeeds once, so it cannot excuse a wait for ever. |
+| soak: resumption, `resent_acked_bytes`, participation | Justified. Offsets and acceptances belong to one plan's streams, and are forgotten only when the plan changes. One plan for all who succeed is a new demand. |
+| soak: reaction otherwise, just blame, shared names, freshness | Stricter, or new. Each excuse that *reaction* keeps is a part of the old one. |
+| `AStandingQueueOverloadsNoLinkForLong` | Stricter on the product, at 1 ms for 2. Only the control, with pauses off, is asked less, and it still shows that the test can fail. |
+| `test_faults_that_spare_some_packets_hit_data_and_cost_only_time` | As strict: the same assertions under a longer fault. The old one needed data within 50 ms, where one lost answer costs 37 ms. |
+| `test_no_nonce_is_used_twice` | As strict. The destination is part of the nonce, in `authenticator.cc`. |
+| `codec_test`; the `codec` and `health` fuzzers; `test_intruders.py`; `Messages.FitAnOrdinaryNetworkAtTheirLargest` | As strict. The `codec` fuzzer now also demands that no copy is accepted. |
+| `ACancellationWithoutAnAnswerFailsButStopsTheSender` | As strict: another error, for which a new test gives the reason. |
+| planted bugs that were rewritten | The same bugs. **Not listed:** `a-cancellation-leaves-no-record` (`d5df2ea`) now strikes only once the record is saved. A narrower bug is harder to catch, so that is stricter. |
+| **Not listed:** the soak loses the note of a name more often (`1446ae7`), and changes plans later (`1a174cc`) | More faults for the same checkers, so that planted bugs are met. |
+| **Not listed:** `faults_may_miss_data` in `tools/judge.py` | It skips the checks of a fault that met no data. Only the drawn worlds set it, and their tier is new. No scenario may. |
+| **Not listed:** three calls have left `bad_calls` in `against_gloo.py` | Two, a sparse sum and a receive from any rank, now work and are compared with Gloo. The third had a tensor of another device, and the backend is now registered for the CPU alone. |
+| **Not listed:** the `python` tier leaves `torchft.py` out of mypy, as it did the backend | That file is new, so nothing is checked less. |
+| the referee's fabric, the documents' examples, the `judge` tier | The same allowance; more examples; more scenarios, and none to a lower standard. |

@@ -24,10 +24,10 @@ HOST, SPINE = 0x8000, 0x2000
 def read_header(frame):
     """By docs/wire-format.md, for a packet that still has all its segments. The spine is the one
     in the address, which is what the switches go by."""
-    ip_length, source, *segments, kind, offset = struct.unpack_from("!4xH6xH14x6H20xB11xQ", frame)
+    ip_length, source, *segments, kind, lane, offset = struct.unpack_from("!4xH6xH14x6H20xBB10xQ", frame)
     spines = [each - SPINE for each in segments if each & 0xf000 == SPINE]
     return {"from": source - HOST, "to": next(each - HOST for each in segments if each >= HOST),
-            "kind": kind & 0x1f, "spine": spines[0] if spines else None,
+            "kind": kind & 0x1f, "lane": lane >> 5, "spine": spines[0] if spines else None,
             "length": IPV6_BYTES + ip_length - HEADER_BYTES, "offset": offset}
 
 

@@ -252,13 +252,16 @@ class Nemesis:
         return moment
 
     def record_resumption(self, headers, sender, victim, restart, whole):
+        """Once for each lane that carried data, since each has a stream and offsets of its own."""
         receiver = self.cluster.late_host
-        acknowledged = [each["offset"] * PAYLOAD for each in headers
-                        if (each["kind"], each["from"]) == (ACK, receiver) and each["time"] < restart]
-        sent = [each["offset"] for each in headers if each["length"] and each["time"] > restart
-                and (each["kind"], each["from"], each["to"]) == (DATA, sender, receiver)]
-        self.cluster.record("resumed", victim=victim, whole=whole, first_offset=min(sent, default=None),
-                            acknowledged=max(acknowledged, default=0))
+        data = [each for each in headers
+                if each["length"] and (each["kind"], each["from"], each["to"]) == (DATA, sender, receiver)]
+        for lane in sorted({0} | {each["lane"] for each in data}):
+            acknowledged = [each["offset"] * PAYLOAD for each in headers if each["time"] < restart
+                            and (each["kind"], each["from"], each["lane"]) == (ACK, receiver, lane)]
+            sent = [each["offset"] for each in data if each["lane"] == lane and each["time"] > restart]
+            self.cluster.record("resumed", victim=victim, lane=lane, whole=whole,
+                                first_offset=min(sent, default=None), acknowledged=max(acknowledged, default=0))
 
     def controller_forgets(self):
         """It comes back with a disk from before a drain and the death of a spine."""

@@ -111,8 +111,9 @@ bool Operation::awaits_bytes_from(HostId peer) const {
 }
 
 std::optional<Warning> Operation::find_hold_up(Instant now) const {
-  if (!started_ || request_.is_on_side_lane || now < progress_.anywhere() + timeout_ / 2)
+  if (!started_ || request_.is_on_side_lane || now < progress_.anywhere() + timeout_ / 2) {
     return std::nullopt;
+  }
   if (const std::vector<Suspect> found = suspects(now); !found.empty()) {
     return Warning{context_.self, found.front().host, found.front().symptom, now};
   }
