@@ -144,8 +144,9 @@ void read_node_fault(TableReader& table, const Shape& shape, Fault& fault) {
     table.boolean("application", fault.application);
   }
   if (fault.kind == FaultKind::kAbsent) {
-    if (!fault.node.is_host())
+    if (!fault.node.is_host()) {
       table.fail("node", "only a host can be absent; use the kind \"kill\"");
+    }
     if (fault.at != 0s) table.fail("at", "an absent host has never joined; leave it out");
   }
 }

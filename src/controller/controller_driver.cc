@@ -44,8 +44,9 @@ Result<std::unique_ptr<ControllerDriver>> ControllerDriver::start(const Cluster&
   made.socket_ = std::move(*socket);
   made.socket_->watch_misfits([&made](NodeId host, const std::string& how) {
     const std::scoped_lock lock(made.mutex_);
-    if (LeaderTerm* term = made.controller_->term(clock_now()))
+    if (LeaderTerm* term = made.controller_->term(clock_now())) {
       term->note_misfit(host, how, clock_now());
+    }
   });
   const Result<KeyWatch> keys = KeyWatch::start(cluster);
   if (!keys) return keys.error();

@@ -38,8 +38,9 @@ Result<std::unique_ptr<HostDaemon>> HostDaemon::start(EventLoop& loop, const Clu
   if (cluster.plan().is_shared) {
     const Result<FabricKey> secret = cluster.read_salt();
     if (!secret) return secret.error();
-    if (Status opened = open_to_tenants(cluster, NodeId::host(self)); !opened)
+    if (Status opened = open_to_tenants(cluster, NodeId::host(self)); !opened) {
       return opened.error();
+    }
     salt = *secret;
   }
   auto server = clients::ClientServer::start(loop, {host, cluster.settings(), self},

@@ -245,8 +245,9 @@ LossDetector::LoopSet CableMonitor::loops_for(Size size, Instant now) const {
       if (is_wanted || detector.evidence(loop).has_lost()) loops.set(Loops::kControl);
       // While data is being lost only the other way, this direction's detours would waste probes.
       const bool is_spared = link.reported.count() == 0 && expects_loss(now);
-      if (is_wanted || (detector.evidence(loop).has_lost_lately() && !is_spared))
+      if (is_wanted || (detector.evidence(loop).has_lost_lately() && !is_spared)) {
         loops.set(direction);
+      }
     }
   }
   return loops;
@@ -467,8 +468,9 @@ std::vector<LinkState> CableMonitor::judge_losses(Instant now) {
     const std::optional<LinkState> found = find_loss(direction, now);
     if (found) findings.push_back(*found);
     // These show whether it was only a burst, or the prober's own cable.
-    if (found && links_[direction].phase != LinkPhase::kConfirming)
+    if (found && links_[direction].phase != LinkPhase::kConfirming) {
       small_owed_ = kSmallForBlackhole;
+    }
     apply(direction, found ? LinkEvent::kEvidence : LinkEvent::kRetracted, now);
   }
   if (now < confirmed_at()) findings.clear();
