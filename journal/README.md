@@ -52,6 +52,7 @@ and commits, why one won, and what we guessed wrong. If you read three, read the
 | [files-off-the-packet-thread](files-off-the-packet-thread.md) | Blocking code travels to the disk as jobs, and a slow disk holds its stream back. |
 | [paths-as-data](paths-as-data.md) | Paths are data, and switches remember nothing. |
 | [cabling-versions](cabling-versions.md) | Numbers with room keep tables still while the cabling changes, and no file can undo a change. |
+| [numbers-are-addresses](numbers-are-addresses.md) | What must last is kept under a host's first name, since its number can change and be reused. |
 | [checking-a-network](checking-a-network.md) | One-way probes between daemons, and blame only where every other step is proven. |
 | [controller-memory](controller-memory.md) | The fabric remembers, and the controller asks. |
 | [authentication](authentication.md) | One standard tag on every packet, under a key that is new at each start, so that no nonce repeats. |

@@ -17,7 +17,7 @@ No way to a wrong result of a collective, to lost data, or to another user's byt
 | A daemon that was stopped while a send waited for its turn used freed memory. That send keeps its client's memory, whose deleter pointed into the server of clients | Nothing, until freed memory was spoilt; then `weftd` crashed on SIGTERM | The deleter shares what it needs |
 | Each user id that formed a large group left a planning thread for ever, and a worker whose thread could not start ended the daemon. A user with rootless containers has 65,536 ids | 60 ids left 60 threads | Idle planners end, and a worker with no thread runs its jobs in its caller |
 | After a restart the first sync searches every folder, tenants' too. A tenant could make that endless, cut it short, or have it fail for good by swapping a folder for a link to `/proc` | By reading only | The search is bounded, and falls back on syncing the file system |
-| Files know their sender by its number, which a change of cabling alters and reuses | A host that had moved had its retry delivered twice. A new machine was told "saved" for its predecessor's identity | **Not mended**; [stated](../docs/cabling.md). Names will not do instead, since they change too. It needs an identity that a host keeps on its disk |
+| Files know their sender by its number, which a change of cabling alters and reuses | A host that had moved had its retry delivered twice. A new machine was told "saved" for its predecessor's identity | [Hosts are known by their first names](numbers-are-addresses.md) |
 | A daemon that restarted with a disk from before a peer was cabled, and at first heard from nobody, dropped its work with that peer | A send was refused. A sum stalled for good, since its sender kept the empty set of paths that it began with | Work waits for a newer plan while the host's own may be old; `test_cabling.py` |
 | With K lanes, files got 1/K of their share of a busy link | In the audit with three lanes, 4 MB took 40 s at 100 Mb/s | Files have K times their weight on the one lane that they use; `test_api_progress.py` |
 | A tenant's share of the disk counts only its folder, out of which it can move files | By reading only | **Not mended**; [stated](../docs/threat-model.md#where-it-stops). A daemon without privilege cannot give files away |

@@ -61,6 +61,12 @@ WEFT_API weft_status weft_name_job(weft_client* client, const char* name);
 /* The number of the daemon's host: 5 for host5. */
 WEFT_API int weft_host(const weft_client* client);
 
+/* The number of the host called `name`, in the cabling plan that is in force. A host that moves to
+ * another leaf gets a new number, and its old one may go to another host, so ask before each use.
+ * Fails with WEFT_REFUSED if there is none. */
+WEFT_API weft_status weft_find_host(weft_client* client, const char* name, double timeout_seconds,
+                                    int* host);
+
 /* Of the host's link, in bits per second. */
 WEFT_API double weft_link_rate(const weft_client* client);
 

@@ -164,6 +164,12 @@ class Client {
   weft_client* get() const { return handle_.get(); }
   int host() const { return weft_host(get()); }
 
+  int find_host(const std::string& name, double timeout_seconds = 0) {
+    int host = 0;
+    check(weft_find_host(get(), name.c_str(), timeout_seconds, &host));
+    return host;
+  }
+
   template <typename Element>
   Buffer<Element> allocate(size_t count) {
     static_assert(std::is_trivially_copyable_v<Element>);

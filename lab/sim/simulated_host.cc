@@ -120,7 +120,7 @@ void SimulatedHost::create_machine(uint64_t seed) {
   const Calendar calendar(own_now(), Calendar({}, kFirstDate).date_of(now_ + wall_clock_error_));
   host_ = std::make_unique<Host>(context_.settings, self_.index(), seed, *this, disk_, own_now(),
                                  calendar);
-  host_->keep_successes_in(SuccessLog(successes_));
+  host_->keep_successes_in(SuccessLog(successes_, self_.index()));
 }
 
 void SimulatedHost::destroy_machine(const Fault& fault) {

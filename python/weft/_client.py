@@ -95,6 +95,12 @@ class Client:
         arguments = group_id, number(rank), len(hosts), numbers(hosts), float(timeout)
         return Group(self, create("weft_group_create", self._open(), *arguments))
 
+    def find_host(self, name: str, *, timeout: float = 10) -> int:
+        """The number that a host has now. It changes if the host moves, so ask before each use."""
+        host = ctypes.c_int()
+        call("weft_find_host", self._open(), text(name.encode()), float(timeout), ctypes.byref(host))
+        return host.value
+
     def send_file(
         self,
         identity: str,

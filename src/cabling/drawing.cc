@@ -97,6 +97,10 @@ class Reader {
                                            "dots and dashes, and not \"controller\"",
                                            name));
     }
+    if (node.role == Role::kHost) node.former_name = attribute(read, "formerly");
+    if (!node.former_name.empty() && !is_plain_name(node.former_name)) {
+      mistakes_.add(node.line, fmt::format("\"{}\" cannot have been a name", node.former_name));
+    }
     const std::string number = attribute(read, "number");
     std::string_view digits = number;
     node.number = take_number(digits, "");
@@ -233,9 +237,10 @@ std::string format_drawing(const Cabling& cabling) {
   for (const Role role : {Role::kSpine, Role::kLeaf, Role::kHost}) {
     for (const NodeId node : nodes_by_role[static_cast<int>(role)]) {
       const Label label = topology.label_of(node);
-      text += fmt::format("  \"{}\" [function=\"{}\" number={}{}]\n", label.name,
+      text += fmt::format("  \"{}\" [function=\"{}\" number={}{}{}]\n", label.name,
                           kRoleNames[static_cast<int>(role)], node.index(),
-                          label.address.empty() ? "" : " mgmt_ip=\"" + label.address + "\"");
+                          label.address.empty() ? "" : " mgmt_ip=\"" + label.address + "\"",
+                          label.first_name.empty() ? "" : " formerly=\"" + label.first_name + "\"");
     }
   }
   const auto end = [&](Link link) {

@@ -20,6 +20,7 @@ struct Drawing {
     int line = 0;
     Role role = Role::kHost;
     std::string address;        // `mgmt_ip`, or empty.
+    std::string former_name;    // A host's `formerly`, or empty.
     std::optional<int> number;  // `number`, where the plan insists on one.
     int leaf = 0;               // A host's, as an index into `nodes`.
   };

@@ -79,7 +79,8 @@ class Numberer {
   }
 
   void take_earlier(size_t index) {
-    const auto found = earlier_.find(nodes_[index].name);
+    auto found = earlier_.find(nodes_[index].name);
+    if (found == earlier_.end()) found = earlier_.find(nodes_[index].former_name);
     if (found != earlier_.end()) take(index, found->second);
   }
 
@@ -142,6 +143,36 @@ Result<std::vector<std::string>> find_addresses(const Drawing& drawing) {
   return addresses;
 }
 
+// By node. Empty for one that has never had another name. A plan need say `formerly` only once,
+// and may give the latest name in place of the first.
+Result<std::vector<std::string>> find_first_names(const Drawing& drawing, const Topology& before) {
+  std::map<std::string, std::string> earlier;
+  for (const auto& [node, label] : before.labels()) {
+    if (!label.first_name.empty()) earlier[label.name] = label.first_name;
+  }
+  Mistakes mistakes(drawing.file_name);
+  std::vector<std::string> first_names;
+  std::map<std::string, std::string> owners;
+  for (const Drawing::Node& node : drawing.nodes) {
+    std::string first = node.former_name.empty() ? node.name : node.former_name;
+    if (earlier.contains(node.name)) {
+      first = earlier[node.name];
+    } else if (earlier.contains(first)) {
+      first = earlier[first];
+    }
+    if (const auto [owner, is_new] = owners.try_emplace(first, node.name); !is_new) {
+      mistakes.add(
+          node.line,
+          fmt::format("{} and {} would both be the host that was first called {}; give the "
+                      "new one a name that no host has had",
+                      owner->second, node.name, first));
+    }
+    first_names.push_back(first == node.name ? "" : first);
+  }
+  if (const Status status = mistakes.status(); !status) return status.error();
+  return first_names;
+}
+
 }  // namespace
 
 Shape room_for(const Drawing& drawing) {
@@ -172,11 +203,14 @@ Result<Cabling> number_nodes(const Drawing& drawing, const Shape& room, const To
   const Result<std::vector<std::string>> addresses =
       has_addresses ? find_addresses(drawing) : std::vector<std::string>(drawing.nodes.size());
   if (!addresses) return addresses.error();
+  const Result<std::vector<std::string>> first_names = find_first_names(drawing, before);
+  if (!first_names) return first_names.error();
 
   Cabling cabling;
   cabling.topology.set_version({before.version().origin, before.version().number + 1});
   for (size_t index = 0; index < drawing.nodes.size(); ++index) {
-    cabling.topology.set_label((*numbers)[index], {drawing.nodes[index].name, (*addresses)[index]});
+    cabling.topology.set_label(
+        (*numbers)[index], {drawing.nodes[index].name, (*addresses)[index], (*first_names)[index]});
   }
   for (const auto& [one, other, line] : drawing.cables) {
     const Link link{(*numbers)[one.node], (*numbers)[other.node]};

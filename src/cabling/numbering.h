@@ -8,8 +8,9 @@ namespace weft::cabling {
 // A shape in which the plan can double in each of its three dimensions, where numbers allow.
 Shape room_for(const Drawing& drawing);
 
-// The version that follows `before`. A node that `before` has by the same name keeps its number,
-// unless the drawing gives it another, or it is a host and has changed its leaf.
+// The version that follows `before`. A node that `before` has by the same name, or by its former
+// one, keeps its number, unless the drawing gives it another, or it is a host and has changed its
+// leaf.
 //
 // With `has_addresses`, each host gets the address of its `mgmt_ip`, or else of its name.
 Result<Cabling> number_nodes(const Drawing& drawing, const Shape& room, const Topology& before,

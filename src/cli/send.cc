@@ -36,6 +36,7 @@ struct SendOptions {
 struct Transfer {
   Client client{nullptr, weft_disconnect};
   HostId to = 0;
+  std::string receiver;  // Its name.
   std::string identity;
   double timeout_seconds = 0;
   std::filesystem::path folder;
@@ -43,7 +44,6 @@ struct Transfer {
 
 struct Route {
   std::filesystem::path socket;  // If empty, the library finds it.
-  HostId to = 0;
   std::filesystem::path folder;
 };
 
@@ -53,21 +53,14 @@ Result<Route> route_in_fabric(const SendOptions& options) {
   const Result<HostId> from = parse_host(options.from, cluster->settings().shape);
   if (!from) return from.error();
   const Result<HostId> to = parse_host(options.to, cluster->settings().shape);
-  if (!to) return to.error();
-  return Route{cluster->client_socket(*from), *to,
-               cluster->state_directory(NodeId::host(*to)) / kReceivedFolder};
-}
-
-// For a user who cannot read the fabric's directory. The daemon checks that the host exists.
-Result<Route> route_from_here(const SendOptions& options) {
-  const std::optional<NodeId> to = NodeId::parse(options.to);
-  if (!to || !to->is_host()) return Error{ErrorCode::kInvalid, "--to takes a host, such as host5"};
-  return Route{"", static_cast<HostId>(to->index()), ""};
+  // With a plan, the receiver may be newer than this machine's copy of it.
+  if (!to && !cluster->plan().cabling.is_planned()) return to.error();
+  return Route{cluster->client_socket(*from),
+               to ? cluster->state_directory(NodeId::host(*to)) / kReceivedFolder : ""};
 }
 
 Result<Transfer> prepare(const SendOptions& options) {
-  const Result<Route> route =
-      options.from.empty() ? route_from_here(options) : route_in_fabric(options);
+  const Result<Route> route = options.from.empty() ? Route() : route_in_fabric(options);
   if (!route) return route.error();
   const Result<Duration> timeout = parse_duration(options.timeout);
   if (!timeout) return timeout.error();
@@ -76,10 +69,19 @@ Result<Transfer> prepare(const SendOptions& options) {
   const weft_status connected =
       weft_connect(route->socket.empty() ? nullptr : route->socket.c_str(), &client);
   if (connected != WEFT_OK) return status_of(connected).error();
+  Client owned(client, weft_disconnect);
+
+  // The daemon is asked, since this machine's copy of the plan may give the name another's number.
+  int to = 0;
+  const weft_status found = weft_find_host(client, options.to.c_str(), to_seconds(*timeout), &to);
+  if (found != WEFT_OK) return status_of(found).error();
   return Transfer{
-      Client(client, weft_disconnect), route->to,
+      std::move(owned),
+      static_cast<HostId>(to),
+      options.to,
       options.identity.empty() ? fmt::format("{:016x}", fresh_seed()) : options.identity,
-      to_seconds(*timeout), route->folder};
+      to_seconds(*timeout),
+      route->folder};
 }
 
 Result<weft_file_outcome> ask(const Transfer& transfer, double timeout_seconds) {
@@ -101,7 +103,7 @@ ExitStatus report_outcome(const Transfer& transfer) {
   const Result<weft_file_outcome> outcome = ask(transfer, transfer.timeout_seconds);
   if (!outcome) return report(outcome.error());
   if (outcome->state == WEFT_FILE_UNKNOWN) {
-    fmt::print("unknown: {} has no record of it\n", host_name(transfer.to));
+    fmt::print("unknown: {} has no record of it\n", transfer.receiver);
     return kFailed;
   }
   if (outcome->state == WEFT_FILE_CANCELLED) {
@@ -119,10 +121,10 @@ ExitStatus cancel(const Transfer& transfer) {
                                               transfer.to, transfer.timeout_seconds, &outcome);
   if (status != WEFT_OK) return report(status_of(status).error());
   if (outcome.state == WEFT_FILE_SAVED) {
-    fmt::print("too late: {} has saved it already\n", host_name(transfer.to));
+    fmt::print("too late: {} has saved it already\n", transfer.receiver);
     return kFailed;
   }
-  fmt::print("cancelled: {} has not saved it, and never will\n", host_name(transfer.to));
+  fmt::print("cancelled: {} has not saved it, and never will\n", transfer.receiver);
   return kSucceeded;
 }
 
@@ -137,7 +139,7 @@ weft_status wait_showing_progress(const Transfer& transfer, weft_request* reques
     if (!outcome) continue;  // The transfer's own timeout decides whether that matters.
     if (outcome->bytes_saved < saved_before) {
       fmt::print(stderr, "{}{} has lost bytes that it once held; sending them again\n", fresh_line,
-                 host_name(transfer.to));
+                 transfer.receiver);
     }
     saved_before = outcome->bytes_saved;
     fmt::print(stderr, "{}{}{}", fresh_line, describe(*outcome), is_terminal ? "" : "\n");
@@ -170,7 +172,7 @@ ExitStatus send(const SendOptions& options) {
   if (status != WEFT_OK) return report(status_of(status).error());
 
   const double seconds = to_seconds(clock_now() - start);
-  fmt::print("saved on {} in {}: {}\n", host_name(transfer->to), rounded_seconds(seconds),
+  fmt::print("saved on {} in {}: {}\n", transfer->receiver, rounded_seconds(seconds),
              (transfer->folder / name).string());
   return kSucceeded;
 }

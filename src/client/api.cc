@@ -14,6 +14,7 @@
 #include "core/base/invalid.h"
 #include "core/base/random.h"
 #include "core/files/file_request.h"
+#include "core/topology/labels.h"
 #include "io/clock.h"
 #include "weft/weft.h"
 
@@ -318,6 +319,18 @@ weft_status weft_find_caller(weft_client* owner, const weft_group_id* id, double
   });
 }
 
+weft_status weft_find_host(weft_client* owner, const char* name, double timeout_seconds,
+                           int* host) {
+  return find(client_of(owner), host, [&](Client& client) -> Result<int> {
+    if (name == nullptr || std::string_view(name).size() > kLongestName) {
+      return invalid("a host's name has up to {} characters", kLongestName);
+    }
+    const Result<Duration> timeout = to_timeout(timeout_seconds);
+    if (!timeout) return timeout.error();
+    return client.find_host(name, *timeout);
+  });
+}
+
 int weft_group_rank(const weft_group* group) {
   return group != nullptr ? group->membership->rank : -1;
 }
@@ -347,11 +360,10 @@ weft_status weft_group_set_timeout(weft_group* group, double timeout_seconds) {
 
 void weft_group_abort(weft_group* group, const char* reason) {
   with_client(client_of(group), [&](Client& client) {
-    client.abort(
-        *group->membership,
-        {ErrorCode::kAborted,
-         fmt::format("rank {} on host{} aborted its group: {:.400}", weft_group_rank(group),
-                     client.host(), reason != nullptr ? reason : "it gave no reason")});
+    client.abort(*group->membership,
+                 {ErrorCode::kAborted,
+                  fmt::format("rank {} on {} aborted its group: {:.400}", weft_group_rank(group),
+                              client.name(), reason != nullptr ? reason : "it gave no reason")});
     return Status();
   });
 }

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <thread>
+
 #include "core/base/random.h"
 #include "core/base/ring.h"
 #include "core/collective/rank_records.h"
@@ -79,9 +81,9 @@ Result<std::shared_ptr<Membership>> Client::join(const GroupKey& key, int rank,
   if (!roster) return roster.error();
   if (hosts[rank] != host()) {
     return Error{ErrorCode::kInvalid,
-                 fmt::format("rank {} is connected to host{}, but the list of hosts puts it on "
+                 fmt::format("rank {} is connected to {}, but the list of hosts puts it on "
                              "host{}: list each rank's weft_host(), in the order of ranks",
-                             rank, host(), hosts[rank])};
+                             rank, name_, hosts[rank])};
   }
   if (!is_first_use(key, rank)) {
     return Error{ErrorCode::kInvalid,
@@ -178,8 +180,8 @@ void Client::depart(Membership& membership) {
       settle(operation);
     } else {
       fail(membership, {ErrorCode::kAborted,
-                        fmt::format("rank {} on host{} left its group with operations unfinished",
-                                    membership.rank, host())});
+                        fmt::format("rank {} on {} left its group with operations unfinished",
+                                    membership.rank, name_)});
     }
   }
   send({encode(Leave{.member = membership.number})});
@@ -256,13 +258,13 @@ Result<Operation*> Client::order_file(FileOrder order, std::string_view name, De
 }
 
 template <typename Question>
-Result<int> Client::ask(Question question, Duration timeout) {
+Result<int> Client::ask(Question question, Duration timeout, std::string_view tail) {
   std::unique_lock lock(mutex_);
   const Result<Operation*> taken = take_slot(timeout);
   if (!taken) return taken.error();
   Operation& operation = **taken;
   question.slot = operation.slot;
-  launch(operation, {encode(question)});
+  launch(operation, {encode(question, tail)});
   lock.unlock();
 
   wait(operation, kNever);
@@ -273,6 +275,19 @@ Result<int> Client::ask(Question question, Duration timeout) {
 
 Result<int> Client::find_caller(const GroupKey& key, Duration timeout) {
   return ask(FindCaller{.key = key}, timeout);
+}
+
+// A daemon that has just started gives no number until it has a path set with that name.
+Result<int> Client::find_host(std::string_view name, Duration timeout) {
+  for (const Instant deadline = clock_now() + timeout; clock_now() < deadline;) {
+    Result<int> host = ask(FindHost{}, timeout, name);
+    if (!host || *host >= 0) return host;
+    std::this_thread::sleep_for(5ms);
+  }
+  return Error{ErrorCode::kTimedOut,
+               fmt::format("{} has not learnt of {} in {:g} s: see that the controller runs, and "
+                           "that the cabling plan has that host",
+                           name_, name, to_seconds(timeout))};
 }
 
 Result<int> Client::find_sender(const Membership& membership) {

@@ -23,6 +23,7 @@ class Client {
   ~Client();
 
   HostId host() const { return static_cast<HostId>(welcome_.host); }
+  const std::string& name() const { return name_; }  // That host's.
   const Shape& shape() const { return welcome_.shape; }
   double link_rate() const { return welcome_.link_rate.bits_per_second(); }
 
@@ -54,6 +55,7 @@ class Client {
 
   // These wait for the daemon's answer: a host or a rank, or -1 if there is none yet.
   Result<int> find_caller(const GroupKey& key, Duration timeout);
+  Result<int> find_host(std::string_view name, Duration timeout);
   Result<int> find_sender(const Membership& membership);
 
   // Returns whether the operation has ended. Then release() gives its outcome.
@@ -65,7 +67,7 @@ class Client {
   Client(Arena arena, const std::filesystem::path& socket);
 
   template <typename Question>
-  Result<int> ask(Question question, Duration timeout);
+  Result<int> ask(Question question, Duration timeout, std::string_view tail = {});
 
   // All of these need the lock.
   Result<Operation*> take_slot(Duration timeout);
@@ -96,6 +98,7 @@ class Client {
   Arena arena_;
   DaemonLink link_;
   Welcome welcome_;
+  std::string name_;
   int fork_depth_ = DaemonLink::fork_depth();
   std::optional<Error> broken_;
   std::string job_;

@@ -68,6 +68,8 @@ Status Client::meet_daemon() {
     if (!welcome) return welcome.error();
     if (*welcome) {
       welcome_ = **welcome;
+      const auto& name = arena_.table().host_name;
+      name_.assign(name.begin(), std::ranges::find(name, '\0'));
       return {};
     }
   }
@@ -191,7 +193,7 @@ void Client::watch_silence(Instant now) {
     if (silence < operation->timeout || slot_of(*operation).is_concluded()) continue;
     if (link_.is_up() && silence < kShortestFreeze) continue;
     const Error error{ErrorCode::kUnavailable,
-                      fmt::format("the daemon of host{} has been {} for {:.2g} s: {}", host(),
+                      fmt::format("the daemon of {} has been {} for {:.2g} s: {}", name_,
                                   link_.is_up() ? "frozen" : "down", to_seconds(silence),
                                   link_.is_up() ? "wake or restart it, and connect again"
                                                 : "start it again, and form a new group")};

@@ -44,6 +44,7 @@ enum class MessageKind : uint32_t {
   kCancelFile,
   kFindSender,
   kNameJob,
+  kFindHost,
 };
 
 // The secret that admits to a group. The GroupId, which operators and the wire see, is its hash.
@@ -160,6 +161,12 @@ struct FindSender {
   MessageKind kind = MessageKind::kFindSender;
   uint32_t slot = 0;
   MemberNumber member = 0;
+};
+
+// Asks for the number of a host. Tail: its name.
+struct FindHost {
+  MessageKind kind = MessageKind::kFindHost;
+  uint32_t slot = 0;
 };
 
 constexpr uint64_t most_operations(const Collective& collective) {

@@ -55,7 +55,7 @@ class Slot {
   std::atomic<uint64_t> incarnation;
 
   // The answers to questions.
-  int32_t caller;  // A host for FindCaller and a rank for FindSender, or -1.
+  int32_t caller;  // A host for FindCaller and FindHost, a rank for FindSender, or -1.
   enum class FileState : uint32_t { kUnknown, kPartial, kSaved, kCancelled };
   FileState file_state;
   uint64_t file_bytes_saved;
@@ -81,6 +81,7 @@ inline constexpr uint32_t kSlots = 1024;
 struct SlotTable {
   std::atomic<uint64_t> heartbeat;
   std::array<Slot, kSlots> slots;
+  std::array<char, 64> host_name;  // For messages. The daemon writes it before its welcome.
 };
 
 // A client shares one sparse file of this size. Only the pages that it uses take memory.

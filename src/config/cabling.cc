@@ -23,8 +23,12 @@ NodeId read_number(TableReader& table, std::string_view key, const Shape& shape)
 
 void read_node(TableReader& table, const Shape& shape, Cabling& cabling) {
   const NodeId node = read_number(table, "number", shape);
-  Label label{table.text("name").value_or(""), table.text("address").value_or("")};
+  Label label{table.text("name").value_or(""), table.text("address").value_or(""),
+              table.text("formerly").value_or("")};
   if (!is_plain_name(label.name)) table.fail("name", "write a name such as a hostname");
+  if (!label.first_name.empty() && !is_plain_name(label.first_name)) {
+    table.fail("formerly", "write a name such as a hostname");
+  }
   if (!cabling.topology.contains(node)) table.fail("number", "it has no cable; remove it");
   cabling.topology.set_label(node, std::move(label));
 }
@@ -41,7 +45,7 @@ void read_cable(TableReader& table, const Shape& shape, Cabling& cabling) {
 }
 
 bool has_same_node(const Topology& one, const Topology& other, NodeId node) {
-  return other.contains(node) && other.label_of(node).name == one.label_of(node).name;
+  return other.contains(node) && other.label_of(node).key() == one.label_of(node).key();
 }
 
 // What `one` has and `other` lacks.
@@ -70,7 +74,11 @@ std::vector<std::string> describe_changes(const Topology& before, const Topology
   list_extras("remove", before, after, changes);
   list_extras("add", after, before, changes);
   for (const auto& [node, label] : after.labels()) {
-    if (has_same_node(after, before, node) && before.label_of(node).address != label.address) {
+    if (!has_same_node(after, before, node)) continue;
+    if (before.label_of(node).name != label.name) {
+      changes.push_back(fmt::format("rename {} to {}", before.label_of(node).name, label.name));
+    }
+    if (before.label_of(node).address != label.address) {
       changes.push_back(fmt::format("reach {} at {}", label.name, label.address));
     }
   }
@@ -126,6 +134,7 @@ std::string format_cabling_file(const Cabling& cabling) {
   for (const auto& [node, label] : topology.labels()) {
     text += fmt::format(R"(  {{number = "{}", name = "{}")", node.numbered_name(), label.name);
     if (!label.address.empty()) text += fmt::format(R"(, address = "{}")", label.address);
+    if (!label.first_name.empty()) text += fmt::format(R"(, formerly = "{}")", label.first_name);
     text += "},\n";
   }
   const auto end = [&](std::string_view key, Link link) {

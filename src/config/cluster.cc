@@ -118,8 +118,10 @@ Status follow_cabling(ClusterPlan& plan) {
     return {};
   }
   settings.planned_hosts.assign(settings.shape.hosts(), false);
+  settings.host_keys.assign(settings.shape.hosts(), 0);
   for (const NodeId host : plan.cabling.topology.hosts()) {
     settings.planned_hosts[host.index()] = true;
+    settings.host_keys[host.index()] = plan.cabling.topology.label_of(host).key();
   }
   return plan.has_hosts_in_cabling() ? add_hosts_of_cabling(plan) : Status();
 }

@@ -29,7 +29,7 @@ Result<std::unique_ptr<HostDaemon>> HostDaemon::start(EventLoop& loop, const Clu
   // Without the file a peer may time out after a restart. That is no reason not to start.
   const auto words = map_success_file(cluster.node_directory(NodeId::host(self)) / "successes");
   if (words) {
-    host.keep_successes_in(SuccessLog(*words));
+    host.keep_successes_in(SuccessLog(*words, self));
   } else {
     spdlog::warn("event=no_success_log error=\"{}\"", words.error().message);
   }

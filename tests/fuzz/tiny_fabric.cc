@@ -59,7 +59,7 @@ void TinyFabric::start(NodeId node) {
   machine.daemon.reset();
   machine.daemon =
       std::make_unique<Host>(settings_, node.index(), ++lives_, observer, machine.disk, now_);
-  machine.daemon->keep_successes_in(SuccessLog(machine.successes));
+  machine.daemon->keep_successes_in(SuccessLog(machine.successes, node.index()));
   submit(node.index());
   if (node.index() != kFileSender || file_is_done_) return;
   note(machine.daemon->files().send(

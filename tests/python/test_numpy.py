@@ -196,6 +196,7 @@ def test_a_file_arrives(fabric, clients, tmp_path):
     assert clients[0].ask_file("epoch 1", 3) == weft.FileOutcome("saved", 300_000, 300_000)
     [received] = (fabric.directory / "host3").rglob("weights.bin")
     assert received.read_bytes() == source.read_bytes()
+    assert clients[0].find_host("host3") == 3
     assert clients[0].cancel_file("epoch 1", 3).state == "saved"
     assert clients[0].cancel_file("epoch 2", 3).state == "cancelled"
     with pytest.raises(weft.AbortedError, match="cancelled"):

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "core/base/hash.h"
 #include "core/control/encoding.h"
@@ -26,11 +27,15 @@ void ConfigPublisher::use_topology(const Topology& topology) {
 void ConfigPublisher::use_plan(PathPlan plan, std::string bytes) {
   plan_ = std::move(plan);
   plan_bytes_ = std::move(bytes);
-  topology_ = plan_.topology();
+  const Topology before = std::exchange(topology_, plan_.topology());
   draft_.plan_digest = hash_of(plan_bytes_);
   draft_.cabling = plan_.version;
-  for (int host = 0; host < shape_.hosts(); ++host) {
-    if (!topology_.contains(NodeId::host(host))) draft_.members[host] = false;
+  // A host that is given another's number has not joined until it says so itself.
+  for (const NodeId host : before.hosts()) {
+    if (!topology_.contains(host) ||
+        topology_.label_of(host).key() != before.label_of(host).key()) {
+      draft_.members[host.index()] = false;
+    }
   }
   has_changes_ = true;
 }
@@ -116,11 +121,21 @@ Status ConfigPublisher::set_topology(const Topology& topology) {
   PathPlan plan_before = plan_;
   std::string bytes_before = plan_bytes_;
   const std::vector<bool> members_before = draft_.members;
+  const std::set<Drain> drains_before = draft_.drains;
+  const std::map<Drain, bool> requests_before = drain_requests_;
+  // Or the next switch to be given one of these numbers would be drained from the start.
+  for (const auto [from, to] : drains_before) {
+    const bool is_gone = to.is_none() ? !topology.contains(from) : !topology.has_cable(from, to);
+    if (is_gone) drain_requests_[{from, to}] = false;
+  }
+  apply_drain_requests();
   use_topology(topology);
   const Status status = publish();
   if (!status) {
-    draft_.members = members_before;
+    draft_.drains = drains_before;
+    drain_requests_ = requests_before;
     use_plan(std::move(plan_before), std::move(bytes_before));
+    draft_.members = members_before;
   }
   return status;
 }

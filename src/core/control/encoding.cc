@@ -128,6 +128,7 @@ std::string write_plan(const PathPlan& plan) {
     written.set_node(node.bits());
     written.set_name(label.name);
     written.set_address(label.address);
+    written.set_first_name(label.first_name);
   }
   return out.SerializeAsString();
 }
@@ -138,7 +139,7 @@ std::optional<PathPlan> read_plan(std::string_view bytes, const Shape& shape) {
   if (in.leaves_size() != shape.leaves) return std::nullopt;
   PathPlan plan{.version = CablingVersion::from_bits(in.cabling_version())};
   for (const pb::PathPlan::Label& label : in.labels()) {
-    plan.labels[read_node(label.node())] = {label.name(), label.address()};
+    plan.labels[read_node(label.node())] = {label.name(), label.address(), label.first_name()};
   }
   for (const pb::PathPlan::Route& route : in.routes()) {
     std::optional<std::vector<bool>> reaches = read_bitmap(route.reaches(), shape.leaves);

@@ -68,7 +68,13 @@ LeaderTerm::LeaderTerm(const Settings& settings, const Topology& topology, NodeI
 }
 
 void LeaderTerm::follow_topology(Instant now) {
-  followed_ = topology().version();
+  // What is known of a host must not pass to another that is given its number.
+  std::vector<NodeId> staying = poller_.hosts();
+  std::erase_if(staying, [this](NodeId host) {
+    return topology().label_of(host).key() != followed_.label_of(host).key();
+  });
+  poller_.set_hosts(std::move(staying), now);
+  followed_ = topology();
   poller_.set_hosts(topology().hosts(), now);
   switch_poller_.set_switches(topology().switches());
   telemetry_.follow_topology();
@@ -90,7 +96,7 @@ void LeaderTerm::receive(const ControlMessage& message, Instant now) {
   } else if (envelope->has_answer() && poller_.receive_answer(from, envelope->answer(), now)) {
     last_heard_ = now;
     telemetry_.take_answer(from, std::move(*envelope->mutable_answer()), now);
-    if (topology().version() != followed_) follow_topology(now);
+    if (topology().version() != followed_.version()) follow_topology(now);
   }
 }
 
@@ -210,7 +216,7 @@ Status LeaderTerm::set_topology(const Topology& next, bool force, Instant now) {
 Status LeaderTerm::check_hosts_remain(const Topology& next, Instant now) const {
   for (const NodeId host : poller_.hosts()) {
     const bool stays =
-        next.contains(host) && next.label_of(host).name == topology().label_of(host).name;
+        next.contains(host) && next.label_of(host).key() == topology().label_of(host).key();
     if (stays || !liveness(host).has_answered || liveness(host).is_silent(now)) continue;
     return Error{ErrorCode::kRefused,
                  fmt::format("that would take away {}, or its number, while its daemon is running. "

@@ -86,7 +86,7 @@ class LeaderTerm {
   TelemetryStore telemetry_;
   std::deque<LinkLoads> load_history_;  // One for each recent sweep, the oldest first.
   LoadRelay loads_;
-  CablingVersion followed_;  // What the pollers and the telemetry go by.
+  Topology followed_;  // What the pollers and the telemetry go by.
 
   Instant last_heard_;
   Instant next_publication_;

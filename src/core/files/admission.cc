@@ -25,8 +25,8 @@ bool makes_way(const IncomingFile& file, Instant stalled_before) {
 
 }  // namespace
 
-bool Admission::admit(HostId sender, const files::Offer& offer, Instant now) {
-  const auto known = files_.find({sender, offer.id()});
+bool Admission::admit(HostId sender, TransferKey transfer, const files::Offer& offer, Instant now) {
+  const auto known = files_.find(transfer);
   const bool is_known = known != files_.end();
   if (!is_known && !find_share(offer, now)) return false;
   // Questions and cancellations are soon over, and have as many places again.
@@ -83,7 +83,7 @@ bool Admission::make_room(HostId sender, Instant stalled_before) {
     const IncomingFile& file = *entry.second;
     if (!file.has_place()) continue;
     ++taken;
-    Holder& holder = holders[entry.first.sender];
+    Holder& holder = holders[file.sender()];
     ++holder.places;
     if (!file.may_stop()) continue;
     if (makes_way(file, stalled_before)) victim = &entry;

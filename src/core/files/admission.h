@@ -21,7 +21,7 @@ class Admission {
       : context_(context), files_(files), places_(context.settings.incoming_files) {}
 
   // Whether there is room for the offer. To make it, another transfer may be removed.
-  bool admit(HostId sender, const files::Offer& offer, Instant now);
+  bool admit(HostId sender, TransferKey transfer, const files::Offer& offer, Instant now);
 
  private:
   bool find_share(const files::Offer& offer, Instant now);

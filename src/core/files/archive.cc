@@ -16,7 +16,7 @@ namespace {
 constexpr uint64_t kBuckets = 4096;
 
 // Turns are filed under this sender, which is no host's number.
-constexpr HostId kTurns = 0xffff;
+constexpr uint16_t kTurns = 0xffff;
 
 struct Entry {
   TransferId id = 0;  // For a turn, the hash of its name.
@@ -34,11 +34,26 @@ struct Entry {
 };
 static_assert(sizeof(Entry) == 32);
 
-std::string bucket_path(TransferKey key) {
+// What an entry is filed under.
+struct Key {
+  uint16_t sender = 0;
+  TransferId id = 0;
+};
+
+// An entry has 16 bits for its sender. A key that is no host's number takes a value between those
+// and kTurns, and the rest of it goes into the id. That leaves 79 bits to tell two senders apart.
+Key key_of(TransferKey transfer) {
+  constexpr HostKey kNumbers = NodeId::kMostHosts;
+  if (transfer.sender < kNumbers) return {static_cast<uint16_t>(transfer.sender), transfer.id};
+  return {static_cast<uint16_t>(kNumbers + transfer.sender % (kTurns - kNumbers)),
+          transfer.id ^ mix(transfer.sender, 0)};
+}
+
+std::string bucket_path(Key key) {
   return fmt::format("{}/{:03x}", kArchiveFolder, mix(key.id, key.sender) % kBuckets);
 }
 
-Result<std::optional<Entry>> find_latest(Directory& directory, TransferKey key) {
+Result<std::optional<Entry>> find_latest(Directory& directory, Key key) {
   const Result<std::vector<Entry>> entries = read_entries<Entry>(directory, bucket_path(key));
   if (!entries) return entries.error();
   std::optional<Entry> latest;
@@ -68,7 +83,7 @@ uint64_t hash_of(const files::Manifest& manifest) {
 
 Result<std::optional<ArchivedTransfer>> find_in_archive(Directory& directory, TransferKey key) {
   using Found = std::optional<ArchivedTransfer>;
-  const Result<std::optional<Entry>> found = find_latest(directory, key);
+  const Result<std::optional<Entry>> found = find_latest(directory, key_of(key));
   if (!found) return found.error();
   if (!*found) return Found();
   const Entry& entry = **found;
@@ -77,9 +92,10 @@ Result<std::optional<ArchivedTransfer>> find_in_archive(Directory& directory, Tr
 }
 
 Status add_to_archive(Directory& directory, TransferKey key, const files::ReceiverJournal& record) {
-  return append(directory, {key.id,
+  const Key filed = key_of(key);
+  return append(directory, {filed.id,
                             {record.manifest().size(), hash_of(record.manifest())},
-                            key.sender,
+                            filed.sender,
                             static_cast<uint16_t>(record.outcome())});
 }
 

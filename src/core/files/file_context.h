@@ -7,6 +7,7 @@
 #include "core/base/ring.h"
 #include "core/files/buffer_budget.h"
 #include "core/settings/settings.h"
+#include "core/topology/labels.h"
 #include "core/transport/request.h"
 
 namespace weft {
@@ -21,6 +22,7 @@ struct FileContext {
   Disk& disk;
   Random random;
   uint64_t cookie = random.next() | 1;  // Identifies this incarnation.
+  HostKey key = settings.host_keys.empty() ? self : settings.host_keys[self];
 
   BufferBudget buffers;
 

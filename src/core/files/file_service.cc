@@ -179,8 +179,8 @@ Status FileService::check(const FileRequest& request) const {
   const int hosts = context_.settings.shape.hosts();
   if (request.receiver >= hosts || request.receiver == context_.self) {
     return Error{ErrorCode::kInvalid,
-                 fmt::format("host{} cannot send a file to host{}; name another of host0 to host{}",
-                             context_.self, request.receiver, hosts - 1)};
+                 fmt::format("{} cannot send a file to {}; name another host of the fabric",
+                             host_name(context_.self), host_name(request.receiver))};
   }
   if (!is_valid_timeout(request.timeout)) {
     return Error{ErrorCode::kInvalid, "the timeout must be more than 0 and at most a year"};
@@ -211,14 +211,21 @@ void FileService::receive_offer(HostId from, const files::Offer& offer, Instant 
     return answer_offer(context_, from, offer, bare_answer(files::Answer::STALE_COOKIE), now);
   }
   if (!offer.turn_wanted_for().empty()) return turns_.receive(from, offer, now);
-  if (!admission_.admit(from, offer, now)) {
+  const TransferKey key{offer.has_sender() ? offer.sender() : from, offer.id()};
+  // The sender has moved, so this end is rebuilt from its journal, with a stream to the new number.
+  if (const auto known = incoming_.find(key);
+      known != incoming_.end() && known->second->sender() != from) {
+    if (!known->second->may_stop()) return;
+    incoming_.erase(known);
+  }
+  if (!admission_.admit(from, key, offer, now)) {
     files::Answer busy = bare_answer(files::Answer::BUSY);
     busy.set_work_done(context_.work_done);
     return answer_offer(context_, from, offer, std::move(busy), now);
   }
-  std::unique_ptr<IncomingFile>& file = incoming_[{from, offer.id()}];
+  std::unique_ptr<IncomingFile>& file = incoming_[key];
   if (!file || file->has_failed_other_than(offer)) {
-    file = std::make_unique<IncomingFile>(context_, from, offer.id(), offer.user(), now);
+    file = std::make_unique<IncomingFile>(context_, from, key, offer.user(), now);
   }
   file->receive(offer, now);
   file->advance(now);

@@ -52,18 +52,19 @@ void answer_offer(FileContext& context, HostId sender, const files::Offer& offer
                   files::Answer answer, Instant now) {
   answer.set_id(offer.id());
   answer.set_cookie(context.cookie);
+  if (context.key != context.self) answer.set_receiver(context.key);
   *answer.mutable_nonce() = offer.nonce();
   files::Datagram datagram;
   *datagram.mutable_answer() = std::move(answer);
   send_datagram(context, sender, datagram, offer.is_repeat(), now);
 }
 
-IncomingFile::IncomingFile(FileContext& context, HostId sender, TransferId id, UserId user,
+IncomingFile::IncomingFile(FileContext& context, HostId sender, TransferKey key, UserId user,
                            Instant now)
     : context_(context),
       sender_(sender),
       user_(user),
-      file_(context, {sender, id}, now),
+      file_(context, key, now),
       last_offer_(now),
       stream_(context, FileStream::End::kReceiver, sender, file_) {}
 

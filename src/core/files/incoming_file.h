@@ -16,8 +16,9 @@ void answer_offer(FileContext& context, HostId sender, const files::Offer& offer
 // the journal by the next one, so a restart needs no code of its own.
 class IncomingFile {
  public:
-  IncomingFile(FileContext& context, HostId sender, TransferId id, UserId user, Instant now);
+  IncomingFile(FileContext& context, HostId sender, TransferKey key, UserId user, Instant now);
 
+  HostId sender() const { return sender_; }
   UserId user() const { return user_; }
 
   void receive(const files::Offer& offer, Instant now);

@@ -49,11 +49,12 @@ Error error_in(const files::Answer& answer, HostId receiver) {
 }
 
 OfferExchange::OfferExchange(FileContext& context, TransferId id, UserId user, HostId receiver,
-                             Duration timeout)
+                             Duration timeout, std::optional<HostKey> receiver_key)
     : context_(context),
       id_(id),
       user_(user),
       receiver_(receiver),
+      receiver_key_(receiver_key),
       timeout_(timeout),
       session_(context.random.next()) {}
 
@@ -63,17 +64,26 @@ void OfferExchange::offer_now(Instant now) {
 }
 
 Status OfferExchange::offer(files::Offer content, Instant now) {
+  if (has_met_other_host_) {
+    return Error{ErrorCode::kRefused,
+                 fmt::format("the number {} no longer belongs to the host that {} meant, since the "
+                             "cabling has changed; name the receiver afresh, and try again",
+                             receiver_, host_name(context_.self)),
+                 receiver_};
+  }
   // A receiver that has answered is a member, even if this host's path set came from an old disk
   // and lacks it.
   const Transport& transport = context_.transport;
   if (transport.is_ready() && !transport.is_member(receiver_) && last_answered_ == 0) {
     return transport.refusal_of(receiver_);
   }
+  if (!receiver_key_) receiver_key_ = transport.key_of(receiver_);
 
   files::Datagram datagram;
   files::Offer& offer = *datagram.mutable_offer() = std::move(content);
   offer.set_id(id_);
   offer.set_user(user_);
+  if (context_.key != context_.self) offer.set_sender(context_.key);
   offer.mutable_nonce()->set_session(session_);
   offer.mutable_nonce()->set_serial(++last_offered_);
   offer.set_is_repeat(last_offered_ > last_answered_ + 2);
@@ -109,6 +119,14 @@ bool OfferExchange::accept(HostId from, const files::Answer& answer, Instant now
   const uint64_t serial = answer.nonce().serial();
   if (from != receiver_ || answer.nonce().session() != session_) return false;
   if (serial < last_answered_ || serial > last_offered_) return false;
+  // Another host's cookie is never taken, so that host acts on none of these offers.
+  const HostKey answerer = answer.has_receiver() ? answer.receiver() : from;
+  if (answerer != receiver_key_.value_or(answerer)) {
+    has_met_other_host_ = true;
+    offer_now(now);
+    return false;
+  }
+  receiver_key_ = answerer;
   last_answered_ = serial;
   absence_ = Absence(timeout_);
   if (answer.state() != files::Answer::STALE_COOKIE) return true;

@@ -24,8 +24,10 @@ Status check_file_name(const std::string& name);
 // it from late and replayed ones.
 class OfferExchange {
  public:
-  OfferExchange(FileContext& context, TransferId id, UserId user, HostId receiver,
-                Duration timeout);
+  // It speaks to one host only, whoever has the number `receiver` later: the one with
+  // `receiver_key`, or else the one that has that number in the path set, or the first to answer.
+  OfferExchange(FileContext& context, TransferId id, UserId user, HostId receiver, Duration timeout,
+                std::optional<HostKey> receiver_key = {});
 
   void set_timeout(Duration timeout) { timeout_ = timeout; }
 
@@ -35,7 +37,8 @@ class OfferExchange {
   // Makes no offer until the next offer_now().
   void pause() { next_offer_ = kNever; }
 
-  // `content` is empty for a query. Fails if the receiver is not a member of the fabric.
+  // `content` is empty for a query. Fails if the receiver is not a member of the fabric, or if
+  // another host has its number.
   Status offer(files::Offer content, Instant now);
   Instant next_offer() const { return next_offer_; }
 
@@ -53,6 +56,9 @@ class OfferExchange {
 
   UserId user() const { return user_; }
 
+  // Known once an answer has been accepted.
+  std::optional<HostKey> receiver_key() const { return receiver_key_; }
+
  private:
   void test_own_link(bool is_unanswered, Instant now);
 
@@ -60,6 +66,8 @@ class OfferExchange {
   TransferId id_;
   UserId user_;
   HostId receiver_;
+  std::optional<HostKey> receiver_key_;
+  bool has_met_other_host_ = false;
   Duration timeout_;
   uint64_t session_;
   uint64_t last_offered_ = 0;

@@ -31,6 +31,12 @@ files::SenderJournal journal_of(const FileRequest& request) {
   return journal;
 }
 
+// A journal with a turn and no key is from a release in which keys were numbers.
+std::optional<HostKey> receiver_key_in(const files::SenderJournal& journal) {
+  if (journal.has_receiver_key()) return journal.receiver_key();
+  return journal.has_turn() ? std::optional<HostKey>(journal.receiver()) : std::nullopt;
+}
+
 }  // namespace
 
 OutgoingFile::OutgoingFile(FileContext& context, const FileRequest& request, Instant now)
@@ -46,7 +52,7 @@ OutgoingFile::OutgoingFile(FileContext& context, files::SenderJournal journal, D
       journal_(std::move(journal)),
       record_(std::move(record)),
       exchange_(context, journal_.id(), split_full_name(journal_.manifest().name()).first,
-                journal_.receiver(), timeout()),
+                journal_.receiver(), timeout(), receiver_key_in(journal_)),
       last_progress_(now),
       last_answer_(now),
       stream_(context, FileStream::End::kSender, journal_.receiver(), *this) {
@@ -60,6 +66,7 @@ std::unique_ptr<OutgoingFile> OutgoingFile::resume(FileContext& context, Transfe
   if (!loaded) return nullptr;
   files::SenderJournal journal;
   if (!*loaded || !journal.ParseFromString(**loaded) || journal.id() != id || !journal.has_turn() ||
+      (journal.has_sender_key() && journal.sender_key() != context.key) ||
       !context.settings.shape.contains(NodeId::host(journal.receiver()))) {
     // If it stays, the next incarnation finds it just as useless.
     context.background_jobs.push(record.erase(now));
@@ -217,6 +224,8 @@ Status OutgoingFile::take_turn(const files::Turn& turn) {
     return local_trouble({ErrorCode::kAborted, "its application has given up waiting"});
   }
   *journal_.mutable_turn() = turn;
+  journal_.set_sender_key(context_.key);
+  journal_.set_receiver_key(*exchange_.receiver_key());
   record_.store(journal_.SerializeAsString());
   return {};
 }

@@ -23,6 +23,7 @@ class OutgoingFile final : private Storage {
   OutgoingFile(FileContext& context, const FileRequest& request, Instant now);
 
   // From the journal of an earlier incarnation. Null if that is torn: nothing was offered then.
+  // Null too if it is another host's, which the receiver would take for a new transfer.
   // It waits for the disk, and so is only for a host that is starting.
   static std::unique_ptr<OutgoingFile> resume(FileContext& context, TransferId id, Instant now);
 

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "core/files/file_request.h"
+#include "core/topology/labels.h"
 
 // Where a receiver keeps what, inside its state directory.
 namespace weft {
@@ -17,7 +18,7 @@ inline constexpr char kTurnsFolder[] = "transfers/turns";
 
 // A transfer, as its receiver knows it.
 struct TransferKey {
-  HostId sender = 0;
+  HostKey sender = 0;
   TransferId id = 0;
 
   auto operator<=>(const TransferKey&) const = default;

@@ -9,7 +9,7 @@
 namespace weft {
 
 void TurnIssuer::receive(HostId sender, const files::Offer& offer, Instant now) {
-  const TransferKey key{sender, offer.id()};
+  const std::pair key{sender, offer.id()};
   if (waiting_.size() >= most_waiting_ && !waiting_.contains(key)) return;  // It will ask again.
   Waiting& waiting = waiting_[key];
   // A send must not be given a turn that was drawn before it began, for another under its identity.
@@ -39,7 +39,7 @@ void TurnIssuer::advance(Instant now) {
     files::Answer answer;
     answer.set_state(files::Answer::TURN);
     *answer.mutable_turn() = **turn;
-    answer_offer(context_, key.sender, waiting.offer, std::move(answer), now);
+    answer_offer(context_, key.first, waiting.offer, std::move(answer), now);
     return true;
   });
 }

@@ -1,10 +1,11 @@
 #pragma once
 
 #include <map>
+#include <utility>
 
 #include "core/files/file_context.h"
+#include "core/files/file_request.h"
 #include "core/files/messages.pb.h"
-#include "core/files/receiver_layout.h"
 
 namespace weft {
 
@@ -27,7 +28,7 @@ class TurnIssuer {
   FileContext& context_;
   size_t most_waiting_;
   uint64_t turns_issued_ = 0;
-  std::map<TransferKey, Waiting> waiting_;
+  std::map<std::pair<HostId, TransferId>, Waiting> waiting_;
   Instant deadline_ = kNever;
 };
 

@@ -101,6 +101,8 @@ class Host : private Reporter {
 
   void install(PathSet paths, Instant now);
 
+  const PathSet& path_set() const { return steering_.paths().path_set(); }
+
   // How many hosts its path set names.
   int members() const { return members_; }
 

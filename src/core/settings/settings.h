@@ -101,6 +101,10 @@ struct Settings {
   // asks for its paths when it starts. Empty means all.
   std::vector<bool> planned_hosts;
 
+  // By host: its HostKey in that copy. A host takes only its own from here, since the copy may be
+  // old, and is then still right about who this machine is. Empty means that keys are numbers.
+  std::vector<uint64_t> host_keys;
+
   // Whether the controller reads the switches' counters and light. Only the lab's switches answer.
   bool polls_switches = true;
 

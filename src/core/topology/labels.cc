@@ -5,10 +5,10 @@
 #include <cctype>
 #include <memory>
 
+#include "core/base/hash.h"
+
 namespace weft {
 namespace {
-
-constexpr size_t kLongestName = 63;
 
 // A table is never changed or freed, so readers need no lock. A new one is made only when an
 // operator's change of cabling brings a new name.
@@ -21,6 +21,13 @@ struct NameTable {
 std::atomic<const NameTable*> table_in_use;
 
 }  // namespace
+
+HostKey Label::key() const {
+  const std::string& text = first_name.empty() ? name : first_name;
+  const std::optional<NodeId> node = NodeId::parse_numbered(text);
+  if (node && node->is_host() && node->numbered_name() == text) return node->index();
+  return hash_of(text) | HostKey{1} << 63;  // Above every number.
+}
 
 bool is_plain_name(std::string_view name) {
   const auto is_plain = [](unsigned char letter) {

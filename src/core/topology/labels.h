@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <map>
 #include <optional>
 #include <string>
@@ -9,15 +10,26 @@
 
 namespace weft {
 
-// What a cabling plan says of a node. The protocol knows nodes by their numbers alone, and only
-// carries these for people and for drivers.
+// Stands for one host for good, whereas its number changes when it moves, and may then go to
+// another. Whatever outlives a daemon must know other hosts by this.
+//
+// It follows from the host's first name, and not from anything on its disk, which may be lost. The
+// name hostN gives N, so in a fabric without a plan it is the host's number.
+using HostKey = uint64_t;
+
+// What a cabling plan says of a node. Packets know nodes by their numbers alone.
 struct Label {
   std::string name;
-  std::string address;  // A host's IP address on the management network, or empty.
+  std::string address;     // A host's IP address on the management network, or empty.
+  std::string first_name;  // Of a host that has been renamed, or empty.
+
+  HostKey key() const;
 
   bool operator==(const Label&) const = default;
 };
 using Labels = std::map<NodeId, Label>;
+
+inline constexpr size_t kLongestName = 63;
 
 // Names become directories, and words in scripts that root runs. So they are as plain as hostnames.
 bool is_plain_name(std::string_view name);

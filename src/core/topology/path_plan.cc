@@ -42,7 +42,9 @@ bool PathPlan::is_valid(const Shape& shape) const {
            std::ranges::all_of(leaf.hosts, [&](HostId host) { return mark_once(placed, host); });
   };
   const auto is_valid_label = [&](const auto& entry) {
-    return shape.contains(entry.first) && is_plain_name(entry.second.name);
+    const auto& [node, label] = entry;
+    return shape.contains(node) && is_plain_name(label.name) &&
+           (label.first_name.empty() || is_plain_name(label.first_name));
   };
   return std::ranges::all_of(labels, is_valid_label) && std::ssize(leaves) == shape.leaves &&
          std::ranges::all_of(leaves, is_valid_leaf) &&

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <optional>
+#include <string_view>
 #include <vector>
 
 #include "core/topology/labels.h"
@@ -59,6 +61,16 @@ struct PathSet {
     if (other.is_host()) return index < leaf_of.size() && leaf_of[index] == leaf.index();
     const std::vector<bool>& spines = spines_of[leaf.index()];
     return other.is_spine() && index < spines.size() && spines[index];
+  }
+
+  // By its name in the plan or, failing that, as hostN.
+  std::optional<HostId> host_called(std::string_view name) const {
+    for (const auto& [node, label] : labels) {
+      if (node.is_host() && label.name == name) return node.index();
+    }
+    const std::optional<NodeId> node = NodeId::parse_numbered(name);
+    if (!node || !node->is_host() || node->index() >= leaf_of.size()) return std::nullopt;
+    return node->index();
   }
 
   Census census(HostId self) const {

@@ -13,12 +13,14 @@ namespace weft {
 // A peer that missed the last acknowledgement asks again. If the ranks have exited by then, and the
 // daemon has restarted, nothing else knows the answer. An entry never becomes false, so an old or
 // an empty log is safe: it can only leave that peer to time out.
+//
+// An entry answers for one host's number, so a host that has moved finds its log empty.
 class SuccessLog {
  public:
   static constexpr size_t words_for(size_t entries) { return 1 + entries * kEntryWords; }
 
   SuccessLog() = default;
-  explicit SuccessLog(std::span<uint64_t> words) : words_(words) {}
+  SuccessLog(std::span<uint64_t> words, HostId self) : words_(words), self_(self) {}
 
   void append(const OperationId& id, Incarnation incarnation) {
     if (capacity() == 0) return;
@@ -41,8 +43,8 @@ class SuccessLog {
  private:
   static constexpr size_t kEntryWords = 4;
 
-  static uint64_t checksum(std::span<const uint64_t> entry) {
-    return mix(mix(entry[0], entry[1]), entry[2]) | 1;
+  uint64_t checksum(std::span<const uint64_t> entry) const {
+    return mix(mix(entry[0], entry[1]), mix(entry[2], self_)) | 1;
   }
   size_t capacity() const { return words_.empty() ? 0 : (words_.size() - 1) / kEntryWords; }
   uint64_t& appended() const { return words_[0]; }
@@ -51,6 +53,7 @@ class SuccessLog {
   }
 
   std::span<uint64_t> words_;
+  HostId self_ = 0;
 };
 
 }  // namespace weft

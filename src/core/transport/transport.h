@@ -57,6 +57,13 @@ class Transport {
   Instant sent_through(Instant now) const { return outbox_.sent_through(now); }
   bool is_member(HostId host) const { return context_.steering.paths().is_member(host); }
 
+  // Of the host that has this number, if the path set names it.
+  std::optional<HostKey> key_of(HostId host) const {
+    const Labels& labels = context_.steering.paths().path_set().labels;
+    const auto found = labels.find(NodeId::host(host));
+    return found == labels.end() ? std::nullopt : std::optional(found->second.key());
+  }
+
   // The error for a request to reach a host that is not a member.
   Error refusal_of(HostId stranger) const;
 

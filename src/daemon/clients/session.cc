@@ -64,6 +64,8 @@ bool Session::handle(Received& received, Instant now) {
       return find_caller(message);
     case MessageKind::kFindSender:
       return find_sender(message, now);
+    case MessageKind::kFindHost:
+      return find_host(message);
     default:
       return false;
   }
@@ -102,6 +104,8 @@ bool Session::greet(const Received& received) {
   }
   account_ = std::make_shared<Account>(Account{services_.reclaimer.adopt(std::move(*mapped), seat_),
                                                user_.id(), user_.budget_for_client()});
+  auto& host_name = account_->memory->table().host_name;
+  services_.daemon.name().copy(host_name.data(), host_name.size());
   const Welcome welcome = make_welcome(services_.daemon.self, services_.daemon.settings);
   return send_message(socket(), encode(welcome)) == Transfer::kDone;
 }
@@ -247,6 +251,28 @@ bool Session::find_sender(std::string_view message, Instant now) {
                                  : member->second.group->next_sender_to(member->second.rank, now);
   reply->slot().caller = sender ? *sender : -1;
   reply->slot().conclude(sender ? Status() : sender.error());
+  return true;
+}
+
+bool Session::find_host(std::string_view message) {
+  const std::optional<FindHost> question = take<FindHost>(message);
+  if (!question) return false;
+  const std::optional<Reply> reply = Reply::open(account_, question->slot);
+  if (!reply) return false;
+  const Host& host = services_.daemon.host;
+  const std::optional<HostId> found = host.path_set().host_called(message);
+  // Otherwise the library asks again, since a newer path set may have the name.
+  const bool is_certain = !host.path_set().leaf_of.empty() && !host.path_set().may_be_old;
+  reply->slot().caller = found ? *found : -1;
+  Status status = found ? Status() : host.admissibility();
+  if (is_certain && !found) {
+    status = Error{
+        ErrorCode::kRefused,
+        fmt::format("{} does not know {}: the cabling that it has been given has no such host",
+                    services_.daemon.name(),
+                    without_control_characters(message.substr(0, kLongestName)))};
+  }
+  reply->slot().conclude(status);
   return true;
 }
 

@@ -120,6 +120,27 @@ TEST_F(RecablingTest, ANewFabricIgnoresTheCablingOnAnEarlierOnesDisks) {
   expect_in_force(network.topology);
 }
 
+TEST_F(RecablingTest, ANewSpineDoesNotInheritTheDrainsOfItsNumber) {
+  ASSERT_TRUE(network.drain("spine0"));
+  ASSERT_TRUE(network.drain("leaf1-spine0"));
+  ASSERT_TRUE(network.drain("leaf1>spine1"));
+  ASSERT_TRUE(apply(second));
+  ASSERT_TRUE(apply(cabling(3, {})));
+  network.run_for(100ms);
+  EXPECT_THAT(network.paths(0)->drained, testing::ElementsAre(Link::up(1, 1)));
+}
+
+TEST_F(RecablingTest, AHostThatIsGivenAnothersNumberHasNotJoined) {
+  const NodeId host = NodeId::host(1);
+  network.kill(host);
+  Topology next = cabling(2, {NodeId::leaf(2)});
+  next.set_label(host, {"newcomer", "10.0.0.1"});
+  ASSERT_TRUE(apply(next, /*force=*/true));
+  network.run_for(100ms);
+  EXPECT_FALSE(network.paths(0)->members[1]);
+  EXPECT_FALSE(network.term().liveness(host).has_answered);
+}
+
 TEST_F(RecablingTest, RefusesAnOldVersionARunningHostsRemovalAndALastPath) {
   EXPECT_THAT(apply(cabling(1, {})).error().message,
               HasSubstr("version 1 of the cabling is in force"));

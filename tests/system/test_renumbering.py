@@ -1,0 +1,171 @@
+"""A host's number changes when it moves, and may then go to another host. Whatever is kept for
+longer than that must stay with the host, and not with the number."""
+import contextlib
+import os
+import shutil
+import time
+
+import pytest
+
+from c_api import FILE_SAVED, failure_of
+from fabrics import wait_for
+from halls import Hall
+from operating import wait_for_status
+from test_cabling import SMALL_ROOM, loopback, split_off_switches, start, stop, wait_for_hosts
+
+UPLINKS = ["leaf-a:swp31 spine-x:swp1", "leaf-b:swp31 spine-x:swp2"]
+
+
+class Site(Hall):
+    """The product's own programs, on the lab's switches. Hosts 0 to 2 are on leaf-a."""
+
+    def write_hosts(self, numbers, former_names):
+        attributes = {name: f"number={number}" for name, number in numbers.items()}
+        for name, former in former_names.items():
+            attributes[name] += f' formerly="{former}"'
+        cables = [f"leaf-{'ab'[number // 3]}:swp{number} {name}:eth1" for name, number in numbers.items()]
+        return self.write_plan(UPLINKS + cables, attributes)
+
+    def begin(self, **numbers):
+        self.run("init", "--cabling", self.write_hosts(numbers, {}), *SMALL_ROOM, "--port", 17000, loopback())
+        split_off_switches(self)
+        self.start("start", "--machine", 0, stderr=None)
+        start(self, "weft-controller")
+        self.daemons = {}
+        self.version = 1
+        self.start_hosts()
+
+    def start_hosts(self):
+        for name in self.numbers().keys() - self.daemons.keys():
+            self.daemons[name] = start(self, "weftd", name)
+        wait_for_hosts(self, len(self.daemons))
+
+    def stop_host(self, name):
+        stop(self.daemons.pop(name))
+
+    def change(self, former_names=None, **numbers):
+        before = self.numbers()
+        for name in [name for name in self.daemons if numbers.get(name) != before[name]]:
+            self.stop_host(name)
+        self.run("cabling", "update", self.write_hosts(numbers, former_names or {}))
+        # A host that is down and stays in the plan confirms the version only once it is back.
+        applying = self.start("cabling", "apply", "--timeout", "100s", "--force")
+        self.version += 1
+        wait_for_status(self, lambda status: status["fabric"]["cabling_version"] == self.version, "the new version")
+        self.start_hosts()
+        assert applying.wait() == 0
+
+    def command(self, *arguments, sender, receiver="store", status=0):
+        return self.run("send", *arguments, "--id", "step9", "--from", sender, "--to", receiver, status=status)
+
+    def state(self, name):
+        return self.directory / name / "state"
+
+    def consume(self, name="store"):
+        """Takes away what a host has received, and returns those files' names."""
+        files = list(self.state(name).glob("received/*"))
+        for file in files:
+            file.unlink()
+        return [file.name for file in files]
+
+
+@pytest.fixture
+def site(program, tmp_path):
+    with contextlib.closing(Site(program, tmp_path / "fabric")) as made:
+        made.begin(store=0, spare=1, trainer=3)
+        yield made
+
+
+@pytest.fixture
+def weights(tmp_path):
+    (tmp_path / "weights").write_bytes(b"1" * 100_000)
+    return tmp_path / "weights"
+
+
+def archive_records(site):
+    site.stop_host("store")
+    records = site.state("store") / "transfers/records"
+    for record in records.iterdir():
+        os.utime(record, (time.time() - 2 * 86400,) * 2)
+    site.start_hosts()
+    wait_for(lambda: not any(records.iterdir()), "the sweep")
+
+
+@pytest.mark.parametrize("is_archived", [False, True])
+def test_a_delivery_stays_with_its_sender_and_not_with_its_number(site, weights, is_archived):
+    site.command(weights, sender="trainer")
+    assert site.consume() == ["weights"]
+    if is_archived:
+        archive_records(site)
+    site.change(store=0, spare=1, trainer=2, newcomer=3)
+
+    assert "unknown" in site.command("--ask", sender="newcomer", status=1).stdout
+    site.command(weights, sender="trainer")
+    assert site.consume() == []
+    site.command(weights, sender="newcomer")
+    assert site.consume() == ["weights"]
+
+
+def test_a_host_that_is_renamed_or_loses_its_disk_does_not_deliver_again(site, weights):
+    site.command(weights, sender="trainer")
+    assert site.consume() == ["weights"]
+    for former_names, name, number in [({"second": "trainer"}, "second", 3), ({"third": "second"}, "third", 2),
+                                       ({}, "third", 4)]:
+        site.change(former_names, store=0, spare=1, **{name: number})
+        site.command(weights, sender=name)
+        assert site.consume() == []
+    assert 'number=4 formerly="trainer"' in site.run("cabling", "show").stdout
+    plan = site.write_hosts({"store": 0, "third": 4, "trainer": 3}, {})
+    assert "the host that was first called trainer" in site.run("cabling", "update", plan, status=2).stderr
+
+
+def begin_a_long_send(site, library, weights):
+    weights.write_bytes(os.urandom(60_000_000))
+    client = library.connect(site.socket("trainer"))
+    request = client.send_file("step9", 0, weights, "weights")
+    wait_for(lambda: client.ask_file("step9", 0).bytes_saved > 0, "the first bytes")
+    return request
+
+
+def test_a_sender_that_moves_in_mid_transfer_goes_on_with_it(site, library, weights):
+    begin_a_long_send(site, library, weights)
+    site.change(store=0, spare=1, trainer=2)
+    client = library.connect(site.socket("trainer"))
+    wait_for(lambda: client.ask_file("step9", 0).state == FILE_SAVED, "the file")
+    assert (site.state("store") / "received/weights").read_bytes() == weights.read_bytes()
+    assert not any(site.state("store").glob("transfers/partial/*"))
+
+
+@pytest.mark.parametrize("sender_restarts", [False, True])
+def test_a_transfer_does_not_go_to_the_host_that_gets_its_receivers_number(site, library, weights, sender_restarts):
+    request = begin_a_long_send(site, library, weights)
+    site.stop_host("store")
+    if sender_restarts:
+        site.stop_host("trainer")
+    site.change(newcomer=0, spare=1, store=2, trainer=3)
+    if sender_restarts:
+        wait_for(lambda: not any(site.state("trainer").glob("transfers/sending/*")), "the resumed send to end")
+    else:
+        assert "no longer belongs" in str(failure_of(request.wait))
+    assert not any(site.state("newcomer").glob("transfers/*/*"))
+    site.command(weights, sender="trainer")
+    assert (site.consume("newcomer"), site.consume()) == ([], ["weights"])
+
+
+def test_the_librarys_own_messages_have_the_hosts_name(site, library):
+    client = library.connect(site.socket("trainer"))
+    site.stop_host("trainer")
+    assert "the daemon of trainer has been down" in str(failure_of(lambda: client.ask_file("step9", 0, timeout=0.1)))
+
+
+def test_a_name_means_the_host_that_has_it_now_whatever_this_machines_files_say(site, weights):
+    site.change(newcomer=0, spare=1, store=2, trainer=3)
+    shutil.copy(site.directory.with_name("old") / "cabling.toml", site.directory)
+    assert "saved on store" in site.command(weights, sender="trainer").stdout
+    assert (site.consume("newcomer"), site.consume()) == ([], ["weights"])
+
+    # A user of the service has no such files at all.
+    environment = os.environ | {"WEFT_SOCKET": str(site.socket("trainer"))}
+    site.run("send", weights, "--to", "newcomer", env=environment)
+    assert site.consume("newcomer") == ["weights"]
+    assert "trainer does not know nobody" in site.run("send", weights, "--to", "nobody", env=environment, status=1).stderr
