@@ -69,16 +69,40 @@ std::optional<InterfaceState> state_of(const std::string& interface) {
   return InterfaceState{mtu, (request.ifr_flags & IFF_UP) != 0};
 }
 
-std::optional<std::string> interface_of(NodeId host) {
+// The nodes whose addresses this machine has, each with its interface.
+std::vector<std::pair<NodeId, std::string>> nodes_here() {
+  std::vector<std::pair<NodeId, std::string>> nodes;
   ifaddrs* first = nullptr;
-  if (getifaddrs(&first) != 0) return std::nullopt;
+  if (getifaddrs(&first) != 0) return nodes;
   const std::unique_ptr<ifaddrs, void (*)(ifaddrs*)> owner(first, freeifaddrs);
   for (const ifaddrs* entry = first; entry != nullptr; entry = entry->ifa_next) {
     if (entry->ifa_addr == nullptr || entry->ifa_addr->sa_family != AF_INET6) continue;
     const in6_addr& address = reinterpret_cast<const sockaddr_in6*>(entry->ifa_addr)->sin6_addr;
-    if (node_at(address) == host) return entry->ifa_name;
+    if (const auto node = node_at(address)) nodes.emplace_back(*node, entry->ifa_name);
+  }
+  return nodes;
+}
+
+std::optional<std::string> interface_of(NodeId host) {
+  for (const auto& [node, interface] : nodes_here()) {
+    if (node == host) return interface;
   }
   return std::nullopt;
+}
+
+// A host that has moved would keep the route of its old number, whose next hop is gone, and which
+// the kernel prefers if that number was the lower.
+Status forget_other_numbers(NodeId host, const std::string& interface) {
+  std::string commands;
+  for (const auto& [node, holder] : nodes_here()) {
+    if (node == host || !node.is_host() || holder != interface) continue;
+    commands += fmt::format(
+        "route flush exact {1} via {2} dev {0}\n"
+        "address flush dev {0} to {3}/128\n"
+        "address flush dev {0} to {4}/128\n",
+        interface, block_prefix(), gateway_of(node), link_local(node), address_text(node));
+  }
+  return commands.empty() ? Status() : run_shell("ip -6 -batch -", commands);
 }
 
 // Only a route by that interface counts: a default route to the management network would not do.
@@ -101,6 +125,8 @@ Status set_up_host(const ClusterPlan& plan, NodeId host, const std::string& inte
   }
   const Result<Descriptor> program = load_tc_program("weft_checksum", checksum_program());
   if (!program) return program.error();
+
+  if (Status forgotten = forget_other_numbers(host, interface); !forgotten) return forgotten;
 
   // Each host has a metric of its own, so that the routes of two on one machine can stand together.
   constexpr int kUsualMetric = 1024;

@@ -168,6 +168,64 @@ def test_the_cabling_changes_under_a_job(hall):
     assert (status["fabric"]["hosts_answering"], status["failed_links"]) == (4, [])
 
 
+def replace_switch(hall, switch):
+    """Its cables go into a blank one, which has other Ethernet addresses."""
+    ports = [end.split(":")[1] for cable in CABLES for end in cable.split() if end.startswith(switch + ":")]
+    run("ip", "netns", "add", "blank")
+    run("ip", "-netns", switch, "-batch", "-", stdin="\n".join(
+        f"link set {port} down address 02:00:00:00:00:{number:02x}\nlink set {port} netns blank"
+        for number, port in enumerate(ports)))
+    run("ip", "-batch", "-", stdin=f"netns delete {switch}\nnetns add {switch}")
+    run("ip", "-netns", "blank", "-batch", "-", stdin="\n".join(f"link set {port} netns {switch}" for port in ports))
+    run("ip", "netns", "delete", "blank")
+    hall.configure(switch)
+
+
+def test_nodes_are_replaced_and_renumbered_under_a_job(hall):
+    def change_number_of_leaf_c(number):
+        drawn = hall.run("cabling", "show").stdout
+        drawn = re.sub(r'("leaf-c" \[.*number=)\d+', rf"\g<1>{number}", drawn)
+        path = hall.directory.with_name("renumbered.dot")
+        path.write_text(re.sub(r'("gpu-c1" \[.*) number=\d+', r"\1", drawn))
+        hall.run("cabling", "update", path)
+        hall.apply()
+
+    def stop(host):
+        hall.daemons[host].terminate()
+        hall.daemons[host].wait()
+
+    def bring_back(host):
+        hall.complete("weft setup", inside(host))
+        hall.start_node(host)
+        wait_for(lambda: hall.run("trace", host, "gpu-a1", status=None).returncode == 0, f"{host} to join")
+        assert hall.mistakes() == []
+        check_sum(job.library.form(hall, hall.numbers(host, "gpu-a1"), PATIENCE), 1 << 12)
+        job.advance()
+
+    with Job(hall, hall.numbers("gpu-a1", "gpu-b1", "gpu-a2"), 1 << 12) as job:
+        hall.run("drain", "spine-x", "--timeout", "100s")
+        replace_switch(hall, "spine-x")
+        job.advance()
+        hall.run("undrain", "spine-x", "--timeout", "100s")
+        replace_switch(hall, "leaf-b")
+        job.advance()
+
+        # Another machine takes the place of gpu-c1, with nothing set up and an empty disk.
+        stop("gpu-c1")
+        run("ip", "-netns", "gpu-c1", "-batch", "-",
+            stdin="link set eth1 down\naddress flush dev eth1\nlink set eth1 address 02:00:00:00:01:01")
+        shutil.rmtree(hall.directory / "gpu-c1")
+        bring_back("gpu-c1")
+
+        # Its leaf gets another SID, and so it gets another address, without a reboot.
+        stop("gpu-c1")
+        change_number_of_leaf_c(5)
+        hall.configure("leaf-c")
+        hall.configure("spine-y", "--only-to", "leaf-c")
+        bring_back("gpu-c1")
+        assert len(run("ip", "-6", "-netns", "gpu-c1", "route", "show", "fcbb:bb00::/32").splitlines()) == 1
+
+
 SWAP = "; ".join(["ip link set swp31 down", "ip link set swp32 down", "ip link set swp31 name spare",
                   "ip link set swp32 name swp31", "ip link set spare name swp32"])
 NO_TURN = "ip -6 rule {} iif swp1 to fcbb:bb00:1000::/48 blackhole"
