@@ -12,6 +12,7 @@ receiver kept its records of files under the sender's number. A search for all t
 | `cabling.toml`, which need not be copied to running hosts | `weft send --to store` saved the file on another host, and said "saved on store" | The daemon looks the name up in the plan in force |
 | The log of operations that succeeded | A host that had moved could vouch for its new number's last owner. Found by reading | Entries hold only for the number that wrote them |
 | The controller's members, and who has answered | A new host counted as joined before it had started, so `weft cabling apply` waited for it and failed | Forgotten when the number's key changes |
+| A host's route and addresses | After a move, `weft setup` left the old route in place, and the kernel preferred it | Removed by `weft setup` |
 | Drains | A new spine was drained from the start | They go with their spine or cable |
 
 Groups need nothing: the library gives up on a daemon that returns with another number, and a newcomer lacks a group's secret. Nor do the dates that keep out replays, since a peer
@@ -37,4 +38,4 @@ The archive's entries have 16 bits for a sender. A key is folded into those and 
 
 ## What was left
 
-A transfer does not follow its receiver to a new number: it fails, and the next call resumes it. The seven cases about files in `tests/system/test_renumbering.py` all failed before this change.
+A transfer does not follow its receiver to a new number: it fails, and the next call resumes it. `tests/system/test_renumbering.py` has a case for each of the first three rows, which failed before this change.

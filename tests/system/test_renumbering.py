@@ -10,7 +10,7 @@ import pytest
 from c_api import FILE_SAVED, failure_of
 from fabrics import wait_for
 from halls import Hall
-from operating import wait_for_status
+from operating import Job, wait_for_status
 from test_cabling import SMALL_ROOM, loopback, split_off_switches, start, stop, wait_for_hosts
 
 UPLINKS = ["leaf-a:swp31 spine-x:swp1", "leaf-b:swp31 spine-x:swp2"]
@@ -117,6 +117,15 @@ def test_a_host_that_is_renamed_or_loses_its_disk_does_not_deliver_again(site, w
     assert 'number=4 formerly="trainer"' in site.run("cabling", "show").stdout
     plan = site.write_hosts({"store": 0, "third": 4, "trainer": 3}, {})
     assert "the host that was first called trainer" in site.run("cabling", "update", plan, status=2).stderr
+
+
+def test_a_host_is_renamed_under_a_job(site, weights):
+    with Job(site, site.numbers("store", "trainer")) as job:
+        site.run("cabling", "update", site.write_hosts({"vault": 0, "spare": 1, "trainer": 3}, {"vault": "store"}))
+        assert "rename store to vault" in site.apply().stdout
+        site.command(weights, sender="trainer", receiver="vault")
+        job.advance()
+    assert site.consume("store") == ["weights"]
 
 
 def begin_a_long_send(site, library, weights):
