@@ -251,3 +251,16 @@ def test_the_check_names_a_planted_mistake_and_nothing_else(hall, switch, plant,
     finally:
         run(*inside(switch), "sh", "-ec", undo)
         hall.configure(switch)
+
+
+def test_the_check_names_two_hosts_in_each_others_ports(hall):
+    def swap():
+        run(*inside("leaf-a"), "sh", "-ec", SWAP.replace("swp31", "swp1").replace("swp32", "swp2"))
+        hall.configure("leaf-a")
+
+    swap()
+    try:
+        assert hall.mistakes() == [("dead_cable", "leaf-a:swp1", "gpu-a1:eth1"),
+                                   ("dead_cable", "leaf-a:swp2", "gpu-a2:eth1")]
+    finally:
+        swap()
