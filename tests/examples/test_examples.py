@@ -84,6 +84,12 @@ def test_commands_succeed(example, shell):
     shell(*lines)
 
 
+def test_the_quick_start_shows_the_link_that_it_breaks(shell):
+    [example] = [each for each in all_examples("sh") if "README" in str(each) and "weft fault" in each.text]
+    lines = [as_script_line(command) for command in example.commands() if "compare" not in command]
+    assert "leaf0>spine1 loses every packet" in shell(*filter(can_be_run, lines))
+
+
 @each("sh")
 def test_commands_name_only_options_and_files_that_exist(example, program):
     for command in example.commands():
