@@ -20,6 +20,7 @@ and commits, why one won, and what we guessed wrong. If you read three, read the
 | [streams-and-tickets](streams-and-tickets.md) | No connections and no retransmission timer. One packet is handshake, tail probe and recovery. |
 | [timeouts-without-cause](timeouts-without-cause.md) | Fair turns at the link can starve a group of a window; and two hangs that were the checker's. |
 | [queues-that-creep](queues-that-creep.md) | An excess of 1% is the longest overload of all. Senders pause together, timed by the queue that they share. |
+| [shallow-buffers](shallow-buffers.md) | A buffer shorter than a round trip cannot say how much too much is sent, and weights that leak came to rest in overload. |
 | [noise-is-not-evidence](noise-is-not-evidence.md) | Weights added up the noise of late switches. Ignoring it took a ring of processes from 1.14 to 1.06. |
 | [overload-on-real-processes](overload-on-real-processes.md) | Holding 2 ms when a round trip takes 4. |
 | [nine-packets-in-a-bin](nine-packets-in-a-bin.md) | Five causes of overload on slow links, and how a trace told them apart. |

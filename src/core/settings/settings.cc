@@ -19,6 +19,8 @@ constexpr Knob kKnobs[] = {
     {"share_gain", &Tuning::share_gain, 0, 100},
     {"weight_gain", &Tuning::weight_gain, 0, 10},
     {"weight_leak", &Tuning::weight_leak, 0, 1},
+    {"resting_queue", &Tuning::resting_queue, 0, 1000},
+    {"drop_weight", &Tuning::drop_weight, 0, 10},
     {"uplink_part", &Tuning::uplink_part, 0, 1},
     {"suspend_above", &Tuning::suspend_above, 0.1, 1000},
     {"scout_every", &Tuning::scout_every, 1, 1024},

@@ -20,9 +20,11 @@ namespace weft {
 // set by name only so that they can be swept; journal/ has the sweeps.
 struct Tuning {
   // Path weights. Delays are in round trips (Timing::feedback).
-  double share_gain = 0.9;    // How much a path's present delay takes from its share.
-  double weight_gain = 0.25;  // How much a round trip of it takes from its lasting weight.
-  double weight_leak = 0.02;  // How far weights return to even in a round trip.
+  double share_gain = 0.9;      // How much a path's present delay takes from its share.
+  double weight_gain = 0.25;    // How much a round trip of it takes from its lasting weight.
+  double weight_leak = 0.02;    // How far weights return to even in a round trip.
+  double resting_queue = 0.25;  // The part of a buffer that must hold any weight against that.
+  double drop_weight = 1;       // How much a drop on one path alone takes from its weight.
   double uplink_part =
       0.5;  // The part of a surprise that is laid to the uplink, which all destinations share.
   double suspend_above = 2;  // The excess delay at which a path is taken out of use.

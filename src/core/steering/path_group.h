@@ -65,6 +65,7 @@ class PathGroup {
   // in this way long before any delay is measured through it.
   void suspend(PathId path, Instant now);
 
+  void learn_drop(PathId path, Instant now) { chooser_->learn_drop(path, now); }
   void count_loss(PathId path) { ++states_[path].lost_packets; }
   Duration queueing_delay(PathId path) const { return states_[path].delay; }
 

@@ -47,6 +47,9 @@ class PathChooser {
   // A path has been suspended for its long queue, and should be given less when it is back.
   virtual void back_off(PathId /*path*/) {}
 
+  // A packet has been dropped at a full queue that the other paths do not share.
+  virtual void learn_drop(PathId /*path*/, Instant /*now*/) {}
+
   // A path that had failed is healthy again, and is about to be offered.
   virtual void welcome_back(PathId /*path*/) {}
 

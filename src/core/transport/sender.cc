@@ -364,6 +364,7 @@ void Sender::learn_loss(PathId path, bool is_overdue, Instant now) {
       (paths_ != nullptr && paths_->queueing_delay(path) > context_.timing.full_queue / 2)) {
     ++context_.counters.dropped_packets;
     context_.congestion.learn_drop(destination_);
+    if (!all_are_long) paths_->learn_drop(path, now);
     if (destination_.is_crowded || context_.counters.dropped_packets % kDropsPerLongShot != 0) {
       return context_.steering.report_delay(peer(), path, now);
     }

@@ -54,6 +54,19 @@ TEST(Performance, AStandingQueueOverloadsNoLinkForLong) {
   EXPECT_GT(simulate(scenario + "tuning = {pause_gain = 0}")["overload_ms"], kBoundMs);
 }
 
+// The buffer holds an eighth of a round trip, so the queue cannot say how much too much is sent.
+TEST(Performance, ForeignTrafficBeforeAShallowBufferOverloadsNoLinkForLong) {
+  const std::string scenario = R"(
+    fabric = {leaves = 3, spines = 8, hosts_per_leaf = 8, link_rate = '400Gbps', buffer = '64KiB'}
+    job = [{name = 'a', kind = 'allreduce', algorithm = 'ring', placement = 'striped', size = '192MiB'}]
+    fault = [{kind = 'background', link = 'leaf1-spine2', share = 0.97}]
+  )";
+  EXPECT_LT(simulate(scenario)["overload_ms"], kPromisedOverloadMs);
+  for (const char* without : {"tuning = {drop_weight = 0}", "tuning = {resting_queue = 1000}"}) {
+    EXPECT_GT(simulate(scenario + without)["overload_ms"], kPromisedOverloadMs) << without;
+  }
+}
+
 TEST(Performance, OneStreamFillsALinkThatHoldsThousandsOfPackets) {
   EXPECT_LT(slowdown_of(simulate(R"(
     fabric = {leaves = 2, spines = 4, hosts_per_leaf = 1, link_rate = '800Gbps', buffer = '16MiB', host_jitter = '50us'}

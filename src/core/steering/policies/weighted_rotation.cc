@@ -65,6 +65,15 @@ class WeightedRotation final : public PathChooser {
     set_weight(path, std::max(weight_at(path) - kBackOff, kLeastWeight));
   }
 
+  // A shallow buffer overflows at a delay that is too short to move the weights far.
+  // Drops come in bursts, and cutting for each would overload the other paths in their turn.
+  void learn_drop(PathId path, Instant now) override {
+    if (now < gauges_[path].heeds_drops_at) return;
+    gauges_[path].heeds_drops_at = now + loop_;
+    const float lowered = weight_at(path) - static_cast<float>(tuning_.drop_weight);
+    if (lowered > kLeastShare) set_weight(path, lowered);
+  }
+
   void welcome_back(PathId path) override {
     gauges_[path].onward.delay = -gauges_[path].uplink->delay;
     set_weight(path, kReturningWeight);
@@ -128,6 +137,7 @@ class WeightedRotation final : public PathChooser {
   struct Gauges {
     Gauge* uplink = nullptr;  // Shared, as the uplink is, by all destinations.
     Gauge onward;
+    Instant heeds_drops_at;
   };
 
   float weight_at(PathId path) const {
@@ -151,6 +161,14 @@ class WeightedRotation final : public PathChooser {
     set_shares();
   }
 
+  // A weight rests where its path's queue makes up for the leak. If that took more queue than a
+  // switch holds, the link would rest in overload, so the leak is less where buffers are shallow.
+  float leak() const {
+    const double bearable = tuning_.weight_gain * tuning_.resting_queue *
+                            ratio(timing_.full_queue, timing_.steering_loop) / -kLeastWeight;
+    return static_cast<float>(std::min(tuning_.weight_leak, bearable));
+  }
+
   template <typename GaugeOf>
   void integrate(GaugeOf gauge_of, float round_trips) {
     Gauge mean;
@@ -164,7 +182,7 @@ class WeightedRotation final : public PathChooser {
     // A path's base delay is known no better than the noise. Hosts err differently, so no queue can
     // cancel all their errors, and weights that added them up would drift ever further apart.
     const auto noise = static_cast<float>(ratio(timing_.noise, loop_));
-    const float kept = 1 - static_cast<float>(tuning_.weight_leak) * round_trips;
+    const float kept = 1 - leak() * round_trips;
     for (const Turn& turn : turns_) {
       Gauge& gauge = gauge_of(turn.path);
       const float excess = gauge.delay - mean.delay;
