@@ -129,3 +129,9 @@ A second reader, who had written none of the changes above but the last, then we
 | **Not listed:** three calls have left `bad_calls` in `against_gloo.py` | Two, a sparse sum and a receive from any rank, now work and are compared with Gloo. The third had a tensor of another device, and the backend is now registered for the CPU alone. |
 | **Not listed:** the `python` tier leaves `torchft.py` out of mypy, as it did the backend | That file is new, so nothing is checked less. |
 | the referee's fabric, the documents' examples, the `judge` tier | The same allowance; more examples; more scenarios, and none to a lower standard. |
+
+## Changed after that reading
+
+| test or checker | change |
+|---|---|
+| `test_a_run_fails_when_a_machine_is_lost...` | It kills a machine with hosts, where it killed that of the spines, since a run now carries on without those. A new test kills a spine's. |

@@ -52,6 +52,7 @@ struct LoadSpan {
 // One machine of a real run.
 struct MachineRecord {
   std::string address;
+  bool was_lost = false;  // During the run, and all that it had measured with it.
   int cores = 0;
   double node_cpu_seconds = 0;
   double rank_cpu_seconds = 0;  // Mostly the making and checking of data.

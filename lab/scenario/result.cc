@@ -127,6 +127,7 @@ void add_machines(Json& result, const std::vector<MachineRecord>& machines) {
   Json described = Json::array();
   for (const MachineRecord& machine : machines) {
     described.push_back({{"address", machine.address},
+                         {"lost", machine.was_lost},
                          {"cores", machine.cores},
                          {"node_cpu_s", machine.node_cpu_seconds},
                          {"rank_cpu_s", machine.rank_cpu_seconds},

@@ -139,6 +139,11 @@ std::string summarize(const ScenarioResult& result) {
     lines += fmt::format("clocks: the offsets of {} machines are known to within {}\n",
                          result["machines"].size(), time_or_dash(result["clock_error_s"]));
   }
+  for (const Json& machine : result.value("machines", Json::array())) {
+    if (!machine.value("lost", false)) continue;
+    lines += fmt::format("lost: the machine at {}, whose links' loads and drops are not counted\n",
+                         text(machine["address"]));
+  }
   return lines + fmt::format("cost: {} of wall time, {} of CPU, {} of memory\n",
                              time_or_dash(result["wall_s"]), time_or_dash(result["cpu_s"]),
                              rounded_bytes(result["peak_rss_bytes"].get<double>()));

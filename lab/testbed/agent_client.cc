@@ -87,7 +87,10 @@ void AgentClient::open(int machine, Descriptor socket) {
 
 void AgentClient::lose(int machine, const std::string& reason) {
   Remote& remote = machines_[machine];
-  if (remote.channel->is_trusted()) {
+  remote.samples_wanted = 0;
+  if (remote.channel->is_trusted() && notice_loss_ && !has_hosts(machine)) {
+    notice_loss_(fmt::format("lost {}: {}; carrying on without it", name_of(machine), reason));
+  } else if (remote.channel->is_trusted()) {
     fail(
         {ErrorCode::kPeerLost, fmt::format("lost {}: {}; see whether `weft start` still runs there",
                                            name_of(machine), reason)});
@@ -148,11 +151,15 @@ bool AgentClient::is_connected(int machine) const {
   return machines_[machine].channel && machines_[machine].channel->is_trusted();
 }
 
+bool AgentClient::has_hosts(int machine) const {
+  return std::ranges::any_of(cluster_.machines()[machine].nodes, &NodeId::is_host);
+}
+
 Status AgentClient::measure_clocks() {
   if (shares_our_clock_) return status_;
   for (int machine = 0; machine < size(); ++machine) {
     machines_[machine].clock.begin_measurement();
-    machines_[machine].samples_wanted = kClockSamples;
+    machines_[machine].samples_wanted = is_connected(machine) ? kClockSamples : 0;
   }
   // Only a few machines at a time: replies that queued here would lengthen the round trips.
   constexpr int kAtOnce = 8;

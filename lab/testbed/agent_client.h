@@ -14,7 +14,7 @@ namespace weft::testbed {
 
 // A command's connections to the machine agents of a fabric. Its methods run the event loop while
 // they wait. Once any agent reports a failure, times out or disconnects, they all return that
-// error.
+// error, unless the machine is one that they were told to carry on without.
 class AgentClient {
  public:
   // Receives the replies that arrive asynchronously: Prepared and Ended.
@@ -27,6 +27,13 @@ class AgentClient {
   Status connect(Duration timeout, bool all_or_none = true);
   std::vector<std::string> missing() const;
   bool is_connected(int machine) const;
+
+  // From now on the loss of a machine that has no hosts is only told to `notice`, since the fabric
+  // must outlive its spines and controllers. Calls to a lost machine get an empty reply.
+  void carry_on_without_hostless(std::function<void(const std::string&)> notice) {
+    notice_loss_ = std::move(notice);
+  }
+  bool has_hosts(int machine) const;
 
   // Uses a socket to an agent in this same process, for a fabric on one machine.
   void adopt(Descriptor socket);
@@ -74,6 +81,7 @@ class AgentClient {
   std::vector<Remote> machines_;
   bool shares_our_clock_ = false;
   Listener listener_;
+  std::function<void(const std::string&)> notice_loss_;
   Timer heartbeat_;
   Status status_;
 };

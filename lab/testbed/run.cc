@@ -193,6 +193,7 @@ Result<Record> conduct(const Scenario& scenario, const Cluster& cluster, AgentCl
   request.mutable_start_ranks();
   if (const auto started = agents.call_all(request); !started) return started.error();
 
+  agents.carry_on_without_hostless(progress);
   StepCoordinator coordinator(scenario, agents, notice_needed(scenario, cluster, agents), progress);
   Result<std::vector<JobRecord>> jobs = coordinator.run();
   if (!jobs) return jobs.error();
@@ -208,6 +209,7 @@ Result<Record> conduct(const Scenario& scenario, const Cluster& cluster, AgentCl
     add_measurements(record, measurements, machine, coordinator);
     add_link_loads(record, pictured_links(scenario), measurements, machine, coordinator);
     record.machines.push_back({.address = cluster.launcher_address(machine).ip(),
+                               .was_lost = !(*answers)[machine].has_measurements(),
                                .cores = measurements.cores(),
                                .node_cpu_seconds = measurements.node_cpu_seconds(),
                                .rank_cpu_seconds = measurements.rank_cpu_seconds(),

@@ -14,6 +14,9 @@ StepCoordinator::StepCoordinator(const Scenario& scenario, AgentClient& agents, 
   for (int job = 0; job < std::ssize(scenario.jobs); ++job) {
     jobs_.push_back({.steps = StepSequencer(scenario, job)});
   }
+  for (int machine = 0; machine < agents.size(); ++machine) {
+    machines_with_hosts_ += agents.has_hosts(machine) ? 1 : 0;
+  }
 }
 
 Result<std::vector<JobRecord>> StepCoordinator::run() {
@@ -38,7 +41,7 @@ Duration StepCoordinator::reading_at(int machine, int64_t ticks) const {
 
 void StepCoordinator::on_report(int machine, const AgentReply& report) {
   const int index = report.has_ended() ? report.ended().job() : report.prepared().job();
-  if (index < 0 || index >= std::ssize(jobs_)) return;
+  if (index < 0 || index >= std::ssize(jobs_) || !agents_.has_hosts(machine)) return;
   JobState& job = jobs_[index];
   if (report.has_prepared() && job.phase == Phase::kPreparing) {
     job.steps.note_wrong_results(report.prepared().wrong());
@@ -59,7 +62,7 @@ void StepCoordinator::on_report(int machine, const AgentReply& report) {
 void StepCoordinator::prepare(int index) {
   JobState& job = jobs_[index];
   job.phase = Phase::kPreparing;
-  job.reports_pending = agents_.size();
+  job.reports_pending = machines_with_hosts_;
   AgentRequest request;
   request.mutable_prepare()->set_job(index);
   request.mutable_prepare()->set_step(job.steps.step());
@@ -82,7 +85,7 @@ Instant StepCoordinator::release_what_is_due() {
 void StepCoordinator::release(int index) {
   JobState& job = jobs_[index];
   job.phase = Phase::kRunning;
-  job.reports_pending = agents_.size();
+  job.reports_pending = machines_with_hosts_;
   job.ended.Clear();
   // A job can be late only if it was checking results while another job kept the clock running.
   const Instant time =

@@ -51,6 +51,7 @@ class StepCoordinator {
 
   const Scenario& scenario_;
   AgentClient& agents_;
+  int machines_with_hosts_ = 0;  // No step waits for the others, which may be lost.
   Duration lead_time_;
   Progress progress_;
   ScenarioClock clock_;

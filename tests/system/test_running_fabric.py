@@ -86,13 +86,32 @@ def test_a_wrong_byte_is_caught(running):
     assert run.wait(PATIENCE) == 3, run.communicate()
 
 
-def test_a_run_fails_when_a_machine_is_lost_and_keeps_out_a_second(running):
+def test_a_run_fails_when_a_machine_with_hosts_is_lost_and_keeps_out_a_second(running):
     run = start_run(running, TRAIN | {"steps": 1000})
     assert any("step 1" in line for line in run.stderr)
     assert "another run" in start_run(running, TRAIN).communicate(timeout=PATIENCE)[1]
-    running.launchers[0].kill()
+    running.launchers[1].kill()
     assert run.wait(PATIENCE) == 1
-    assert f"lost machine {MACHINES - 1}" in run.stderr.read()
+    errors = run.stderr.read()
+    assert "lost machine 1" in errors and "carrying on" not in errors
+
+
+def test_a_run_carries_on_when_a_spines_machine_is_lost(planned, tmp_path):
+    path = planned.directory / "cluster.toml"
+    machines = tomllib.loads(path.read_text())["machine"]
+    path.write_text(path.read_text().split("[[machine]]")[0] + "".join(
+        f'[[machine]]\naddress = "{machine["address"]}"\nnodes = "{nodes}"\n' for machine, nodes in
+        zip(machines, ["controller spine0 leaf0 host0-1", "leaf1 host2-3", "spine1"])))
+    spines_launcher = start_all(planned)[0]
+    run = start_run(planned, TRAIN | {"steps": 12})
+    assert any("step 1" in line for line in run.stderr)
+    spines_launcher.kill()
+    assert run.wait(PATIENCE) == 0, run.stderr.read()
+    assert "carrying on without it" in run.stderr.read()
+    result = json.loads((tmp_path / "scenario.json").read_text())
+    assert outcomes(result) == ["ok"] * 12
+    assert [machine["lost"] for machine in result["machines"]] == [False, False, True]
+    assert result["blamed"] and all("spine1" in blamed for blamed in result["blamed"])
 
 
 def test_a_scenario_must_fit_the_fabric(planned, tmp_path):
