@@ -135,3 +135,6 @@ A second reader, who had written none of the changes above but the last, then we
 | test or checker | change |
 |---|---|
 | `test_a_run_fails_when_a_machine_is_lost...` | It kills a machine with hosts, where it killed that of the spines, since a run now carries on without those. A new test kills a spine's. |
+| soak: freshness | Stricter: acting on a packet that nobody sent is a violation. The checker used to crash on it. |
+| planted bug `unchecked-notices` | The same bug, now held to *freshness*, which speaks first since a corrupted date names a packet that nobody sent. It gets 10,000 seeds where it needed 40,000. |
+| soak: shared names | Some seeds with slow disks also cancel eight sends in a row. `cancelling-while-the-disk-renames` was caught by 2 seeds of 20,000, and now by 6 of 5,000. |

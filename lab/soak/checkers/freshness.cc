@@ -26,7 +26,12 @@ class FreshPackets final : public Checker {
   }
 
   void packet_admitted(NodeId host, const Packet& packet, Instant now) override {
-    Sent& sent = sent_.at(identity_of(packet));
+    const auto found = sent_.find(identity_of(packet));
+    if (found == sent_.end()) {
+      return report_violation("{} acted on a packet that {} never sent", host.name(),
+                              packet.source.name());
+    }
+    Sent& sent = found->second;
     const Instant started = started_.at(host);
     if (sent.admitted_at >= started) {
       report_violation("{} acted twice on a packet from {}", host.name(), packet.source.name());

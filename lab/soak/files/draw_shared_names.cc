@@ -43,6 +43,18 @@ class SharedNameDrawer {
     return std::move(name_);
   }
 
+  // A rename is over so soon that it takes many cancellations for one to arrive during it.
+  SharedName draw_cancelled(HostId receiver) {
+    name_.receiver = receiver;
+    name_.name = "cancelled";
+    for (int count = 0; count < 8; ++count) {
+      add_cancellation();
+      start_ += transfer_time_;
+    }
+    add_recovery_phase();
+    return std::move(name_);
+  }
+
   SharedName draw(HostId receiver, int number) {
     name_.receiver = receiver;
     name_.name = fmt::format("{}latest{}", random_.chance(0.3) ? "run/" : "", number);
@@ -267,6 +279,9 @@ void draw_shared_names(Plan& plan) {
   }
   // So few places that transfers wait for them, and take them from each other.
   if (random.chance(0.3)) plan.scenario.settings.incoming_files = between(random, 2, 4);
+  if (plan.disks.access > plan.round_trip / 8 && random.chance(0.3)) {
+    plan.shared_names.push_back(SharedNameDrawer(plan, random).draw_cancelled(receiver));
+  }
 }
 
 }  // namespace weft::soak
