@@ -318,19 +318,20 @@ bool Operation::transmit(Packet& packet, Instant now, Instant& paced_until) {
     paced_until = std::min(paced_until, pace_opens_at_);
     return false;
   }
-  for (const auto& sender : senders_) {
+  for (const auto& each : senders_) {
+    Sender& sender = *each;  // Opening more senders moves the list, and `each` with it.
     // While there are streams yet to open, nothing waits for the last packets of this one.
-    if (unopened_.empty() && sender->take_tail_probe(packet)) return true;
-    if (!sender->transmit(packet, now, paced_until)) continue;
+    if (unopened_.empty() && sender.take_tail_probe(packet)) return true;
+    if (!sender.transmit(packet, now, paced_until)) continue;
     deadline_ = std::min(deadline_, now + kRoundTripsUntilReview * context_.timing.round_trip);
-    if (sender->slots_unsent() == 0) open_more_senders(now);
+    if (sender.slots_unsent() == 0) open_more_senders(now);
     if (request_.schedule.pace < 1 && packet.kind == PacketKind::kData) {
       // What probes or a late wake have held up is made up for, within a few round trips.
       pace_opens_at_ =
           std::max(pace_opens_at_, now - kRoundTripsMadeUp * context_.timing.round_trip) +
           scaled(context_.timing.packet, 1 / request_.schedule.pace);
     }
-    keep_in_turn(*sender);
+    keep_in_turn(sender);
     return true;
   }
   return false;
