@@ -20,6 +20,7 @@ No way to a wrong result of a collective, to lost data, or to another user's byt
 | Files know their sender by its number, which a change of cabling alters and reuses | A host that had moved had its retry delivered twice. A new machine was told "saved" for its predecessor's identity | [Hosts are known by their first names](numbers-are-addresses.md) |
 | A daemon that restarted with a disk from before a peer was cabled, and at first heard from nobody, dropped its work with that peer | A send was refused. A sum stalled for good, since its sender kept the empty set of paths that it began with | Work waits for a newer plan while the host's own may be old; `test_cabling.py` |
 | With K lanes, files got 1/K of their share of a busy link | In the audit with three lanes, 4 MB took 40 s at 100 Mb/s | Files have K times their weight on the one lane that they use; `test_api_progress.py` |
+| The collector removed the note of a name that a send, whose rename had once failed, had just written again | Soak seed 700006672: a later send was refused in favour of that earlier one | A note goes only if it is still old |
 | A tenant's share of the disk counts only its folder, out of which it can move files | By reading only | **Not mended**; [stated](../docs/threat-model.md#where-it-stops). A daemon without privilege cannot give files away |
 
 A limit on the depth of names would also have mended the first. It was passed over because it refuses names that are fine, and still

@@ -69,10 +69,20 @@ uint64_t name_hash_of(const std::string& note_file) {
   return std::strtoull(note_file.c_str(), nullptr, 16);
 }
 
+bool is_note_old(Directory& directory, const std::string& name, CalendarTime old_before) {
+  return is_old(directory, fmt::format("{}/{}", kTurnsFolder, name), old_before);
+}
+
 // Returns whether the note is in the archive, and so may go after a sync.
 bool retire_note(Directory& directory, const std::string& name, CalendarTime old_before) {
-  return is_old(directory, fmt::format("{}/{}", kTurnsFolder, name), old_before) &&
-         archive_note(directory, name_hash_of(name));
+  return is_note_old(directory, name, old_before) && archive_note(directory, name_hash_of(name));
+}
+
+// A send whose rename once failed may have written its note again since that was archived. Only the
+// note says which file it has placed, and so lets a later send replace that file.
+void remove_note(Directory& directory, const std::string& name, CalendarTime old_before) {
+  if (!is_note_old(directory, name, old_before)) return;
+  std::ignore = remove_note_if_archived(directory, name_hash_of(name));
 }
 
 }  // namespace
@@ -149,7 +159,7 @@ void GarbageCollector::visit_some(Instant now) {
       if (stage == Stage::kTurns) {
         if (retire_note(directory, name, old_before)) archived.push_back(name);
       } else if (stage == Stage::kArchivedTurns) {
-        std::ignore = remove_note_if_archived(directory, name_hash_of(name));
+        remove_note(directory, name, old_before);
       } else if (stage == Stage::kPartialFiles) {
         remove_if_unrecorded(directory, key);
       } else if (stage == Stage::kArchivedRecords) {

@@ -99,6 +99,11 @@ TEST(Soak, KeepsEveryPromiseOnSeedsThatOnceTimedOutWithoutCause) {
   }
 }
 
+TEST(Soak, KeepsTheNoteOfANameThatWasWrittenAgainWhileItWasBeingArchived) {
+  const std::optional<Violation> violation = run_plan(draw_plan(700006672)).violation;
+  EXPECT_FALSE(violation) << violation->what;
+}
+
 TEST(Soak, KeepsEveryPromiseOnSeedsWhoseEstimatesOnceOutlastedATimeout) {
   for (const uint64_t seed : {479, 833, 7863, 8620}) {
     const std::optional<Violation> violation = run_plan(draw_plan(seed)).violation;
