@@ -27,6 +27,7 @@ class CheckingStorage final : public TaskMemory, public Storage {
 
   Payload read(const Range& range, uint64_t at, int length) override;
   void write(const Range& range, uint64_t at, int length, const Payload& payload) override;
+  bool has_stand_ins() const override { return true; }
   void save(int stream, uint64_t offset) override;
   uint64_t saved(int stream) const override { return incoming_[stream].saved; }
 

@@ -96,6 +96,9 @@ Plan draw_plan(uint64_t seed, int lanes = 1);
 // minds and restart, on top of all the usual faults.
 Plan draw_disputed_plan(uint64_t seed, int lanes = 1);
 
+// A third family, whose groups repeat calls of one packet, which skip their handshakes.
+Plan draw_repetitive_plan(uint64_t seed);
+
 // A seed's faults and work, with applications and operators that behave.
 Plan draw_well_behaved_plan(uint64_t seed, int lanes = 1);
 

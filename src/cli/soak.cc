@@ -27,8 +27,10 @@ struct SoakOptions {
   int lanes = 1;
   bool packets = false;
   bool disputes = false;
+  bool repeats = false;
 
   soak::Plan draw(uint64_t seed) const {
+    if (repeats) return soak::draw_repetitive_plan(seed);
     return disputes ? soak::draw_disputed_plan(seed, lanes) : soak::draw_plan(seed, lanes);
   }
 };
@@ -136,6 +138,7 @@ Action declare(CLI::App& command) {
       ->capture_default_str();
   command.add_flag("--disputes", options->disputes,
                    "Draw all-reduces whose hosts disagree about which cables are slow");
+  command.add_flag("--repeats", options->repeats, "Draw groups that repeat small calls");
   command.add_option("--lanes", options->lanes, "How many lanes each host has")
       ->check(CLI::Range(1, kMostLanes))
       ->capture_default_str();

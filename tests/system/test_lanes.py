@@ -46,6 +46,7 @@ def fabric(make_lanes, request):
     return make_lanes(3, "--switches", request.param)
 
 
+@pytest.mark.sanitized
 @pytest.mark.parametrize("switches", ["process", pytest.param("kernel", marks=needs_root)])
 def test_the_bits_of_a_sum_do_not_depend_on_the_lanes(make_lanes, library, switches):
     inputs = np.random.default_rng(1).standard_normal((6, 100_003)).astype(np.float32)

@@ -1,5 +1,8 @@
 # shellcheck shell=bash
 # Checks every promise on random fabrics, jobs and faults. Give a count: ./dev soak 100000
 build_in build weft
-build/weft soak --seeds "${1:-$((2000 * CORES))}"
-build/weft soak --disputes --seeds "$((${1:-$((2000 * CORES))} / 20))"
+seeds=${1:-$((2000 * CORES))}
+build/weft soak --seeds "$seeds"
+build/weft soak --lanes 3 --seeds "$((seeds / 8))"
+build/weft soak --disputes --seeds "$((seeds / 20))"
+build/weft soak --repeats --seeds "$((seeds / 20))"

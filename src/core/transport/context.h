@@ -7,6 +7,7 @@
 #include "core/transport/contenders.h"
 #include "core/transport/request.h"
 #include "core/transport/side_lanes.h"
+#include "core/transport/tickets.h"
 #include "core/wire/messages.h"
 
 namespace weft {
@@ -33,6 +34,9 @@ struct Context {
 
   Instant lost_at = Instant::min();  // When any data packet was last found to be lost.
   Contenders contenders{timing};
+
+  Tickets tickets_given;  // By this lane's receivers.
+  Tickets tickets_held;   // For its senders.
 };
 
 }  // namespace weft

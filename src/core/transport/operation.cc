@@ -157,10 +157,18 @@ Status Operation::claim_success_if_due() {
 }
 
 void Operation::open_sender(int index, Instant now) {
-  StreamTable::Holder& holder = streams_.issue(*this, context_.random);
+  const Stream& stream = request_.schedule.outgoing[index];
+  std::optional<Ticket> ticket =
+      context_.tickets_held.take({request_.id, stream.peer, stream.ordinal});
+  if (ticket && !ticket->fits(request_, stream, StreamMap(stream, context_.slot_bytes).slots())) {
+    ticket.reset();
+  }
+  StreamTable::Holder& holder = ticket ? streams_.issue_agreed(ticket->sender_id, *this)
+                                       : streams_.issue(*this, context_.random);
   senders_.push_back(
       std::make_unique<Sender>(context_, request_, index, saved_, holder.stream_id, now));
   holder.sender = senders_.back().get();
+  if (ticket) return holder.sender->use_ticket(*ticket, now);
   outbox_.push_latest(holder.sender->make_open(outbox_.is_backlogged(now), now), request_.id);
   deadline_ = std::min(deadline_, holder.sender->open_due_at());
 }

@@ -34,6 +34,7 @@ class Operation {
   Status receive_open(const Open& open, const Packet& packet, Instant now);
   void receive_data(Receiver& receiver, const Packet& packet, Instant now);
   Status receive_ack(Sender& sender, const Ack& ack, Instant now);
+  void redeem(const Ticket& ticket);
   void storage_advanced(Instant now);
 
   bool transmit(Packet& packet, Instant now, Instant& paced_until);
@@ -63,9 +64,11 @@ class Operation {
 
   // Asks the requesters, once, when this lane's streams have ended. An error if they have given up.
   Status claim_success_if_due();
-  bool is_finished() const { return has_claimed_ && (!has_slices() || joint_claim_->is_won()); }
+  bool is_finished() const {
+    return started_ && has_claimed_ && (!has_slices() || joint_claim_->is_won());
+  }
 
-  // Before any slice starts. An error if the requesters have given up.
+  // For one slice, before any starts. An error if the requesters have given up.
   Status claim_success_if_resumed_complete();
 
   bool has_slices() const { return joint_claim_ != nullptr; }

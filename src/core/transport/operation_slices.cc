@@ -23,15 +23,27 @@ void Operation::for_each_slice(const std::function<void(const Operation&)>& visi
   });
 }
 
-// After a restart with every byte saved, there is no telling which lane still owes its last
-// acknowledgement. So the claim must come before any lane can answer.
 Status Operation::claim_success_if_resumed_complete() {
-  if (!has_slices() || !request_.schedule.outgoing.empty()) return {};
-  bool is_complete = true;
-  for_each_slice([&](const Operation& slice) {
-    is_complete &= std::ranges::all_of(slice.receivers_, &Receiver::is_finished);
+  for (int index = 0; index < std::ssize(request_.schedule.outgoing); ++index) {
+    if (!request_.schedule.outgoing[index].ranges.empty() &&
+        (request_.is_file() || request_.participants->delivery(index) != Delivery::kFinished)) {
+      return {};
+    }
+  }
+  if (!std::ranges::all_of(receivers_, &Receiver::is_finished)) return {};
+  has_claimed_ = true;
+  return request_.requesters->claim_success();
+}
+
+// A slice that was complete before a restart may have sent its last acknowledgement already. So it
+// must be counted before any other slice can finish, or that one would not know itself the last.
+Status Transport::count_complete_slices(Operation& operation, Instant now) {
+  if (!operation.has_slices()) return {};
+  Status claimed = operation.claim_success_if_resumed_complete();
+  for_each_side_slice(operation, now, [&](Transport&, Operation& slice, Instant) {
+    if (claimed) claimed = slice.claim_success_if_resumed_complete();
   });
-  return is_complete ? joint_claim_->claim_for_all() : Status();
+  return claimed;
 }
 
 void Operation::follow_slices(Instant now) {

@@ -27,6 +27,7 @@ void Receiver::bind(uint64_t stream_id, uint64_t sender_id) {
   sender_id_ = sender_id;
   serial_ = 0;
   sender_knows_id_ = false;
+  has_given_ticket_ = false;
   receipts_.clear();
   arranged = AckNeed::kNone;
 }
@@ -142,6 +143,18 @@ AckNeed Receiver::review_limit() {
   return headroom == 0 ? AckNeed::kSoon : AckNeed::kNone;
 }
 
+// Behind a gate, data that came unasked would have to be dropped.
+bool Receiver::give_ticket() {
+  const Stream& stream = request_.schedule.incoming[index_];
+  if (!is_finished() || !may_have_ticket(request_, stream, slots()) || has_gates(stream)) {
+    return false;
+  }
+  if (!std::exchange(has_given_ticket_, true)) {
+    context_.tickets_given.keep(Ticket::after(request_, stream, sender_id_, stream_id_));
+  }
+  return true;
+}
+
 Packet Receiver::make_ack(Instant now) {
   std::array<std::byte, kBitmapBytes> bitmap;
   size_t bytes = 0;
@@ -150,7 +163,7 @@ Packet Receiver::make_ack(Instant now) {
       bitmap[bytes++] = byte_of(slot);
     }
   }
-  granted_ = std::max(granted_, limit());
+  grant();
   if (std::exchange(has_news_, false)) news_sent_at_ = now;
   // To its senders, a slow cable is like a sound one that has that many more of them.
   const double cable_share = context_.steering.own_cable_share();
@@ -160,6 +173,7 @@ Packet Receiver::make_ack(Instant now) {
                 .serial = serial_,
                 .contenders = static_cast<uint16_t>(std::min(contenders, UINT16_MAX)),
                 .is_busy = context_.contenders.is_busy(now, cable_share),
+                .gives_ticket = give_ticket(),
                 .number = ++acks_sent_,
                 .previous_path = ack_path_,
                 .saved = saved_[index_] / context_.slot_bytes,

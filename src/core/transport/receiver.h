@@ -25,6 +25,10 @@ class Receiver {
 
   // From now on takes only data that carries `stream_id`, and answers to `sender_id`.
   void bind(uint64_t stream_id, uint64_t sender_id);
+
+  // Takes data up to the present limit, which an acknowledgement or a ticket tells the sender.
+  void grant() { granted_ = std::max(granted_, limit()); }
+
   void receive_open(const Open& open, int attempt, Instant now);
   AckNeed receive_data(const Packet& packet, Instant now);
 
@@ -76,6 +80,7 @@ class Receiver {
   void add_receipt(const Packet& packet, Receipt::Of of, uint64_t slot);
   void accept(uint64_t slot);
   void save();
+  bool give_ticket();
   void set_contending(bool contending);
 
   Context& context_;
@@ -94,6 +99,7 @@ class Receiver {
   bool has_news_ = false;
   bool contending_ = false;
   bool sender_knows_id_ = false;
+  bool has_given_ticket_ = false;
 
   uint64_t received_;  // The first slot that is missing.
   uint64_t highest_;   // One past the last that has arrived.

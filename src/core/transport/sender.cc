@@ -45,6 +45,17 @@ Sender::Sender(Context& context, const Request& request, int index, std::span<co
       waiting_since_(now),
       moved_at_(now) {}
 
+void Sender::use_ticket(const Ticket& ticket, Instant now) {
+  has_only_a_ticket_ = true;
+  receiver_id_ = ticket.receiver_id;
+  limit_ = map_.slots();
+  scoreboard_.restart_at(0);
+  if (destination_.window.is_idle() && is_reference_stale(now)) {
+    context_.congestion.start_measuring(destination_);
+  }
+  context_.observer.stream_started(request_.id, index_, 0);
+}
+
 bool Sender::transmit(Packet& packet, Instant now, Instant& paced_until) {
   if (is_unanswered() || unknown_there_ || has_no_path()) return false;
   const std::optional<uint64_t> repeat = scoreboard_.next_repeat();
@@ -155,12 +166,15 @@ bool Sender::take_tail_probe(Packet& packet) {
   return true;
 }
 
+bool Sender::is_reference_stale(Instant now) const {
+  return now - kRoundTripsBetweenReferences * context_.timing.feedback >
+         destination_.reference_sent_at;
+}
+
 // A reference or a scout, if one is due ahead of the next data packet.
 bool Sender::take_measuring_packet(Packet& packet, Instant now) {
-  const bool is_stale = now - kRoundTripsBetweenReferences * context_.timing.feedback >
-                        destination_.reference_sent_at;
   PathId path = kNoPath;
-  if (destination_.packets_until_reference <= 0 || is_stale) {
+  if (destination_.packets_until_reference <= 0 || is_reference_stale(now)) {
     // A reference costs a busy processor as much as a whole run of data.
     const int spacing = static_cast<int>(context_.settings.tuning.reference_every) *
                         std::min(context_.run_length, kMostReferenceStretch);
@@ -180,8 +194,26 @@ bool Sender::take_measuring_packet(Packet& packet, Instant now) {
 }
 
 bool Sender::was_accepted() const {
-  return request_.is_file() ? has_started()
-                            : request_.participants->delivery(index_) != Delivery::kNotAccepted;
+  if (request_.is_file()) return has_started();
+  if (request_.participants->delivery(index_) != Delivery::kNotAccepted) return true;
+  // With a ticket, the packet may have been taken although no acknowledgement has come. A peer
+  // whose own bytes are here makes the same call, and if it knows these ranks it takes no others'.
+  return may_have_ticket(request_, stream_, map_.slots()) &&
+         request_.participants->is_known_to(peer()) && has_received_from_peer();
+}
+
+bool Sender::has_received_from_peer() const {
+  for (size_t index = 0; index < saved_.size(); ++index) {
+    if (request_.schedule.incoming[index].peer == peer() && saved_[index] > 0) return true;
+  }
+  return false;
+}
+
+void Sender::record_acceptance() {
+  has_only_a_ticket_ = false;
+  if (request_.is_file()) return;
+  request_.participants->record_known_to(peer());
+  request_.participants->record_delivery(index_, Delivery::kAccepted);
 }
 
 Status Sender::recognize_receiver(const Ack& ack) {
@@ -221,6 +253,7 @@ Result<bool> Sender::receive(const Ack& ack, Instant now) {
     if (const Status same = recognize_receiver(ack); !same) return same.error();
     adopt_receiver(ack, now);
   }
+  if (has_only_a_ticket_) record_acceptance();
 
   const uint64_t arrived = scoreboard_.arrived();
   const bool has_advanced = ack.received > received_ || ack.saved > acknowledged_;
@@ -260,6 +293,9 @@ Result<bool> Sender::receive(const Ack& ack, Instant now) {
   if (ack.saved > acknowledged_) {
     acknowledged_ = ack.saved;
     if (acknowledged_ == map_.slots()) finish();
+    if (finished_ && ack.gives_ticket) {
+      context_.tickets_held.keep(Ticket::after(request_, stream_, stream_id_, receiver_id_));
+    }
     context_.observer.stream_acknowledged(request_.known_as.value_or(request_.id), index_,
                                           ack.saved * context_.slot_bytes);
   }
@@ -273,10 +309,7 @@ bool Sender::is_fresh_answer(const Ack& ack) const {
 }
 
 void Sender::adopt_receiver(const Ack& ack, Instant now) {
-  if (!request_.is_file()) {
-    request_.participants->record_known_to(peer());
-    request_.participants->record_delivery(index_, Delivery::kAccepted);
-  }
+  record_acceptance();
   serial_at_start_ = serial_;
   receiver_id_ = ack.stream_id;
   release_windows();

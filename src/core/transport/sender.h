@@ -25,6 +25,9 @@ class Sender {
   Sender(const Sender&) = delete;
   Sender& operator=(const Sender&) = delete;
 
+  // In place of the first open.
+  void use_ticket(const Ticket& ticket, Instant now);
+
   // A data packet, if gates, grant and windows allow. If only pacing holds it back, brings
   // `paced_until` forward to when it will not.
   bool transmit(Packet& packet, Instant now, Instant& paced_until);
@@ -81,6 +84,9 @@ class Sender {
   bool is_fresh_answer(const Ack& ack) const;
   void adopt_receiver(const Ack& ack, Instant now);
   void finish();
+  void record_acceptance();
+  bool has_received_from_peer() const;
+  bool is_reference_stale(Instant now) const;
   PathId choose_path(const Piece& piece, bool is_repeat);
   Instant share_opens_at() const;
   void pace(const Packet& packet);
@@ -123,6 +129,7 @@ class Sender {
   uint64_t acknowledged_ = 0;
   int turn_ = 0;
   bool finished_ = false;
+  bool has_only_a_ticket_ = false;  // The receiver has yet to confirm it.
   bool has_just_scouted_ = false;
   bool wants_tail_probes_ = false;
   bool unknown_there_ = false;

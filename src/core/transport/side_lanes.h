@@ -38,10 +38,9 @@ class JointClaim final : public Requesters {
   }
 
   // Each lane calls it once.
-  Status claim_success() override { return --lanes_left_ > 0 ? check_waiting() : claim_for_all(); }
-
-  Status claim_for_all() {
-    Status claimed = requesters_ != nullptr && !is_won_ ? requesters_->claim_success() : Status();
+  Status claim_success() override {
+    if (--lanes_left_ > 0) return check_waiting();
+    Status claimed = requesters_ != nullptr ? requesters_->claim_success() : Status();
     is_won_ = static_cast<bool>(claimed);
     return claimed;
   }

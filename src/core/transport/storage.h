@@ -30,6 +30,9 @@ class Storage {
   // its owner then calls Transport::storage_advanced.
   virtual uint64_t saved(int stream) const = 0;
 
+  // Whether its payloads only stand for bytes, and so cannot be copied as bytes.
+  virtual bool has_stand_ins() const { return false; }
+
   // The rest is for a storage that is slower than the link, and holds only a stretch in memory.
 
   // Whether read() can give these bytes without waiting. If not, the storage fetches them, and the

@@ -96,13 +96,14 @@ void Transport::start(Operation& operation, Instant now) {
     return abort(id.group, request.hosts, refusal_of(*stranger), now);
   }
   if (const auto better = operation.find_better_plan(now)) return supersede(operation, *better);
-  if (const Status claimed = operation.claim_success_if_resumed_complete(); !claimed) {
+  if (const Status claimed = count_complete_slices(operation, now); !claimed) {
     return abort(id.group, request.hosts, claimed.error(), now);
   }
   for_each_side_slice(operation, now, &Transport::start);
   operation.start(now);
   if (!request.schedule.outgoing.empty()) turns_.add(operation, request);
   follow_up(operation, now);
+  for (const Ticket::Name& name : context_.tickets_given.with_early_data(id)) redeem(name, now);
   for (const Packet& packet : early_opens_.take(id)) receive_open(packet, now);
 }
 
@@ -360,6 +361,10 @@ void Transport::receive_report(const ProgressReport& report, HostId peer, Instan
 
 void Transport::receive_data(const Packet& packet, Instant now) {
   const StreamTable::Holder* holder = streams_.find(packet.stream_id);
+  if (holder == nullptr) {
+    if (redeem_or_hold(packet, now)) return;
+    holder = streams_.find(packet.stream_id);
+  }
   if (holder == nullptr || holder->receiver == nullptr ||
       holder->receiver->peer() != packet.source.index()) {
     ++context_.counters.rejected_packets;
@@ -401,6 +406,12 @@ void Transport::receive_open(const Packet& packet, Instant now) {
     return;
   }
   const OperationId id{open->group, open->sequence};
+  // If its data was lost, the answer must show that as a loss, and not as a restart.
+  if (const Ticket* ticket =
+          context_.tickets_given.find({id, packet.source.index(), open->ordinal});
+      ticket != nullptr && ticket->sender_id == packet.stream_id) {
+    redeem(ticket->name, now);
+  }
   if (const std::optional<Incarnation> ranks = outcomes_.succeeded_for(id)) {
     return answer(packet, {.standing = Ack::Standing::kCompleted, .incarnation = *ranks}, now);
   }

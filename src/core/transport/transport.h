@@ -107,6 +107,8 @@ class Transport {
   std::optional<Packet> next_packet(Instant now, Instant start);
   std::optional<Packet> transmit_data(Instant now);
   void receive_data(const Packet& packet, Instant now);
+  void redeem(Ticket::Name name, Instant now);
+  bool redeem_or_hold(const Packet& packet, Instant now);
   void receive_ack(const Packet& packet, Instant now);
   void receive_open(const Packet& packet, Instant now);
   void answer(const Packet& open_packet, const Ack& ack, Instant now);
@@ -114,6 +116,7 @@ class Transport {
 
   Status check(const Request& request) const;
   void start(Operation& operation, Instant now);
+  Status count_complete_slices(Operation& operation, Instant now);
   void follow_up(Operation& operation, Instant now);
   void feed_if_starved(Operation& operation);
   void feed_if_asked_after(Operation& operation, Instant now);

@@ -23,11 +23,12 @@ constexpr int kAttemptShift = 10;
 constexpr int kKindShift = 13;
 
 // An acknowledgement's first byte has the standing, and says which optional fields follow.
-constexpr uint8_t kStandingMask = 0x0f;
+constexpr uint8_t kStandingMask = 0x07;
 constexpr uint8_t kHasIncarnation = 0x80;
 constexpr uint8_t kHasShare = 0x40;
 constexpr uint8_t kHasEcho = 0x20;
 constexpr uint8_t kIsBusy = 0x10;
+constexpr uint8_t kGivesTicket = 0x08;
 constexpr float kWholeLink = 65536;
 
 // No stream has this many slots, and sums below it cannot overflow.
@@ -115,7 +116,7 @@ Packet Ack::to_packet() const {
                  kAckBytes + optional_bytes + bitmap.size() + receipts.size() * kReceiptBytes);
   writer.put<uint8_t>(static_cast<uint8_t>(standing) | (has_incarnation ? kHasIncarnation : 0) |
                       (has_share ? kHasShare : 0) | (echo ? kHasEcho : 0) |
-                      (is_busy ? kIsBusy : 0));
+                      (is_busy ? kIsBusy : 0) | (gives_ticket ? kGivesTicket : 0));
   writer.put(stream_id);
   writer.put(serial);
   writer.put(contenders);
@@ -146,6 +147,7 @@ std::optional<Ack> Ack::from(const Packet& packet, std::span<Receipt, kMostRecei
   const auto flags = reader.get<uint8_t>();
   ack.standing = static_cast<Standing>(flags & kStandingMask);
   ack.is_busy = (flags & kIsBusy) != 0;
+  ack.gives_ticket = (flags & kGivesTicket) != 0;
   ack.stream_id = reader.get<uint64_t>();
   ack.serial = reader.get<uint32_t>();
   ack.contenders = reader.get<uint16_t>();

@@ -78,6 +78,7 @@ struct Ack {
   uint32_t serial = 0;             // Of the latest open.
   uint16_t contenders = 0;         // How many streams want the receiver's link.
   bool is_busy = false;            // Whether that link has lately been full.
+  bool gives_ticket = false;       // The next operation may send this stream without an open.
   uint8_t number = 0;              // Counts the stream's acknowledgements.
   PathId previous_path = kNoPath;  // The path of the one before.
   uint64_t saved = 0;              // All below would survive a crash.

@@ -27,6 +27,13 @@ TEST(Soak, KeepsEveryPromiseWhileHostsDisputeThePlan) {
   EXPECT_GT(changes_of_plan, 20);
 }
 
+TEST(Soak, KeepsEveryPromiseWhileGroupsRepeatSmallCalls) {
+  for (uint64_t seed = 1; seed <= 100; ++seed) {
+    const std::optional<Violation> violation = run_plan(draw_repetitive_plan(seed)).violation;
+    EXPECT_FALSE(violation) << "weft soak --repeats --replay " << seed << ": " << violation->what;
+  }
+}
+
 TEST(Soak, KeepsEveryPromiseOnSeveralLanes) {
   for (uint64_t seed = 1; seed <= 100; ++seed) {
     const std::optional<Violation> violation = run_plan(draw_plan(seed, 3)).violation;

@@ -1,0 +1,65 @@
+#include <algorithm>
+
+#include "lab/soak/draws.h"
+#include "lab/soak/plan.h"
+
+namespace weft::soak {
+namespace {
+
+// Mostly the same call as before, so that tickets are used, and now and then wasted.
+void repeat_small_calls(const Plan& plan, Random& random, Session& session) {
+  using enum Algorithm;
+  sim::Task task = *session.tasks.front();
+  const uint64_t slot_bytes = plan.scenario.settings.slot_bytes();
+  session.tasks.clear();
+  for (int count = between(random, 3, 24); count > 0; --count) {
+    if (session.tasks.empty() || random.chance(0.1)) {
+      task.collective = {.count = 1 + random.below(slot_bytes / sizeof(float))};
+      task.collective.algorithm =
+          one_of(random, {kAuto, kRecursiveDoubling, kRecursiveDoubling, kCirculant, kRing});
+      if (random.chance(0.1)) task.collective = {.kind = CollectiveKind::kBarrier};
+    }
+    task.id.sequence = session.tasks.size();
+    task.data_seed = random.next();
+    session.tasks.push_back(std::make_shared<sim::Task>(task));
+  }
+  session.start /= 2;
+}
+
+// One host names another algorithm for one call. Its packets may look just like the others', and
+// only the tickets' fingerprints then keep the call from succeeding.
+void add_subtle_disagreement(Random& random, Session& session) {
+  const auto is_send = [](const auto& task) { return queue_of(task->id.sequence) != 0; };
+  if (session.is_file() || session.hosts().size() < 2 || !session.other_calls.empty() ||
+      std::ranges::any_of(session.tasks, is_send)) {
+    return;
+  }
+  std::vector<Collective> calls;
+  for (const auto& task : session.tasks) calls.push_back(task->collective);
+  Collective& call = calls[random.below(calls.size())];
+  if (call.algorithm != Algorithm::kRecursiveDoubling) return;
+  call.algorithm = Algorithm::kAuto;
+  session.other_calls[session.hosts()[random.below(session.hosts().size())]] = calls;
+}
+
+}  // namespace
+
+Plan draw_repetitive_plan(uint64_t seed) {
+  Plan plan;
+  plan.scenario.seed = seed;
+  Random random(mix(seed, 6));
+  draw_fabric(plan, random);
+  draw_work(plan, random);
+  for (Session& session : plan.fault_phase) {
+    if (!session.is_file()) repeat_small_calls(plan, random, session);
+  }
+  draw_faults(plan, random);
+  draw_group_behaviour(plan);
+  for (Session& session : plan.fault_phase) {
+    if (random.chance(0.15)) add_subtle_disagreement(random, session);
+  }
+  draw_rough_world(plan);
+  return plan;
+}
+
+}  // namespace weft::soak

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <unordered_map>
+#include <vector>
+
+#include "core/transport/request.h"
+#include "core/wire/packet.h"
+
+namespace weft {
+
+// Lets a stream of one packet skip its handshake, if the group's next operation has that very
+// stream again. Both ends keep a copy, with stream ids that follow from those that they have just
+// used. A ticket is used once. To lose one is harmless: the sender then asks with an open.
+struct Ticket {
+  struct Name {
+    OperationId operation;  // The one that it is good for.
+    HostId peer = 0;
+    uint16_t ordinal = 0;
+    auto operator<=>(const Name&) const = default;
+  };
+
+  Name name;
+  uint64_t fingerprint = 0;
+  Incarnation incarnation = 0;  // Of this host's ranks, whose peers have recognised them.
+  uint64_t sender_id = 0;
+  uint64_t receiver_id = 0;
+  bool has_stand_ins = false;  // As its operation's storage has.
+
+  // At the receiver: the data, if it has come before its operation has started.
+  std::optional<Packet> early_data;
+  Instant arrived_at;
+
+  // For the successor of a stream that has just ended.
+  static Ticket after(const Request& request, const Stream& stream, uint64_t sender_id,
+                      uint64_t receiver_id);
+
+  // Whether the same ranks make the same call as when it was issued.
+  bool fits(const Request& request, const Stream& stream, uint64_t slots) const;
+};
+
+// Whether a stream, going either way, may have a ticket. Its hosts must also exchange bytes the
+// other way: if the only acknowledgement is lost, those show the sender that its receiver has made
+// the same call.
+bool may_have_ticket(const Request& request, const Stream& stream, uint64_t slots);
+
+// One end's tickets. Nobody says when a group has made its last call, so the oldest make way.
+class Tickets {
+ public:
+  static constexpr size_t kMost = 1024;
+
+  void keep(Ticket ticket);
+  std::optional<Ticket> take(const Ticket::Name& name);
+
+  // Null if there is none.
+  Ticket* find(const Ticket::Name& name);
+  Ticket* find_by_receiver_id(uint64_t receiver_id);
+
+  std::vector<Ticket::Name> with_early_data(const OperationId& operation) const;
+
+ private:
+  struct Entry {
+    Ticket ticket;
+    uint64_t number = 0;
+  };
+
+  std::map<Ticket::Name, Entry> entries_;
+  std::map<uint64_t, Ticket::Name> by_number_;
+  std::unordered_map<uint64_t, Ticket::Name> by_receiver_id_;
+  uint64_t kept_ = 0;
+};
+
+}  // namespace weft

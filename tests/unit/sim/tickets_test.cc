@@ -1,0 +1,35 @@
+#include "unit/sim/simulate.h"
+
+namespace weft::sim {
+namespace {
+
+ScenarioResult repeat_small_sums(int steps, const std::string& rest = "") {
+  return simulate(
+      fmt::format("{}job = [{{name = 'a', kind = 'allreduce', size = '4KiB', steps = {}, {}}}]\n",
+                  kSixteenHosts, steps, rest));
+}
+
+TEST(Tickets, SpareARepeatedCallItsHandshake) {
+  const ScenarioResult result = repeat_small_sums(3, "gap = '100us'");
+  expect_every_step_ok(result);
+  const auto& steps = result["jobs"][0]["steps"];
+  EXPECT_LT(steps[2]["seconds"].get<double>(), 0.9 * steps[0]["seconds"].get<double>());
+}
+
+TEST(Tickets, HoldDataForARankThatIsLate) {
+  const ScenarioResult result = repeat_small_sums(20, "skew = '200us'");
+  expect_every_step_ok(result);
+  EXPECT_EQ(result["retransmitted_packets"], 0);
+  EXPECT_EQ(result["data_packets"], 20 * 16 * 4);
+}
+
+TEST(Tickets, LeaveLossesToBeFound) {
+  const ScenarioResult result = simulate(std::string(kSixteenHosts) + R"(
+      job = [{name = 'a', kind = 'allreduce', size = '4KiB', steps = 100}]
+      fault = [{kind = 'blackhole', link = 'leaf0>spine1', at = '200us'}])");
+  expect_every_step_ok(result);
+  EXPECT_THAT(result["blamed"], testing::ElementsAre("leaf0>spine1"));
+}
+
+}  // namespace
+}  // namespace weft::sim
