@@ -33,19 +33,22 @@ def parse_options():
     parser = argparse.ArgumentParser(description=__doc__,
                                      formatter_class=argparse.ArgumentDefaultsHelpFormatter)
     add = parser.add_argument
-    add("--with", dest="contenders", nargs="+", choices=[*weft_run.VARIANTS, *rivals.NAMES],
+    add("--with", dest="contenders", nargs="+", choices=[*weft_run.VARIANTS, *rivals.NAMES, *rivals.TORCH],
         default=["weft-ring", "weft-auto", *rivals.NAMES], help="what to time; weft-ring always is")
     add("--sizes", nargs="+", type=size_in_bytes, default=[16 << 20], help="such as 4KiB 1MiB")
-    add("--lanes", nargs="+", type=int, default=[None], help="run Weft with each of these counts")
+    add("--lanes", nargs="+", type=int, default=[None],
+        help="run Weft with each of these counts, and as many instances of gloo-ring")
     add("--placement", choices=["striped", "random", "packed"], default="striped", help="of ranks")
     add("--fault", choices=["loss", "blackhole", "spine", "daemon"], help="see README.md")
     add("--unshaped", action="store_true", help="let links run as fast as the machine can")
     add("--congestion-control", default="cubic", help="TCP's")
     add("--rehash", action="store_true", help="let TCP draw a new path after a timeout")
     add("--weft", type=Path, default=ROOT / "build/weft", help="the program")
+    add("--python", default="python3", help="one that has PyTorch and Weft's package, for torch-*")
     add("--json", type=Path, help="also write every step's time here")
     for name, default, meaning in [
-            ("leaves", 8, "leaves"), ("spines", 8, "spines"), ("hosts-per-leaf", 8, "one rank each"),
+            ("leaves", 8, "leaves"), ("spines", 8, "spines"), ("hosts-per-leaf", 8, "hosts"),
+            ("ranks-per-host", 1, "not for Open MPI"),
             ("mbps", 250, "the rate of every link"), ("down", 0, "uplinks of leaf0 that are down"),
             ("steps", 6, "timed steps, after one warm-up"), ("repeat", 3, "runs of each, in turn"),
             ("seed", 1, "of the first run"), ("patience", 20, "seconds until a step has hung")]:
@@ -55,6 +58,8 @@ def parse_options():
         parser.error("faults are timed by the links' rate, so leave out --unshaped")
     if options.unshaped:
         options.mbps = NOMINAL_MBPS
+    if options.ranks_per_host > 1 and set(options.contenders) & set(rivals.MPI):
+        parser.error("Open MPI is run with one rank on each host; name the others with --with")
     options.contenders = list(dict.fromkeys(["weft-ring", *options.contenders]))
     if options.fault == "daemon":
         options.contenders = [name for name in options.contenders if name in weft_run.VARIANTS]
@@ -92,13 +97,13 @@ def show_worst(rows):
 
 def one_round(options, size, seed, programs):
     for name in options.contenders:
-        for lanes in options.lanes if name in weft_run.VARIANTS else [None]:
+        for lanes in options.lanes if name in [*weft_run.VARIANTS, *rivals.WITH_LANES] else [None]:
             others = busy_cores()
             if name in weft_run.VARIANTS:
                 # Weft goes first, so that the others get the very placement that it drew.
                 outcome, ranks = weft_run.measure(name, options, size, seed, lanes)
             else:
-                outcome = rivals.measure(name, options, size, ranks, programs)
+                outcome = rivals.measure(name, options, size, ranks, programs, lanes)
             yield dict(contender=f"{name}/{lanes}" if lanes else name, bytes=size, seed=seed,
                        busy_cores_before=others, **describe(options, size, outcome))
 

@@ -1,4 +1,4 @@
-// One Gloo rank. Usage: gloo_rank DIR BYTES STEPS RANK SIZE ring|hd ADDRESS
+// One Gloo rank. Usage: gloo_rank DIR BYTES STEPS RANK SIZE ring|hd ADDRESS INSTANCES
 #include <gloo/allreduce.h>
 #include <gloo/allreduce_halving_doubling.h>
 #include <gloo/barrier.h>
@@ -6,22 +6,48 @@
 #include <gloo/rendezvous/file_store.h>
 #include <gloo/transport/tcp/device.h>
 
+#include <filesystem>
+#include <thread>
+
 #include "steps.h"
 
-int main(int argc, char** argv) {
-  if (argc != 8) return 2;
-  const std::string dir = argv[1], algorithm = argv[6];
-  std::vector<float> tensor(std::stoul(argv[2]) / sizeof(float));
-  const int steps = std::stoi(argv[3]), rank = std::stoi(argv[4]), size = std::stoi(argv[5]);
-
+// With a device, and so a thread and connections, of its own.
+std::shared_ptr<gloo::Context> connect(const std::string& dir, const char* address, int rank,
+                                       int size) {
   gloo::transport::tcp::attr attr;
-  attr.hostname = argv[7];
+  attr.hostname = address;
   attr.ai_family = AF_INET;
   auto device = gloo::transport::tcp::CreateDevice(attr);
+  std::filesystem::create_directories(dir);
   gloo::rendezvous::FileStore store(dir);
   auto context = std::make_shared<gloo::rendezvous::Context>(rank, size);
   context->setTimeout(std::chrono::minutes(30));  // PyTorch's default.
   context->connectFullMesh(store, device);
+  return context;
+}
+
+// The call that PyTorch's Gloo backend makes: in place, default (ring) algorithm.
+void ring(const std::shared_ptr<gloo::Context>& context, float* data, size_t count, uint32_t tag) {
+  gloo::AllreduceOptions options(context);
+  options.setOutput(data, count);
+  options.setReduceFunction(
+      [](void* c, const void* a, const void* b, size_t n) { gloo::sum<float>(c, a, b, n); });
+  options.setTag(tag);
+  gloo::allreduce(options);
+}
+
+int main(int argc, char** argv) {
+  if (argc != 9) return 2;
+  const std::string dir = argv[1], algorithm = argv[6];
+  std::vector<float> tensor(std::stoul(argv[2]) / sizeof(float));
+  const int steps = std::stoi(argv[3]), rank = std::stoi(argv[4]), size = std::stoi(argv[5]);
+
+  const size_t instances = std::stoul(argv[8]);
+  std::vector<std::shared_ptr<gloo::Context>> contexts;
+  while (contexts.size() < instances) {
+    contexts.push_back(connect(dir + "/" + std::to_string(contexts.size()), argv[7], rank, size));
+  }
+  const std::shared_ptr<gloo::Context> context = contexts.front();
 
   uint32_t tag = 1 << 20;  // Clear of the slots that halving-doubling takes.
   auto barrier = [&] {
@@ -33,14 +59,17 @@ int main(int argc, char** argv) {
     gloo::AllreduceHalvingDoubling<float> allreduce(context, {tensor.data()}, tensor.size());
     run_steps(rank, size, steps, dir, tensor, barrier, [&] { allreduce.run(); });
   } else {
-    // The call that PyTorch's Gloo backend makes: in place, default (ring) algorithm.
+    const auto reduce_part = [&](size_t part) {
+      const size_t first = tensor.size() * part / instances;
+      const size_t end = tensor.size() * (part + 1) / instances;
+      ring(contexts[part], tensor.data() + first, end - first, tag);
+    };
     run_steps(rank, size, steps, dir, tensor, barrier, [&] {
-      gloo::AllreduceOptions options(context);
-      options.setOutput(tensor.data(), tensor.size());
-      options.setReduceFunction(
-          [](void* c, const void* a, const void* b, size_t n) { gloo::sum<float>(c, a, b, n); });
-      options.setTag(tag++);
-      gloo::allreduce(options);
+      std::vector<std::thread> others;
+      for (size_t part = 1; part < instances; ++part) others.emplace_back(reduce_part, part);
+      reduce_part(0);
+      for (std::thread& other : others) other.join();
+      ++tag;
     });
   }
 }

@@ -1,4 +1,4 @@
-"""Times Gloo and Open MPI over kernel TCP."""
+"""Times Gloo and Open MPI over kernel TCP, and PyTorch over Gloo or Weft."""
 import subprocess
 import sys
 import tempfile
@@ -20,6 +20,8 @@ GLOO = {"gloo-ring": "ring", "gloo-hd": "hd"}
 MPI = {"mpi-default": {}, "mpi-ring": MPI_RING, "mpi-ring-eager": MPI_RING | MPI_EAGER,
        "mpi-ring-striped": MPI_RING | MPI_STRIPED}
 NAMES = [*GLOO, *MPI]
+TORCH = {"torch-gloo": "gloo", "torch-weft": "weft"}
+WITH_LANES = ["gloo-ring", "torch-weft"]
 
 # What mpirun uses in place of ssh: it enters the host's namespace, under a host name of its own.
 # Beside it lies a link to each namespace, named by the host's address.
@@ -35,10 +37,21 @@ def compile_ranks(folder):
     run("mpicxx", *flags, HERE / "mpi_rank.cc", "-DOMPI_SKIP_MPICXX", "-o", folder / "mpi_rank")
 
 
+def torch_command(name, fabric, host, arguments):
+    command = ["env", "OMP_NUM_THREADS=1", f"WEFT_SOCKET={fabric.directory}/host{host}/socket",
+               f"GLOO_SOCKET_IFNAME=leaf{host // fabric.options.hosts_per_leaf}",
+               fabric.options.python, HERE / "torch_rank.py", *arguments, TORCH[name]]
+    return fabric.inside(f"host{host}", *command)
+
+
 def commands(name, fabric, hosts, programs, work, arguments):
+    if name in TORCH:
+        return [torch_command(name, fabric, host, [*arguments, rank, len(hosts)])
+                for rank, host in enumerate(hosts)]
     if name in GLOO:
         return [fabric.inside(f"host{host}", programs / "gloo_rank", *arguments, rank, len(hosts),
-                              GLOO[name], fabric.addresses[host]) for rank, host in enumerate(hosts)]
+                              GLOO[name], fabric.addresses[host], fabric.lanes or 1)
+                for rank, host in enumerate(hosts)]
     for host in hosts:
         (work / fabric.addresses[host]).symlink_to(fabric.directory / f"host{host}" / "netns")
     (work / "enter").write_text(ENTER_HOST)
@@ -68,7 +81,8 @@ def follow(options, size, fabric, processes, work):
     while len(steps) <= options.steps and outcome.status == "ok":
         time.sleep(0.05)
         failed = any(process.poll() for process in processes)
-        before, steps = len(steps), finished_steps(work, len(fabric.addresses))
+        before = len(steps)
+        steps = finished_steps(work, len(fabric.addresses) * options.ranks_per_host)
         if len(steps) > before:
             if before == 0:
                 cpu_after_warm_up = busy_cpu_seconds()
@@ -88,11 +102,12 @@ def follow(options, size, fabric, processes, work):
     return outcome
 
 
-def measure(name, options, size, ranks, programs):
+def measure(name, options, size, ranks, programs, lanes):
     """One run, with new connections and so new hashes. `ranks` lists host numbers in rank order."""
-    with tempfile.TemporaryDirectory() as folder, Fabric(options) as fabric:
+    with tempfile.TemporaryDirectory() as folder, Fabric(options, lanes=lanes) as fabric:
         work = Path(folder)
         fabric.add_ecmp()
+        ranks = [host for host in ranks for _ in range(options.ranks_per_host)]
         with open(work / "log", "w") as log:
             processes = [
                 subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log)

@@ -39,7 +39,8 @@ def run(fabric, name, options, size, seed, steps):
               hosts_per_leaf=options.hosts_per_leaf, link_rate=f"{options.mbps}Mbps",
               switches="kernel"),
         table("[[job]]", name="peers", kind="allreduce", algorithm=algorithm, size=f"{size}B",
-              placement=options.placement, steps=steps, timeout=f"{options.patience}s"),
+              placement=options.placement, ranks_per_host=options.ranks_per_host, steps=steps,
+              timeout=f"{options.patience}s"),
         *(table("[[fault]]", **fault) for fault in faults(options, size))])
     with tempfile.TemporaryDirectory() as folder:
         path, result = Path(folder, "run-peers.toml"), Path(folder, "result.json")
