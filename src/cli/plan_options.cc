@@ -79,6 +79,10 @@ void PlanOptions::declare(CLI::App& command) {
   group.add_option("--cores", cores_, "Cores on each machine (default: as on this one)")
       ->check(count);
   group.add_option("--tick", tick_, "How often a busy node wakes (default: from --cores)");
+  group
+      .add_option("--run-length", run_length_,
+                  "Packets in a row by one path (default: as many as busy cores need)")
+      ->check(CLI::Range(0, 64));
   group.add_option("--hop-delay", hop_delay_,
                    "A first guess at the delay of one hop (hosts measure it)");
   group.add_option("--stall-allowance", stall_allowance_,
@@ -162,6 +166,8 @@ Result<ClusterPlan> PlanOptions::plan(const std::vector<std::string>& machines) 
   Duration tick = plan.network.tick;
   status = apply(tick_, parse_duration, tick);
   plan.network = network_;
+  plan.network.run_length =
+      run_length_.value_or(suitable_run_length(plan, cores_.value_or(usable_cores())));
   plan.settings.lanes = lanes_.value_or(
       settings.lanes > 1 ? settings.lanes : suitable_lanes(plan, cores_.value_or(usable_cores())));
   plan.etcd = etcd_;

@@ -41,6 +41,7 @@ struct NetworkOptions {
   bool shaped = true;     // If not, link_rate only sizes the windows.
   bool offload = true;    // Use GSO and GRO where the kernel has them.
   bool bundling = true;   // Put several packets in one datagram where they fit.
+  int run_length = 0;     // Packets that a native NIC sends as one. 0 goes by its thread's load.
   int mtu = 0;            // Of the network between the machines. 0 asks the kernel.
   Duration tick = 400us;  // How often a busy node wakes, if links are shaped.
   Duration max_lag{};     // How long a switch waits for a late process. Zero for not at all.

@@ -75,6 +75,7 @@ void read_network(TableReader& table, ClusterPlan& plan) {
   table.boolean("shaped", plan.network.shaped);
   table.boolean("offload", plan.network.offload);
   table.boolean("bundling", plan.network.bundling);
+  table.integer("run_length", plan.network.run_length, 0, 64);
   table.integer("mtu", plan.network.mtu, 0, 65536);
   table.parsed("tick", plan.network.tick, parse_duration);
   table.parsed("max_lag", plan.network.max_lag, parse_duration);
@@ -124,6 +125,7 @@ constexpr const char* kServicesText = R"(
 shaped = {}
 offload = {}  # GSO and GRO, where the kernel has them.
 bundling = {}  # Several packets in one datagram, where they fit.
+run_length = {}  # Packets in a row by one path. 0 for as many as a busy daemon needs.
 mtu = {}  # 0 asks the kernel.
 tick = "{}"  # How often a busy node wakes.
 max_lag = "{}"  # How long a switch waits for a process that is late.
@@ -195,10 +197,10 @@ std::string format_cluster_file(const ClusterPlan& plan) {
   if (!plan.tuning.empty()) text += "\n[tuning]\n";
   for (const auto& [name, value] : plan.tuning) text += fmt::format("{} = {}\n", name, value);
   const NetworkOptions& network = plan.network;
-  text += fmt::format(kServicesText, network.shaped, network.offload, network.bundling, network.mtu,
-                      format_duration(network.tick), format_duration(network.max_lag),
-                      quoted(fmt::format("{}", fmt::join(plan.etcd, " "))),
-                      format_duration(plan.telemetry_period));
+  text += fmt::format(
+      kServicesText, network.shaped, network.offload, network.bundling, network.run_length,
+      network.mtu, format_duration(network.tick), format_duration(network.max_lag),
+      quoted(fmt::format("{}", fmt::join(plan.etcd, " "))), format_duration(plan.telemetry_period));
   for (const Machine& machine : plan.machines) {
     text += fmt::format("\n[[machine]]\naddress = \"{}\"\nport = {}\nnodes = \"{}\"\n",
                         machine.address.ip(), machine.address.port(), format_nodes(machine.nodes));

@@ -28,7 +28,7 @@ class LinkDriver {
     const int packets = transmit(std::max(last_arrival, last_served));
     next_flush_ = nic_.flush();
     governor_.note_turn(began, clock_now(), packets);
-    machine_.set_run_length(governor_.run_length());
+    machine_.set_run_length(run_length());
   }
 
   // When to poll again at the latest.
@@ -38,6 +38,10 @@ class LinkDriver {
   // After this many the NIC is read again, where news of a failed link may be waiting.
   static constexpr int kMostPacketsPerPoll = 60;
   static constexpr int kRunsPerPoll = 8;
+
+  int run_length() const {
+    return nic_.fixed_run_length() > 0 ? nic_.fixed_run_length() : governor_.run_length();
+  }
 
   Instant next_start() const { return nic_.next_start(ready_at_); }
 
@@ -58,7 +62,7 @@ class LinkDriver {
     const Instant now = loop_.now();
     ready_at_ = std::min(ready_at_, woken_at);
     // The end of a batch cuts a run in two, and runs make packets cheap enough for a longer one.
-    const int most = std::max(kMostPacketsPerPoll, kRunsPerPoll * governor_.run_length());
+    const int most = std::max(kMostPacketsPerPoll, kRunsPerPoll * run_length());
     int sent = 0;
     for (int count = 0; count < most; ++count) {
       const Instant start = next_start();

@@ -37,6 +37,9 @@ class Nic {
   // How many full packets for one path it can send for about the cost of one.
   virtual int packets_per_message() const { return 1; }
 
+  // How many it has been told to send so, or 0 if that is left to the daemon.
+  virtual int fixed_run_length() const { return 0; }
+
   // What has arrived and not been handed over.
   virtual Discards discards() const = 0;
 };

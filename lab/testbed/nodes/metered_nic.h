@@ -21,6 +21,7 @@ class MeteredNic final : public Nic {
   void receive(const Receiver& receiver) override { nic_->receive(receiver); }
   Instant next_start(Instant ready_at) const override { return nic_->next_start(ready_at); }
   int packets_per_message() const override { return nic_->packets_per_message(); }
+  int fixed_run_length() const override { return nic_->fixed_run_length(); }
 
   void send(const Packet& packet, Instant start) override {
     departures_.emplace_back(packet, nic_->next_departure());

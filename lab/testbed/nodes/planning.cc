@@ -4,9 +4,11 @@
 #include <sched.h>
 
 #include <algorithm>
+#include <cmath>
 #include <fstream>
 
 #include "core/settings/timing.h"
+#include "daemon/native/native_nic.h"
 #include "io/clock.h"
 #include "io/udp_socket.h"
 
@@ -94,6 +96,7 @@ void suit_to_processes(ClusterPlan& plan, int cores) {
   const Duration affordable = scaled(dearest_tick, 1 / (kShareOfCoresForThese * cores));
   const Duration shortest = has_bursts(plan) ? kShortestTickOnFastLinks : kUsualShortestTick;
   set_tick(plan, whole_microseconds(std::clamp(affordable, shortest, longest)));
+  plan.network.run_length = suitable_run_length(plan, cores);
 
   const double nodes_per_core = static_cast<double>(most_nodes) / cores;
   settings.stall_allowance = whole_microseconds(scaled(100ms, std::max(1.0, nodes_per_core / 8)));
@@ -143,6 +146,22 @@ int suitable_lanes(const ClusterPlan& plan, int cores) {
                             : kMostWorthHaving;
   const auto affordable = static_cast<int>(cores / kCoresPerLane / hosts);
   return std::clamp(std::min(static_cast<int>(wanted), affordable), 1, kMostWorthHaving);
+}
+
+// The kernel's shapers do their work in timers, so no daemon's thread is busy although the machine
+// is. journal/cheap-packets.md has the measurements.
+int suitable_run_length(const ClusterPlan& plan, int cores) {
+  constexpr Duration kCostOfAMessage = 80us;  // Through four shaped links.
+  constexpr double kShareOfCores = 0.3;
+  constexpr int kLongestHarmlessRun = 4;
+  if (plan.switches != SwitchKind::kKernel || !plan.network.shaped ||
+      NativeNic::groups_by_itself(plan)) {
+    return 0;
+  }
+  const double cores_needed = static_cast<double>(plan.settings.shape.hosts()) *
+                              ratio(kCostOfAMessage, plan.settings.packet_time());
+  const auto length = static_cast<int>(std::ceil(cores_needed / (kShareOfCores * cores)));
+  return length > 1 ? std::min(length, kLongestHarmlessRun) : 0;
 }
 
 void fit_window_to_sockets(ClusterPlan& plan) {

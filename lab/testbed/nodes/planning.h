@@ -33,4 +33,7 @@ int usable_cores();
 // As many lanes as the links' rate can use, and machines with this many cores can afford.
 int suitable_lanes(const ClusterPlan& plan, int cores);
 
+// NetworkOptions::run_length, for a machine that carries kernel switches as well as their hosts.
+int suitable_run_length(const ClusterPlan& plan, int cores);
+
 }  // namespace weft

@@ -98,8 +98,11 @@ Result<std::unique_ptr<NativeNic>> NativeNic::open(EventLoop& loop, const Cluste
 }
 
 bool NativeNic::may_group(const ClusterPlan& plan) {
-  return plan.network.offload &&
-         (!plan.network.shaped || plan.settings.packet_time() < kLongestPacketToGroup);
+  return plan.network.offload && (plan.network.run_length > 1 || groups_by_itself(plan));
+}
+
+bool NativeNic::groups_by_itself(const ClusterPlan& plan) {
+  return !plan.network.shaped || plan.settings.packet_time() < kLongestPacketToGroup;
 }
 
 NativeNic::NativeNic(EventLoop& loop, const ClusterPlan& plan, NodeId self, int lane, KeyWatch keys,
@@ -115,6 +118,7 @@ NativeNic::NativeNic(EventLoop& loop, const ClusterPlan& plan, NodeId self, int 
                 may_group(plan) && set_socket_option(socket_, SOL_UDP, UDP_SEGMENT, 0)),
       packets_per_message_(static_cast<int>(
           outgoing_.most_in_message(sizeof(OwnHeaderBytes) + plan.settings.slot_bytes()))),
+      fixed_run_length_(std::min(plan.network.run_length, packets_per_message_)),
       longest_queue_(longest_queue(plan.settings)) {
   if (plan.network.shaped) rate_ = plan.settings.link_rate;
 }

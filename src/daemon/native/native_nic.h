@@ -34,6 +34,7 @@ class NativeNic final : public Nic {
   void send(const Packet& packet, Instant start) override;
   Instant flush() override;
   int packets_per_message() const override { return packets_per_message_; }
+  int fixed_run_length() const override { return fixed_run_length_; }
   Discards discards() const override;
 
   int lane() const { return lane_; }
@@ -43,6 +44,9 @@ class NativeNic final : public Nic {
 
   // Whether hosts may hand the kernel several packets as one.
   static bool may_group(const ClusterPlan& plan);
+
+  // Whether they do so even if the plan sets no length of run.
+  static bool groups_by_itself(const ClusterPlan& plan);
 
  private:
   NativeNic(EventLoop& loop, const ClusterPlan& plan, NodeId self, int lane, KeyWatch keys,
@@ -65,6 +69,7 @@ class NativeNic final : public Nic {
   ReceiveBatch incoming_;
   SendQueue outgoing_;
   int packets_per_message_;
+  int fixed_run_length_;
 
   std::optional<Rate> rate_;  // Empty if the link is unshaped.
   Duration longest_queue_;
