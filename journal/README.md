@@ -78,6 +78,7 @@ and commits, why one won, and what we guessed wrong. If you read three, read the
 | [nic-interface](nic-interface.md) | The daemon's NIC, and how the lab wraps the product from outside. |
 | [native-checksum](native-checksum.md) | The daemon sends to the segment list itself, and a filter with no table corrects the UDP checksum. |
 | [cheap-packets](cheap-packets.md) | Vector tags, and runs of packets for one path while the processor is the limit. |
+| [tickets](tickets.md) | A repeated exchange of one packet skips its handshake; what the cost model does and does not charge for. |
 | [lanes](lanes.md) | Several whole transports in one daemon: slicing a plan, one timeout, and a lock in place of messages. |
 | [native-nic](native-nic.md) | A short queue in the kernel keeps a real link busy, and where a daemon's time then goes. |
 | [kernel-switches](kernel-switches.md) | Namespaces that no crash can leave behind, faults that read the clock, and Debian's SRv6 as referee. |

@@ -43,3 +43,23 @@ Of 12,000 seeds with four lanes, 10 failed at first, none with a wrong byte.
   behind a data packet from each of the others. Turns now count bytes, and the first lane's control packets go ahead of them.
 - A slice that was already complete when a restarted daemon started it counted as progress, and put the timeout off.
 - An operation's report left out the side lanes' progress.
+
+## What they gained
+
+Less than the emulation promised: [performance.md](../docs/performance.md#where-the-processor-is-the-limit) has the table. Two hosts summing 256 MiB took 246 to 301 ms
+with one lane and 119 to 185 with four, where one Gloo takes 170. With one lane the daemon is always busy, and three fifths of its time are in the kernel. With four, each lane's thread was
+busy for only about half of a step. None of these changed that, in steps of one run each with four lanes, against 122 to 241 ms without them:
+
+| tried | ms |
+|---|---|
+| runs held at 15 packets | 130 to 209 |
+| windows for three times the nominal rate | 107 to 212 |
+| four times the delay of a hop | 192 to 223 |
+| windows of at most 200 packets | 196 to 289 |
+
+So neither the runs nor the size of the windows is the limit, and we have not found what is.
+
+## Restarts, again
+
+An audit found a wrong answer. A receiver restarted with every byte saved, and a lane that was not the last to start acknowledged before success had been claimed.
+A slice that resumes complete is now counted before any slice starts.
