@@ -49,7 +49,10 @@ std::string describe_failure(const LinkState& state) {
     case Condition::kHealthy:
       return "is healthy again";
     case Condition::kLossy:
-      return fmt::format("loses {:.1f}%", state.loss_in_ten_thousand / 100.0);
+      return fmt::format("loses {:.1f}%", state.loss_in_ten_thousand / 100.0) +
+             (state.rate_in_percent < 100
+                  ? fmt::format(" and runs at {}% of its rate", state.rate_in_percent)
+                  : "");
     case Condition::kBlackholed:
       return state.spares_small_packets ? "loses every full-size packet" : "loses every packet";
     case Condition::kGray:

@@ -14,6 +14,13 @@ constexpr double kSlowBelow = 0.91;
 // While traffic is all that prompts them, tests take a thousandth of what the cable carries.
 constexpr int kPacketsPerProbe = 1024;
 
+// Traffic that has run at full rate for so many stretches since the last test, and then slows, is
+// news. It may borrow one test from the budget.
+constexpr int kFastStretchesForNews = 16;
+
+// A probe's number is that of its train times this, plus its place in the train.
+constexpr uint64_t kNumbersPerTrain = 1 << 12;
+
 // So many trains in a row must show a new rate, each within this factor of the best of the others.
 // Short trains must be more: on a link that repeats packets, a few gaps may all be long by chance.
 constexpr int kTrainsForVerdict = 6;
@@ -38,13 +45,21 @@ bool are_alike(double share, double other) {
 }  // namespace
 
 void HostCableMeter::Gaps::add(Instant at) {
-  if (probes++ > 0) shortest = std::min(shortest, at - last);
+  if (probes++ == 0) {
+    first = at;
+  } else {
+    shortest = std::min(shortest, at - last);
+  }
   last = at;
 }
 
 HostCableMeter::HostCableMeter(const Settings& settings, const Timing& timing, const FabricMap& map,
                                LinkTable& links, uint64_t id)
     : settings_(settings), timing_(timing), map_(map), links_(links), id_(id) {}
+
+int HostCableMeter::stretches_per_test() const {
+  return kPacketsPerProbe * timing_.probe_train / kPacketsInStretch;
+}
 
 // One slow stretch may be the pause between two steps.
 bool HostCableMeter::end_stretch(Stretch& stretch, Instant now) {
@@ -53,7 +68,9 @@ bool HostCableMeter::end_stretch(Stretch& stretch, Instant now) {
   const bool is_suspect = is_slow && stretch.was_slow;
   stretch = {.began = now, .was_slow = is_slow};
   stretches_until_test_ = std::max(stretches_until_test_ - 1, 0);
-  if (!is_suspect || stretches_until_test_ > 0 || deadline_ != kNever) return false;
+  if (!is_slow) fast_stretches_ = std::min(fast_stretches_ + 1, kFastStretchesForNews);
+  const int credit = fast_stretches_ == kFastStretchesForNews ? stretches_per_test() : 0;
+  if (!is_suspect || stretches_until_test_ > credit || deadline_ != kNever) return false;
   if (settings_.rate_is_nominal || !map_.knows(map_.self().index())) return false;
   deadline_ = now;
   return true;
@@ -61,18 +78,22 @@ bool HostCableMeter::end_stretch(Stretch& stretch, Instant now) {
 
 std::optional<Packet> HostCableMeter::transmit(Instant now) {
   if (!is_sending_) return std::nullopt;
-  const uint64_t number = trains_ * timing_.probe_train + left_.probes;
+  const int index = left_.probes;
   left_.add(start_);
-  is_sending_ = left_.probes < timing_.probe_train;
+  if (spread_) spread_->probe_left(index, start_);
+  is_sending_ = left_.probes < probes_in_train();
   deadline_ = now + timing_.probe_patience;
-  return make_probe(map_.self(), {{up().to, map_.self()}}, id_, number, settings_.slot_bytes());
+  return make_probe(map_.self(), {{up().to, map_.self()}}, id_, trains_ * kNumbersPerTrain + index,
+                    !spread_ || spread_->is_full_size(index) ? settings_.slot_bytes() : 0);
 }
 
 bool HostCableMeter::probe_returned(const Packet& probe, Instant arrived_at, Instant now) {
   if (probe.stream_id != id_) return false;
-  if (left_.probes == 0 || probe.offset / timing_.probe_train != trains_) return true;
+  if (left_.probes == 0 || probe.offset / kNumbersPerTrain != trains_) return true;
   returned_.add(arrived_at);
-  const bool is_last = (probe.offset + 1) % timing_.probe_train == 0;
+  const auto index = static_cast<int>(probe.offset % kNumbersPerTrain);
+  if (spread_) spread_->probe_returned(index, arrived_at);
+  const bool is_last = index + 1 == probes_in_train();
   deadline_ = is_last ? now : now + timing_.probe_patience;
   return true;
 }
@@ -88,22 +109,26 @@ void HostCableMeter::link_changed(const LinkState& state, Instant now) {
 void HostCableMeter::read_table() {
   int percent = 100;
   for (const Link link : {up(), up().reversed()}) {
-    const LinkState state = links_.state_of(link);
-    if (state.condition == Condition::kSlow) {
-      percent = std::min<int>(percent, state.rate_in_percent);
-    }
+    percent = std::min<int>(percent, links_.state_of(link).rate_in_percent);
   }
   known_share_ = std::max(percent, 1) / 100.0;
 }
 
+void HostCableMeter::pause(double share, Instant now) {
+  deadline_ = now + scaled(settings_.packet_time(), kPauseInTrains * timing_.probe_train / share);
+}
+
 void HostCableMeter::rest(Instant now) {
+  spread_.reset();
+  fast_stretches_ = 0;
   dissenting_trains_ = 0;
-  stretches_until_test_ = kPacketsPerProbe * timing_.probe_train / kPacketsInStretch;
-  const Duration pause = timing_.probation({}) / kTrainsPerProbation;
+  stretches_until_test_ =
+      std::min(stretches_until_test_, stretches_per_test()) + stretches_per_test();
+  const Duration between = timing_.probation({}) / kTrainsPerProbation;
   const double known = known_share();
   if (known == 1) sound_since_ = kNever;
   const double rarer = sound_since_ == kNever ? kRarerWhileSlow / known : 1;
-  deadline_ = known < 1 ? now + scaled(pause, rarer) : kNever;
+  deadline_ = known < 1 ? now + scaled(between, rarer) : kNever;
 }
 
 // Returns the share of the nominal rate that the train shows, which is 1 unless it is clearly less.
@@ -111,6 +136,7 @@ std::optional<double> HostCableMeter::end_train(Instant now) {
   ++trains_;
   const Gaps left = std::exchange(left_, {});
   const Gaps returned = std::exchange(returned_, {});
+  if (spread_) return end_spread_train(now);
   // A cable that loses most probes is for the tests of loss to judge.
   if (2 * returned.probes <= left.probes) {
     rest(now);
@@ -118,7 +144,27 @@ std::optional<double> HostCableMeter::end_train(Instant now) {
   }
   const Duration gap = std::max({left.shortest, returned.shortest, settings_.packet_time()});
   const double share = std::max(ratio(settings_.packet_time(), gap), 0.01);
-  return weigh(share < kSlowBelow ? share : 1, now);
+  if (share < kSlowBelow) return weigh(share, now);
+
+  const bool has_spread = scaled(returned.last - returned.first - settings_.packet_time(),
+                                 kSlowBelow) > left.last - left.first;
+  if (!has_spread || (known_share_ == 1 && !stretches_[kReceived].was_slow)) return weigh(1, now);
+  spread_.emplace(timing_.probe_train, settings_.slot_bytes(), settings_.packet_time(),
+                  known_share_);
+  deadline_ = now;
+  return std::nullopt;
+}
+
+std::optional<double> HostCableMeter::end_spread_train(Instant now) {
+  const std::optional<double> share = spread_->end_train();
+  if (share)
+    return *share == 1 || *share == known_share_ ? weigh(*share, now) : convict(*share, now);
+  if (spread_->is_control()) {
+    pause(known_share_, now);
+  } else {
+    deadline_ = now;
+  }
+  return std::nullopt;
 }
 
 // Returns a new share once the evidence for it is enough.
@@ -139,14 +185,20 @@ std::optional<double> HostCableMeter::weigh(double share, Instant now) {
   dissenting_share_ = dissenting_trains_++ == 0 ? share : std::max(dissenting_share_, share);
   if (dissenting_trains_ <
       std::max(kTrainsForVerdict, kGapsForVerdict / (timing_.probe_train - 1))) {
-    deadline_ = now + scaled(settings_.packet_time(), kPauseInTrains * timing_.probe_train / share);
+    pause(share, now);
     return std::nullopt;
   }
-  if (known == 1) {
+  return convict(dissenting_share_, now);
+}
+
+double HostCableMeter::convict(double share, Instant now) {
+  sound_since_ = kNever;
+  if (known_share_ == 1) {
+    const Duration probation = timing_.probation({.relapses = relapses_});
     const bool is_relapse = healed_at_ > now - kProbationsRemembered * probation;
     relapses_ = is_relapse ? std::min(relapses_ + 1, kMostRelapses) : 0;
   }
-  return dissenting_share_;
+  return share;
 }
 
 std::vector<LinkState> HostCableMeter::advance(Instant now) {
@@ -160,12 +212,8 @@ std::vector<LinkState> HostCableMeter::advance(Instant now) {
 
   std::vector<LinkState> verdicts;
   for (const Link link : {up(), up().reversed()}) {
-    const Condition held = links_.condition_of(link);
-    if (*share == 1 ? held != Condition::kSlow : is_failure(held)) continue;
-    const LinkState finding{.link = link,
-                            .condition = *share == 1 ? Condition::kHealthy : Condition::kSlow,
-                            .rate_in_percent = static_cast<uint8_t>(std::lround(100 * *share))};
-    verdicts.push_back(links_.judge(finding, now));
+    const auto percent = static_cast<uint8_t>(std::lround(100 * *share));
+    if (const auto state = links_.judge_rate(link, percent, now)) verdicts.push_back(*state);
   }
   read_table();
   rest(now);

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "core/health/fabric_map.h"
+#include "core/health/spread_meter.h"
 #include "core/settings/settings.h"
 
 namespace weft {
@@ -16,6 +17,9 @@ namespace weft {
 // nominal rate. So the meter sends trains of full-size probes to the leaf and back, ahead of all
 // data, and goes by the shortest gap between two of them, on leaving or on return. Whatever else
 // delays a probe lengthens one gap, or shortens the next, and so cannot convict a sound cable.
+//
+// But a host that notices packets unevenly sees short gaps on any cable. So if a train's gaps are
+// sound, and yet it has come back longer than it left, a SpreadMeter decides.
 //
 // The loop crosses both directions, so a verdict is about both.
 class HostCableMeter {
@@ -36,7 +40,7 @@ class HostCableMeter {
   void note_link_free(Instant start) { start_ = start; }
 
   std::optional<Packet> transmit(Instant now);
-  bool is_mid_train() const { return left_.probes > 0 && left_.probes < timing_.probe_train; }
+  bool is_mid_train() const { return left_.probes > 0 && left_.probes < probes_in_train(); }
 
   // Returns whether the probe is one of this meter's.
   bool probe_returned(const Packet& probe, Instant arrived_at, Instant now);
@@ -64,15 +68,21 @@ class HostCableMeter {
     void add(Instant at);
 
     int probes = 0;
+    Instant first;
     Instant last;
     Duration shortest = Duration::max();
   };
 
   bool end_stretch(Stretch& stretch, Instant now);
   Link up() const { return map_.cable_of(map_.self().index()); }
+  int probes_in_train() const { return spread_ ? spread_->probes() : timing_.probe_train; }
+  int stretches_per_test() const;
   std::optional<double> end_train(Instant now);
+  std::optional<double> end_spread_train(Instant now);
   std::optional<double> weigh(double share, Instant now);
+  double convict(double share, Instant now);
   void read_table();
+  void pause(double share, Instant now);
   void rest(Instant now);
 
   const Settings& settings_;
@@ -84,6 +94,7 @@ class HostCableMeter {
   double known_share_ = 1;
   std::array<Stretch, 2> stretches_;
   int stretches_until_test_ = 0;
+  int fast_stretches_ = 0;  // Since the last test.
 
   // For the next train to start, or for this one to be given up.
   Instant deadline_ = kNever;
@@ -92,6 +103,7 @@ class HostCableMeter {
   Instant start_;
   Gaps left_;
   Gaps returned_;
+  std::optional<SpreadMeter> spread_;
 
   // Trains in a row that have shown a rate other than the known one, and the best of those rates.
   int dissenting_trains_ = 0;

@@ -51,9 +51,28 @@ LinkState LinkTable::judge(LinkState finding, Instant now) {
     finding.relapses =
         last.returned_at < now - memory ? 0 : std::min(finding.relapses + 1, kMostRelapses);
   }
+  if (finding.link.touches_host() && finding.condition == Condition::kLossy) {
+    finding.rate_in_percent = last.state.rate_in_percent;
+  }
   observer_.link_judged(finding, now);
   merge(finding, now);
   return finding;
+}
+
+std::optional<LinkState> LinkTable::judge_rate(Link link, uint8_t percent, Instant now) {
+  LinkState held = state_of(link);
+  if (percent == held.rate_in_percent || held.condition == Condition::kBlackholed)
+    return std::nullopt;
+  LinkState finding{.link = link,
+                    .condition = percent < 100 ? Condition::kSlow : Condition::kHealthy,
+                    .rate_in_percent = percent};
+  if (!held.failed()) return judge(finding, now);
+  finding.version = ++held.version;
+  finding.prober = held.prober = self_;
+  held.rate_in_percent = percent;
+  if (percent < 100) observer_.link_judged(finding, now);
+  merge(held, now);
+  return held;
 }
 
 void LinkTable::merge(const LinkState& state, Instant now) {

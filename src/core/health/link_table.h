@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <utility>
 #include <vector>
 
@@ -32,6 +33,11 @@ class LinkTable {
 
   // Records this host's own finding, and returns it with its version, relapses and prober.
   LinkState judge(LinkState finding, Instant now);
+
+  // The same for the rate of this host's own cable. That stays in use whatever it loses, so it may
+  // be lossy and slow at once, and neither finding undoes the other. Returns nothing if this is no
+  // news.
+  std::optional<LinkState> judge_rate(Link link, uint8_t percent, Instant now);
 
   // Takes another host's, unless it is old news.
   void merge(const LinkState& state, Instant now);
