@@ -68,12 +68,12 @@ void Applications::submit(Running& running, Host& host, Instant now) {
   if (task.durable) return send_file(task, host, now);
   ++submissions_;
   const Settings& settings = context_.settings;
-  const auto advise_relief = [this, &task, &host,
-                              has_resumed = running.relief.has_value()](double part_left) {
-    return advise(task, host, has_resumed, part_left);
+  const auto advise_relief = [this, &task, &host, has_resumed = running.relief.has_value()](
+                                 const Relief& in_force, double part_left) {
+    return advise(task, host, has_resumed, in_force, part_left);
   };
   if (!running.relief && may_relieve(task.collective, *task.roster, settings)) {
-    running.relief = advise_relief(1);
+    running.relief = advise_relief({}, 1);
   }
   Result<Schedule> schedule =
       plan(task.collective, *task.roster, self_, settings, running.relief.value_or(Relief()));
@@ -102,10 +102,10 @@ void Applications::submit(Running& running, Host& host, Instant now) {
 }
 
 Relief Applications::advise(const Task& task, const Host& host, bool has_resumed,
-                            double part_left) {
+                            const Relief& in_force, double part_left) {
   if (task.opinions.empty()) {
     return choose_relief(task.collective, *task.roster, context_.settings, host.link_states(),
-                         part_left);
+                         part_left, in_force);
   }
   const uint64_t occasion = mix(submissions_, host.link_states().size());
   const size_t choices = task.opinions.size() - (has_resumed ? 0 : 1);

@@ -62,7 +62,8 @@ class Applications {
 
   std::shared_ptr<Member> join(const Task& task);
   void submit(Running& running, Host& host, Instant now);
-  Relief advise(const Task& task, const Host& host, bool has_resumed, double part_left);
+  Relief advise(const Task& task, const Host& host, bool has_resumed, const Relief& in_force,
+                double part_left);
   void send_file(const Task& task, Host& host, Instant now);
   void end(Running& running, Status status, Instant now);
 

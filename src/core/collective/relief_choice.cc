@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <iterator>
 #include <map>
 
 #include "core/collective/grid.h"
@@ -55,7 +56,7 @@ bool may_relieve(const Collective& collective, const Roster& roster, const Setti
 }
 
 Relief choose_relief(const Collective& collective, const Roster& roster, const Settings& settings,
-                     std::span<const LinkState> links, double part_left) {
+                     std::span<const LinkState> links, double part_left, const Relief& in_force) {
   const std::vector<std::pair<double, HostId>> cables = slow_cables(roster, links);
   if (cables.empty()) return {};
 
@@ -67,14 +68,17 @@ Relief choose_relief(const Collective& collective, const Roster& roster, const S
   const double usual =
       2 * once * (1 - 1.0 / members) + rounds * static_cast<double>(settings.latency_bytes());
 
+  const auto grid_for = [&](size_t relieved) {
+    return Grid::best(roster, static_cast<int>(relieved), bytes, settings.latency_bytes(),
+                      settings.spines_to_reckon_with());
+  };
+
   double least = part_left * usual / kWorthHaving;
   size_t chosen = 0;
   for (size_t count = 1; count <= std::min(cables.size(), Relief::kMostHosts); ++count) {
     const double slowest_left = count < cables.size() ? cables[count].first : 1;
     if (slowest_left == cables[count - 1].first) continue;
-    const std::optional<Grid> grid =
-        Grid::best(roster, static_cast<int>(count), bytes, settings.latency_bytes(),
-                   settings.spines_to_reckon_with());
+    const std::optional<Grid> grid = grid_for(count);
     if (!grid) break;
     const double time = std::max(once, grid->busy / slowest_left) + grid->idle;
     if (time >= least) continue;
@@ -85,7 +89,10 @@ Relief choose_relief(const Collective& collective, const Roster& roster, const S
   Relief relief;
   for (const auto& [share, host] : std::span(cables).first(chosen)) relief.hosts.push_back(host);
   std::ranges::sort(relief.hosts);
-  return relief;
+  if (relief.empty() || relief >= in_force) return relief;
+  Relief both;
+  std::ranges::set_union(relief.hosts, in_force.hosts, std::back_inserter(both.hosts));
+  return both.is_well_formed() && grid_for(both.hosts.size()) ? both : relief;
 }
 
 }  // namespace weft

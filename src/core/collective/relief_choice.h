@@ -12,8 +12,10 @@ namespace weft {
 bool may_relieve(const Collective& collective, const Roster& roster, const Settings& settings);
 
 // The relief under which such a call should end soonest, if `links` are as one host believes. It is
-// empty unless that is clearly sooner than the usual plan would do `part_left` of the call.
+// empty unless that is clearly sooner than the usual plan would do `part_left` of the call. Only a
+// greater relief can replace the one `in_force`, so that one's hosts are added where this takes it.
 Relief choose_relief(const Collective& collective, const Roster& roster, const Settings& settings,
-                     std::span<const LinkState> links, double part_left);
+                     std::span<const LinkState> links, double part_left,
+                     const Relief& in_force = {});
 
 }  // namespace weft

@@ -14,10 +14,6 @@ constexpr double kSlowBelow = 0.91;
 // While traffic is all that prompts them, tests take a thousandth of what the cable carries.
 constexpr int kPacketsPerProbe = 1024;
 
-// Traffic that has run at full rate for so many stretches since the last test, and then slows, is
-// news. It may borrow one test from the budget.
-constexpr int kFastStretchesForNews = 16;
-
 // A probe's number is that of its train times this, plus its place in the train.
 constexpr uint64_t kNumbersPerTrain = 1 << 12;
 
@@ -55,7 +51,12 @@ void HostCableMeter::Gaps::add(Instant at) {
 
 HostCableMeter::HostCableMeter(const Settings& settings, const Timing& timing, const FabricMap& map,
                                LinkTable& links, uint64_t id)
-    : settings_(settings), timing_(timing), map_(map), links_(links), id_(id) {}
+    : settings_(settings),
+      timing_(timing),
+      map_(map),
+      links_(links),
+      id_(id),
+      short_gap_(scaled(settings.packet_time(), 1 / kSlowBelow)) {}
 
 int HostCableMeter::stretches_per_test() const {
   return kPacketsPerProbe * timing_.probe_train / kPacketsInStretch;
@@ -63,13 +64,13 @@ int HostCableMeter::stretches_per_test() const {
 
 // One slow stretch may be the pause between two steps.
 bool HostCableMeter::end_stretch(Stretch& stretch, Instant now) {
-  const bool is_slow =
-      scaled(now - stretch.began, kSlowBelow) > kPacketsInStretch * settings_.packet_time();
+  const bool is_slow = now - stretch.began > kPacketsInStretch * short_gap_;
   const bool is_suspect = is_slow && stretch.was_slow;
-  stretch = {.began = now, .was_slow = is_slow};
+  // Pauses would use up the budget, and a cable that then slowed would wait for its test. So a
+  // stretch in which no packet came quickly may borrow one.
+  const int credit = stretch.has_short_gap ? 0 : stretches_per_test();
+  stretch = {.began = now, .last = now, .was_slow = is_slow};
   stretches_until_test_ = std::max(stretches_until_test_ - 1, 0);
-  if (!is_slow) fast_stretches_ = std::min(fast_stretches_ + 1, kFastStretchesForNews);
-  const int credit = fast_stretches_ == kFastStretchesForNews ? stretches_per_test() : 0;
   if (!is_suspect || stretches_until_test_ > credit || deadline_ != kNever) return false;
   if (settings_.rate_is_nominal || !map_.knows(map_.self().index())) return false;
   deadline_ = now;
@@ -120,7 +121,6 @@ void HostCableMeter::pause(double share, Instant now) {
 
 void HostCableMeter::rest(Instant now) {
   spread_.reset();
-  fast_stretches_ = 0;
   dissenting_trains_ = 0;
   stretches_until_test_ =
       std::min(stretches_until_test_, stretches_per_test()) + stretches_per_test();

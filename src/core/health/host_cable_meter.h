@@ -33,6 +33,7 @@ class HostCableMeter {
   // well below the link's rate is what prompts a test.
   bool count(Direction direction, Instant now) {
     Stretch& stretch = stretches_[direction];
+    stretch.has_short_gap |= now - std::exchange(stretch.last, now) < short_gap_;
     return ++stretch.packets == kPacketsInStretch && end_stretch(stretch, now);
   }
 
@@ -60,7 +61,9 @@ class HostCableMeter {
   struct Stretch {
     int packets = 0;
     Instant began;
-    bool was_slow = false;  // The one before.
+    Instant last;
+    bool has_short_gap = false;  // Two of its packets have crossed at about the nominal rate.
+    bool was_slow = false;       // The stretch before.
   };
 
   // A train, as seen at one end of its loop.
@@ -90,11 +93,11 @@ class HostCableMeter {
   const FabricMap& map_;
   LinkTable& links_;
   uint64_t id_;
+  Duration short_gap_;
 
   double known_share_ = 1;
   std::array<Stretch, 2> stretches_;
   int stretches_until_test_ = 0;
-  int fast_stretches_ = 0;  // Since the last test.
 
   // For the next train to start, or for this one to be given up.
   Instant deadline_ = kNever;

@@ -65,7 +65,8 @@ void Host::dispatch(const Packet& packet, Instant now, Instant arrived_at) {
 std::optional<Packet> Host::transmit(Instant now, Instant start) {
   steering_.note_link_free(start);
   std::optional<Packet> packet = arbiter_.next([&] { return steering_.transmit(now); },
-                                               [&] { return lanes_.transmit(now, start); }, start);
+                                               [&] { return lanes_.transmit(now, start); }, start,
+                                               steering_.is_timing_own_cable());
   if (packet && Freshness::is_dated(packet->kind)) freshness_.stamp(*packet, now);
   packets_in_a_row_ = packet ? packets_in_a_row_ + 1 : 0;
   if (packet) backlog_.count(packet->link_bytes(), packets_in_a_row_ > kLongestBurst, now);
@@ -113,7 +114,10 @@ void Host::submit(Request request, Instant now) {
   last_event_ = now;
   for (const Stream& stream : request.schedule.outgoing) control_.suggest_peer(stream.peer);
   log_.begin(request, self_, now);
+  // News of this host's own cable may have come while the plan was being made or replaced.
+  const bool may_be_outdated = request.relief && steering_.own_cable_share() < 1;
   transport_.submit(std::move(request), now);
+  if (may_be_outdated) transport_.review_plans(now);
 }
 
 std::optional<Completion> Host::take_completion() {

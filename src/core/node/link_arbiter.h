@@ -18,12 +18,12 @@ class LinkArbiter {
  public:
   explicit LinkArbiter(const Timing& timing) : timing_(timing) {}
 
-  // Both arguments return that side's next packet, if it has one.
+  // The first two arguments return that side's next packet, if it has one.
   template <typename FromSteering, typename FromTransport>
   std::optional<Packet> next(FromSteering from_steering, FromTransport from_transport,
-                             Instant start) {
+                             Instant start, bool is_mid_train = false) {
     const bool is_transports_turn =
-        packets_ >= kTrainsPerBurst * timing_.probe_train ||
+        (packets_ >= kTrainsPerBurst * timing_.probe_train && !is_mid_train) ||
         (packets_ > 0 && !was_probe_ && start - burst_began_ > timing_.round_trip);
     std::optional<Packet> packet = is_transports_turn ? from_transport() : std::nullopt;
     if (is_transports_turn) {

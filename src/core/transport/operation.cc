@@ -98,10 +98,12 @@ std::optional<Relief> Operation::find_better_plan(Instant now) const {
   if (!request_.relief || request_.relief->contains(self)) return std::nullopt;
   // A lane's slice cannot be run again once it has finished, which it might do at any moment.
   if (request_.is_on_side_lane || has_slices()) return std::nullopt;
-  if (!request_.advise_relief(1).contains(self) || !holds_back_input()) return std::nullopt;
+  if (!request_.advise_relief(*request_.relief, 1).contains(self) || !holds_back_input())
+    return std::nullopt;
   const OperationReport progress = report(now);
-  Relief relief = request_.advise_relief(1 - static_cast<double>(progress.bytes_done) /
-                                                 static_cast<double>(progress.bytes_in_all));
+  Relief relief =
+      request_.advise_relief(*request_.relief, 1 - static_cast<double>(progress.bytes_done) /
+                                                       static_cast<double>(progress.bytes_in_all));
   if (relief <= *request_.relief || !relief.contains(self)) return std::nullopt;
   return relief;
 }

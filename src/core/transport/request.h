@@ -62,8 +62,8 @@ class Requesters {
   virtual Status claim_success() = 0;
 };
 
-// The relief that this host would choose now, if that part of the usual plan were still to do.
-using ReliefAdvice = std::function<Relief(double part_left)>;
+// The relief that this host would choose now, if that part of the plan in force were still to do.
+using ReliefAdvice = std::function<Relief(const Relief& in_force, double part_left)>;
 
 // Asks a host to play its part in an operation. Submitting it again to a restarted daemon, with
 // the same storage, resumes it.

@@ -100,9 +100,9 @@ Status LocalGroup::start_if_gathered(uint64_t sequence, LocalOperation& operatio
 
 ReliefAdvice LocalGroup::advice_on(const Collective& collective) const {
   if (!may_relieve(collective, *roster_, daemon_.settings)) return nullptr;
-  return [this, collective](double part_left) {
+  return [this, collective](const Relief& in_force, double part_left) {
     return choose_relief(collective, *roster_, daemon_.settings, daemon_.host.link_states(),
-                         part_left);
+                         part_left, in_force);
   };
 }
 

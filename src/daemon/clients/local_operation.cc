@@ -105,7 +105,7 @@ Result<Relief> LocalOperation::settle_relief(ReliefAdvice advise) {
   if (Status fits = check_workspace(PlanRecords::kBytes); !fits) return fits.error();
   advise_relief_ = std::move(advise);
   PlanRecords records = plan_records();
-  if (records.is_empty()) records.replace(advise_relief_ ? advise_relief_(1) : Relief());
+  if (records.is_empty()) records.replace(advise_relief_ ? advise_relief_({}, 1) : Relief());
   return relief_ = records.current().relief();
 }
 

@@ -293,19 +293,22 @@ TEST(RelievedAllReduce, RefusesWhatNoHostCouldHaveChosen) {
 TEST(ChooseRelief, RelievesOnlyHostsForWhichItPays) {
   const Settings settings = full_size();
   const Roster roster = roster_of(first_hosts(64), settings);
-  const auto choose = [&](const std::map<HostId, int>& percents, double part_left = 1) {
+  const auto choose = [&](const std::map<HostId, int>& percents, double part_left = 1,
+                          const Relief& in_force = {}) {
     std::vector<LinkState> links;
     for (const auto& [host, percent] : percents) {
       links.push_back({.link = {NodeId::host(host), NodeId::leaf(settings.shape.leaf_of(host))},
                        .condition = Condition::kSlow,
                        .rate_in_percent = static_cast<uint8_t>(percent)});
     }
-    return choose_relief({.count = 1 << 26}, roster, settings, links, part_left).hosts;
+    return choose_relief({.count = 1 << 26}, roster, settings, links, part_left, in_force).hosts;
   };
   EXPECT_THAT(choose({{9, 60}, {5, 50}}), testing::ElementsAre(5, 9));
   EXPECT_THAT(choose({{9, 60}, {5, 10}}), testing::ElementsAre(5)) << "host9 keeps up with host5";
   EXPECT_THAT(choose({{64, 50}}), testing::IsEmpty()) << "it is not in the group";
   EXPECT_THAT(choose({{5, 50}}, 0.4), testing::IsEmpty()) << "it is too late to start again";
+  EXPECT_THAT(choose({{9, 60}, {5, 10}}, 1, {{9}}), testing::ElementsAre(5, 9))
+      << "[5] is less than [9]";
   std::map<HostId, int> all;
   for (const HostId host : roster.hosts()) all[host] = 50;
   EXPECT_THAT(choose(all), testing::IsEmpty());
