@@ -89,6 +89,12 @@ Problem unwell_link(const TelemetryStore& telemetry, const LinkView& seen, bool 
   const int hosts = telemetry.hosts_that_lost_on(state.link, seen.since);
   text += hosts > 1 ? fmt::format(", seen by {} hosts", hosts) : ", seen by " + state.prober.name();
   if (state.relapses > 0) text += fmt::format(", has failed {} times running", state.relapses + 1);
+  // No path goes round a host's cable, so it stays in use whatever it loses.
+  if (state.condition == Condition::kLossy && state.link.touches_host() && !is_dark) {
+    const NodeId host = state.link.from.is_host() ? state.link.from : state.link.to;
+    return {ProblemKind::kFailedLink, name,
+            text + ", still in use" + describe_cost(telemetry, host, seen.since), seen.since};
+  }
   if (state.failed()) return {ProblemKind::kFailedLink, name, text + ", out of use", seen.since};
   const bool loses = state.condition == Condition::kGray;
   return {loses ? ProblemKind::kLossyLink : ProblemKind::kSlowLink, name, text + ", still in use",

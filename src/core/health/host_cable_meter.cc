@@ -80,12 +80,17 @@ bool HostCableMeter::end_stretch(Stretch& stretch, Instant now) {
 std::optional<Packet> HostCableMeter::transmit(Instant now) {
   if (!is_sending_) return std::nullopt;
   const int index = left_.probes;
-  left_.add(start_);
-  if (spread_) spread_->probe_left(index, start_);
+  const int length = !spread_ || spread_->is_full_size(index) ? settings_.slot_bytes() : 0;
+  Packet probe = make_probe(map_.self(), {{up().to, map_.self()}}, id_,
+                            trains_ * kNumbersPerTrain + index, length);
+  // An adapter may take a whole train at once, and then sends it at the link's rate.
+  const Instant leaves_at = std::max(start_, clear_at_);
+  clear_at_ = leaves_at + settings_.link_rate.time_for(probe.link_bytes());
+  left_.add(leaves_at);
+  if (spread_) spread_->probe_left(index, leaves_at);
   is_sending_ = left_.probes < probes_in_train();
   deadline_ = now + timing_.probe_patience;
-  return make_probe(map_.self(), {{up().to, map_.self()}}, id_, trains_ * kNumbersPerTrain + index,
-                    !spread_ || spread_->is_full_size(index) ? settings_.slot_bytes() : 0);
+  return probe;
 }
 
 bool HostCableMeter::probe_returned(const Packet& probe, Instant arrived_at, Instant now) {
@@ -144,19 +149,23 @@ std::optional<double> HostCableMeter::end_train(Instant now) {
   }
   const Duration gap = std::max({left.shortest, returned.shortest, settings_.packet_time()});
   const double share = std::max(ratio(settings_.packet_time(), gap), 0.01);
-  if (share < kSlowBelow) return weigh(share, now);
-
+  const bool is_erratic = dissenting_trains_ > 0 && !are_alike(share, dissenting_share_);
   const bool has_spread = scaled(returned.last - returned.first - settings_.packet_time(),
                                  kSlowBelow) > left.last - left.first;
-  if (!has_spread || (known_share_ == 1 && !stretches_[kReceived].was_slow)) return weigh(1, now);
+  const bool is_suspect =
+      known_share_ < 1 || (!is_processor_busy_ && stretches_[kReceived].was_slow);
+  if ((share < kSlowBelow && !is_erratic) || !has_spread || !is_suspect) {
+    return weigh(share < kSlowBelow ? share : 1, now);
+  }
+  dissenting_trains_ = 0;
   spread_.emplace(timing_.probe_train, settings_.slot_bytes(), settings_.packet_time(),
-                  known_share_);
+                  known_share_, now);
   deadline_ = now;
   return std::nullopt;
 }
 
 std::optional<double> HostCableMeter::end_spread_train(Instant now) {
-  const std::optional<double> share = spread_->end_train();
+  const std::optional<double> share = spread_->end_train(now);
   if (share)
     return *share == 1 || *share == known_share_ ? weigh(*share, now) : convict(*share, now);
   if (spread_->is_control()) {

@@ -18,8 +18,8 @@ namespace weft {
 // data, and goes by the shortest gap between two of them, on leaving or on return. Whatever else
 // delays a probe lengthens one gap, or shortens the next, and so cannot convict a sound cable.
 //
-// But a host that notices packets unevenly sees short gaps on any cable. So if a train's gaps are
-// sound, and yet it has come back longer than it left, a SpreadMeter decides.
+// But a host that notices packets unevenly sees short gaps on any cable. So if the gaps are sound
+// or erratic, and yet a train has come back longer than it left, a SpreadMeter decides.
 //
 // The loop crosses both directions, so a verdict is about both.
 class HostCableMeter {
@@ -32,6 +32,7 @@ class HostCableMeter {
   // For each packet of data. Returns true if the meter now has something to do: traffic that runs
   // well below the link's rate is what prompts a test.
   bool count(Direction direction, Instant now) {
+    if (spread_) spread_->count_data(direction == kReceived);
     Stretch& stretch = stretches_[direction];
     stretch.has_short_gap |= now - std::exchange(stretch.last, now) < short_gap_;
     return ++stretch.packets == kPacketsInStretch && end_stretch(stretch, now);
@@ -39,6 +40,9 @@ class HostCableMeter {
 
   // The host's link is free for a packet that would start at this time.
   void note_link_free(Instant start) { start_ = start; }
+
+  // While the processor is the limit, it spreads a train as a slow cable would.
+  void note_processor_busy(bool is_busy) { is_processor_busy_ = is_busy; }
 
   std::optional<Packet> transmit(Instant now);
   bool is_mid_train() const { return left_.probes > 0 && left_.probes < probes_in_train(); }
@@ -104,9 +108,11 @@ class HostCableMeter {
   bool is_sending_ = false;
   uint64_t trains_ = 0;
   Instant start_;
+  Instant clear_at_;  // When a sound link would have sent the last probe.
   Gaps left_;
   Gaps returned_;
   std::optional<SpreadMeter> spread_;
+  bool is_processor_busy_ = false;
 
   // Trains in a row that have shown a rate other than the known one, and the best of those rates.
   int dissenting_trains_ = 0;

@@ -20,13 +20,18 @@ constexpr int kScoreForVerdict = 28;
 constexpr double kSlowBelow = 0.88;
 constexpr double kSameRateWithin = 1.25;
 
+// A processor that sends, receives and sums moves data at under half of the rate of a train.
+constexpr double kLeastLoad = 0.65;
+
 }  // namespace
 
-SpreadMeter::SpreadMeter(int full_probes, int slot_bytes, Duration packet_time, double known_share)
+SpreadMeter::SpreadMeter(int full_probes, int slot_bytes, Duration packet_time, double known_share,
+                         Instant now)
     : in_middle_(full_probes),
       at_each_end_(std::max(slot_bytes / kSlotBytesPerSmallProbe, 1)),
       packet_time_(packet_time),
       known_share_(known_share),
+      began_(now),
       score_(kScoreAtFirst) {}
 
 void SpreadMeter::Span::add(const SpreadMeter& meter, int index, Instant at) {
@@ -42,7 +47,13 @@ double SpreadMeter::median_share() {
   return shares_[shares_.size() / 2];
 }
 
-std::optional<double> SpreadMeter::end_train() {
+bool SpreadMeter::data_agrees(double share, Instant now) const {
+  const int64_t packets = std::ranges::max(packets_) + std::ssize(shares_) * in_middle_;
+  const double load = ratio(packets * packet_time_, now - began_) / share;
+  return load > kLeastLoad && load < kSameRateWithin;
+}
+
+std::optional<double> SpreadMeter::end_train(Instant now) {
   const Span left = std::exchange(left_, {});
   const Span returned = std::exchange(returned_, {});
   if (!returned.is_whole()) return 1;
@@ -66,7 +77,8 @@ std::optional<double> SpreadMeter::end_train() {
       std::max(share, known_share_) < kSameRateWithin * std::min(share, known_share_)) {
     return known_share_;
   }
-  return score_ >= kScoreForVerdict ? std::optional(share) : std::nullopt;
+  if (score_ < kScoreForVerdict) return std::nullopt;
+  return data_agrees(share, now) ? share : 1;
 }
 
 }  // namespace weft

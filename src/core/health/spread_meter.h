@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <optional>
 #include <vector>
 
@@ -15,22 +16,27 @@ namespace weft {
 // work for each packet, spread the control at least as far, so only the cable's time for the bytes
 // makes the second longer by more than their nominal time. The small probes at both ends meet the
 // same lateness, which takes most of the noise out of the difference.
+//
+// A processor takes longer over full-size packets too. So a verdict also needs the data to have
+// crossed the cable at the rate that the trains show.
 class SpreadMeter {
  public:
   // `known_share` is the part of its nominal rate at which the cable is already held to run.
-  SpreadMeter(int full_probes, int slot_bytes, Duration packet_time, double known_share);
+  SpreadMeter(int full_probes, int slot_bytes, Duration packet_time, double known_share,
+              Instant now);
 
   // Of the train that is under way, or next.
   int probes() const { return 2 * at_each_end_ + in_middle_; }
   bool is_full_size(int index) const { return !is_control() && is_in_middle(index); }
   bool is_control() const { return !control_; }
 
+  void count_data(bool is_received) { ++packets_[is_received]; }
   void probe_left(int index, Instant at) { left_.add(*this, index, at); }
   void probe_returned(int index, Instant at) { returned_.add(*this, index, at); }
 
   // Returns the cable's share of its nominal rate once that is settled: 1 unless it is clearly
   // less.
-  std::optional<double> end_train();
+  std::optional<double> end_train(Instant now);
 
  private:
   // From the last of a train's opening probes to the last of its closing ones.
@@ -47,11 +53,15 @@ class SpreadMeter {
     return index >= at_each_end_ && index < at_each_end_ + in_middle_;
   }
   double median_share();
+  bool data_agrees(double share, Instant now) const;
 
   int in_middle_;
   int at_each_end_;
   Duration packet_time_;
   double known_share_;
+
+  Instant began_;
+  std::array<int, 2> packets_{};  // Of data, sent and received since then.
 
   Span left_;
   Span returned_;

@@ -51,7 +51,10 @@ class Host : private Reporter {
 
   // Lets a stream send this many packets in a row by one path. More than one spares a driver's
   // processor, and spreads the load on the fabric less evenly.
-  void set_run_length(int packets) { transport_.set_run_length(packets); }
+  void set_run_length(int packets) {
+    transport_.set_run_length(packets);
+    steering_.note_processor_busy(packets > 1);
+  }
 
   // For a driver that gives lanes threads of their own. See LaneSet.
   SideLane& lend_lane(int number, LaneLock& lock) { return lanes_.lend(number, lock, traffic_); }
