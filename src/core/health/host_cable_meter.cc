@@ -80,7 +80,8 @@ bool HostCableMeter::end_stretch(Stretch& stretch, Instant now) {
 std::optional<Packet> HostCableMeter::transmit(Instant now) {
   if (!is_sending_) return std::nullopt;
   const int index = left_.probes;
-  const int length = !spread_ || spread_->is_full_size(index) ? settings_.slot_bytes() : 0;
+  const int length =
+      (spread_ ? spread_->is_full_size(index) : !is_control_) ? settings_.slot_bytes() : 0;
   Packet probe = make_probe(map_.self(), {{up().to, map_.self()}}, id_,
                             trains_ * kNumbersPerTrain + index, length);
   // An adapter may take a whole train at once, and then sends it at the link's rate.
@@ -126,6 +127,7 @@ void HostCableMeter::pause(double share, Instant now) {
 
 void HostCableMeter::rest(Instant now) {
   spread_.reset();
+  is_control_ = false;
   dissenting_trains_ = 0;
   stretches_until_test_ =
       std::min(stretches_until_test_, stretches_per_test()) + stretches_per_test();
@@ -147,14 +149,14 @@ std::optional<double> HostCableMeter::end_train(Instant now) {
     rest(now);
     return std::nullopt;
   }
+  if (is_control_) return end_control_train(std::max(left.shortest, returned.shortest), now);
   const Duration gap = std::max({left.shortest, returned.shortest, settings_.packet_time()});
   const double share = std::max(ratio(settings_.packet_time(), gap), 0.01);
   const bool is_erratic = dissenting_trains_ > 0 && !are_alike(share, dissenting_share_);
   const bool has_spread = scaled(returned.last - returned.first - settings_.packet_time(),
                                  kSlowBelow) > left.last - left.first;
-  const bool is_suspect =
-      known_share_ < 1 || (!is_processor_busy_ && stretches_[kReceived].was_slow);
-  if ((share < kSlowBelow && !is_erratic) || !has_spread || !is_suspect) {
+  const bool may_be_processor = known_share_ == 1 && is_processor_busy_;
+  if ((share < kSlowBelow && !is_erratic) || !has_spread || may_be_processor) {
     return weigh(share < kSlowBelow ? share : 1, now);
   }
   dissenting_trains_ = 0;
@@ -197,7 +199,20 @@ std::optional<double> HostCableMeter::weigh(double share, Instant now) {
     pause(share, now);
     return std::nullopt;
   }
-  return convict(dissenting_share_, now);
+  is_control_ = true;
+  deadline_ = now;
+  return std::nullopt;
+}
+
+// A kernel that takes longer over each packet than the link does makes every gap long too, but for
+// small probes as well. On a slow cable those are as much closer as they are smaller.
+std::optional<double> HostCableMeter::end_control_train(Duration gap, Instant now) {
+  const Duration expected =
+      scaled(settings_.link_rate.time_for(Packet().link_bytes()), 1 / dissenting_share_);
+  if (gap < std::max(settings_.packet_time() / 2, 2 * expected))
+    return convict(dissenting_share_, now);
+  rest(now);
+  return std::nullopt;
 }
 
 double HostCableMeter::convict(double share, Instant now) {

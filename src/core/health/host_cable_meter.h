@@ -86,6 +86,7 @@ class HostCableMeter {
   int stretches_per_test() const;
   std::optional<double> end_train(Instant now);
   std::optional<double> end_spread_train(Instant now);
+  std::optional<double> end_control_train(Duration gap, Instant now);
   std::optional<double> weigh(double share, Instant now);
   double convict(double share, Instant now);
   void read_table();
@@ -117,6 +118,7 @@ class HostCableMeter {
   // Trains in a row that have shown a rate other than the known one, and the best of those rates.
   int dissenting_trains_ = 0;
   double dissenting_share_ = 0;
+  bool is_control_ = false;  // They are enough, and a train of small probes has the last word.
 
   Instant sound_since_ = kNever;  // While the cable is still held to be slow.
   Instant healed_at_ = Instant::min();
