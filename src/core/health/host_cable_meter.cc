@@ -14,6 +14,9 @@ constexpr double kSlowBelow = 0.91;
 // While traffic is all that prompts them, tests take a thousandth of what the cable carries.
 constexpr int kPacketsPerProbe = 1024;
 
+// Shapers and other packets of the priority class blur a train's length by a packet or two.
+constexpr int kFewestToSpread = 12;
+
 // A probe's number is that of its train times this, plus its place in the train.
 constexpr uint64_t kNumbersPerTrain = 1 << 12;
 
@@ -121,8 +124,8 @@ void HostCableMeter::read_table() {
   known_share_ = std::max(percent, 1) / 100.0;
 }
 
-void HostCableMeter::pause(double share, Instant now) {
-  deadline_ = now + scaled(settings_.packet_time(), kPauseInTrains * timing_.probe_train / share);
+void HostCableMeter::pause(int probes, double share, Instant now) {
+  deadline_ = now + scaled(settings_.packet_time(), kPauseInTrains * probes / share);
 }
 
 void HostCableMeter::rest(Instant now) {
@@ -149,29 +152,41 @@ std::optional<double> HostCableMeter::end_train(Instant now) {
     rest(now);
     return std::nullopt;
   }
-  if (is_control_) return end_control_train(std::max(left.shortest, returned.shortest), now);
+  if (is_control_) {
+    return end_control_train((returned.last - returned.first) / (returned.probes - 1), now);
+  }
   const Duration gap = std::max({left.shortest, returned.shortest, settings_.packet_time()});
   const double share = std::max(ratio(settings_.packet_time(), gap), 0.01);
   const bool is_erratic = dissenting_trains_ > 0 && !are_alike(share, dissenting_share_);
   const bool has_spread = scaled(returned.last - returned.first - settings_.packet_time(),
                                  kSlowBelow) > left.last - left.first;
-  const bool may_be_processor = known_share_ == 1 && is_processor_busy_;
-  if ((share < kSlowBelow && !is_erratic) || !has_spread || may_be_processor) {
-    return weigh(share < kSlowBelow ? share : 1, now);
+  if ((share < kSlowBelow && !is_erratic) || !has_spread) {
+    return weigh(share < kSlowBelow ? share : 1, now, left.shortest > short_gap_);
   }
-  dissenting_trains_ = 0;
-  spread_.emplace(timing_.probe_train, settings_.slot_bytes(), settings_.packet_time(),
-                  known_share_, now);
-  deadline_ = now;
+  start_spread_meter(now);
   return std::nullopt;
+}
+
+int HostCableMeter::probes_to_spread() const {
+  return std::min(std::max(timing_.probe_train, kFewestToSpread), timing_.probe_window);
+}
+
+void HostCableMeter::start_spread_meter(Instant now) {
+  if (known_share_ == 1 && is_processor_busy_) return rest(now);
+  dissenting_trains_ = 0;
+  is_control_ = false;
+  spread_.emplace(probes_to_spread(), settings_.slot_bytes(), settings_.packet_time(), known_share_,
+                  now);
+  deadline_ = now;
 }
 
 std::optional<double> HostCableMeter::end_spread_train(Instant now) {
   const std::optional<double> share = spread_->end_train(now);
-  if (share)
+  if (share) {
     return *share == 1 || *share == known_share_ ? weigh(*share, now) : convict(*share, now);
+  }
   if (spread_->is_control()) {
-    pause(known_share_, now);
+    pause(probes_to_spread(), known_share_, now);
   } else {
     deadline_ = now;
   }
@@ -179,7 +194,7 @@ std::optional<double> HostCableMeter::end_spread_train(Instant now) {
 }
 
 // Returns a new share once the evidence for it is enough.
-std::optional<double> HostCableMeter::weigh(double share, Instant now) {
+std::optional<double> HostCableMeter::weigh(double share, Instant now, bool left_slowly) {
   const double known = known_share();
   const Duration probation = timing_.probation({.relapses = relapses_});
   sound_since_ = share == 1 && known < 1 ? std::min(sound_since_, now) : kNever;
@@ -196,9 +211,10 @@ std::optional<double> HostCableMeter::weigh(double share, Instant now) {
   dissenting_share_ = dissenting_trains_++ == 0 ? share : std::max(dissenting_share_, share);
   if (dissenting_trains_ <
       std::max(kTrainsForVerdict, kGapsForVerdict / (timing_.probe_train - 1))) {
-    pause(share, now);
+    pause(timing_.probe_train, share, now);
     return std::nullopt;
   }
+  if (left_slowly) return convict(dissenting_share_, now);
   is_control_ = true;
   deadline_ = now;
   return std::nullopt;
@@ -209,9 +225,10 @@ std::optional<double> HostCableMeter::weigh(double share, Instant now) {
 std::optional<double> HostCableMeter::end_control_train(Duration gap, Instant now) {
   const Duration expected =
       scaled(settings_.link_rate.time_for(Packet().link_bytes()), 1 / dissenting_share_);
-  if (gap < std::max(settings_.packet_time() / 2, 2 * expected))
+  if (gap < std::max(settings_.packet_time() / 2, 2 * expected)) {
     return convict(dissenting_share_, now);
-  rest(now);
+  }
+  start_spread_meter(now);
   return std::nullopt;
 }
 

@@ -87,10 +87,12 @@ class HostCableMeter {
   std::optional<double> end_train(Instant now);
   std::optional<double> end_spread_train(Instant now);
   std::optional<double> end_control_train(Duration gap, Instant now);
-  std::optional<double> weigh(double share, Instant now);
+  void start_spread_meter(Instant now);
+  int probes_to_spread() const;
+  std::optional<double> weigh(double share, Instant now, bool left_slowly = false);
   double convict(double share, Instant now);
   void read_table();
-  void pause(double share, Instant now);
+  void pause(int probes, double share, Instant now);
   void rest(Instant now);
 
   const Settings& settings_;
