@@ -12,10 +12,10 @@ constexpr int kSlotBytesPerSmallProbe = 128;
 // A pair that looks slow adds one to the score, and any other takes three off. However a sound
 // cable's host is late, at most half of its pairs look slow, and then fewer than one test in a
 // million reaches a verdict. To confirm what is known takes less.
-constexpr int kScoreAtFirst = 4;
+constexpr int kScoreAtFirst = 3;
 constexpr int kScoreForSoundPair = -3;
 constexpr int kScoreToConfirm = 8;
-constexpr int kScoreForVerdict = 28;
+constexpr int kScoreForVerdict = 27;
 
 constexpr double kSlowBelow = 0.88;
 constexpr double kSameRateWithin = 1.25;

@@ -5,6 +5,7 @@ namespace {
 
 using testing::ElementsAre;
 using testing::IsEmpty;
+using testing::UnorderedElementsAre;
 
 // A step takes about 1.4 ms.
 std::string scenario(const std::string& faults, const std::string& job = "steps = 3",
@@ -53,6 +54,23 @@ INSTANTIATE_TEST_SUITE_P(
                     Case{"TwoInALeaf", slow("host5-leaf1") + slow("host6-leaf1")},
                     Case{"TwoApart", slow("host5-leaf1") + slow("leaf3>host15", "share = 0.6")}),
     testing::PrintToStringParamName());
+
+// Jitter makes gaps on arrival short whatever the cable's rate, and nothing shows on leaving.
+TEST(SlowCable, IsFoundTowardsAJitteryHostAndClearedOnceItHeals) {
+  Plans plans;
+  const ScenarioResult result = simulate(scenario(slow("leaf1>host5", "share = 0.5, until = '8ms'"),
+                                                  "steps = 12", ", host_jitter = '3us'"),
+                                         {.watcher = &plans});
+  EXPECT_THAT(result["named"], UnorderedElementsAre("host5>leaf1", "leaf1>host5"));
+  EXPECT_THAT(plans.conditions, ElementsAre(Condition::kSlow, Condition::kHealthy));
+  EXPECT_LT(seconds_of(result, 3), 1.3 * seconds_of(result, 11));
+}
+
+TEST(SlowCable, ThatIsLossyTooKeepsItsRate) {
+  const ScenarioResult result = simulate(
+      scenario(slow("host5-leaf1") + "{kind = 'loss', link = 'host5-leaf1', share = 0.02}"));
+  EXPECT_LT(slowdown_of(result), 1.5);
+}
 
 TEST(SlowCable, SumsRealBytesOfEightRanksOnEachOfThirteenHosts) {
   Plans plans;
@@ -105,6 +123,8 @@ TEST(SoundCables, AreNotNamedForHostsThatAreLateOrShareTheirLinks) {
       scenario("{kind = 'pause', node = 'host5', at = '1ms', until = '2ms'}",
                "steps = 3, skew = '1ms'"),
       scenario("", "steps = 3", ", host_jitter = '50us'"),
+      scenario("{kind = 'background', link = 'leaf1>host5', share = 0.5}", "steps = 3",
+               ", host_jitter = '5us'"),
       scenario("", "steps = 3}, {name = 'b', kind = 'incast', hosts = '5-12', size = '16MiB'")};
   for (const std::string& text : cases) {
     const ScenarioResult result = simulate(text);

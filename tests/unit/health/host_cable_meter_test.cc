@@ -1,0 +1,65 @@
+#include "core/health/host_cable_meter.h"
+
+#include <gtest/gtest.h>
+
+#include "core/topology/planner.h"
+
+namespace weft {
+namespace {
+
+// In full packets' time at the nominal rate.
+struct Loop {
+  double per_packet = 0;  // Whatever its size.
+  double per_full = 1;    // For the bytes of a full packet.
+  double data_gap = 2;
+  int batch = 1;  // So many probes in a row are noticed at once.
+  bool is_processor_busy = false;
+};
+
+// Returns the share of its rate at which the meter holds the cable to run after much traffic.
+double share_found(const Loop& loop) {
+  const Settings settings{.shape = {2, 2, 1}, .link_rate = Rate::from_bits_per_second(400e9)};
+  const Timing timing(settings);
+  Observer observer;
+  Random random(1);
+  LinkTable links(timing, NodeId::host(0), observer);
+  FabricMap map(0, links, random);
+  PathSet paths =
+      make_plan(Topology::fully_cabled(settings.shape), settings.shape).paths_of(0, settings.shape);
+  paths.members.assign(settings.shape.hosts(), true);
+  map.install(paths);
+  HostCableMeter meter(settings, timing, map, links, 1);
+  meter.note_processor_busy(loop.is_processor_busy);
+
+  Instant now;
+  for (int packet = 0; packet < 100'000; ++packet) {
+    now += scaled(timing.packet, loop.data_gap);
+    meter.count(HostCableMeter::kReceived, now);
+    meter.advance(now);
+    meter.note_link_free(now);
+    std::vector<Packet> unnoticed;
+    while (const std::optional<Packet> probe = meter.transmit(now)) {
+      now += scaled(timing.packet, loop.per_packet) +
+             scaled(settings.link_rate.time_for(probe->link_bytes()), loop.per_full);
+      unnoticed.push_back(*probe);
+      if (std::ssize(unnoticed) < loop.batch) continue;
+      for (const Packet& each : std::exchange(unnoticed, {})) meter.probe_returned(each, now, now);
+    }
+  }
+  return meter.known_share();
+}
+
+TEST(HostCableMeter, FindsASlowCableByGapsOrBySpread) {
+  EXPECT_EQ(share_found({}), 1);
+  EXPECT_NEAR(share_found({.per_full = 2}), 0.5, 0.02);
+  EXPECT_NEAR(share_found({.per_full = 2, .batch = 2}), 0.5, 0.02);
+}
+
+TEST(HostCableMeter, DoesNotTakeASlowProcessorForASlowCable) {
+  EXPECT_EQ(share_found({.per_packet = 2, .data_gap = 3}), 1);
+  EXPECT_EQ(share_found({.per_full = 2, .data_gap = 6, .batch = 2}), 1);
+  EXPECT_EQ(share_found({.per_full = 2, .batch = 2, .is_processor_busy = true}), 1);
+}
+
+}  // namespace
+}  // namespace weft
