@@ -62,7 +62,16 @@ The soak with disputed plans found three faults in the first version, 15 seeds i
 
 Throughput cannot tell a slow cable from a busy host or a shared link. The test of cables between switches compares a train's whole spread with
 that of a control loop, and a host's own cable has no control. The shortest gap in a train needs none: lateness and jitter make some gaps longer and others shorter, while a slow link makes all of them longer.
-The price is that jitter hides a cable that is slow only towards the host.
+But jitter hides a cable that is slow only towards the host: with just 1 us of it, such a cable at half rate was never named, and cost 2.08.
+
+| option for a jittery host | result |
+|---|---|
+| A train's whole spread, against its nominal time | Not built. A late host lengthens a train on an idle link by half of its jitter on average, so it would convict sound cables. |
+| **The spread against that of a train of small probes, with small probes at both ends of each** | With 1, 5 and 20 us of jitter: 1.13, 1.18 and 1.50, where a healthy ring takes 1.05, 1.06 and 2.20. |
+
+Running it on kernel switches showed three faults that the simulator cannot show. An adapter takes a train at once, so the time of handing over is not that of leaving, and three sound cables were named.
+Four probes were too few to stand out from a shaper's bursts. And at 40 Gb/s the kernel needs three packets' time for each packet, so the
+shortest gap convicted a sound cable, as it had before this change. Hence the last train of small probes, and the rule that data must agree with a verdict by spread.
 
 At first a slow cable was tested four times in a probation, less often the slower it was. A cable that was slow half of the time then passed for healed, because the trains fell into its good spells.
 One soak seed in 22,000 convicted a sound cable that repeated 60% of its packets: all 18 gaps of six short trains held a copy. A verdict now needs 36 gaps.
@@ -73,6 +82,7 @@ The meter changes nothing for drawn worlds: 215 of the first 264 kept every limi
 
 - **The step in which the cable slows** takes 1.38 in `sim-slow-cables`, against 1.3 aimed at. The fault comes 1.4 ms into it, and starting again cannot beat
   (1.4 + 5.86) / 5.37 = 1.35. The ring's work until then is a half-finished sum of every block, each on another host, and the new plan has no use for those.
-- **Jitter and a cable that is slow only inwards:** 2.06, as before. Comparing a train's round trip with that of small probes would see through the jitter, but would
-  convict a host whose processor is the limit, since full-size probes cost it more.
+- **Several cables found one after another.** The slowest is found last, and by itself would be a smaller relief than the one in force, so it was never relieved in that step.
+  It now joins that relief, which took five cables among 128 hosts from 2.32 to 1.22. But cables at 80%, 80% and 20% among 16 hosts went only from 2.72 to 1.78. The last plan starts
+  after 0.5 ms, and yet the slowest host's cable carries little of use for another 1.8 ms. The cause is not known.
 - **Lossy cables** were first counted as 15% slow from a loss of 0.5% on, by old figures for the ring. Relief then made things worse, since the ring takes only 1.07 at 0.5% and at 2% (64 hosts, 64 MiB).

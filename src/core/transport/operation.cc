@@ -98,8 +98,8 @@ std::optional<Relief> Operation::find_better_plan(Instant now) const {
   if (!request_.relief || request_.relief->contains(self)) return std::nullopt;
   // A lane's slice cannot be run again once it has finished, which it might do at any moment.
   if (request_.is_on_side_lane || has_slices()) return std::nullopt;
-  if (!request_.advise_relief(*request_.relief, 1).contains(self) || !holds_back_input())
-    return std::nullopt;
+  const bool would_be_relieved = request_.advise_relief(*request_.relief, 1).contains(self);
+  if (!would_be_relieved || !holds_back_input()) return std::nullopt;
   const OperationReport progress = report(now);
   Relief relief =
       request_.advise_relief(*request_.relief, 1 - static_cast<double>(progress.bytes_done) /

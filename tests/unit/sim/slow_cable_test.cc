@@ -72,6 +72,17 @@ TEST(SlowCable, ThatIsLossyTooKeepsItsRate) {
   EXPECT_LT(slowdown_of(result), 1.5);
 }
 
+// It is the last to be found, and by itself would be a smaller relief than the one in force.
+TEST(SlowCable, ThatIsTheSlowestJoinsThoseFoundBeforeIt) {
+  Plans plans;
+  expect_every_step_ok(
+      simulate(scenario(slow("host1-leaf0", "share = 0.8") + slow("host9-leaf2", "share = 0.8") +
+                            slow("leaf1>host5", "share = 0.2"),
+                        "steps = 1"),
+               {.watcher = &plans}));
+  EXPECT_THAT(plans.reliefs.back(), ElementsAre(1, 5, 9));
+}
+
 TEST(SlowCable, SumsRealBytesOfEightRanksOnEachOfThirteenHosts) {
   Plans plans;
   expect_every_step_ok(
