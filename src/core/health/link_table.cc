@@ -61,8 +61,9 @@ LinkState LinkTable::judge(LinkState finding, Instant now) {
 
 std::optional<LinkState> LinkTable::judge_rate(Link link, uint8_t percent, Instant now) {
   LinkState held = state_of(link);
-  if (percent == held.rate_in_percent || held.condition == Condition::kBlackholed)
+  if (percent == held.rate_in_percent || held.condition == Condition::kBlackholed) {
     return std::nullopt;
+  }
   LinkState finding{.link = link,
                     .condition = percent < 100 ? Condition::kSlow : Condition::kHealthy,
                     .rate_in_percent = percent};
