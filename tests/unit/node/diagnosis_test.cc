@@ -153,6 +153,18 @@ TEST_F(DiagnosisTest, NamesLinksThatAreUnwellButStillInUse) {
                           "leaf0>spine0 runs at 40% of its rate, seen by host0, still in use"));
 }
 
+TEST_F(DiagnosisTest, ALossyHostCableIsStillInUseAndMayBeSlowToo) {
+  report_dead({NodeId::host(0), NodeId::leaf(0)});
+  auto& link = *telemetry(NodeId::host(0)).mutable_links(0);
+  link.set_condition(static_cast<uint32_t>(Condition::kLossy));
+  link.set_loss_in_ten_thousand(200);
+  link.set_rate_in_percent(50);
+  EXPECT_THAT(
+      sentences(),
+      ElementsAre(
+          "host0>leaf0 loses 2.0% and runs at 50% of its rate, seen by host0, still in use"));
+}
+
 TEST_F(DiagnosisTest, KeepsAFailureThatALongReportHadNoRoomFor) {
   report_dead(Link::up(0, 1));
   refresh();
