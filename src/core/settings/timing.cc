@@ -106,7 +106,9 @@ Duration Timing::probation(const LinkState& state) const {
       std::clamp<Duration>(500ms, 100 * configured_round_trip_, 480 * configured_round_trip_);
   // Bursts of loss come at random times, so it takes longer to be sure that they have ended.
   const Duration least = state.condition == Condition::kLossy ? first * 5 / 2 : 0s;
-  return std::clamp<Duration>(first * (1 << std::min<int>(state.relapses, 16)), least, 60s);
+  // Not std::clamp, whose bounds must be in order: on the slowest fabrics `least` exceeds a minute.
+  const Duration doubled = first * (1 << std::min<int>(state.relapses, 16));
+  return std::min<Duration>(std::max(doubled, least), 60s);
 }
 
 }  // namespace weft
