@@ -144,3 +144,11 @@ A second reader, who had written none of the changes above but the last, then we
 | test | change |
 |---|---|
 | `SlowCable.ThatIsTheSlowestJoinsThoseFoundBeforeIt` (new) | Its first draft asked for a slowdown under 1.35, and **failed at 1.78**. That miss is not mended; see [slow-cables](slow-cables.md#what-was-left). The test as added checks only that the plan relieves all three hosts, which is less. |
+
+A second reader, who had written none of the changes in the last two tables, then read those too.
+
+| change | verdict |
+|---|---|
+| a run that loses a machine | As strict. That a run outlives its spines' machine is the new behaviour, and has its own test. Losing hosts must still fail it. |
+| soak: freshness, shared names; planted bug `unchecked-notices` | Stricter. *Healing*, which that bug used to trip, still has two planted bugs of its own. |
+| `SlowCable.ThatIsTheSlowestJoinsThoseFoundBeforeIt` | **Less strict than its draft, and no arithmetic excuses that.** It replaced no test, and checks the plan alone. So 1.78 is an open miss of the system, stated in [the limits](../docs/slow-cables.md#limits), and no test bounds that step's time. |
