@@ -59,6 +59,12 @@ class CableMonitor {
   using Direction = Loops::Kind;
   enum Size : uint8_t { kSmall, kFull };
 
+  // Where data has shown how much is lost, so many lost probes, on as many detours, locate it.
+  static constexpr int kToLocate = 4;
+
+  // Heavy bit errors take some small probes too, but fewer than this.
+  static constexpr double kFaintLoss = 0.002;
+
   struct OneWay {
     LinkState state;
     LinkPhase phase = LinkPhase::kHealthy;

@@ -44,6 +44,7 @@ struct LinkState {
   bool spares_small_packets = false;  // As bit errors and a wrong MTU do.
 
   bool failed() const { return is_failure(condition); }
+  bool is_slow() const { return condition == Condition::kSlow || condition == Condition::kTooSlow; }
   bool is_named() const { return condition != Condition::kHealthy && !failed(); }
 
   // Only the host's HostCableMeter says this, and only it takes it back.

@@ -1,0 +1,152 @@
+// What a cable's probes show. cable_monitor.cc decides which to send.
+
+#include <algorithm>
+#include <cmath>
+
+#include "core/health/cable_monitor.h"
+
+namespace weft {
+namespace {
+
+// Full-size probes that must be lost beyond the control's. Small ones can afford twice as many.
+constexpr int kExcessToFail = 10;
+constexpr int kExcessForGray = 12;
+constexpr int kFarLeavesForGray = 4;
+constexpr int kLossesInABlackhole = 8;
+
+// In this many probes a link that loses 1% all but surely loses some.
+constexpr int kLongRun = 700;
+
+// A tenth, with room for the error of measuring.
+constexpr double kTooSlowBelow = 0.108;
+
+// Losses older than this many round trips lead to no verdict: the fault may have ended, and failing
+// the link now would only waste its capacity.
+constexpr int kFreshness = 100;
+
+}  // namespace
+
+// Three things must be shown: that the loss is heavy, that it is this cable's and not the prober's
+// own, and that it is in this direction.
+bool CableMonitor::has_failed(Direction direction, Size size, Instant now) const {
+  // Only small probes are many enough to tell 0.3% each way from a failure.
+  if (size == kFull && small_probes_explain(kFaintLoss)) return false;
+  const LossDetector& detector = detectors_[size];
+  const Instant fresh = now - kFreshness * timing_.round_trip;
+  const bool is_expected =
+      loops_.has_detours() &&
+      (size == kFull ? expected_loss(direction, now)
+                     : links_[direction].reported.heavy_share(patience(), timing_, now)) > 0;
+  const int excess = (is_expected ? kToLocate : kExcessToFail) * (size == kSmall ? 2 : 1);
+
+  // Detours cross other cables too and overstate the loss, so the cable's own loop tells if it can.
+  const Loops::Kind loop = telling_loop(direction);
+  const LossEvidence& evidence = detector.evidence(loop);
+  if (!(is_expected ? evidence.may_have_failed() : evidence.has_failed()) ||
+      evidence.lost_at() <= fresh || detector.excess(loop) < excess) {
+    return false;
+  }
+  const LossEvidence& detours = detector.evidence(direction);
+  return !loops_.has_detours() ||
+         (detector.all_lost_at(direction) > fresh && detector.excess(direction) > 0 &&
+          (is_expected ? detours.is_troubled() : detours.has_failed()));
+}
+
+bool CableMonitor::is_gray(Direction direction, Size size, Instant now) const {
+  const auto is_mild = [](const LossDetector& detector) {
+    return detector.sent() >= kLongRun && detector.loss() <= detector.break_even() &&
+           !detector.evidence(Loops::kCable).is_troubled();
+  };
+  const OneWay& link = links_[direction];
+  // Marking a link gray reduces its probing, so never mark one that loses in bursts: the probes
+  // would then miss its next. Probes see too few losses to tell the direction, so reports do.
+  if (link.state.condition != Condition::kHealthy || !is_whole() ||
+      2 * link.reported.count() < reverse_of(direction).reported.count() ||
+      detectors_[kSmall].has_met_burst() || !is_mild(detectors_[kSmall]) ||
+      !(is_mild(detectors_[kFull]) ||
+        (small_probes_explain(kFaintLoss) && detectors_[kFull].sent() >= kLongRun / 5))) {
+    return false;
+  }
+  const LossDetector& detector = detectors_[size];
+  // Data lost to or from many other leaves points to this link and not to theirs, so the more there
+  // are, the fewer probes must be lost, down to a single one.
+  const int enough = std::clamp<int>(map_.leaves() - 1, kFarLeavesForGray - 1, kFarLeavesForGray);
+  const int missing = std::max<int>(enough - link.reported.far_leaves(), 0);
+  const int excess = detector.evidence(Loops::kControl).has_lost()
+                         ? kExcessForGray
+                         : std::min(missing * kExcessForGray / 2, kExcessForGray);
+  return detector.evidence(Loops::kCable).lost_at() > now - kFreshness * timing_.round_trip &&
+         detector.excess(Loops::kCable) >= excess;
+}
+
+std::optional<LinkState> CableMonitor::find_loss(Direction direction, Instant now) const {
+  if (links_[direction].state.failed()) return std::nullopt;
+  for (const Size size : {kSmall, kFull}) {
+    const LossDetector& detector = detectors_[size];
+    const LossEvidence& evidence =
+        detector.evidence(loops_.has_detours() ? direction : Loops::kCable);
+    LinkState state{.link = links_[direction].state.link, .spares_small_packets = size == kFull};
+    double loss = detector.loss();
+    if (has_failed(direction, size, now)) {
+      loss = evidence.lost_in_a_row() >= kLossesInABlackhole ? 1 : std::min(evidence.loss(), 0.99);
+      state.condition = loss == 1 ? Condition::kBlackholed : Condition::kLossy;
+    } else if (is_gray(direction, size, now)) {
+      state.condition = Condition::kGray;
+    } else {
+      continue;
+    }
+    state.loss_in_ten_thousand = static_cast<uint16_t>(std::ceil(loss * 10'000));
+    return state;
+  }
+  return std::nullopt;
+}
+
+std::optional<LinkState> CableMonitor::find_rate(Direction direction) const {
+  const double share = meter_ ? meter_->share(direction).value_or(1) : 1;
+  const Condition condition = share < kTooSlowBelow ? Condition::kTooSlow : Condition::kSlow;
+  if (share == 1 || condition <= links_[direction].state.condition) return std::nullopt;
+  return LinkState{.link = links_[direction].state.link,
+                   .condition = condition,
+                   .rate_in_percent = static_cast<uint8_t>(std::lround(100 * share))};
+}
+
+// Probes are given up early, to keep them moving, so a verdict waits for any that were only late.
+// Unless later ones have come through, a switch that is a process may merely be stalled. So may the
+// host's kernel, which only the control would show, and a host's own cable has none.
+Instant CableMonitor::confirmed_at() const {
+  Instant latest = Instant::min();
+  for (const Direction direction : Loops::kDirections) {
+    const OneWay& link = links_[direction];
+    if (link.phase != LinkPhase::kConfirming) continue;
+    const bool is_flowing = detectors_[kSmall].crossed_at(direction) >= link.since;
+    const Duration stall =
+        std::max(settings_.stall_allowance, up_.touches_host() ? timing_.host_stall : 0s);
+    latest = std::max(latest, link.since + patience() - timing_.probe_return + lateness_ +
+                                  (is_flowing ? 0s : stall));
+  }
+  return latest == Instant::min() ? kNever : latest;
+}
+
+bool CableMonitor::has_relapsed(Direction direction) const {
+  const LinkState& state = links_[direction].state;
+  if (state.is_slow() && meter_ && meter_->is_over() &&
+      meter_->share(direction).value_or(0) < (state.failed() ? kTooSlowBelow : 1)) {
+    return true;
+  }
+  return std::ranges::any_of(detectors_, [&](const LossDetector& detector) {
+    const LossEvidence& cable = detector.evidence(Loops::kCable);
+    if (state.condition == Condition::kGray) return cable.has_lost();
+    return cable.is_troubled() && (telling_loop(direction) == Loops::kCable ||
+                                   detector.all_lost_at(direction) != Instant::min());
+  });
+}
+
+bool CableMonitor::has_recovered(Direction direction, Instant now) const {
+  const OneWay& link = links_[direction];
+  const LossDetector& detector = detectors_[link.state.spares_small_packets ? kFull : kSmall];
+  return (detector.evidence(Loops::kCable).is_sound() || detector.evidence(direction).is_sound()) &&
+         detectors_[kFull].crossed_at(direction) >= link.since && (!meter_ || meter_->is_over()) &&
+         now >= link.since + map_.probation(link.state, timing_, link.since);
+}
+
+}  // namespace weft
