@@ -50,21 +50,32 @@ void PathGroup::review(const LinkTable& links, std::span<const Link> drained) {
     }
     if (is_failed(id)) state.suspended = false;
     if (was_failed && !is_failed(id)) chooser_->welcome_back(id);
-    if (!was_failed && is_failed(id)) state.proven = false;
+    if (!was_failed && is_failed(id)) state.proven = state.passed = false;
     had_sound_path |= !was_failed;
     has_sound_path |= !is_failed(id);
     has_changed |= (was_failed && !is_failed(id)) || was_drained != state.drained;
   }
   // Path checks are small while any path is sound, so they prove nothing for data once none is.
   has_changed |= had_sound_path && !has_sound_path;
-  for (State& state : states_) state.proven &= !has_changed;
+  for (State& state : states_) {
+    if (has_changed) state.proven = state.passed = false;
+  }
   select();
 }
 
 void PathGroup::prove(uint32_t check, std::span<const PathId> paths) {
   const bool is_more = std::exchange(last_check_, check) == check;  // Answers may come in parts.
+  // One packet may cross a path that loses nearly all. So if any path has passed the check before
+  // as well, a newcomer must pass another.
+  bool has_passed_twice = false;
   for (const PathId id : order_) {
-    states_[id].proven = (is_more && states_[id].proven) || std::ranges::count(paths, id) > 0;
+    State& state = states_[id];
+    if (!is_more) state.passed_before = std::exchange(state.passed, false);
+    state.passed |= std::ranges::count(paths, id) > 0;
+    has_passed_twice |= state.passed && state.passed_before;
+  }
+  for (State& state : states_) {
+    state.proven = state.passed && (state.passed_before || !has_passed_twice);
   }
   select();
 }

@@ -87,6 +87,8 @@ class PathGroup {
     bool exists = false;
     bool drained = false;
     bool proven = false;
+    bool passed = false;  // The latest path check.
+    bool passed_before = false;
     bool suspended = false;
     Instant suspended_at;
     Instant scout_at = kNever;
