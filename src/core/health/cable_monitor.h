@@ -82,7 +82,8 @@ class CableMonitor {
   }
   bool is_whole() const { return !links_[0].state.failed() && !links_[1].state.failed(); }
   Duration overdue_after() const { return timing_.probe_return + 2 * lateness_; }
-  Duration patience() const { return timing_.probe_patience - settings_.stall_allowance; }
+  Duration patience() const { return timing_.verdict_wait(); }
+  Instant fresh_since(Instant now) const;
   void apply(Direction direction, LinkEvent event, Instant now);
   void measure_rate(Instant now);
   void count_probes(Instant now);

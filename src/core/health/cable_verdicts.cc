@@ -26,13 +26,24 @@ constexpr int kFreshness = 100;
 
 }  // namespace
 
+// A verdict waits longer on a cable whose probes have been late, and its evidence must last so
+// long.
+Instant CableMonitor::fresh_since(Instant now) const {
+  return now - kFreshness * timing_.round_trip - lateness_;
+}
+
 // Three things must be shown: that the loss is heavy, that it is this cable's and not the prober's
 // own, and that it is in this direction.
 bool CableMonitor::has_failed(Direction direction, Size size, Instant now) const {
   // Only small probes are many enough to tell 0.3% each way from a failure.
   if (size == kFull && small_probes_explain(kFaintLoss)) return false;
   const LossDetector& detector = detectors_[size];
-  const Instant fresh = now - kFreshness * timing_.round_trip;
+  // The other direction's probation takes the cable's own loop, which clears this one too.
+  if (reverse_of(direction).phase == LinkPhase::kProbation &&
+      !detector.evidence(Loops::kCable).has_lost_lately()) {
+    return false;
+  }
+  const Instant fresh = fresh_since(now);
   const bool is_expected =
       loops_.has_detours() &&
       (size == kFull ? expected_loss(direction, now)
@@ -75,7 +86,7 @@ bool CableMonitor::is_gray(Direction direction, Size size, Instant now) const {
   const int excess = detector.evidence(Loops::kControl).has_lost()
                          ? kExcessForGray
                          : std::min(missing * kExcessForGray / 2, kExcessForGray);
-  return detector.evidence(Loops::kCable).lost_at() > now - kFreshness * timing_.round_trip &&
+  return detector.evidence(Loops::kCable).lost_at() > fresh_since(now) &&
          detector.excess(Loops::kCable) >= excess;
 }
 

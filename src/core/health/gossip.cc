@@ -84,9 +84,10 @@ void Gossip::compare_tables() {
             queries_ % 8 == 0 ? map_.any_path_to(leaf) : map_.sound_path_to(leaf));
 }
 
-void Gossip::send_table(HostId to, Purpose last_part) {
+void Gossip::send_table(HostId to, Purpose last_part, const Path* path) {
   Notice notice{.subject = links_.digest(), .has_caught_up = has_caught_up_};
-  const Path* path = map_.sound_path_to(map_.leaf_of(to));  // One path keeps the parts in order.
+  // One path keeps the parts in order.
+  if (path == nullptr) path = map_.sound_path_to(map_.leaf_of(to));
   for (const LinkState& state : links_.states()) {
     if (notice.states.size() == Notice::kMostStates) {
       map_.send(notice.to_packet(), to, path);

@@ -18,6 +18,9 @@ class Gossip {
   Gossip(const Timing& timing, FabricMap& map, LinkTable& links, Random& random)
       : timing_(timing), map_(map), links_(links), random_(random) {}
 
+  // Tells a host all that this one knows, by a path of the caller's choice.
+  void update(HostId to, const Path& path) { send_table(to, Notice::Purpose::kUpdate, &path); }
+
   // There is a path set, so others can be asked what this host has missed.
   void start(Instant now);
 
@@ -45,7 +48,7 @@ class Gossip {
 
   void send(Announcement& announcement, Instant now);
   void tell_neighbours(std::vector<LinkState> states);
-  void send_table(HostId to, Notice::Purpose last_part);
+  void send_table(HostId to, Notice::Purpose last_part, const Path* path = nullptr);
 
   const Timing& timing_;
   FabricMap& map_;

@@ -31,6 +31,9 @@ struct Timing {
   // overload that is promised. Above 1, hosts keep that promise only by not making the mistake.
   double sluggishness() const;
 
+  // The part of probe_patience that is not for switches that stall.
+  Duration verdict_wait() const { return probe_patience - stall_allowance_; }
+
   Census census;
 
   Duration packet;        // A full packet on one link. [85 ns, 135 us]

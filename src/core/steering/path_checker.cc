@@ -34,17 +34,25 @@ void PathChecker::send(PathCheck check, HostId peer) {
   for (const Path& path : paths) map_.send(packet, peer, &path);
 }
 
-void PathChecker::receive(const PathCheck& check, HostId peer, PathId path, Instant now) {
+const Path* PathChecker::only_way(const PathCheck& check, const PathGroup& group) {
+  if (check.heard.empty() || std::exchange(last_result_, check.id) == check.id) return nullptr;
+  const auto is_held_failed = [&](PathId id) { return group.contains(id) && group.is_failed(id); };
+  if (!std::ranges::all_of(check.heard, is_held_failed)) return nullptr;
+  return &group.path(check.heard[check.id % check.heard.size()]);
+}
+
+const Path* PathChecker::receive(const PathCheck& check, HostId peer, PathId path, Instant now) {
   PathGroup* group = paths_.to_host(peer);
-  if (group == nullptr || !group->contains(path)) return;
+  if (group == nullptr || !group->contains(path)) return nullptr;
   if (check.step > 0) paths_.prove(peer, check.id, check.heard);
-  if (check.step + 1 == PathCheck::kSteps) return;
+  if (check.step + 1 == PathCheck::kSteps) return only_way(check, *group);
 
   // The answer waits for the copies on the other paths.
   const PathCheck next{.id = check.id, .step = static_cast<uint8_t>(check.step + 1)};
   Answer& answer =
       answers_.try_emplace({peer, next.step}, Answer{next, now + timing_.round_trip}).first->second;
   if (std::ranges::count(answer.check.heard, path) == 0) answer.check.heard.push_back(path);
+  return only_way(check, *group);
 }
 
 Instant PathChecker::deadline() const {

@@ -21,7 +21,9 @@ class PathChecker {
   // A packet to or from `peer` has gone missing. If that goes on, it starts a path check.
   void report_trouble(HostId peer, Instant now);
 
-  void receive(const PathCheck& check, HostId peer, PathId path, Instant now);
+  // Returns a path to `peer`, once for each check, if only paths that are held to have failed have
+  // passed it. News of links takes the others, so the peer has probably had none.
+  const Path* receive(const PathCheck& check, HostId peer, PathId path, Instant now);
 
   Instant deadline() const;
   void expire(Instant now);
@@ -33,6 +35,7 @@ class PathChecker {
   };
 
   void send(PathCheck check, HostId peer);
+  const Path* only_way(const PathCheck& check, const PathGroup& group);
 
   const Settings& settings_;
   const Timing& timing_;
@@ -47,6 +50,7 @@ class PathChecker {
   };
   std::map<HostId, Trouble> troubles_;
   std::map<std::pair<HostId, uint8_t>, Answer> answers_;  // By peer and step.
+  uint32_t last_result_ = 0;
 };
 
 }  // namespace weft

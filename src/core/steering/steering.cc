@@ -74,7 +74,8 @@ void Steering::receive(const Packet& packet, Instant now, Instant arrived_at) {
   } else if (packet.kind == PacketKind::kNotice) {
     if (const auto notice = Notice::from(packet)) receive_notice(*notice, from, now);
   } else if (const auto check = PathCheck::from(packet)) {
-    path_checker_.receive(*check, from, packet.path, now);
+    const Path* only_way = path_checker_.receive(*check, from, packet.path, now);
+    if (only_way != nullptr) gossip_.update(from, *only_way);
   }
   follow_changes(now);
   wake(now);
@@ -125,7 +126,9 @@ std::optional<Packet> Steering::next_packet(Instant now) {
 
 void Steering::expire(Instant now) {
   if (now < deadline_) return;
-  if (now - deadline_ > timing_.host_stall) prober_.distrust_probes(now);
+  // A verdict waits only so long for late probes, so a longer stall may have hidden them.
+  const Duration longest_stall = std::min(timing_.host_stall, timing_.verdict_wait());
+  if (now - deadline_ > longest_stall) prober_.distrust_probes(now);
   if (now >= idle_check_at_) {
     idle_check_at_ = now + timing_.idle_check;
     if (has_caught_up()) prober_.probe_next_cable(now);

@@ -243,7 +243,8 @@ Status Operation::receive_open(const Open& open, const Packet& packet, Instant n
   }
   // A packet that says nothing new may be a replay, and is no sign of life.
   if (open.serial > receiver->serial()) receiver->heard_at = now;
-  receiver->receive_open(open, packet.attempt, now);
+  // Behind a backlog the last answer was only late, and loss reports would make the next later.
+  receiver->receive_open(open, packet.attempt > 0 && !outbox_.is_backlogged(now), now);
   outbox_.arrange_ack(*receiver, AckNeed::kNow, now);
   return {};
 }

@@ -29,7 +29,7 @@ class Receiver {
   // Takes data up to the present limit, which an acknowledgement or a ticket tells the sender.
   void grant() { granted_ = std::max(granted_, limit()); }
 
-  void receive_open(const Open& open, int attempt, Instant now);
+  void receive_open(const Open& open, bool was_answer_lost, Instant now);
   AckNeed receive_data(const Packet& packet, Instant now);
 
   // Counts its sender among those that want the link, though it has not said so yet.
