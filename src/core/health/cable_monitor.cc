@@ -17,8 +17,9 @@ constexpr int kFullWhenGray = 16;
 constexpr int kSmallPerFull = 8;
 constexpr int kSmallPerFullForBursts = 128;  // Dense enough for one burst to be proof.
 
-// Detours that must each lose a full-size probe. Small ones can afford twice as many.
+// Detours that must each lose a probe. Under heavy loss, small ones can afford twice as many.
 constexpr int kDetoursToFail = 8;
+constexpr double kHeavyLoss = 0.1;
 
 // An expected loss is ruled out by a clean run in which it would have taken this many probes.
 constexpr double kLossesToRuleOut = 8;
@@ -244,9 +245,12 @@ Packet CableMonitor::next_probe(Instant now) {
   const bool small_go_first = small_owed_ > 0 && (!is_expected || is_in(LinkPhase::kConfirming));
   const Size size = small_go_first || small_in_a_row_ < along ? kSmall : kFull;
   // Detours on which even small probes are lost say nothing of this cable, so more must be tried.
-  const bool is_narrow =
-      size == kFull && detectors_[kSmall].set_aside_among(kToLocate) < kToLocate - 1;
-  const int detours = !is_narrow ? 2 * kDetoursToFail : is_expected ? kToLocate : kDetoursToFail;
+  const bool is_narrow = size == kFull
+                             ? detectors_[kSmall].set_aside_among(kToLocate) < kToLocate - 1
+                             : is_whole() && detectors_[kSmall].loss() < kHeavyLoss;
+  const int detours = !is_narrow                     ? 2 * kDetoursToFail
+                      : is_expected && size == kFull ? kToLocate
+                                                     : kDetoursToFail;
   Packet probe = detectors_[size].next_probe(loops_for(size, now), detours, map_.self(), now);
   probe.sent_at = Timestamp::of(now);
   small_in_a_row_ = size == kSmall ? small_in_a_row_ + 1 : 0;
@@ -286,7 +290,7 @@ bool CableMonitor::is_over(Instant now) const {
   // wait.
   const int remembered =
       is_in(LinkPhase::kSuspect) || lateness_ > 0s ? kMemory : kBetweenMeasurements;
-  return now > active_at_ + remembered * timing_.round_trip && rate(now) == ProbeRate::kNone &&
+  return now > active_at_ + round_trips(remembered) && rate(now) == ProbeRate::kNone &&
          deadline(now) == kNever;
 }
 
@@ -352,9 +356,9 @@ std::vector<LinkState> CableMonitor::judge_probation(Instant now) {
 std::vector<LinkState> CableMonitor::advance(Instant now) {
   count_probes(now);
   if (meter_) meter_->expire(now);
-  if (lost_at_ < now - kLongestWatch * timing_.round_trip) full_owed_ = std::min(full_owed_, 1);
+  if (lost_at_ < now - round_trips(kLongestWatch)) full_owed_ = std::min(full_owed_, 1);
   // What an old fault lost must not count against the link for ever.
-  if (lost_at_ < now - kMemory * timing_.round_trip && is_in(LinkPhase::kSuspect) &&
+  if (lost_at_ < now - round_trips(kMemory) && is_in(LinkPhase::kSuspect) &&
       !is_in(LinkPhase::kProbation)) {
     for (const Direction direction : Loops::kDirections) {
       apply(direction, LinkEvent::kQuiet, now);

@@ -82,6 +82,8 @@ class CableMonitor {
   }
   bool is_whole() const { return !links_[0].state.failed() && !links_[1].state.failed(); }
   Duration overdue_after() const { return timing_.probe_return + 2 * lateness_; }
+  // Probes are given up by the configured round trip if the measured one is shorter.
+  Duration round_trips(int count) const { return count * timing_.probe_return / 3; }
   Duration patience() const { return timing_.verdict_wait(); }
   Instant fresh_since(Instant now) const;
   void apply(Direction direction, LinkEvent event, Instant now);

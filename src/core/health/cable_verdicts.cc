@@ -29,7 +29,7 @@ constexpr int kFreshness = 100;
 // A verdict waits longer on a cable whose probes have been late, and its evidence must last so
 // long.
 Instant CableMonitor::fresh_since(Instant now) const {
-  return now - kFreshness * timing_.round_trip - lateness_;
+  return now - round_trips(kFreshness) - lateness_;
 }
 
 // Three things must be shown: that the loss is heavy, that it is this cable's and not the prober's
@@ -132,8 +132,8 @@ Instant CableMonitor::confirmed_at() const {
     const bool is_flowing = detectors_[kSmall].crossed_at(direction) >= link.since;
     const Duration stall =
         std::max(settings_.stall_allowance, up_.touches_host() ? timing_.host_stall : 0s);
-    latest = std::max(latest, link.since + patience() - timing_.probe_return + lateness_ +
-                                  (is_flowing ? 0s : stall));
+    const Duration wait = std::max(patience() - timing_.probe_return, is_flowing ? 0s : stall);
+    latest = std::max(latest, link.since + lateness_ + wait);
   }
   return latest == Instant::min() ? kNever : latest;
 }

@@ -151,7 +151,8 @@ std::optional<Packet> Prober::transmit(Instant now) {
   Packet probe = chosen->second.next_probe(now);
   bytes_this_turn_ += probe.size();
   leaving_ = {settings_.link_rate.time_for(probe.link_bytes()), cost_of(probe, now)};
-  pay(leaving_->nominal_time, leaving_->cost, now);
+  forfeit_unused_budget(leaving_->cost, now);
+  pay(leaving_->nominal_time, leaving_->cost);
   return probe;
 }
 
@@ -164,17 +165,24 @@ int Prober::cost_of(const Packet& probe, Instant now) const {
   return probe.length > 0 ? std::max(safe, kFastFullCost) : kFastSmallCost;
 }
 
-void Prober::pay(Duration link_time, int cost, Instant now) {
+// Small probes cost more for their bytes, so they may save up for a burst of the same length.
+// Otherwise a host that wakes only once a millisecond could use only a fraction of its budget.
+void Prober::forfeit_unused_budget(int cost, Instant now) {
+  const int saved = cost == kFastSmallCost ? kFastSmallCost - kFastFullCost : 0;
+  paid_until_ = std::max(paid_until_, now - saved * timing_.probe_burst);
+  if (cost == kRoutineCost) routine_paid_until_ = std::max(routine_paid_until_, now);
+}
+
+void Prober::pay(Duration link_time, int cost) {
   const bool is_routine = cost == kRoutineCost;
-  paid_until_ = std::max(paid_until_, now) + (is_routine ? kFastFullCost : cost) * link_time;
-  if (is_routine) routine_paid_until_ = std::max(routine_paid_until_, now) + cost * link_time;
+  paid_until_ += (is_routine ? kFastFullCost : cost) * link_time;
+  if (is_routine) routine_paid_until_ += cost * link_time;
 }
 
 // The budget is a share of the link as it really is, or probes would fill a slow cable.
 void Prober::pay_for_slowness(Instant left_at) {
   const auto [nominal, cost] = *std::exchange(leaving_, std::nullopt);
-  pay(std::clamp(left_at - link_free_at_ - nominal, Duration(), kMostSlowdown * nominal), cost,
-      Instant::min());
+  pay(std::clamp(left_at - link_free_at_ - nominal, Duration(), kMostSlowdown * nominal), cost);
 }
 
 Instant Prober::deadline(Instant now) const {

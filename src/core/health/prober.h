@@ -52,7 +52,8 @@ class Prober {
   Instant may_send_at(ProbeRate rate) const;
   Monitors::iterator choose(Instant now);
   int cost_of(const Packet& probe, Instant now) const;
-  void pay(Duration link_time, int cost, Instant now);
+  void forfeit_unused_budget(int cost, Instant now);
+  void pay(Duration link_time, int cost);
   void pay_for_slowness(Instant left_at);
   Duration probation_turn(Link up, Instant now) const;
   void schedule_probation(Link up, Instant now);
