@@ -25,6 +25,9 @@ constexpr double kHeavyLoss = 0.1;
 constexpr double kLossesToRuleOut = 8;
 constexpr double kUsualLoss = 0.02;
 
+// How many losses chance may have spared the small probes on the cable's own loop.
+constexpr int kLossesOfDoubt = 3;
+
 // In round trips.
 constexpr int kLongestWatch = 400;
 constexpr int kMemory = 4000;
@@ -151,13 +154,26 @@ bool CableMonitor::expects_loss(Instant now) const {
   });
 }
 
+// A loss of 2% now and then spares a few hundred probes in a row. So while data and this
+// direction's detours are being lost, small probes are not yet given up for the far slower
+// full-size ones.
+bool CableMonitor::small_may_be_lucky(Direction direction) const {
+  const LossDetector& small = detectors_[kSmall];
+  return links_[direction].reported.count() > 0 && small.evidence(direction).is_troubled() &&
+         small.evidence(direction).has_lost_lately() &&
+         small.evidence(Loops::kCable).returned_in_a_row() * kUsualLoss < kLossesToRuleOut &&
+         is_whole();
+}
+
 // Whether they lose `least` or more, and about as often as full-size ones, which then need not
 // hurry.
 bool CableMonitor::small_probes_explain(double least) const {
   const LossDetector& small = detectors_[kSmall];
   const LossDetector& full = detectors_[kFull];
-  return is_whole() && small.excess(Loops::kCable) > 0 && small.loss() > least &&
-         full.lost() < kToLocate + 2 * small.loss() * full.sent();
+  const bool may_be_lucky = small_may_be_lucky(Loops::kUp) || small_may_be_lucky(Loops::kDown);
+  const int lost = small.lost() + (may_be_lucky ? kLossesOfDoubt : 0);
+  return is_whole() && (small.excess(Loops::kCable) > 0 || may_be_lucky) &&
+         lost > least * small.sent() && full.lost() < kToLocate + 2 * small.loss() * full.sent();
 }
 
 // Whether more probes of this size could well fail a link soon.
@@ -173,7 +189,7 @@ bool CableMonitor::is_undecided(Size size, Instant now) const {
       if (expected > 0) return evidence.returned_in_a_row() * expected < kLossesToRuleOut;
       if (small_probes_explain(kFaintLoss)) return false;
     }
-    return evidence.has_lost_lately() &&
+    return (evidence.has_lost_lately() || (size == kSmall && small_may_be_lucky(direction))) &&
            (!is_marked(Condition::kGray) || evidence.may_have_failed());
   });
 }

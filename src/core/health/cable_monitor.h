@@ -96,6 +96,7 @@ class CableMonitor {
   Loops::Kind telling_loop(Direction direction) const;
   double expected_loss(Direction direction, Instant now) const;
   bool expects_loss(Instant now) const;
+  bool small_may_be_lucky(Direction direction) const;
   bool small_probes_explain(double least) const;
   bool is_undecided(Size size, Instant now) const;
   ProbeRate rate_of(Size size, Instant now) const;

@@ -148,7 +148,13 @@ std::optional<Packet> Prober::transmit(Instant now) {
     if (chosen == monitors_.end()) return std::nullopt;
   }
   if (std::exchange(last_served_, chosen->first) != chosen->first) bytes_this_turn_ = 0;
+  const bool was_mid_train = chosen->second.is_mid_train();
   Packet probe = chosen->second.next_probe(now);
+  // Hosts whose trains wait only for the budget would otherwise keep in step, and each would see
+  // half of the cable's rate.
+  if (was_mid_train && !chosen->second.is_mid_train()) {
+    paid_until_ += scaled(kFastFullCost * timing_.probe_train * timing_.packet, random_.unit());
+  }
   bytes_this_turn_ += probe.size();
   leaving_ = {settings_.link_rate.time_for(probe.link_bytes()), cost_of(probe, now)};
   forfeit_unused_budget(leaving_->cost, now);
