@@ -67,6 +67,16 @@ class Outbox {
     return pop_packet();
   }
 
+  // The next acknowledgement, if it tells of new data.
+  std::optional<Packet> pop_news(Instant now) {
+    const StreamTable::Holder* holder = acks_.empty() ? nullptr : streams_.find(acks_.front());
+    if (holder == nullptr || !holder->receiver->has_news()) return std::nullopt;
+    acks_.pop();
+    Packet ack = holder->receiver->make_ack(now);
+    drop_overtaken();
+    return ack;
+  }
+
   // Whether control packets have been waiting for the link for a whole round trip.
   bool is_backlogged(Instant now) const { return busy_since_ <= now - timing_.round_trip; }
 

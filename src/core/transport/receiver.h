@@ -48,6 +48,7 @@ class Receiver {
 
   // When the latest acknowledgement of new data left, which is progress for its sender.
   Instant news_sent_at() const { return news_sent_at_; }
+  bool has_news() const { return has_news_; }
 
   bool is_finished() const { return saved_[index_] == map_.slots() * context_.slot_bytes; }
   int index() const { return index_; }

@@ -486,9 +486,12 @@ std::optional<Packet> Transport::next_packet(Instant now, Instant start) {
   // progress, so they would otherwise run out the very timeout that they are sent to watch.
   if (!outbox_.is_backlogged(now)) bytes_owed_to_data_ = 0;
   const bool is_datas_turn = bytes_owed_to_data_ > 0;
-  if (std::optional<Packet> data = is_datas_turn ? transmit_data(now) : std::nullopt) {
-    bytes_owed_to_data_ -= data->link_bytes();
-    return data;
+  if (std::optional<Packet> progress = is_datas_turn ? transmit_progress(now) : std::nullopt) {
+    // A reference or a scout only precedes the data, which must not have to wait for another turn.
+    if (progress->kind == PacketKind::kData || progress->kind == PacketKind::kAck) {
+      bytes_owed_to_data_ -= progress->link_bytes();
+    }
+    return progress;
   }
   if (std::optional<Packet> control = outbox_.pop(now)) {
     bytes_owed_to_data_ = std::min(bytes_owed_to_data_, 0) + control->link_bytes();
@@ -496,6 +499,13 @@ std::optional<Packet> Transport::next_packet(Instant now, Instant start) {
     return control;
   }
   return is_datas_turn ? std::nullopt : transmit_data(now);
+}
+
+// An acknowledgement of new data is progress for its sender, so the two take turns.
+std::optional<Packet> Transport::transmit_progress(Instant now) {
+  std::optional<Packet> news = news_was_last_ ? std::nullopt : outbox_.pop_news(now);
+  news_was_last_ = news.has_value();
+  return news ? std::move(news) : transmit_data(now);
 }
 
 std::optional<Packet> Transport::transmit_data(Instant now) {

@@ -105,6 +105,7 @@ class Transport {
   };
 
   std::optional<Packet> next_packet(Instant now, Instant start);
+  std::optional<Packet> transmit_progress(Instant now);
   std::optional<Packet> transmit_data(Instant now);
   void receive_data(const Packet& packet, Instant now);
   void redeem(Ticket::Name name, Instant now);
@@ -149,6 +150,7 @@ class Transport {
   std::map<OperationId, Progress> superseded_;  // Until they are submitted again.
 
   int bytes_owed_to_data_ = 0;  // In return for control packets that have filled the link.
+  bool news_was_last_ = false;
 
   EarlyOpens early_opens_;
   std::vector<Announcement> announcements_;
