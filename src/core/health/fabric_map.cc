@@ -114,6 +114,14 @@ const Path* FabricMap::any_path_to(LeafId leaf) const {
   return paths.empty() ? nullptr : &paths[random_.below(paths.size())];
 }
 
+const Path* FabricMap::only_way_to(LeafId leaf) const {
+  const auto noted = only_ways_.find(leaf);
+  if (noted == only_ways_.end()) return nullptr;
+  const std::span<const Path> paths = paths_to(leaf);
+  const auto path = std::ranges::find(paths, noted->second, &Path::id);
+  return path != paths.end() && links_.has_failed(*path) ? &*path : nullptr;
+}
+
 const Path* FabricMap::sound_path_to(LeafId leaf, const Path* other_than) const {
   const std::span<const Path> paths = paths_to(leaf);
   const auto is_drained = [this](const Path& path) {

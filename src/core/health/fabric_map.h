@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <map>
 #include <span>
 #include <string>
 #include <vector>
@@ -74,6 +75,11 @@ class FabricMap {
   const Path* sound_path_to(LeafId leaf, const Path* other_than = nullptr) const;
   const Path* any_path_to(LeafId leaf) const;
 
+  // A path that has delivered when none that is believed to work did. Null unless there is one, and
+  // it is still labelled failed.
+  void note_only_way(LeafId leaf, PathId path) { only_ways_[leaf] = path; }
+  const Path* only_way_to(LeafId leaf) const;
+
   // Queues a message. It is dropped if the queue is full: all that matters is sent again.
   void send(Packet packet, HostId to, const Path* path);
   void send(Packet packet, HostId to) { send(std::move(packet), to, sound_path_to(leaf_of(to))); }
@@ -94,6 +100,7 @@ class FabricMap {
   const PathSet* paths_ = nullptr;
   std::vector<std::vector<HostId>> hosts_;  // The members, by leaf.
   std::vector<Link> uplinks_;
+  std::map<LeafId, PathId> only_ways_;
   Ring<Packet> outbox_;
   Ring<Packet> responses_;
 };

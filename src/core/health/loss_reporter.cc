@@ -107,9 +107,10 @@ bool LossReporter::ask(Link link, OpenReport& open, Instant now) {
   } else {
     // After silence, labels are not trusted every time.
     const LeafId leaf = map_.leaf_of(prober);
-    const bool tries_any = open.unanswered++ % 4 == 3;
-    map_.send(report.to_packet(), prober,
-              tries_any ? map_.any_path_to(leaf) : map_.sound_path_to(leaf));
+    const int silences = open.unanswered++ % 4;
+    const Path* path = silences == 1 || silences == 2 ? map_.only_way_to(leaf) : nullptr;
+    if (path == nullptr) path = silences == 3 ? map_.any_path_to(leaf) : map_.sound_path_to(leaf);
+    map_.send(report.to_packet(), prober, path);
   }
   return ++open.asks < (link.touches_host() ? kAsksPerBackoff : kMostAsks);
 }

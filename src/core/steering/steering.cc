@@ -75,7 +75,10 @@ void Steering::receive(const Packet& packet, Instant now, Instant arrived_at) {
     if (const auto notice = Notice::from(packet)) receive_notice(*notice, from, now);
   } else if (const auto check = PathCheck::from(packet)) {
     const Path* only_way = path_checker_.receive(*check, from, packet.path, now);
-    if (only_way != nullptr) gossip_.update(from, *only_way);
+    if (only_way != nullptr) {
+      map_.note_only_way(map_.leaf_of(from), only_way->id);
+      gossip_.update(from, *only_way);
+    }
   }
   follow_changes(now);
   wake(now);
@@ -154,6 +157,7 @@ void Steering::follow_changes(Instant now) {
     reporter_.link_changed(state);
   }
   gossip_.link_changed(now);
+  path_checker_.labels_changed(now);
   paths_.follow(changes);
 }
 

@@ -157,8 +157,8 @@ TEST(Health, NothingIsBlamedForCongestionOrForAStalledHost) {
 }
 
 // Every link of leaf 0 is labelled failed when the transfer starts, though one each way has healed.
-TEST(Health, OneSurvivingPathEachWayIsEnoughWhateverTheLabels) {
-  const ScenarioResult result = simulate(R"(
+void expect_one_path_each_way_to_serve(const std::string& seed_line) {
+  const ScenarioResult result = simulate(seed_line + R"(
     fabric = {leaves = 2, spines = 16, hosts_per_leaf = 2, link_rate = '400Gbps'}
     job = [{name = 'before', kind = 'permutation', hosts = '0,2', size = '16MiB', timeout = '50ms'},
            {name = 'after', kind = 'permutation', hosts = '1,3', size = '1MiB', start = '3ms', timeout = '1ms'}]
@@ -178,6 +178,37 @@ TEST(Health, OneSurvivingPathEachWayIsEnoughWhateverTheLabels) {
   }() + "]");
   EXPECT_LT(result["jobs"][1]["steps"][0]["seconds"], 1e-3) << result["jobs"][1];
   expect_every_step_ok(result);
+}
+
+TEST(Health, OneSurvivingPathEachWayIsEnoughWhateverTheLabels) {
+  expect_one_path_each_way_to_serve("");
+}
+
+// A path that loses 97% passes a path check now and then, and news of it may have been lost.
+TEST(Health, OneSurvivingPathEachWayIsEnoughWhicheverPacketsAreLost) {
+  for (int seed = 2; seed <= 12; ++seed) {
+    SCOPED_TRACE(seed);
+    expect_one_path_each_way_to_serve(fmt::format("seed = {}\n", seed));
+  }
+}
+
+// The operator's guess at a hop's delay is a thousand times the truth, as it may be among virtual
+// switches.
+TEST(Health, ADeadLinkIsFoundSoonAfterTheAllowanceThoughTheGuessedRoundTripIsFarTooLong) {
+  const std::string text = R"(
+    fabric = {leaves = 4, spines = 4, hosts_per_leaf = 2, link_rate = '1Gbps', payload = '1KiB'}
+    job = [{name = 'train', kind = 'allreduce', algorithm = 'ring', placement = 'striped', size = '4MiB', steps = 5}]
+    fault = [{kind = 'blackhole', link = 'leaf1>spine2', at = '50ms'}])";
+  Settings settings = settings_in_simulation(*parse_scenario(text, "test"));
+  settings.hop_delay = 1ms;
+  settings.stall_allowance = 100ms;
+  Options options;
+  options.settings = settings;
+  const ScenarioResult result = simulate(text, options);
+  expect_every_step_ok(result);
+  ASSERT_THAT(result["blamed"], ElementsAre("leaf1>spine2"));
+  EXPECT_GT(cleared_after(result), 0.1);
+  EXPECT_LT(cleared_after(result), 0.17);
 }
 
 }  // namespace

@@ -150,6 +150,11 @@ TEST(Soak, KeepsEveryPromiseOnSeedsWhoseProbesOnceWentAstray) {
       47076,  // A probation that was going well got too few turns to end.
       48790,  // Late probes ended every probation.
       28028,  // Scouts took all of a stream's turns on a slow link.
+
+      54770,      // A short pause of the prober swallowed late probes on the only sound detour.
+      37747,      // An acknowledgement of new data waited a third of a timeout for a choked cable.
+      420127549,  // A verdict waited for late probes for longer than its evidence stayed fresh.
+      700082590,  // Two hosts' trains kept in step, and each saw half of a cable's rate.
   };
   for (const uint64_t seed : seeds) {
     const std::optional<Violation> violation = run_plan(draw_plan(seed)).violation;

@@ -90,6 +90,17 @@ TEST_F(Paths, ThatAreProvenCarryDataOnlyWhenNoneIsSound) {
   EXPECT_THAT(spines_used(), ElementsAre(5));
 }
 
+TEST_F(Paths, ThatPassedOneCheckGiveWayToThoseThatPassedTwo) {
+  start(0);
+  for (int spine = 0; spine < 8; ++spine) judge(Link::up(0, spine), Condition::kLossy);
+  group_->prove(1, std::array<PathId, 2>{2, 5});
+  EXPECT_THAT(spines_used(), ElementsAre(2, 5));
+  group_->prove(2, std::array<PathId, 2>{5, 7});
+  EXPECT_THAT(spines_used(), ElementsAre(5));
+  group_->prove(3, std::array<PathId, 1>{1});
+  EXPECT_THAT(spines_used(), ElementsAre(1));
+}
+
 // Spine 0 runs at a quarter of the others' rate, and together they can just carry the load.
 TEST_F(Paths, SettleOnTheSharesThatTheLinksCanCarry) {
   start(0);

@@ -1,0 +1,58 @@
+# Verdicts when labels, clocks and luck are against the prober
+
+After [the rewrite](one-state-for-each-link.md), three kinds of miss were left in failure detection. Each row below adds one
+mechanism to the row above, so the row above is its measurement switched off. All figures are simulated.
+
+## One surviving path each way
+
+`Health.OneSurvivingPathEachWayIsEnoughWhateverTheLabels` leaves a leaf one sound path each way among fifteen that lose 97%.
+A transfer must end within 1 ms. It did so with the test's seed, but not with many others.
+
+| | seeds that miss |
+|---|---|
+| A path check believes each path that one packet has crossed. Among fifteen, one does in a third of the checks. | 24 of 60 |
+| Paths that have passed two checks in a row are preferred. | 14 of 60 |
+| A host whose only working path is labelled failed sends its table of links down it. The other leaf had heard no verdict, and still trusted a lossy path. | 11 of 200 |
+| A change of labels, which voids proofs, ends the growing pause between checks. | 8 of 200 |
+| Unanswered loss reports take that path too, so that the prober learns of the second direction. | 1 of 200 |
+
+We did not let a proven path outrank one that is labelled sound. A paused peer or one unlucky packet would then put data on a failed link.
+
+## Slow links with an allowance for stalls
+
+With the settings that `weft init` writes for `run-four-faults`, a dead link took 228 ms to find. The verdict waited seven
+round trips for late probes, and then the whole `stall_allowance`. Both waits are for the same probes, so it now takes the longer, and 143 ms.
+
+Evidence aged by the measured round trip, while probes were given up by the configured one. Where the guess was far too long, losses were
+stale before the verdict was due, and a dead link was never found. Both now use the longer of the two.
+
+For 40 links that lose 2%, at 250 Mb/s:
+
+| | median | worst |
+|---|---|---|
+| before | 480 ms | 1,390 ms |
+| Light loss needs 8 detours to lose, not 16. Small probes may save up their budget. | 310 ms | 1,350 ms |
+| Small probes go on through a lucky run while their detours lose. | 310 ms | 460 ms |
+
+A loss of 2% spares 256 probes in a row once in 170 gaps, and a verdict needs a dozen gaps. The prober then took the loss for
+bit errors and changed to full-size probes, of which it can afford a twentieth as many. Saving up is for hosts that wake once a
+millisecond: they could spend only 0.5 ms of budget at each wake. The simulator's hosts have no tick, so that gain is reckoned, not measured.
+The aim of 250 ms is missed, since 34 ms go on giving a probe up and 79 ms on waiting for late ones.
+
+## Seeds of the soak
+
+| seed | cause | cure |
+|---|---|---|
+| 420127549 | After a paused switch the prober waited so long for late probes that its evidence was stale by then, for ever. | Evidence stays fresh for that much longer. |
+| 54770 | A pause of the prober, under 1 ms but longer than a verdict waits, swallowed late probes on the only sound detour. | Such a pause makes it forget its counts. |
+| 148, with `--disputes` | Every detour was dead or gray, so a sound direction was blamed while the other was on probation. | The probation's own clean loop clears it. |
+| 700082590 | Two hosts' trains waited only for the budget, kept in step, and each saw half the rate. | Each train costs a random extra. |
+| 37747 | On a cable that carried 14 packets in a timeout, an acknowledgement of new data waited behind loss reports and other data. | It shares data's turns, a reference no longer uses one up, and a host behind a backlog suspects no link. |
+
+## What is left
+
+- **Bit errors at 25 Gb/s.** Only full-size probes see them, and the second direction of such a cable takes over 5 ms one time in nine.
+  That is most of the drawn worlds that miss for a link's sake, about one in a hundred.
+- **The rival policies and the switch poller still ship.** The lab's processes choose a policy by its name in the fabric's file, which `src/config`
+  checks. Moving 280 lines out would need a registry in the core that the lab fills at start-up, and `greedy` needs the controller's relay of loads.
+  The poller is part of the leader's term, and is off unless switches answer.
