@@ -89,13 +89,18 @@ void CableMonitor::receive(const LossReport& report, Instant now) {
   const Direction direction = direction_of(report.link);
   OneWay& link = links_[direction];
   apply(direction, LinkEvent::kLoss, now);
+  const bool had_several = link.reported.has_several_losses();
   link.reported.add(report, timing_, now);
   // Where a gray link explains some loss, all that is left to see is whether it has got worse.
   if (report.is_explained || link.state.condition == Condition::kGray) {
     full_owed_ = std::max(full_owed_, kFullWhenGray);
     return;
   }
-  if (link.reported.count() == 1) small_owed_ = kSmallForLoss;
+  // One packet that seems lost was most often only late, and a lossy link soon takes another.
+  if (!had_several) {
+    const int bought = link.reported.has_several_losses() ? kSmallForLoss : kSmallForBlackhole;
+    small_owed_ = std::max(small_owed_, bought);
+  }
   full_owed_ = std::max(full_owed_, kFullPerReport * link.reported.count());
 }
 
@@ -152,6 +157,17 @@ bool CableMonitor::expects_loss(Instant now) const {
   return std::ranges::any_of(Loops::kDirections, [&](Direction direction) {
     return !links_[direction].state.failed() && expected_loss(direction, now) > 0;
   });
+}
+
+bool CableMonitor::is_loss_heavy(const Packet& probe, Instant now) const {
+  if (expects_loss(now)) return true;
+  const Size size = probe.length > 0 ? kFull : kSmall;
+  const LossEvidence& cable = detectors_[size].evidence(Loops::kCable);
+  if (size == kSmall) {
+    return small_owed_ > 0 || !is_whole() || (cable.is_troubled() && cable.loss() > kUsualLoss / 2);
+  }
+  return (meter_ && meter_->may_be_too_slow()) ||
+         (cable.may_have_failed() && cable.loss() > kUsualLoss);
 }
 
 // A loss of 2% now and then spares a few hundred probes in a row. So while data and this

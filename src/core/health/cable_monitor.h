@@ -40,6 +40,10 @@ class CableMonitor {
   bool is_control_troubled() const;
 
   ProbeRate rate(Instant now) const;
+
+  // Whether data, or probes of this one's size, may be lost far more often than on a gray link.
+  bool is_loss_heavy(const Packet& probe, Instant now) const;
+
   bool is_mid_train() const { return meter_ && meter_->is_mid_train(); }
   Packet next_probe(Instant now);
   void probe_returned(const Packet& probe, Instant arrived_at, Instant now);

@@ -12,6 +12,10 @@ constexpr int kIdleCost = 10;     // For routine ones, while the host has no dat
 constexpr int kFastSmallCost = 16;
 constexpr int kRoutineCost = 40;
 
+// Until a loss is known to be heavy, probes need only be frequent enough to find a failure
+// within the promised 20 ms. On a fast link that takes a much smaller share.
+constexpr Duration kBetweenUnhurriedProbes = 5us;
+
 // Of the host's link. A probe that seems to take longer to leave has met a stall.
 constexpr int kMostSlowdown = 16;
 
@@ -156,25 +160,30 @@ std::optional<Packet> Prober::transmit(Instant now) {
     paid_until_ += scaled(kFastFullCost * timing_.probe_train * timing_.packet, random_.unit());
   }
   bytes_this_turn_ += probe.size();
-  leaving_ = {settings_.link_rate.time_for(probe.link_bytes()), cost_of(probe, now)};
-  forfeit_unused_budget(leaving_->cost, now);
+  leaving_ = {settings_.link_rate.time_for(probe.link_bytes()),
+              cost_of(probe, chosen->second, now)};
+  forfeit_unused_budget(probe, leaving_->cost, now);
   pay(leaving_->nominal_time, leaving_->cost);
   return probe;
 }
 
-int Prober::cost_of(const Packet& probe, Instant now) const {
+int Prober::cost_of(const Packet& probe, const CableMonitor& monitor, Instant now) const {
   if (last_rate_ == ProbeRate::kRoutine) {
     return traffic_at_ > now - timing_.probe_return ? kRoutineCost : kIdleCost;
   }
   // Probes return on top of data, so they take more only if its senders can soon make room.
   const auto safe = static_cast<int>(kIdleCost * std::min(timing_.sluggishness(), 1.0));
-  return probe.length > 0 ? std::max(safe, kFastFullCost) : kFastSmallCost;
+  const int cost = probe.length > 0 ? std::max(safe, kFastFullCost) : kFastSmallCost;
+  if (monitor.is_loss_heavy(probe, now)) return cost;
+  const auto unhurried = static_cast<int>(kBetweenUnhurriedProbes / timing_.packet);
+  return std::max(cost, std::min(unhurried, kRoutineCost - 1));
 }
 
 // Small probes cost more for their bytes, so they may save up for a burst of the same length.
 // Otherwise a host that wakes only once a millisecond could use only a fraction of its budget.
-void Prober::forfeit_unused_budget(int cost, Instant now) {
-  const int saved = cost == kFastSmallCost ? kFastSmallCost - kFastFullCost : 0;
+void Prober::forfeit_unused_budget(const Packet& probe, int cost, Instant now) {
+  const int saved =
+      probe.length == 0 && cost == kFastSmallCost ? kFastSmallCost - kFastFullCost : 0;
   paid_until_ = std::max(paid_until_, now - saved * timing_.probe_burst);
   if (cost == kRoutineCost) routine_paid_until_ = std::max(routine_paid_until_, now);
 }

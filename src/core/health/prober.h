@@ -51,8 +51,8 @@ class Prober {
   CableMonitor& monitor_of(Link up, Instant now);
   Instant may_send_at(ProbeRate rate) const;
   Monitors::iterator choose(Instant now);
-  int cost_of(const Packet& probe, Instant now) const;
-  void forfeit_unused_budget(int cost, Instant now);
+  int cost_of(const Packet& probe, const CableMonitor& monitor, Instant now) const;
+  void forfeit_unused_budget(const Packet& probe, int cost, Instant now);
   void pay(Duration link_time, int cost);
   void pay_for_slowness(Instant left_at);
   Duration probation_turn(Link up, Instant now) const;

@@ -21,6 +21,7 @@ class ReportedLoss {
              report.losses * ratio(timing.packet, window);
     heavy_since_ = share_ >= kHeavy ? std::min(heavy_since_, now) : kNever;
     if (report.is_explained) return;
+    has_several_losses_ = count_ > 0 || report.losses > 1;
     count_ = std::min(count_ + 1, kMostCounted);
     if (report.far_leaf.is_leaf()) far_leaves_.insert(report.far_leaf);
   }
@@ -34,6 +35,7 @@ class ReportedLoss {
 
   // These leave out the reports that a gray link elsewhere may explain.
   int count() const { return count_; }
+  bool has_several_losses() const { return has_several_losses_; }
   int far_leaves() const { return static_cast<int>(far_leaves_.size()); }
 
  private:
@@ -49,6 +51,7 @@ class ReportedLoss {
   Instant reported_at_;
   Instant heavy_since_ = kNever;
   int count_ = 0;
+  bool has_several_losses_ = false;
   std::set<NodeId> far_leaves_;
 };
 
