@@ -200,11 +200,16 @@ Error Operation::explain_timeout(const std::vector<Suspect>& suspects, Instant n
             context_.self};
   }
   if (suspects.empty()) {
-    return blame(
-        peer, ErrorCode::kTimedOut,
-        fmt::format("{}: it waits for {}, {}", stalled, host_name(peer),
-                    cut.empty() ? "which is itself waiting; see weft status" : "but " + cut),
-        now);
+    Error error =
+        blame(peer, ErrorCode::kTimedOut,
+              fmt::format("{}: it waits for {}, {}", stalled, host_name(peer),
+                          cut.empty() ? "which is itself waiting; see weft status" : "but " + cut),
+              now);
+    // Nothing speaks against the peer if the only failed link is this host's own cable.
+    const bool is_own_cable =
+        !cut.empty() && context_.steering.explain_cut(peer, /*own_cable_works=*/true).empty();
+    if (is_own_cable && error.culprit == peer) error.culprit = context_.self;
+    return error;
   }
   const Suspect& first = suspects.front();
   std::string message = fmt::format("{}: {} {}", stalled, host_name(peer),
