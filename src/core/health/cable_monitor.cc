@@ -97,10 +97,12 @@ void CableMonitor::receive(const LossReport& report, Instant now) {
     return;
   }
   // One packet that seems lost was most often only late, and a lossy link soon takes another.
-  if (!had_several) {
-    const int bought = link.reported.has_several_losses() ? kSmallForLoss : kSmallForBlackhole;
-    small_owed_ = std::max(small_owed_, bought);
+  if (!link.reported.has_several_losses()) {
+    small_owed_ = std::max(small_owed_, kSmallForBlackhole);
+    full_owed_ = std::max(full_owed_, kFullWhenGray);
+    return;
   }
+  if (!had_several) small_owed_ = kSmallForLoss;
   full_owed_ = std::max(full_owed_, kFullPerReport * link.reported.count());
 }
 
