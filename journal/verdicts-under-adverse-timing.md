@@ -39,6 +39,19 @@ bit errors and changed to full-size probes, of which it can afford a twentieth a
 millisecond: they could spend only 0.5 ms of budget at each wake. The simulator's hosts have no tick, so that gain is reckoned, not measured.
 The aim of 250 ms is missed, since 34 ms go on giving a probe up and 79 ms on waiting for late ones.
 
+## Probes that cost more than the loss
+
+A host that probes in a hurry gives up a quarter of its link, and a collective waits for that host. In `sim-faint-loss` the links lose
+0.3%, which is no failure, yet one lost full-size probe was enough for that hurry. The promise is in milliseconds, so a fast link can keep it
+with a smaller share. Until a loss is known to be heavy, probes now take what one full-size probe in 5 us would. A single lost packet, which most often was only late, buys fewer too.
+
+| | seeds over 1.3 | median | the same if only large packets are lost |
+|---|---|---|---|
+| before | 11 of 60 | 1.26 | 1.46 |
+| now | 4 of 60 | 1.24 | 1.21 |
+
+An eighth of the link at every rate did about as well here, but then 6 of 216 drawn worlds, on slow links, found a loss too late.
+
 ## Seeds of the soak
 
 | seed | cause | cure |
@@ -47,6 +60,7 @@ The aim of 250 ms is missed, since 34 ms go on giving a probe up and 79 ms on wa
 | 54770 | A pause of the prober, under 1 ms but longer than a verdict waits, swallowed late probes on the only sound detour. | Such a pause makes it forget its counts. |
 | 148, with `--disputes` | Every detour was dead or gray, so a sound direction was blamed while the other was on probation. | The probation's own clean loop clears it. |
 | 700082590 | Two hosts' trains waited only for the budget, kept in step, and each saw half the rate. | Each train costs a random extra. |
+| 43787 | A timeout said that the host's own cable had failed, but gave the peer as its culprit. | It gives the host. |
 | 37747 | On a cable that carried 14 packets in a timeout, an acknowledgement of new data waited behind loss reports and other data. | It shares data's turns, a reference no longer uses one up, and a host behind a backlog suspects no link. |
 
 ## What is left
