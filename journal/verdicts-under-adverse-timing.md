@@ -43,7 +43,7 @@ The aim of 250 ms is missed, since 34 ms go on giving a probe up and 79 ms on wa
 
 A host that probes in a hurry gives up a quarter of its link, and a collective waits for that host. In `sim-faint-loss` the links lose
 0.3%, which is no failure, yet one lost full-size probe was enough for that hurry. The promise is in milliseconds, so a fast link can keep it
-with a smaller share. Until a loss is known to be heavy, probes now take what one full-size probe in 5 us would. A single lost packet, which most often was only late, buys fewer too.
+with a smaller share. Until a loss is known to be heavy, a busy host now sends one full-size probe in 5 us. A single lost packet, which most often was only late, buys fewer too.
 
 | | seeds over 1.3 | median | the same if only large packets are lost |
 |---|---|---|---|
@@ -51,6 +51,7 @@ with a smaller share. Until a loss is known to be heavy, probes now take what on
 | now | 4 of 60 | 1.24 | 1.21 |
 
 An eighth of the link at every rate did about as well here, but then 6 of 216 drawn worlds, on slow links, found a loss too late.
+Slowing small probes too, or those of idle hosts, starved probations (27 seeds of 64,000) and took 8.6 ms over a loss of 1%.
 
 ## Seeds of the soak
 

@@ -28,6 +28,10 @@ constexpr double kUsualLoss = 0.02;
 // How many losses chance may have spared the small probes on the cable's own loop.
 constexpr int kLossesOfDoubt = 3;
 
+// Until a loss is known to be heavy, full-size probes need only be frequent enough to find a
+// failure within the promised 20 ms. On a fast link that takes a much smaller share.
+constexpr Duration kBetweenUnhurriedProbes = 5us;
+
 // In round trips.
 constexpr int kLongestWatch = 400;
 constexpr int kMemory = 4000;
@@ -161,15 +165,11 @@ bool CableMonitor::expects_loss(Instant now) const {
   });
 }
 
-bool CableMonitor::is_loss_heavy(const Packet& probe, Instant now) const {
-  if (expects_loss(now)) return true;
-  const Size size = probe.length > 0 ? kFull : kSmall;
-  const LossEvidence& cable = detectors_[size].evidence(Loops::kCable);
-  if (size == kSmall) {
-    return small_owed_ > 0 || !is_whole() || (cable.is_troubled() && cable.loss() > kUsualLoss / 2);
-  }
-  return (meter_ && meter_->may_be_too_slow()) ||
-         (cable.may_have_failed() && cable.loss() > kUsualLoss);
+int CableMonitor::least_cost_of_full(Instant now) const {
+  const LossEvidence& cable = detectors_[kFull].evidence(Loops::kCable);
+  const bool is_heavy = expects_loss(now) || (meter_ && meter_->may_be_too_slow()) ||
+                        (cable.may_have_failed() && cable.loss() > kUsualLoss);
+  return is_heavy ? 1 : std::max(static_cast<int>(kBetweenUnhurriedProbes / timing_.packet), 1);
 }
 
 // A loss of 2% now and then spares a few hundred probes in a row. So while data and this
@@ -272,9 +272,10 @@ Packet CableMonitor::next_probe(Instant now) {
     return meter_->next_probe(map_.self(), now);
   }
   // Only a full-size probe can clear a link, so those are never left out for long.
-  const int along = rate_of(kFull, now) == ProbeRate::kFast    ? 1
-                    : rate_of(kSmall, now) == ProbeRate::kFast ? kSmallPerFullForBursts
-                                                               : small_per_full();
+  const bool is_full_fast = rate_of(kFull, now) == ProbeRate::kFast;
+  const bool is_small_fast = rate_of(kSmall, now) == ProbeRate::kFast;
+  int along = is_small_fast ? kSmallPerFullForBursts : small_per_full();
+  if (is_full_fast) along = is_small_fast ? least_cost_of_full(now) : 1;
   const bool is_expected = along == 1 && expects_loss(now);
   const bool small_go_first = small_owed_ > 0 && (!is_expected || is_in(LinkPhase::kConfirming));
   const Size size = small_go_first || small_in_a_row_ < along ? kSmall : kFull;

@@ -41,8 +41,8 @@ class CableMonitor {
 
   ProbeRate rate(Instant now) const;
 
-  // Whether data, or probes of this one's size, may be lost far more often than on a gray link.
-  bool is_loss_heavy(const Packet& probe, Instant now) const;
+  // Even at the fast rate, full-size probes need no more than one part in so many of the link.
+  int least_cost_of_full(Instant now) const;
 
   bool is_mid_train() const { return meter_ && meter_->is_mid_train(); }
   Packet next_probe(Instant now);

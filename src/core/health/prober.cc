@@ -12,10 +12,6 @@ constexpr int kIdleCost = 10;     // For routine ones, while the host has no dat
 constexpr int kFastSmallCost = 16;
 constexpr int kRoutineCost = 40;
 
-// Until a loss is known to be heavy, probes need only be frequent enough to find a failure
-// within the promised 20 ms. On a fast link that takes a much smaller share.
-constexpr Duration kBetweenUnhurriedProbes = 5us;
-
 // Of the host's link. A probe that seems to take longer to leave has met a stall.
 constexpr int kMostSlowdown = 16;
 
@@ -168,15 +164,13 @@ std::optional<Packet> Prober::transmit(Instant now) {
 }
 
 int Prober::cost_of(const Packet& probe, const CableMonitor& monitor, Instant now) const {
-  if (last_rate_ == ProbeRate::kRoutine) {
-    return traffic_at_ > now - timing_.probe_return ? kRoutineCost : kIdleCost;
-  }
+  const bool has_traffic = traffic_at_ > now - timing_.probe_return;
+  if (last_rate_ == ProbeRate::kRoutine) return has_traffic ? kRoutineCost : kIdleCost;
   // Probes return on top of data, so they take more only if its senders can soon make room.
   const auto safe = static_cast<int>(kIdleCost * std::min(timing_.sluggishness(), 1.0));
-  const int cost = probe.length > 0 ? std::max(safe, kFastFullCost) : kFastSmallCost;
-  if (monitor.is_loss_heavy(probe, now)) return cost;
-  const auto unhurried = static_cast<int>(kBetweenUnhurriedProbes / timing_.packet);
-  return std::max(cost, std::min(unhurried, kRoutineCost - 1));
+  if (probe.length == 0) return kFastSmallCost;
+  const int spared = has_traffic ? std::min(monitor.least_cost_of_full(now), kRoutineCost - 1) : 0;
+  return std::max({safe, kFastFullCost, spared});
 }
 
 // Small probes cost more for their bytes, so they may save up for a burst of the same length.
