@@ -17,7 +17,7 @@ and commits, why one won, and what we guessed wrong. If you read three, read the
 | [losses-at-the-tail](losses-at-the-tail.md) | A header behind the last packet on each path repairs it in one round trip, and not four. |
 | [one-state-for-each-link](one-state-for-each-link.md) | Failure detection written again round one table of phases: what was deleted, why lossy links were found late, and why one size of probe lost. |
 | [settings-that-ship](settings-that-ship.md) | A real network got the lab's delays, and took 100 ms over a blackhole. Now an operator sets none. |
-| [verdicts-under-adverse-timing](verdicts-under-adverse-timing.md) | Path checks that believed lossy paths, verdicts that waited twice or for ever, probes that cost more than the loss, and six seeds of the soak. |
+| [verdicts-under-adverse-timing](verdicts-under-adverse-timing.md) | Path checks that believed lossy paths, verdicts that waited twice or for ever, probes that cost more than the loss, and seven seeds of the soak. |
 | [streams-and-tickets](streams-and-tickets.md) | No connections and no retransmission timer. One packet is handshake, tail probe and recovery. |
 | [timeouts-without-cause](timeouts-without-cause.md) | Fair turns at the link can starve a group of a window; and two hangs that were the checker's. |
 | [queues-that-creep](queues-that-creep.md) | An excess of 1% is the longest overload of all. Senders pause together, timed by the queue that they share. |

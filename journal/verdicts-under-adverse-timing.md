@@ -43,12 +43,12 @@ The aim of 250 ms is missed, since 34 ms go on giving a probe up and 79 ms on wa
 
 A host that probes in a hurry gives up a quarter of its link, and a collective waits for that host. In `sim-faint-loss` the links lose
 0.3%, which is no failure, yet one lost full-size probe was enough for that hurry. The promise is in milliseconds, so a fast link can keep it
-with a smaller share. Until a loss is known to be heavy, a busy host now sends one full-size probe in 5 us. A single lost packet, which most often was only late, buys fewer too.
+with a smaller share. Until a loss is known to be heavy, a busy host now sends one full-size probe in 5 us. One or two lost packets, which most often were only late, buy fewer too.
 
 | | seeds over 1.3 | median | the same if only large packets are lost |
 |---|---|---|---|
 | before | 11 of 60 | 1.26 | 1.46 |
-| now | 4 of 60 | 1.24 | 1.21 |
+| now | 7 of 60 | 1.25 | 1.21 |
 
 An eighth of the link at every rate did about as well here, but then 6 of 216 drawn worlds, on slow links, found a loss too late.
 Slowing small probes too, or those of idle hosts, starved probations (27 seeds of 64,000) and took 8.6 ms over a loss of 1%.
@@ -61,6 +61,7 @@ Slowing small probes too, or those of idle hosts, starved probations (27 seeds o
 | 54770 | A pause of the prober, under 1 ms but longer than a verdict waits, swallowed late probes on the only sound detour. | Such a pause makes it forget its counts. |
 | 148, with `--disputes` | Every detour was dead or gray, so a sound direction was blamed while the other was on probation. | The probation's own clean loop clears it. |
 | 700082590 | Two hosts' trains waited only for the budget, kept in step, and each saw half the rate. | Each train costs a random extra. |
+| 17166 | Two losses on a gray detour completed the evidence that a flap had left 400 round trips before. | A long clean run halves a detour's count. |
 | 43787 | A timeout said that the host's own cable had failed, but gave the peer as its culprit. | It gives the host. |
 | 37747 | On a cable that carried 14 packets in a timeout, an acknowledgement of new data waited behind loss reports and other data. | It shares data's turns, a reference no longer uses one up, and a host behind a backlog suspects no link. |
 

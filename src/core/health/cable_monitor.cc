@@ -100,9 +100,9 @@ void CableMonitor::receive(const LossReport& report, Instant now) {
     full_owed_ = std::max(full_owed_, kFullWhenGray);
     return;
   }
-  // One packet that seems lost was most often only late, and a lossy link soon takes another.
+  // A packet or two that seem lost were most often only late, and a lossy link soon takes more.
   if (!link.reported.has_several_losses()) {
-    small_owed_ = std::max(small_owed_, kSmallForBlackhole);
+    if (link.reported.count() == 1) small_owed_ = std::max(small_owed_, kSmallForBlackhole);
     full_owed_ = std::max(full_owed_, kFullWhenGray);
     return;
   }

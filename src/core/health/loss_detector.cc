@@ -17,6 +17,9 @@ constexpr int kMostExcess = 24;
 
 constexpr int kLossesInABurst = 3;
 
+// A loss of 2% all but never spares so many probes in a row.
+constexpr int kCleanRun = 400;
+
 }  // namespace
 
 LossDetector::LossDetector(const Loops& loops, int length, uint64_t id)
@@ -77,6 +80,10 @@ void LossDetector::count(const Probe& probe, Instant now) {
   }
   if (probe.has_returned) {
     loop.returned_sent_at = probe.sent_at;
+    // Detours cross other links, whose rare losses must not complete what an old fault began.
+    if (probe.loop != Loops::kCable && loop.evidence.returned_in_a_row() % kCleanRun == 0) {
+      loop.excess /= 2;
+    }
     return;
   }
   if (probe.loop == Loops::kControl) {

@@ -21,7 +21,7 @@ class ReportedLoss {
              report.losses * ratio(timing.packet, window);
     heavy_since_ = share_ >= kHeavy ? std::min(heavy_since_, now) : kNever;
     if (report.is_explained) return;
-    has_several_losses_ = count_ > 0 || report.losses > 1;
+    losses_ = std::min(losses_ + report.losses, kSeveral);
     count_ = std::min(count_ + 1, kMostCounted);
     if (report.far_leaf.is_leaf()) far_leaves_.insert(report.far_leaf);
   }
@@ -35,11 +35,12 @@ class ReportedLoss {
 
   // These leave out the reports that a gray link elsewhere may explain.
   int count() const { return count_; }
-  bool has_several_losses() const { return has_several_losses_; }
+  bool has_several_losses() const { return losses_ == kSeveral; }
   int far_leaves() const { return static_cast<int>(far_leaves_.size()); }
 
  private:
   static constexpr double kHeavy = 0.007;
+  static constexpr int kSeveral = 3;
   static constexpr int kMostCounted = 32;
 
   // Long enough for several rounds of reports, and for 0.3% not to pass for heavy by chance.
@@ -51,7 +52,7 @@ class ReportedLoss {
   Instant reported_at_;
   Instant heavy_since_ = kNever;
   int count_ = 0;
-  bool has_several_losses_ = false;
+  int losses_ = 0;
   std::set<NodeId> far_leaves_;
 };
 
