@@ -43,7 +43,7 @@ The aim of 250 ms is missed, since 34 ms go on giving a probe up and 79 ms on wa
 
 A host that probes in a hurry gives up a quarter of its link, and a collective waits for that host. In `sim-faint-loss` the links lose
 0.3%, which is no failure, yet one lost full-size probe was enough for that hurry. The promise is in milliseconds, so a fast link can keep it
-with a smaller share. Until a loss is known to be heavy, a busy host now sends one full-size probe in 5 us. One or two lost packets, which most often were only late, buy fewer too.
+with a smaller share. Until a loss is known to be heavy, a busy host now sends one full-size probe in 5 us. One or two lost packets, which most often were only late, buy only a routine check.
 
 | | seeds over 1.3 | median | the same if only large packets are lost |
 |---|---|---|---|

@@ -101,11 +101,7 @@ void CableMonitor::receive(const LossReport& report, Instant now) {
     return;
   }
   // A packet or two that seem lost were most often only late, and a lossy link soon takes more.
-  if (!link.reported.has_several_losses()) {
-    if (link.reported.count() == 1) small_owed_ = std::max(small_owed_, kSmallForBlackhole);
-    full_owed_ = std::max(full_owed_, kFullWhenGray);
-    return;
-  }
+  if (!link.reported.has_several_losses()) return check(now);
   if (!had_several) small_owed_ = kSmallForLoss;
   full_owed_ = std::max(full_owed_, kFullPerReport * link.reported.count());
 }
