@@ -48,7 +48,7 @@ with a smaller share. Until a loss is known to be heavy, a busy host now sends o
 | | seeds over 1.3 | median | the same if only large packets are lost |
 |---|---|---|---|
 | before | 11 of 60 | 1.26 | 1.46 |
-| now | 7 of 60 | 1.25 | 1.21 |
+| now | 3 of 60 | 1.24 | 1.21 |
 
 An eighth of the link at every rate did about as well here, but then 6 of 216 drawn worlds, on slow links, found a loss too late.
 Slowing small probes too, or those of idle hosts, starved probations (27 seeds of 64,000) and took 8.6 ms over a loss of 1%.
