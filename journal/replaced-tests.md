@@ -152,3 +152,9 @@ A second reader, who had written none of the changes in the last two tables, the
 | a run that loses a machine | As strict. That a run outlives its spines' machine is the new behaviour, and has its own test. Losing hosts must still fail it. |
 | soak: freshness, shared names; planted bug `unchecked-notices` | Stricter. *Healing*, which that bug used to trip, still has two planted bugs of its own. |
 | `SlowCable.ThatIsTheSlowestJoinsThoseFoundBeforeIt` | **Less strict than its draft, and no arithmetic excuses that.** It replaced no test, and checks the plan alone. So 1.78 is an open miss of the system, stated in [the limits](../docs/slow-cables.md#limits), and no test bounds that step's time. |
+
+## Awaiting a second reader
+
+| test or checker | change |
+|---|---|
+| audit: the mutation `round_otherwise` | It gives the last inexact sum other bits. If that is the job's only one, no promise is broken, and the checker was rightly silent, which failed `test_audit.py` on a busy machine. Such a history now counts as untried, which the `audit` tier does not accept. No checker changed. |

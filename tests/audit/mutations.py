@@ -95,6 +95,8 @@ def round_otherwise(role):
         sums = history.all("return", role=role, status=OK)
         last = [first(reversed(sums))[name] for name in PLACE]
         changed = {id(each) for each in sums if [each[name] for name in PLACE] == last}
+        # A short run may hold only this sum, and then there are no earlier bits to differ from.
+        first(each for each in sums if each["job"] == sums[-1]["job"] and id(each) not in changed)
         return [each | {"output": "4:0"} if id(each) in changed else each
                 for each in history.events if each["event"] != "verdict"]
     return mutate
