@@ -261,8 +261,9 @@ class Studies:
             yield self._file(f"wider/sim-permutation-{name}", policy=policy, seed=seed)
 
     def judged(self):
+        """On seeds that nothing was debugged on."""
         for path, seed in product(sorted(ROOT.glob("scenarios/sim-*.toml")), self._seeds):
-            yield self._file(path.stem, seed=seed, is_judged=True)
+            yield self._file(path.stem, seed=810 + seed, is_judged=True)
         for policy in ("rotate", GENTLE):
             yield self._file("sim-full-size", policy=policy, is_judged=True)
 
