@@ -21,8 +21,9 @@ class Paths : public testing::Test {
     policy_ = make_policy({settings_, timing_, 0, random_});
     group_.emplace(settings_, timing_, policy_->chooser_for(1), 0);
     std::vector<Path> paths;
-    for (PathId id = 0; id < 8; ++id)
+    for (PathId id = 0; id < 8; ++id) {
       paths.push_back({id, {NodeId::leaf(0), NodeId::spine(id), NodeId::leaf(1)}});
+    }
     group_->set_paths(paths);
     group_->review(links_, {});
   }
