@@ -220,10 +220,17 @@ Status PartialFile::fill(Instant now) {
   return note_progress(is_whole, now);
 }
 
-// Writes to a file that has lost its name go on succeeding, but no restart would find them.
+// Writes to a file that has lost its name go on succeeding, but no restart would find them. The
+// sync of the journal that follows also saves the note of a whole file's turn.
 Status PartialFile::note_progress(bool is_whole, Instant now) {
-  const auto test = [key = key_, file = file_](Directory& directory) {
-    return is_still_partial(directory, key, *file);
+  const auto test = [key = key_, file = file_, is_whole, checked = checked_, journal = journal_,
+                     incarnation = context_.cookie](Directory& directory) -> Result<bool> {
+    Result<bool> is_apart = is_still_partial(directory, key, *file);
+    if (!is_apart || !*is_apart || !is_whole) return is_apart;
+    const Status noted =
+        announce_turn(directory, checked, journal.manifest().name(), journal.turn(), incarnation);
+    if (!noted) return noted.error();
+    return true;
   };
   return take_step(now, test, [this, is_whole](bool is_apart, Instant then) -> Status {
     if (!is_apart) return ++losses_ <= kMostLosses ? start_over(then) : lost_too_often();

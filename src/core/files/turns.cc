@@ -66,6 +66,19 @@ Result<bool> may_take_name(Directory& directory, const std::string& name, const 
   return allows(directory, name, *present, turn, incarnation);
 }
 
+Status announce_turn(Directory& directory, const FileFacts& checked, const std::string& name,
+                     const files::Turn& turn, uint64_t incarnation) {
+  const Result<uint64_t> present = fingerprint_under(directory, name);
+  if (!present) return present.error();
+  const Result<bool> is_allowed = allows(directory, name, *present, turn, incarnation);
+  if (!is_allowed) return is_allowed.error();
+  const Result<std::optional<TurnNote>> last = read_note(directory, hash_of_name(name));
+  if (!last) return last.error();
+  if (!*is_allowed || (*last && !is_no_earlier(turn, **last, incarnation))) return {};
+  return write_note(directory, hash_of_name(name),
+                    {turn.incarnation(), turn.serial(), fingerprint_of(checked), *present});
+}
+
 Result<PlaceResult> place_file(Directory& directory, const std::string& from,
                                const FileFacts& checked, const std::string& name,
                                const files::Turn& turn, uint64_t incarnation) {

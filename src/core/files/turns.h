@@ -24,6 +24,11 @@ files::Turn issue_turn(Directory& directory, const std::string& name, uint64_t i
 Result<bool> may_take_name(Directory& directory, const std::string& name, const files::Turn& turn,
                            uint64_t incarnation);
 
+// Notes that `turn` is about to take the name, if it may. The note must be synced before the
+// rename: a power cut could otherwise keep the rename and lose the note.
+Status announce_turn(Directory& directory, const FileFacts& checked, const std::string& name,
+                     const files::Turn& turn, uint64_t incarnation);
+
 enum class PlaceResult {
   kPlaced,      // The checked file has the name. That is not synced yet.
   kSuperseded,  // Nothing was renamed: the name belongs to a later file.

@@ -111,6 +111,30 @@ TEST_F(FileOrder, ItHoldsAfterTheLaterFileIsConsumedHoweverOftenTheReceiverResta
   }
 }
 
+// Each cut keeps or loses every unsynced change by chance, so some keep nothing but the rename.
+TEST_F(FileOrder, ItHoldsIfThePowerFailsAsTheLaterFileIsRenamed) {
+  int renames_kept = 0;
+  for (int cut = 0; cut < 32; ++cut) {
+    request_.id += 2;
+    begin(10 * kMegabyte);
+    run_for(1ms);
+    const MemoryDisk::Snapshot old = lose_the_sender();
+    ASSERT_TRUE(sender().send(another(request_.id + 1, kMegabyte), now_));
+    run_until([&] { return has_appeared(); });
+    cut_power(kReceiver);
+    lose_the_sender();
+    const bool was_kept = has_appeared();
+    if (was_kept) disk(kReceiver).remove_from_outside(kReceivedName);
+    start(kReceiver);
+    if (!was_kept) continue;
+    ++renames_kept;
+    bring_back(kSender, old);
+    EXPECT_FALSE(finish().status) << "cut " << cut;
+    ASSERT_FALSE(has_appeared()) << "cut " << cut;
+  }
+  EXPECT_GT(renames_kept, 4);
+}
+
 TEST_F(FileOrder, ALaterSendOutlivesRestartsThoughAnEarlierFileWasConsumed) {
   for (const Duration age : {0h, 25h}) {
     request_.id += 2;

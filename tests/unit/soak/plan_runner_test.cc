@@ -106,6 +106,13 @@ TEST(Soak, KeepsEveryPromiseOnSeedsThatOnceTimedOutWithoutCause) {
   }
 }
 
+TEST(Soak, KeepsTheNoteOfANameThroughAPowerCutThatKeepsTheRename) {
+  for (const uint64_t seed : {900273910, 900860874}) {
+    const std::optional<Violation> violation = run_plan(draw_plan(seed)).violation;
+    EXPECT_FALSE(violation) << "weft soak --replay " << seed << ": " << violation->what;
+  }
+}
+
 TEST(Soak, KeepsTheNoteOfANameThatWasWrittenAgainWhileItWasBeingArchived) {
   const std::optional<Violation> violation = run_plan(draw_plan(700006672)).violation;
   EXPECT_FALSE(violation) << violation->what;
