@@ -14,7 +14,13 @@ namespace weft::clients {
 void Slot::clear() {
   plans = 0;
   incarnation = 0;
+  receiver_key_ = 0;
   state_ = kPending;
+}
+
+std::optional<uint64_t> Slot::receiver_key() const {
+  const uint64_t stored = receiver_key_;
+  return stored == 0 ? std::nullopt : std::optional(stored - 1);
 }
 
 bool Slot::claim_success() {

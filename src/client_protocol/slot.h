@@ -3,6 +3,7 @@
 #include <array>
 #include <atomic>
 #include <cstdint>
+#include <optional>
 
 #include "core/base/result.h"
 #include "core/base/time.h"
@@ -61,6 +62,11 @@ class Slot {
   uint64_t file_bytes_saved;
   uint64_t file_bytes_in_all;
 
+  // The HostKey of a file's receiver. The library repeats an order to the next daemon, by when the
+  // number in it may be another host's.
+  std::optional<uint64_t> receiver_key() const;
+  void set_receiver_key(uint64_t key) { receiver_key_ = key + 1; }
+
  private:
   static constexpr uint32_t kPending = 0;
   static constexpr uint32_t kSuccess = 1;
@@ -72,7 +78,9 @@ class Slot {
   bool change(uint32_t from, uint32_t to) { return state_.compare_exchange_strong(from, to); }
 
   std::atomic<uint32_t> state_;    // A futex.
-  std::array<char, 980> message_;  // Only the daemon writes it, since it may do so before it loses.
+  std::array<char, 972> message_;  // Only the daemon writes it, since it may do so before it loses.
+
+  std::atomic<uint64_t> receiver_key_;  // Plus one, so that zero is none.
 };
 
 inline constexpr uint32_t kSlots = 1024;

@@ -4,6 +4,7 @@ import contextlib
 import os
 import shutil
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -159,6 +160,25 @@ def test_a_transfer_does_not_go_to_the_host_that_gets_its_receivers_number(site,
     assert not any(site.state("newcomer").glob("transfers/*/*"))
     site.command(weights, sender="trainer")
     assert (site.consume("newcomer"), site.consume()) == ([], ["weights"])
+
+
+@pytest.mark.parametrize("call", ["send", "cancel"])
+def test_a_call_that_outlives_its_daemon_does_not_go_to_the_host_that_gets_its_number(site, library, weights, call):
+    """The library repeats the call to the next daemon, which has no journal of it and a new cabling."""
+    request = begin_a_long_send(site, library, weights)
+    site.stop_host("store")
+    with ThreadPoolExecutor(1) as pool:
+        client = library.connect(site.socket("trainer"))
+        outcome = pool.submit(request.wait if call == "send" else lambda: client.cancel_file("step9", 0))
+        time.sleep(1)  # For that thread to make its call, which the daemon then takes before this one.
+        failure_of(lambda: client.ask_file("step9", 0, timeout=0.1))
+        site.stop_host("trainer")
+        shutil.rmtree(site.state("trainer"))
+        site.change(newcomer=0, spare=1, store=2)
+        site.change(newcomer=0, spare=1, store=2, trainer=3)
+        assert "no longer belongs" in str(failure_of(outcome.result))
+    assert not any(site.state("newcomer").glob("transfers/*/*"))
+    assert site.consume("newcomer") == []
 
 
 def test_the_librarys_own_messages_have_the_hosts_name(site, library):

@@ -11,6 +11,11 @@ class FileQuery {
  public:
   FileQuery(FileContext& context, const FileRequest& request, Instant now);
 
+  // Returns false unless `request` is for the same receiver.
+  bool join(const FileRequest& request) {
+    return request.receiver == receiver_ && exchange_.join(request);
+  }
+
   void receive(HostId from, const files::Answer& answer, Instant now);
   void advance(Instant now);
   Instant deadline() const { return std::min(exchange_.next_offer(), give_up_at_); }

@@ -2,11 +2,13 @@
 
 #include <cstdint>
 #include <functional>
+#include <optional>
 #include <string>
 
 #include "core/base/disk.h"
 #include "core/base/result.h"
 #include "core/base/time.h"
+#include "core/topology/labels.h"
 #include "core/topology/node_id.h"
 
 namespace weft {
@@ -47,6 +49,11 @@ struct FileRequest {
 
   // The source, as the application has opened it. Then `source` serves only after a restart.
   std::shared_ptr<File> opened;
+
+  // Which host had the number `receiver`, if an earlier daemon has had this very request. The next
+  // one can know it from `note_receiver_key`, which is called before any receiver acts.
+  std::optional<HostKey> receiver_key;
+  std::function<void(HostKey)> note_receiver_key;
 };
 
 enum class FilePhase : uint8_t {

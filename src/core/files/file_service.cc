@@ -85,7 +85,7 @@ Status FileService::send(const FileRequest& request, Instant now) {
     const FileQueryKey key{request.id, request.action};
     std::unique_ptr<FileQuery>& query = queries_[key];
     if (!query) query = std::make_unique<FileQuery>(context_, request, now);
-    if (query->receiver() != request.receiver) return identity_in_use();
+    if (!query->join(request)) return identity_in_use();
     if (advance_query(*query, now)) queries_.erase(key);
   } else {
     std::unique_ptr<OutgoingFile>& file = outgoing_[request.id];

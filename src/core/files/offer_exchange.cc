@@ -58,6 +58,19 @@ OfferExchange::OfferExchange(FileContext& context, TransferId id, UserId user, H
       timeout_(timeout),
       session_(context.random.next()) {}
 
+bool OfferExchange::join(const FileRequest& request) {
+  if (receiver_key_ && request.receiver_key && receiver_key_ != request.receiver_key) return false;
+  if (request.note_receiver_key) awaiting_key_.push_back(request.note_receiver_key);
+  bind(receiver_key_ ? receiver_key_ : request.receiver_key);
+  return true;
+}
+
+void OfferExchange::bind(std::optional<HostKey> key) {
+  if (!key) return;
+  receiver_key_ = key;
+  for (const auto& note : std::exchange(awaiting_key_, {})) note(*key);
+}
+
 void OfferExchange::offer_now(Instant now) {
   gap_ = shortest_offer_gap(context_.settings);
   next_offer_ = now;
@@ -77,7 +90,7 @@ Status OfferExchange::offer(files::Offer content, Instant now) {
   if (transport.is_ready() && !transport.is_member(receiver_) && last_answered_ == 0) {
     return transport.refusal_of(receiver_);
   }
-  if (!receiver_key_) receiver_key_ = transport.key_of(receiver_);
+  if (!receiver_key_) bind(transport.key_of(receiver_));
 
   files::Datagram datagram;
   files::Offer& offer = *datagram.mutable_offer() = std::move(content);
@@ -126,7 +139,7 @@ bool OfferExchange::accept(HostId from, const files::Answer& answer, Instant now
     offer_now(now);
     return false;
   }
-  receiver_key_ = answerer;
+  bind(answerer);
   last_answered_ = serial;
   absence_ = Absence(timeout_);
   if (answer.state() != files::Answer::STALE_COOKIE) return true;

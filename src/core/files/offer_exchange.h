@@ -1,7 +1,9 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <optional>
+#include <vector>
 
 #include "core/files/file_context.h"
 #include "core/files/file_request.h"
@@ -28,6 +30,9 @@ class OfferExchange {
   // `receiver_key`, or else the one that has that number in the path set, or the first to answer.
   OfferExchange(FileContext& context, TransferId id, UserId user, HostId receiver, Duration timeout,
                 std::optional<HostKey> receiver_key = {});
+
+  // Speaks for `request` too, unless that is meant for another host. Returns whether it does.
+  bool join(const FileRequest& request);
 
   void set_timeout(Duration timeout) { timeout_ = timeout; }
 
@@ -60,6 +65,7 @@ class OfferExchange {
   std::optional<HostKey> receiver_key() const { return receiver_key_; }
 
  private:
+  void bind(std::optional<HostKey> key);
   void test_own_link(bool is_unanswered, Instant now);
 
   FileContext& context_;
@@ -67,6 +73,7 @@ class OfferExchange {
   UserId user_;
   HostId receiver_;
   std::optional<HostKey> receiver_key_;
+  std::vector<std::function<void(HostKey)>> awaiting_key_;
   bool has_met_other_host_ = false;
   Duration timeout_;
   uint64_t session_;

@@ -80,7 +80,7 @@ bool OutgoingFile::join(const FileRequest& request, Instant now) {
       request.receiver == journal_.receiver() && request.source == journal_.source() &&
       full_name_of(request.user, request.name) == journal_.manifest().name() &&
       (request.source_version == 0 || request.source_version == journal_.source_version());
-  if (!is_same) return false;
+  if (!is_same || !exchange_.join(request)) return false;
   if (!opened_) opened_ = request.opened;
   journal_.set_timeout_ticks(request.timeout.count());
   exchange_.set_timeout(request.timeout);

@@ -23,6 +23,10 @@ FileRequest request_of(const User& user, const FileOrder& order, std::string_vie
   request.was_given_up = [memory = reply.account().memory, slot = &reply.slot()] {
     return slot->is_concluded();
   };
+  request.receiver_key = reply.slot().receiver_key();
+  request.note_receiver_key = [memory = reply.account().memory, slot = &reply.slot()](HostKey key) {
+    slot->set_receiver_key(key);
+  };
   return request;
 }
 
