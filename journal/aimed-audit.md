@@ -51,3 +51,24 @@ slow cable; see [replaced-tests](replaced-tests.md).
 
 One **wrong guess**: the crash at shutdown first seemed not to be real, since the test passed with `MALLOC_PERTURB_`. The allocator's
 cache for each thread does not spoil what it keeps, and had to be switched off too.
+
+## A second pass, over what was written after the first
+
+Another reader took tickets, hosts' keys, the mends above, slices that resume complete, the places of tenants' files, and acknowledgements' turns on a choked cable.
+
+| defect | how it showed | mend |
+|---|---|---|
+| The library repeats a waiting call to a restarted daemon, and that order has only the receiver's number. If no journal bound it, it went to whichever host had the number by then | A send returned success with its 60 MB saved on the wrong host. A cancellation was confirmed by a host that had never had the file | The daemon notes the receiver's key in the call's slot, where the next daemon finds it. No packet changes; `test_renumbering.py` |
+| The plan forgets a first name with its host | A host that was renamed, removed, and added again under its new name had its retry delivered twice | **Not mended**; [stated](../docs/cabling.md#a-name-is-a-host). The plan would have to keep the names of hosts that have left |
+
+The ideas about tickets were tried with the C API on four real hosts. With a ticket's fingerprint ignored, the second of them got a wrong success within seconds, so tickets were in use.
+
+| idea that was found sound | how it was tried |
+|---|---|
+| A ticket gives a wrong result or a failure when daemons die or freeze and ranks are late | 184,000 small requests of six kinds, up to eight at once, through 285 kills and freezes: with one lane on links that lose, repeat and replay packets, and with three on threads |
+| After a run of equal calls, a rank that calls otherwise, aborts or comes after the timeout is answered by a ticket | 1,274 requests. No call that differed succeeded, and every success had the right bytes |
+| A rank that rejoins is answered for its predecessor, or takes its data | With the daemon restarted or wiped, before and after the peer's call. All were refused |
+| A ticket that makes way takes held data with it | 1,500 groups on two hosts, of which each was late in turn |
+| A rotation of the key spoils held data | Six rotations under 8,000 requests |
+| A lane confirms the last slice of a resumed receive that could still be given up | `resumed_slices_test.cc`, which runs a lane whenever the first lets go of it, and fails without `count_complete_slices` |
+| A ticket serves another tenant or a renumbered host; work waits for a plan for ever; a note or a tenant's place is removed too soon; an acknowledgement leaves before its claim | Reading |

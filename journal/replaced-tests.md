@@ -153,8 +153,15 @@ A second reader, who had written none of the changes in the last two tables, the
 | soak: freshness, shared names; planted bug `unchecked-notices` | Stricter. *Healing*, which that bug used to trip, still has two planted bugs of its own. |
 | `SlowCable.ThatIsTheSlowestJoinsThoseFoundBeforeIt` | **Less strict than its draft, and no arithmetic excuses that.** It replaced no test, and checks the plan alone. So 1.78 is an open miss of the system, stated in [the limits](../docs/slow-cables.md#limits), and no test bounds that step's time. |
 
-## Awaiting a second reader
+## A mutation of the audit
 
 | test or checker | change |
 |---|---|
 | audit: the mutation `round_otherwise` | It gives the last inexact sum other bits. If that is the job's only one, no promise is broken, and the checker was rightly silent, which failed `test_audit.py` on a busy machine. Such a history now counts as untried, which the `audit` tier does not accept. No checker changed. |
+
+Another reader, who had written none of these, then read that row, and the one on slow cables again.
+
+| change | verdict |
+|---|---|
+| the mutation `round_otherwise` | As strict. It is untried only if the job has no other sum, and then the changed history keeps every promise, so the old demand was wrong. A checker that misses it in any other history still fails. Runs with injected faults do not accept "untried". Runs on several machines and `test_audit.py` do, as for every mutation. |
+| `SlowCable.ThatIsTheSlowestJoinsThoseFoundBeforeIt` | The verdict above stands. A limit was dropped after the system had failed it, so the test is **not as strict** as its draft, and the miss is open. |
