@@ -29,3 +29,30 @@ What it got wrong:
 - **`resent_acked_bytes` could not fail for files.** See [measuring-real-runs.md](measuring-real-runs.md).
 - **A busy machine ruins it.** Beside other work, at a load average of 20 and rising, steps of 1.1 s took 5 to 38 s. Every byte was
   still right. Times from a shared machine say nothing about the fabric.
+
+## The first design
+
+The baseline grew into the first design, whose last commit is `fcc8199`. Its switches stamped delays into packets. It took turns with
+`794c509`, whose switches only forward, on one VM ([every run](../docs/data/scenarios.txt); [the main job](../docs/performance.md#against-earlier-versions)).
+
+| | `fcc8199` | `794c509` |
+|---|---|---|
+| run-half-down, p99 slowdown | 1.066, 1.060, 1.063 | 1.126, 1.121, 1.130 |
+| run-half-down, ms from onset to last packet | 0, 2, 0 | 152, 148, 152 |
+| run-timing, p99 slowdown | 1.053, 1.053, 1.054 | 1.085, 1.087, 1.086 |
+| run-timing, ms from onset to last packet | 486, 462, 476 | 124, 105, 148 |
+| run-timing, longest overload in ms | 0.9, 1.8, 0.9 | 1.8, 1.8, 1.8 |
+| run-timing, peak load over 2 ms | 1.29, 1.27, 1.28 | 1.49, 1.39, 1.48 |
+| run-crowd, p99 slowdown | 1.205, 1.205, 1.217 | 1.308 (the VM's first), 1.182, 1.179 |
+| run-crowd, ms from verdict to last packet | 27, 5, 20 | 222, 296, 382 |
+
+Those switches reported a dark link at once. Hosts must now find it for themselves, which the first step of run-half-down pays for.
+
+Figures of earlier code from other VMs, which the present code does not match or has not been measured for:
+
+- At `f6b2f5a`, 64 hosts held 1.3 at 500 Mb/s (1.13 to 1.21), and 16 hosts at 1.5 Gb/s. At `794c509`, 64 hosts at 500 Mb/s take 1.39 to 1.51.
+- Through kernel switches, the striped ring of `./dev peers` took 1.05. It now takes 1.16 to 1.18.
+- Idle, 2,048 daemons used 0.08 cores, and the largest held 13.9 MB (`bench/idle.py`).
+- 2,048 hosts were back in sync 0.4 s after the controller's restart, on under 0.03 cores (`bench/controller.py`).
+
+Between the two, `8cbeff8` took 1.24, 1.33 and 1.40 in run-kernel-four-faults, until hosts sent [packets in runs](cheap-packets.md#runs-on-slow-links).
