@@ -65,7 +65,8 @@ The ideas about tickets were tried with the C API on four real hosts. With a tic
 
 | idea that was found sound | how it was tried |
 |---|---|
-| A ticket gives a wrong result or a failure when daemons die or freeze and ranks are late | 184,000 small requests of six kinds, up to eight at once, through 285 kills and freezes: with one lane on links that lose, repeat and replay packets, and with three on threads |
+| A ticket gives a wrong result or a failure when daemons die or freeze and ranks are late | 218,000 small requests of six kinds, up to eight at once, through 425 kills and freezes: with one lane on links that lose, repeat or reorder packets, and with three on threads |
+| A replay redeems a ticket | In simulated time only: `weft soak --repeats --first 910000000 --seeds 4000` |
 | After a run of equal calls, a rank that calls otherwise, aborts or comes after the timeout is answered by a ticket | 1,274 requests. No call that differed succeeded, and every success had the right bytes |
 | A rank that rejoins is answered for its predecessor, or takes its data | With the daemon restarted or wiped, before and after the peer's call. All were refused |
 | A ticket that makes way takes held data with it | 1,500 groups on two hosts, of which each was late in turn |
