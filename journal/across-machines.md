@@ -1,7 +1,7 @@
 # Across machines: what limits it, and what only real ones showed
 
-The question was whether anything central limits the fabric. The figures are in
-[docs/performance.md](../docs/performance.md#across-machines). All are from VMs of 4 cores.
+The question was whether anything central limits the fabric. The figures are
+[at the end](#the-first-designs-figures). All are of the first design, whose switches stamped delays, on VMs of 4 cores.
 
 ## Growing it so that a change would mean something
 
@@ -68,3 +68,72 @@ A coordinator would have been one more thing to keep alive while machines lose p
 the present five seconds, so clients that crash or freeze meet again at the next. Files are named by their seed, and a source is
 removed only once confirmed, so a new client resumes whatever it finds. A second delivery shows as a new inode under an old name.
 A fault on a machine without hosts excuses no failure at all. The checker is itself tested with forged records.
+
+## The first design's figures
+
+Measured on up to 96 VMs of 4 cores and 16 GB, with authentication on and every byte checked; none was wrong in any run. The
+VMs' network is a tunnel that runs on their own cores, with round trips of about 1 ms and an MTU of 60,000. Their processors
+differ by up to a factor of 2. Every result, with each machine's CPU time and clock offset, is in
+[docs/data/machines](../docs/data/machines); `bench/many_machines.py FILE...` prints these tables from them.
+
+### The whole topology
+
+**2,048 hosts on 96 machines, with four faults: p99 slowdown 1.111, 1.115 and 1.115** (limit 1.3, aim 1.2), and exactly the
+faulty links blamed. Each leaf shares a machine with its 32 hosts and their ranks. The smaller fabrics keep all 32 spines, on a
+third of the machines, and have fewer leaves. Faster links carry a larger tensor, so that the faults fall in the same steps.
+
+| machines | hosts | links | p99 | cores, leaf machine | cores, spine machine | detection to last packet, ms | clock error, ms | wrongly blamed |
+|---|---|---|---|---|---|---|---|---|
+| 12 | 256 | 10 Mb/s | 1.130 | 0.48 (0.73) | 0.14 (0.17) | 5.0 | 0.6 | 0 |
+| 24 | 512 | 10 Mb/s | 1.120 | 0.41 (0.65) | 0.13 (0.18) | 5.4 | 0.8 | 0 |
+| 48 | 1,024 | 10 Mb/s | 1.108 | 0.41 (0.73) | 0.12 (0.19) | 3.9 | 0.7 | 0 |
+| **96** | **2,048** | **10 Mb/s** | **1.111** | 0.46 (0.86) | 0.12 (0.19) | 4.5 | 1.1 | 0 |
+| | | | **1.115** | 0.42 (0.76) | 0.12 (0.16) | 6.2 | 0.8 | 0 |
+| | | | **1.115** † | 0.40 (0.74) | 0.11 (0.18) | 9.6 | 0.8 | 0 |
+| 96 | 2,048 | 20 Mb/s | 1.110 | 0.54 (0.98) | 0.14 (0.24) | 9.0 | 1.4 | 0 |
+| 96 | 2,048 | 30 Mb/s | 1.148 † | 0.64 (1.12) | 0.19 (0.33) | 4.2 | 0.7 | 3 |
+| 96 | 2,048 | 40 Mb/s | 1.250 | 0.80 (1.26) | 0.22 (0.49) | 7.5 | 0.8 | 144 |
+| | | | 1.249 † | 0.78 (1.32) | 0.22 (0.49) | 12.5 | 0.7 | 11 |
+| 96 | 2,048 | 60 Mb/s | 2.267 † | 1.02 (1.54) | 0.31 (0.58) | 23.7 | 0.7 | 2,445 |
+
+Each row is one run, at `721064a` or, with †, at `3c8feab`. Cores are those used by Weft's nodes and ranks on the median machine
+(and the busiest). The tunnel's work comes on top: at 10 Mb/s the median machine of either kind was busy for about 1.05 cores in
+all. The time to the last packet is the worst of the four faults, and can be off by twice the clock error.
+
+- **Neither slowdown nor any machine's CPU grows with the fabric,** from 256 hosts to 2,048.
+- **1.3 holds up to 40 Mb/s,** which is 82 Gb/s from all hosts together. **Blame is exact only up to 20 Mb/s.** Beyond that the
+  VMs held plain UDP echoes for up to 1.5 s, against a `stall_allowance` of 0.1 s, and at 60 Mb/s lost 0.6% of them.
+  The evidence is above.
+- **The 5 ms are not held here.** One packet takes 3.4 ms at 10 Mb/s, and a busy node wakes every 3 or 4 ms. Silent faults took
+  2.1 to 5.0 s to find at that rate.
+
+### The 5 ms, and an ordinary network
+
+`scenarios/run-timing.toml` has 9 hosts, 3 leaves and 4 spines. The controller dies; then a link goes down, one is blackholed
+and one loses 2%. Each switch has a machine, except in the last row, where two spines share one.
+
+| network | links | runs | p99 | detection to last packet, worst | clock error |
+|---|---|---|---|---|---|
+| MTU 60,000 | 600 Mb/s | 6 | 1.082 to 1.148 | **1.7 ms** | 0.7 ms |
+| MTU 1,500 | 100 Mb/s | 3 | 1.170 to 1.181 | 1.4 ms | 0.6 ms |
+| MTU 1,500, `--no-offload` | 100 Mb/s | 3 | 1.166 to 1.215 | 1.0 ms | 0.4 ms |
+
+So the 5 ms hold with both clocks' errors added: 3.1 ms. Two things did not hold:
+
+- **Overload lasted 5.9 to 8.6 ms** at 600 Mb/s, against the 2 ms promised (three runs at `721064a`, and three at `3c8feab`
+  with `--hop-delay 400us`). The [later work on overload](overload-on-real-processes.md) has not been measured across machines.
+- One run of these twelve, at MTU 1,500, blamed a healthy cable. We did not find out why.
+
+At MTU 1,500 `weft init` found the payload of 1,368 bytes by itself, and the best step was 1.11. In those runs,
+and in the first on 96 machines, the machines started in random order. All ran from the bundle, on machines that lacked three
+of its libraries, and a running switch had mapped no library from outside it.
+
+### Real crashes
+
+[The audit](../tests/audit/README.md#on-several-machines) ran for six minutes on 6 VMs at MTU 1,500 (`55dc018`), with every host sending files
+and all-reduces. It met four power cuts that dropped unsynced writes, two one-way partitions, two pauses, and two machines
+replaced by empty ones, the controller's among them. [Every promise was kept](../docs/data/machines/audit.txt): 746 files
+arrived whole and once, 1,994 sums were right, the 11 files that a power cut found half sent resumed, no call hung, and none
+failed for a fault on a spine's or the controller's machine. Only links of the broken machine were blamed, though
+a one-way partition is blamed on both directions.
+Repeated at `ee75f28`, with three power cuts, two one-way partitions, a pause and a replaced machine, it [kept every promise again](../docs/data/machines/audit-repeated.txt).
