@@ -33,3 +33,8 @@ rule and 1.072 with it, at 3 ms. Independent errors average out. With one draw h
 same fabric takes 1.188 and 1.098.
 
     bench/real_runs.py build/weft scenarios/run-healthy.toml
+
+**What is left.** The first step over links that are dead from the start (`run-half-down`) takes 1.12 to 1.13, and later steps 1.06. The simulator, given the
+same settings, loses the same 110 ms. That is about nine of the round trips that those settings guess, during which half of the paths are still being tried.
+After a spine returned, one step took 1.14 on processes and 1.10 simulated, against 1.07 and 1.04. That is its probation: half a second of a step of 1.1 s, without an eighth
+of the capacity. We shortened neither.
