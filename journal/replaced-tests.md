@@ -165,3 +165,13 @@ Another reader, who had written none of these, then read that row, and the one o
 |---|---|
 | the mutation `round_otherwise` | As strict. It is untried only if the job has no other sum, and then the changed history keeps every promise, so the old demand was wrong. A checker that misses it in any other history still fails. Runs with injected faults do not accept "untried". Runs on several machines and `test_audit.py` do, as for every mutation. |
 | `SlowCable.ThatIsTheSlowestJoinsThoseFoundBeforeIt` | The verdict above stands. A limit was dropped after the system had failed it, so the test is **not as strict** as its draft, and the miss is open. |
+
+A last reader, who had written none of them, read the remaining changes.
+
+| change | verdict |
+|---|---|
+| `test_a_run_fails_when_a_machine_with_hosts_is_lost` | As strict for machines with hosts. Losing any other has its own test. |
+| the audit's bits of `auto-fixed`; the soak's excuse for a link that a cabling lacked | Stricter, though that excuse outlasts the cable's return. |
+| the audit's resumption, lane by lane | As strict. |
+| `Health.OneSurvivingPathEachWay` | The same test, on eleven more seeds. |
+| Gloo in NCCL's place in one example | Weaker: `cuda:nccl` itself is never run, as the documents say. |

@@ -67,13 +67,14 @@ restart, if an earlier life had delivered to that name.
 A turn now records which note it saw. If that is still the note, nothing has taken the name since, and the turn
 is the later. This needs no counter, so an old disk cannot fool it.
 
-The same wrong answer had four more ways in, all through a lost note:
+The same wrong answer had five more ways in, all through a lost note:
 
 | the note | the mend |
 |---|---|
 | could not be written, or read | That is now an error, and nothing is renamed. |
 | was torn by a power cut, as the next was written over it | The file is a ring of 16 entries, and the latest whole one counts. |
-| was lost in a power cut that kept the rename (2 soak seeds in 600,000) | It is first written before the journal says "checked", so that sync saves it. The price: while a later send is being sealed, an earlier one may be refused. |
+| was lost in a power cut that kept the rename (2 soak seeds in 600,000) | It is first written before the journal says "checked", so that sync saves it. The price: while a later send is being sealed, an earlier one may be refused, even if the later is then cancelled. |
+| was written over by an earlier send that replaced an old file meanwhile, and then lost in that way (3 of 95 aimed cuts) | An earlier send keeps the later note, and adds its own file as one that may be replaced. |
 | was collected after a day | It moves to the archive. Letting turns expire instead would fail long transfers, and depend on a clock. |
 
 ## "Aborted" needs the receiver's word

@@ -29,6 +29,12 @@ bool is_no_earlier(const files::Turn& turn, const TurnNote& note, uint64_t incar
   return turn.incarnation() == incarnation || turn.follows() == note.turn_hash();
 }
 
+// Not the opposite, since turns of two past incarnations may be neither.
+bool is_earlier(const files::Turn& turn, const TurnNote& note, uint64_t incarnation) {
+  if (note.incarnation == turn.incarnation()) return turn.serial() < note.serial;
+  return note.incarnation == incarnation;
+}
+
 Result<bool> allows(Directory& directory, const std::string& name, uint64_t present,
                     const files::Turn& turn, uint64_t incarnation) {
   if (present != kNoFile && present == turn.found()) return true;
@@ -87,7 +93,14 @@ Result<PlaceResult> place_file(Directory& directory, const std::string& from,
   const Result<bool> is_allowed = allows(directory, name, *present, turn, incarnation);
   if (!is_allowed) return is_allowed.error();
   if (!*is_allowed) return PlaceResult::kSuperseded;
-  const TurnNote note{turn.incarnation(), turn.serial(), fingerprint_of(checked), *present};
+  const Result<std::optional<TurnNote>> last = read_note(directory, hash_of_name(name));
+  if (!last) return last.error();
+  TurnNote note{turn.incarnation(), turn.serial(), fingerprint_of(checked), *present};
+  // A later turn may have announced itself. Its note must stand, and let it replace this file.
+  if (*last && is_earlier(turn, **last, incarnation)) {
+    note = **last;
+    note.replaced = fingerprint_of(checked);
+  }
   if (Status noted = write_note(directory, hash_of_name(name), note); !noted) return noted.error();
 
   const Result<std::optional<FileFacts>> facts = directory.look_up(from);

@@ -135,6 +135,36 @@ TEST_F(FileOrder, ItHoldsIfThePowerFailsAsTheLaterFileIsRenamed) {
   EXPECT_GT(renames_kept, 4);
 }
 
+// The first of three replaces an old file just after the last has announced its turn.
+TEST_F(FileOrder, ItHoldsIfThePowerFailsAmongThreeSendsThatOverlap) {
+  const auto size_under_name = [&] {
+    return has_appeared() ? disk(kReceiver).find(kReceivedName)->size() : 0;
+  };
+  int renames_kept = 0;
+  TransferId id = 100;
+  for (Duration lead = 300us; lead <= 800us; lead += 100us) {
+    for (uint64_t last_size = 256 << 10; last_size < 5 * kMegabyte; last_size += 128 << 10) {
+      for (const HostId each : {kSender, kReceiver}) bring_back(each, {});
+      ASSERT_TRUE(send(another(++id, 1000)).status);
+      ASSERT_TRUE(sender().send(another(++id, 10 * kMegabyte + 1), now_));
+      run_for(1ms);
+      ASSERT_TRUE(sender().send(another(++id, 30 * kMegabyte + 2), now_));
+      run_for(lead);
+      ASSERT_TRUE(sender().send(another(++id, last_size), now_));
+      run_until([&] { return size_under_name() == last_size; });
+      kill(kSender);
+      cut_power(kReceiver);
+      if (size_under_name() != last_size) continue;
+      ++renames_kept;
+      disk(kReceiver).remove_from_outside(kReceivedName);
+      for (const HostId each : {kReceiver, kSender}) start(each);
+      run_for(30ms);
+      ASSERT_FALSE(has_appeared()) << "after a last file of " << last_size << " bytes";
+    }
+  }
+  EXPECT_GT(renames_kept, 50);
+}
+
 TEST_F(FileOrder, ALaterSendOutlivesRestartsThoughAnEarlierFileWasConsumed) {
   for (const Duration age : {0h, 25h}) {
     request_.id += 2;
