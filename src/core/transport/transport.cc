@@ -18,13 +18,6 @@ void date_query(Packet& packet, Instant now) {
   packet.payload = query->to_packet().payload;
 }
 
-// For the same call, as far as the open says. Any other is left to be found a mismatch.
-bool is_of_another_plan(const Open& open, const Request& request) {
-  if (!request.relief || open.relief == *request.relief) return false;
-  return open.description == request.description ||
-         (open.description.empty() && open.relief.empty());
-}
-
 }  // namespace
 
 Transport::Transport(const Settings& settings, Timing& timing, HostId self, uint64_t seed,
@@ -107,13 +100,6 @@ void Transport::start(Operation& operation, Instant now) {
   for (const Packet& packet : early_opens_.take(id)) receive_open(packet, now);
 }
 
-void Transport::review_plans(Instant now) {
-  for (auto next = operations_.begin(); next != operations_.end();) {
-    Operation& operation = *next++->second;
-    if (const auto better = operation.find_better_plan(now)) supersede(operation, *better);
-  }
-}
-
 Error Transport::refusal_of(HostId stranger) const {
   return {ErrorCode::kRefused,
           fmt::format("{} does not know {}: start that host, and the controller if it is "
@@ -144,24 +130,6 @@ void Transport::follow_up(Operation& operation, Instant now) {
   if (!request.is_file()) success_log_.append(id, request.own_incarnation());
   completions_.push({.id = id, .advanced_at = advanced_at});
   remove(operation);
-}
-
-// A starved operation sends a packet out of turn, and beyond its share of the receiver's link. Only
-// the first of a queue does: its progress counts for those behind it, and a thousand of them would
-// otherwise take the link whatever their weight.
-void Transport::feed_if_starved(Operation& operation) {
-  if (!operation.take_starvation()) return;
-  const OperationId& id = operation.request().id;
-  const auto found = operations_.find(id);
-  if (found != operations_.begin() && are_in_one_queue(std::prev(found)->first, id)) return;
-  operation.skip_waits();
-  turns_.put_first(operation, operation.request());
-}
-
-void Transport::feed_if_asked_after(Operation& operation, Instant now) {
-  operation.note_query(now);
-  feed_if_starved(operation);
-  for_each_side_slice(operation, now, &Transport::feed_if_asked_after);
 }
 
 void Transport::remove(const Operation& operation) {
@@ -288,77 +256,6 @@ void Transport::receive(const Packet& packet, Instant now, Instant arrived_at) {
   ++context_.counters.rejected_packets;
 }
 
-void Transport::receive_warning(const StallWarning& warning, HostId witness, Instant now) {
-  for (Operation* operation : operations_of(warning.group)) {
-    operation->warnings().hear({witness, warning.culprit, warning.symptom, now});
-  }
-}
-
-void Transport::warn(const Request& request, const Warning& warning) {
-  for (Operation* operation : operations_of(request.id.group)) operation->warnings().say(warning);
-  const Packet packet =
-      StallWarning{request.id.group, warning.culprit, warning.symptom}.to_packet();
-  for (HostId host : request.hosts) send(packet, host, OperationId{request.id.group});
-}
-
-// The asker may have missed the warnings, or take this host for the culprit because its ranks wait
-// in another of the group's queues.
-void Transport::explain_stall(GroupId group, HostId asker, Instant now) {
-  for (const Operation* operation : operations_of(group)) {
-    const std::optional<Warning> cause = operation->find_hold_up(now);
-    if (!cause || cause->culprit == asker) continue;
-    send(StallWarning{group, cause->culprit, cause->symptom}.to_packet(), asker,
-         OperationId{group});
-    return;
-  }
-}
-
-// Of the operations up to the one asked about, that which advanced last answers. With none, this
-// host's ranks are late, and that is what a timeout is for.
-void Transport::receive_query(const ProgressQuery& query, HostId asker, Instant now) {
-  const OperationId asked{query.group, query.sequence};
-  if (outcomes_.succeeded_for(asked)) {
-    send(ProgressReport{asked.group, asked.sequence, {}, /*has_succeeded=*/true, query.sent_at}
-             .to_packet(),
-         asker, asked);
-    return;
-  }
-  if (const Error* failure = outcomes_.failure_of(asked.group)) {
-    send(Abort{asked.group, *failure}.to_packet(), asker, OperationId{asked.group});
-    return;
-  }
-  explain_stall(asked.group, asker, now);
-  const auto first =
-      operations_.lower_bound({asked.group, queue_of(asked.sequence) << kSendNumberBits});
-  if (first == operations_.end() || first->first > asked) return;
-  if (first->first == asked) feed_if_asked_after(*first->second, now);
-
-  Operation* latest = first->second.get();
-  for (auto next = first; next != operations_.end() && next->first <= asked; ++next) {
-    next->second->follow_slices(now);
-    if (next->second->progress().anywhere() > latest->progress().anywhere()) {
-      latest = next->second.get();
-    }
-  }
-  latest->progress().add_asker(asker, query, now);
-  latest->report_progress(now);
-}
-
-void Transport::receive_report(const ProgressReport& report, HostId peer, Instant now) {
-  const auto found = operations_.find({report.group, report.sequence});
-  if (found == operations_.end()) return;
-  Operation& operation = *found->second;
-  operation.note_answer_from(peer, std::min(report.asked_at, now));
-  if (!report.has_succeeded) {
-    operation.progress().hear(std::min(report.advanced_at, now));
-    operation.report_progress(now);
-  } else if (operation.awaits_bytes_from(peer)) {
-    // Its success says that all it sent was saved. So that went to other ranks, or another call.
-    const Request& request = operation.request();
-    abort(report.group, request.hosts, finished_without(peer, context_.self, request), now);
-  }
-}
-
 void Transport::receive_data(const Packet& packet, Instant now) {
   const StreamTable::Holder* holder = streams_.find(packet.stream_id);
   if (holder == nullptr) {
@@ -397,79 +294,6 @@ void Transport::receive_ack(const Packet& packet, Instant now) {
     return abort(operation.request().id.group, operation.request().hosts, agreed.error(), now);
   }
   follow_up(operation, now);
-}
-
-void Transport::receive_open(const Packet& packet, Instant now) {
-  const std::optional<Open> open = Open::from(packet);
-  if (!open || packet.stream_id == 0) {
-    ++context_.counters.rejected_packets;
-    return;
-  }
-  const OperationId id{open->group, open->sequence};
-  // If its data was lost, the answer must show that as a loss, and not as a restart.
-  if (const Ticket* ticket =
-          context_.tickets_given.find({id, packet.source.index(), open->ordinal});
-      ticket != nullptr && ticket->sender_id == packet.stream_id) {
-    redeem(ticket->name, now);
-  }
-  if (const std::optional<Incarnation> ranks = outcomes_.succeeded_for(id)) {
-    return answer(packet, {.standing = Ack::Standing::kCompleted, .incarnation = *ranks}, now);
-  }
-  if (const Error* failure = outcomes_.failure_of(id.group)) {
-    send(Abort{id.group, *failure}.to_packet(), packet.source.index(), OperationId{id.group});
-    return;
-  }
-  const auto found = operations_.find(id);
-  if (found == operations_.end() || !found->second->has_started()) {
-    early_opens_.keep(id, open->ordinal, packet);
-    // To deny an operation that only waits for a path set or a plan would say that its memory is
-    // lost.
-    if (found != operations_.end() || superseded_.contains(id)) return;
-    answer(packet, {.standing = Ack::Standing::kNotSubmitted, .serial = open->serial}, now);
-    return;
-  }
-  const Request& request = found->second->request();
-  if (is_of_another_plan(*open, request)) return settle_dispute(request, *open, packet, now);
-  if (const Status agreed = found->second->receive_open(*open, packet, now); !agreed) {
-    abort(id.group, request.hosts, agreed.error(), now);
-  }
-}
-
-// The greater plan wins. A sender of the lesser is put off, until this host's own opens, or those
-// of hosts that follow it, bring it round. So is one that its sponsor may yet refuse.
-void Transport::settle_dispute(const Request& request, const Open& open, const Packet& packet,
-                               Instant now) {
-  const HostId sender = packet.source.index();
-  // The first lane settles it for all, and the open is answered then.
-  if (request.is_on_side_lane && open.relief > *request.relief) {
-    early_opens_.keep(request.id, open.ordinal, packet);
-  }
-  if (request.is_on_side_lane || open.relief < *request.relief ||
-      std::ranges::count(request.hosts, sender) == 0 ||
-      (!open.is_sponsored && request.sponsor_of(sender) != context_.self)) {
-    return answer(packet, {.standing = Ack::Standing::kDisputed, .serial = open.serial}, now);
-  }
-  if (!request.participants->recognize(sender, open.incarnation)) {
-    return abort(request.id.group, request.hosts, rejoined_with_old_id(sender), now);
-  }
-  early_opens_.keep(request.id, open.ordinal, packet);
-  supersede(*operations_.at(request.id), open.relief);
-}
-
-void Transport::supersede(Operation& operation, const Relief& greater) {
-  const OperationId id = operation.request().id;
-  superseded_.insert_or_assign(id, operation.progress());
-  completions_.push({id, Error{ErrorCode::kAborted, "its plan has been superseded"}, greater});
-  remove(operation);
-}
-
-void Transport::answer(const Packet& open_packet, const Ack& ack, Instant now) {
-  Packet packet = ack.to_packet();
-  packet.stream_id = open_packet.stream_id;
-  const HostId peer = open_packet.source.index();
-  const PathId path = send(std::move(packet), peer, OperationId());  // Its stream id says enough.
-  // No receiver is here to notice that its answers are being lost.
-  if (open_packet.attempt > 1) context_.steering.report_doubt(peer, path, now);
 }
 
 // A packet for which there is no path, or none yet, is dropped here as a router would drop it.

@@ -1,0 +1,100 @@
+// How the transport answers an open, whatever has become of its operation here, and how it changes
+// plans when a peer's open, or the state of a cable, calls for another.
+
+#include <algorithm>
+
+#include "core/transport/transport.h"
+
+namespace weft {
+namespace {
+
+// For the same call, as far as the open says. Any other is left to be found a mismatch.
+bool is_of_another_plan(const Open& open, const Request& request) {
+  if (!request.relief || open.relief == *request.relief) return false;
+  return open.description == request.description ||
+         (open.description.empty() && open.relief.empty());
+}
+
+}  // namespace
+
+void Transport::receive_open(const Packet& packet, Instant now) {
+  const std::optional<Open> open = Open::from(packet);
+  if (!open || packet.stream_id == 0) {
+    ++context_.counters.rejected_packets;
+    return;
+  }
+  const OperationId id{open->group, open->sequence};
+  // If its data was lost, the answer must show that as a loss, and not as a restart.
+  if (const Ticket* ticket =
+          context_.tickets_given.find({id, packet.source.index(), open->ordinal});
+      ticket != nullptr && ticket->sender_id == packet.stream_id) {
+    redeem(ticket->name, now);
+  }
+  if (const std::optional<Incarnation> ranks = outcomes_.succeeded_for(id)) {
+    return answer(packet, {.standing = Ack::Standing::kCompleted, .incarnation = *ranks}, now);
+  }
+  if (const Error* failure = outcomes_.failure_of(id.group)) {
+    send(Abort{id.group, *failure}.to_packet(), packet.source.index(), OperationId{id.group});
+    return;
+  }
+  const auto found = operations_.find(id);
+  if (found == operations_.end() || !found->second->has_started()) {
+    early_opens_.keep(id, open->ordinal, packet);
+    // To deny an operation that only waits for a path set or a plan would say that its memory is
+    // lost.
+    if (found != operations_.end() || superseded_.contains(id)) return;
+    answer(packet, {.standing = Ack::Standing::kNotSubmitted, .serial = open->serial}, now);
+    return;
+  }
+  const Request& request = found->second->request();
+  if (is_of_another_plan(*open, request)) return settle_dispute(request, *open, packet, now);
+  if (const Status agreed = found->second->receive_open(*open, packet, now); !agreed) {
+    abort(id.group, request.hosts, agreed.error(), now);
+  }
+}
+
+void Transport::answer(const Packet& open_packet, const Ack& ack, Instant now) {
+  Packet packet = ack.to_packet();
+  packet.stream_id = open_packet.stream_id;
+  const HostId peer = open_packet.source.index();
+  const PathId path = send(std::move(packet), peer, OperationId());  // Its stream id says enough.
+  // No receiver is here to notice that its answers are being lost.
+  if (open_packet.attempt > 1) context_.steering.report_doubt(peer, path, now);
+}
+
+// The greater plan wins. A sender of the lesser is put off, until this host's own opens, or those
+// of hosts that follow it, bring it round. So is one that its sponsor may yet refuse.
+void Transport::settle_dispute(const Request& request, const Open& open, const Packet& packet,
+                               Instant now) {
+  const HostId sender = packet.source.index();
+  // The first lane settles it for all, and the open is answered then.
+  if (request.is_on_side_lane && open.relief > *request.relief) {
+    early_opens_.keep(request.id, open.ordinal, packet);
+  }
+  if (request.is_on_side_lane || open.relief < *request.relief ||
+      std::ranges::count(request.hosts, sender) == 0 ||
+      (!open.is_sponsored && request.sponsor_of(sender) != context_.self)) {
+    return answer(packet, {.standing = Ack::Standing::kDisputed, .serial = open.serial}, now);
+  }
+  if (!request.participants->recognize(sender, open.incarnation)) {
+    return abort(request.id.group, request.hosts, rejoined_with_old_id(sender), now);
+  }
+  early_opens_.keep(request.id, open.ordinal, packet);
+  supersede(*operations_.at(request.id), open.relief);
+}
+
+void Transport::review_plans(Instant now) {
+  for (auto next = operations_.begin(); next != operations_.end();) {
+    Operation& operation = *next++->second;
+    if (const auto better = operation.find_better_plan(now)) supersede(operation, *better);
+  }
+}
+
+void Transport::supersede(Operation& operation, const Relief& greater) {
+  const OperationId id = operation.request().id;
+  superseded_.insert_or_assign(id, operation.progress());
+  completions_.push({id, Error{ErrorCode::kAborted, "its plan has been superseded"}, greater});
+  remove(operation);
+}
+
+}  // namespace weft

@@ -1,0 +1,99 @@
+// What the transport does about operations that do not advance: it answers progress queries, passes
+// on warnings of who holds a group up, and lets a starved operation send out of turn.
+
+#include <algorithm>
+
+#include "core/transport/transport.h"
+
+namespace weft {
+
+void Transport::receive_warning(const StallWarning& warning, HostId witness, Instant now) {
+  for (Operation* operation : operations_of(warning.group)) {
+    operation->warnings().hear({witness, warning.culprit, warning.symptom, now});
+  }
+}
+
+void Transport::warn(const Request& request, const Warning& warning) {
+  for (Operation* operation : operations_of(request.id.group)) operation->warnings().say(warning);
+  const Packet packet =
+      StallWarning{request.id.group, warning.culprit, warning.symptom}.to_packet();
+  for (HostId host : request.hosts) send(packet, host, OperationId{request.id.group});
+}
+
+// The asker may have missed the warnings, or take this host for the culprit because its ranks wait
+// in another of the group's queues.
+void Transport::explain_stall(GroupId group, HostId asker, Instant now) {
+  for (const Operation* operation : operations_of(group)) {
+    const std::optional<Warning> cause = operation->find_hold_up(now);
+    if (!cause || cause->culprit == asker) continue;
+    send(StallWarning{group, cause->culprit, cause->symptom}.to_packet(), asker,
+         OperationId{group});
+    return;
+  }
+}
+
+// Of the operations up to the one asked about, that which advanced last answers. With none, this
+// host's ranks are late, and that is what a timeout is for.
+void Transport::receive_query(const ProgressQuery& query, HostId asker, Instant now) {
+  const OperationId asked{query.group, query.sequence};
+  if (outcomes_.succeeded_for(asked)) {
+    send(ProgressReport{asked.group, asked.sequence, {}, /*has_succeeded=*/true, query.sent_at}
+             .to_packet(),
+         asker, asked);
+    return;
+  }
+  if (const Error* failure = outcomes_.failure_of(asked.group)) {
+    send(Abort{asked.group, *failure}.to_packet(), asker, OperationId{asked.group});
+    return;
+  }
+  explain_stall(asked.group, asker, now);
+  const auto first =
+      operations_.lower_bound({asked.group, queue_of(asked.sequence) << kSendNumberBits});
+  if (first == operations_.end() || first->first > asked) return;
+  if (first->first == asked) feed_if_asked_after(*first->second, now);
+
+  Operation* latest = first->second.get();
+  for (auto next = first; next != operations_.end() && next->first <= asked; ++next) {
+    next->second->follow_slices(now);
+    if (next->second->progress().anywhere() > latest->progress().anywhere()) {
+      latest = next->second.get();
+    }
+  }
+  latest->progress().add_asker(asker, query, now);
+  latest->report_progress(now);
+}
+
+void Transport::receive_report(const ProgressReport& report, HostId peer, Instant now) {
+  const auto found = operations_.find({report.group, report.sequence});
+  if (found == operations_.end()) return;
+  Operation& operation = *found->second;
+  operation.note_answer_from(peer, std::min(report.asked_at, now));
+  if (!report.has_succeeded) {
+    operation.progress().hear(std::min(report.advanced_at, now));
+    operation.report_progress(now);
+  } else if (operation.awaits_bytes_from(peer)) {
+    // Its success says that all it sent was saved. So that went to other ranks, or another call.
+    const Request& request = operation.request();
+    abort(report.group, request.hosts, finished_without(peer, context_.self, request), now);
+  }
+}
+
+// A starved operation sends a packet out of turn, and beyond its share of the receiver's link. Only
+// the first of a queue does: its progress counts for those behind it, and a thousand of them would
+// otherwise take the link whatever their weight.
+void Transport::feed_if_starved(Operation& operation) {
+  if (!operation.take_starvation()) return;
+  const OperationId& id = operation.request().id;
+  const auto found = operations_.find(id);
+  if (found != operations_.begin() && are_in_one_queue(std::prev(found)->first, id)) return;
+  operation.skip_waits();
+  turns_.put_first(operation, operation.request());
+}
+
+void Transport::feed_if_asked_after(Operation& operation, Instant now) {
+  operation.note_query(now);
+  feed_if_starved(operation);
+  for_each_side_slice(operation, now, &Transport::feed_if_asked_after);
+}
+
+}  // namespace weft
