@@ -32,12 +32,23 @@ Date date_in(const Packet& packet) {
   return date_from(packet.offset);
 }
 
-// A sender's age stops at 69 s, and then says only that it started at least that long ago.
-bool is_age_exact(const Packet& packet) {
-  return packet.sent_at.bits < UINT32_MAX;
+// An age has 32 bits, which are full after 69 s. So from 64 s on it goes round and round in their
+// last sixteenth. It then says that the sender started at least that long ago, and still tells its
+// runs apart, unless they began a whole number of laps apart to within the rounding.
+constexpr int64_t kLap = int64_t{1} << 28;
+constexpr int64_t kLastLap = 15 * kLap;
+
+uint32_t age_bits(Duration age) {
+  const int64_t units = age / Timestamp::kUnit;
+  return static_cast<uint32_t>(std::min(units, kLastLap + units % kLap));
 }
 
-// The date of its start is what tells one run of a daemon from another.
+bool is_age_exact(const Packet& packet) {
+  return packet.sent_at.bits < kLastLap;
+}
+
+// The date of its start is what tells one run of a daemon from another. If the age is not exact,
+// this is late by a whole number of laps.
 Date sender_started(const Packet& packet) {
   return date_in(packet) - int64_t{packet.sent_at.bits} * kAgeUnit;
 }
@@ -50,6 +61,12 @@ bool sender_started_after(const Packet& packet, Date date) {
   return is_age_exact(packet) && sender_started(packet) - kRounding > date;
 }
 
+// `start` is sender_started() of another packet.
+bool is_of_run(const Packet& packet, Date start) {
+  const auto apart = std::chrono::abs(sender_started(packet) - start);
+  return (apart + kRounding) % (kLap * kAgeUnit) <= 2 * kRounding;
+}
+
 }  // namespace
 
 Freshness::Freshness(const Timing& timing, Calendar calendar, uint64_t seed, Instant now)
@@ -57,8 +74,7 @@ Freshness::Freshness(const Timing& timing, Calendar calendar, uint64_t seed, Ins
 
 void Freshness::stamp(Packet& packet, Instant now) const {
   packet.offset = bits_of(calendar_.date_of(now));
-  packet.sent_at = {
-      static_cast<uint32_t>(std::min<int64_t>((now - started_) / Timestamp::kUnit, UINT32_MAX))};
+  packet.sent_at = {age_bits(now - started_)};
 }
 
 Freshness::Ruling Freshness::receive(const Packet& packet, Instant now) {
@@ -76,8 +92,7 @@ bool Freshness::admit(const Packet& packet, Instant now) {
   // A clock may be set between two runs, so what a response has shown holds for its own run alone.
   if (const auto peer = peers_.find(host); peer != peers_.end() && peer->second.clock) {
     const Clock& clock = *peer->second.clock;
-    return !sender_started_before(packet, clock.its_start) &&
-           !sender_started_after(packet, clock.its_start) && date >= clock.our_start &&
+    return is_of_run(packet, clock.its_start) && date >= clock.our_start &&
            is_recent(date, now, clock.lead);
   }
   if (host >= latest_starts_.size()) latest_starts_.resize(host + 1, Date::min());
@@ -144,7 +159,7 @@ std::vector<Packet> Freshness::receive_response(const Packet& response, Instant 
   const Date::duration greatest_lead = date_in(response) - asked_at;
   Peer& peer = found->second;
   peer.clock = {.lead = greatest_lead - (calendar_.date_of(now) - asked_at) / 2,
-                .its_start = is_age_exact(response) ? sender_started(response) : Date::min(),
+                .its_start = sender_started(response),
                 .our_start = calendar_.date_of(started_) + greatest_lead};
   peer.measured_at = asked_at;
   peer.unanswered_challenges = 0;

@@ -101,6 +101,20 @@ TEST_F(FreshnessTest, AnOldRunIsShutOutEvenIfTheNewOnesClockWasSetBack) {
   }
 }
 
+// The new run's clock is set back, and in time reads what the old run's did.
+TEST_F(FreshnessTest, AnOldRunIsShutOutHoweverLongBothHaveRun) {
+  for (const auto new_age : {10s, 100s}) {
+    start(1, 1h);
+    now_ += 200s;
+    const Packet held_back = from(1);
+    start(1, 1h - new_age);
+    start(0);
+    now_ += new_age - 1ms;
+    EXPECT_FALSE(is_believed(held_back));
+    EXPECT_TRUE(is_believed(from(1)));
+  }
+}
+
 TEST_F(FreshnessTest, ARunStaysTheSameWhenItsAgeStops) {
   for (const Date::duration error : {0h, 1h}) {
     start(0);
