@@ -59,6 +59,7 @@ struct FileRequest {
 enum class FilePhase : uint8_t {
   kUnknown,  // The receiver has no record of the transfer.
   kHashing,
+  kAwaitingTurn,
   kOffering,
   kSending,
   kChecking,
@@ -71,7 +72,7 @@ struct FileProgress {
   uint64_t bytes_saved = 0;  // On the receiver's disk.
   uint64_t bytes_in_all = 0;
   uint32_t setbacks = 0;  // How often the receiver said that it had lost bytes which it once held.
-  uint64_t bytes_delivered = 0;  // The most that have reached the receiver's memory without a gap.
+  uint64_t bytes_delivered = 0;  // To the receiver's memory, without a gap.
 };
 
 // For a transfer, success means that the file is under its name at the receiver: whole, checked and

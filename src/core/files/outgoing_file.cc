@@ -16,6 +16,10 @@ constexpr Rate kSlowestHashing = Rate::from_bits_per_second(80e6);
 // The stream gives up a little before the transfer, because it can name the link that is to blame.
 constexpr double kStreamsShareOfTimeout = 0.9;
 
+// Bytes that the receiver has lost are progress again when they are sent again, but only so often
+// with nothing saved. Otherwise a receiver that dies at every sync would hold its sender for ever.
+constexpr int kMostRedos = 4;
+
 std::string journal_name(TransferId id) {
   return fmt::format("{}/{:016x}", kSendingFolder, id);
 }
@@ -102,7 +106,7 @@ void OutgoingFile::receive(HostId from, const files::Answer& answer, Instant now
   if (answer.state() == files::Answer::BUSY) {
     wait_for_place(answer);
   } else if (answer.state() == files::Answer::TURN) {
-    if (Status taken = take_turn(answer.turn()); !taken) finish(taken, now);
+    if (Status taken = take_turn(answer.turn(), now); !taken) finish(taken, now);
   } else if (answer.state() == files::Answer::RECEIVING) {
     follow(answer, now);
   } else if (answer.state() == files::Answer::SAVED) {
@@ -124,6 +128,7 @@ void OutgoingFile::stream_ended(const Completion& completion, Instant now) {
     exchange_.offer_now(now);
   } else {
     stream_error_ = completion.status.error();
+    stream_failed_at_ = now;
   }
 }
 
@@ -135,6 +140,7 @@ void OutgoingFile::advance(Instant now) {
   // The bytes arrived at some time since the last call, and the earliest keeps the timeout's bound.
   if (std::exchange(has_delivered_more_, false)) {
     last_progress_ = std::max(last_progress_, last_advanced_);
+    stream_error_.reset();
   }
   last_advanced_ = now;
   if (Status stepped = step(now); !stepped) finish(stepped, now);
@@ -187,8 +193,7 @@ Status OutgoingFile::step(Instant now) {
   if (Status written = record_.advance(now); !written) return local_trouble(written.error());
 
   if (progress_.phase == FilePhase::kHashing && journal_.is_hashed() && record_.is_saved()) {
-    progress_.phase = FilePhase::kOffering;
-    last_progress_ = last_answer_ = now;
+    enter(journal_.has_turn() ? FilePhase::kOffering : FilePhase::kAwaitingTurn, now);
   }
   if (now >= give_up_at()) return explain_timeout(now);
   return offer_if_due(now);
@@ -215,7 +220,7 @@ Status OutgoingFile::offer_if_due(Instant now) {
 
 // The turn was issued before this moment. So if an application still waits, the turn comes before
 // that of every send that begins after the application hears of a failure.
-Status OutgoingFile::take_turn(const files::Turn& turn) {
+Status OutgoingFile::take_turn(const files::Turn& turn, Instant now) {
   if (journal_.has_turn()) return {};
   const auto holds = [](const std::function<bool()>& condition) {
     return condition && condition();
@@ -227,7 +232,13 @@ Status OutgoingFile::take_turn(const files::Turn& turn) {
   journal_.set_sender_key(context_.key);
   journal_.set_receiver_key(*exchange_.receiver_key());
   record_.store(journal_.SerializeAsString());
+  if (progress_.phase == FilePhase::kAwaitingTurn) enter(FilePhase::kOffering, now);
   return {};
+}
+
+void OutgoingFile::enter(FilePhase phase, Instant now) {
+  progress_.phase = phase;
+  last_progress_ = last_answer_ = now;
 }
 
 void OutgoingFile::open_source(Instant now) {
@@ -278,6 +289,7 @@ void OutgoingFile::wait_for_place(const files::Answer& answer) {
 void OutgoingFile::follow(const files::Answer& answer, Instant now) {
   work_ahead_.reset();
   if (answer.saved() < progress_.bytes_saved) ++progress_.setbacks;
+  note_lost_bytes(answer);
   if (answer.saved() != progress_.bytes_saved || progress_.phase == FilePhase::kOffering) {
     last_progress_ = now;
     stream_error_.reset();
@@ -300,6 +312,16 @@ void OutgoingFile::follow(const files::Answer& answer, Instant now) {
   if (!buffer_) buffer_.emplace(context_, *source_, timeout());
   stream_.start(answer.group(), progress_.bytes_in_all, scaled(timeout(), kStreamsShareOfTimeout),
                 now, journal_.id());
+}
+
+// A receiver that has restarted, or begun the file afresh, has only what it says is saved.
+void OutgoingFile::note_lost_bytes(const files::Answer& answer) {
+  if (answer.saved() > progress_.bytes_saved) redos_ = 0;
+  const uint64_t filling = answer.cookie() ^ answer.group();
+  if (std::exchange(filling_, filling) == filling) return;
+  if (answer.saved() < progress_.bytes_delivered && ++redos_ <= kMostRedos) {
+    progress_.bytes_delivered = answer.saved();
+  }
 }
 
 Instant OutgoingFile::give_up_at() const {
@@ -333,7 +355,16 @@ Error OutgoingFile::explain_timeout(Instant now) const {
   // The stream cannot see why the receiver grants no more bytes, so the receiver's answers say
   // whether its disk is the cause.
   const bool is_receivers_disk = !is_silent && receiver_waits_for_disk_since_ < now - timeout() / 2;
-  if (stream_error_ && !is_receivers_disk) return *stream_error_;
+  // A stream that failed early in the wait, as when this daemon was paused, does not explain it.
+  if (stream_error_ && stream_failed_at_ >= now - timeout() / 2 && !is_receivers_disk) {
+    if (stream_error_->code != ErrorCode::kPeerLost) return *stream_error_;
+    // That ends a collective, whose memory is gone, but a file can go on.
+    return {ErrorCode::kTimedOut,
+            fmt::format("{} has restarted, and has saved no more of {} for {:g} s; see that it "
+                        "runs and that its disk responds, then try again",
+                        host_name(receiver()), journal_.manifest().name(), to_seconds(timeout())),
+            journal_.receiver()};
+  }
   if (is_silent || exchange_.was_cut_off(now)) return exchange_.silence(now);
   return {ErrorCode::kTimedOut,
           fmt::format("{} answers, but has saved no more of {} for {:g} s; check its disk",

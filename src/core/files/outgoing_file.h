@@ -59,10 +59,12 @@ class OutgoingFile final : private Storage {
   void open_source(Instant now);
   void hash(Instant now);
   void note_digest(Digest digest);
-  Status take_turn(const files::Turn& turn);
+  Status take_turn(const files::Turn& turn, Instant now);
+  void enter(FilePhase phase, Instant now);
   Status offer_if_due(Instant now);
   void wait_for_place(const files::Answer& answer);
   void follow(const files::Answer& answer, Instant now);
+  void note_lost_bytes(const files::Answer& answer);
 
   Duration timeout() const { return Duration(journal_.timeout_ticks()); }
   Instant give_up_at() const;
@@ -87,6 +89,9 @@ class OutgoingFile final : private Storage {
   Instant receiver_waits_for_disk_since_ = kNever;
   std::optional<uint64_t> work_ahead_;  // Answer::work_done, while it waits for a place.
   std::optional<Error> stream_error_;   // Since the last progress.
+  Instant stream_failed_at_;
+  uint64_t filling_ = 0;  // Stands for the receiver's incarnation and its attempt at the file.
+  int redos_ = 0;         // Since more bytes were last saved.
   std::optional<FileCompletion> completion_;
   FileStream stream_;
 };
