@@ -67,15 +67,36 @@ restart, if an earlier life had delivered to that name.
 A turn now records which note it saw. If that is still the note, nothing has taken the name since, and the turn
 is the later. This needs no counter, so an old disk cannot fool it.
 
-The same wrong answer had five more ways in, all through a lost note:
+The same wrong answer had more ways in, all through a lost note:
 
 | the note | the mend |
 |---|---|
 | could not be written, or read | That is now an error, and nothing is renamed. |
 | was torn by a power cut, as the next was written over it | The file is a ring of 16 entries, and the latest whole one counts. |
-| was lost in a power cut that kept the rename (2 soak seeds in 600,000) | It is first written before the journal says "checked", so that sync saves it. The price: while a later send is being sealed, an earlier one may be refused, even if the later is then cancelled. |
-| was written over by an earlier send that replaced an old file meanwhile, and then lost in that way (3 of 95 aimed cuts) | An earlier send keeps the later note, and adds its own file as one that may be replaced. |
+| was lost in a power cut that kept the rename (2 soak seeds in 600,000) | It is first written before the journal says "checked", so that sync saves it.
 | was collected after a day | It moves to the archive. Letting turns expire instead would fail long transfers, and depend on a clock. |
+
+## One announcement at a time
+
+Writing the note a sync ahead of the rename let other sends to that name come in between. We first gave each such meeting a rule: an announcement
+left a later note alone, and so did a rename, which added its own file to it. Both rules had to order two turns, and turns of two past incarnations have no order.
+So a file could be renamed with no durable note of its own, and after a power cut an earlier send followed it. The same happened if a stranger's file had
+kept a send from announcing itself, and was gone by its rename. `FileOrder` reproduces both.
+
+| option | |
+|---|---|
+| A rule for each further case | There is none for turns that have no order. |
+| Rename only while the note is one's own, or else announce again | Two sends can write over each other's notes for ever. |
+| Write, sync and rename in one job of the disk | Every other transfer would wait for that sync. |
+| Lock the name from the announcement to the rename | Chosen. The note is always that of the last rename or the next, so the rename neither reads nor writes it. Sends to one name that are whole at once wait one sync for each other. |
+
+A cancellation now comes too late once the file is announced, one sync earlier than before. Otherwise its note would keep out an earlier send for the sake of a file that never appears.
+That can still happen if the rename fails or the receiver stops. Withdrawing the note then would mean trusting the partial file's presence to say that nothing was delivered.
+
+## Doubt without an interruption
+
+Six soak seeds in a million ended "in doubt" on a receiver that had never stopped. In each a rename had failed, the journal's entry that said so was damaged or met a full disk, and the partial file was
+then removed. Writing that entry twice would not help a full disk. So the daemon also remembers, for up to 4,096 unsettled transfers, whether it has renamed them, and only a restart brings the doubt back.
 
 ## "Aborted" needs the receiver's word
 

@@ -6,6 +6,8 @@
 #include "core/base/random.h"
 #include "core/base/ring.h"
 #include "core/files/buffer_budget.h"
+#include "core/files/name_locks.h"
+#include "core/files/rename_memory.h"
 #include "core/settings/settings.h"
 #include "core/topology/labels.h"
 #include "core/transport/request.h"
@@ -25,6 +27,8 @@ struct FileContext {
   HostKey key = settings.host_keys.empty() ? self : settings.host_keys[self];
 
   BufferBudget buffers;
+  NameLocks name_locks;
+  RenameMemory renames;
 
   // Disk jobs whose result nobody needs, oldest first. They are held here because a disk may skip a
   // job whose task has been dropped.
@@ -34,7 +38,8 @@ struct FileContext {
   // whether those ahead of them advance.
   uint64_t work_done = 0;
 
-  // Set by a storage, which is called from inside the transport and so cannot act at once.
+  // Set by a storage, which is called from inside the transport and so cannot act at once, and by a
+  // transfer that frees a name for another.
   bool needs_advancing = false;
 
   // When a datagram that this host had sent to itself last came back.

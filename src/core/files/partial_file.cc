@@ -18,6 +18,7 @@ constexpr int kRoundTripsBetweenSyncs = 16;
 constexpr int kMostLosses = 4;
 
 using Journal = files::ReceiverJournal;
+using Rename = RenameMemory::Rename;
 
 Error lost_too_often() {
   return {ErrorCode::kStorage,
@@ -61,15 +62,22 @@ Status PartialFile::begin(const files::Manifest& manifest, const files::Turn& tu
   return resume(now);
 }
 
+// After an error it is not advanced again, and must not keep others from its name.
 Status PartialFile::advance(Instant now) {
+  Status status = take_next_step(now);
+  if (!status) name_.release();
+  return status;
+}
+
+Status PartialFile::take_next_step(Instant now) {
   if (Status written = buffer_ ? buffer_->advance(now) : Status(); !written) return written;
   if (Status journaled = record_.advance(now); !journaled) return journaled;
   if (record_.is_saved()) saved_ = journal_.saved();
   if (Status stepped = step_.advance(now); !stepped || step_.is_pending()) return stepped;
 
-  const bool is_before_rename =
-      stage_ == Stage::kUnknown || stage_ == Stage::kFilling || stage_ == Stage::kSealing;
-  if (is_cancelled_ && is_before_rename) return conclude(Journal::CANCELLED, now);
+  // The note of an announced file keeps earlier sends out, so that file must go on to appear.
+  const bool is_unannounced = stage_ == Stage::kUnknown || stage_ == Stage::kFilling;
+  if (is_cancelled_ && is_unannounced) return conclude(Journal::CANCELLED, now);
 
   if (stage_ == Stage::kFilling) return fill(now);
   if (stage_ == Stage::kVerifying) return verify(now);
@@ -135,6 +143,7 @@ Status PartialFile::resume(Instant now) {
 // The entry before the outcome says "checked". If it stayed in the journal's other file, the loss
 // of the newer file would put a settled outcome in doubt again.
 Status PartialFile::tidy_up(Instant now) {
+  context_.renames.forget(key_);
   const auto tidy = [key = key_, is_new = stage_ == Stage::kConcluding,
                      copy = record_.copy_job(journal_.SerializeAsString())](Directory& directory) {
     if (is_new) std::ignore = copy(directory);          // The outcome is durable without it.
@@ -148,6 +157,9 @@ Status PartialFile::tidy_up(Instant now) {
 }
 
 Status PartialFile::recover_checked_file(Instant now) {
+  if (const std::optional<Rename> rename = context_.renames.recall(key_)) {
+    return rename == Rename::kSynced ? conclude(Journal::SAVED, now) : unseal({}, now);
+  }
   const auto look = [key = key_](Directory& directory) {
     return directory.exists(partial_path(key));
   };
@@ -188,6 +200,7 @@ Status PartialFile::start_over(Instant now) {
   buffer_.reset();
   sync_.reset();
   hashing_.reset();
+  name_.release();
   stage_ = Stage::kResuming;
   journal_.set_group(context_.random.next());
   journal_.set_saved(0);
@@ -216,27 +229,41 @@ Status PartialFile::fill(Instant now) {
     if (Status checked = check(now); !checked || step_.is_pending()) return checked;
   }
   const bool is_whole = digest_is_right_ && synced_ == size();
-  if (!record_.is_saved() || (synced_ == journal_.saved() && !is_whole)) return {};
-  return note_progress(is_whole, now);
+  if (!record_.is_saved()) return {};
+  const bool may_seal = is_whole && name_.acquire(hash_of_name(manifest().name()));
+  return may_seal || synced_ != journal_.saved() ? note_progress(may_seal, now) : Status();
 }
 
-// Writes to a file that has lost its name go on succeeding, but no restart would find them. The
-// sync of the journal that follows also saves the note of a whole file's turn.
-Status PartialFile::note_progress(bool is_whole, Instant now) {
-  const auto test = [key = key_, file = file_, is_whole, checked = checked_, journal = journal_,
-                     incarnation = context_.cookie](Directory& directory) -> Result<bool> {
-    Result<bool> is_apart = is_still_partial(directory, key, *file);
-    if (!is_apart || !*is_apart || !is_whole) return is_apart;
-    const Status noted =
-        announce_turn(directory, checked, journal.manifest().name(), journal.turn(), incarnation);
-    if (!noted) return noted.error();
-    return true;
+// Writes to a file that has lost its name go on succeeding, but no restart would find them.
+Status PartialFile::note_progress(bool may_seal, Instant now) {
+  const auto test = [key = key_, file = file_](Directory& directory) {
+    return is_still_partial(directory, key, *file);
   };
-  return take_step(now, test, [this, is_whole](bool is_apart, Instant then) -> Status {
+  return take_step(now, test, [this, may_seal](bool is_apart, Instant then) -> Status {
     if (!is_apart) return ++losses_ <= kMostLosses ? start_over(then) : lost_too_often();
+    if (may_seal) return seal(then);
     journal_.set_saved(synced_);
-    journal_.set_is_checked(is_whole);
-    if (is_whole) stage_ = Stage::kSealing;
+    return store_journal(then);
+  });
+}
+
+// The journal's sync saves the note too.
+Status PartialFile::seal(Instant now) {
+  const auto announce = [checked = checked_, journal = journal_,
+                         incarnation = context_.cookie](Directory& directory) {
+    return announce_turn(directory, checked, journal.manifest().name(), journal.turn(),
+                         incarnation);
+  };
+  return take_step(now, announce, [this](const std::optional<TurnNote>& note, Instant then) {
+    if (!note) {
+      name_.release();
+      return look_under_name(Journal::SUPERSEDED, then);
+    }
+    announced_ = *note;
+    context_.renames.note(key_, Rename::kNotDone);
+    journal_.set_saved(synced_);
+    journal_.set_is_checked(true);
+    stage_ = Stage::kSealing;
     return store_journal(then);
   });
 }
@@ -291,13 +318,13 @@ Status PartialFile::check(Instant now) {
 }
 
 Status PartialFile::publish(Instant now) {
-  const auto place = [key = key_, checked = checked_, journal = journal_,
-                      incarnation = context_.cookie](Directory& directory) {
+  context_.renames.forget(key_);
+  const auto place = [key = key_, checked = checked_, name = manifest().name(),
+                      announced = announced_](Directory& directory) {
     // The result is wrapped twice so that a failure reaches follow_placement(), which has more
     // steps to take then.
-    return Result<Result<PlaceResult>>(place_file(directory, partial_path(key), checked,
-                                                  journal.manifest().name(), journal.turn(),
-                                                  incarnation));
+    return Result<Result<PlaceResult>>(
+        place_file(directory, partial_path(key), checked, name, announced));
   };
   return take_step(now, place, [this](const Result<PlaceResult>& placement, Instant then) {
     return follow_placement(placement, then);
@@ -305,6 +332,7 @@ Status PartialFile::publish(Instant now) {
 }
 
 Status PartialFile::follow_placement(const Result<PlaceResult>& placement, Instant now) {
+  name_.release();
   if (!placement) return unseal(placement.error(), now);
   if (*placement == PlaceResult::kSuperseded) return look_under_name(Journal::SUPERSEDED, now);
   if (*placement == PlaceResult::kDisturbed) return recover_checked_file(now);
@@ -330,11 +358,14 @@ Status PartialFile::await_rename(Instant now) {
   const std::optional<Status> synced = sync_->poll(now);
   if (!synced) return {};
   sync_.reset();
-  return synced->ok() ? conclude(Journal::SAVED, now) : *synced;
+  if (!synced->ok()) return *synced;
+  context_.renames.note(key_, Rename::kSynced);
+  return conclude(Journal::SAVED, now);
 }
 
 // The rename is known not to have happened. The journal must say so before the partial file can go.
 Status PartialFile::unseal(Status failure, Instant now) {
+  context_.renames.note(key_, Rename::kNotDone);
   failure_ = std::move(failure);
   journal_.set_is_checked(false);
   stage_ = Stage::kResuming;

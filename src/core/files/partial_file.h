@@ -19,14 +19,15 @@ namespace weft {
 //
 //   1. Bytes are written to a partial file, and synced.
 //   2. The journal notes their offset, and is synced. Only now are they acknowledged.
-//   3. Once all are synced and their digest is right, the journal notes "checked", and is synced.
+//   3. Once all are synced and their digest is right, its turn is announced and the journal notes
+//      "checked". Both are synced. From here on, a cancellation comes too late.
 //   4. If it is still the file that was checked, it is renamed, and that is synced.
 //   5. The journal notes the outcome, and is synced. Only now is the file called saved.
 //
 // "Checked" means that the rename may have happened, so it stops a second delivery, but it proves
 // nothing. An incarnation that finds it without an outcome goes by the bytes that it can hash: the
 // partial file if that is there, or else the file under the name. With neither, the outcome is in
-// doubt.
+// doubt, unless that very incarnation remembers what became of the rename.
 //
 // While the disk works on one of its steps it decides nothing, not even to cancel: the step may be
 // the rename.
@@ -51,7 +52,7 @@ class PartialFile final : public Storage {
 
   Status begin(const files::Manifest& manifest, const files::Turn& turn, Instant now);
 
-  // The outcome will be CANCELLED, unless the rename has happened.
+  // The outcome will be CANCELLED, unless the file has been announced and its rename succeeds.
   void cancel() { is_cancelled_ = true; }
 
   Status advance(Instant now);
@@ -78,6 +79,7 @@ class PartialFile final : public Storage {
   uint64_t writable(int) const override { return buffer_ ? buffer_->writable() : 0; }
 
  private:
+  Status take_next_step(Instant now);
   Status follow_stored(const StoredTransfer& found, Instant now);
   Status resume(Instant now);
   Status tidy_up(Instant now);
@@ -90,8 +92,9 @@ class PartialFile final : public Storage {
   Status fill(Instant now);
   Status sync_bytes(Instant now);
   Status check(Instant now);
-  Status note_progress(bool is_whole, Instant now);
+  Status note_progress(bool may_seal, Instant now);
 
+  Status seal(Instant now);
   Status publish(Instant now);
   Status follow_placement(const Result<PlaceResult>& placement, Instant now);
   Status verify(Instant now);
@@ -133,6 +136,8 @@ class PartialFile final : public Storage {
   DigestTask hashing_;
   bool digest_is_right_ = false;
   FileFacts checked_;  // As hashing began.
+  NameLocks::Hold name_{context_.name_locks, context_.needs_advancing};
+  TurnNote announced_;
   Outcome unless_verified_ = files::ReceiverJournal::IN_DOUBT;
   bool was_redone_ = false;
   int losses_ = 0;

@@ -1,10 +1,7 @@
 #include "core/files/turns.h"
 
-#include <optional>
-
 #include "core/base/random.h"
 #include "core/files/receiver_layout.h"
-#include "core/files/turn_notes.h"
 
 namespace weft {
 namespace {
@@ -29,14 +26,9 @@ bool is_no_earlier(const files::Turn& turn, const TurnNote& note, uint64_t incar
   return turn.incarnation() == incarnation || turn.follows() == note.turn_hash();
 }
 
-// Not the opposite, since turns of two past incarnations may be neither.
-bool is_earlier(const files::Turn& turn, const TurnNote& note, uint64_t incarnation) {
-  if (note.incarnation == turn.incarnation()) return turn.serial() < note.serial;
-  return note.incarnation == incarnation;
-}
-
 Result<bool> allows(Directory& directory, const std::string& name, uint64_t present,
                     const files::Turn& turn, uint64_t incarnation) {
+  // Nothing has taken the name since the turn was issued, whatever may have been announced.
   if (present != kNoFile && present == turn.found()) return true;
   const Result<std::optional<TurnNote>> noted = read_note(directory, hash_of_name(name));
   if (!noted) return noted.error();
@@ -72,36 +64,26 @@ Result<bool> may_take_name(Directory& directory, const std::string& name, const 
   return allows(directory, name, *present, turn, incarnation);
 }
 
-Status announce_turn(Directory& directory, const FileFacts& checked, const std::string& name,
-                     const files::Turn& turn, uint64_t incarnation) {
+Result<std::optional<TurnNote>> announce_turn(Directory& directory, const FileFacts& checked,
+                                              const std::string& name, const files::Turn& turn,
+                                              uint64_t incarnation) {
   const Result<uint64_t> present = fingerprint_under(directory, name);
   if (!present) return present.error();
   const Result<bool> is_allowed = allows(directory, name, *present, turn, incarnation);
   if (!is_allowed) return is_allowed.error();
-  const Result<std::optional<TurnNote>> last = read_note(directory, hash_of_name(name));
-  if (!last) return last.error();
-  if (!*is_allowed || (*last && !is_no_earlier(turn, **last, incarnation))) return {};
-  return write_note(directory, hash_of_name(name),
-                    {turn.incarnation(), turn.serial(), fingerprint_of(checked), *present});
+  if (!*is_allowed) return std::optional<TurnNote>();
+  const TurnNote note{turn.incarnation(), turn.serial(), fingerprint_of(checked), *present};
+  if (Status noted = write_note(directory, hash_of_name(name), note); !noted) return noted.error();
+  return std::optional(note);
 }
 
 Result<PlaceResult> place_file(Directory& directory, const std::string& from,
                                const FileFacts& checked, const std::string& name,
-                               const files::Turn& turn, uint64_t incarnation) {
+                               const TurnNote& announced) {
+  // No other send can have taken the name since the announcement, but another program can.
   const Result<uint64_t> present = fingerprint_under(directory, name);
   if (!present) return present.error();
-  const Result<bool> is_allowed = allows(directory, name, *present, turn, incarnation);
-  if (!is_allowed) return is_allowed.error();
-  if (!*is_allowed) return PlaceResult::kSuperseded;
-  const Result<std::optional<TurnNote>> last = read_note(directory, hash_of_name(name));
-  if (!last) return last.error();
-  TurnNote note{turn.incarnation(), turn.serial(), fingerprint_of(checked), *present};
-  // A later turn may have announced itself. Its note must stand, and let it replace this file.
-  if (*last && is_earlier(turn, **last, incarnation)) {
-    note = **last;
-    note.replaced = fingerprint_of(checked);
-  }
-  if (Status noted = write_note(directory, hash_of_name(name), note); !noted) return noted.error();
+  if (*present != kNoFile && *present != announced.replaced) return PlaceResult::kSuperseded;
 
   const Result<std::optional<FileFacts>> facts = directory.look_up(from);
   if (!facts) return facts.error();

@@ -1,10 +1,12 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 
 #include "core/base/disk.h"
 #include "core/files/messages.pb.h"
+#include "core/files/turn_notes.h"
 
 // A turn is a token that orders the sends to one file name, so that an earlier send never replaces
 // a later one's file.
@@ -13,6 +15,10 @@
 // that had the name at that moment, or one that an earlier turn is known to have put there, and
 // nothing else. If no file has the name, it must be known to follow the last turn that took it (see
 // turn_notes.h). An order that cannot be proved costs a refusal, never a file.
+//
+// A send takes a name in three steps: it announces its turn in the name's note, the disk is synced,
+// and it renames its file. It must hold the name's lock (name_locks.h) throughout. So whenever the
+// power is cut, the note is that of the last rename, or of one that was allowed to follow it.
 //
 // These functions block, and are for jobs on the disk. `incarnation` is the receiver's present one.
 namespace weft {
@@ -24,10 +30,10 @@ files::Turn issue_turn(Directory& directory, const std::string& name, uint64_t i
 Result<bool> may_take_name(Directory& directory, const std::string& name, const files::Turn& turn,
                            uint64_t incarnation);
 
-// Notes that `turn` is about to take the name, if it may. The note must be synced before the
-// rename: a power cut could otherwise keep the rename and lose the note.
-Status announce_turn(Directory& directory, const FileFacts& checked, const std::string& name,
-                     const files::Turn& turn, uint64_t incarnation);
+// Notes that `turn` is about to take the name, and returns that note. Nothing if it may not.
+Result<std::optional<TurnNote>> announce_turn(Directory& directory, const FileFacts& checked,
+                                              const std::string& name, const files::Turn& turn,
+                                              uint64_t incarnation);
 
 enum class PlaceResult {
   kPlaced,      // The checked file has the name. That is not synced yet.
@@ -36,10 +42,10 @@ enum class PlaceResult {
   kDisturbed,   // Something was renamed, but the name does not lead to the checked file.
 };
 
-// Renames `from`, if it is still the very file that was `checked` and `turn` allows it. After an
-// error nothing was renamed. Two calls for one name must not overlap.
+// Renames `from`, if it is still the very file that was `checked`, and no other file has come under
+// the name since it was `announced`. After an error nothing was renamed.
 Result<PlaceResult> place_file(Directory& directory, const std::string& from,
                                const FileFacts& checked, const std::string& name,
-                               const files::Turn& turn, uint64_t incarnation);
+                               const TurnNote& announced);
 
 }  // namespace weft

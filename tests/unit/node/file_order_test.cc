@@ -37,6 +37,29 @@ class FileOrder : public FileTransfer {
     disk(id).restore(old);
     start(id);
   }
+
+  // Runs until a whole file has announced itself in the name's note, which is before its rename.
+  void run_until_announced() {
+    const auto note = [this] {
+      const std::vector<std::string> paths = disk(kReceiver).paths_under("transfers/turns/");
+      return paths.empty() ? 0 : disk(kReceiver).find(paths.front())->size();
+    };
+    run_until([&, before = note()] { return note() != before; });
+  }
+
+  // Cuts the power as a file of `size` bytes gets the name. If the rename survives, consumes that
+  // file and returns true.
+  bool cut_power_at_rename(uint64_t size) {
+    const auto is_there = [&] {
+      return has_appeared() && disk(kReceiver).find(kReceivedName)->size() == size;
+    };
+    run_until(is_there);
+    cut_power(kReceiver);
+    const bool was_kept = is_there();
+    if (was_kept) disk(kReceiver).remove_from_outside(kReceivedName);
+    start(kReceiver);
+    return was_kept;
+  }
 };
 
 TEST_F(FileOrder, ASenderThatComesBackLeavesANewerFileAlone) {
@@ -163,6 +186,92 @@ TEST_F(FileOrder, ItHoldsIfThePowerFailsAmongThreeSendsThatOverlap) {
     }
   }
   EXPECT_GT(renames_kept, 50);
+}
+
+// Both sends found the same old file. The earlier has announced itself, but never renamed.
+TEST_F(FileOrder, ItHoldsIfThePowerFailsBetweenTurnsOfTwoPastIncarnations) {
+  int renames_kept = 0;
+  TransferId id = 100;
+  for (int cut = 0; cut < 32; ++cut) {
+    for (const HostId each : {kSender, kReceiver}) bring_back(each, {});
+    ASSERT_TRUE(send(another(++id, 1000)).status);
+    ASSERT_TRUE(sender().send(another(++id, 10 * kMegabyte + 1), now_));
+    run_for(1ms);
+    const MemoryDisk::Snapshot earlier = lose_the_sender();
+    restart(kReceiver);
+    ASSERT_TRUE(sender().send(another(++id, 10 * kMegabyte), now_));
+    run_for(1ms);
+    const MemoryDisk::Snapshot later = lose_the_sender();
+    bring_back(kSender, earlier);
+    run_until_announced();
+    restart(kReceiver);
+    bring_back(kSender, later);
+    if (!cut_power_at_rename(10 * kMegabyte)) continue;
+    ++renames_kept;
+    bring_back(kSender, earlier);
+    EXPECT_FALSE(finish().status) << "cut " << cut;
+    ASSERT_FALSE(has_appeared()) << "cut " << cut;
+  }
+  EXPECT_GT(renames_kept, 4);
+}
+
+// A stranger's file keeps the later send from announcing itself, and is gone by its rename.
+TEST_F(FileOrder, ItHoldsIfTheNameComesFreeWhileTheLaterFileIsSealed) {
+  for (Duration stay{}; stay < 1500us; stay += 10us) {
+    for (const HostId each : {kSender, kReceiver}) bring_back(each, {});
+    begin(10 * kMegabyte);
+    run_for(1ms);
+    const MemoryDisk::Snapshot old = lose_the_sender();
+    ASSERT_TRUE(sender().send(another(100, kMegabyte), now_));
+    run_until([&] { return receivers_files("transfers/partial").size() == 2; });
+    disk(kReceiver).create_from_outside(kReceivedName, Contents::patterned(10, 0));
+    run_for(stay);
+    disk(kReceiver).remove_from_outside(kReceivedName);
+    bool has_ended = false;
+    run_until(
+        [&] { return has_appeared() || (has_ended = sender().take_completion().has_value()); });
+    if (has_ended || !cut_power_at_rename(kMegabyte)) continue;
+    bring_back(kSender, old);
+    EXPECT_FALSE(finish().status);
+    ASSERT_FALSE(has_appeared()) << "after " << to_seconds(stay) << " s";
+  }
+}
+
+TEST_F(FileOrder, ALaterSendThatIsCancelledKeepsNoEarlierOneOut) {
+  int cancelled = 0;
+  for (Duration after{}; after < 2ms; after += 50us) {
+    for (const HostId each : {kSender, kReceiver}) bring_back(each, {});
+    begin(60 * kMegabyte);
+    run_for(1ms);
+    ASSERT_TRUE(sender().send(another(100, kMegabyte), now_));
+    run_for(after);
+    ASSERT_TRUE(
+        sender().send({.id = 100, .receiver = kReceiver, .action = FileAction::kCancel}, now_));
+    std::map<std::pair<TransferId, FileAction>, FileCompletion> ends;
+    while (ends.size() < 3) {
+      const FileCompletion end = finish();
+      ends[{end.id, end.action}] = end;
+    }
+    const bool was_cancelled = ends[{100, FileAction::kCancel}].progress.phase != FilePhase::kSaved;
+    cancelled += was_cancelled;
+    ASSERT_EQ((ends[{request_.id, FileAction::kSend}].status.ok()), was_cancelled)
+        << "cancelled after " << to_seconds(after) << " s";
+  }
+  EXPECT_GT(cancelled, 4);
+}
+
+TEST_F(FileOrder, ManySendsThatAreWholeAtOnceAllEndAndTheLastHasTheName) {
+  constexpr TransferId kSends = 20;
+  ASSERT_TRUE(send(another(100, 1000)).status);  // Until the hosts are ready, sends have no order.
+  for (TransferId id = 1; id <= kSends; ++id) {
+    ASSERT_TRUE(sender().send(another(id, 1000), now_));
+    run_for(20us);
+  }
+  for (TransferId ended = 0; ended < kSends; ++ended) {
+    const Status status = finish().status;
+    EXPECT_TRUE(status || status.error().code == ErrorCode::kAborted);
+  }
+  EXPECT_TRUE(holds(kSends));
 }
 
 TEST_F(FileOrder, ALaterSendOutlivesRestartsThoughAnEarlierFileWasConsumed) {

@@ -117,5 +117,35 @@ TEST_F(FileTampering, TheLossOfOneOfARecordsTwoFilesLeavesASavedFileSaved) {
   }
 }
 
+// The journal says "checked" once more, since the entry after the failed rename is lost.
+TEST_F(FileTampering, AReceiverThatHasRunThroughoutIsNotInDoubtAfterAFailedRename) {
+  const std::string obstacle = std::string(kReceivedName) + "/obstacle";
+  for (const size_t lost : {0, 1}) {
+    request_.id += 1;
+    inflict(Harm::kTakeDelivery);
+    disk(kReceiver).create_from_outside(obstacle, Contents::patterned(1, 0));
+    begin(kMegabyte);
+    ASSERT_THAT(finish().status.error().message, HasSubstr("cannot rename"));
+    disk(kReceiver).remove_from_outside(obstacle);
+    disk(kReceiver).remove_from_outside(
+        DurableValue::file_name(record_path({kSender, request_.id}), lost));
+    inflict(Harm::kRemoveBytes);
+    begin(kMegabyte);
+    expect_delivery();
+  }
+}
+
+TEST_F(FileTampering, AReceiverThatHasRunThroughoutIsNotInDoubtAfterItsDiskWasFull) {
+  begin(kMegabyte);
+  run_until([&] { return has_appeared(); });
+  inflict(Harm::kTakeDelivery);
+  disk(kReceiver).set_capacity(0);
+  ASSERT_THAT(finish().status.error().message, HasSubstr("No space"));
+  disk(kReceiver).set_capacity(100 * kMegabyte);
+  const Status again = send(request_).status;
+  EXPECT_TRUE(again) << again.error().message;
+  EXPECT_FALSE(has_appeared());
+}
+
 }  // namespace
 }  // namespace weft
