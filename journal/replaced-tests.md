@@ -176,9 +176,8 @@ A last reader, who had written none of them, read the remaining changes.
 | `Health.OneSurvivingPathEachWay` | The same test, on eleven more seeds. |
 | Gloo in NCCL's place in one example | Weaker: `cuda:nccl` itself is never run, as the documents say. |
 
-## Hashing in the soak's "nothing hangs", and two planted bugs
+## Two planted bugs in the placing of files
 
 | change | why | what it now demands |
 |---|---|---|
-| "Nothing hangs" allows a file that is being hashed the time that its disk takes for that | The promise in docs/files.md allows hashing a further second for each 10 MB, and the checker allowed none. In seed 900598768 the last byte of 3,320,924 was saved at 614.7 round trips of 1.97 us. Hashing at 160 Gb/s takes 166 us, or 84 round trips, and three syncs of 7.3 with their writes follow, so the rename came at 724.5 and the outcome was due just after the checker's limit of 614.7 + 118 + 10. | The timeout plus those 166 us, where the promise would allow 332 ms. It is looser than before by that much, and only in the two phases that hash. |
 | The planted bugs `cancelling-while-the-disk-renames` and `saved-before-the-bytes-are-synced` | The code that they change has changed. | The same two bugs, which the same checkers must catch. |

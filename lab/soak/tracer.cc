@@ -35,8 +35,9 @@ class Tracer final : public Checker {
 
   void file_request_ended(const SharedName& name, const FileStep& step,
                           const sim::Ending& ending) override {
-    constexpr const char* kPhases[] = {"unknown",  "hashing", "offering", "sending",
-                                       "checking", "saved",   "cancelled"};
+    constexpr const char* kPhases[] = {"unknown",  "hashing",  "awaiting its turn",
+                                       "offering", "sending",  "checking",
+                                       "saved",    "cancelled"};
     say(ending.time, fmt::format("{} ends: {}", describe(name, step),
                                  ending.status ? kPhases[static_cast<int>(ending.phase)]
                                                : ending.status.error().message));

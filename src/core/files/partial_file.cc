@@ -234,38 +234,42 @@ Status PartialFile::fill(Instant now) {
   return may_seal || synced_ != journal_.saved() ? note_progress(may_seal, now) : Status();
 }
 
-// Writes to a file that has lost its name go on succeeding, but no restart would find them.
+// Writes to a file that has lost its name go on succeeding, but no restart would find them. The
+// sync of the journal that follows also saves the note of a whole file's turn.
 Status PartialFile::note_progress(bool may_seal, Instant now) {
-  const auto test = [key = key_, file = file_](Directory& directory) {
-    return is_still_partial(directory, key, *file);
+  struct Finding {
+    bool is_apart = false;
+    std::optional<TurnNote> announced;
   };
-  return take_step(now, test, [this, may_seal](bool is_apart, Instant then) -> Status {
-    if (!is_apart) return ++losses_ <= kMostLosses ? start_over(then) : lost_too_often();
-    if (may_seal) return seal(then);
+  const auto test = [key = key_, file = file_, may_seal, checked = checked_, journal = journal_,
+                     incarnation = context_.cookie](Directory& directory) -> Result<Finding> {
+    const Result<bool> is_apart = is_still_partial(directory, key, *file);
+    if (!is_apart) return is_apart.error();
+    if (!*is_apart || !may_seal) return Finding{*is_apart};
+    const Result<std::optional<TurnNote>> note =
+        announce_turn(directory, checked, journal.manifest().name(), journal.turn(), incarnation);
+    if (!note) return note.error();
+    return Finding{true, *note};
+  };
+  return take_step(now, test, [this, may_seal](const Finding& found, Instant then) -> Status {
+    if (!found.is_apart) return ++losses_ <= kMostLosses ? start_over(then) : lost_too_often();
+    if (may_seal) return seal(found.announced, then);
     journal_.set_saved(synced_);
     return store_journal(then);
   });
 }
 
-// The journal's sync saves the note too.
-Status PartialFile::seal(Instant now) {
-  const auto announce = [checked = checked_, journal = journal_,
-                         incarnation = context_.cookie](Directory& directory) {
-    return announce_turn(directory, checked, journal.manifest().name(), journal.turn(),
-                         incarnation);
-  };
-  return take_step(now, announce, [this](const std::optional<TurnNote>& note, Instant then) {
-    if (!note) {
-      name_.release();
-      return look_under_name(Journal::SUPERSEDED, then);
-    }
-    announced_ = *note;
-    context_.renames.note(key_, Rename::kNotDone);
-    journal_.set_saved(synced_);
-    journal_.set_is_checked(true);
-    stage_ = Stage::kSealing;
-    return store_journal(then);
-  });
+Status PartialFile::seal(const std::optional<TurnNote>& announced, Instant now) {
+  if (!announced) {
+    name_.release();
+    return look_under_name(Journal::SUPERSEDED, now);
+  }
+  announced_ = *announced;
+  context_.renames.note(key_, Rename::kNotDone);
+  journal_.set_saved(synced_);
+  journal_.set_is_checked(true);
+  stage_ = Stage::kSealing;
+  return store_journal(now);
 }
 
 Status PartialFile::sync_bytes(Instant now) {

@@ -94,7 +94,7 @@ class PartialFile final : public Storage {
   Status check(Instant now);
   Status note_progress(bool may_seal, Instant now);
 
-  Status seal(Instant now);
+  Status seal(const std::optional<TurnNote>& announced, Instant now);
   Status publish(Instant now);
   Status follow_placement(const Result<PlaceResult>& placement, Instant now);
   Status verify(Instant now);
