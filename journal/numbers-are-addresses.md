@@ -9,6 +9,7 @@ receiver kept its records of files under the sender's number. A search for all t
 |---|---|---|
 | A receiver's journals and archive | A host that had moved delivered its retry twice. A new host was told "saved" for a file that it had never sent | Kept under the sender's key |
 | A sender's journal, and a transfer under way | The file went to whichever host had the receiver's number by then, and was called saved | Bound to the receiver's key |
+| A call that waited in the library for a daemon | The next daemon sent the file to the number's new owner | A lookup gives the library the host's key, which goes with later calls to that number |
 | `cabling.toml`, which need not be copied to running hosts | `weft send --to store` saved the file on another host, and said "saved on store" | The daemon looks the name up in the plan in force |
 | The log of operations that succeeded | A host that had moved could vouch for its new number's last owner. Found by reading | Entries hold only for the number that wrote them |
 | The controller's members, and who has answered | A new host counted as joined before it had started, so `weft cabling apply` waited for it and failed | Forgotten when the number's key changes |
@@ -30,6 +31,9 @@ whose clock disagrees is challenged, or the states of links, which probes correc
 The **key** is a hash of that name. `formerly` carries it through a renaming, which Weft cannot tell from a replacement by itself. For the same reason a new machine under an old name is the old host
 with an empty disk. The name `hostN` has the key N, so a fabric without a plan keeps its records and sends the same bytes as before, and may be given a plan later.
 
+At first the plan forgot a first name when its host left, so a renamed host that returned without `formerly` was new, and its retry was delivered again. Keeping the key on the host's disk would have mended that only
+while the disk lasted, and other hosts would still have worked out another key from the plan. So `cabling.toml` keeps `past_names`, which only `weft cabling update` reads. Nothing new goes over the wire.
+
 A host takes its own key from its own copy of the plan, and other hosts' from the plan in force. If it took its own from there too, a daemon that was started with an old copy would pass for whichever host has that number now.
 
 The offer does not name its receiver. The answer that brings the cookie does, and a receiver acts on no offer without its cookie, so the sender's check is enough.
@@ -38,4 +42,4 @@ The archive's entries have 16 bits for a sender. A key is folded into those and 
 
 ## What was left
 
-A transfer does not follow its receiver to a new number: it fails, and the next call resumes it. `tests/system/test_renumbering.py` has a case for each of the first three rows, which failed before this change.
+A transfer does not follow its receiver to a new number: it fails, and the next call resumes it. `tests/system/test_renumbering.py` has a case for each of the first four rows, which failed before this change.

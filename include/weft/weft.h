@@ -63,7 +63,8 @@ WEFT_API int weft_host(const weft_client* client);
 
 /* The number of the host called `name`, in the cabling plan that is in force. A host that moves to
  * another leaf gets a new number, and its old one may go to another host, so ask before each use.
- * Fails with WEFT_REFUSED if there is none. */
+ * This client's file calls to that number then reach that host or fail, until another name gives
+ * it. Fails with WEFT_REFUSED if there is none. */
 WEFT_API weft_status weft_find_host(weft_client* client, const char* name, double timeout_seconds,
                                     int* host);
 

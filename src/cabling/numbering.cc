@@ -144,10 +144,10 @@ Result<std::vector<std::string>> find_addresses(const Drawing& drawing) {
 }
 
 // By node. Empty for one that has never had another name. A plan need say `formerly` only once,
-// and may give the latest name in place of the first.
-Result<std::vector<std::string>> find_first_names(const Drawing& drawing, const Topology& before) {
+// and may give any later name in place of the first.
+Result<std::vector<std::string>> find_first_names(const Drawing& drawing, const Cabling& before) {
   std::map<std::string, std::string> earlier;
-  for (const auto& [node, label] : before.labels()) {
+  for (const auto& [node, label] : before.topology.labels()) {
     if (!label.first_name.empty()) earlier[label.name] = label.first_name;
   }
   Mistakes mistakes(drawing.file_name);
@@ -159,6 +159,8 @@ Result<std::vector<std::string>> find_first_names(const Drawing& drawing, const 
       first = earlier[node.name];
     } else if (earlier.contains(first)) {
       first = earlier[first];
+    } else if (node.role == Role::kHost && before.past_names.contains(first)) {
+      first = before.past_names.at(first);
     }
     if (const auto [owner, is_new] = owners.try_emplace(first, node.name); !is_new) {
       mistakes.add(
@@ -171,6 +173,15 @@ Result<std::vector<std::string>> find_first_names(const Drawing& drawing, const 
   }
   if (const Status status = mistakes.status(); !status) return status.error();
   return first_names;
+}
+
+std::map<std::string, std::string> find_past_names(const Cabling& before, const Topology& after) {
+  std::map<std::string, std::string> names = before.past_names;
+  for (const auto& [node, label] : before.topology.labels()) {
+    if (node.is_host() && !label.first_name.empty()) names[label.name] = label.first_name;
+  }
+  for (const NodeId host : after.hosts()) names.erase(after.label_of(host).name);
+  return names;
 }
 
 }  // namespace
@@ -196,9 +207,9 @@ Shape room_for(const Drawing& drawing) {
   return room;
 }
 
-Result<Cabling> number_nodes(const Drawing& drawing, const Shape& room, const Topology& before,
+Result<Cabling> number_nodes(const Drawing& drawing, const Shape& room, const Cabling& before,
                              bool has_addresses) {
-  const Result<std::vector<NodeId>> numbers = Numberer(drawing, room, before).run();
+  const Result<std::vector<NodeId>> numbers = Numberer(drawing, room, before.topology).run();
   if (!numbers) return numbers.error();
   const Result<std::vector<std::string>> addresses =
       has_addresses ? find_addresses(drawing) : std::vector<std::string>(drawing.nodes.size());
@@ -207,7 +218,8 @@ Result<Cabling> number_nodes(const Drawing& drawing, const Shape& room, const To
   if (!first_names) return first_names.error();
 
   Cabling cabling;
-  cabling.topology.set_version({before.version().origin, before.version().number + 1});
+  const CablingVersion last = before.topology.version();
+  cabling.topology.set_version({last.origin, last.number + 1});
   for (size_t index = 0; index < drawing.nodes.size(); ++index) {
     cabling.topology.set_label(
         (*numbers)[index], {drawing.nodes[index].name, (*addresses)[index], (*first_names)[index]});
@@ -218,6 +230,7 @@ Result<Cabling> number_nodes(const Drawing& drawing, const Shape& room, const To
     if (!one.port.empty()) cabling.ports[link] = one.port;
     if (!other.port.empty()) cabling.ports[link.reversed()] = other.port;
   }
+  cabling.past_names = find_past_names(before, cabling.topology);
   return cabling;
 }
 

@@ -13,7 +13,7 @@ Shape room_for(const Drawing& drawing);
 // leaf.
 //
 // With `has_addresses`, each host gets the address of its `mgmt_ip`, or else of its name.
-Result<Cabling> number_nodes(const Drawing& drawing, const Shape& room, const Topology& before,
+Result<Cabling> number_nodes(const Drawing& drawing, const Shape& room, const Cabling& before,
                              bool has_addresses);
 
 }  // namespace weft::cabling

@@ -73,7 +73,7 @@ Status update(const Options& options) {
   const Result<cabling::Drawing> drawing = cabling::read_drawing(options.plan);
   if (!drawing) return drawing.error();
   const Result<Cabling> next =
-      cabling::number_nodes(*drawing, cluster->settings().shape, cluster->topology(),
+      cabling::number_nodes(*drawing, cluster->settings().shape, cluster->plan().cabling,
                             cluster->plan().switches == SwitchKind::kExternal);
   if (!next) return next.error();
   Cabling same = *next;

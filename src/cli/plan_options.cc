@@ -122,8 +122,8 @@ Result<Cabling> PlanOptions::choose_cabling(Shape& shape, SwitchKind switches) c
     return Error{ErrorCode::kInvalid, "that is too many hosts; use at most 32,768 in all"};
   }
   if (cabling_.empty()) return Cabling();
-  Topology nothing;
-  nothing.set_version({.origin = static_cast<uint32_t>(fresh_seed()) | 1});
+  Cabling nothing;
+  nothing.topology.set_version({.origin = static_cast<uint32_t>(fresh_seed()) | 1});
   return cabling::number_nodes(*drawing, shape, nothing, switches == SwitchKind::kExternal);
 }
 

@@ -253,6 +253,10 @@ Result<Operation*> Client::order_file(FileOrder order, std::string_view name, De
   const Result<Operation*> taken = take_slot(std::chrono::milliseconds(order.timeout_ms));
   if (!taken) return taken;
   order.slot = (*taken)->slot;
+  if (const auto found = keys_of_hosts_found_.find(order.receiver);
+      found != keys_of_hosts_found_.end()) {
+    slot_of(**taken).set_receiver_key(found->second);
+  }
   launch(**taken, {encode(order, name), std::make_shared<Descriptor>(std::move(source))});
   return taken;
 }
@@ -269,7 +273,10 @@ Result<int> Client::ask(Question question, Duration timeout, std::string_view ta
 
   wait(operation, kNever);
   const int answer = slot_of(operation).caller;
+  const std::optional<uint64_t> key = slot_of(operation).receiver_key();
   if (Status answered = release(operation); !answered) return answered.error();
+  lock.lock();
+  if (key && answer >= 0) keys_of_hosts_found_[answer] = *key;
   return answer;
 }
 

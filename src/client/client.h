@@ -108,6 +108,10 @@ class Client {
   MemberNumber members_made_ = 0;
   std::map<MemberNumber, std::shared_ptr<Membership>> memberships_;
 
+  // By number: which host find_host() last found there. A file call means that host, though the
+  // number may be another's by the time that a daemon sees the call.
+  std::map<uint32_t, uint64_t> keys_of_hosts_found_;
+
   // The groups last left. A peer may yet ask a restarted daemon how their operations ended.
   std::deque<std::pair<GroupKey, Successes>> departed_;
 

@@ -63,7 +63,7 @@ class Slot {
   uint64_t file_bytes_in_all;
 
   // The HostKey of a file's receiver. The library repeats an order to the next daemon, by when the
-  // number in it may be another host's.
+  // number in it may be another host's. FindHost gives it too, for the orders that follow.
   std::optional<uint64_t> receiver_key() const;
   void set_receiver_key(uint64_t key) { receiver_key_ = key + 1; }
 

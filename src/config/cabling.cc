@@ -33,6 +33,15 @@ void read_node(TableReader& table, const Shape& shape, Cabling& cabling) {
   cabling.topology.set_label(node, std::move(label));
 }
 
+void read_past_name(TableReader& table, const Shape&, Cabling& cabling) {
+  const auto name = [&](std::string_view key) {
+    std::string text = table.text(key).value_or("");
+    if (!is_plain_name(text)) table.fail(key, "write a name such as a hostname");
+    return text;
+  };
+  cabling.past_names[name("name")] = name("formerly");
+}
+
 void read_cable(TableReader& table, const Shape& shape, Cabling& cabling) {
   const Link link{read_number(table, "from", shape), read_number(table, "to", shape)};
   if (!shape.contains(link)) return table.fail("to", "no cable can join nodes of these numbers");
@@ -110,7 +119,8 @@ Result<Cabling> parse_cabling_file(std::string_view text, std::string_view file_
   top.integer("version", version.number, 1, UINT32_MAX);
   top.integer("origin", version.origin, 0, UINT32_MAX);
   const auto parts = {std::pair(top.tables("cables"), &read_cable),
-                      {top.tables("nodes"), &read_node}};
+                      {top.tables("nodes"), &read_node},
+                      {top.tables("past_names"), &read_past_name}};
   if (const Status status = top.finish(); !status) return status.error();
 
   Cabling cabling;
@@ -146,6 +156,10 @@ std::string format_cabling_file(const Cabling& cabling) {
   text += "]\n\ncables = [\n";
   for (const Link cable : topology.cables()) {
     text += fmt::format("  {{{}, {}}},\n", end("from", cable), end("to", cable.reversed()));
+  }
+  if (!cabling.past_names.empty()) text += "]\n\npast_names = [\n";
+  for (const auto& [name, first_name] : cabling.past_names) {
+    text += fmt::format("  {{name = \"{}\", formerly = \"{}\"}},\n", name, first_name);
   }
   return text + "]\n";
 }

@@ -17,6 +17,10 @@ struct Cabling {
   // By link: the interface that it leaves by. A full grid has none.
   std::map<Link, std::string> ports;
 
+  // Names that renamed hosts have had and no host has now, each with that host's first name. A host
+  // that returns under one is the same host again.
+  std::map<std::string, std::string> past_names;
+
   // If not, it is the full grid of its fabric's shape.
   bool is_planned() const { return topology.version().number > 0; }
 

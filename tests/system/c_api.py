@@ -93,6 +93,11 @@ class Client:
         return Rank(self, self.library.make("group_create", self.handle, group_id, rank, len(hosts),
                                             numbers(hosts), timeout))
 
+    def find_host(self, name, timeout=LONG):
+        host = ctypes.c_int()
+        self.library.call("find_host", self.handle, name.encode(), timeout, ctypes.byref(host))
+        return host.value
+
     def send_file(self, identity, to_host, path, name, timeout=LONG):
         return Request(self.library, "send_file", self.handle, identity.encode(), to_host,
                        bytes(path), name.encode(), timeout)

@@ -120,6 +120,18 @@ def test_a_host_that_is_renamed_or_loses_its_disk_does_not_deliver_again(site, w
     assert "the host that was first called trainer" in site.run("cabling", "update", plan, status=2).stderr
 
 
+def test_a_renamed_host_that_leaves_the_plan_and_returns_does_not_deliver_again(site, weights):
+    site.command(weights, sender="trainer")
+    assert site.consume() == ["weights"]
+    site.change({"second": "trainer"}, store=0, spare=1, second=3)
+    site.change({"third": "second"}, store=0, spare=1, third=3)
+    for former_names, name in [({}, "third"), ({}, "second"), ({"fourth": "third"}, "fourth")]:
+        site.change(store=0, spare=1)
+        site.change(former_names, store=0, spare=1, **{name: 4})
+        site.command(weights, sender=name)
+        assert site.consume() == []
+
+
 def test_a_host_is_renamed_under_a_job(site, weights):
     with Job(site, site.numbers("store", "trainer")) as job:
         site.run("cabling", "update", site.write_hosts({"vault": 0, "spare": 1, "trainer": 3}, {"vault": "store"}))
@@ -179,6 +191,22 @@ def test_a_call_that_outlives_its_daemon_does_not_go_to_the_host_that_gets_its_n
         assert "no longer belongs" in str(failure_of(outcome.result))
     assert not any(site.state("newcomer").glob("transfers/*/*"))
     assert site.consume("newcomer") == []
+
+
+def test_a_number_that_was_looked_up_means_that_host_to_a_daemon_that_never_saw_it(site, library, weights):
+    client = library.connect(site.socket("trainer"))
+    number = client.find_host("store")
+    site.stop_host("trainer")
+    request = client.send_file("step9", number, weights, "weights")
+    shutil.rmtree(site.state("trainer"))
+    site.change(newcomer=0, spare=1, store=2)
+    site.change(newcomer=0, spare=1, store=2, trainer=3)
+    assert "no longer belongs" in str(failure_of(request.wait))
+    assert "no longer belongs" in str(failure_of(lambda: client.ask_file("step9", number)))
+    assert site.consume("newcomer") == []
+
+    client.send_file("step9", client.find_host("newcomer"), weights, "weights").wait()
+    assert site.consume("newcomer") == ["weights"]
 
 
 def test_the_librarys_own_messages_have_the_hosts_name(site, library):

@@ -264,6 +264,11 @@ bool Session::find_host(std::string_view message) {
   // Otherwise the library asks again, since a newer path set may have the name.
   const bool is_certain = !host.path_set().leaf_of.empty() && !host.path_set().may_be_old;
   reply->slot().caller = found ? *found : -1;
+  const Labels& labels = host.path_set().labels;
+  if (const auto label = found ? labels.find(NodeId::host(*found)) : labels.end();
+      label != labels.end()) {
+    reply->slot().set_receiver_key(label->second.key());
+  }
   Status status = found ? Status() : host.admissibility();
   if (is_certain && !found) {
     status = Error{
