@@ -43,12 +43,14 @@ need() {
 }
 
 # Activates a Python environment NAME that holds the given requirement files. It lives outside the
-# checkout, so that fresh clones do not download it all again.
+# checkout, so that fresh clones do not download it all again. The versions are pinned through pip's
+# environment, because only that reaches the tools which pip installs to build a package.
 use_python() {
   local environment=$CACHE/$1 requirements=("${@:2}") python=/usr/bin/python3 file wanted
   need python
   [[ -x $python ]] || python=python3
-  wanted=$(cat "${requirements[@]}" | sha256sum | cut -c1-16)
+  export PIP_CONSTRAINT=tools/python-versions.txt
+  wanted=$(cat "$PIP_CONSTRAINT" "${requirements[@]}" | sha256sum | cut -c1-16)
   mkdir -p "$environment"
   (
     flock 9
