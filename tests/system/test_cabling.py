@@ -42,6 +42,17 @@ def wait_for_hosts(hall, count):
                     == status["fabric"]["hosts"], f"{count} hosts")
 
 
+def bring_up(hall):
+    """The launcher runs the switches alone. The rest are the product's own programs, which this returns."""
+    hall.run("init", "--cabling", hall.write_plan(CABLES), *SMALL_ROOM, "--port", 17000, loopback())
+    split_off_switches(hall)
+    hall.start("start", "--machine", 0, stderr=None)
+    controller = start(hall, "weft-controller")
+    daemons = {name: start(hall, "weftd", name) for name in HOSTS}
+    wait_for_hosts(hall, 4)
+    return controller, daemons
+
+
 def stop(process):
     process.kill()
     process.wait()
@@ -72,13 +83,7 @@ def test_the_plans_names_are_used_everywhere(hall, switches, tmp_path):
 
 
 def test_hosts_leaves_and_spines_come_and_go_under_a_job(hall, library):
-    """The launcher runs the switches alone. The rest are the product's own programs."""
-    hall.run("init", "--cabling", hall.write_plan(CABLES), *SMALL_ROOM, "--port", 17000, loopback())
-    split_off_switches(hall)
-    hall.start("start", "--machine", 0, stderr=None)
-    controller = start(hall, "weft-controller")
-    daemons = {name: start(hall, "weftd", name) for name in HOSTS}
-    wait_for_hosts(hall, 4)
+    controller, daemons = bring_up(hall)
 
     with Job(hall, hall.numbers("gpu-a1", "gpu-b1", "gpu-a2")) as job:
         # With the controller down, only the new host is refused.
@@ -161,12 +166,7 @@ def test_a_job_whose_host_is_removed_by_force_fails_and_names_it(hall, library):
 @pytest.mark.parametrize("work", ["send", "sum"])
 def test_a_host_whose_disk_predates_a_peer_resumes_its_work_with_it(hall, library, work):
     """Nobody answers the restarted host at first, so it falls back on the plan that its disk has."""
-    hall.run("init", "--cabling", hall.write_plan(CABLES), *SMALL_ROOM, "--port", 17000, loopback())
-    split_off_switches(hall)
-    hall.start("start", "--machine", 0, stderr=None)
-    controller = start(hall, "weft-controller")
-    daemons = {name: start(hall, "weftd", name) for name in HOSTS}
-    wait_for_hosts(hall, 4)
+    controller, daemons = bring_up(hall)
     disk, backup = hall.directory / "gpu-a1/state", hall.directory.with_name("backup")
     time.sleep(1)  # For its plan to reach the disk.
     shutil.copytree(disk, backup)
