@@ -53,23 +53,19 @@ void read_cable(TableReader& table, const Shape& shape, Cabling& cabling) {
   }
 }
 
-bool has_same_node(const Topology& one, const Topology& other, NodeId node) {
-  return other.contains(node) && other.label_of(node).key() == one.label_of(node).key();
-}
-
 // What `one` has and `other` lacks.
 void list_extras(const char* verb, const Topology& one, const Topology& other,
                  std::vector<std::string>& changes) {
   for (const std::vector<NodeId>& nodes : {one.switches(), one.hosts()}) {
     for (const NodeId node : nodes) {
-      if (has_same_node(one, other, node)) continue;
+      if (other.has_same_node(one, node)) continue;
       changes.push_back(
           fmt::format("{} {} (number {})", verb, one.label_of(node).name, node.index()));
     }
   }
   for (const auto [leaf, far] : one.cables()) {
-    if (!other.has_cable(leaf, far) && has_same_node(one, other, leaf) &&
-        has_same_node(one, other, far)) {
+    if (!other.has_cable(leaf, far) && other.has_same_node(one, leaf) &&
+        other.has_same_node(one, far)) {
       changes.push_back(fmt::format("{} the cable between {} and {}", verb, one.label_of(leaf).name,
                                     one.label_of(far).name));
     }
@@ -83,7 +79,7 @@ std::vector<std::string> describe_changes(const Topology& before, const Topology
   list_extras("remove", before, after, changes);
   list_extras("add", after, before, changes);
   for (const auto& [node, label] : after.labels()) {
-    if (!has_same_node(after, before, node)) continue;
+    if (!before.has_same_node(after, node)) continue;
     if (before.label_of(node).name != label.name) {
       changes.push_back(fmt::format("rename {} to {}", before.label_of(node).name, label.name));
     }

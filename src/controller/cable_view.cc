@@ -73,7 +73,7 @@ json host_view(const LeaderTerm& term, NodeId host, Instant now) {
                           {"idle_s", operation.idle_seconds()}});
   }
   return {{"name", host.name()},
-          {"answers", term.liveness(host).has_answered && !term.liveness(host).is_silent(now)},
+          {"answers", term.liveness(host).answers(now)},
           {"reported", view.reported ? json(unix_time(*view.reported)) : json()},
           {"uptime_s", view.telemetry.uptime_seconds()},
           {"data_packets", counters.data_packets()},
@@ -93,12 +93,11 @@ json cable_view(const LeaderTerm& term, const Shape& shape, Link link, Instant n
   for (const Incident& event : term.telemetry().events_about(link)) {
     events.push_back({{"time", unix_time(event.time)}, {"text", event.text}});
   }
-  const NodeId host = link.from.is_host() ? link.from : link.to;
   return {{"time", unix_time(now)},
           {"times", std::move(times)},
           {"directions",
            {direction_view(term, shape, link), direction_view(term, shape, link.reversed())}},
-          {"host", host.is_host() ? host_view(term, host, now) : json()},
+          {"host", link.touches_host() ? host_view(term, link.host_end(), now) : json()},
           {"events", std::move(events)}};
 }
 

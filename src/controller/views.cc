@@ -89,8 +89,7 @@ json hosts_by(const std::string& (pb::Telemetry::*read)() const, const LeaderTer
               Instant now) {
   json groups = json::object();
   for (const NodeId host : term.poller().hosts()) {
-    const Liveness& liveness = term.liveness(host);
-    const bool answers = liveness.has_answered && !liveness.is_silent(now);
+    const bool answers = term.liveness(host).answers(now);
     if (!answers && !term.config().has_member(host.index())) continue;
     const std::string& value = (term.telemetry().node(host).telemetry.*read)();
     groups[answers && !value.empty() ? value : kUnknown].push_back(host.name());
@@ -150,9 +149,7 @@ json names_view(const std::vector<NodeId>& nodes) {
 }
 
 json fabric_view(const LeaderTerm& term, const Settings& settings, Instant now) {
-  const auto answers = [&](NodeId node) {
-    return term.liveness(node).has_answered && !term.liveness(node).is_silent(now);
-  };
+  const auto answers = [&](NodeId node) { return term.liveness(node).answers(now); };
   const auto hosts = std::ranges::count_if(term.poller().hosts(), answers);
   const auto switches = std::ranges::count_if(term.topology().switches(), answers);
   return {{"leaves", term.topology().leaves().size()},

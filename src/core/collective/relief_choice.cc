@@ -34,7 +34,7 @@ std::vector<std::pair<double, HostId>> slow_cables(const Roster& roster,
         state.condition == Condition::kBlackholed) {
       continue;
     }
-    const HostId host = (state.link.from.is_host() ? state.link.from : state.link.to).index();
+    const HostId host = state.link.host_end().index();
     if (roster.member_at(host) == Roster::kNoMember) continue;
     double& share = shares.try_emplace(host, 1).first->second;
     share = std::min(share, share_of(state));

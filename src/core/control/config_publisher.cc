@@ -32,10 +32,7 @@ void ConfigPublisher::use_plan(PathPlan plan, std::string bytes) {
   draft_.cabling = plan_.version;
   // A host that is given another's number has not joined until it says so itself.
   for (const NodeId host : before.hosts()) {
-    if (!topology_.contains(host) ||
-        topology_.label_of(host).key() != before.label_of(host).key()) {
-      draft_.members[host.index()] = false;
-    }
+    if (!topology_.has_same_node(before, host)) draft_.members[host.index()] = false;
   }
   has_changes_ = true;
 }

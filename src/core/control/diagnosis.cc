@@ -91,7 +91,7 @@ Problem unwell_link(const TelemetryStore& telemetry, const LinkView& seen, bool 
   if (state.relapses > 0) text += fmt::format(", has failed {} times running", state.relapses + 1);
   // No path goes round a host's cable, so it stays in use whatever it loses.
   if (state.condition == Condition::kLossy && state.link.touches_host() && !is_dark) {
-    const NodeId host = state.link.from.is_host() ? state.link.from : state.link.to;
+    const NodeId host = state.link.host_end();
     return {ProblemKind::kFailedLink, name,
             text + ", still in use" + describe_cost(telemetry, host, seen.since), seen.since};
   }
@@ -131,10 +131,9 @@ void find_slow_links(const TelemetryStore& telemetry, std::vector<Problem>& prob
     std::erase_if(problems, [&](const Problem& other) {
       return other.kind == ProblemKind::kSlowLink && other.subject == link.name();
     });
-    const NodeId host = link.from.is_host() ? link.from : link.to;
     const std::string text = link.name() + " " + describe_speed(port);
-    problems.push_back(host.is_host()
-                           ? slow_host(telemetry, host, text, port.slow_since)
+    problems.push_back(link.touches_host()
+                           ? slow_host(telemetry, link.host_end(), text, port.slow_since)
                            : Problem{ProblemKind::kSlowLink, link.name(), text, port.slow_since});
   }
 }

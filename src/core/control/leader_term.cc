@@ -215,9 +215,7 @@ Status LeaderTerm::set_topology(const Topology& next, bool force, Instant now) {
 // A job may still be using such a host, and would fail.
 Status LeaderTerm::check_hosts_remain(const Topology& next, Instant now) const {
   for (const NodeId host : poller_.hosts()) {
-    const bool stays =
-        next.contains(host) && next.label_of(host).key() == topology().label_of(host).key();
-    if (stays || !liveness(host).has_answered || liveness(host).is_silent(now)) continue;
+    if (next.has_same_node(topology(), host) || !liveness(host).answers(now)) continue;
     return Error{ErrorCode::kRefused,
                  fmt::format("that would take away {}, or its number, while its daemon is running. "
                              "Stop the daemon first, or add --force",

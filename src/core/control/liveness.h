@@ -27,6 +27,7 @@ struct Liveness {
   // Polls are counted as well as time, because it may have been the controller that stalled,
   // waiting for its store.
   bool is_silent(Instant now) const { return unanswered_polls >= 3 && unanswered_since < now - 1s; }
+  bool answers(Instant now) const { return has_answered && !is_silent(now); }
 
   // Such a host is polled once a second, and gives itself away each time.
   bool is_misfit(Instant now) const { return misfit_at > now - 5s; }

@@ -80,6 +80,7 @@ struct Link {
   constexpr uint32_t bits() const { return uint32_t{from.bits()} << 16 | to.bits(); }
   constexpr Link reversed() const { return {to, from}; }
   constexpr bool touches_host() const { return from.is_host() || to.is_host(); }
+  constexpr NodeId host_end() const { return from.is_host() ? from : to; }  // If it touches one.
   std::string name() const { return from.name() + ">" + to.name(); }
 
   constexpr auto operator<=>(const Link&) const = default;

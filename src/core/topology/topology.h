@@ -62,6 +62,12 @@ class Topology {
   void set_label(NodeId node, Label label) { labels_[node] = std::move(label); }
   Label label_of(NodeId node) const;
 
+  // Whether this has the very node that `other` knows by this number, and has not given the number
+  // to another.
+  bool has_same_node(const Topology& other, NodeId node) const {
+    return contains(node) && label_of(node).key() == other.label_of(node).key();
+  }
+
   bool operator==(const Topology&) const = default;
 
  private:
