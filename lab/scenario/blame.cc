@@ -64,7 +64,7 @@ std::vector<std::string> blamed(const Shape& shape, const std::vector<Verdict>& 
 std::vector<std::string> named(const std::vector<Verdict>& verdicts) {
   std::set<std::string> names;
   for (const auto& [state, time] : verdicts) {
-    if (state.is_named()) names.insert(state.link.name());
+    if (state.is_marked()) names.insert(state.link.name());
   }
   return {names.begin(), names.end()};
 }

@@ -19,7 +19,7 @@ from . import Client, Error, UnavailableError, connect
 from .torch_backend.backend import WeftProcessGroup
 
 # How many other replicas' hosts a replica tries, and for how long, before it counts as cut off.
-_MOST_WITNESSES = 3
+_MOST_HOSTS_TRIED = 3
 _ANSWER_SECONDS = 1.0
 
 # In case the hosts that a replica waits to hear from have left the job meanwhile.
@@ -43,7 +43,7 @@ class ProcessGroupWeft(ProcessGroupWrapper):
     def __init__(self, timeout: timedelta = timedelta(seconds=60)) -> None:
         super().__init__(timeout)
         self._error: Exception | None = None
-        self._unreachable: list[int] | None = None  # The witnesses, if this replica is cut off.
+        self._unreachable: list[int] | None = None  # The hosts that it tried, if it is cut off.
 
     def configure(self, *arguments, **options) -> None:
         self.abort(errored=False)  # First, since this fails what is still in flight.
@@ -94,17 +94,17 @@ class ProcessGroupWeft(ProcessGroupWrapper):
 
     def _create_pg(self, store: Store, rank: int, world_size: int) -> WeftProcessGroup:
         roll_call = PrefixStore("roll call", store)
-        witnesses = _choose_witnesses(roll_call, rank, world_size)
-        is_cut_off = not _can_reach_any(witnesses)
-        # With a single witness there is no telling which of the two is cut off.
-        if is_cut_off and len(witnesses) != 1:
-            self._unreachable = witnesses
+        others = _choose_hosts_to_try(roll_call, rank, world_size)
+        is_cut_off = not _can_reach_any(others)
+        # With a single other host there is no telling which of the two is cut off.
+        if is_cut_off and len(others) != 1:
+            self._unreachable = others
         if absent := _share_verdict(roll_call, rank, world_size, is_cut_off, self._timeout):
             raise UnavailableError(f"replica {', '.join(absent)} of this quorum is cut off")
         return WeftProcessGroup(store, rank, world_size, self._timeout)
 
 
-def _choose_witnesses(store: Store, rank: int, size: int) -> list[int]:
+def _choose_hosts_to_try(store: Store, rank: int, size: int) -> list[int]:
     """Hosts of replicas that are far apart in rank, and so unlikely to share this one's leaf."""
     try:
         with connect() as client:
@@ -112,9 +112,9 @@ def _choose_witnesses(store: Store, rank: int, size: int) -> list[int]:
     except UnavailableError:
         own = ""
     store.set(f"host/{rank}", own)
-    count = min(size, _MOST_WITNESSES + 1)
-    others = [(rank + turn * size // count) % size for turn in range(1, count)]
-    hosts = {store.get(f"host/{other}").decode() for other in others}
+    count = min(size, _MOST_HOSTS_TRIED + 1)
+    ranks = [(rank + step * size // count) % size for step in range(1, count)]
+    hosts = {store.get(f"host/{other}").decode() for other in ranks}
     return [int(host) for host in hosts - {own, ""}]
 
 
@@ -123,7 +123,7 @@ def _can_reach_any(hosts: Sequence[int]) -> bool:
         client = connect()
     except UnavailableError:
         return False
-    pool = ThreadPoolExecutor(_MOST_WITNESSES)
+    pool = ThreadPoolExecutor(_MOST_HOSTS_TRIED)
     try:
         answers = [pool.submit(_answers, client, host) for host in hosts]
         return not hosts or any(answer.result() for answer in as_completed(answers))

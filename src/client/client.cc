@@ -272,7 +272,7 @@ Result<int> Client::ask(Question question, Duration timeout, std::string_view ta
   lock.unlock();
 
   wait(operation, kNever);
-  const int answer = slot_of(operation).caller;
+  const int answer = slot_of(operation).found;
   const std::optional<uint64_t> key = slot_of(operation).receiver_key();
   if (Status answered = release(operation); !answered) return answered.error();
   lock.lock();

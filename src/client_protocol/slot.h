@@ -56,7 +56,7 @@ class Slot {
   std::atomic<uint64_t> incarnation;
 
   // The answers to questions.
-  int32_t caller;  // A host for FindCaller and FindHost, a rank for FindSender, or -1.
+  int32_t found;  // A host for FindCaller and FindHost, a rank for FindSender, or -1.
   enum class FileState : uint32_t { kUnknown, kPartial, kSaved, kCancelled };
   FileState file_state;
   uint64_t file_bytes_saved;

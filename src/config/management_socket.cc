@@ -137,7 +137,7 @@ void ManagementSocket::check_fit(NodeId sender, const Address& from,
 }
 
 void ManagementSocket::complain(NodeId sender, const std::string& how) {
-  if (misfit_handler_) misfit_handler_(sender, how);
+  if (mismatch_handler_) mismatch_handler_(sender, how);
   if (!cluster_.contains(self_) || clock_now() < next_complaint_at_) return;
   next_complaint_at_ = clock_now() + kComplaintPeriod;
   spdlog::error("event=mismatch error={:?}", sender.name() + " " + how);

@@ -36,8 +36,8 @@ class ManagementSocket {
 
   // For a controller: a host is running that cannot be talked to, and the words say why. The
   // evidence may be forged or replayed, so it can only explain a silence.
-  using MisfitHandler = std::function<void(NodeId host, const std::string& how)>;
-  void watch_misfits(MisfitHandler handler) { misfit_handler_ = std::move(handler); }
+  using MismatchHandler = std::function<void(NodeId host, const std::string& how)>;
+  void watch_mismatches(MismatchHandler handler) { mismatch_handler_ = std::move(handler); }
 
  private:
   ManagementSocket(EventLoop& loop, const Cluster& cluster, ControlCodec codec, NodeId self,
@@ -54,7 +54,7 @@ class ManagementSocket {
   std::optional<KeyWatch> keys_;  // A switch has none.
   ControlCodec codec_;
   Handler handler_;
-  MisfitHandler misfit_handler_;
+  MismatchHandler mismatch_handler_;
   Instant next_protest_at_;
   Instant next_complaint_at_;
   std::map<NodeId, Address> planned_;   // These override the cluster's.

@@ -42,10 +42,10 @@ Result<std::unique_ptr<ControllerDriver>> ControllerDriver::start(const Cluster&
                              [&made](const ControlMessage& message) { made.receive(message); });
   if (!socket) return socket.error();
   made.socket_ = std::move(*socket);
-  made.socket_->watch_misfits([&made](NodeId host, const std::string& how) {
+  made.socket_->watch_mismatches([&made](NodeId host, const std::string& how) {
     const std::scoped_lock lock(made.mutex_);
     if (LeaderTerm* term = made.controller_->term(clock_now())) {
-      term->note_misfit(host, how, clock_now());
+      term->note_mismatch(host, how, clock_now());
     }
   });
   const Result<KeyWatch> keys = KeyWatch::start(cluster);

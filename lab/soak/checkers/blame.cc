@@ -22,7 +22,7 @@ class Blame final : public Checker {
 
   bool is_just(NodeId prober, const LinkState& state, Duration time) const {
     // A mark of gray or slow keeps a link in use. It must fit the cable, if not the direction.
-    if (state.is_named()) {
+    if (state.is_marked()) {
       return std::ranges::any_of(state_.plan.scenario.faults, [&](const Fault& fault) {
         return is_recent(fault, time) && (explains(fault, state.link, state.condition) ||
                                           explains(fault, state.link.reversed(), state.condition));

@@ -32,9 +32,9 @@ class Reaction final : public Checker {
     if (node.is_host()) views_[node][state.link] = state.failed();
   }
 
-  void link_judged(NodeId witness, const LinkState& state, Instant now) override {
+  void link_judged(NodeId prober, const LinkState& state, Instant now) override {
     if (state.failed()) {
-      failures_.try_emplace(state.link, Failure{witness, now});
+      failures_.try_emplace(state.link, Failure{prober, now});
     } else {
       failures_.erase(state.link);
     }
@@ -63,7 +63,7 @@ class Reaction final : public Checker {
   static constexpr int kRoundTripsPromised = 500;
 
   struct Failure {
-    NodeId witness;
+    NodeId prober;
     Instant judged_at;
   };
 
@@ -91,7 +91,7 @@ class Reaction final : public Checker {
            (plan.shape().hosts_per_leaf > 1 && !was_troubled(leaf_of(host), start.at, now));
   }
 
-  // News travels through the spared spine, from the witness's leaf to this host's. Faults on any
+  // News travels through the spared spine, from the prober's leaf to this host's. Faults on any
   // other leaf are no excuse.
   bool could_have_been_told(NodeId host, const Failure& failure, Instant now) const {
     const Plan& plan = state_.plan;
@@ -101,9 +101,9 @@ class Reaction final : public Checker {
     const Instant since = std::max(failure.judged_at, now - kRoundTripsPromised * plan.round_trip);
     // News passes neither to nor from a host that the cabling lacks.
     const auto is_always_cabled = [&](NodeId end) { return !has_lacked({end, leaf_of(end)}); };
-    return is_always_cabled(host) && is_always_cabled(failure.witness) &&
+    return is_always_cabled(host) && is_always_cabled(failure.prober) &&
            !was_troubled(leaf_of(host), since, now) &&
-           !was_troubled(leaf_of(failure.witness), since, now);
+           !was_troubled(leaf_of(failure.prober), since, now);
   }
 
   // Whether a fault has hit this leaf, one of its hosts or one of their cables between these times.

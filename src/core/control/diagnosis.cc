@@ -50,7 +50,7 @@ void find_silent_nodes(const LeaderTerm& term, const std::map<NodeId, Instant>& 
                        std::vector<Problem>& problems) {
   for (const NodeId node : term.expected_nodes()) {
     const Liveness& liveness = term.liveness(node);
-    if (!liveness.is_silent(now) || liveness.is_misfit(now) || failed.contains(node)) continue;
+    if (!liveness.is_silent(now) || liveness.is_mismatched(now) || failed.contains(node)) continue;
     if (node.is_host() && !term.config().has_member(node.index())) {
       problems.push_back({ProblemKind::kAbsentHost, node.name(),
                           node.name() + " is in the plan, but has never joined: start its daemon"});

@@ -100,8 +100,8 @@ void LeaderTerm::receive(const ControlMessage& message, Instant now) {
   }
 }
 
-void LeaderTerm::note_misfit(NodeId host, std::string how, Instant now) {
-  if (topology().contains(host)) poller_.note_misfit(host, std::move(how), now);
+void LeaderTerm::note_mismatch(NodeId host, std::string how, Instant now) {
+  if (topology().contains(host)) poller_.note_mismatch(host, std::move(how), now);
 }
 
 // A drain is confirmed only once every member holds it, so one member's answer would nearly always

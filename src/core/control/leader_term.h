@@ -28,7 +28,7 @@ class LeaderTerm {
   void expire(Instant now, Ring<ControlMessage>& outbox);
 
   // The driver has heard from a host that it cannot talk to, such as one with another key.
-  void note_misfit(NodeId host, std::string how, Instant now);
+  void note_mismatch(NodeId host, std::string how, Instant now);
 
   bool is_serving() const { return publisher_.published().version != 0; }
 

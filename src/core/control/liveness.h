@@ -15,8 +15,8 @@ struct Liveness {
   uint64_t unanswered_polls = 0;
 
   // How it has shown, since its last answer, that it runs but cannot be talked to.
-  std::string misfit;
-  Instant misfit_at = Instant::min();
+  std::string mismatch;
+  Instant mismatch_at = Instant::min();
 
   void note_poll(Instant now) {
     ++unanswered_polls;
@@ -30,7 +30,7 @@ struct Liveness {
   bool answers(Instant now) const { return has_answered && !is_silent(now); }
 
   // Such a host is polled once a second, and gives itself away each time.
-  bool is_misfit(Instant now) const { return misfit_at > now - 5s; }
+  bool is_mismatched(Instant now) const { return mismatch_at > now - 5s; }
 };
 
 }  // namespace weft

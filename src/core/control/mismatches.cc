@@ -22,7 +22,7 @@ std::string compare_files(const WrittenSettings& ours, const pb::Telemetry& tele
 std::string describe_mismatch(const LeaderTerm& term, NodeId host, Instant now) {
   const PollState& state = term.poller().state_of(host);
   if (state.liveness.is_silent(now)) {
-    return state.liveness.is_misfit(now) ? state.liveness.misfit : "";
+    return state.liveness.is_mismatched(now) ? state.liveness.mismatch : "";
   }
   if (state.liveness.has_answered && !term.poller().can_join(host)) {
     return fmt::format("is refused: it speaks {}, and the fabric {}. Install a release that can",

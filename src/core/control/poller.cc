@@ -102,10 +102,10 @@ bool Poller::receive_answer(NodeId node, const pb::Answer& answer, Instant now) 
   return true;
 }
 
-void Poller::note_misfit(NodeId node, std::string how, Instant now) {
+void Poller::note_mismatch(NodeId node, std::string how, Instant now) {
   Liveness& liveness = states_[node.index()].liveness;
-  liveness.misfit = std::move(how);
-  liveness.misfit_at = now;
+  liveness.mismatch = std::move(how);
+  liveness.mismatch_at = now;
 }
 
 ProtocolRange Poller::acceptable_protocols() const {

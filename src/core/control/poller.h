@@ -53,7 +53,7 @@ class Poller {
   // False if the answer is stale or replayed.
   bool receive_answer(NodeId node, const pb::Answer& answer, Instant now);
 
-  void note_misfit(NodeId node, std::string how, Instant now);
+  void note_mismatch(NodeId node, std::string how, Instant now);
 
   // The fabric's version of the protocol, or any of this controller's until one has been chosen.
   ProtocolRange acceptable_protocols() const;

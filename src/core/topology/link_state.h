@@ -45,7 +45,9 @@ struct LinkState {
 
   bool failed() const { return is_failure(condition); }
   bool is_slow() const { return condition == Condition::kSlow || condition == Condition::kTooSlow; }
-  bool is_named() const { return condition != Condition::kHealthy && !failed(); }
+
+  // Gray or slow: reported to operators, and still in use.
+  bool is_marked() const { return condition != Condition::kHealthy && !failed(); }
 
   // Only the host's HostCableMeter says this, and only it takes it back.
   bool is_slow_host_cable() const { return condition == Condition::kSlow && link.touches_host(); }

@@ -235,7 +235,7 @@ bool Session::find_caller(std::string_view message) {
   const std::optional<Reply> reply = Reply::open(account_, question->slot);
   if (!reply) return false;
   const std::optional<HostId> caller = services_.groups.caller_of(user_, question->key);
-  reply->slot().caller = caller ? *caller : -1;
+  reply->slot().found = caller ? *caller : -1;
   reply->slot().conclude({});
   return true;
 }
@@ -249,7 +249,7 @@ bool Session::find_sender(std::string_view message, Instant now) {
   const Result<int> sender = member == members_.end()
                                  ? unknown_rank(services_.daemon)
                                  : member->second.group->next_sender_to(member->second.rank, now);
-  reply->slot().caller = sender ? *sender : -1;
+  reply->slot().found = sender ? *sender : -1;
   reply->slot().conclude(sender ? Status() : sender.error());
   return true;
 }
@@ -263,7 +263,7 @@ bool Session::find_host(std::string_view message) {
   const std::optional<HostId> found = host.path_set().host_called(message);
   // Otherwise the library asks again, since a newer path set may have the name.
   const bool is_certain = !host.path_set().leaf_of.empty() && !host.path_set().may_be_old;
-  reply->slot().caller = found ? *found : -1;
+  reply->slot().found = found ? *found : -1;
   const Labels& labels = host.path_set().labels;
   if (const auto label = found ? labels.find(NodeId::host(*found)) : labels.end();
       label != labels.end()) {
