@@ -46,8 +46,8 @@ WEFT_API const char* weft_status_name(weft_status status);
 typedef struct weft_client weft_client;
 
 /* Connects to the daemon that listens on `socket_path`, or on $WEFT_SOCKET if that is NULL, or
- * without either to the service, at /run/weft/socket. Fails
- * at once with WEFT_UNAVAILABLE if none does. */
+ * without either to the service, at /run/weft/socket. Fails at once with WEFT_UNAVAILABLE if none
+ * does. */
 WEFT_API weft_status weft_connect(const char* socket_path, weft_client** client);
 
 /* Destroys the client's groups, requests and buffers too. NULL is allowed. */

@@ -101,8 +101,7 @@ Action declare(CLI::App& command) {
       .add_option("--ports", options->ports,
                   "Its interfaces, between commas: a leaf's to its hosts and then to the spines, a "
                   "spine's to the leaves (default: as in the cabling plan; else named after the "
-                  "neighbours, or Ethernet0, "
-                  "Ethernet8 and so on)")
+                  "neighbours, or Ethernet0, Ethernet8 and so on)")
       ->delimiter(',')
       ->needs(node);
   command

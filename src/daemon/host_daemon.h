@@ -48,8 +48,9 @@ class HostDaemon {
   Host host_;
   LinkDriver<Host> link_;
   std::unique_ptr<clients::ClientServer> clients_;
-  std::vector<std::unique_ptr<LaneThread>>
-      lanes_;  // Last, to stop while clients' memory is mapped.
+
+  // Last, so that they stop while clients' memory is still mapped.
+  std::vector<std::unique_ptr<LaneThread>> lanes_;
 };
 
 }  // namespace weft

@@ -5,7 +5,7 @@
 
 namespace weft {
 
-// This serves a disk that is in memory anyway.
+// By default the whole folder is listed at once, which suits a disk that is in memory anyway.
 Listing Directory::browse(const std::string& folder) {
   using Names = std::vector<std::string>;
   const Result<Names> names = list(folder);

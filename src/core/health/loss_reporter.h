@@ -52,7 +52,7 @@ class LossReporter {
 
   void clear(OpenReport& open, Instant now) const;
 
-  // Returns whether the open goes on.
+  // Returns whether the report is to be repeated.
   bool ask(Link link, OpenReport& open, Instant now);
 
   const Timing& timing_;

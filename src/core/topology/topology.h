@@ -27,8 +27,8 @@ struct CablingVersion {
   bool operator==(const CablingVersion&) const = default;
 };
 
-// How a fabric is cabled: a graph of hosts and switches. Leaves may
-// have different numbers of hosts, and need not have a cable to every spine.
+// How a fabric is cabled: a graph of hosts and switches. Leaves may have different numbers of
+// hosts, and need not have a cable to every spine.
 class Topology {
  public:
   // Every leaf has its full number of hosts and a cable to every spine.

@@ -38,9 +38,9 @@ class Congestion {
  public:
   Congestion(const Settings& settings, Timing& timing);
 
-  // The result lives as long as this does.
   void set_census(const Census& census);
 
+  // The result lives as long as this does.
   Destination& destination(HostId host, bool crosses_spines);
 
   // When a packet may next be sent: kNever until an acknowledgement makes room.

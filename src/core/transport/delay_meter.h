@@ -41,7 +41,7 @@ class DelayMeter {
   Duration add_delay(Duration delay, int in_flight) {
     const int samples = std::clamp(in_flight, 2, kDelaysInMean);
 
-    // One long delay is one crawling path's, and must not close the window on the others. Two in a
+    // One long delay is one very slow path's, and must not close the window on the others. Two in a
     // row are a queue that all paths share, which on a slow link grows faster than a mean follows.
     const Duration shared = std::min(delay, std::exchange(latest_, delay));
     const Duration longest = mean_ + kLongestSurprise * timing_->queue_unit;
