@@ -9,7 +9,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from fabrics import wait_for
+from fabrics import place_nodes, wait_for
 from machines import Machine
 from namespaces import new_namespace
 
@@ -34,9 +34,7 @@ def write_fabric(head, shared):
     head.run("weft init --fabric /shared/fabric --state-root /var/lib/weft --shared --unshaped "
              "--leaves 2 --spines 2 --hosts-per-leaf 1 switches")
     # No real switches are at hand, so the testbed's stand in, on a machine of their own.
-    path = shared / "fabric/cluster.toml"
-    path.write_text(path.read_text().split("[[machine]]")[0] + "".join(
-        f'[[machine]]\naddress = "{name}"\nnodes = "{nodes}"\n' for name, (nodes, _) in ROLES.items()))
+    place_nodes(shared / "fabric", [(name, nodes) for name, (nodes, _) in ROLES.items()])
 
 
 @pytest.fixture(scope="session")

@@ -19,6 +19,13 @@ def wait_for(condition, what="the condition"):
     return value
 
 
+def place_nodes(directory, machines):
+    """Replaces the machines in a fabric's cluster file. Each is an address and the nodes that run there."""
+    path = directory / "cluster.toml"
+    path.write_text(path.read_text().split("[[machine]]")[0] + "".join(
+        f'[[machine]]\naddress = "{address}"\nnodes = "{nodes}"\n' for address, nodes in machines))
+
+
 class Fabric:
     def __init__(self, program, directory):
         self.program = program

@@ -1,7 +1,11 @@
 """Fabrics that come from a cabling plan, whose hosts have real names."""
 import re
+import shutil
 
-from fabrics import Fabric
+from fabrics import Fabric, place_nodes
+from operating import free_address, wait_for_status
+
+SMALL_ROOM = ["--leaves", 4, "--spines", 3, "--hosts-per-leaf", 3]
 
 
 def drawing(cables, attributes=None):
@@ -36,3 +40,27 @@ class Hall(Fabric):
 
     def apply(self, *options, status=0):
         return self.run("cabling", "apply", "--timeout", "100s", *options, status=status)
+
+
+def loopback():
+    return free_address().split(":")[0]
+
+
+def split_off_switches(hall):
+    """Puts them on a machine of their own, and keeps a copy of the directory as it then is."""
+    place_nodes(hall.directory, [(loopback(), nodes) for nodes in ["leaf0-3 spine0-2", "controller host0-11"]])
+    shutil.copytree(hall.directory, hall.directory.with_name("old"), ignore=shutil.ignore_patterns("new-fabric"))
+
+
+def start(hall, program, *arguments):
+    return hall.spawn(hall.program.with_name(program), *arguments, stderr=None)
+
+
+def stop(process):
+    process.kill()
+    process.wait()
+
+
+def wait_for_hosts(hall, count):
+    wait_for_status(hall, lambda status: status.get("controller", {}).get("hosts_in_sync") == count
+                    == status["fabric"]["hosts"], f"{count} hosts")

@@ -3,7 +3,7 @@ import os
 
 import pytest
 
-from fabrics import Fabric, wait_for
+from fabrics import Fabric, place_nodes, wait_for
 
 HOSTS = range(4)
 
@@ -14,11 +14,8 @@ def switches(program, tmp_path):
     fabric = Fabric(program, tmp_path / "fabric")
     network = "127.{}.{}".format(1 + os.urandom(1)[0] % 254, os.urandom(1)[0])
     fabric.run("init", "--leaves", 2, "--spines", 2, "--hosts-per-leaf", 2, "--unshaped", f"{network}.1")
-    path = fabric.directory / "cluster.toml"
     machines = ["leaf0-1 spine0-1", "controller", *(f"host{host}" for host in HOSTS)]
-    path.write_text(path.read_text().split("[[machine]]")[0] + "".join(
-        f'[[machine]]\naddress = "{network}.{1 + index}"\nnodes = "{nodes}"\n'
-        for index, nodes in enumerate(machines)))
+    place_nodes(fabric.directory, [(f"{network}.{1 + index}", nodes) for index, nodes in enumerate(machines)])
     fabric.start("start", "--machine", 0, stderr=None)
     yield fabric
     fabric.close()

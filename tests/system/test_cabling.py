@@ -12,9 +12,9 @@ import pytest
 
 from c_api import check_sum, failure_of, wait_all
 from fabrics import wait_for
-from halls import Hall, without
+from halls import SMALL_ROOM, Hall, loopback, split_off_switches, start, stop, wait_for_hosts, without
 from namespaces import needs_root
-from operating import Job, free_address, page_of, path_states, request, wait_for_status
+from operating import Job, page_of, path_states, request, wait_for_status
 
 # The leaves have two hosts, one and one. leaf-c has no cable to spine-x.
 CABLES = ["leaf-a:swp1 gpu-a1:eth1", "leaf-a:swp2 gpu-a2:eth1", "leaf-b:swp1 gpu-b1:eth1", "leaf-c:swp1 gpu-c1:eth1",
@@ -23,7 +23,6 @@ CABLES = ["leaf-a:swp1 gpu-a1:eth1", "leaf-a:swp2 gpu-a2:eth1", "leaf-b:swp1 gpu
 HOSTS = ["gpu-a1", "gpu-b1", "gpu-a2", "gpu-c1"]
 NEW_LEAF = ["leaf-d:swp1 gpu-d1:eth1", "leaf-d:swp32 spine-y:swp4"]
 NEW_SPINE = ["leaf-a:swp33 spine-z:swp1", "leaf-b:swp33 spine-z:swp2"]
-SMALL_ROOM = ["--leaves", 4, "--spines", 3, "--hosts-per-leaf", 3]
 
 
 @pytest.fixture
@@ -31,15 +30,6 @@ def hall(program, tmp_path):
     """Nothing of it runs yet."""
     with contextlib.closing(Hall(program, tmp_path / "fabric")) as made:
         yield made
-
-
-def start(hall, program, *arguments):
-    return hall.spawn(hall.program.with_name(program), *arguments, stderr=None)
-
-
-def wait_for_hosts(hall, count):
-    wait_for_status(hall, lambda status: status.get("controller", {}).get("hosts_in_sync") == count
-                    == status["fabric"]["hosts"], f"{count} hosts")
 
 
 def bring_up(hall):
@@ -51,11 +41,6 @@ def bring_up(hall):
     daemons = {name: start(hall, "weftd", name) for name in HOSTS}
     wait_for_hosts(hall, 4)
     return controller, daemons
-
-
-def stop(process):
-    process.kill()
-    process.wait()
 
 
 @pytest.mark.parametrize("switches", ["process", pytest.param("kernel", marks=needs_root)])
@@ -192,19 +177,6 @@ def test_a_host_whose_disk_predates_a_peer_resumes_its_work_with_it(hall, librar
         process.send_signal(signal.SIGCONT)
     wait_all(requests)
     assert np.array_equal(outputs[1], values if work == "send" else 2 * values)
-
-
-def loopback():
-    return free_address().split(":")[0]
-
-
-def split_off_switches(hall):
-    """Puts them on a machine of their own, and keeps a copy of the directory as it then is."""
-    path = hall.directory / "cluster.toml"
-    path.write_text(path.read_text().split("[[machine]]")[0] + "".join(
-        f'[[machine]]\naddress = "{loopback()}"\nnodes = "{nodes}"\n'
-        for nodes in ["leaf0-3 spine0-2", "controller host0-11"]))
-    shutil.copytree(hall.directory, hall.directory.with_name("old"), ignore=shutil.ignore_patterns("new-fabric"))
 
 
 AIR = """graph "hall" {

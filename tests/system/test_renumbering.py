@@ -10,9 +10,8 @@ import pytest
 
 from c_api import FILE_SAVED, failure_of
 from fabrics import wait_for
-from halls import Hall
+from halls import SMALL_ROOM, Hall, loopback, split_off_switches, start, stop, wait_for_hosts
 from operating import Job, wait_for_status
-from test_cabling import SMALL_ROOM, loopback, split_off_switches, start, stop, wait_for_hosts
 
 UPLINKS = ["leaf-a:swp31 spine-x:swp1", "leaf-b:swp31 spine-x:swp2"]
 

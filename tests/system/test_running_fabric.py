@@ -7,7 +7,7 @@ import tomllib
 
 import pytest
 
-from fabrics import PATIENCE, Fabric, wait_for
+from fabrics import PATIENCE, Fabric, place_nodes, wait_for
 from scenarios import FILES, TRAIN, outcomes, run_scenario, write_scenario
 
 MACHINES = 3
@@ -97,11 +97,9 @@ def test_a_run_fails_when_a_machine_with_hosts_is_lost_and_keeps_out_a_second(ru
 
 
 def test_a_run_carries_on_when_a_spines_machine_is_lost(planned, tmp_path):
-    path = planned.directory / "cluster.toml"
-    machines = tomllib.loads(path.read_text())["machine"]
-    path.write_text(path.read_text().split("[[machine]]")[0] + "".join(
-        f'[[machine]]\naddress = "{machine["address"]}"\nnodes = "{nodes}"\n' for machine, nodes in
-        zip(machines, ["controller spine0 leaf0 host0-1", "leaf1 host2-3", "spine1"])))
+    machines = tomllib.loads((planned.directory / "cluster.toml").read_text())["machine"]
+    place_nodes(planned.directory, zip([machine["address"] for machine in machines],
+                                       ["controller spine0 leaf0 host0-1", "leaf1 host2-3", "spine1"]))
     spines_launcher = start_all(planned)[0]
     run = start_run(planned, TRAIN | {"steps": 12})
     assert any("step 1" in line for line in run.stderr)
