@@ -2,7 +2,7 @@
 
 So many PyTorch processes would not fit on a machine. Rank 0 is the real backend, and the others are
 stand-ins that start, through the NumPy API, just the operations that the backend would start towards
-rank 0. For Larkspur's size, set WEFT_TEST_RANKS=16384.
+rank 0. For 2,048 hosts of eight ranks, set WEFT_TEST_RANKS=16384.
 """
 import os
 from concurrent.futures import ThreadPoolExecutor
