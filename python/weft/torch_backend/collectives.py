@@ -120,7 +120,9 @@ class Collectives:
         tensors = only(outputs) if root == self.rank() else []
         parts = views_of_parts(tensors, self.size(), source) if root == self.rank() else []
         check_sizes(parts, source.numel())
-        steps = self._exchange({root: view_of(source)}, dict(enumerate(parts)), root)
+        # The root's own part is copied last, when the others have arrived.
+        sent = view_of(source).copy() if _share_memory(inputs, tensors) else view_of(source)
+        steps = self._exchange({root: sent}, dict(enumerate(parts)), root)
         return self._in_steps("gather", inputs, steps, tensors)
 
     def gather_single(self, output: Tensor, input: Tensor, opts) -> Work:
@@ -138,8 +140,7 @@ class Collectives:
         sent = views_of_parts(inputs, self.size(), inputs[0])
         received = views_of_parts(outputs, self.size(), inputs[0])
         # The first parts arrive before the last are sent.
-        written = {output.untyped_storage().data_ptr() for output in outputs}
-        if any(input.untyped_storage().data_ptr() in written for input in inputs):
+        if _share_memory(inputs, outputs):
             sent = [part.copy() for part in sent]
         steps = self._exchange(dict(enumerate(sent)), dict(enumerate(received)))
         return self._in_steps("all_to_all", inputs, steps, outputs)
@@ -225,6 +226,11 @@ class Collectives:
 
     def _even_splits(self, tensor: Tensor) -> list[int]:
         return [len(tensor) // self.size()] * self.size()
+
+
+def _share_memory(inputs: Sequence[Tensor], outputs: Sequence[Tensor]) -> bool:
+    written = {output.untyped_storage().data_ptr() for output in outputs}
+    return any(input.untyped_storage().data_ptr() in written for input in inputs)
 
 
 def _filler(arrays: Sequence[Array], requests: Sequence[Request]):

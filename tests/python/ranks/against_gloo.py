@@ -84,6 +84,14 @@ def gather_and_scatter(group):
     return parts, part
 
 
+def gather_over_the_input(group):
+    """The root's input is also where another rank's part is to go."""
+    own = sample(50)
+    parts = [own if rank == NEXT else torch.empty(50) for rank in range(SIZE)] if RANK == ROOT else None
+    dist.gather(own, parts, ROOT, group)
+    return parts
+
+
 def all_to_all(group):
     even = torch.empty(SIZE * 7, 3)
     dist.all_to_all_single(even, sample(SIZE * 7, 3), group=group)
@@ -276,7 +284,7 @@ for tag in 0, 7:
     compare(from_any_rank, tag)
 for case in [many_in_flight, not_contiguous, reduce, all_gather, reduce_scatter, gather_and_scatter,
              all_to_all, messages, objects, subgroup, coalesced, functional, fully_sharded, sparse,
-             sparse_gradients]:
+             sparse_gradients, gather_over_the_input]:
     compare(case)
 for hook in [default_hooks.allreduce_hook, powerSGD_hook.powerSGD_hook]:
     compare(gradients, hook)
