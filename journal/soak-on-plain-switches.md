@@ -49,3 +49,34 @@ Before that, one of seeds 1 to 64,000 failed, and 4 of 100,000 fresh ones from 3
 - **A disk that is slow beside the timeout.** In 117878 one sync of a backlog outlasts it, and in 190214 and 242651 a file
   seems to wait behind other files' reads.
 - **A dead path that is not yet labelled** is preferred to a lossy one, until its prober has decided (177710).
+
+## Timeouts among a million fresh seeds
+
+Of a million seeds from 900,000,001, 44 broke *completion*. Thirteen were files and 31 were collectives. No checker was changed.
+To trace them we printed, at each timeout, the suspects, when each peer had last answered a query, and the warnings heard.
+
+| seeds | mechanism | mend |
+|---|---|---|
+| 9, such as 900662536 | A second fault came late in the wait. Suspects were taken in the order of the streams, so the later victim was named, or a host that had just been cut off named itself. | A peer that answered through half of the stall goes to the back of the list, and yields to the warnings. |
+| 5, such as 900710875 | A host was out of touch until the last tenth of its timeout. It then started the operation, heard nobody, and had no time left to miss its echo. | It names itself if it started in the second half and has heard nothing since. |
+| 3, such as 900642318 | Warnings against oneself were ignored. So a host that had lost its memory, or could not send, named the peer that waited for it. | A peer that answers no query, and names this host, is believed. |
+| 2, such as 900136077 | Old answers from peers that were no longer asked made a host think that it had lost touch, and prefer hearsay to what it saw. | Only its own echo, or a late silence, says so. |
+| 1, 900314247 | Two hosts named each other, and a third believed the wrong one. | The one that answers its queries is not named. |
+| 1, 900912215 | A peer came from another queue at the last moment, and was taken for deaf. | One that answers opens is not deaf. |
+| 3, such as 900570553 | The one path in use was dead, and its prober slow. One packet went down it over a hundred times while spares were sound. | A stream that has stood still for a sixteenth of its timeout sends its repeats by the spares too. |
+| 2 files, such as 900312056 | A sender that had been cut off forgot it during a pause, or once it had been back for a quarter of the timeout. | It counts from its last offer, and remembers an outage of half the timeout. |
+
+The first row was no rarity of the soak. In a ring of three hosts with two faults, `Faults.ATimeoutNamesTheHostThatFellSilentFirst`,
+the old code named the wrong host in 3 of 12 cases, and the right one only at second hand in 3 more.
+
+We tried and dropped two rules. That a host whose control packets are backlogged names itself was wrong when its peer was really down (900982492).
+That any host which starts late names itself was wrong when it had heard its echo since (56305). We also first sent a packet by
+the spares after five losses, but that would touch congested runs, which the wait of a sixteenth of a timeout does not.
+
+**Six collectives still time out.** The other files have causes of their own, in the file service.
+
+- In 900111578, 900314795, 900364895 and 900617498 several faults leave a host's cable 0.2 to 2.5% of its rate, with a timeout of 60 to 80 round trips.
+- In 900965394 the only sound path is labelled lossy and the dead one is not yet labelled. Data must not go over a failed link, so it waits for the verdict.
+- In 900197734 three of four spines are dead for one host, which is on a slow cable and is late to find the fourth. It passes now, but we have not shown why.
+- In 900885394 a leaf is down for 48% of the timeout, just under the half that excuses one, and a slow link uses up the rest.
+- 900016124 now gets past its timeout, and breaks *just blame* later.

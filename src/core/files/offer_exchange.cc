@@ -106,6 +106,7 @@ Status OfferExchange::offer(files::Offer content, Instant now) {
   test_own_link(offer.is_repeat(), now);
 
   absence_.note_timer(next_offer_, now);
+  offered_at_ = now;
   next_offer_ = now + gap_;
   const Duration longest =
       std::min(longest_offer_gap(context_.settings), timeout_ / kOffersInATimeout);
@@ -118,7 +119,10 @@ Status OfferExchange::offer(files::Offer content, Instant now) {
 void OfferExchange::test_own_link(bool is_unanswered, Instant now) {
   if (!is_unanswered || context_.echo_heard_at >= echo_sent_at_) echoes_lost_ = 0;
   const bool is_ready = context_.transport.is_ready();
-  if (!is_ready || echoes_lost_ >= kEchoesLostOnADeadLink) cut_off_at_ = now;
+  if (!is_ready || echoes_lost_ >= kEchoesLostOnADeadLink) {
+    if (cut_off_at_ != offered_at_) cut_off_since_ = now;
+    cut_off_at_ = now;
+  }
   const bool may_not_have_left = context_.transport.sent_through(now) < echo_sent_at_;
   if (!is_ready || !is_unanswered || may_not_have_left) return;
   files::Datagram echo;
@@ -150,15 +154,18 @@ bool OfferExchange::accept(HostId from, const files::Answer& answer, Instant now
   return false;
 }
 
-bool OfferExchange::was_cut_off(Instant now) const {
-  return cut_off_at_ && *cut_off_at_ > now - timeout_ / 4;
+// It counts back from the last offer, since a daemon that was paused has learnt nothing since.
+bool OfferExchange::was_cut_off() const {
+  if (!cut_off_at_) return false;
+  const Duration length = *cut_off_at_ - std::max(cut_off_since_, offered_at_ - timeout_);
+  return *cut_off_at_ > offered_at_ - timeout_ / 4 || length > timeout_ / 2;
 }
 
 Error OfferExchange::silence(Instant now) const {
   Absence absence = absence_;
   absence.note_timer(next_offer_, now);
   if (std::optional<Error> error = absence.explain(context_.self, now)) return *error;
-  if (was_cut_off(now)) {
+  if (was_cut_off()) {
     return {ErrorCode::kTimedOut,
             fmt::format("{} could not reach {} in {:g} s, because it was itself cut off; "
                         "check its link to {}, and that the controller runs, then try again",

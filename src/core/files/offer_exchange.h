@@ -52,9 +52,9 @@ class OfferExchange {
 
   uint64_t last_answered() const { return last_answered_; }
 
-  // Whether this host has lately been unable to reach anybody, so that the receiver is not to
-  // blame.
-  bool was_cut_off(Instant now) const;
+  // Whether this host has been unable to reach anybody, lately or for most of a timeout, so that
+  // the receiver is not to blame.
+  bool was_cut_off() const;
 
   // The error for a timeout that has run out without answers.
   Error silence(Instant now) const;
@@ -81,10 +81,13 @@ class OfferExchange {
   uint64_t last_answered_ = 0;
   uint64_t cookie_ = 0;
   Duration gap_{};
+  Instant offered_at_;
   Instant next_offer_ = kNever;
   Absence absence_{timeout_};  // Since the last answer.
   Instant echo_sent_at_;
   int echoes_lost_ = 0;  // In a row, counting the one that is on its way.
+  // The first and the last offer of the latest run that were made while this host was cut off.
+  Instant cut_off_since_;
   std::optional<Instant> cut_off_at_;
 };
 

@@ -365,7 +365,7 @@ Error OutgoingFile::explain_timeout(Instant now) const {
                         host_name(receiver()), journal_.manifest().name(), to_seconds(timeout())),
             journal_.receiver()};
   }
-  if (is_silent || exchange_.was_cut_off(now)) return exchange_.silence(now);
+  if (is_silent || exchange_.was_cut_off()) return exchange_.silence(now);
   return {ErrorCode::kTimedOut,
           fmt::format("{} answers, but has saved no more of {} for {:g} s; check its disk",
                       host_name(journal_.receiver()), journal_.manifest().name(),

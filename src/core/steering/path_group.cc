@@ -113,6 +113,14 @@ void PathGroup::suspend(PathId path, Instant now) {
   select();
 }
 
+std::optional<PathId> PathGroup::choose_spare() {
+  // Strict turns could fall into step with the packets, and give one of them the same path for
+  // ever.
+  const PathId path = order_[mix(++spare_turn_) % order_.size()];
+  const bool is_spare = tier_of(path) <= Tier::kSuspended && std::ranges::count(in_use_, path) == 0;
+  return is_spare ? std::optional(path) : std::nullopt;
+}
+
 std::optional<PathId> PathGroup::scout_suspended_path(Instant now) {
   std::optional<PathId> due;
   next_scout_at_ = kNever;

@@ -48,6 +48,11 @@ class PathGroup {
   }
   PathId choose_for_reference() { return in_use_[++reference_turn_ % in_use_.size()]; }
 
+  // For data that the paths in use keep losing. Each path that is neither in use, failed nor
+  // drained gets a turn, and so do those in use, for which it returns nothing: the spares may be
+  // dead too.
+  std::optional<PathId> choose_spare();
+
   // Control packets skip the queues, so any path that is believed to work will do. Strict turns
   // would fall into step with periodic packets, and give every answer the same dead path.
   PathId choose_for_control() { return for_control_[mix(++control_turn_) % for_control_.size()]; }
@@ -120,6 +125,7 @@ class PathGroup {
 
   uint32_t control_turn_;
   uint32_t reference_turn_;
+  uint32_t spare_turn_ = 0;
 };
 
 }  // namespace weft

@@ -110,6 +110,7 @@ std::optional<Relief> Operation::find_better_plan(Instant now) const {
 
 void Operation::start(Instant now) {
   started_ = true;
+  started_at_ = now;
   const Schedule& schedule = request_.schedule;
   for (Receiver& receiver : receivers_) {
     if (receiver.slots() > 0 && receiver.peer() != context_.self) {

@@ -122,6 +122,9 @@ class Operation {
   std::vector<Suspect> suspects(Instant now) const;
   std::vector<Suspect> suspects_in(const Operation& slice, Instant now) const;
   bool is_waiting_too(HostId peer, Instant now) const;
+  bool has_answered_mostly(HostId peer, Instant now) const;
+  bool came_late(const Suspect& suspect, Instant now) const;
+  bool was_silent_first(const std::vector<Suspect>& suspects, Instant now) const;
   std::vector<HostId> awaited_peers() const;
   std::vector<HostId> peers_awaited_here() const;
   std::string explain_cut(HostId peer) const;
@@ -166,6 +169,7 @@ class Operation {
   size_t peers_asked_ = 0;
   std::map<HostId, Instant> unanswered_since_;  // The first query that a peer has left open.
   std::map<HostId, Instant> answered_at_;  // When the last query that it has answered was sent.
+  Instant started_at_;
   Instant roll_call_at_;
   Instant ask_again_at_ = kNever;
   Duration timeout_;

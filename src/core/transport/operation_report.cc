@@ -16,6 +16,8 @@ std::vector<Operation::Suspect> Operation::suspects(Instant now) const {
                           !more.front().may_be_held_up;
     found.insert(is_surer ? found.begin() : found.end(), more.begin(), more.end());
   });
+  std::stable_partition(found.begin(), found.end(),
+                        [&](const Suspect& suspect) { return !came_late(suspect, now); });
   return found;
 }
 
@@ -62,9 +64,11 @@ std::vector<Operation::Suspect> Operation::suspects_in(const Operation& slice, I
     if (!has_asked || asked == unanswered_since_.end() || asked->second > now - timeout_ / 8) {
       continue;
     }
-    found.push_back(
-        {peer, ErrorCode::kTimedOut,
-         "does not answer; check that its daemon and its ranks run and its link is up"});
+    // One that answers opens is not deaf, so its ranks may have been in another queue until now.
+    const bool answers_opens = std::ranges::count(slice.senders_, peer, &Sender::peer) > 0;
+    found.push_back({peer, ErrorCode::kTimedOut,
+                     "does not answer; check that its daemon and its ranks run and its link is up",
+                     /*may_be_held_up=*/answers_opens});
   }
   if (!found.empty()) return found;
   // Control packets still try links that are out of use, so a peer may answer and yet get no data.
@@ -80,6 +84,20 @@ std::vector<Operation::Suspect> Operation::suspects_in(const Operation& slice, I
 bool Operation::is_waiting_too(HostId peer, Instant now) const {
   const auto answered = answered_at_.find(peer);
   return answered != answered_at_.end() && answered->second > now - timeout_ / 4;
+}
+
+// A peer that still answered through most of this stall did not cause it, however silent it is now.
+bool Operation::has_answered_mostly(HostId peer, Instant now) const {
+  const Instant stalled_at = progress_.anywhere();
+  const auto answered = answered_at_.find(peer);
+  if (answered == answered_at_.end() || answered->second <= stalled_at) return false;
+  const auto asked = unanswered_since_.find(peer);
+  return asked == unanswered_since_.end() || asked->second > stalled_at + (now - stalled_at) / 2;
+}
+
+// Whether its only symptom is a silence that began too late to explain the stall.
+bool Operation::came_late(const Suspect& suspect, Instant now) const {
+  return suspect.code == ErrorCode::kTimedOut && has_answered_mostly(suspect.host, now);
 }
 
 std::vector<HostId> Operation::awaited_peers() const {
@@ -149,10 +167,30 @@ std::string Operation::explain_cut(HostId peer) const {
   return context_.steering.explain_cut(peer, warnings_.has_heard(progress_.anywhere()));
 }
 
+// Whether the first suspect was already silent while others still answered this host.
+bool Operation::was_silent_first(const std::vector<Suspect>& suspects, Instant now) const {
+  if (suspects.empty() || suspects.front().may_be_held_up || came_late(suspects.front(), now)) {
+    return false;
+  }
+  return std::ranges::any_of(
+      answered_at_, [&](const auto& answer) { return has_answered_mostly(answer.first, now); });
+}
+
 // Blames `awaited`, unless a warning says that another host holds it up.
 Error Operation::blame(HostId awaited, ErrorCode code, std::string message, Instant now) const {
-  const Warning* cause = warnings_.cause_behind(context_.self, awaited, now - timeout_ / 2);
+  const Instant since = now - timeout_ / 2;
+  const Warning* cause = warnings_.cause_behind(context_.self, awaited, since);
   if (cause == nullptr) cause = warnings_.before_losing_touch(progress_.anywhere());
+  if (!is_waiting_too(awaited, now)) {
+    // Two hosts may name each other. The one that answers queries has at least made the call.
+    if (cause != nullptr && is_waiting_too(cause->culprit, now) &&
+        warnings_.accusation(cause->culprit, cause->witness, since) != nullptr &&
+        cause->witness == awaited) {
+      cause = nullptr;
+    }
+    // A peer that has not come this far, and waits for this host, knows more than this host does.
+    if (cause == nullptr) cause = warnings_.accusation(awaited, context_.self, since);
+  }
   if (cause == nullptr || cause->culprit == awaited) return {code, std::move(message), awaited};
   return {code,
           fmt::format("{}; but first, {} is held up: {} {}", message, host_name(cause->witness),
@@ -191,7 +229,18 @@ Error Operation::explain_timeout(const std::vector<Suspect>& suspects, Instant n
   }
   const HostId peer = suspects.empty() ? peers.front() : suspects.front().host;
   const std::string cut = explain_cut(peer);
-  if (is_cut_off(now)) {
+  // A host that could start only late, and has heard nothing since, has had no time to miss its
+  // echo.
+  if (started_at_ > progress_.anywhere() + timeout_ / 2 && answered_at_.empty() &&
+      !warnings_.has_heard(progress_.anywhere())) {
+    return {
+        ErrorCode::kTimedOut,
+        fmt::format("{}: {} was out of touch with the fabric for most of that time; check its "
+                    "link to {}, and that the controller runs",
+                    stalled, host_name(context_.self), context_.steering.paths().own_leaf().name()),
+        context_.self};
+  }
+  if (is_cut_off(now) && !was_silent_first(suspects, now)) {
     return {ErrorCode::kTimedOut,
             fmt::format("{}: {} hears neither {} nor its own echo; check its link to {}{}", stalled,
                         host_name(context_.self), host_name(peer),
@@ -214,11 +263,11 @@ Error Operation::explain_timeout(const std::vector<Suspect>& suspects, Instant n
   const Suspect& first = suspects.front();
   std::string message = fmt::format("{}: {} {}", stalled, host_name(peer),
                                     cut.empty() ? first.symptom : "is cut off: " + cut);
-  // If several peers, or its own echo too, have fallen silent, a later fault has probably hit this
-  // host, and what it heard before that says more than their silence.
+  // If the peer has only lately fallen silent, or this host's own echo has too, a later fault has
+  // hit one of them, and what was heard before that says more than the silence.
   const bool has_lost_touch =
-      first.code == ErrorCode::kTimedOut && hears_no_peer(now) &&
-      (answered_at_.size() > 1 || warnings_.before_losing_touch(progress_.anywhere()) != nullptr);
+      came_late(first, now) || (first.code == ErrorCode::kTimedOut && hears_no_peer(now) &&
+                                warnings_.before_losing_touch(progress_.anywhere()) != nullptr);
   const bool is_held_up = first.may_be_held_up && warnings_.is_waiting(peer, now - timeout_ / 2);
   if (is_held_up || has_lost_touch) return blame(peer, first.code, std::move(message), now);
   return {first.code, std::move(message), peer};

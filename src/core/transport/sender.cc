@@ -89,7 +89,7 @@ bool Sender::transmit(Packet& packet, Instant now, Instant& paced_until) {
 
   if (scoreboard_.in_flight() == 0) waiting_since_ = now;
   if (!repeat) moved_at_ = now;
-  const PathId path = paths_ != nullptr ? choose_path(piece, repeat.has_value()) : kNoPath;
+  const PathId path = paths_ != nullptr ? choose_path(piece, repeat.has_value(), now) : kNoPath;
   context_.steering.paths().address(packet, peer(), path);
   packet.attempt = scoreboard_.record_send(slot, path, now);
   packet.wants_ack = repeat.has_value() || destination_.window.is_small();
@@ -113,7 +113,11 @@ bool Sender::transmit(Packet& packet, Instant now, Instant& paced_until) {
 
 // A run ends at once if its path may have left use, and a repeat never joins one: it could follow
 // the lost packet down the same path.
-PathId Sender::choose_path(const Piece& piece, bool is_repeat) {
+PathId Sender::choose_path(const Piece& piece, bool is_repeat, Instant now) {
+  // The paths in use may be dead and not yet labelled, if their prober is slow or cut off.
+  if (is_repeat && now - moved_at_ > request_.timeout / kWaitsPerTimeout) {
+    if (const std::optional<PathId> spare = paths_->choose_spare()) return *spare;
+  }
   if (run_.left > 0 && !is_repeat && run_.selection == paths_->selection()) {
     --run_.left;
     return run_.path;

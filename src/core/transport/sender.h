@@ -87,7 +87,7 @@ class Sender {
   void record_acceptance();
   bool has_received_from_peer() const;
   bool is_reference_stale(Instant now) const;
-  PathId choose_path(const Piece& piece, bool is_repeat);
+  PathId choose_path(const Piece& piece, bool is_repeat, Instant now);
   Instant share_opens_at() const;
   void pace(const Packet& packet);
   bool expects_losses(Instant now) const;

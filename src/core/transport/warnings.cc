@@ -57,6 +57,12 @@ bool Warnings::is_waiting(HostId host, Instant since) const {
       heard_, [&](const Warning& each) { return each.witness == host && each.heard_at >= since; });
 }
 
+const Warning* Warnings::accusation(HostId witness, HostId culprit, Instant since) const {
+  const auto found = std::ranges::find(heard_, witness, &Warning::witness);
+  return found != heard_.end() && found->culprit == culprit && found->heard_at >= since ? &*found
+                                                                                        : nullptr;
+}
+
 const Warning* Warnings::cause_behind(HostId self, HostId awaited, Instant since) const {
   const Warning* end_of_chain = nullptr;
   const Warning* next_in_chain = nullptr;

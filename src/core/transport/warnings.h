@@ -42,6 +42,10 @@ class Warnings {
   // Of those heard `since`, the one that explains why `awaited` does not get on, if any does.
   const Warning* cause_behind(HostId self, HostId awaited, Instant since) const;
 
+  // The warning in which `witness` has named `culprit`, if that is its latest and was heard
+  // `since`.
+  const Warning* accusation(HostId witness, HostId culprit, Instant since) const;
+
  private:
   void keep(const Warning& warning);
 

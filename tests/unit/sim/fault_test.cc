@@ -105,6 +105,28 @@ INSTANTIATE_TEST_SUITE_P(
                          "kind = 'kill', node = 'host5', until = '1ms', application = true"}),
     testing::PrintToStringParamName());
 
+// The second fault comes after more than half of the timeout, so it cannot have caused it.
+TEST(Faults, ATimeoutNamesTheHostThatFellSilentFirst) {
+  const std::string job =
+      "job = [{kind = 'allreduce', algorithm = 'ring', hosts = '0-2', size = '8MiB', "
+      "timeout = '5ms'}]\n";
+  for (int first = 0; first < 3; ++first) {
+    for (const int second : {(first + 1) % 3, (first + 2) % 3}) {
+      for (const std::string& later :
+           {fmt::format("kind = 'pause', node = 'host{}', at = '3500us'", second),
+            fmt::format("kind = 'down', link = 'host{}-leaf0', at = '2900us'", second)}) {
+        const ScenarioResult result = simulate(
+            kSixteenHosts + job +
+            fmt::format("fault = [{{kind = 'pause', node = 'host{}', at = '50us'}}, {{{}}}]", first,
+                        later));
+        EXPECT_THAT(result["jobs"][0]["steps"][0]["error"],
+                    HasSubstr(fmt::format(" s: host{} ", first)))
+            << later;
+      }
+    }
+  }
+}
+
 TEST(Faults, AnAbsentHostIsRefusedUntilItHasJoined) {
   const ScenarioResult result = simulate(kSixteenHosts + std::string(R"(
     job = [{name = 'early', kind = 'incast', hosts = '0-3', size = '1MiB', timeout = '1ms'},

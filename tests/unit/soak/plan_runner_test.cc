@@ -139,6 +139,16 @@ TEST(Soak, KeepsEveryPromiseOnSeedsThatOnceTimedOutEarlyOrNamedTheWrongHost) {
       88999,   // Small news of progress did not get along a chain of hosts.
       132158,  // Packets long lost held the window against a group with a shorter timeout.
       227512,  // One read from a slow disk outlasted the timeout.
+
+      900966993,  // A peer that had answered nearly to the end was blamed.
+      900136077,  // Peers that were no longer asked made a host think that it had lost touch.
+      900710875,  // A host that could start only at the last moment blamed its peers.
+      900642318,  // A host that had lost its memory blamed the peer that waited for it.
+      900314247,  // Two hosts named each other, and a third believed the wrong one.
+      900912215,  // A peer that had just come from another queue was taken for deaf.
+      900312056,  // A file's sender forgot, during a pause, that it was cut off.
+      900486752,  // Another was cut off for most of its timeout, and blamed the receiver's disk.
+      900570553,  // One packet went down the same dead path a hundred times.
   };
   for (const uint64_t seed : seeds) {
     const std::optional<Violation> violation = run_plan(draw_plan(seed)).violation;

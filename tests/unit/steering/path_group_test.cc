@@ -62,6 +62,18 @@ TEST_F(Paths, GiveWayToSparesWhenTheyFailOrAreSuspended) {
   EXPECT_THAT(spines_used(), ElementsAre(2, 3));
 }
 
+TEST_F(Paths, OfferEverySpareThatHasNotFailedToDataThatKeepsBeingLost) {
+  start(2);
+  judge(Link::down(7, 1), Condition::kLossy);
+  group_->suspend(6, {});
+  std::set<int> spines;
+  for (int packet = 0; packet < 200; ++packet) {
+    const std::optional<PathId> spare = group_->choose_spare();
+    spines.insert(spare ? *spare : -1);
+  }
+  EXPECT_THAT(spines, ElementsAre(-1, 2, 3, 4, 5, 6));
+}
+
 TEST_F(Paths, IgnoreAFailureInTheOtherDirection) {
   start(2);
   judge(Link::down(0, 0), Condition::kBlackholed);

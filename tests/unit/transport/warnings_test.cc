@@ -23,6 +23,15 @@ TEST(Warnings, AHostWithManyStalledOperationsWarnsOnce) {
   EXPECT_TRUE(warnings.is_news(0, 2, kStart + 6s));
 }
 
+TEST(Warnings, OnlyTheLatestAccusationOfAWitnessCounts) {
+  Warnings warnings;
+  warnings.hear({1, 0, "has restarted", kStart + 5s});
+  EXPECT_NE(warnings.accusation(1, 0, kStart), nullptr);
+  EXPECT_EQ(warnings.accusation(1, 0, kStart + 6s), nullptr);
+  warnings.hear({1, 2, "does not answer", kStart + 7s});
+  EXPECT_EQ(warnings.accusation(1, 0, kStart), nullptr);
+}
+
 TEST(Warnings, AHostThatLosesTouchRemembersWhatItKnewBefore) {
   Warnings warnings;
   warnings.say({0, 2, "does not answer", kStart + 5s});
