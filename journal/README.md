@@ -95,6 +95,7 @@ and commits, why one won, and what we guessed wrong. If you read three, read the
 |---|---|
 | [soak](soak.md) | What random faults in simulated time found, and what it took to make groups misbehave. |
 | [soak-on-plain-switches](soak-on-plain-switches.md) | Why one seed in 700 failed once hosts did everything: replays taken for delay, probes that starved probes, and single lost queries. |
+| [health-in-a-million-seeds](health-in-a-million-seeds.md) | Twenty-one seeds in which a sound link was blamed, a healed one stayed out or news came late: nine causes mended, and one left. |
 | [soak-of-files](soak-of-files.md) | Operators who tamper with files, and senders who share a name. One seed in 18 breaks the old code. |
 | [a-fault-that-missed](a-fault-that-missed.md) | A test failed one run in a hundred, because two of its faults kept data from the third. |
 | [black-box-audit](black-box-audit.md) | What real clients' records showed. |

@@ -32,6 +32,9 @@ constexpr int kLossesOfDoubt = 3;
 // failure within the promised 20 ms. On a fast link that takes a much smaller share.
 constexpr Duration kBetweenUnhurriedProbes = 5us;
 
+// A probation that has had so many probes back is likely to go on.
+constexpr int kReturnsThatClear = 32;
+
 // In round trips.
 constexpr int kLongestWatch = 400;
 constexpr int kMemory = 4000;
@@ -135,8 +138,22 @@ bool CableMonitor::follow(const LinkState& state, Instant now) {
 // then only the detours can tell.
 Loops::Kind CableMonitor::telling_loop(Direction direction) const {
   const OneWay& reverse = reverse_of(direction);
-  const bool reverse_loses = reverse.state.failed() || reverse.phase == LinkPhase::kConfirming;
+  const bool reverse_loses = (reverse.state.failed() && !reverse.state.is_slow()) ||
+                             reverse.phase == LinkPhase::kConfirming;
   return reverse_loses && loops_.has_detours() ? direction : Loops::kCable;
+}
+
+// Where detours alone can tell, those that cross a link which has failed since they were chosen
+// prove nothing, so others must lose too.
+int CableMonitor::fewest_detours(Direction direction) const {
+  if (links_[direction].state.failed() || !reverse_of(direction).state.failed()) return 0;
+  return map_.detours_to_include(loops_.routes[direction], up_, kToLocate);
+}
+
+// The other direction's probation takes the cable's own loop, which clears this one too.
+bool CableMonitor::is_cleared_by_probation(Direction direction, Size size) const {
+  return reverse_of(direction).phase == LinkPhase::kProbation &&
+         !detectors_[size].evidence(Loops::kCable).has_lost_lately();
 }
 
 // What lost data says that full-size probes will lose in this direction, if that is enough to fail
@@ -194,7 +211,12 @@ bool CableMonitor::small_probes_explain(double least) const {
 bool CableMonitor::is_undecided(Size size, Instant now) const {
   return std::ranges::any_of(Loops::kDirections, [&](Direction direction) {
     const Loops::Kind loop = telling_loop(direction);
-    if (links_[direction].phase != LinkPhase::kSuspect || detectors_[size].excess(loop) < 0) {
+    const bool is_open =
+        links_[direction].phase == LinkPhase::kSuspect || links_[direction].awaits_loss;
+    if (!is_open || detectors_[size].excess(loop) < 0) return false;
+    // Detours that lose elsewhere would otherwise take most of that probation's probes.
+    if (is_cleared_by_probation(direction, size) &&
+        detectors_[size].evidence(Loops::kCable).returned_in_a_row() >= kReturnsThatClear) {
       return false;
     }
     const LossEvidence& evidence = detectors_[size].evidence(loop);
@@ -279,9 +301,10 @@ Packet CableMonitor::next_probe(Instant now) {
   const bool is_narrow = size == kFull
                              ? detectors_[kSmall].set_aside_among(kToLocate) < kToLocate - 1
                              : is_whole() && detectors_[kSmall].loss() < kHeavyLoss;
-  const int detours = !is_narrow                     ? 2 * kDetoursToFail
-                      : is_expected && size == kFull ? kToLocate
-                                                     : kDetoursToFail;
+  const int usual = !is_narrow                     ? 2 * kDetoursToFail
+                    : is_expected && size == kFull ? kToLocate
+                                                   : kDetoursToFail;
+  const int detours = std::max({usual, fewest_detours(Loops::kUp), fewest_detours(Loops::kDown)});
   Packet probe = detectors_[size].next_probe(loops_for(size, now), detours, map_.self(), now);
   probe.sent_at = Timestamp::of(now);
   small_in_a_row_ = size == kSmall ? small_in_a_row_ + 1 : 0;
@@ -300,6 +323,11 @@ void CableMonitor::probe_returned(const Packet& probe, Instant arrived_at, Insta
   lateness_ = std::clamp(Timestamp::of(now).since(probe.sent_at), lateness_,
                          std::max(2 * lateness_, 2 * timing_.probe_patience));
   restart(now);
+  // A probation that has ended for want of this probe would wait for all other hosts' turns, and
+  // each of those would end in the same way.
+  for (const Direction direction : Loops::kDirections) {
+    if (std::exchange(links_[direction].may_resume, false)) apply(direction, LinkEvent::kTurn, now);
+  }
 }
 
 double CableMonitor::in_flight() const {
@@ -346,6 +374,12 @@ void CableMonitor::count_probes(Instant now) {
       }
     }
   }
+  // What the prober's own outage lost says nothing of this cable, and is no cause to watch it.
+  if (std::ranges::any_of(detectors_, &LossDetector::has_outlived_outage)) {
+    for (OneWay& link : links_) link.reported = {};
+    small_owed_ = full_owed_ = 0;
+    return restart(now);
+  }
   // Whether small ones are lost too decides which size is worth hurrying.
   if (!had_lost_full && detectors_[kFull].lost() > 0 && is_whole()) small_owed_ = kSmallForLoss;
 }
@@ -360,6 +394,7 @@ std::vector<LinkState> CableMonitor::judge_losses(Instant now) {
       small_owed_ = kSmallForBlackhole;
     }
     apply(direction, found ? LinkEvent::kEvidence : LinkEvent::kRetracted, now);
+    links_[direction].awaits_loss = found && found->failed() && may_be_own_loss(direction);
   }
   if (now < confirmed_at()) findings.clear();
   return findings;
@@ -369,9 +404,10 @@ std::vector<LinkState> CableMonitor::judge_losses(Instant now) {
 std::vector<LinkState> CableMonitor::judge_probation(Instant now) {
   std::vector<LinkState> recovered;
   for (const Direction direction : Loops::kDirections) {
-    const OneWay& link = links_[direction];
+    OneWay& link = links_[direction];
     if (link.phase != LinkPhase::kProbation) continue;
     if (has_relapsed(direction)) {
+      link.may_resume = link.state.failed() && !link.state.is_slow();
       apply(direction, link.state.failed() ? LinkEvent::kFailure : LinkEvent::kLoss, now);
     } else if (has_recovered(direction, now)) {
       recovered.push_back({.link = link.state.link});

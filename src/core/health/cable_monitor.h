@@ -74,6 +74,8 @@ class CableMonitor {
     LinkPhase phase = LinkPhase::kHealthy;
     Instant since;  // When the phase began.
     ReportedLoss reported;
+    bool awaits_loss = false;  // Its verdict does, while it is being confirmed.
+    bool may_resume = false;   // Its probation has ended for lost probes, which may yet return.
   };
 
   Direction direction_of(Link link) const { return link == up_ ? Loops::kUp : Loops::kDown; }
@@ -98,6 +100,8 @@ class CableMonitor {
 
   // Which probes to send.
   Loops::Kind telling_loop(Direction direction) const;
+  int fewest_detours(Direction direction) const;
+  bool is_cleared_by_probation(Direction direction, Size size) const;
   double expected_loss(Direction direction, Instant now) const;
   bool expects_loss(Instant now) const;
   bool small_may_be_lucky(Direction direction) const;
@@ -112,6 +116,7 @@ class CableMonitor {
   bool is_gray(Direction direction, Size size, Instant now) const;
   std::optional<LinkState> find_loss(Direction direction, Instant now) const;
   std::optional<LinkState> find_rate(Direction direction) const;
+  bool may_be_own_loss(Direction direction) const;
   Instant confirmed_at() const;
   bool has_relapsed(Direction direction) const;
   bool has_recovered(Direction direction, Instant now) const;

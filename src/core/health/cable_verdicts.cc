@@ -37,17 +37,14 @@ Instant CableMonitor::fresh_since(Instant now) const {
 bool CableMonitor::has_failed(Direction direction, Size size, Instant now) const {
   // Only small probes are many enough to tell 0.3% each way from a failure.
   if (size == kFull && small_probes_explain(kFaintLoss)) return false;
+  if (is_cleared_by_probation(direction, size)) return false;
   const LossDetector& detector = detectors_[size];
-  // The other direction's probation takes the cable's own loop, which clears this one too.
-  if (reverse_of(direction).phase == LinkPhase::kProbation &&
-      !detector.evidence(Loops::kCable).has_lost_lately()) {
-    return false;
-  }
   const Instant fresh = fresh_since(now);
+  // Lost data lowers the proof that is needed only if some detour can bear it out.
   const bool is_expected =
-      loops_.has_detours() &&
       (size == kFull ? expected_loss(direction, now)
-                     : links_[direction].reported.heavy_share(patience(), timing_, now)) > 0;
+                     : links_[direction].reported.heavy_share(patience(), timing_, now)) > 0 &&
+      map_.detours_to_include(loops_.routes[direction], up_, 1) > 0;
   const int excess = (is_expected ? kToLocate : kExcessToFail) * (size == kSmall ? 2 : 1);
 
   // Detours cross other cables too and overstate the loss, so the cable's own loop tells if it can.
@@ -60,6 +57,7 @@ bool CableMonitor::has_failed(Direction direction, Size size, Instant now) const
   const LossEvidence& detours = detector.evidence(direction);
   return !loops_.has_detours() ||
          (detector.all_lost_at(direction) > fresh && detector.excess(direction) > 0 &&
+          detector.all_lost_among(direction) >= fewest_detours(direction) &&
           (is_expected ? detours.is_troubled() : detours.has_failed()));
 }
 
@@ -121,6 +119,16 @@ std::optional<LinkState> CableMonitor::find_rate(Direction direction) const {
                    .rate_in_percent = static_cast<uint8_t>(std::lround(100 * share))};
 }
 
+// The control returns sooner than the other loops, so a short fault of the prober's own cable can
+// take their probes and spare its. That is likely if they come late, or if it has met such faults.
+// The loss must then go on while the verdict waits.
+bool CableMonitor::may_be_own_loss(Direction direction) const {
+  return !up_.touches_host() && (lateness_ > 0s || is_control_troubled()) &&
+         std::ranges::none_of(detectors_, [&](const LossDetector& detector) {
+           return detector.lost_sent_at(telling_loop(direction)) >= links_[direction].since;
+         });
+}
+
 // Probes are given up early, to keep them moving, so a verdict waits for any that were only late.
 // Unless later ones have come through, a switch that is a process may merely be stalled. So may the
 // host's kernel, which only the control would show, and a host's own cable has none.
@@ -129,6 +137,7 @@ Instant CableMonitor::confirmed_at() const {
   for (const Direction direction : Loops::kDirections) {
     const OneWay& link = links_[direction];
     if (link.phase != LinkPhase::kConfirming) continue;
+    if (link.awaits_loss) return kNever;
     const bool is_flowing = detectors_[kSmall].crossed_at(direction) >= link.since;
     const Duration stall =
         std::max(settings_.stall_allowance, up_.touches_host() ? timing_.host_stall : 0s);

@@ -109,6 +109,21 @@ std::vector<SegmentList> FabricMap::detours(Link up, bool goes_up) const {
   return sound;
 }
 
+int FabricMap::detours_to_include(std::span<const SegmentList> detours, Link up, int wanted) const {
+  const auto is_bad = [&](NodeId from, NodeId to) {
+    const Link link{from, to};
+    return link != up && link != up.reversed() && links_.has_failed(link);
+  };
+  int included = 0;
+  for (int index = 0; index < std::ssize(detours) && wanted > 0; ++index) {
+    const auto& nodes = detours[index].nodes;
+    if (std::ranges::adjacent_find(nodes, is_bad) != nodes.end()) continue;
+    included = index + 1;
+    --wanted;
+  }
+  return included;
+}
+
 const Path* FabricMap::any_path_to(LeafId leaf) const {
   const std::span<const Path> paths = paths_to(leaf);
   return paths.empty() ? nullptr : &paths[random_.below(paths.size())];

@@ -71,6 +71,10 @@ class FabricMap {
   std::optional<Link> own_cable_of(Link link) const;
   Loops loops_through(Link up) const;
 
+  // How many of these detours round a cable, from the first, take in `wanted` whose other links are
+  // now believed to work, or as many such as there are. So 0 if there is none.
+  int detours_to_include(std::span<const SegmentList> detours, Link up, int wanted) const;
+
   // A path that is believed to work, if there is one, and else any. Null within this host's leaf.
   const Path* sound_path_to(LeafId leaf, const Path* other_than = nullptr) const;
   const Path* any_path_to(LeafId leaf) const;

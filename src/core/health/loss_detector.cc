@@ -16,6 +16,7 @@ constexpr int kLossesPerControlLoss = 4;
 constexpr int kMostExcess = 24;
 
 constexpr int kLossesInABurst = 3;
+constexpr int kLossesInAnOutage = 8;
 
 // A loss of 2% all but never spares so many probes in a row.
 constexpr int kCleanRun = 400;
@@ -72,6 +73,8 @@ void LossDetector::count(Instant overdue, Instant now) {
 
 void LossDetector::count(const Probe& probe, Instant now) {
   Loop& loop = loops_[probe.loop];
+  has_outlived_outage_ |= probe.loop == Loops::kControl && probe.has_returned &&
+                          loop.evidence.lost_in_a_row() >= kLossesInAnOutage;
   loop.evidence.count(!probe.has_returned, now);
   if (probe.loop == Loops::kCable) {
     ++sent_;
@@ -86,6 +89,7 @@ void LossDetector::count(const Probe& probe, Instant now) {
     }
     return;
   }
+  loop.lost_sent_at = probe.sent_at;
   if (probe.loop == Loops::kControl) {
     for (Loop& each : loops_) {
       each.excess = std::max(each.excess - kLossesPerControlLoss, -kMostExcess);
@@ -98,6 +102,7 @@ void LossDetector::count(const Probe& probe, Instant now) {
   if (std::countr_one(loop.set_aside) < probe.routes) return;
   loop.set_aside = 0;
   loop.all_lost_at = now;
+  loop.all_lost_among = probe.routes;
 }
 
 }  // namespace weft

@@ -45,6 +45,9 @@ class LossDetector {
   // share only this direction has lost. This is when that last happened.
   Instant all_lost_at(Direction direction) const { return loops_[direction].all_lost_at; }
 
+  // How many detours that was, from the first.
+  int all_lost_among(Direction direction) const { return loops_[direction].all_lost_among; }
+
   // How many of the first so many detours have lost since then.
   int set_aside_among(int first) const {
     const uint64_t either = loops_[Loops::kUp].set_aside | loops_[Loops::kDown].set_aside;
@@ -56,11 +59,17 @@ class LossDetector {
     return std::max(loops_[direction].returned_sent_at, loops_[Loops::kCable].returned_sent_at);
   }
 
+  // When the latest probe left that was lost on this loop.
+  Instant lost_sent_at(Loops::Kind loop) const { return loops_[loop].lost_sent_at; }
+
   // These are of the cable's own loop, since the detector was made.
   int sent() const { return sent_; }
   int lost() const { return lost_; }
   double loss() const { return lost_ / std::max<double>(sent_, 1); }
   bool has_met_burst() const { return has_met_burst_; }
+
+  // Whether the prober's own cable has been dark, and has come back.
+  bool has_outlived_outage() const { return has_outlived_outage_; }
 
  private:
   struct Probe {
@@ -76,9 +85,11 @@ class LossDetector {
     LossEvidence evidence;
     int excess = 0;
     Instant returned_sent_at = Instant::min();
+    Instant lost_sent_at = Instant::min();
     uint64_t set_aside = 0;  // A bit for each route that has lost since `all_lost_at`.
     size_t turn = 0;
     Instant all_lost_at = Instant::min();
+    int all_lost_among = 0;
   };
 
   void count(const Probe& probe, Instant now);
@@ -97,6 +108,7 @@ class LossDetector {
   int sent_ = 0;
   int lost_ = 0;
   bool has_met_burst_ = false;
+  bool has_outlived_outage_ = false;
 };
 
 }  // namespace weft

@@ -115,6 +115,12 @@ bool RateMeter::is_slow(Duration spread) const {
 std::optional<double> RateMeter::share(Loops::Kind direction) const {
   if (!is_over_ || spoilt_trains_ == kMostSpoiltTrains) return std::nullopt;
   if (is_as_known(quickest_[Loops::kCable])) return std::nullopt;
+  // A direction whose detours have lost every train is not blamed for what the other explains.
+  const Duration reverse = quickest_[Loops::reverse_of(direction)];
+  if (quickest_[direction] == Duration::max() && reverse != Duration::max() &&
+      reverse > scaled(quickest_[Loops::kCable], 1 / kSlowAbove)) {
+    return std::nullopt;
+  }
   const Duration spread = std::min(quickest_[Loops::kCable], quickest_[direction]);
   return is_slow(spread) ? ratio(nominal(), spread) : 1;
 }

@@ -127,6 +127,10 @@ std::optional<Freshness::Message> Freshness::challenge(HostId host, Instant now)
                  is_repeat};
 }
 
+void Freshness::end_pauses() {
+  for (auto& [host, peer] : peers_) peer.next_challenge_at = Instant::min();
+}
+
 // A challenge is answered whatever its date, since neither clock can yet be trusted.
 std::optional<Freshness::Message> Freshness::respond(const Packet& challenge, Instant now) {
   const HostId host = challenge.source.index();

@@ -49,6 +49,10 @@ class Freshness {
   };
   Ruling receive(const Packet& packet, Instant now);
 
+  // No challenge can leave before the host has a path set, so none is a reason to hold back the
+  // next.
+  void end_pauses();
+
   // Those that were out of date when they came: replayed, very late, or dated by a wrong clock.
   uint64_t stale_packets() const { return stale_packets_; }
 

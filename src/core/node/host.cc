@@ -146,6 +146,7 @@ void Host::install(PathSet paths, Instant now) {
   members_ = static_cast<int>(std::count(paths.members.begin(), paths.members.end(), true));
   if (paths.labels != steering_.paths().path_set().labels) observer_.labels_changed(paths.labels);
   lanes_.set_census(paths.census(self_));
+  if (!steering_.paths().has_path_set()) freshness_.end_pauses();
   steering_.install(std::move(paths), now);
   transport_.start_waiting_operations(now);
 }

@@ -66,5 +66,13 @@ TEST(RateMeter, OnlyTheSlowDirectionIsBlamedThoughMostDetoursOfTheOtherLoseTheir
   EXPECT_EQ(measure(routes, Loops::kDown), 1);
 }
 
+TEST(RateMeter, ADirectionThatCannotBeMeasuredIsBlamedOnlyIfTheOtherIsQuick) {
+  const Route slow{.slowdown = 10};
+  const Route dead{.copies = 0};
+  EXPECT_EQ(measure({{{slow}, {dead}, {slow}, {Route{}}}}, Loops::kDown), std::nullopt);
+  EXPECT_NEAR(measure({{{Route{}}, {dead}, {slow}, {Route{}}}}, Loops::kDown).value_or(0), 0.1,
+              0.001);
+}
+
 }  // namespace
 }  // namespace weft

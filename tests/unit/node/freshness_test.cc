@@ -166,5 +166,13 @@ TEST_F(FreshnessTest, AFloodOfStalePacketsBringsFewChallengesAndLaterOnesTakeEve
   EXPECT_TRUE(takes_every_path.back());
 }
 
+TEST_F(FreshnessTest, ChallengesThatCouldNotLeaveHoldBackNoOther) {
+  start(1, 1h);
+  EXPECT_TRUE(deliver(from(1)).reply);
+  EXPECT_FALSE(deliver(from(1)).reply);
+  hosts_[0]->end_pauses();
+  EXPECT_TRUE(deliver(from(1)).reply);
+}
+
 }  // namespace
 }  // namespace weft

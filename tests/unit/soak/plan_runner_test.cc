@@ -172,6 +172,8 @@ TEST(Soak, KeepsEveryPromiseOnSeedsWhoseProbesOnceWentAstray) {
       37747,      // An acknowledgement of new data waited a third of a timeout for a choked cable.
       420127549,  // A verdict waited for late probes for longer than its evidence stayed fresh.
       700082590,  // Two hosts' trains kept in step, and each saw half of a cable's rate.
+      420029030,  // The prober's own cable took delayed probes, and spared their controls.
+      900984148,  // Challenges that could not leave held back the one that could.
   };
   for (const uint64_t seed : seeds) {
     const std::optional<Violation> violation = run_plan(draw_plan(seed)).violation;

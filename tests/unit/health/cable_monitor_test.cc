@@ -1,0 +1,170 @@
+#include "core/health/cable_monitor.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <functional>
+#include <map>
+
+#include "unit/health/gossip_network.h"
+
+namespace weft {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+const Link kUp = Link::up(0, 0);
+const Link kDown = kUp.reversed();
+
+// Host 0 probes its leaf's cable to spine 0, one probe in each tenth of a round trip.
+class CableMonitorTest : public testing::Test {
+ protected:
+  static constexpr int kStepsPerRoundTrip = 10;
+
+  void label(Link link, Condition condition = Condition::kBlackholed) {
+    host.links.judge({.link = link, .condition = condition}, now);
+  }
+
+  CableMonitor& monitor() {
+    if (!monitor_) monitor_.emplace(settings, timing, host.map, host.links, host.random, kUp, now);
+    return *monitor_;
+  }
+
+  // Stops at the first verdicts, and returns them in words.
+  std::vector<std::string> run(int round_trips) {
+    std::vector<std::string> verdicts;
+    for (int left = round_trips * kStepsPerRoundTrip; left > 0 && verdicts.empty(); --left) {
+      now += timing.round_trip / kStepsPerRoundTrip;
+      while (!in_flight_.empty() && in_flight_.begin()->first <= now) {
+        monitor().probe_returned(in_flight_.extract(in_flight_.begin()).mapped(), now, now);
+      }
+      for (const LinkState& state : monitor().advance(now)) {
+        verdicts.push_back(state.link.name() + (state.failed() ? " fails" : " works"));
+      }
+      if (data_is_lost_on) monitor().receive({.link = *data_is_lost_on, .losses = 1}, now);
+      if (monitor().rate(now) == ProbeRate::kNone) continue;
+      const Packet probe = monitor().next_probe(now);
+      if (!drops(probe)) in_flight_.emplace(now + delay(probe), probe);
+    }
+    return verdicts;
+  }
+
+  static bool is_detour(const Packet& probe) { return probe.segments.nodes[3].is_spine(); }
+  static bool is_control(const Packet& probe) { return probe.segments.nodes[1].is_host(); }
+
+  Settings settings{.shape = {.leaves = 4, .spines = 3, .hosts_per_leaf = 2},
+                    .link_rate = Rate::from_bits_per_second(400e9),
+                    .rate_is_nominal = true};
+  Timing timing{settings};
+  GossipNetwork::Host host{timing, settings.shape, 0, 1};
+  Instant now = Instant() + 1s;
+  std::optional<Link> data_is_lost_on;
+  std::function<bool(const Packet&)> drops = [](const Packet&) { return false; };
+  std::function<Duration(const Packet&)> delay = [this](const Packet&) {
+    return timing.round_trip / 2;
+  };
+
+ private:
+  std::optional<CableMonitor> monitor_;
+  std::multimap<Instant, Packet> in_flight_;
+};
+
+TEST_F(CableMonitorTest, DetoursOverLinksThatHaveSinceFailedProveNothing) {
+  label(kDown);
+  // All but the last detour, which the first few probes do not take, cross a wrong MTU.
+  std::vector<Link> broken;
+  Random copy = host.random;
+  FabricMap same(0, host.links, copy);
+  same.install(host.paths);
+  const Loops loops = same.loops_through(kUp);
+  for (const SegmentList& route : loops.routes[Loops::kUp]) {
+    broken.push_back({route.nodes[2], route.nodes[3]});
+  }
+  broken.pop_back();
+  monitor();
+  for (const Link link : broken) label(link);
+  const auto is_broken = [&](const Packet& probe) {
+    return probe.length > 0 &&
+           std::ranges::any_of(broken, [&](Link link) { return crosses(probe, link); });
+  };
+  drops = [&](const Packet& probe) { return crosses(probe, kDown) || is_broken(probe); };
+  data_is_lost_on = kUp;
+  EXPECT_THAT(run(500), IsEmpty());
+
+  drops = [](const Packet& probe) { return !is_control(probe); };
+  EXPECT_THAT(run(100), ElementsAre("leaf0>spine0 fails"));
+}
+
+TEST_F(CableMonitorTest, TheCablesOwnLoopClearsTheReverseOfALinkThatIsOnlySlow) {
+  label(kUp, Condition::kTooSlow);
+  drops = is_detour;
+  data_is_lost_on = kDown;
+  EXPECT_THAT(run(300), IsEmpty());
+
+  drops = [](const Packet& probe) { return crosses(probe, kDown); };
+  EXPECT_THAT(run(100), ElementsAre("spine0>leaf0 fails"));
+}
+
+TEST_F(CableMonitorTest, LostDataDoesNotHastenAVerdictThatNoDetourCanBearOut) {
+  label(Link::up(0, 1));
+  label(Link::up(0, 2));
+  label(Link::down(1, 0));
+  label(Link::down(2, 0));
+  data_is_lost_on = kUp;
+  drops = is_detour;
+  run(50);
+  int left = 10;  // As a queue that overflows might take.
+  drops = [&](const Packet& probe) {
+    return is_detour(probe) || (!is_control(probe) && probe.length == 0 && left-- > 0);
+  };
+  EXPECT_THAT(run(100), IsEmpty());
+
+  drops = [](const Packet& probe) { return !is_control(probe); };
+  EXPECT_THAT(run(100), testing::Contains("leaf0>spine0 fails"));
+}
+
+TEST_F(CableMonitorTest, OnACableThatDelaysProbesTheLossMustGoOnUntilTheVerdict) {
+  delay = [this](const Packet& probe) { return (is_control(probe) ? 1 : 4) * timing.round_trip; };
+  monitor().receive({.link = kUp, .losses = 3}, now);
+  run(10);
+  // These come home while the host's own cable is dark, long after the controls.
+  int left = 24;
+  drops = [&](const Packet& probe) {
+    return crosses(probe, kUp) && left > 0 && (is_detour(probe) || left-- > 0);
+  };
+  EXPECT_THAT(run(300), IsEmpty());
+
+  drops = [](const Packet& probe) { return crosses(probe, kUp); };
+  data_is_lost_on = kUp;
+  EXPECT_THAT(run(100), ElementsAre("leaf0>spine0 fails"));
+}
+
+TEST_F(CableMonitorTest, TheProbersOwnOutageLeavesNoCauseToProbe) {
+  drops = [](const Packet&) { return true; };
+  monitor().receive({.link = kUp, .losses = 3}, now);
+  EXPECT_THAT(run(20), IsEmpty());
+  drops = [](const Packet&) { return false; };
+  EXPECT_THAT(run(10), IsEmpty());
+  EXPECT_EQ(monitor().rate(now), ProbeRate::kNone);
+}
+
+TEST_F(CableMonitorTest, ALateProbeResumesTheProbationThatItEnded) {
+  label(kUp);
+  delay = [this](const Packet&) { return 7 * timing.round_trip; };
+  monitor().start_probation(now);
+  EXPECT_THAT(run(2000), ElementsAre("leaf0>spine0 works"));
+}
+
+TEST_F(CableMonitorTest, DetoursThatLoseElsewhereDoNotTakeAProbationsProbes) {
+  label(kUp);
+  int detours = 0;
+  drops = [&](const Packet& probe) { return is_detour(probe) && ++detours % 3 == 0; };
+  monitor().start_probation(now);
+  monitor().receive({.link = kDown, .losses = 1}, now);
+  EXPECT_THAT(run(2000), ElementsAre("leaf0>spine0 works"));
+  EXPECT_LT(detours, 200);
+}
+
+}  // namespace
+}  // namespace weft
