@@ -24,7 +24,10 @@ first. So an operation sends no data until its first receivers have all accepted
 the life of a group. The successor has the same receivers, and one of them refuses it.
 
 What remains is the case in which a rank and all of those receivers are replaced together. The group is
-then refused as soon as any of them meets a survivor.
+then refused as soon as any of them meets a survivor that knew its predecessor, and that can be too late. In soak seed 950028543 a ring's sum passed from host7 through host2 and host1
+to host3. Then host7 and host2 lost power and came back with the old id and new input, while host1 was paused. The old sum reached the new host7, the new host2 accepted that host's bytes,
+and host7 succeeded with its predecessor's input. **This wrong answer is open.** To grant nothing until one's own receivers have accepted would only make it take three neighbours instead of two. To have
+every host accept a rank before it first sends would leave only the case in which no survivor remains, but costs a message between every pair of hosts in each new group.
 
 ## Believing "completed"
 
