@@ -105,7 +105,7 @@ Duration Window::spacing() const {
 }
 
 void Window::resize(float size) {
-  size_ = std::clamp(size, smallest_, largest());
+  size_ = std::clamp(size, smallest(), largest());
   // A logarithm for every packet would be the dearest thing here.
   if (std::abs(size_ - size_at_retarget_) > size_ / 128) retarget();
 }

@@ -43,9 +43,7 @@ class Window {
 
   // At most this many senders share a link of this queue. Among very slow senders the targets
   // hardly differ, so chance could starve one; a floor well under its fair share prevents that.
-  void set_floor(double contenders) {
-    smallest_ = std::min(static_cast<float>(law_->floor / std::max(contenders, 2.0)), largest());
-  }
+  void set_floor(double contenders) { most_contenders_ = std::max(contenders, 2.0); }
 
   // A window of a packet or two cannot be clocked by acknowledgements alone, and is paced as well.
   bool is_small() const { return size_ < kSmall; }
@@ -84,7 +82,11 @@ class Window {
   static constexpr float kSmall = 4;
   static constexpr double kLeastSpacing = 0.5;  // As a part of the mean.
 
+  // Neither bound is stored, since the law changes with the measured round trip.
   float largest() const { return scale_ * law_->largest; }
+  float smallest() const {
+    return std::min(static_cast<float>(law_->floor / most_contenders_), largest());
+  }
   float responsiveness() const;
   Duration spacing() const;
   void resize(float size);
@@ -93,7 +95,7 @@ class Window {
   const WindowLaw* law_;
   float scale_;
   float size_;
-  float smallest_ = 0;
+  double most_contenders_ = 2;
   int contenders_ = 1;
   float target_ = 0;
   float target_scale_ = 1;

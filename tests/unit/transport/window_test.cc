@@ -93,5 +93,19 @@ TEST(Window, KeepsToItsBoundInPacketsWhenTheRoundTripGrows) {
   EXPECT_EQ(window.opens_at(), kNever);
 }
 
+TEST(Window, LowersItsFloorWhenTheRoundTripShrinks) {
+  Timing stalled(kSettings);
+  stalled.set_round_trip(100 * stalled.round_trip, 0s);
+  WindowLaw law(kSettings, stalled);
+  Window born_in_a_stall(law, 1, 2);
+  law = kLaw;
+  Window usual(law, 1, 2);
+  for (int drop = 0; drop < 10'000; ++drop) {
+    born_in_a_stall.shrink_for_drop();
+    usual.shrink_for_drop();
+  }
+  EXPECT_EQ(room_in(born_in_a_stall), room_in(usual));
+}
+
 }  // namespace
 }  // namespace weft
