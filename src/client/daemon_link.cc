@@ -42,7 +42,12 @@ int DaemonLink::fork_depth() {
 
 Status DaemonLink::open() {
   const std::lock_guard lock(open_sockets().mutex);
+  const bool was_same_user = is_same_user();
   Result<Descriptor> socket = connect_to(path_);
+  // As another user, this client would send its files to another folder, and perhaps a second time.
+  if (!was_same_user || !is_same_user()) {
+    return Error{ErrorCode::kUnavailable, "this process has changed its user: connect again"};
+  }
   if (!socket) {
     return Error{ErrorCode::kUnavailable,
                  fmt::format("no daemon answers at {}. Start the fabric with `weft up`, or check "

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <poll.h>
+#include <unistd.h>
 
 #include <deque>
 #include <filesystem>
@@ -31,6 +32,8 @@ class DaemonLink {
   // Connects and says hello. The link is up once read() has returned the daemon's welcome.
   Status open();
   void close();
+  // The daemon knows a client by the user that connects, and keeps each user's work apart.
+  bool is_same_user() const { return geteuid() == own_user_; }
   bool is_open() const { return socket_.is_open(); }
   bool is_up() const { return is_up_; }
 
@@ -54,6 +57,7 @@ class DaemonLink {
   std::shared_ptr<const Descriptor> memory_;
   Descriptor socket_;
   std::optional<uid_t> daemon_user_;
+  const uid_t own_user_ = geteuid();
   bool is_up_ = false;
   std::deque<Outgoing> backlog_;
 };

@@ -26,6 +26,12 @@ void await(std::span<pollfd> descriptors, Duration at_most) {
   ppoll(descriptors.data(), descriptors.size(), &timeout, nullptr);
 }
 
+const char* remedy(const DaemonLink& silent) {
+  if (silent.is_up()) return "wake or restart it, and connect again";
+  if (!silent.is_same_user()) return "this process has changed its user, so it must connect again";
+  return "start it again, and form a new group";
+}
+
 }  // namespace
 
 Result<std::unique_ptr<Client>> Client::connect(const std::filesystem::path& socket) {
@@ -192,11 +198,10 @@ void Client::watch_silence(Instant now) {
     const Duration silence = now - std::max(*silent_since_, operation->started);
     if (silence < operation->timeout || slot_of(*operation).is_concluded()) continue;
     if (link_.is_up() && silence < kShortestFreeze) continue;
-    const Error error{ErrorCode::kUnavailable,
-                      fmt::format("the daemon of {} has been {} for {:.2g} s: {}", name_,
-                                  link_.is_up() ? "frozen" : "down", to_seconds(silence),
-                                  link_.is_up() ? "wake or restart it, and connect again"
-                                                : "start it again, and form a new group")};
+    const Error error{
+        ErrorCode::kUnavailable,
+        fmt::format("the daemon of {} has been {} for {:.2g} s: {}", name_,
+                    link_.is_up() ? "frozen" : "down", to_seconds(silence), remedy(link_))};
     if (link_.is_up()) return give_up(error);
     if (operation->membership != nullptr) {
       fail(*operation->membership, error);

@@ -263,6 +263,17 @@ def test_deep_names_use_up_none_of_a_receivers_descriptors(fabric, connect, fold
     wait_all(sends)
 
 
+def test_a_client_does_not_come_back_as_another_user(fabric, connect, folder):
+    """This process is root again by the time that the library finds the new daemon."""
+    alice, source = connect(ALICE, 1), file_of(ALICE, folder, b"hers")
+    killed = fabric.pid("host1")
+    fabric.run("fault", "kill", "host1", "--for", "20ms")
+    wait_for(lambda: fabric.pid("host1") not in (None, killed), "a new daemon")
+    with pytest.raises(Failure, match="changed its user"):
+        alice.send_file("hers", 2, source, "hers", timeout=5).wait()
+    assert not fabric.received(2, "hers").exists()
+
+
 def test_users_who_have_gone_leave_no_threads(fabric):
     """Whoever may run rootless containers has 65,536 ids, and a large group is planned on a thread."""
     for user in range(3000, 3060):
