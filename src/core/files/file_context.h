@@ -38,6 +38,8 @@ struct FileContext {
   // whether those ahead of them advance.
   uint64_t work_done = 0;
 
+  int offer_exchanges = 0;  // The sends and questions that are under way.
+
   // Set by a storage, which is called from inside the transport and so cannot act at once, and by a
   // transfer that frees a name for another.
   bool needs_advancing = false;

@@ -13,6 +13,10 @@ namespace {
 // A running receiver is taken for a silent one only if this many offers are lost in a row.
 constexpr int kOffersInATimeout = 32;
 
+// A host's transfers share one rate of repeated offers. Otherwise a few hosts with a thousand each
+// would keep a receiver's processor busy with answering, and leave none for the bytes.
+constexpr Duration kGapAmongAllOffers = 2ms;
+
 // Fewer may be lost by chance, or only be late.
 constexpr int kEchoesLostOnADeadLink = 3;
 
@@ -56,7 +60,9 @@ OfferExchange::OfferExchange(FileContext& context, TransferId id, UserId user, H
       receiver_(receiver),
       receiver_key_(receiver_key),
       timeout_(timeout),
-      session_(context.random.next()) {}
+      session_(context.random.next()) {
+  ++context_.offer_exchanges;
+}
 
 bool OfferExchange::join(const FileRequest& request) {
   if (receiver_key_ && request.receiver_key && receiver_key_ != request.receiver_key) return false;
@@ -108,10 +114,14 @@ Status OfferExchange::offer(files::Offer content, Instant now) {
   absence_.note_timer(next_offer_, now);
   offered_at_ = now;
   next_offer_ = now + gap_;
-  const Duration longest =
-      std::min(longest_offer_gap(context_.settings), timeout_ / kOffersInATimeout);
-  gap_ = std::max(shortest_offer_gap(context_.settings), std::min(2 * gap_, longest));
+  gap_ = std::max(shortest_offer_gap(context_.settings), std::min(2 * gap_, longest_gap()));
   return {};
+}
+
+Duration OfferExchange::longest_gap() const {
+  const Duration in_turn = context_.offer_exchanges * kGapAmongAllOffers;
+  return std::min(std::max(longest_offer_gap(context_.settings), in_turn),
+                  timeout_ / kOffersInATimeout);
 }
 
 // To a host whose own link is out, every receiver seems silent. So while offers go unanswered, it

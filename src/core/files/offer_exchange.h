@@ -30,6 +30,8 @@ class OfferExchange {
   // `receiver_key`, or else the one that has that number in the path set, or the first to answer.
   OfferExchange(FileContext& context, TransferId id, UserId user, HostId receiver, Duration timeout,
                 std::optional<HostKey> receiver_key = {});
+  OfferExchange(const OfferExchange&) = delete;
+  ~OfferExchange() { --context_.offer_exchanges; }
 
   // Speaks for `request` too, unless that is meant for another host. Returns whether it does.
   bool join(const FileRequest& request);
@@ -65,6 +67,7 @@ class OfferExchange {
   std::optional<HostKey> receiver_key() const { return receiver_key_; }
 
  private:
+  Duration longest_gap() const;
   void bind(std::optional<HostKey> key);
   void test_own_link(bool is_unanswered, Instant now);
 

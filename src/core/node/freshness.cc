@@ -110,7 +110,7 @@ bool Freshness::is_recent(Date date, Instant now, Date::duration clock_lead) con
 }
 
 void Freshness::hold(const Packet& packet) {
-  if (held_.size() == kMostHeld) held_.erase(held_.begin());
+  if (held_.size() == kMostHeld) held_.pop_front();
   // A copy, or one small packet would hold on to a driver's whole receive buffer.
   held_.emplace_back(packet).payload = Payload::copy_of(packet.body());
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <optional>
 #include <vector>
@@ -87,7 +88,9 @@ class Freshness {
 
   std::vector<Date> latest_starts_;  // By host.
   std::map<HostId, Peer> peers_;
-  std::vector<Packet> held_;  // Oldest first.
+  // Oldest first. To a daemon that has fallen behind every packet is stale, and if holding one cost
+  // more than serving it, the daemon would never catch up.
+  std::deque<Packet> held_;
   uint64_t stale_packets_ = 0;
 };
 
