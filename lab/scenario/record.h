@@ -55,7 +55,8 @@ struct MachineRecord {
   bool was_lost = false;  // During the run, and all that it had measured with it.
   int cores = 0;
   double node_cpu_seconds = 0;
-  double rank_cpu_seconds = 0;  // Mostly the making and checking of data.
+  double rank_cpu_seconds = 0;    // Mostly the making and checking of data.
+  double stolen_cpu_seconds = 0;  // Wanted by the machine, and withheld by its hypervisor.
   uint64_t largest_daemon_bytes = 0;
   uint64_t socket_overflows = 0;
   Duration clock_offset{};  // From the clock of the machine that gathered the result.

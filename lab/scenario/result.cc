@@ -131,6 +131,7 @@ void add_machines(Json& result, const std::vector<MachineRecord>& machines) {
                          {"cores", machine.cores},
                          {"node_cpu_s", machine.node_cpu_seconds},
                          {"rank_cpu_s", machine.rank_cpu_seconds},
+                         {"stolen_cpu_s", machine.stolen_cpu_seconds},
                          {"largest_daemon_bytes", machine.largest_daemon_bytes},
                          {"socket_overflows", machine.socket_overflows},
                          {"clock_offset_s", to_seconds(machine.clock_offset)},

@@ -101,6 +101,22 @@ std::string summarize_blame(const Json& blamed) {
   return fmt::format("{}", fmt::join(names, ", "));
 }
 
+// A run on such a machine times its neighbours as much as it times Weft.
+std::string describe_starvation(const Json& result) {
+  constexpr double kHarmlessCores = 0.05;
+  Json worst;
+  double most = kHarmlessCores;
+  for (const Json& machine : result.value("machines", Json::array())) {
+    const double cores = machine.value("stolen_cpu_s", 0.0) / result["wall_s"].get<double>();
+    if (cores < most) continue;
+    most = cores;
+    worst = machine["address"];
+  }
+  if (worst.is_null()) return "";
+  return fmt::format("starved: its hypervisor withheld {:.2f} cores from the machine at {}\n", most,
+                     text(worst));
+}
+
 }  // namespace
 
 std::string name_job(const ScenarioResult& job) {
@@ -144,6 +160,7 @@ std::string summarize(const ScenarioResult& result) {
     lines += fmt::format("lost: the machine at {}, whose links' loads and drops are not counted\n",
                          text(machine["address"]));
   }
+  lines += describe_starvation(result);
   return lines + fmt::format("cost: {} of wall time, {} of CPU, {} of memory\n",
                              time_or_dash(result["wall_s"]), time_or_dash(result["cpu_s"]),
                              rounded_bytes(result["peak_rss_bytes"].get<double>()));

@@ -213,6 +213,7 @@ Result<Record> conduct(const Scenario& scenario, const Cluster& cluster, AgentCl
                                .cores = measurements.cores(),
                                .node_cpu_seconds = measurements.node_cpu_seconds(),
                                .rank_cpu_seconds = measurements.rank_cpu_seconds(),
+                               .stolen_cpu_seconds = measurements.stolen_cpu_seconds(),
                                .largest_daemon_bytes = measurements.largest_daemon_bytes(),
                                .socket_overflows = measurements.socket_overflows(),
                                .clock_offset = agents.clock(machine).offset(),

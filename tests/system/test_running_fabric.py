@@ -67,7 +67,7 @@ def test_a_run_waits_for_its_machines_and_gathers_one_result(planned, tmp_path):
     assert len(result["machines"]) == MACHINES
     for machine in result["machines"]:
         assert abs(machine["clock_offset_s"]) <= machine["clock_error_s"]  # They share one clock.
-        assert machine["node_cpu_s"] > 0
+        assert machine["node_cpu_s"] > 0 and machine["stolen_cpu_s"] >= 0
 
     assert "no faults" in planned.run("fault", "list").stdout
     assert not list(planned.directory.glob("host*/**/run-*"))

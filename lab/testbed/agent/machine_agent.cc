@@ -306,6 +306,7 @@ Measurements MachineAgent::measurements() const {
   measurements.set_node_cpu_seconds(readings.cpu_seconds);
   measurements.set_peak_rss_bytes(readings.peak_rss_bytes);
   measurements.set_largest_daemon_bytes(readings.largest_daemon_bytes);
+  measurements.set_stolen_cpu_seconds(stolen_cpu_seconds() - run_->stolen_before);
   measurements.set_cores(usable_cores());
   add_link_loads(measurements);
   for (const auto& ranks : run_->jobs) {

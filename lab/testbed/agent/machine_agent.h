@@ -8,6 +8,7 @@
 #include "lab/testbed/agent/local_ranks.h"
 #include "lab/testbed/channel.h"
 #include "lab/testbed/messages.h"
+#include "lab/testbed/nodes/planning.h"
 #include "lab/testbed/nodes/supervisor.h"
 
 namespace weft::testbed {
@@ -38,6 +39,7 @@ class MachineAgent {
     std::vector<std::unique_ptr<LocalRanks>> jobs;
     std::optional<Instant> origin;  // The real time at which the scenario's clock read zero.
     Duration reading{};             // What that clock read when it last stopped.
+    double stolen_before = stolen_cpu_seconds();
   };
 
   void accept();
