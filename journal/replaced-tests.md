@@ -181,3 +181,9 @@ A last reader, who had written none of them, read the remaining changes.
 | change | why | what it now demands |
 |---|---|---|
 | The planted bugs `cancelling-while-the-disk-renames` and `saved-before-the-bytes-are-synced` | The code that they change has changed. | The same two bugs, which the same checkers must catch. |
+
+## An allowance that the referee had lost
+
+| change | why | what it now demands |
+|---|---|---|
+| `test_bring_up.py` passes `--stall-allowance 1s` to `weft init` | It was written to replace `"100ms"` by `"1s"` in the cluster file, as switches on an emulated processor need. `weft init` then came to write `"0ns"`, and the replacement silently did nothing. The test had not failed. | The same, with the allowance that it was written with, and that the referee's other tests have. |

@@ -52,7 +52,7 @@ class PageHall(Hall):
         [command] = [command for command in self.commands if command.startswith(start)]
         self.unused.discard(command)
         command = (command.replace("/etc/weft", str(self.directory)).replace("leaf-a", switch)
-                   .replace("100Gbps", "10Mbps --hop-delay 2ms"))
+                   .replace("100Gbps", "10Mbps --hop-delay 2ms --stall-allowance 1s"))
         # Without $WEFT_FABRIC, which would hide a command's lack of --fabric.
         environment = os.environ | {"PATH": f"{self.program.parent}:{os.environ['PATH']}"}
         return self.spawn(*place, "sh", "-c", "exec " + command, cwd=self.program.parent, env=environment, **options)
@@ -94,8 +94,6 @@ def hall(installed):
     installed.with_name("hall.dot").write_text(DRAWING)
     with contextlib.closing(PageHall(installed)) as hall:
         hall.complete("weft init")
-        file = hall.directory / "cluster.toml"
-        file.write_text(file.read_text().replace('stall_allowance = "100ms"', 'stall_allowance = "1s"'))
         for path in [hall.directory, *hall.directory.iterdir()]:
             shutil.chown(path, NOBODY, NOBODY)
         for switch in SWITCHES:
