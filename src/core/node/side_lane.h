@@ -78,8 +78,8 @@ class SideLane final : private LaneSteering, private Observer {
   void report_lost_ack(HostId from, PathId path, Instant) override {
     news_.troubles.push_back({&LaneSteering::report_lost_ack, from, path});
   }
-  void report_doubt(HostId destination, PathId path, Instant) override {
-    news_.troubles.push_back({&LaneSteering::report_doubt, destination, path});
+  void report_unanswered(HostId destination, PathId path, Instant) override {
+    news_.troubles.push_back({&LaneSteering::report_unanswered, destination, path});
   }
   void report_delay(HostId destination, PathId path, Instant) override {
     news_.troubles.push_back({&LaneSteering::report_delay, destination, path});

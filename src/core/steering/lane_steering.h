@@ -25,7 +25,7 @@ class LaneSteering {
   virtual void report_lost_ack(HostId from, PathId path, Instant now) = 0;
 
   // A control packet on this path had no answer, which is more often the other host's doing.
-  virtual void report_doubt(HostId destination, PathId path, Instant now) = 0;
+  virtual void report_unanswered(HostId destination, PathId path, Instant now) = 0;
 
   // The path has been suspended, or has lost a packet among long delays. Congestion is the likely
   // cause, but it may hide a slow or faulty link.

@@ -55,7 +55,7 @@ const Path* PathChecker::receive(const PathCheck& check, HostId peer, PathId pat
   return only_way(check, *group);
 }
 
-void PathChecker::labels_changed(Instant now) {
+void PathChecker::link_changed(Instant now) {
   for (auto& [peer, trouble] : troubles_) {
     trouble.doublings = 0;
     trouble.next_check_at = std::min(trouble.next_check_at, now + timing_.probe_return);

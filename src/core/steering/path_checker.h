@@ -25,8 +25,8 @@ class PathChecker {
   // passed it. News of links takes the others, so the peer has probably had none.
   const Path* receive(const PathCheck& check, HostId peer, PathId path, Instant now);
 
-  // A change of labels may void what earlier checks have proven, so the next must not wait long.
-  void labels_changed(Instant now);
+  // A new verdict may void what earlier checks have proven, so the next must not wait long.
+  void link_changed(Instant now);
 
   Instant deadline() const;
   void expire(Instant now);

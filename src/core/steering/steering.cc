@@ -44,7 +44,7 @@ void Steering::report_lost_ack(HostId from, PathId path, Instant now) {
   wake(now);
 }
 
-void Steering::report_doubt(HostId destination, PathId path, Instant now) {
+void Steering::report_unanswered(HostId destination, PathId path, Instant now) {
   if (!map_.knows(destination)) return;
   path_checker_.report_trouble(destination, now);
   report_delay(destination, path, now);
@@ -157,7 +157,7 @@ void Steering::follow_changes(Instant now) {
     reporter_.link_changed(state);
   }
   gossip_.link_changed(now);
-  path_checker_.labels_changed(now);
+  path_checker_.link_changed(now);
   paths_.follow(changes);
 }
 

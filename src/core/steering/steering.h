@@ -39,7 +39,7 @@ class Steering final : public LaneSteering {
 
   void report_loss(HostId destination, PathId path, Instant now) override;
   void report_lost_ack(HostId from, PathId path, Instant now) override;
-  void report_doubt(HostId destination, PathId path, Instant now) override;
+  void report_unanswered(HostId destination, PathId path, Instant now) override;
   void report_delay(HostId destination, PathId path, Instant now) override;
   void count_traffic(HostCableMeter::Direction direction, Instant now) override {
     if (own_cable_.count(direction, now)) wake(now);

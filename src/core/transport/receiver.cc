@@ -34,7 +34,7 @@ void Receiver::bind(uint64_t stream_id, uint64_t sender_id) {
 
 void Receiver::receive_open(const Open& open, bool was_answer_lost, Instant now) {
   serial_ = std::max(serial_, open.serial);
-  if (was_answer_lost) context_.steering.report_doubt(peer(), ack_path_, now);
+  if (was_answer_lost) context_.steering.report_unanswered(peer(), ack_path_, now);
   if (open.has_data && limit() > received_) set_contending(true);
 }
 

@@ -446,8 +446,8 @@ Packet Sender::make_open(bool is_backlogged, Instant now) {
   if (unanswered_opens_ > 0) {
     // Packets to a silent host must not hold room that other destinations could use.
     release_windows();
-    // Behind a backlog the last open may not even have left, and an inquiry would lengthen it.
-    if (!is_backlogged) context_.steering.report_doubt(peer(), open_path_, now);
+    // Behind a backlog the last open may not even have left, and a report would lengthen it.
+    if (!is_backlogged) context_.steering.report_unanswered(peer(), open_path_, now);
   }
   Open open{.group = request_.id.group,
             .sequence = request_.id.sequence,

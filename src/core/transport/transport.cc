@@ -219,7 +219,7 @@ void Transport::send_message(HostId destination, std::span<const std::byte> body
   packet.length = static_cast<uint16_t>(body.size());
   packet.payload = Payload::copy_of(body);
   const PathId path = send(std::move(packet), destination, subject);
-  if (is_repeat) context_.steering.report_doubt(destination, path, now);
+  if (is_repeat) context_.steering.report_unanswered(destination, path, now);
 }
 
 void Transport::receive(const Packet& packet, Instant now, Instant arrived_at) {

@@ -59,7 +59,7 @@ void Transport::answer(const Packet& open_packet, const Ack& ack, Instant now) {
   const HostId peer = open_packet.source.index();
   const PathId path = send(std::move(packet), peer, OperationId());  // Its stream id says enough.
   // No receiver is here to notice that its answers are being lost.
-  if (open_packet.attempt > 1) context_.steering.report_doubt(peer, path, now);
+  if (open_packet.attempt > 1) context_.steering.report_unanswered(peer, path, now);
 }
 
 // The greater plan wins. A sender of the lesser is put off, until this host's own opens, or those
