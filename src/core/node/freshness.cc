@@ -111,8 +111,7 @@ bool Freshness::is_recent(Date date, Instant now, Date::duration clock_lead) con
 
 void Freshness::hold(const Packet& packet) {
   if (held_.size() == kMostHeld) held_.pop_front();
-  // A copy, or one small packet would hold on to a driver's whole receive buffer.
-  held_.emplace_back(packet).payload = Payload::copy_of(packet.body());
+  held_.push_back(packet.with_own_payload());
 }
 
 // There is no timer: a peer that has something to say repeats it, and so brings the next challenge.

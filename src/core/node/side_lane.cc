@@ -19,7 +19,7 @@ SideLane::SideLane(const Settings& settings, HostId self, int number, uint64_t s
 void SideLane::receive(const Packet& packet, Instant now, Instant arrived_at) {
   if (packet.lane != number_ || !packet.is_from_a_host_for(self_, settings_.shape.hosts())) return;
   if (Freshness::is_dated(packet.kind)) {
-    news_.dated_packets.emplace_back(packet).payload = Payload::copy_of(packet.body());
+    news_.dated_packets.push_back(packet.with_own_payload());
   } else {
     transport_.receive(packet, advance_to(now), arrived_at);
   }

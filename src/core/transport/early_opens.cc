@@ -4,9 +4,7 @@ namespace weft {
 
 void EarlyOpens::keep(const OperationId& id, uint16_t ordinal, const Packet& packet) {
   const auto [entry, is_new] = entries_.try_emplace({id, packet.source.index(), ordinal});
-  // A copy, or one small packet would hold on to a driver's whole receive buffer.
-  entry->second.packet = packet;
-  entry->second.packet.payload = Payload::copy_of(packet.body());
+  entry->second.packet = packet.with_own_payload();
   if (!is_new) return;
   entry->second.arrival = ++arrivals_;
   by_arrival_[arrivals_] = entry->first;

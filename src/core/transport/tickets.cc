@@ -114,8 +114,7 @@ bool Transport::redeem_or_hold(const Packet& packet, Instant now) {
   }
   // A reference that was held would give a wrong round trip.
   if (packet.kind == PacketKind::kData && !ticket->early_data) {
-    ticket->early_data = packet;
-    if (!ticket->has_stand_ins) ticket->early_data->payload = Payload::copy_of(packet.body());
+    ticket->early_data = ticket->has_stand_ins ? packet : packet.with_own_payload();
     ticket->arrived_at = context_.arrived_at;
   }
   return true;

@@ -74,8 +74,7 @@ Operation* Transport::find(const OperationId& id) const {
 void Transport::start_waiting_operations(Instant now) {
   if (waiting_.empty() || !is_ready()) return;
   for (const OperationId& id : std::exchange(waiting_, {})) {
-    const auto found = operations_.find(id);
-    if (found != operations_.end()) start(*found->second, now);
+    if (Operation* operation = find(id); operation != nullptr) start(*operation, now);
   }
 }
 
@@ -198,10 +197,10 @@ void Transport::keep_successes_in(SuccessLog log) {
 }
 
 void Transport::storage_advanced(const OperationId& id, Instant now) {
-  const auto found = operations_.find(id);
-  if (found == operations_.end()) return;
-  found->second->storage_advanced(now);
-  follow_up(*found->second, now);
+  Operation* operation = find(id);
+  if (operation == nullptr) return;
+  operation->storage_advanced(now);
+  follow_up(*operation, now);
 }
 
 PathId Transport::send(Packet packet, HostId destination, std::optional<OperationId> subject) {

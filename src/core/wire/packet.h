@@ -73,6 +73,13 @@ struct Packet {
 
   std::span<const std::byte> body() const { return {payload.data(), length}; }
 
+  // For keeping. Otherwise one small packet would hold on to a driver's whole receive buffer.
+  Packet with_own_payload() const {
+    Packet copy = *this;
+    copy.payload = Payload::copy_of(body());
+    return copy;
+  }
+
   // The size of the IPv6 packet.
   int size() const { return kHeaderBytes + length; }
 
