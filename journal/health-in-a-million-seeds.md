@@ -38,5 +38,8 @@ sample, so each now has a test of its own.
   either. We left the checker as it is.
 - **900153274 passes with little to spare.** On a link of 4 Mb/s, 1,700 full-size probes share the budget with the probations of a dead spine, and
   take over 2,000 of the 3,000 round trips that the soak allows.
+- **Control packets can fill a priority queue,** where four hosts share one uplink with a buffer of 16 KB. Probes are then lost on a sound cable. That is the likely cause of 900317898,
+  and of 900016124, which blamed one at `f3b6691`. Both pass now, since the verdict needs more proof, but a longer overflow would still give it. The cure is to bound what hosts send in that class.
 - **The million has not been run again.** A mend changes the course of the seeds that it touches, so that these now pass shows less than the
-  unit tests do, and other seeds may fail in their place.
+  unit tests do, and other seeds may fail in their place. Seeds 1 to 8,000 passed with the mends, and so did 16,000 fresh ones from 910,000,001.
+  Of the 256 drawn worlds, 253 kept every limit, against 252 before, and `sim-faint-loss` stayed at 1.238.
