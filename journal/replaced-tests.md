@@ -143,7 +143,7 @@ A second reader, who had written none of the changes above but the last, then we
 
 | test | change |
 |---|---|
-| `SlowCable.ThatIsTheSlowestJoinsThoseFoundBeforeIt` (new) | Its first draft asked for a slowdown under 1.35, and **failed at 1.78**. That miss is not mended; see [slow-cables](slow-cables.md#what-was-left). The test as added checks only that the plan relieves all three hosts, which is less. |
+| `SlowCable.ThatIsTheSlowestJoinsThoseFoundBeforeIt` (new) | Its first draft asked for a slowdown under 1.35, and **failed at 1.78**. The test as added checked only that the plan relieves all three hosts, which is less. **The bound of 1.35 is now back,** with the same workload and seed. The system was [mended](slow-cables.md#several-cables-found-one-after-another), and takes 1.24. |
 
 A second reader, who had written none of the changes in the last two tables, then read those too.
 
@@ -151,7 +151,7 @@ A second reader, who had written none of the changes in the last two tables, the
 |---|---|
 | a run that loses a machine | As strict. That a run outlives its spines' machine is the new behaviour, and has its own test. Losing hosts must still fail it. |
 | soak: freshness, shared names; planted bug `unchecked-notices` | Stricter. *Healing*, which that bug used to trip, still has two planted bugs of its own. |
-| `SlowCable.ThatIsTheSlowestJoinsThoseFoundBeforeIt` | **Less strict than its draft, and no arithmetic excuses that.** It replaced no test, and checks the plan alone. So 1.78 is an open miss of the system, stated in [the limits](../docs/slow-cables.md#limits), and no test bounds that step's time. |
+| `SlowCable.ThatIsTheSlowestJoinsThoseFoundBeforeIt` | **Less strict than its draft, and no arithmetic excuses that.** It replaced no test, and checks the plan alone. So 1.78 was an open miss of the system, until the mend above. |
 
 ## A mutation of the audit
 

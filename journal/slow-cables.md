@@ -78,11 +78,40 @@ One soak seed in 22,000 convicted a sound cable that repeated 60% of its packets
 
 The meter changes nothing for drawn worlds: 215 of the first 264 kept every limit with it, and 215 without.
 
+## Several cables, found one after another
+
+The slowest is found last, and by itself would be a smaller relief than the one in force, so it was never relieved in that step.
+It now joins that relief, which took five cables among 128 hosts from 2.32 to 1.22. But cables at 80%, 80% and 20% among 16 hosts went only from 2.72 to 1.78.
+
+The changes of plan were not the cause. A count of what arrived at the slowest host showed that for 1.8 ms over 95% of it was that host's own probes. Its cable was slow only towards it.
+The budget for probes allowed for a slow cable by timing each probe as it left, and these left on time. So they took a quarter of the nominal rate, on a cable that had a fifth, and in the
+priority class. The data behind them seemed lost, and each report of loss bought more probes.
+
+| the budget is a share of | 80%, 80%, 20% (ten seeds) | 5% towards the host, second step (four seeds) | 2% towards one of 128 hosts, first and second step |
+|---|---|---|---|
+| the rate at which probes leave | 1.72 to 1.83 | 1.14 to 6.88 | 164, 5.18 |
+| that or the cable's marked rate, down to a seventeenth | 1.26 to 1.27 | 1.15 to 1.22 | 140, 2.78 |
+| the same, with no floor under the marked rate | 1.26 to 1.27 | 1.16 to 1.19 | 140, 1.38 |
+| **that or what the latest trains show** | 1.23 to 1.24 | 1.16 to 1.19 | 1.66, 1.50 |
+
+The mark alone came too late at 2%: the flood began before the verdict, and the meter gave up the trains that waited behind it. So the first slow train now cuts the budget, and
+the next may wait for a whole queue at that rate. One sound train restores the budget, so that a healed cable's probation does not slow the search for other faults.
+
+## The step in which a cable slows
+
+It takes 1.39 in `sim-slow-cables`, against 1.3 aimed at. Of its 7.44 ms, 1.40 pass before the fault, 0.16 go on finding the cable and agreeing, and 5.88 on the new plan. The ideal is 5.37.
+
+| option | result |
+|---|---|
+| Find the cable sooner | Not built. Even an instant verdict leaves 1.36. |
+| Keep the ring's partial sums | Not built. A ring finishes no byte of the result in its first half, so after the fault the slow host must still receive all of it, which takes 5.37 ms and 3.2% for headers. That is 1.29 with an instant verdict and no latency at all, and 1.32 with today's verdict. |
+| Run the healthy ring in pieces, and start only the unfinished ones again | This alone can beat that bound. But on 512 healthy hosts, pieces of a half, a quarter and an eighth of the tensor take 1.058, 1.069 and 1.105, where the whole takes 1.045. And this fault would still undo all of a half or a quarter. |
+| Always use the sliced plan | The healthy ring's 1.045 would become up to 1.10. |
+
+A cable slows once in days, and a step takes milliseconds. So the last two would lose far more on healthy steps than they could win, and the aim stays missed.
+
 ## What was left
 
-- **The step in which the cable slows** takes 1.38 in `sim-slow-cables`, against 1.3 aimed at. The fault comes 1.4 ms into it, and starting again cannot beat
-  (1.4 + 5.86) / 5.37 = 1.35. The ring's work until then is a half-finished sum of every block, each on another host, and the new plan has no use for those.
-- **Several cables found one after another.** The slowest is found last, and by itself would be a smaller relief than the one in force, so it was never relieved in that step.
-  It now joins that relief, which took five cables among 128 hosts from 2.32 to 1.22. But cables at 80%, 80% and 20% among 16 hosts went only from 2.72 to 1.78. The last plan starts
-  after 0.5 ms, and yet the slowest host's cable carries little of use for another 1.8 ms. The cause is not known.
+- **A cable at 1%, towards the host only.** The flood of probes begins before 256 packets of data have arrived, so no train is ever sent. On 16 hosts a step whose ideal is 67 ms had not
+  ended after 200 ms, and no data was arriving. Late probes would have to prompt a train too.
 - **Lossy cables** were first counted as 15% slow from a loss of 0.5% on, by old figures for the ring. Relief then made things worse, since the ring takes only 1.07 at 0.5% and at 2% (64 hosts, 64 MiB).

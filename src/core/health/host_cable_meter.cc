@@ -65,6 +65,11 @@ int HostCableMeter::stretches_per_test() const {
   return kPacketsPerProbe * timing_.probe_train / kPacketsInStretch;
 }
 
+// Other probes may have filled the queue ahead of a train, and a slow cable is slow to empty it.
+Duration HostCableMeter::patience() const {
+  return timing_.probe_patience + scaled(timing_.full_queue, 1 / latest_share() - 1);
+}
+
 // One slow stretch may be the pause between two steps.
 bool HostCableMeter::end_stretch(Stretch& stretch, Instant now) {
   const bool is_slow = now - stretch.began > kPacketsInStretch * short_gap_;
@@ -93,7 +98,7 @@ std::optional<Packet> HostCableMeter::transmit(Instant now) {
   left_.add(leaves_at);
   if (spread_) spread_->probe_left(index, leaves_at);
   is_sending_ = left_.probes < probes_in_train();
-  deadline_ = now + timing_.probe_patience;
+  deadline_ = now + patience();
   return probe;
 }
 
@@ -104,7 +109,7 @@ bool HostCableMeter::probe_returned(const Packet& probe, Instant arrived_at, Ins
   const auto index = static_cast<int>(probe.offset % kNumbersPerTrain);
   if (spread_) spread_->probe_returned(index, arrived_at);
   const bool is_last = index + 1 == probes_in_train();
-  deadline_ = is_last ? now : now + timing_.probe_patience;
+  deadline_ = is_last ? now : now + patience();
   return true;
 }
 

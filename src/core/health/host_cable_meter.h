@@ -53,6 +53,12 @@ class HostCableMeter {
   // The part of its nominal rate at which the cable is held to run.
   double known_share() const { return known_share_; }
 
+  // What the latest trains show, which may not yet be enough to mark the cable or to clear it.
+  double latest_share() const {
+    if (dissenting_trains_ > 0) return dissenting_share_;
+    return sound_since_ == kNever ? known_share_ : 1;
+  }
+
   void link_changed(const LinkState& state, Instant now);
   Instant deadline() const { return is_sending_ ? kNever : deadline_; }
 
@@ -84,6 +90,7 @@ class HostCableMeter {
   Link up() const { return map_.cable_of(map_.self().index()); }
   int probes_in_train() const { return spread_ ? spread_->probes() : timing_.probe_train; }
   int stretches_per_test() const;
+  Duration patience() const;
   std::optional<double> end_train(Instant now);
   std::optional<double> end_spread_train(Instant now);
   std::optional<double> end_control_train(Duration gap, Instant now);

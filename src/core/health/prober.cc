@@ -188,10 +188,13 @@ void Prober::pay(Duration link_time, int cost) {
   if (is_routine) routine_paid_until_ += cost * link_time;
 }
 
-// The budget is a share of the link as it really is, or probes would fill a slow cable.
-void Prober::pay_for_slowness(Instant left_at) {
+// The budget is a share of the link as it really is, or probes would fill a slow cable. One that is
+// slow only towards the host lets them leave on time, so its known rate counts too. Otherwise their
+// returns would shut out the data, which would seem lost, and buy yet more probes.
+void Prober::pay_for_slowness(Instant left_at, double cable_share) {
   const auto [nominal, cost] = *std::exchange(leaving_, std::nullopt);
-  pay(std::clamp(left_at - link_free_at_ - nominal, Duration(), kMostSlowdown * nominal), cost);
+  const Duration seen = std::min(left_at - link_free_at_ - nominal, kMostSlowdown * nominal);
+  pay(std::max(seen, scaled(nominal, 1 / cable_share - 1)), cost);
 }
 
 Instant Prober::deadline(Instant now) const {

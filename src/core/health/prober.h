@@ -30,9 +30,10 @@ class Prober {
   // Routine probes take less of a link that has data to carry.
   void note_traffic(Instant now) { traffic_at_ = now; }
 
-  // The host's link is free for a packet that would start at this time.
-  void note_link_free(Instant start) {
-    if (leaving_) pay_for_slowness(start);
+  // The host's link is free for a packet that would start at this time. Its cable was last seen
+  // to run at `cable_share` of its nominal rate.
+  void note_link_free(Instant start, double cable_share) {
+    if (leaving_) pay_for_slowness(start, cable_share);
     link_free_at_ = start;
   }
 
@@ -54,7 +55,7 @@ class Prober {
   int cost_of(const Packet& probe, const CableMonitor& monitor, Instant now) const;
   void forfeit_unused_budget(const Packet& probe, int cost, Instant now);
   void pay(Duration link_time, int cost);
-  void pay_for_slowness(Instant left_at);
+  void pay_for_slowness(Instant left_at, double cable_share);
   Duration probation_turn(Link up, Instant now) const;
   void schedule_probation(Link up, Instant now);
 

@@ -50,7 +50,7 @@ class Steering final : public LaneSteering {
   // Probes, loss reports, notices and path checks.
   void receive(const Packet& packet, Instant now, Instant arrived_at);
   void note_link_free(Instant start) {
-    prober_.note_link_free(start);
+    prober_.note_link_free(start, own_cable_.latest_share());
     own_cable_.note_link_free(start);
   }
   std::optional<Packet> transmit(Instant now) {

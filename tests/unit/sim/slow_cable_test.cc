@@ -75,12 +75,22 @@ TEST(SlowCable, ThatIsLossyTooKeepsItsRate) {
 // It is the last to be found, and by itself would be a smaller relief than the one in force.
 TEST(SlowCable, ThatIsTheSlowestJoinsThoseFoundBeforeIt) {
   Plans plans;
-  expect_every_step_ok(
+  const ScenarioResult result =
       simulate(scenario(slow("host1-leaf0", "share = 0.8") + slow("host9-leaf2", "share = 0.8") +
                             slow("leaf1>host5", "share = 0.2"),
                         "steps = 1"),
-               {.watcher = &plans}));
+               {.watcher = &plans});
+  EXPECT_LT(slowdown_of(result), 1.35);
   EXPECT_THAT(plans.reliefs.back(), ElementsAre(1, 5, 9));
+}
+
+// The host's probes of other links leave at full rate, and their returns could fill this cable many
+// times over. They would then shut out both the data and the trains that measure it.
+TEST(SlowCable, ThatCrawlsTowardsItsHostIsNotFilledWithProbes) {
+  const ScenarioResult result =
+      simulate(scenario(slow("leaf1>host5", "share = 0.02"), "steps = 1"), {.time_limit = 100ms});
+  EXPECT_LT(slowdown_of(result), 2.2);
+  EXPECT_THAT(result["named"], UnorderedElementsAre("host5>leaf1", "leaf1>host5"));
 }
 
 TEST(SlowCable, SumsRealBytesOfEightRanksOnEachOfThirteenHosts) {
