@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 #include "daemon/sharing.h"
 #include "daemon/success_file.h"
 
@@ -11,6 +13,21 @@ namespace {
 void log_if_refused(const Host& host) {
   if (host.admissibility()) return;
   spdlog::error("event=refused error=\"{}\"", host.admissibility().error().message);
+}
+
+// A scheduler likes to run a thread on the core of the one that woke it, and lanes keep waking each
+// other, so it would stack them on a few cores while the rest are idle (journal/lanes.md). Each
+// lane of each host on a machine therefore has cores that no other lane uses.
+CoreShare cores_of_lane(const ClusterPlan& plan, NodeId self, int lane) {
+  const int lanes = plan.settings.lanes;
+  for (const Machine& machine : plan.machines) {
+    const auto own = std::ranges::find(machine.nodes, self);
+    if (own == machine.nodes.end()) continue;
+    const auto before = std::ranges::count_if(machine.nodes.begin(), own, &NodeId::is_host);
+    const auto hosts = std::ranges::count_if(machine.nodes, &NodeId::is_host);
+    return {static_cast<int>(before) * lanes + lane, static_cast<int>(hosts) * lanes};
+  }
+  return {lane, lanes};
 }
 
 }  // namespace
@@ -51,10 +68,12 @@ Result<std::unique_ptr<HostDaemon>> HostDaemon::start(EventLoop& loop, const Clu
 
   const LaneNicOpener& open_nic = daemon->devices_.open_lane_nic;
   for (int lane = 1; open_nic && lane < cluster.settings().lanes; ++lane) {
-    auto thread = LaneThread::start(loop, host, lane, open_nic);
+    auto thread = LaneThread::start(
+        loop, host, lane, cores_of_lane(cluster.plan(), NodeId::host(self), lane), open_nic);
     if (!thread) return thread.error();
     daemon->lanes_.push_back(std::move(*thread));
   }
+  if (!daemon->lanes_.empty()) confine_thread(cores_of_lane(cluster.plan(), NodeId::host(self), 0));
   return daemon;
 }
 

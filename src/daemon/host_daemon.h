@@ -28,6 +28,7 @@ class HostDaemon {
     LaneNicOpener open_lane_nic;
   };
 
+  // The calling thread is the first lane's. If others have threads, it is confined to some cores.
   static Result<std::unique_ptr<HostDaemon>> start(EventLoop& loop, const Cluster& cluster,
                                                    HostId self, Devices devices);
 

@@ -16,13 +16,17 @@ constexpr Duration kRoutineNewsPeriod = 2ms;
 }  // namespace
 
 Result<std::unique_ptr<LaneThread>> LaneThread::start(EventLoop& host_loop, Host& host, int lane,
+                                                      CoreShare cores,
                                                       const LaneNicOpener& open_nic) {
   std::unique_ptr<LaneThread> self(new LaneThread(host_loop, host));
   Result<std::unique_ptr<Nic>> nic = open_nic(self->loop_, lane);
   if (!nic) return nic.error();
   self->nic_ = std::move(*nic);
   SideLane& lent = host.lend_lane(lane, *self);
-  self->thread_ = start_without_signals([thread = self.get(), &lent] { thread->run(lent); });
+  self->thread_ = start_without_signals([thread = self.get(), &lent, cores] {
+    confine_thread(cores);
+    thread->run(lent);
+  });
   pthread_setname_np(self->thread_.native_handle(), ("lane" + std::to_string(lane)).c_str());
   return self;
 }

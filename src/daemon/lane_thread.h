@@ -7,6 +7,7 @@
 
 #include "core/node/host.h"
 #include "daemon/link_driver.h"
+#include "io/cores.h"
 
 namespace weft {
 
@@ -22,7 +23,7 @@ class LaneThread final : private LaneLock {
  public:
   // `host_loop` must not be run again once this is destroyed, nor `host` be called.
   static Result<std::unique_ptr<LaneThread>> start(EventLoop& host_loop, Host& host, int lane,
-                                                   const LaneNicOpener& open_nic);
+                                                   CoreShare cores, const LaneNicOpener& open_nic);
   ~LaneThread() override;
 
   Discards discards();

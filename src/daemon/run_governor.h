@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <utility>
 
 #include "core/base/time.h"
 
@@ -10,7 +11,7 @@ namespace weft {
 //
 // The kernel charges for each message, and a message can hold many packets only if they share a
 // path. But such runs are bursts, which slow a full fabric down. So they grow only while the
-// thread that sends them is nearly always busy, and shrink as soon as it has time to spare.
+// thread that sends them is nearly always busy, and shrink once it has time to spare.
 class RunGovernor {
  public:
   explicit RunGovernor(int longest) : longest_(longest) {}
@@ -24,7 +25,9 @@ class RunGovernor {
     if (packets_ < kPacketsPerReview) return;
     const double load = ratio(busy_, std::max(ended - reviewed_at_, Duration(1)));
     if (load > kBusy) length_ = std::min(2 * length_, longest_);
-    if (load < kRelaxed) length_ = (length_ + 1) / 2;
+    // The pause between two operations makes one review seem relaxed, however busy both are.
+    const bool is_relaxed = load < kRelaxed;
+    if (std::exchange(was_relaxed_, is_relaxed) && is_relaxed) length_ = (length_ + 1) / 2;
     busy_ = {};
     packets_ = 0;
     reviewed_at_ = ended;
@@ -39,6 +42,7 @@ class RunGovernor {
   int length_ = 1;
   Duration busy_{};
   int packets_ = 0;
+  bool was_relaxed_ = false;
   Instant reviewed_at_;
 };
 

@@ -22,6 +22,17 @@ TEST(RunGovernor, UsesRunsOnlyWhileTheProcessorIsTheLimit) {
   EXPECT_EQ(run_length_under(0.3, governor, now), 1);
 }
 
+TEST(RunGovernor, KeepsThemThroughAPauseBetweenOperations) {
+  RunGovernor governor(15);
+  Instant now;
+  EXPECT_EQ(run_length_under(0.95, governor, now), 15);
+  now += 1s;
+  for (int turn = 0; turn < 100; ++turn, now += 1ms) {
+    governor.note_turn(now, now + 1ms, 60);
+    ASSERT_EQ(governor.run_length(), 15);
+  }
+}
+
 TEST(RunGovernor, NeverUsesThemWhereMessagesHoldOnePacket) {
   RunGovernor governor(1);
   Instant now;

@@ -1,0 +1,46 @@
+#include "io/cores.h"
+
+namespace weft {
+namespace {
+
+struct Confinement {
+  cpu_set_t all;
+  cpu_set_t share;
+};
+
+thread_local std::optional<Confinement> confinement;
+
+bool run_on(const cpu_set_t& cores) {
+  return sched_setaffinity(0, sizeof(cores), &cores) == 0;
+}
+
+}  // namespace
+
+std::optional<cpu_set_t> CoreShare::of(const cpu_set_t& cores) const {
+  if (CPU_COUNT(&cores) < count) return std::nullopt;
+  cpu_set_t share{};
+  for (int core = 0, dealt = 0; core < CPU_SETSIZE; ++core) {
+    if (CPU_ISSET(core, &cores) && dealt++ % count == index) CPU_SET(core, &share);
+  }
+  return share;
+}
+
+void confine_thread(CoreShare share) {
+  cpu_set_t all{};
+  if (confinement) {
+    all = confinement->all;
+  } else if (sched_getaffinity(0, sizeof(all), &all) != 0) {
+    return;
+  }
+  if (const auto cores = share.of(all); cores && run_on(*cores)) confinement = {all, *cores};
+}
+
+Unconfined::Unconfined() {
+  if (confinement) run_on(confinement->all);
+}
+
+Unconfined::~Unconfined() {
+  if (confinement) run_on(confinement->share);
+}
+
+}  // namespace weft

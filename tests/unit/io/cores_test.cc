@@ -1,0 +1,46 @@
+#include "io/cores.h"
+
+#include <gtest/gtest.h>
+
+#include <vector>
+
+#include "io/thread.h"
+
+namespace weft {
+namespace {
+
+std::vector<int> numbers_in(const cpu_set_t& cores) {
+  std::vector<int> numbers;
+  for (int core = 0; core < CPU_SETSIZE; ++core) {
+    if (CPU_ISSET(core, &cores)) numbers.push_back(core);
+  }
+  return numbers;
+}
+
+cpu_set_t own_cores() {
+  cpu_set_t cores{};
+  EXPECT_EQ(sched_getaffinity(0, sizeof(cores), &cores), 0);
+  return cores;
+}
+
+TEST(Cores, OnlyThoseAllowedAreDealtAndOnlyIfEverySetGetsOne) {
+  cpu_set_t allowed{};
+  for (const int core : {2, 4, 6, 7, 40}) CPU_SET(core, &allowed);
+  EXPECT_EQ(numbers_in(CoreShare{0, 2}.of(allowed).value()), (std::vector{2, 6, 40}));
+  EXPECT_EQ(numbers_in(CoreShare{1, 2}.of(allowed).value()), (std::vector{4, 7}));
+  EXPECT_EQ(numbers_in(CoreShare{4, 5}.of(allowed).value()), (std::vector{40}));
+  EXPECT_FALSE((CoreShare{0, 6}.of(allowed).has_value()));
+}
+
+TEST(Cores, AConfinedThreadStartsThreadsThatAreNot) {
+  const cpu_set_t all = own_cores();
+  const CoreShare second_half{1, 2};
+  start_without_signals([&] {
+    confine_thread(second_half);
+    start_without_signals([&] { EXPECT_EQ(numbers_in(own_cores()), numbers_in(all)); }).join();
+    EXPECT_EQ(numbers_in(own_cores()), numbers_in(second_half.of(all).value_or(all)));
+  }).join();
+}
+
+}  // namespace
+}  // namespace weft
