@@ -1,7 +1,10 @@
 """Daemons with several lanes. On kernel switches each lane has a thread and a socket of its own; on
 switch processes they share the daemon's."""
+import contextlib
+import os
 import re
 import socket
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -68,6 +71,25 @@ def test_init_picks_the_lanes_from_the_rate_and_the_cores(program, tmp_path, rat
         "init", "--switches", "external", "--leaves", 2, "--hosts-per-leaf", 1, "--link-rate", rate,
         "--cores", cores, "127.0.0.1", "127.0.0.2")
     assert f"\nlanes = {lanes} " in (tmp_path / "fabric/cluster.toml").read_text()
+
+
+def test_lanes_share_no_core_if_there_are_enough(fabric, library):
+    # A lane that has carried a slice has also chosen its cores.
+    check_sum(library.form(fabric, [0, 1, 2, 3]))
+    lanes = []
+    for host in range(4):
+        lanes.append(daemon := fabric.pid(f"host{host}"))
+        for thread in os.listdir(f"/proc/{daemon}/task"):
+            with contextlib.suppress(OSError):  # Other threads come and go.
+                if Path(f"/proc/{daemon}/task/{thread}/comm").read_text().startswith("lane"):
+                    lanes.append(int(thread))
+    assert len(lanes) == 12
+    allowed = os.sched_getaffinity(0)
+    cores = [os.sched_getaffinity(lane) for lane in lanes]
+    if len(allowed) < len(lanes):
+        assert cores == [allowed] * len(lanes)
+    else:
+        assert all(cores) and sorted(core for share in cores for core in share) == sorted(allowed)
 
 
 def test_success_needs_every_lane(fabric, library):
