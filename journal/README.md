@@ -81,6 +81,7 @@ and commits, why one won, and what we guessed wrong. If you read three, read the
 | [cheap-packets](cheap-packets.md) | Vector tags, and runs of packets for one path while the processor is the limit. |
 | [tickets](tickets.md) | A repeated exchange of one packet skips its handshake; what the cost model does and does not charge for. |
 | [lanes](lanes.md) | Several whole transports in one daemon: slicing a plan, one timeout, and a lock in place of messages. |
+| [cores-for-lanes](cores-for-lanes.md) | Why four lanes sat half idle: the scheduler stacked them on a few cores. What still limits them. |
 | [native-nic](native-nic.md) | A short queue in the kernel keeps a real link busy, and where a daemon's time then goes. |
 | [kernel-switches](kernel-switches.md) | Namespaces that no crash can leave behind, faults that read the clock, and Debian's SRv6 as referee. |
 | [across-machines](across-machines.md) | The whole topology on 96 VMs: no cost grows with the fabric, and the VMs' own network gives way first. |

@@ -15,7 +15,7 @@ ring of 64 MiB on 256 hosts goes from 1.085 to 1.585 times its ideal. So somethi
 |---|---|
 | by the link's rate | A fast link with a fast processor, or a small job on it, would pay for nothing. |
 | whenever the host's own link is not full | Failed links and incasts leave it idle too, and that is just when the fabric is full. |
-| **by how busy the sending thread is** | Chosen: it measures the thing itself. Every 512 packets, runs double above 80% and halve below 50%. |
+| **by how busy the sending thread is** | Chosen: it measures the thing itself. Every 512 packets, runs double above 80% and halve if this period and the last were both below 50%. |
 
 The core only obeys a length (`Host::set_run_length`). A simulated processor is never busy, so simulated runs stay at one packet.
 A run ends when the paths in use change, a repeat never joins one, and a small block is still spread over four paths.

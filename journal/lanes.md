@@ -46,7 +46,7 @@ Of 12,000 seeds with four lanes, 10 failed at first, none with a wrong byte.
 
 ## What they gained
 
-Less than the emulation promised: [performance.md](../docs/performance.md#where-the-processor-is-the-limit) has the table. Two hosts summing 256 MiB took 246 to 301 ms
+At first, less than the emulation promised. Two hosts summing 256 MiB took 246 to 301 ms
 with one lane and 119 to 185 with four, where one Gloo takes 170. With one lane the daemon is always busy, and three fifths of its time are in the kernel. With four, each lane's thread was
 busy for only about half of a step. None of these changed that, in steps of one run each with four lanes, against 122 to 241 ms without them:
 
@@ -57,7 +57,7 @@ busy for only about half of a step. None of these changed that, in steps of one 
 | four times the delay of a hop | 192 to 223 |
 | windows of at most 200 packets | 196 to 289 |
 
-So neither the runs nor the size of the windows is the limit, and we have not found what is.
+So neither the runs nor the size of the windows was the limit. [The lanes were waiting for each other's cores](cores-for-lanes.md).
 
 ## Restarts, again
 
