@@ -61,13 +61,17 @@ To trace them we printed, at each timeout, the suspects, when each peer had last
 | 5, such as 900710875 | A host was out of touch until the last tenth of its timeout. It then started the operation, heard nobody, and had no time left to miss its echo. | It names itself if it started in the second half and has heard nothing since. |
 | 3, such as 900642318 | Warnings against oneself were ignored. So a host that had lost its memory, or could not send, named the peer that waited for it. | A peer that answers no query, and names this host, is believed. |
 | 2, such as 900136077 | Old answers from peers that were no longer asked made a host think that it had lost touch, and prefer hearsay to what it saw. | Only its own echo, or a late silence, says so. |
-| 1, 900314247 | Two hosts named each other, and a third believed the wrong one. | The one that answers its queries is not named. |
+| 1, 900314247 | Two hosts named each other, and a third believed the wrong one. | The third's own warning decides between them. |
 | 1, 900912215 | A peer came from another queue at the last moment, and was taken for deaf. | One that answers opens is not deaf. |
 | 3, such as 900570553 | The one path in use was dead, and its prober slow. One packet went down it over a hundred times while spares were sound. | A stream that has stood still for a sixteenth of its timeout sends its repeats by the spares too. |
 | 2 files, such as 900312056 | A sender that had been cut off forgot it during a pause, or once it had been back for a quarter of the timeout. | It counts from its last offer, and remembers an outage of half the timeout. |
 
 The first row was no rarity of the soak. In a ring of three hosts with two faults, `Faults.ATimeoutNamesTheHostThatFellSilentFirst`,
 the old code named the wrong host in 3 of 12 cases, and the right one only at second hand in 3 more.
+
+We then ran those of 300,000 more seeds, from 920,000,001, that have an outage or a short timeout: a fifth of them. Five broke *completion*, and three of those named the
+wrong host. In 920007755 two hosts named each other. In 920140564 one lost echo made a host name itself, though another had named the same peer. In 920195405 a
+host that had just come back in touch named the peer that it waited for. All three are mended. The other two are files, and seem to have waited for their receiver's disk.
 
 We tried and dropped two rules. That a host whose control packets are backlogged names itself was wrong when its peer was really down (900982492).
 That any host which starts late names itself was wrong when it had heard its echo since (56305). We also first sent a packet by

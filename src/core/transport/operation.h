@@ -124,7 +124,7 @@ class Operation {
   bool is_waiting_too(HostId peer, Instant now) const;
   bool has_answered_mostly(HostId peer, Instant now) const;
   bool came_late(const Suspect& suspect, Instant now) const;
-  bool was_silent_first(const std::vector<Suspect>& suspects, Instant now) const;
+  bool is_silent_by_itself(const std::vector<Suspect>& suspects, Instant now) const;
   std::vector<HostId> awaited_peers() const;
   std::vector<HostId> peers_awaited_here() const;
   std::string explain_cut(HostId peer) const;

@@ -167,10 +167,14 @@ std::string Operation::explain_cut(HostId peer) const {
   return context_.steering.explain_cut(peer, warnings_.has_heard(progress_.anywhere()));
 }
 
-// Whether the first suspect was already silent while others still answered this host.
-bool Operation::was_silent_first(const std::vector<Suspect>& suspects, Instant now) const {
+// Whether the first suspect's silence is more than a symptom of this host's being cut off: it began
+// while others still answered, or others complain of it too.
+bool Operation::is_silent_by_itself(const std::vector<Suspect>& suspects, Instant now) const {
   if (suspects.empty() || suspects.front().may_be_held_up || came_late(suspects.front(), now)) {
     return false;
+  }
+  if (warnings_.is_named_by_another(context_.self, suspects.front().host, now - timeout_ / 2)) {
+    return true;
   }
   return std::ranges::any_of(
       answered_at_, [&](const auto& answer) { return has_answered_mostly(answer.first, now); });
@@ -178,18 +182,21 @@ bool Operation::was_silent_first(const std::vector<Suspect>& suspects, Instant n
 
 // Blames `awaited`, unless a warning says that another host holds it up.
 Error Operation::blame(HostId awaited, ErrorCode code, std::string message, Instant now) const {
+  const HostId self = context_.self;
   const Instant since = now - timeout_ / 2;
-  const Warning* cause = warnings_.cause_behind(context_.self, awaited, since);
+  const Warning* cause = warnings_.cause_behind(self, awaited, since);
   if (cause == nullptr) cause = warnings_.before_losing_touch(progress_.anywhere());
+  // Two hosts may name each other. If this host has named one of them too, that decides.
+  if (cause != nullptr && cause->witness == awaited &&
+      warnings_.accusation(cause->culprit, awaited, since) != nullptr &&
+      warnings_.accusation(self, awaited, progress_.anywhere()) != nullptr) {
+    cause = nullptr;
+  }
   if (!is_waiting_too(awaited, now)) {
-    // Two hosts may name each other. The one that answers queries has at least made the call.
-    if (cause != nullptr && is_waiting_too(cause->culprit, now) &&
-        warnings_.accusation(cause->culprit, cause->witness, since) != nullptr &&
-        cause->witness == awaited) {
-      cause = nullptr;
-    }
     // A peer that has not come this far, and waits for this host, knows more than this host does.
-    if (cause == nullptr) cause = warnings_.accusation(awaited, context_.self, since);
+    if (cause == nullptr) cause = warnings_.accusation(awaited, self, since);
+    // A host that has only just come back in touch knows nothing against the peer.
+    if (cause == nullptr) cause = warnings_.accusation(self, self, since);
   }
   if (cause == nullptr || cause->culprit == awaited) return {code, std::move(message), awaited};
   return {code,
@@ -240,7 +247,7 @@ Error Operation::explain_timeout(const std::vector<Suspect>& suspects, Instant n
                     stalled, host_name(context_.self), context_.steering.paths().own_leaf().name()),
         context_.self};
   }
-  if (is_cut_off(now) && !was_silent_first(suspects, now)) {
+  if (is_cut_off(now) && !is_silent_by_itself(suspects, now)) {
     return {ErrorCode::kTimedOut,
             fmt::format("{}: {} hears neither {} nor its own echo; check its link to {}{}", stalled,
                         host_name(context_.self), host_name(peer),

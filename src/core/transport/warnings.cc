@@ -63,6 +63,12 @@ const Warning* Warnings::accusation(HostId witness, HostId culprit, Instant sinc
                                                                                         : nullptr;
 }
 
+bool Warnings::is_named_by_another(HostId self, HostId culprit, Instant since) const {
+  return !is_waiting(culprit, since) && std::ranges::any_of(heard_, [&](const Warning& each) {
+    return each.witness != self && each.culprit == culprit && each.heard_at >= since;
+  });
+}
+
 const Warning* Warnings::cause_behind(HostId self, HostId awaited, Instant since) const {
   const Warning* end_of_chain = nullptr;
   const Warning* next_in_chain = nullptr;

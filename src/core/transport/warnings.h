@@ -46,6 +46,10 @@ class Warnings {
   // `since`.
   const Warning* accusation(HostId witness, HostId culprit, Instant since) const;
 
+  // Whether a host other than `self` has named `culprit` `since`, and that has not spoken for
+  // itself.
+  bool is_named_by_another(HostId self, HostId culprit, Instant since) const;
+
  private:
   void keep(const Warning& warning);
 

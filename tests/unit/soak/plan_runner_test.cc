@@ -145,6 +145,8 @@ TEST(Soak, KeepsEveryPromiseOnSeedsThatOnceTimedOutEarlyOrNamedTheWrongHost) {
       900710875,  // A host that could start only at the last moment blamed its peers.
       900642318,  // A host that had lost its memory blamed the peer that waited for it.
       900314247,  // Two hosts named each other, and a third believed the wrong one.
+      920140564,  // One lost echo outweighed a second witness.
+      920195405,  // A host that had just come back in touch blamed a peer.
       900912215,  // A peer that had just come from another queue was taken for deaf.
       900312056,  // A file's sender forgot, during a pause, that it was cut off.
       900486752,  // Another was cut off for most of its timeout, and blamed the receiver's disk.
