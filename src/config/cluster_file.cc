@@ -190,6 +190,12 @@ std::string format_cluster_file(const ClusterPlan& plan) {
         fmt::format("quiet_hop_delay = \"{}\"  # For choosing a small all-reduce's algorithm.\n",
                     format_duration(settings.quiet_hop_delay));
   }
+  if (settings.packet_cost > 0s) {
+    text += fmt::format(
+        "packet_cost = \"{}\"  # Likewise: a packet's processor time...\n"
+        "shared_cores = {}  # ...and the cores that all hosts take it from, if they share any.\n",
+        format_duration(settings.packet_cost), settings.shared_cores);
+  }
   if (settings.planned_spines > 0) {
     text += fmt::format("planned_spines = {}  # For choosing a collective's algorithm.\n",
                         settings.planned_spines);

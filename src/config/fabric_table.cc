@@ -8,6 +8,7 @@ namespace {
 
 constexpr int64_t kLeastPayload = 256;
 constexpr int64_t kMostPayload = 32 << 10;
+constexpr int kMostSharedCores = 4096;
 
 }  // namespace
 
@@ -28,6 +29,9 @@ void read_fabric_settings(TableReader& table, Settings& settings) {
     table.fail("paths", fmt::format("each path needs a spine; write at most {}", shape.spines));
   }
   table.integer("lanes", settings.lanes, 1, kMostLanes);
+  table.parsed("packet_cost", settings.packet_cost, parse_duration);
+  if (settings.packet_cost > 1s) table.fail("packet_cost", "write at most \"1s\"");
+  table.integer("shared_cores", settings.shared_cores, 0, kMostSharedCores);
 
   int64_t payload = settings.payload_bytes;
   table.parsed("payload", payload, parse_size);

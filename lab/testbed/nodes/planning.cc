@@ -62,10 +62,14 @@ Duration whole_microseconds(Duration duration) {
 // Each also keeps four hops' worth of packets in its kernel, to carry it over to its next wake.
 void set_native_tick(ClusterPlan& plan, Duration tick) {
   constexpr Duration kHopOfAWakingProcess = 50us;
+  // Whoever sends a packet also does the work of the kernel's switches and shapers on its way
+  // (journal/small-tensors.md).
+  constexpr Duration kCostOfAShapedPacket = 150us;
   const bool has_ticks = plan.switches == SwitchKind::kKernel && plan.network.shaped;
   plan.network.tick = has_ticks ? tick : 0s;
   plan.settings.hop_delay = whole_microseconds(kHopOfAWakingProcess + plan.network.tick / 2);
   plan.settings.quiet_hop_delay = has_ticks ? kHopOfAWakingProcess : 0s;
+  plan.settings.packet_cost = has_ticks ? kCostOfAShapedPacket : 0s;
 }
 
 // Leaves out the numbers that are only room to grow into.
@@ -98,6 +102,8 @@ void suit_to_processes(ClusterPlan& plan, int cores) {
   const Duration shortest = has_bursts(plan) ? kShortestTickOnFastLinks : kUsualShortestTick;
   set_tick(plan, whole_microseconds(std::clamp(affordable, shortest, longest)));
   plan.network.run_length = suitable_run_length(plan, cores);
+
+  if (plan.switches == SwitchKind::kKernel) settings.shared_cores = cores;
 
   const double nodes_per_core = static_cast<double>(most_nodes) / cores;
   settings.stall_allowance = whole_microseconds(scaled(100ms, std::max(1.0, nodes_per_core / 8)));

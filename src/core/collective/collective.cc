@@ -220,7 +220,10 @@ Result<Schedule> plan(const Collective& collective, const Roster& roster, HostId
       .builder = builder,
       .bytes = collective.count * size_of(collective.element),
       .latency_bytes = settings.latency_bytes(),
-      .quiet_latency_bytes = settings.quiet_latency_bytes(),
+      .quiet = {.latency = settings.quiet_latency_bytes(),
+                .packet = static_cast<uint64_t>(settings.link_rate.bytes_in(settings.packet_cost)),
+                .shared_cores = settings.shared_cores,
+                .slot_bytes = settings.slot_bytes()},
       .spines = settings.spines_to_reckon_with(),
   };
   const bool has_other_plans = may_relieve(collective, roster, settings);

@@ -77,7 +77,7 @@ BufferSizes buffer_sizes(const Collective& collective, const Roster& roster, int
 // The part of host `self`, to be submitted once all of its ranks have asked (for kSend: those of
 // the two that it has). It needs Schedule::scratch_bytes of scratch for the whole host, and one
 // progress word for each of Schedule::incoming. The same arguments always give the same schedule.
-// Of `settings` it uses the shape, link_rate, payload_bytes, hop_delay and lanes. All hosts must
+// Of `settings` it uses the shape, the sizes, lanes, and what hops and packets cost. All hosts must
 // come to use the same `relief`, which can be other than empty only if may_relieve().
 Result<Schedule> plan(const Collective& collective, const Roster& roster, HostId self,
                       const Settings& settings, const Relief& relief = {});

@@ -27,6 +27,12 @@ Team Team::in_leaf_order(const Roster& roster, HostId self) {
   return {roster, std::move(members), self};
 }
 
+Team Team::one_in(int step) const {
+  std::vector<int> members;
+  for (int position = 0; position < size(); position += step) members.push_back(member(position));
+  return {roster_, std::move(members), host(own_position_)};
+}
+
 int Team::position_of(int member) const {
   const auto found = std::ranges::find(members_, member);
   WEFT_CHECK(found != members_.end());

@@ -27,6 +27,9 @@ class Team {
   // Neighbours share a leaf wherever they can.
   static Team in_leaf_order(const Roster& roster, HostId self);
 
+  // Positions 0, `step`, 2 `step` and so on. This host's must be among them.
+  Team one_in(int step) const;
+
   int size() const { return static_cast<int>(members_.size()); }
   int own_position() const { return own_position_; }
   int position_of(int member) const;

@@ -118,6 +118,13 @@ struct Settings {
   // hop_delay.
   Duration quiet_hop_delay = 0s;
 
+  // The processor time that a data packet and its acknowledgement take. A small all-reduce then
+  // chooses its algorithm by packets as well as by rounds and bytes. 0 means by those two alone.
+  Duration packet_cost = 0s;
+
+  // If all hosts take that time from one machine's cores: how many it has. Otherwise 0.
+  int shared_cores = 0;
+
   // One way across the management network, at the usual worst.
   Duration control_delay = 500us;
 

@@ -4,6 +4,9 @@
 // Two levels: the hosts sit in rows, which are the leaves if those are evenly filled. Each row
 // reduce-scatters, the holders of each block all-reduce it across the rows, and each row gathers.
 // With H hosts in a row, only 1/H of the bytes cross the spines.
+//
+// Leaders: a few neighbours send their tensors to the first of them, these leaders all-reduce by
+// recursive doubling, and each hands the result back. That takes far fewer packets in all.
 
 #include <algorithm>
 #include <bit>
@@ -22,7 +25,7 @@ bool doubling_is_quickest(const Planning& planning, int positions, uint64_t byte
   const auto count = static_cast<unsigned>(positions);
   const uint64_t halvings = std::bit_width(count - 1);
   const uint64_t doublings = std::has_single_bit(count) ? halvings : halvings + 1;
-  const uint64_t latency = planning.quiet_latency_bytes;
+  const uint64_t latency = planning.quiet.latency;
   return doublings * (bytes + latency) <= 2 * (bytes - bytes / positions + halvings * latency);
 }
 
@@ -116,6 +119,28 @@ bool ring_beats_thin_uplinks(const Planning& planning, int hosts, int leaves) {
   return leaves > 1 && drag > kWorthHaving * std::max(waiting, 1.0);
 }
 
+void run_through_leaders(Dataflow& flow, const Team& team, Extent tensor, int hosts_per_leader) {
+  Builder& builder = flow.builder();
+  const int leader = team.own_position() / hosts_per_leader * hosts_per_leader;
+  if (team.own_position() != leader) {
+    Outlet outlet = builder.outlet_to(team.host(leader));
+    Inlet inlet = builder.inlet_from(team.host(leader));
+    flow.send(outlet, {tensor});
+    flow.receive_result(inlet, {tensor});
+    return;
+  }
+  const int end = std::min(leader + hosts_per_leader, team.size());
+  for (int follower = leader + 1; follower < end; ++follower) {
+    Inlet inlet = builder.inlet_from(team.host(follower));
+    flow.receive_and_reduce(inlet, {tensor}, Outcome::kPartial);
+  }
+  run_on_one_level(Algorithm::kRecursiveDoubling, flow, team.one_in(hosts_per_leader), tensor);
+  for (int follower = leader + 1; follower < end; ++follower) {
+    Outlet outlet = builder.outlet_to(team.host(follower));
+    flow.send(outlet, {tensor});
+  }
+}
+
 void run_the_best(const Planning& planning, Dataflow& flow) {
   const Roster& roster = planning.roster;
   const Team everyone = Team::in_leaf_order(roster, planning.self);
@@ -125,12 +150,25 @@ void run_the_best(const Planning& planning, Dataflow& flow) {
       ring_beats_thin_uplinks(planning, everyone.size(), leaves)) {
     return run_on_one_level(Algorithm::kRing, flow, everyone, tensor);
   }
-  if (planning.bytes > planning.quiet_latency_bytes && leaves > 1 && leaves < everyone.size()) {
-    const Rows rows = rows_for(planning);
-    if (are_even_enough(planning, rows)) return run_on_two_levels(planning, flow, rows);
+
+  const bool is_small = planning.bytes <= planning.quiet.latency;
+  const Rows rows = rows_for(planning);
+  const bool has_levels = leaves > 1 && leaves < everyone.size() && are_even_enough(planning, rows);
+  SmallPlan plan{choose_for_one_level(planning, everyone.size(), planning.bytes)};
+  if (is_small && planning.quiet.packet > 0) {
+    plan =
+        choose_small_plan(planning.quiet, planning.bytes, everyone.size(), has_levels ? leaves : 1);
+  } else if (!is_small && has_levels) {
+    plan = {Algorithm::kTwoLevel};
   }
-  run_on_one_level(choose_for_one_level(planning, everyone.size(), planning.bytes), flow, everyone,
-                   tensor);
+
+  if (plan.algorithm == Algorithm::kTwoLevel) {
+    run_on_two_levels(planning, flow, rows);
+  } else if (plan.hosts_per_leader > 1) {
+    run_through_leaders(flow, everyone, tensor, plan.hosts_per_leader);
+  } else {
+    run_on_one_level(plan.algorithm, flow, everyone, tensor);
+  }
 }
 
 }  // namespace

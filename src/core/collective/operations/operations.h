@@ -7,6 +7,7 @@
 #include "core/collective/collective.h"
 #include "core/collective/dataflow.h"
 #include "core/collective/grid.h"
+#include "core/collective/small_choice.h"
 
 // One file for each collective. There, N is the number of hosts and S the bytes in
 // Collective::count elements, which only a send or a barrier has as 0.
@@ -23,7 +24,7 @@ struct Planning {
 
   // What a link carries while one packet crosses the fabric: the cost of a round, in bytes.
   uint64_t latency_bytes;
-  uint64_t quiet_latency_bytes;  // The same for a tensor too small to keep anything busy.
+  SmallCosts quiet;  // For a tensor too small to keep anything busy.
   int spines;
 
   std::span<const int> own_ranks() const { return roster.ranks_of(roster.member_at(self)); }
