@@ -38,6 +38,7 @@ void read_fabric(TableReader& table, Scenario& scenario) {
                            format_duration(delays.link_delay)));
   }
   delays.link_delay_spread = longest - delays.link_delay;
+  table.parsed("assumed_link_delay", delays.assumed_link_delay, parse_duration);
   table.parsed("host_delay", delays.host_delay, parse_duration);
   table.parsed("host_jitter", delays.host_jitter, parse_duration);
   table.parsed("switch_jitter", delays.switch_jitter, parse_duration);
@@ -49,6 +50,7 @@ void read_fabric(TableReader& table, Scenario& scenario) {
 void read_all_reduce(TableReader& table, Job& job) {
   table.choice("algorithm", job.algorithm, kAlgorithmNames);
   table.integer("ranks_per_host", job.ranks_per_host, 1, kMostRanksPerHost);
+  table.integer("regroup_at", job.regroup_at, 1, kMostSteps);
   if (job.algorithm == Algorithm::kHalvingDoubling && !std::has_single_bit(job.hosts.size())) {
     table.fail("algorithm", fmt::format("halving-doubling needs a power of two of hosts, not {}; "
                                         "change the hosts, or write \"ring\" or \"auto\"",

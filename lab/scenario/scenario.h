@@ -28,7 +28,8 @@ struct Job {
   Placement placement = Placement::kPacked;
   Algorithm algorithm = Algorithm::kAuto;
   int ranks_per_host = 1;
-  int64_t size = 0;  // For an all-reduce, a whole number of float32.
+  int regroup_at = 0;  // Simulated only: the step before which its ranks form a new group, if any.
+  int64_t size = 0;    // For an all-reduce, a whole number of float32.
   int steps = 1;
   Duration start{};
   Duration gap{};
@@ -48,6 +49,8 @@ struct SimulatedDelays {
   Duration host_delay = 500ns;
   Duration down_notice = 100us;
   Duration control_delay = 500us;
+
+  Duration assumed_link_delay{};  // What the protocol is told in place of link_delay, if not 0.
 
   // The protocol is never told these.
   Duration link_delay_spread{};  // link_delay_max less link_delay.

@@ -6,10 +6,10 @@ namespace weft::sim {
 namespace {
 
 std::shared_ptr<const Roster> roster_of(const std::vector<HostId>& hosts, int ranks_per_host,
-                                        const Shape& shape) {
+                                        const Shape& shape, Duration round_trip = 0s) {
   std::vector<HostId> host_of_rank;
   for (const HostId host : hosts) host_of_rank.insert(host_of_rank.end(), ranks_per_host, host);
-  return std::make_shared<const Roster>(std::move(*Roster::make(host_of_rank, shape)));
+  return std::make_shared<const Roster>(std::move(*Roster::make(host_of_rank, shape, round_trip)));
 }
 
 Collective collective_of(const Workload& workload) {
@@ -40,6 +40,7 @@ JobRunner::JobRunner(const Scenario& scenario, int index, Fabric& fabric, Instan
       steps_(scenario, index),
       fabric_(fabric),
       origin_(origin),
+      group_(mix(scenario.seed, index)),
       roster_(
           roster_of(workload_.ranks(), workload_.job().ranks_per_host, scenario.settings.shape)),
       rank_of_host_(scenario.settings.shape.hosts()) {
@@ -51,7 +52,7 @@ JobRunner::JobRunner(const Scenario& scenario, int index, Fabric& fabric, Instan
 
 Task JobRunner::common_task(int step) const {
   return {.job = index_,
-          .id = {mix(scenario_.seed, index_), static_cast<uint64_t>(step)},
+          .id = {group_, static_cast<uint64_t>(step - first_step_of_group_)},
           .collective = collective_of(workload_),
           .roster = roster_,
           .data_seed = workload_.step_seed(step),
@@ -77,8 +78,18 @@ std::vector<std::shared_ptr<const Task>> JobRunner::tasks_of(int step) const {
   return tasks;
 }
 
+// Rank 0 draws the id, and with it hands round what its host has measured.
+void JobRunner::regroup() {
+  const Host* first = fabric_.host(roster_->host_of(0)).machine();
+  roster_ = roster_of(workload_.ranks(), workload_.job().ranks_per_host, scenario_.settings.shape,
+                      first != nullptr ? first->round_trip_for_new_group() : 0s);
+  first_step_of_group_ = steps_.step();
+  group_ = mix(group_, first_step_of_group_);
+}
+
 void JobRunner::release() {
   const int step = steps_.step();
+  if (step > 0 && step == workload_.job().regroup_at) regroup();
   const Instant release = origin_ + steps_.release(fabric_.now() - origin_);
   for (const std::shared_ptr<const Task>& task : tasks_of(step)) {
     for (const HostId id : task->roster->hosts()) {

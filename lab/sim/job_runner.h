@@ -24,6 +24,7 @@ class JobRunner {
   bool is_over() const { return steps_.is_over(); }
 
  private:
+  void regroup();
   void release();
   std::vector<std::shared_ptr<const Task>> tasks_of(int step) const;
   Task common_task(int step) const;
@@ -34,6 +35,8 @@ class JobRunner {
   const Workload& workload_ = steps_.workload();
   Fabric& fabric_;
   Instant origin_;
+  GroupId group_;
+  int first_step_of_group_ = 0;
   std::shared_ptr<const Roster> roster_;
   std::vector<int> rank_of_host_;
   int64_t endings_left_ = 0;

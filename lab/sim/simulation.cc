@@ -36,8 +36,12 @@ void note_resources(Record& record, RealClock::time_point started) {
 Settings settings_in_simulation(const Scenario& scenario) {
   Settings settings = scenario.settings;
   // A round trip crosses eight links and two hosts.
-  settings.hop_delay = scenario.delays.link_delay + scenario.delays.host_delay / 4;
-  settings.control_delay = std::max(scenario.delays.control_delay, scenario.delays.link_delay);
+  const SimulatedDelays& delays = scenario.delays;
+  settings.hop_delay =
+      (delays.assumed_link_delay > 0s ? delays.assumed_link_delay : delays.link_delay) +
+      delays.host_delay / 4;
+  settings.auto_measures = true;
+  settings.control_delay = std::max(delays.control_delay, delays.link_delay);
   return settings;
 }
 

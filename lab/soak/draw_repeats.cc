@@ -62,4 +62,27 @@ Plan draw_repetitive_plan(uint64_t seed) {
   return plan;
 }
 
+Plan draw_plan_with_small_costs(uint64_t seed) {
+  Plan plan = seed % 4 == 0 ? draw_disputed_plan(seed, 1) : draw_repetitive_plan(seed);
+  Random random(mix(seed, 7));
+  Settings& settings = plan.scenario.settings;
+  settings.packet_cost = spread_up_to(random, plan.round_trip);
+  settings.shared_cores = one_of(random, {0, 1, 1, 4});
+  for (Session& session : plan.fault_phase) {
+    if (session.is_file() || !session.other_calls.empty()) continue;
+    const Roster& usual = *session.tasks.front()->roster;
+    std::vector<HostId> hosts(usual.ranks());
+    for (int rank = 0; rank < usual.ranks(); ++rank) hosts[rank] = usual.host_of(rank);
+    const auto roster = std::make_shared<const Roster>(
+        *Roster::make(hosts, plan.shape(), spread_up_to(random, 16 * plan.round_trip)));
+    for (std::shared_ptr<const sim::Task>& each : session.tasks) {
+      auto task = std::make_shared<sim::Task>(*each);
+      task->roster = roster;
+      task->collective.algorithm = Algorithm::kAuto;
+      each = std::move(task);
+    }
+  }
+  return plan;
+}
+
 }  // namespace weft::soak

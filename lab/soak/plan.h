@@ -99,6 +99,9 @@ Plan draw_disputed_plan(uint64_t seed, int lanes = 1);
 // A third family, whose groups repeat calls of one packet, which skip their handshakes.
 Plan draw_repetitive_plan(uint64_t seed);
 
+// Repeated calls or disputes, where `auto` charges for packets and goes by a drawn round trip.
+Plan draw_plan_with_small_costs(uint64_t seed);
+
 // A seed's faults and work, with applications and operators that behave.
 Plan draw_well_behaved_plan(uint64_t seed, int lanes = 1);
 

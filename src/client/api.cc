@@ -10,6 +10,7 @@
 
 #include "client/client.h"
 #include "client/status.h"
+#include "client_protocol/group_key.h"
 #include "core/base/hash.h"
 #include "core/base/invalid.h"
 #include "core/base/random.h"
@@ -249,9 +250,11 @@ weft_status weft_free(weft_client* owner, void* buffer) {
 }
 
 weft_status weft_draw_group_id(weft_client* owner, weft_group_id* id) {
-  return with_client(client_of(owner), [&](Client&) -> Status {
+  return with_client(client_of(owner), [&](Client& client) -> Status {
     if (id == nullptr) return invalid("weft_draw_group_id needs somewhere to put the id");
-    fill_with_entropy(std::as_writable_bytes(std::span(id->bytes)));
+    GroupKey key;
+    fill_with_entropy(std::as_writable_bytes(std::span(key)));
+    *id = std::bit_cast<weft_group_id>(with_round_trip(key, client.round_trip()));
     return {};
   });
 }

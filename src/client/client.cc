@@ -4,6 +4,7 @@
 
 #include <thread>
 
+#include "client_protocol/group_key.h"
 #include "core/base/random.h"
 #include "core/base/ring.h"
 #include "core/collective/rank_records.h"
@@ -77,7 +78,7 @@ Status Client::free(void* buffer) {
 
 Result<std::shared_ptr<Membership>> Client::join(const GroupKey& key, int rank,
                                                  std::vector<HostId> hosts, Duration timeout) {
-  Result<Roster> roster = Roster::make(hosts, shape());
+  Result<Roster> roster = Roster::make(hosts, shape(), round_trip_in(key));
   if (!roster) return roster.error();
   if (hosts[rank] != host()) {
     return Error{ErrorCode::kInvalid,
@@ -129,8 +130,9 @@ GroupKey Client::key_of_subset(Membership& parent, std::span<const int> ranks) {
   const std::lock_guard lock(mutex_);
   const uint64_t salt = mix(hash, parent.subsets_formed[hash]++);
   // Both halves go into each, so that a subset's key does not give its parent's away at a glance.
-  return {mix(mix(salt, parent.key[0]), parent.key[1]),
-          mix(mix(~salt, parent.key[1]), parent.key[0])};
+  return with_round_trip(
+      {mix(mix(salt, parent.key[0]), parent.key[1]), mix(mix(~salt, parent.key[1]), parent.key[0])},
+      parent.roster.round_trip());
 }
 
 void Client::set_weight(Membership& membership, Weight weight) {

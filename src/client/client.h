@@ -27,6 +27,8 @@ class Client {
   const Shape& shape() const { return welcome_.shape; }
   double link_rate() const { return welcome_.link_rate.bits_per_second(); }
 
+  Duration round_trip() const { return round_trip_; }  // For new groups, as of connecting.
+
   // In a child of the process that connected, nothing else may be called, not even the destructor.
   bool is_inherited() const { return fork_depth_ != DaemonLink::fork_depth(); }
 
@@ -98,6 +100,7 @@ class Client {
   Arena arena_;
   DaemonLink link_;
   Welcome welcome_;
+  Duration round_trip_{};
   std::string name_;
   int fork_depth_ = DaemonLink::fork_depth();
   std::optional<Error> broken_;

@@ -76,7 +76,9 @@ uint64_t workspace_bytes(const Collective& collective, const Roster& roster, Buf
                        collective.kind == CollectiveKind::kReduceScatter;
   if (!reduces) return fixed;
   // A tensor that takes only a round trip or two to send may be exchanged whole in each round.
-  const uint64_t exchanged = std::min(sizes.input_bytes, 2 * fabric.round_trip_bytes);
+  const auto measured = static_cast<uint64_t>(fabric.link_rate.bytes_in(roster.round_trip()));
+  const uint64_t exchanged =
+      std::min(sizes.input_bytes, 2 * std::max(fabric.round_trip_bytes, measured));
   const uint64_t rounds = std::bit_width(static_cast<unsigned>(roster.members()));
   return fixed + 3 * sizes.input_bytes + 2 * rounds * exchanged;
 }

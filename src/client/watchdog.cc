@@ -74,6 +74,7 @@ Status Client::meet_daemon() {
     if (!welcome) return welcome.error();
     if (*welcome) {
       welcome_ = **welcome;
+      round_trip_ = arena_.table().round_trip;
       const auto& name = arena_.table().host_name;
       name_.assign(name.begin(), std::ranges::find(name, '\0'));
       return {};

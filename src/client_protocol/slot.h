@@ -90,6 +90,7 @@ struct SlotTable {
   std::atomic<uint64_t> heartbeat;
   std::array<Slot, kSlots> slots;
   std::array<char, 64> host_name;  // For messages. The daemon writes it before its welcome.
+  Duration round_trip;             // Likewise. For the ids that the client draws: see group_key.h.
 };
 
 // A client shares one sparse file of this size. Only the pages that it uses take memory.

@@ -81,6 +81,7 @@ struct ClusterPlan {
 // microseconds. The hosts measure the rest, and no such switch stalls.
 inline void suit_to_hardware(Settings& settings) {
   settings.hop_delay = 1125ns;
+  settings.auto_measures = true;
   settings.stall_allowance = 0s;
 }
 

@@ -65,6 +65,7 @@ void read_fabric(TableReader& table, ClusterPlan& plan) {
   table.integer("controllers", settings.controllers, 1, 16);
   table.parsed("hop_delay", settings.hop_delay, parse_duration);
   table.parsed("quiet_hop_delay", settings.quiet_hop_delay, parse_duration);
+  table.boolean("auto_measures", settings.auto_measures);
   table.parsed("stall_allowance", settings.stall_allowance, parse_duration);
   size_t policy = 0;
   table.choice("policy", policy, policy_names());
@@ -190,9 +191,12 @@ std::string format_cluster_file(const ClusterPlan& plan) {
         fmt::format("quiet_hop_delay = \"{}\"  # For choosing a small all-reduce's algorithm.\n",
                     format_duration(settings.quiet_hop_delay));
   }
+  if (settings.auto_measures) {
+    text += "auto_measures = true  # A small all-reduce may choose by the measured round trip.\n";
+  }
   if (settings.packet_cost > 0s) {
     text += fmt::format(
-        "packet_cost = \"{}\"  # Likewise: a packet's processor time...\n"
+        "packet_cost = \"{}\"  # A small all-reduce reckons with this processor time...\n"
         "shared_cores = {}  # ...and the cores that all hosts take it from, if they share any.\n",
         format_duration(settings.packet_cost), settings.shared_cores);
   }

@@ -14,10 +14,14 @@ from .rendezvous import meet
 # names the rank comes first. PyTorch's users expect to be given all of theirs.
 _SHARE_OF_TIMEOUT_GRANTED = 0.9
 
+# The end of an id may hold the measured round trip, by which small all-reduces are planned.
+_BYTES_INHERITED = 4
+
 
 def derived_id(group_id: bytes, purpose: str) -> bytes:
     """The id of another group of the same ranks, which each works out alone."""
-    return hashlib.sha256(group_id + purpose.encode()).digest()[:GROUP_ID_BYTES]
+    digest = hashlib.sha256(group_id + purpose.encode()).digest()
+    return digest[: GROUP_ID_BYTES - _BYTES_INHERITED] + group_id[-_BYTES_INHERITED:]
 
 
 class Channels:

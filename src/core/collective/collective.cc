@@ -122,6 +122,14 @@ Stripes stripes_for(const Collective& collective, const Roster& roster, const Se
   return {settings.lanes, std::max(least, round_up(block / settings.lanes, settings.slot_bytes()))};
 }
 
+// A larger tensor keeps its links busy, and then takes the same time whatever the round trip.
+bool goes_by_measured_round_trip(const Collective& collective, const Roster& roster) {
+  constexpr uint64_t kMostBytes = 1 << 20;
+  return roster.round_trip() > 0s && collective.kind == CollectiveKind::kAllReduce &&
+         collective.algorithm == Algorithm::kAuto &&
+         collective.count * size_of(collective.element) <= kMostBytes;
+}
+
 }  // namespace
 
 std::string_view name_of(CollectiveKind kind) {
@@ -213,7 +221,7 @@ Result<Schedule> plan(const Collective& collective, const Roster& roster, HostId
   }
 
   Builder builder(self, settings.slot_bytes(), stripes_for(collective, roster, settings));
-  const Planning planning{
+  Planning planning{
       .collective = collective,
       .roster = roster,
       .self = self,
@@ -226,6 +234,11 @@ Result<Schedule> plan(const Collective& collective, const Roster& roster, HostId
                 .slot_bytes = settings.slot_bytes()},
       .spines = settings.spines_to_reckon_with(),
   };
+  // A relief is chosen by the settings, and its grid must be the one that it was chosen for.
+  if (relief.empty() && goes_by_measured_round_trip(collective, roster)) {
+    planning.latency_bytes = planning.quiet.latency =
+        static_cast<uint64_t>(settings.link_rate.bytes_in(roster.round_trip() / 2));
+  }
   const bool has_other_plans = may_relieve(collective, roster, settings);
   if (!relief.empty()) {
     const std::optional<Grid> grid = has_other_plans ? grid_for(planning, relief) : std::nullopt;

@@ -34,7 +34,7 @@ enum class Algorithm : uint8_t {
   kAuto,
   kRing,
   kHalvingDoubling,
-  kAutoFixed,  // As kAuto on a healthy fabric. It relieves no host, so its bits never change.
+  kAutoFixed,  // As kAuto, but it heeds nothing that is measured, so its bits never change.
   kRecursiveDoubling,
   kCirculant,
   kTwoLevel,

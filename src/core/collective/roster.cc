@@ -8,13 +8,15 @@
 
 namespace weft {
 
-Result<Roster> Roster::make(std::span<const HostId> host_of_rank, const Shape& shape) {
+Result<Roster> Roster::make(std::span<const HostId> host_of_rank, const Shape& shape,
+                            Duration round_trip) {
   if (host_of_rank.empty() || host_of_rank.size() > kMostRanks) {
     return Error{ErrorCode::kInvalid, fmt::format("a group needs from 1 to {} ranks, not {}",
                                                   kMostRanks, host_of_rank.size())};
   }
 
   Roster roster;
+  roster.round_trip_ = round_trip;
   for (const HostId host : host_of_rank) {
     const int rank = roster.ranks();
     if (host >= shape.hosts()) {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "core/base/result.h"
+#include "core/base/time.h"
 #include "core/topology/shape.h"
 
 namespace weft {
@@ -20,7 +21,8 @@ class Roster {
   static constexpr int kMostRanksPerHost = 1024;
   static constexpr int kNoMember = -1;
 
-  static Result<Roster> make(std::span<const HostId> host_of_rank, const Shape& shape);
+  static Result<Roster> make(std::span<const HostId> host_of_rank, const Shape& shape,
+                             Duration round_trip = 0s);
 
   int ranks() const { return static_cast<int>(member_of_rank_.size()); }
   int members() const { return static_cast<int>(hosts_.size()); }
@@ -37,6 +39,10 @@ class Roster {
   // The members on each leaf that has any, in the order of leaves and then of hosts.
   const std::vector<std::vector<int>>& by_leaf() const { return by_leaf_; }
 
+  // As one host had measured it when the group formed, or 0 to go by the settings. Like
+  // Settings::base_round_trip(), and the same for all ranks and for the group's whole life.
+  Duration round_trip() const { return round_trip_; }
+
   // Differs if any rank lives elsewhere.
   uint64_t hash() const { return hash_; }
 
@@ -49,6 +55,7 @@ class Roster {
   std::vector<std::vector<int>> ranks_of_member_;
   std::vector<std::vector<int>> by_leaf_;
   uint64_t hash_ = 0;
+  Duration round_trip_{};
 };
 
 }  // namespace weft

@@ -106,6 +106,11 @@ class Host : private Reporter {
 
   const PathSet& path_set() const { return steering_.paths().path_set(); }
 
+  // For Roster::round_trip(), when a group forms.
+  Duration round_trip_for_new_group() const {
+    return settings_.round_trip_to_plan_by(transport_.shortest_round_trip());
+  }
+
   // How many hosts its path set names.
   int members() const { return members_; }
 

@@ -93,4 +93,14 @@ uint64_t Settings::quiet_latency_bytes() const {
       link_rate.bytes_in(base_round_trip() / 2 - 4 * (hop_delay - quiet_hop_delay)));
 }
 
+Duration Settings::round_trip_to_plan_by(Duration shortest) const {
+  constexpr double kNearEnough = 1.5;
+  if (!auto_measures || shortest == 0s) return 0s;
+  // It is measured with short packets, and a full one takes longer on each of four links.
+  const Duration measured = shortest + 4 * packet_time();
+  const double error =
+      link_rate.bytes_in(measured / 2) / static_cast<double>(quiet_latency_bytes());
+  return error > kNearEnough || error < 1 / kNearEnough ? measured : 0s;
+}
+
 }  // namespace weft

@@ -118,6 +118,9 @@ struct Settings {
   // hop_delay.
   Duration quiet_hop_delay = 0s;
 
+  // Whether `auto` goes by a measured round trip where that is far from what these two imply.
+  bool auto_measures = false;
+
   // The processor time that a data packet and its acknowledgement take. A small all-reduce then
   // chooses its algorithm by packets as well as by rounds and bytes. 0 means by those two alone.
   Duration packet_cost = 0s;
@@ -171,6 +174,10 @@ struct Settings {
     return static_cast<uint64_t>(link_rate.bytes_in(base_round_trip() / 2));
   }
   uint64_t quiet_latency_bytes() const;
+
+  // What should stand for base_round_trip(), given the shortest that a host has measured. 0 if it
+  // has none, or if the settings are near enough: a sum's bits then stay as they were.
+  Duration round_trip_to_plan_by(Duration shortest) const;
 };
 
 // The names that Settings::policy may take.

@@ -18,8 +18,11 @@ class RoundTripMeter {
     if (sample <= 0s) return false;
 
     // One figure serves all destinations, so it must be that of the further ones.
-    if (!crosses_spines && (has_crossed_spines_ || sample < mean_)) return false;
-    has_crossed_spines_ |= crosses_spines;
+    if (!crosses_spines && (samples_across_spines_ > 0 || sample < mean_)) return false;
+    if (crosses_spines) {
+      shortest_ = std::min(shortest_, sample);
+      ++samples_across_spines_;
+    }
 
     // A host that stalls at either end makes one sample very long, and is no reason to wait longer.
     const Duration error = std::min(sample - mean_, kLongestSurprise * mean_);
@@ -38,18 +41,26 @@ class RoundTripMeter {
     return true;
   }
 
+  // Across the spines, or 0 until there have been enough samples to include one that no busy or
+  // sleeping host has delayed.
+  Duration shortest() const {
+    return samples_across_spines_ >= kSamplesForShortest ? shortest_ : 0s;
+  }
+
  private:
+  static constexpr uint64_t kSamplesForShortest = 4;
   static constexpr int kSamplesInMean = 32;
   static constexpr int kLongestSurprise = 3;
   static constexpr int kPrecision = 16;
 
   Timing& timing_;
   Duration mean_;
+  Duration shortest_ = Duration::max();
+  uint64_t samples_across_spines_ = 0;
   Duration deviation_{};
   Duration published_mean_{};
   Duration published_deviation_{};
   int samples_ = 0;
-  bool has_crossed_spines_ = false;
 };
 
 }  // namespace weft

@@ -92,6 +92,7 @@ class Transport {
   void expire(Instant now);
 
   const TransportCounters& counters() const { return context_.counters; }
+  Duration shortest_round_trip() const { return context_.congestion.shortest_round_trip(); }
   std::vector<OperationReport> operations(Instant now) const;
 
  private:

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include "client_protocol/group_key.h"
 
 namespace weft::clients {
 namespace {
@@ -29,7 +30,7 @@ Error other_roster(const Daemon& daemon) {
 
 Result<LocalGroup*> GroupTable::join(const User& user, const Join& join,
                                      std::span<const HostId> hosts) {
-  Result<Roster> roster = Roster::make(hosts, daemon_.settings.shape);
+  Result<Roster> roster = Roster::make(hosts, daemon_.settings.shape, round_trip_in(join.key));
   if (!roster) return roster.error();
   if (join.rank < 0 || join.rank >= roster->ranks() || hosts[join.rank] != daemon_.self) {
     return Error{ErrorCode::kInvalid,

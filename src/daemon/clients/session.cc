@@ -106,6 +106,7 @@ bool Session::greet(const Received& received) {
                                                user_.id(), user_.budget_for_client()});
   auto& host_name = account_->memory->table().host_name;
   services_.daemon.name().copy(host_name.data(), host_name.size());
+  account_->memory->table().round_trip = services_.daemon.host.round_trip_for_new_group();
   const Welcome welcome = make_welcome(services_.daemon.self, services_.daemon.settings);
   return send_message(socket(), encode(welcome)) == Transfer::kDone;
 }
