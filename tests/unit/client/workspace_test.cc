@@ -54,6 +54,23 @@ TEST(Workspace, CoversEveryPlanThatRelievesHosts) {
   }
 }
 
+TEST(Workspace, CoversPlansByPacketsAndByAMeasuredRoundTrip) {
+  const Settings settings{.shape = {64, 32, 32},
+                          .link_rate = Rate::from_bits_per_second(400e9),
+                          .packet_cost = 1us,
+                          .shared_cores = 1};
+  for (const int members : {2, 8, 13, 64, 2048}) {
+    std::vector<HostId> hosts(members);
+    std::iota(hosts.begin(), hosts.end(), 0);
+    for (const Duration round_trip : {Duration(8ns), Duration(40us), Duration(1s)}) {
+      const Roster roster = *Roster::make(hosts, settings.shape, round_trip);
+      for (uint64_t count = 1; count <= 1 << 19; count *= 2) {
+        expect_covered({.count = count}, roster, settings);
+      }
+    }
+  }
+}
+
 TEST(Workspace, CoversEveryPlan) {
   for (const int members : {1, 2, 3, 7, 64, 100, 2048}) {
     for (const int ranks_per_host : {1, 3}) {

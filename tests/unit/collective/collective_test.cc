@@ -198,6 +198,83 @@ TEST(AutoAllReduce, ReckonsWithQuietHostsForASmallTensor) {
   EXPECT_LT(bytes_sent(), 160 << 10);
 }
 
+// As `weft up` sets them for 64 hosts on kernel switches.
+Settings on_shared_cores() {
+  return {.shape = {8, 8, 8},
+          .link_rate = Rate::from_bits_per_second(250e6),
+          .hop_delay = 425us,
+          .quiet_hop_delay = 50us,
+          .packet_cost = 150us,
+          .shared_cores = 32};
+}
+
+uint64_t packets_of_all(const Collective& collective, const Roster& roster,
+                        const Settings& settings) {
+  uint64_t bytes = 0;
+  for (const HostId host : roster.hosts()) {
+    const Schedule schedule = *plan(collective, roster, host, settings);
+    for (const Stream& stream : schedule.outgoing) bytes += stream.length(settings.slot_bytes());
+  }
+  return bytes / settings.slot_bytes();
+}
+
+TEST(AutoAllReduce, SendsFewerPacketsWhereTheyAreDear) {
+  Settings settings = on_shared_cores();
+  const Roster roster = roster_of(first_hosts(64), settings);
+  const auto packets = [&](uint64_t bytes) {
+    return packets_of_all({.count = bytes / sizeof(float)}, roster, settings);
+  };
+  EXPECT_EQ(packets(8), 2 * 48 + 16 * 4);  // 16 leaders.
+  EXPECT_EQ(packets(4 << 10), 2 * 48 + 16 * 4);
+  EXPECT_EQ(packets(16 << 10), 4 * (2 * 56 + 8 * 3));  // Two levels.
+  settings.packet_cost = 0s;
+  EXPECT_EQ(packets(8), 64 * 6);
+  EXPECT_EQ(packets(16 << 10), 4 * 64 * 6);
+}
+
+TEST(AutoAllReduce, HeedsAMeasuredRoundTripUnlessItIsFixedOrLarge) {
+  const Settings settings{.shape = {8, 8, 8}, .link_rate = Rate::from_bits_per_second(400e9)};
+  const Roster usual = roster_of(first_hosts(64), settings);
+  const Roster distant = *Roster::make(first_hosts(64), settings.shape, 1ms);
+  const auto differs = [&](Algorithm algorithm, uint64_t count) {
+    const Collective sum{.algorithm = algorithm, .count = count};
+    return packets_of_all(sum, usual, settings) != packets_of_all(sum, distant, settings);
+  };
+  EXPECT_TRUE(differs(Algorithm::kAuto, 1 << 18));
+  EXPECT_FALSE(differs(Algorithm::kAutoFixed, 1 << 18));
+  EXPECT_FALSE(differs(Algorithm::kAuto, (1 << 18) + 1));
+}
+
+TEST(AutoAllReduce, IsRightWhateverPacketsAndRoundsCost) {
+  int with_leaders = 0;
+  for (uint64_t seed = 0; seed < 600; ++seed) {
+    ProbeRun trial(kAllReduce, Algorithm::kAuto, seed);
+    Settings& settings = trial.settings;
+    settings.packet_cost = settings.packet_time() * (1 << trial.random.below(6));
+    settings.shared_cores = static_cast<int>(trial.random.below(3));
+    const Roster roster = *Roster::make(trial.hosts, settings.shape,
+                                        settings.packet_time() * (1 << trial.random.below(10)));
+    SCOPED_TRACE(describe(trial.collective, roster) + ", seed " + std::to_string(seed));
+    const std::vector<Bytes> inputs = random_inputs(trial.collective, roster, trial.random);
+    const Bytes expected = reduced(inputs, trial.collective.reduction);
+
+    Executor executor(trial.collective, roster, settings, inputs, seed);
+    ASSERT_EQ(executor.run(), "");
+    for (int rank = 0; rank < roster.ranks(); ++rank) {
+      ASSERT_TRUE(executor.output_of(rank) == expected) << "rank " << rank;
+      ASSERT_TRUE(executor.input_of(rank) == inputs[rank]) << "rank " << rank;
+    }
+    // A follower hears only from its leader, and speaks only to it.
+    const auto is_follower = [&](HostId host) {
+      const Schedule schedule = *plan(trial.collective, roster, host, settings);
+      return schedule.outgoing.size() == 1 && schedule.incoming.size() == 1 &&
+             schedule.outgoing[0].peer == schedule.incoming[0].peer;
+    };
+    with_leaders += 2 * std::ranges::count_if(roster.hosts(), is_follower) > roster.members();
+  }
+  EXPECT_GT(with_leaders, 50);
+}
+
 class EveryAllReduce : public testing::TestWithParam<Variant> {};
 
 // Random bits include NaNs, whose payloads give away even the order of two operands.

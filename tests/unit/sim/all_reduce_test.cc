@@ -22,6 +22,25 @@ TEST(AutoAllReduce, IsNearlyAsQuickAsTheBestAlgorithmAtEverySize) {
   }
 }
 
+// The last step of a job whose ranks form a new group on the way, and whose hosts are told of
+// cables of 1 us.
+double seconds_in_new_group(const char* link_delay, const char* algorithm, const char* size) {
+  const ScenarioResult result = simulate(fmt::format(
+      "fabric = {{leaves = 8, spines = 8, hosts_per_leaf = 8, link_rate = '400Gbps', "
+      "link_delay = '{}', assumed_link_delay = '1us'}}\n"
+      "job = [{{kind = 'allreduce', algorithm = '{}', size = '{}', steps = 8, regroup_at = 6}}]",
+      link_delay, algorithm, size));
+  expect_every_step_ok(result);
+  return result["jobs"][0]["steps"].back()["seconds"];
+}
+
+TEST(AutoAllReduce, GainsFromMeasuringARoundTripThatIsNotAsConfigured) {
+  EXPECT_LT(seconds_in_new_group("100ns", "auto", "128KiB"),
+            0.7 * seconds_in_new_group("100ns", "auto-fixed", "128KiB"));
+  EXPECT_LT(seconds_in_new_group("10us", "auto", "256KiB"),
+            0.95 * seconds_in_new_group("10us", "auto-fixed", "256KiB"));
+}
+
 TEST(AutoAllReduce, NeedsFewSpines) {
   EXPECT_LT(slowdown_over(61, 2, "auto", "16MiB"), 1.15);
   EXPECT_GT(slowdown_over(61, 2, "circulant", "16MiB"), 2);

@@ -23,6 +23,22 @@ TEST(Tickets, HoldDataForARankThatIsLate) {
   EXPECT_EQ(result["data_packets"], 20 * 16 * 4);
 }
 
+TEST(Tickets, ServeLeadersAndTheirFollowers) {
+  const ScenarioResult result = simulate(R"(
+      job = [{name = 'a', kind = 'allreduce', size = '8B', steps = 3, gap = '100us'}]
+      [fabric]
+      leaves = 4
+      spines = 4
+      hosts_per_leaf = 4
+      link_rate = '400Gbps'
+      packet_cost = '200ns'
+      shared_cores = 1)");
+  expect_every_step_ok(result);
+  EXPECT_LT(result["data_packets"], 3 * 16 * 4);
+  const auto& steps = result["jobs"][0]["steps"];
+  EXPECT_LT(steps[2]["seconds"].get<double>(), 0.8 * steps[0]["seconds"].get<double>());
+}
+
 TEST(Tickets, LeaveLossesToBeFound) {
   const ScenarioResult result = simulate(std::string(kSixteenHosts) + R"(
       job = [{name = 'a', kind = 'allreduce', size = '4KiB', steps = 100}]

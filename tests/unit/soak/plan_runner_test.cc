@@ -27,6 +27,13 @@ TEST(Soak, KeepsEveryPromiseWhileHostsDisputeThePlan) {
   EXPECT_GT(changes_of_plan, 20);
 }
 
+TEST(Soak, KeepsEveryPromiseWhateverPacketsAndRoundsCost) {
+  for (uint64_t seed = 1; seed <= 100; ++seed) {
+    const std::optional<Violation> violation = run_plan(draw_plan_with_small_costs(seed)).violation;
+    EXPECT_FALSE(violation) << "weft soak --small --replay " << seed << ": " << violation->what;
+  }
+}
+
 TEST(Soak, KeepsEveryPromiseWhileGroupsRepeatSmallCalls) {
   for (uint64_t seed = 1; seed <= 100; ++seed) {
     const std::optional<Violation> violation = run_plan(draw_repetitive_plan(seed)).violation;
