@@ -6,7 +6,6 @@ import pytest
 
 from c_api import AUTO, AUTO_FIXED, SUM, wait_all
 from fabrics import Fabric, wait_for
-from test_api_faults import restart
 
 HOSTS = list(range(8))
 
@@ -24,8 +23,7 @@ def fabric(program, tmp_path):
                address)
     path = fabric.directory / "cluster.toml"
     path.write_text(path.read_text().replace("[fabric]\n", "[fabric]\nauto_measures = true\n"))
-    fabric.launcher = fabric.start("start", "--machine", 0, stderr=None)
-    wait_for(lambda: fabric.run("status", status=None).returncode == 0, "a healthy fabric")
+    fabric.up()
     yield fabric
     fabric.close()
 
@@ -51,5 +49,7 @@ def test_only_auto_in_a_new_group_heeds_what_has_been_measured(fabric, library):
     assert bits_of_sum([each.subset(HOSTS) for each in late], AUTO) == measured
 
     # The daemon that measured it forgets, and the group does not.
-    restart(fabric, 0)
+    before = fabric.pid("host0")
+    fabric.run("fault", "kill", "host0", "--for", "20ms")
+    wait_for(lambda: fabric.pid("host0") not in (None, before), "a new daemon")
     assert bits_of_sum(late, AUTO) == measured
