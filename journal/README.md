@@ -79,7 +79,8 @@ and commits, why one won, and what we guessed wrong. If you read three, read the
 | [nic-interface](nic-interface.md) | The daemon's NIC, and how the lab wraps the product from outside. |
 | [native-checksum](native-checksum.md) | The daemon sends to the segment list itself, and a filter with no table corrects the UDP checksum. |
 | [cheap-packets](cheap-packets.md) | Vector tags, and runs of packets for one path while the processor is the limit. |
-| [tickets](tickets.md) | A repeated exchange of one packet skips its handshake; what the cost model does and does not charge for. |
+| [tickets](tickets.md) | A repeated exchange of one packet skips its handshake. |
+| [small-tensors](small-tensors.md) | The cost model charges for packets, and a group's id carries a measured round trip. |
 | [lanes](lanes.md) | Several whole transports in one daemon: slicing a plan, one timeout, and a lock in place of messages. |
 | [cores-for-lanes](cores-for-lanes.md) | Why four lanes sat half idle: the scheduler stacked them on a few cores. What still limits them. |
 | [native-nic](native-nic.md) | A short queue in the kernel keeps a real link busy, and where a daemon's time then goes. |

@@ -26,7 +26,4 @@ all differed in length too. It now also draws calls that differ only in the name
 ## The cost model
 
 At 64 KiB `auto` chose recursive doubling, because it reckoned with the delay of hosts that are busy and wake once a tick. It now uses that of quiet hosts, and chooses two levels.
-Two further changes were considered and not made:
-
-- **A charge for each packet.** Data packets are already charged by their bytes. The rest come with each stream, and so with each round, which favours recursive doubling: the choice that was wrong.
-- **A measured round trip,** agreed among the ranks. The algorithm decides the order of a sum, so the same call would give different bits from one run to the next. `hop_delay` in the cluster file does the same job, and is the same everywhere.
+A charge for each packet and a measured round trip came [later](small-tensors.md).

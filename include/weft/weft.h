@@ -177,18 +177,19 @@ typedef enum weft_reduction {
 
 typedef enum weft_algorithm {
   /* Follows the topology and the size, and spares hosts whose cables are slow. All ranks get equal
-   * bits, but while a cable is slow a floating-point sum may be rounded differently. */
+   * bits, but a floating-point sum may be rounded differently while a cable is slow, and a small
+   * one in a group whose id carries another measured round trip. */
   WEFT_AUTO = 0,
   WEFT_RING = 1,
   WEFT_HALVING_DOUBLING = 2,
-  /* As WEFT_AUTO, but it waits for slow cables, and so gives the same bits on every run. */
+  /* As WEFT_AUTO, but it heeds no measurement, and so gives the same bits on every run. */
   WEFT_AUTO_FIXED = 3
 } weft_algorithm;
 
 /* Every rank starts the same collectives in the same order. Counts are in elements. An input and
  * an output may overlap in any way. If `request` is NULL, the call waits for the outcome. */
 
-/* Every rank gets the same bits, on every run. */
+/* Every rank gets the same bits. */
 WEFT_API weft_status weft_allreduce(weft_group* group, const void* input, void* output,
                                     size_t count, weft_type type, weft_reduction reduction,
                                     weft_algorithm algorithm, weft_request** request);

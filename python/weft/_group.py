@@ -53,7 +53,8 @@ class Group:
     ) -> Request[Array]:
         """Reduces every rank's array, in place unless `out` is given. All get the same bits.
 
-        While a host's cable is slow, "auto" adds in another order. "auto-fixed" never does.
+        "auto" may add in another order for a slow cable or a measured round trip.
+        "auto-fixed" never does.
         """
         source = as_input(array)
         output = Output(array if out is None else out, source.dtype, source.size)
