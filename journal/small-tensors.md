@@ -6,23 +6,23 @@ either, and on a real network the file's round trip is only a guess. [Collective
 ## Fewer packets
 
 With [tickets](tickets.md), recursive doubling over 64 hosts still sends 384 packets of data and as many acknowledgements. These are median steps in milliseconds,
-in three runs of 40 steps with each plan forced. 64 hosts on kernel switches shared a VM of 32 cores, which was noisy: figures in brackets fell in spells when it waited for its own host.
+in three runs of 40 steps with each plan forced. 64 hosts on kernel switches shared a VM of 32 cores, which often waited for its own host, most of all in the second and third runs.
 
 | plan | packets of data, for each in the tensor | 8 B | 4 KiB | 16 KiB |
 |---|---|---|---|---|
-| recursive doubling | 384 | 4.3, (6.6), 4.6 | 4.3, (6.6), (11.0) | 9.1, (14.8), 8.8 |
+| recursive doubling | 384 | 4.3, 6.6, 4.6 | 4.3, 6.6, 11.0 | 9.1, 14.8, 8.8 |
 | a leader for 2 hosts | 224 | 3.9, 4.6, 4.8 | 4.2, 4.7, 3.8 | |
 | **a leader for 4** | 160 | **3.7, 4.7, 4.5** | **3.8, 4.7, 3.7** | 8.3, 9.0, 8.1 |
-| a leader for 8 | 136 | 3.8, 4.1, (5.4) | 4.2, 4.1, 4.0 | |
-| a leader for 16 | 128 | 4.3, 4.8, (6.4) | 5.8, 5.8, 5.5 | |
-| a leader for 4, and one for 4 leaders | 128 | 3.5, 4.1, (5.7) | 3.8, 4.1, 3.5 | |
+| a leader for 8 | 136 | 3.8, 4.1, 5.4 | 4.2, 4.1, 4.0 | |
+| a leader for 16 | 128 | 4.3, 4.8, 6.4 | 5.8, 5.8, 5.5 | |
+| a leader for 4, and one for 4 leaders | 128 | 3.5, 4.1, 5.7 | 3.8, 4.1, 3.5 | |
 | two levels | 136 | | | **5.4, 7.3, 5.4** |
 
 On a quieter VM, 8 B took 3.7, 3.8 and 3.8 ms by recursive doubling, and 3.1, 2.9 and 3.3 with a leader for 4. The model now makes the choices in bold. It used to take recursive doubling
 for all three sizes. A second tier of leaders may be 5% quicker, which is within this noise, and was left out.
 
 A plan's time is its longest chain of rounds, in which a packet takes the longer of its time on the link and `packet_cost`, plus all hosts' packets divided among the cores that they share.
-A trace of the daemons showed about 70 us to send one packet through the kernel's switches, so a packet and its acknowledgement are charged 150 us.
+A trace of the daemons showed about 70 us to send one packet through the kernel's switches, so a packet and its acknowledgement are charged 150 us. That figure has been tried on this one shape and kind of machine.
 
 **What is left.** In that trace the last rank woke 0.8 ms after the common start, and its daemon had the call at 1.1 ms. Half the hosts had finished at 2.5 ms and the last at 3.1,
 since a woken process often waits some tenths of a millisecond for a core. Three remedies failed, at 8 B with a leader for 4:
