@@ -73,11 +73,19 @@ We then ran those of 300,000 more seeds, from 920,000,001, that have an outage o
 wrong host. In 920007755 two hosts named each other. In 920140564 one lost echo made a host name itself, though another had named the same peer. In 920195405 a
 host that had just come back in touch named the peer that it waited for. All three are mended. The other two are files, and seem to have waited for their receiver's disk.
 
+The same fifth of another 300,000, from 930,000,001, gave eight, of which five named the wrong host. Three of those were the fault of the new rules: a deaf peer
+names everybody and was believed (930220751, 930262177), and a host that others could not hear blamed a peer (930263887). So a peer is now believed only if it answers opens
+or this host has had no echo, and a host that others name does not excuse itself. In 930024962 hearsay about a late peer outweighed a dead one, so such peers now go behind the
+others. 930289372, whose hearsay is wrong, is left.
+
+On the final rules we ran only 13,773 such seeds, out of about 68,000 from 940,000,001. Two broke *completion*: a file, and 940052530, where a host whose link is both choked and
+dead names a peer. So timeouts still fail 15 to 30 seeds in a million, against 44 before, and each run has found a new way to name the wrong host.
+
 We tried and dropped two rules. That a host whose control packets are backlogged names itself was wrong when its peer was really down (900982492).
 That any host which starts late names itself was wrong when it had heard its echo since (56305). We also first sent a packet by
 the spares after five losses, but that would touch congested runs, which the wait of a sixteenth of a timeout does not.
 
-**Six collectives still time out.** The other files have causes of their own, in the file service.
+**Of the first 31 collectives, six still time out.** The other files have causes of their own, in the file service.
 
 - In 900111578, 900314795, 900364895 and 900617498 several faults leave a host's cable 0.2 to 2.5% of its rate, with a timeout of 60 to 80 round trips.
 - In 900965394 the only sound path is labelled lossy and the dead one is not yet labelled. Data must not go over a failed link, so it waits for the verdict.

@@ -11,13 +11,12 @@ namespace weft {
 std::vector<Operation::Suspect> Operation::suspects(Instant now) const {
   std::vector<Suspect> found;
   for_each_slice([&](const Operation& slice) {
-    const std::vector<Suspect> more = suspects_in(slice, now);
-    const bool is_surer = !found.empty() && !more.empty() && found.front().may_be_held_up &&
-                          !more.front().may_be_held_up;
-    found.insert(is_surer ? found.begin() : found.end(), more.begin(), more.end());
+    std::ranges::copy(suspects_in(slice, now), std::back_inserter(found));
   });
-  std::stable_partition(found.begin(), found.end(),
-                        [&](const Suspect& suspect) { return !came_late(suspect, now); });
+  // The surest come first.
+  std::ranges::stable_sort(found, {}, [&](const Suspect& suspect) {
+    return std::pair(came_late(suspect, now), suspect.may_be_held_up);
+  });
   return found;
 }
 
@@ -65,10 +64,9 @@ std::vector<Operation::Suspect> Operation::suspects_in(const Operation& slice, I
       continue;
     }
     // One that answers opens is not deaf, so its ranks may have been in another queue until now.
-    const bool answers_opens = std::ranges::count(slice.senders_, peer, &Sender::peer) > 0;
     found.push_back({peer, ErrorCode::kTimedOut,
                      "does not answer; check that its daemon and its ranks run and its link is up",
-                     /*may_be_held_up=*/answers_opens});
+                     /*may_be_held_up=*/answers_opens(peer)});
   }
   if (!found.empty()) return found;
   // Control packets still try links that are out of use, so a peer may answer and yet get no data.
@@ -84,6 +82,17 @@ std::vector<Operation::Suspect> Operation::suspects_in(const Operation& slice, I
 bool Operation::is_waiting_too(HostId peer, Instant now) const {
   const auto answered = answered_at_.find(peer);
   return answered != answered_at_.end() && answered->second > now - timeout_ / 4;
+}
+
+bool Operation::answers_opens(HostId peer) const {
+  bool answers = false;
+  for_each_slice([&](const Operation& slice) {
+    answers |= std::ranges::any_of(slice.senders_, [peer](const auto& sender) {
+      return sender->peer() == peer && !sender->is_unanswered() &&
+             (sender->has_started() || sender->is_unknown_there());
+    });
+  });
+  return answers;
 }
 
 // A peer that still answered through most of this stall did not cause it, however silent it is now.
@@ -173,7 +182,11 @@ bool Operation::is_silent_by_itself(const std::vector<Suspect>& suspects, Instan
   if (suspects.empty() || suspects.front().may_be_held_up || came_late(suspects.front(), now)) {
     return false;
   }
-  if (warnings_.is_named_by_another(context_.self, suspects.front().host, now - timeout_ / 2)) {
+  const HostId self = context_.self;
+  const HostId peer = suspects.front().host;
+  const Instant since = now - timeout_ / 2;
+  if (warnings_.is_named_by_another(self, self, since)) return false;
+  if (warnings_.is_named_by_another(self, peer, since) && !warnings_.is_waiting(peer, since)) {
     return true;
   }
   return std::ranges::any_of(
@@ -194,7 +207,9 @@ Error Operation::blame(HostId awaited, ErrorCode code, std::string message, Inst
   }
   if (!is_waiting_too(awaited, now)) {
     // A peer that has not come this far, and waits for this host, knows more than this host does.
-    if (cause == nullptr) cause = warnings_.accusation(awaited, self, since);
+    // But a deaf one names everybody, so it must hear opens, unless this host's link is unproven.
+    const bool is_credible = answers_opens(awaited) || !warnings_.has_echo(progress_.anywhere());
+    if (cause == nullptr && is_credible) cause = warnings_.accusation(awaited, self, since);
     // A host that has only just come back in touch knows nothing against the peer.
     if (cause == nullptr) cause = warnings_.accusation(self, self, since);
   }

@@ -25,12 +25,12 @@ void Warnings::hear(const Warning& warning) {
 }
 
 bool Warnings::is_unechoed(Instant since, Instant until) const {
-  if (echoed_ && echoed_->heard_at > since) return false;
+  if (has_echo(since)) return false;
   return said_ && said_->heard_at > since && unechoed_since_ < until;
 }
 
 const Warning* Warnings::before_losing_touch(Instant since) const {
-  return unechoed_since_ != kNever && echoed_ && echoed_->heard_at > since ? &*echoed_ : nullptr;
+  return unechoed_since_ != kNever && has_echo(since) ? &*echoed_ : nullptr;
 }
 
 void Warnings::keep(const Warning& warning) {
@@ -64,7 +64,7 @@ const Warning* Warnings::accusation(HostId witness, HostId culprit, Instant sinc
 }
 
 bool Warnings::is_named_by_another(HostId self, HostId culprit, Instant since) const {
-  return !is_waiting(culprit, since) && std::ranges::any_of(heard_, [&](const Warning& each) {
+  return std::ranges::any_of(heard_, [&](const Warning& each) {
     return each.witness != self && each.culprit == culprit && each.heard_at >= since;
   });
 }

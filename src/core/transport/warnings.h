@@ -30,6 +30,9 @@ class Warnings {
   // times, and none has come back. Others' warnings still reach a host that only cannot send.
   bool is_unechoed(Instant since, Instant until) const;
 
+  // Whether a warning that this host has said `since` has come back.
+  bool has_echo(Instant since) const { return echoed_ && echoed_->heard_at > since; }
+
   // If this host's last warning has had no echo, the one before that had, if it was said `since`.
   const Warning* before_losing_touch(Instant since) const;
 
@@ -46,8 +49,7 @@ class Warnings {
   // `since`.
   const Warning* accusation(HostId witness, HostId culprit, Instant since) const;
 
-  // Whether a host other than `self` has named `culprit` `since`, and that has not spoken for
-  // itself.
+  // Whether a host other than `self` has named `culprit` `since`.
   bool is_named_by_another(HostId self, HostId culprit, Instant since) const;
 
  private:

@@ -154,6 +154,9 @@ TEST(Soak, KeepsEveryPromiseOnSeedsThatOnceTimedOutEarlyOrNamedTheWrongHost) {
       900314247,  // Two hosts named each other, and a third believed the wrong one.
       920140564,  // One lost echo outweighed a second witness.
       920195405,  // A host that had just come back in touch blamed a peer.
+      930220751,  // A deaf peer named this host, and was believed.
+      930263887,  // A host that others could not hear blamed the first peer that it had asked.
+      930024962,  // Hearsay about a late peer outweighed a peer that was plainly dead.
       900912215,  // A peer that had just come from another queue was taken for deaf.
       900312056,  // A file's sender forgot, during a pause, that it was cut off.
       900486752,  // Another was cut off for most of its timeout, and blamed the receiver's disk.

@@ -32,14 +32,13 @@ TEST(Warnings, OnlyTheLatestAccusationOfAWitnessCounts) {
   EXPECT_EQ(warnings.accusation(1, 0, kStart), nullptr);
 }
 
-TEST(Warnings, ASecondWitnessCountsUntilTheAccusedSpeaks) {
+TEST(Warnings, ASecondWitnessCountsWhileItsWarningIsRecent) {
   Warnings warnings;
   warnings.say({0, 3, "has fallen silent", kStart + 5s});
   EXPECT_FALSE(warnings.is_named_by_another(0, 3, kStart));
   warnings.hear({1, 3, "has restarted", kStart + 6s});
   EXPECT_TRUE(warnings.is_named_by_another(0, 3, kStart));
-  warnings.hear({3, 0, "does not answer", kStart + 7s});
-  EXPECT_FALSE(warnings.is_named_by_another(0, 3, kStart));
+  EXPECT_FALSE(warnings.is_named_by_another(0, 3, kStart + 7s));
 }
 
 TEST(Warnings, AHostThatLosesTouchRemembersWhatItKnewBefore) {
