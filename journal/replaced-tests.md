@@ -187,3 +187,9 @@ A last reader, who had written none of them, read the remaining changes.
 | change | why | what it now demands |
 |---|---|---|
 | `test_bring_up.py` passes `--stall-allowance 1s` to `weft init` | It was written to replace `"100ms"` by `"1s"` in the cluster file, as switches on an emulated processor need. `weft init` then came to write `"0ns"`, and the replacement silently did nothing. The test had not failed. | The same, with the allowance that it was written with, and that the referee's other tests have. |
+
+## A first collective now waits for every rank
+
+| change | why | what it now demands |
+|---|---|---|
+| `test_a_late_rank_that_names_another_root` begins with a barrier | It needs a rank to finish a broadcast before another has called it, which the [opening barrier](who-took-part.md#the-opening-barrier) rules out for a group's first collective. | The same, of the group's second call. |

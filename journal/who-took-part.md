@@ -26,8 +26,31 @@ the life of a group. The successor has the same receivers, and one of them refus
 What remains is the case in which a rank and all of those receivers are replaced together. The group is
 then refused as soon as any of them meets a survivor that knew its predecessor, and that can be too late. In soak seed 950028543 a ring's sum passed from host7 through host2 and host1
 to host3. Then host7 and host2 lost power and came back with the old id and new input, while host1 was paused. The old sum reached the new host7, the new host2 accepted that host's bytes,
-and host7 succeeded with its predecessor's input. **This wrong answer is open.** To grant nothing until one's own receivers have accepted would only make it take three neighbours instead of two. To have
-every host accept a rank before it first sends would leave only the case in which no survivor remains, but costs a message between every pair of hosts in each new group.
+and host7 succeeded with its predecessor's input.
+
+## The opening barrier
+
+That seed was one in over a million, but real processes gave the wrong sum every time once we aimed at it: a rank that had put in 100 was told
+that the sum was 4 (`test_neighbours_that_both_rejoin_get_no_sum_of_their_predecessors`). Only the last option below was built.
+
+| option | verdict |
+|---|---|
+| Grant nothing until one's own receivers have accepted. | It then takes three neighbours instead of two, and a leaf that loses power has 32. Any rule about neighbours has this fault. |
+| Have every host accept a rank before it first sends. | Tight, but it takes a new message between every pair of hosts, with its own repeats and its own part in naming a culprit. |
+| Add up a digest of who met whom beside the data, and succeed only if it cancels. | Tight, and it delays nothing. It needs a second reduction inside every first operation. |
+| **Begin every group with an ordinary barrier, and start nothing else until it has succeeded.** | Tight, and the transport does not change. |
+
+**Why it is tight.** Suppose that a rank's bytes have left it. Then it has passed the barrier, so every host had sent a token, and a host sends none until all of its
+receivers in the barrier know its incarnation. A successor can therefore send a token only if all of those receivers have been replaced too. The same holds for each of them,
+and the barrier's streams lead from every host to every other. So a successor passes only if no host is left of the old group, and then none of its bytes are left either.
+Two hosts need no barrier: the one that is left knows the other.
+
+**The price** is log2 N one-way trips, once for each group, and that no rank finishes a group's first collective before all have called it. Sends are not held up.
+
+**The soak does not run the library,** so its groups have no such barrier. We left it so, since it then tests the transport's own guards, and seed 950028543 still shows their limit.
+Simulated steps are without it too, as the steps of a job that has been set up are. Runs on real processes pay for it in their first step.
+
+**What it uncovered.** An old test, of a cable at 5% of its rate, failed as soon as any operation came before its own: [probes shut the data out](slow-cables.md).
 
 ## Believing "completed"
 

@@ -205,20 +205,54 @@ void Client::release_if_unused(Membership& membership) {
 Result<Operation*> Client::start(const std::shared_ptr<Membership>& membership, const Call& call) {
   const Result<BufferSizes> sizes = check(call, *membership);
   if (!sizes) return sizes.error();
-  const Collective& collective = call.collective;
-  const bool lends_workspace = collective.kind == CollectiveKind::kSend ||
-                               membership->roster.local_index_of(membership->rank) == 0;
 
   std::unique_lock lock(mutex_);
   if (membership->failure) return *membership->failure;
   Loan loan;
-  Status status = loan.arrange(
-      arena_, call.input, call.output, *sizes,
-      lends_workspace ? workspace_bytes(collective, membership->roster, *sizes, welcome_) : 0);
+  Status status = arrange(loan, *membership, call, *sizes);
   lock.unlock();
   if (status) status = loan.stage_input(arena_);
   lock.lock();
+  if (status && call.collective.kind != CollectiveKind::kSend) status = open_group(membership);
+  return submit(membership, call, loan, status);
+}
 
+Status Client::arrange(Loan& loan, const Membership& membership, const Call& call,
+                       BufferSizes sizes) {
+  const bool lends_workspace = call.collective.kind == CollectiveKind::kSend ||
+                               membership.roster.local_index_of(membership.rank) == 0;
+  return loan.arrange(
+      arena_, call.input, call.output, sizes,
+      lends_workspace ? workspace_bytes(call.collective, membership.roster, sizes, welcome_) : 0);
+}
+
+// Of two hosts, one that is left knows the other, so they need no barrier.
+Status Client::open_group(const std::shared_ptr<Membership>& membership) {
+  const bool is_first = membership->operations_started[kOpeningBarrier] == 0;
+  if (!is_first || membership->roster.members() <= 2) return {};
+  const Call barrier{.collective = {.kind = CollectiveKind::kBarrier}};
+  Loan loan;
+  const Status arranged = arrange(loan, *membership, barrier, {});
+  const Result<Operation*> submitted = submit(membership, barrier, loan, arranged);
+  if (!submitted) return submitted.error();
+  opening_barriers_.push_back(*submitted);
+  return {};
+}
+
+// No application waits for them. One that has failed has failed its group.
+void Client::release_opening_barriers() {
+  std::erase_if(opening_barriers_, [this](Operation* barrier) {
+    if (!slot_of(*barrier).is_concluded()) return false;
+    settle(*barrier);
+    free_slot(*barrier);
+    return true;
+  });
+}
+
+// `status` says whether the loan is in order. On any error, it is returned to the arena.
+Result<Operation*> Client::submit(const std::shared_ptr<Membership>& membership, const Call& call,
+                                  Loan& loan, Status status) {
+  const Collective& collective = call.collective;
   // A rank's sends to itself and its receives from itself are counted apart.
   uint64_t& started = membership->operations_started[sequence_of(collective, call.receives)];
   if (status && membership->failure) status = *membership->failure;
@@ -231,22 +265,22 @@ Result<Operation*> Client::start(const std::shared_ptr<Membership>& membership, 
     return taken;
   }
   Operation& operation = **taken;
-  const Submit submit{.slot = operation.slot,
-                      .member = membership->number,
-                      .number = started++,
-                      .timeout_ms = to_milliseconds(membership->timeout),
-                      .receives = call.receives,
-                      .collective = collective,
-                      .input = loan.input(),
-                      .output = loan.output(),
-                      .workspace = loan.workspace(),
-                      .peers = membership->peers,
-                      .incarnation = membership->incarnation,
-                      .weight = membership->weight};
+  const Submit message{.slot = operation.slot,
+                       .member = membership->number,
+                       .number = started++,
+                       .timeout_ms = to_milliseconds(membership->timeout),
+                       .receives = call.receives,
+                       .collective = collective,
+                       .input = loan.input(),
+                       .output = loan.output(),
+                       .workspace = loan.workspace(),
+                       .peers = membership->peers,
+                       .incarnation = membership->incarnation,
+                       .weight = membership->weight};
   operation.membership = membership;
-  operation.sequence = sequence_of(collective, submit.number);
+  operation.sequence = sequence_of(collective, message.number);
   operation.loan = loan;
-  launch(operation, {encode(submit)});
+  launch(operation, {encode(message)});
   return &operation;
 }
 
@@ -322,6 +356,7 @@ Status Client::release(Operation& operation) {
   lock.lock();
   settle(operation);
   free_slot(operation);
+  release_opening_barriers();
   return status;
 }
 

@@ -72,6 +72,11 @@ class Client {
   Result<int> ask(Question question, Duration timeout, std::string_view tail = {});
 
   // All of these need the lock.
+  Status arrange(Loan& loan, const Membership& membership, const Call& call, BufferSizes sizes);
+  Status open_group(const std::shared_ptr<Membership>& membership);
+  void release_opening_barriers();
+  Result<Operation*> submit(const std::shared_ptr<Membership>& membership, const Call& call,
+                            Loan& loan, Status status);
   Result<Operation*> take_slot(Duration timeout);
   void free_slot(Operation& operation);
   void launch(Operation& operation, Outgoing message);
@@ -108,6 +113,7 @@ class Client {
 
   std::deque<Operation> operations_;  // By slot. Never shrinks, so a stale request can be told.
   std::vector<uint32_t> free_slots_;
+  std::vector<Operation*> opening_barriers_;
   MemberNumber members_made_ = 0;
   std::map<MemberNumber, std::shared_ptr<Membership>> memberships_;
 

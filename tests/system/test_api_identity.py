@@ -5,7 +5,7 @@ import time
 import numpy as np
 import pytest
 
-from c_api import MISMATCH, OK, PEER_LOST, Failure, Library, wait_all
+from c_api import MISMATCH, OK, PEER_LOST, RING, Failure, Library, wait_all
 from fabrics import wait_for
 
 pytestmark = pytest.mark.sanitized
@@ -88,6 +88,37 @@ def test_a_rank_that_rejoins_beside_a_survivor_is_refused(fabric, library, secon
 
     again = second_library.connect(fabric.socket(0)).join(group_id, 1, hosts, 20)
     assert status_of(again.allreduce(ones, np.zeros_like(ones)).wait) == PEER_LOST
+
+
+@pytest.mark.parametrize("turn", range(4))
+def test_neighbours_that_both_rejoin_get_no_sum_of_their_predecessors(fabric, library, second_library, turn):
+    """A ring passes one element from host to host, and in one of the turns it begins at `first`.
+    The host that feeds `first` is late, and the only one that knew `second` is paused."""
+    hosts = [0, 1, 2, 3]
+    first, second, third, late = hosts[turn:] + hosts[:turn]
+    group_id, ranks = form(library, fabric, hosts)
+    sums = {host: np.full(1, 1, np.int32) for host in hosts}
+
+    def start(host):
+        return ranks[host].allreduce(sums[host], sums[host], algorithm=RING)
+
+    for host in first, second, third:
+        start(host)
+    time.sleep(0.5)
+    for host in first, second:
+        crash(fabric, library, host, [ranks[host]], wipes=False)
+    requests = [start(late)]
+    time.sleep(0.5)
+    fabric.run("fault", "pause", f"host{third}")
+    for host in first, second:
+        ranks[host] = second_library.connect(fabric.socket(host)).join(group_id, host, hosts, 20)
+        sums[host] = np.full(1, 100, np.int32)
+        requests.append(start(host))
+    time.sleep(0.5)
+    fabric.run("fault", "heal")
+    for host, request in zip((late, first, second), requests):
+        if status_of(request.wait) == OK:
+            assert sums[host] == 202 or (host == late and sums[host] == 4)
 
 
 def test_ranks_with_different_roots_do_not_all_succeed(fabric, library):

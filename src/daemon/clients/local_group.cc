@@ -91,11 +91,19 @@ Status LocalGroup::start_if_gathered(uint64_t sequence, LocalOperation& operatio
     operation.set_plan(
         planner_.start(operation.collective(), roster_, daemon_.self, daemon_.settings, *relief));
   }
-  if (!operation.plan()->is_ready) return {};
+  if (!operation.plan()->is_ready || awaits_opening(sequence)) return {};
   Result<Request> request = operation.start({id_, sequence}, daemon_.settings);
   if (!request) return request.error();
   daemon_.host.submit(std::move(*request), now);
   return {};
+}
+
+// Every rank submits the barrier first, also to a restarted daemon, unless it has succeeded.
+bool LocalGroup::awaits_opening(uint64_t sequence) const {
+  const auto first = operations_.find(kOpeningBarrier);
+  return sequence != kOpeningBarrier && queue_of(sequence) == queue_of(kOpeningBarrier) &&
+         first != operations_.end() &&
+         first->second.operation->collective().kind == CollectiveKind::kBarrier;
 }
 
 ReliefAdvice LocalGroup::advice_on(const Collective& collective) const {
@@ -125,6 +133,7 @@ void LocalGroup::complete(const Completion& completion, Instant now) {
     replan(entry, *completion.superseded_by, now);
   } else if (completion.status) {
     conclude(entry, {}, now);
+    if (sequence == kOpeningBarrier) expire(now);
   } else {
     record_failure(name_ranks(completion.status.error(), *roster_), now);
     conclude(entry, *failure_, now);
@@ -150,6 +159,7 @@ void LocalGroup::recall(const Recall& recall, Instant now) {
     }
     entry = operation.is_running() ? std::next(entry) : conclude(entry, {}, now);
   }
+  if (recall.first_sequence == kOpeningBarrier) expire(now);
 }
 
 Result<int> LocalGroup::next_sender_to(int rank, Instant now) {
@@ -189,7 +199,7 @@ void LocalGroup::fail(const Error& error, Instant now) {
   hear_of_failure(now);
   if (failure_) return;
   record_failure(error, now);
-  daemon_.host.abort(id_, roster_->hosts(), *failure_, now);
+  daemon_.host.abort(id_, roster_->hosts(), error, now);
 }
 
 // The transport reports a failure only to the operations that it has been given.
@@ -203,9 +213,16 @@ void LocalGroup::hear_of_failure(Instant now) {
 void LocalGroup::record_failure(const Error& error, Instant now) {
   if (failure_) return;
   failure_ = error;
+  // The application has called no barrier, and must recognise its own call in the message.
+  if (const auto first = operations_.find(kOpeningBarrier + 1);
+      error.code == ErrorCode::kTimedOut && first != operations_.end() &&
+      awaits_opening(first->first)) {
+    failure_->message = fmt::format("\"{}\" could not begin, since the group's ranks never met: {}",
+                                    first->second.operation->description(), error.message);
+  }
   for (auto entry = operations_.begin(); entry != operations_.end();) {
     const bool is_running = entry->second.operation->is_running();
-    entry = is_running ? std::next(entry) : conclude(entry, error, now);
+    entry = is_running ? std::next(entry) : conclude(entry, *failure_, now);
   }
 }
 
@@ -223,7 +240,8 @@ Instant LocalGroup::expire(Instant now) {
         fail(started.error(), now);
         return kNever;
       }
-      next = std::min(next, now + kPlanCheckPeriod);
+      const bool only_waits = awaits_opening(sequence) && operation.plan()->is_ready;
+      next = std::min(next, now + (only_waits ? kGatheringCheckPeriod : kPlanCheckPeriod));
       continue;
     }
     const Duration patience = patience_with_ranks(operation.timeout());
@@ -245,7 +263,7 @@ Instant LocalGroup::expire(Instant now) {
 
 void LocalGroup::list_gatherings(std::vector<Gathering>& gatherings, Instant now) const {
   for (const auto& [sequence, entry] : operations_) {
-    if (entry.operation->is_running()) continue;
+    if (entry.operation->is_running() || awaits_opening(sequence)) continue;
     gatherings.push_back({{id_, sequence},
                           entry.operation->description(),
                           now - entry.last_progress,

@@ -81,6 +81,7 @@ class LocalGroup {
   using Operations = std::map<uint64_t, Entry>;
 
   Status start_if_gathered(uint64_t sequence, LocalOperation& operation, Instant now);
+  bool awaits_opening(uint64_t sequence) const;
   ReliefAdvice advice_on(const Collective& collective) const;
   void replan(Operations::iterator entry, const Relief& relief, Instant now);
   Status check_nobody_left(const LocalOperation& operation) const;
