@@ -27,9 +27,13 @@ Result<Schedule> Builder::finish() && {
     const Status sliced = slice_among_lanes(schedule_, origins_, stripes_, self_, slot_bytes_);
     if (!sliced) return sliced.error();
   }
-  // A ring has thousands of ranges, and a simulator holds thousands of rings.
-  for (Stream& stream : schedule_.outgoing) stream.ranges.shrink_to_fit();
-  for (Stream& stream : schedule_.incoming) stream.ranges.shrink_to_fit();
+  for (auto* each_way : {&schedule_.outgoing, &schedule_.incoming}) {
+    for (Stream& stream : *each_way) {
+      stream.layout += choice_;
+      // A ring has thousands of ranges, and a simulator holds thousands of rings.
+      stream.ranges.shrink_to_fit();
+    }
+  }
   return std::move(schedule_);
 }
 

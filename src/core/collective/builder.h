@@ -58,6 +58,11 @@ class Builder {
   void expect_incast() { schedule_.is_incast = true; }
   void set_pace(double pace) { schedule_.pace = pace; }
 
+  // For a choice that rests on the settings, which may differ between hosts. Two plans can have
+  // streams of the same bytes, which one means as a partial sum and the other as the result. So the
+  // choice goes into every Stream::layout.
+  void note_choice(uint64_t choice) { choice_ = mix(choice); }
+
   // `origin` says which bytes these are, as for Stream::append. Ranges that wait for one another
   // must agree on it, and other local work needs none.
   void add(Outlet& outlet, Range range, uint64_t origin) {
@@ -97,6 +102,7 @@ class Builder {
   StreamIndex incoming_index_;
   int first_ordinal_ = 0;
   uint16_t turn_ = 0;
+  uint64_t choice_ = 0;
 };
 
 }  // namespace weft

@@ -161,6 +161,7 @@ void run_the_best(const Planning& planning, Dataflow& flow) {
   } else if (!is_small && has_levels) {
     plan = {Algorithm::kTwoLevel};
   }
+  flow.builder().note_choice(mix(static_cast<uint64_t>(plan.algorithm), plan.hosts_per_leader));
 
   if (plan.algorithm == Algorithm::kTwoLevel) {
     run_on_two_levels(planning, flow, rows);
