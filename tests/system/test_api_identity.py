@@ -124,6 +124,7 @@ def test_neighbours_that_both_rejoin_get_no_sum_of_their_predecessors(fabric, li
 def test_ranks_with_different_roots_do_not_all_succeed(fabric, library):
     """The first pair's opens are lost, so the second pair finishes without having seen them."""
     _, ranks = form(library, fabric, [0, 1, 2, 3])
+    wait_all([each.barrier() for each in ranks])  # A first collective would wait for all four.
     buffers = [np.full(200_000, each.rank, np.uint8) for each in ranks]
     fabric.run("fault", "blackhole", "leaf1>host2")
     requests = [ranks[rank].broadcast(buffers[rank], 0) for rank in (0, 1)]
