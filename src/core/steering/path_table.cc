@@ -1,5 +1,7 @@
 #include "core/steering/path_table.h"
 
+#include <utility>
+
 namespace weft {
 
 PathTable::PathTable(const Settings& settings, const Timing& timing, HostId self,
@@ -16,6 +18,7 @@ PathTable::PathTable(const Settings& settings, const Timing& timing, HostId self
 
 void PathTable::install(PathSet paths) {
   WEFT_CHECK(paths.to_leaf.size() == groups_.size() && paths.leaf_of[self_] != kNoLeaf);
+  last_copied_.reset();
   if (copy_to_lanes_) {
     copy_to_lanes_([&](PathTable& table) {
       table.install(paths);
@@ -77,6 +80,7 @@ void PathTable::address_control(Packet& packet, HostId destination) {
 }
 
 void PathTable::follow(std::span<const LinkState> changes) {
+  last_copied_.reset();
   if (copy_to_lanes_) copy_to_lanes_([&](PathTable& table) { table.follow(changes); });
   std::vector<bool> touched(groups_.size());
   for (const LinkState& state : changes) {
@@ -90,12 +94,19 @@ void PathTable::follow(std::span<const LinkState> changes) {
 }
 
 void PathTable::learn(FabricLoads&& loads) {
+  last_copied_.reset();
   if (copy_to_lanes_) copy_to_lanes_([&](PathTable& table) { table.learn(FabricLoads(loads)); });
   policy_->learn(std::move(loads));
 }
 
 void PathTable::prove(HostId peer, uint32_t check, std::span<const PathId> paths) {
-  if (copy_to_lanes_) copy_to_lanes_([&](PathTable& table) { table.prove(peer, check, paths); });
+  // The same answer comes by every path, and each change waits for a turn of every busy lane.
+  if (copy_to_lanes_) {
+    const Proof proof{peer, check, {paths.begin(), paths.end()}};
+    if (std::exchange(last_copied_, proof) != proof) {
+      copy_to_lanes_([&](PathTable& table) { table.prove(peer, check, paths); });
+    }
+  }
   to_host(peer)->prove(check, paths);
 }
 

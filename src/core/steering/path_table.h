@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -59,6 +60,14 @@ class PathTable {
   std::vector<PathReport> report(LeafId leaf) const;
 
  private:
+  struct Proof {
+    HostId peer;
+    uint32_t check;
+    std::vector<PathId> paths;
+
+    bool operator==(const Proof&) const = default;
+  };
+
   std::unique_ptr<PathGroup> make_group(LeafId leaf, uint64_t phase) const;
 
   const Settings& settings_;
@@ -69,6 +78,7 @@ class PathTable {
   Random& random_;
 
   std::function<void(const Change&)> copy_to_lanes_;
+  std::optional<Proof> last_copied_;  // Unless another change has been made since.
   PathSet paths_;
   bool has_path_set_ = false;
   std::unique_ptr<PathPolicy> policy_;

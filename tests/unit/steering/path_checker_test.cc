@@ -53,5 +53,20 @@ TEST_F(CheckedHost, AnswersBrieflyWhileItHasASoundPath) {
   EXPECT_LT(length, 100);
 }
 
+TEST_F(CheckedHost, TellsItsOtherLanesOfAnAnswerOnceByHoweverManyPathsItComes) {
+  int changes = 0;
+  paths_.lead([&](const PathTable::Change&) { ++changes; });
+  const auto changes_for = [&](const PathCheck& check) {
+    changes = 0;
+    for (const PathId path : {0, 1}) path_checker_.receive(check, 1, path, {});
+    return changes;
+  };
+  EXPECT_EQ(changes_for({.id = 1, .step = 1, .heard = {0}}), 1);
+  EXPECT_EQ(changes_for({.id = 1, .step = 1, .heard = {1}}), 1);
+  EXPECT_EQ(changes_for({.id = 2, .step = 1, .heard = {1}}), 1);
+  paths_.follow({});  // News of links may undo a proof.
+  EXPECT_EQ(changes_for({.id = 2, .step = 1, .heard = {1}}), 1);
+}
+
 }  // namespace
 }  // namespace weft
