@@ -24,6 +24,9 @@ Two of these undo a simplification. A restart after an outage had been removed b
 [once did resume a probation](soak-on-plain-switches.md). A mechanism that matters in three seeds of a million does not show in such a
 sample, so each now has a test of its own.
 
+Seed 930060397, found later, is like 900769601. While a wrong MTU was being confirmed, small probes that were lost on detours failed the other
+direction, though the cable's own loop had lost none of that size. That loop now clears it.
+
 ## What we chose against
 
 - **Always taking 16 detours** when they alone can tell. At a loss of 2% that is 800 full-size probes and not 200, for a verdict that

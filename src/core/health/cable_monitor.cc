@@ -150,9 +150,11 @@ int CableMonitor::fewest_detours(Direction direction) const {
   return map_.detours_to_include(loops_.routes[direction], up_, kToLocate);
 }
 
-// The other direction's probation takes the cable's own loop, which clears this one too.
-bool CableMonitor::is_cleared_by_probation(Direction direction, Size size) const {
-  return reverse_of(direction).phase == LinkPhase::kProbation &&
+// The other direction's probation takes the cable's own loop, which clears this one too. So does
+// its confirmation, whose fault may spare probes of this size.
+bool CableMonitor::is_cleared_by_own_loop(Direction direction, Size size) const {
+  const LinkPhase reverse = reverse_of(direction).phase;
+  return (reverse == LinkPhase::kProbation || reverse == LinkPhase::kConfirming) &&
          !detectors_[size].evidence(Loops::kCable).has_lost_lately();
 }
 
@@ -215,7 +217,7 @@ bool CableMonitor::is_undecided(Size size, Instant now) const {
         links_[direction].phase == LinkPhase::kSuspect || links_[direction].awaits_loss;
     if (!is_open || detectors_[size].excess(loop) < 0) return false;
     // Detours that lose elsewhere would otherwise take most of that probation's probes.
-    if (is_cleared_by_probation(direction, size) &&
+    if (is_cleared_by_own_loop(direction, size) &&
         detectors_[size].evidence(Loops::kCable).returned_in_a_row() >= kReturnsThatClear) {
       return false;
     }

@@ -37,7 +37,7 @@ Instant CableMonitor::fresh_since(Instant now) const {
 bool CableMonitor::has_failed(Direction direction, Size size, Instant now) const {
   // Only small probes are many enough to tell 0.3% each way from a failure.
   if (size == kFull && small_probes_explain(kFaintLoss)) return false;
-  if (is_cleared_by_probation(direction, size)) return false;
+  if (is_cleared_by_own_loop(direction, size)) return false;
   const LossDetector& detector = detectors_[size];
   const Instant fresh = fresh_since(now);
   // Lost data lowers the proof that is needed only if some detour can bear it out.

@@ -96,6 +96,14 @@ TEST_F(CableMonitorTest, DetoursOverLinksThatHaveSinceFailedProveNothing) {
   EXPECT_THAT(run(100), ElementsAre("leaf0>spine0 fails"));
 }
 
+TEST_F(CableMonitorTest, AWrongMtuLeavesSmallProbesToClearTheOtherDirection) {
+  drops = [](const Packet& probe) {
+    return probe.length > 0 ? crosses(probe, kUp) : is_detour(probe);
+  };
+  data_is_lost_on = kUp;
+  EXPECT_THAT(run(500), ElementsAre("leaf0>spine0 fails"));
+}
+
 TEST_F(CableMonitorTest, TheCablesOwnLoopClearsTheReverseOfALinkThatIsOnlySlow) {
   label(kUp, Condition::kTooSlow);
   drops = is_detour;
