@@ -99,8 +99,11 @@ def test_sends_meet_their_receives_whatever_else_happens(fabric, library):
     assert all(map(np.array_equal, sent, received))
 
 
-def test_a_barrier_and_a_send_wait_for_the_last_rank(fabric, library):
+@pytest.mark.parametrize("is_first", [True, False], ids=["first call", "later call"])
+def test_a_barrier_and_a_send_wait_for_the_last_rank(fabric, library, is_first):
     *early, last = library.form(fabric, HOSTS)
+    if not is_first:  # Any first collective waits, behind the opening barrier.
+        wait_all([each.barrier() for each in (*early, last)])
     requests = [each.barrier() for each in early] + [early[0].send(np.zeros(0, np.uint8), 7)]
     assert [request.wait(0.05) for request in requests] == [PENDING] * 8
     requests += [last.barrier(), last.receive(np.zeros(0, np.uint8), 0)]

@@ -111,8 +111,11 @@ def test_a_late_rank_that_names_another_root(fabric, library):
 
 @pytest.mark.parametrize("hosts, words",
                          [([0, 2, 0], "rank 2 on host0"), ([0, 2, 1], "host1 has rank 2")])
-def test_a_rank_that_never_arrives(fabric, library, hosts, words):
-    *arrived, _ = library.form(fabric, hosts, timeout=3)
+@pytest.mark.parametrize("is_first", [True, False], ids=["first call", "later call"])
+def test_a_rank_that_never_arrives(fabric, library, hosts, words, is_first):
+    *arrived, absent = library.form(fabric, hosts, timeout=3)
+    if not is_first:  # In a first collective it is the opening barrier that times out.
+        wait_all([each.barrier() for each in (*arrived, absent)])
     # A rank's own host knows more about it than the others do, and must get to say so.
     for request in [each.barrier() for each in arrived]:
         expect(TIMED_OUT, words, request.wait)
