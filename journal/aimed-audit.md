@@ -59,7 +59,7 @@ Another reader took tickets, hosts' keys, the mends above, slices that resume co
 | defect | how it showed | mend |
 |---|---|---|
 | The library repeats a waiting call to a restarted daemon, and that order has only the receiver's number. If no journal bound it, it went to whichever host had the number by then | A send returned success with its 60 MB saved on the wrong host. A cancellation was confirmed by a host that had never had the file | The daemon notes the receiver's key in the call's slot, where the next daemon finds it. No packet changes; `test_renumbering.py` |
-| The plan forgets a first name with its host | A host that was renamed, removed, and added again under its new name had its retry delivered twice | **Not mended**; [stated](../docs/cabling.md#a-name-is-a-host). The plan would have to keep the names of hosts that have left |
+| The plan forgets a first name with its host | A host that was renamed, removed, and added again under its new name had its retry delivered twice | Later: the plan now [keeps the names](../docs/cabling.md#a-name-is-a-host) of hosts that have left |
 
 The ideas about tickets were tried with the C API on four real hosts. With a ticket's fingerprint ignored, the second of them got a wrong success within seconds, so tickets were in use.
 
@@ -73,3 +73,20 @@ The ideas about tickets were tried with the C API on four real hosts. With a tic
 | A rotation of the key spoils held data | Six rotations under 8,000 requests |
 | A lane confirms the last slice of a resumed receive that could still be given up | `resumed_slices_test.cc`, which runs a lane whenever the first lets go of it, and fails without `count_complete_slices` |
 | A ticket serves another tenant or a renumbered host; work waits for a plan for ever; a note or a tenant's place is removed too soon; an acknowledgement leaves before its claim | Reading |
+
+## A third pass, over what was written after `323533c`
+
+A reader who had written none of it took the opening barrier, the lock for each file name, the memory of renames, past names, a packet's age, the plans for small tensors and PyTorch's gather.
+
+| defect | how it showed | mend |
+|---|---|---|
+| Two plans can have streams of the same bytes, which one means as a partial sum and the other as the result. On three hosts, leaders and recursive doubling do | One daemon was restarted with a `packet_cost` that the others lacked. Ranks put in 1, 10 and 100, and one succeeded with 11 or 211. So it went in 8 of 12 groups of three hosts | The plan that `auto` chooses is part of every stream's fingerprint, so the call fails as a mismatch; `test_small_tensors.py`. The patterns *inside* two levels are not part of it. By reading, they could be confused only where `link_rate` or the delays differ between hosts and a hop takes less time than one packet |
+| `formerly` can give one host a past name of another | `weft cabling update` accepted it. If the first host later returned under that name, it would be taken for the second | **Not mended**; [stated](../docs/cabling.md#a-name-is-a-host) |
+| The opening barrier takes one of a client's 1,024 requests | A new group of three hosts took 1,023 | [Stated](../docs/api.md) |
+
+| idea that was found sound | how it was tried |
+|---|---|
+| The opening barrier hangs, fails for a mere restart, or lets a successor have a predecessor's bytes | 6,378 requests of new groups on real daemons, with one or two ranks on a host. Ranks started, daemons died and ranks were replaced, in a random order |
+| Barriers of groups that abort or are left use up a client's requests | 1,300 groups on one client |
+| An id with any round trip, or leaders, give a wrong or unequal result, too little workspace or a crash | 3,309 reductions without a packet cost, and as long a run with each of two costs: 1 to 12 hosts, ids made by hand, and daemons killed |
+| A name's lock is never released, or a dropped rename overtakes the next send's; a remembered rename is stale; two runs' ages are confused; gather or scatter overwrites its input | Reading |

@@ -193,3 +193,23 @@ A last reader, who had written none of them, read the remaining changes.
 | change | why | what it now demands |
 |---|---|---|
 | `test_a_late_rank_that_names_another_root` begins with a barrier | It needs a rank to finish a broadcast before another has called it, which the [opening barrier](who-took-part.md#the-opening-barrier) rules out for a group's first collective. | The same, of the group's second call. |
+
+## A second reading of the changes since `323533c`
+
+The reader had written none of them.
+
+| change | verdict |
+|---|---|
+| The two planted bugs, and two more whose text follows a renamed variable | As strict. All four are caught by the same checkers, within 91 seeds. |
+| The bound of 1.35 on several slow cables | Stricter. The workload is the same, and the plan is still checked. |
+| The referee's stall allowance | **Looser in timing than what ran at `323533c`,** where it was 0. It is what the test was written with and its neighbours have, no assertion changed, and no failure prompted it. Accepted, by reading. |
+| `test_a_late_rank_that_names_another_root` | As strict. |
+| `Warnings.ASecondWitnessCountsUntilTheAccusedSpeaks`, replaced without a note | Both it and its successor are newer than `323533c`. The condition that it checked has moved to the function's caller, where no unit test checks it by itself. |
+| All other changes to old tests and to the soak's checkers | Additions, moves and renames. |
+
+The opening barrier also changed what some tests reach, though they still passed. This reader made the changes below, which only add a step or a case.
+
+| test | what had happened | change |
+|---|---|---|
+| `test_ranks_with_different_roots_do_not_all_succeed` | **It no longer tested its case:** the first pair waited in the barrier, so none of its opens was lost. With the guard in `Sender::receive_completed` taken out, it passed three times in three. | It begins with a barrier. Without that guard it now fails three times in three. |
+| `test_a_barrier_and_a_send_wait_for_the_last_rank`, `test_a_rank_that_never_arrives` | On more than two hosts they reached only the opening barrier, and never the call itself. | Each runs as before, and again after a first barrier. |
