@@ -97,6 +97,20 @@ priority class. The data behind them seemed lost, and each report of loss bought
 The mark alone came too late at 2%: the flood began before the verdict, and the meter gave up the trains that waited behind it. So the first slow train now cuts the budget, and
 the next may wait for a whole queue at that rate. One sound train restores the budget, so that a healed cable's probation does not slow the search for other faults.
 
+## A cable that crawls before any train has measured it
+
+A train is prompted by 256 packets of data, and a cable at 5% of 20 Mb/s towards its host never let so many through. After a first small call the sender began with a whole window, which queued at the leaf.
+Its opens passed that queue, so it took the window for lost. The reports made the receiver probe, and the returns filled the cable until the timeout of 2 s.
+
+| option | result on real processes, on a busy VM of 32 cores |
+|---|---|
+| Let late probes prompt a train | Not built. One uneven train restores the whole budget, and a busy machine makes many. |
+| `ReturnMeter`: once six probes in a row return late and far apart, one of them from the leaf, pause for three times as long as they took | Data had two thirds of the cable, but much of it was copies, which are no progress. Every run still timed out. |
+| That, and `CrawlWatch`: an open's answer proves no loss while a crawling last hop still delivers | 6 of 56 runs timed out, behind copies that were decided on before the first sign. |
+| **Both, with those repeats taken back, and two slow arrivals as a sign too** | None of 32 did. The longest gap in new data was 0.78 s. |
+
+In the simulator, a step with a cable at 1% of 400 Gb/s used to fail, and now takes 2.47. About one soak seed in a hundred runs differently.
+
 ## The step in which a cable slows
 
 It takes 1.39 in `sim-slow-cables`, against 1.3 aimed at. Of its 7.44 ms, 1.40 pass before the fault, 0.16 go on finding the cable and agreeing, and 5.88 on the new plan. The ideal is 5.37.
@@ -112,6 +126,6 @@ A cable slows once in days, and a step takes milliseconds. So the last two would
 
 ## What was left
 
-- **A cable at 1%, towards the host only.** The flood of probes begins before 256 packets of data have arrived, so no train is ever sent. On 16 hosts a step whose ideal is 67 ms had not
-  ended after 200 ms, and no data was arriving. Late probes would have to prompt a train too.
+- **A cable at 2% of 20 Mb/s, towards the host only,** still runs out a timeout of 2 s. A packet takes 85 ms, and other hosts' opens, queries and reports go ahead of it.
+- **The trains of `SpreadMeter`** are paced by the cable's marked rate alone. They leave data a part of any cable, but a small one until it is marked.
 - **Lossy cables** were first counted as 15% slow from a loss of 0.5% on, by old figures for the ring. Relief then made things worse, since the ring takes only 1.07 at 0.5% and at 2% (64 hosts, 64 MiB).

@@ -28,7 +28,12 @@ constexpr int kTurnsWhenMarked = 64;
 
 Prober::Prober(const Settings& settings, const Timing& timing, const FabricMap& map,
                LinkTable& links, Random& random)
-    : settings_(settings), timing_(timing), map_(map), links_(links), random_(random) {}
+    : settings_(settings),
+      timing_(timing),
+      map_(map),
+      links_(links),
+      random_(random),
+      returns_(settings, timing) {}
 
 CableMonitor& Prober::monitor_of(Link up, Instant now) {
   return monitors_.try_emplace(up, settings_, timing_, map_, links_, random_, up, now)
@@ -103,6 +108,7 @@ void Prober::schedule_probation(Link up, Instant now) {
 }
 
 void Prober::probe_returned(const Packet& probe, Instant arrived_at, Instant now) {
+  returns_.probe_returned(probe, arrived_at);
   for (auto& [up, monitor] : monitors_) monitor.probe_returned(probe, arrived_at, now);
 }
 
@@ -118,7 +124,7 @@ Instant Prober::may_send_at(ProbeRate rate) const {
   // off, the watch would lapse after each burst of loss, just when the next must be met.
   const Instant paid_until =
       rate == ProbeRate::kFast ? paid_until_ : std::max(paid_until_, routine_paid_until_);
-  return paid_until - kFastFullCost * timing_.probe_burst;
+  return std::max(paid_until - kFastFullCost * timing_.probe_burst, returns_.quiet_until());
 }
 
 // Monitors that may send take turns, each of a full packet's bytes. Probes are clocked by their
@@ -150,6 +156,10 @@ std::optional<Packet> Prober::transmit(Instant now) {
   if (std::exchange(last_served_, chosen->first) != chosen->first) bytes_this_turn_ = 0;
   const bool was_mid_train = chosen->second.is_mid_train();
   Packet probe = chosen->second.next_probe(now);
+  probe.sent_at = Timestamp::of(now);
+  if (probe.segments == SegmentList{{NodeId::leaf(map_.own_leaf()), map_.self()}}) {
+    returns_.note_own_loop(probe);
+  }
   // Hosts whose trains wait only for the budget would otherwise keep in step, and each would see
   // half of the cable's rate.
   if (was_mid_train && !chosen->second.is_mid_train()) {

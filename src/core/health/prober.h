@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "core/health/cable_monitor.h"
+#include "core/health/return_meter.h"
 
 namespace weft {
 
@@ -64,6 +65,7 @@ class Prober {
   const FabricMap& map_;
   LinkTable& links_;
   Random& random_;
+  ReturnMeter returns_;
 
   // Each by the cable's upward direction.
   Monitors monitors_;

@@ -31,6 +31,9 @@ struct Timing {
   // overload that is promised. Above 1, hosts keep that promise only by not making the mistake.
   double sluggishness() const;
 
+  // What `round_trip` is before any measurement.
+  Duration configured_round_trip() const { return configured_round_trip_; }
+
   // The part of probe_patience that is not for switches that stall.
   Duration verdict_wait() const { return probe_patience - stall_allowance_; }
 

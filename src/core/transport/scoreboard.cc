@@ -37,6 +37,15 @@ std::optional<Scoreboard::Sent> Scoreboard::take_last_on_a_path() {
   return std::nullopt;
 }
 
+void Scoreboard::take_back_repeats() {
+  while (!repeats_.empty()) {
+    const uint64_t slot = repeats_.pop();
+    if (!needs_repeat(slot)) continue;
+    entries_[slot - first_].state = State::kInFlight;
+    ++in_flight_;
+  }
+}
+
 void Scoreboard::apply(const Ack& ack) {
   for (const Receipt& receipt : ack.receipts) {
     if (receipt.of == Receipt::Of::kScout || receipt.of == Receipt::Of::kReference ||

@@ -42,6 +42,16 @@ class Scoreboard {
   // A packet in flight that no other has followed on its path. Each is returned once.
   std::optional<Sent> take_last_on_a_path();
 
+  // Whether the packet of this receipt had been declared lost. To be asked before apply().
+  bool had_given_up(const Receipt& receipt) const {
+    if (!holds(receipt.slot)) return false;
+    const Entry& entry = entries_[receipt.slot - first_];
+    return entry.state == State::kToRepeat || entry.attempt != receipt.attempt;
+  }
+
+  // Holds all that waits to go again to be in flight after all.
+  void take_back_repeats();
+
   void apply(const Ack& ack);
 
   // An open that was sent at this time has been answered.

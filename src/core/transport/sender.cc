@@ -274,6 +274,7 @@ Result<bool> Sender::receive(const Ack& ack, Instant now) {
   received_ = std::max(received_, ack.received);
   request_.storage->delivered(index_, received_ * context_.slot_bytes);
 
+  crawl_.receive(ack, destination_.delays, scoreboard_, context_.timing.packet, now);
   const int in_flight = scoreboard_.in_flight();
   scoreboard_.apply(ack);
   if (scoreboard_.arrived() > arrived) waiting_since_ = moved_at_ = now;
@@ -381,6 +382,7 @@ Duration Sender::allowance_for(Duration queueing_delay) const {
 
 void Sender::find_losses(Instant now) {
   const Timing& timing = context_.timing;
+  const bool answers_count = !crawl_.is_draining(request_.timeout, now);
   scoreboard_.find_losses(
       [&](PathId path) {
         if (paths_ == nullptr) return timing.reordering;
@@ -388,7 +390,7 @@ void Sender::find_losses(Instant now) {
         return timing.reordering +
                std::min(allowance_for(paths_->queueing_delay(path)), timing.full_queue);
       },
-      allowance_for(queueing_delay()),
+      answers_count ? allowance_for(queueing_delay()) : now - Instant(),
       [&](PathId path, Duration overdue) { learn_loss(path, overdue > Duration(), now); });
 }
 

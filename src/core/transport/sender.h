@@ -6,6 +6,7 @@
 #include "core/base/hash.h"
 #include "core/transport/ack_watch.h"
 #include "core/transport/context.h"
+#include "core/transport/crawl_watch.h"
 #include "core/transport/scoreboard.h"
 #include "core/transport/stream_map.h"
 
@@ -110,6 +111,7 @@ class Sender {
   StreamMap map_;
   Scoreboard scoreboard_;
   AckWatch ack_watch_;
+  CrawlWatch crawl_;
   PathGroup* paths_;
   Destination& destination_;
   int charged_ = 0;  // Of the packets in flight, those that count against the windows.

@@ -1,3 +1,5 @@
+#include <set>
+
 #include "unit/sim/simulate.h"
 
 namespace weft::sim {
@@ -91,6 +93,43 @@ TEST(SlowCable, ThatCrawlsTowardsItsHostIsNotFilledWithProbes) {
       simulate(scenario(slow("leaf1>host5", "share = 0.02"), "steps = 1"), {.time_limit = 100ms});
   EXPECT_LT(slowdown_of(result), 2.2);
   EXPECT_THAT(result["named"], UnorderedElementsAre("host5>leaf1", "leaf1>host5"));
+}
+
+// No train is sent before data has arrived to prompt one, so the probes must hold back unbidden.
+TEST(SlowCable, ThatCrawlsTooSlowlyToBeMeasuredStillCarriesData) {
+  const ScenarioResult result =
+      simulate(scenario(slow("leaf1>host5", "share = 0.01"), "steps = 1, timeout = '100ms'"));
+  EXPECT_LT(slowdown_of(result), 3.5);
+}
+
+// After a first small call, the sender starts with a whole window, which takes this cable a second.
+// Neither probes nor copies of that window may then keep new data out for long.
+TEST(SlowCable, OnASlowFabricLeavesNoLongGapInNewData) {
+  struct NewData : Watcher {
+    bool packet_sent(Link link, const Packet& packet, const Passage&, Instant now) override {
+      if (link.to != NodeId::host(5) || packet.kind != PacketKind::kData) return true;
+      if (!seen.emplace(packet.stream_id, packet.offset).second) return true;
+      if (seen.size() > 1) longest_gap = std::max(longest_gap, now - last);
+      last = now;
+      return true;
+    }
+
+    std::set<std::pair<uint64_t, uint64_t>> seen;
+    Instant last;
+    Duration longest_gap{};
+  };
+  for (const char* share : {"share = 0.05", "share = 0.1"}) {
+    NewData data;
+    expect_every_step_ok(simulate(
+        "fabric = {leaves = 2, spines = 4, hosts_per_leaf = 3, link_rate = '20Mbps', "
+        "link_delay = '400us'}\n"
+        "job = [{kind = 'allreduce', size = '8B'}, {kind = 'allreduce', algorithm = 'ring', "
+        "size = '1MiB', start = '200ms', timeout = '2s'}]\n"
+        "fault = [" +
+            slow("leaf1>host5", share) + "]",
+        {.watcher = &data}));
+    EXPECT_LT(data.longest_gap, 1s) << share;
+  }
 }
 
 TEST(SlowCable, SumsRealBytesOfEightRanksOnEachOfThirteenHosts) {
