@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+
 #include "client_protocol/group_key.h"
 
 namespace weft::clients {

@@ -1,0 +1,89 @@
+#pragma once
+
+#include <bit>
+#include <cstring>
+#include <numeric>
+#include <vector>
+
+#include "core/collective/collective.h"
+#include "unit/collective/executor.h"
+
+namespace weft {
+
+inline Settings full_size() {
+  return {.shape = {64, 32, 32}, .link_rate = Rate::from_bits_per_second(400e9)};
+}
+
+inline std::vector<HostId> first_hosts(int count) {
+  std::vector<HostId> hosts(count);
+  std::iota(hosts.begin(), hosts.end(), 0);
+  return hosts;
+}
+
+inline Roster roster_of(const std::vector<HostId>& hosts, const Settings& settings) {
+  return *Roster::make(hosts, settings.shape);
+}
+
+inline std::vector<Bytes> random_inputs(const Collective& collective, const Roster& roster,
+                                        Random& random) {
+  std::vector<Bytes> inputs;
+  for (int rank = 0; rank < roster.ranks(); ++rank) {
+    Bytes& input = inputs.emplace_back(buffer_sizes(collective, roster, rank).input_bytes);
+    for (std::byte& byte : input) byte = static_cast<std::byte>(random.next());
+  }
+  return inputs;
+}
+
+// Of int32, whose sum is the same in any order.
+inline Bytes reduced(const std::vector<Bytes>& inputs, Reduction reduction) {
+  Bytes result(inputs.front().size());
+  for (size_t at = 0; at < result.size(); at += sizeof(int32_t)) {
+    uint32_t sum = 0;
+    for (const Bytes& input : inputs) {
+      uint32_t value;
+      std::memcpy(&value, &input[at], sizeof value);
+      sum += value;
+    }
+    const int divisor = reduction == Reduction::kAverage ? static_cast<int>(inputs.size()) : 1;
+    const int32_t value = static_cast<int32_t>(sum) / divisor;
+    std::memcpy(&result[at], &value, sizeof value);
+  }
+  return result;
+}
+
+// Small slots and a range of latencies bring every pattern and threshold within reach of tensors
+// of a few hundred elements.
+struct Trial {
+  Trial(CollectiveKind kind, Algorithm algorithm, uint64_t seed) : random(seed) {
+    const auto from_one_to = [&](int most) { return 1 + static_cast<int>(random.below(most)); };
+    settings = {.shape = {from_one_to(5), 2, from_one_to(7)},
+                .link_rate = Rate::from_bits_per_second(1e6 * (1 << random.below(9))),
+                .payload_bytes = 8 * from_one_to(8)};
+
+    std::vector<HostId> members = first_hosts(settings.shape.hosts());
+    random.shuffle(members);
+    if (random.chance(0.7)) members.resize(from_one_to(settings.shape.hosts()));
+    if (algorithm == Algorithm::kHalvingDoubling) members.resize(std::bit_floor(members.size()));
+    const int most_per_host = random.chance(0.5) ? 1 : 3;
+    for (const HostId host : members) hosts.insert(hosts.end(), from_one_to(most_per_host), host);
+    random.shuffle(hosts);
+
+    const bool is_one_tensor =
+        kind == CollectiveKind::kAllReduce || kind == CollectiveKind::kBroadcast;
+    const int scale = 1 << random.below(is_one_tensor ? 14 : 9);
+    collective = {.kind = kind,
+                  .algorithm = algorithm,
+                  .element = Element::kInt32,
+                  .reduction = random.chance(0.5) ? Reduction::kSum : Reduction::kAverage,
+                  .count = random.below(kind == CollectiveKind::kAllToAll ? 20 : scale + 1),
+                  .root = static_cast<int>(random.below(hosts.size())),
+                  .peer = static_cast<int>(random.below(hosts.size()))};
+  }
+
+  Random random;
+  Settings settings;
+  std::vector<HostId> hosts;
+  Collective collective;
+};
+
+}  // namespace weft
