@@ -39,6 +39,27 @@ A daemon with one lane gained nothing that we could measure, and is not confined
 
 The pause between two operations also halved the runs at the start of each. They now shrink only after two quiet periods in a row, which raised their mean length from 11 to 14 packets.
 
+## Path checks on 32 spines
+
+With 32 spines and not 8, the first lane took the others' locks five to nine times as often, and some steps took twice the median. A peer that is late a few times in a row causes a path check, whose
+answer comes once by every path. Each copy was passed to every side lane, and waited for that lane's turn to end: 96 waits for one answer. Now a repeated answer is not passed on.
+With 256 MiB and four lanes, the median step had been 133 to 174 ms and the worst 231 to 248. They are now 117 to 125 and 126 to 133. Those were two different VMs.
+
+## What it gained
+
+The commits before and after all this took turns on one VM for each number of hosts. Each figure is the median step of one run, in ms.
+
+| hosts | size | lanes | before | after |
+|---|---|---|---|---|
+| 2 | 25 MiB | 2 | 26, 26, 27 | 24, 21, 21 |
+| 2 | 25 MiB | 4 | 26, 25, 28 | 14, 14, 14 |
+| 2 | 256 MiB | 2 | 243, 188, 226 | 208, 171, 161 |
+| 2 | 256 MiB | 4 | 216, 205, 157 | 115, 110, 112 |
+| 8 | 25 MiB | 4 | 69, 77, 75 | 37, 44, 42 |
+| 8 | 256 MiB | 4 | 603, 558, 623 | 402, 480, 429 |
+
+In the last row, CPU was 2.9 to 3.2 s/GB and has risen to between 3.3 and 3.7. All 32 of the VM's processors now work at once, and the likely reason is that each is then slower.
+
 ## What is left
 
 With 256 MiB, lanes now run for nine tenths of their slices, so only cheaper packets can help much.
@@ -47,7 +68,6 @@ With 256 MiB, lanes now run for nine tenths of their slices, so only cheaper pac
   one, on a processor without AVX-512. Gloo authenticates nothing. Debian 12's libraries have no code for such a processor's 256-bit carry-less multiplication, and we chose not to write our own.
 - **The slowest lane sets the time.** Slices are equal and fixed, but the VM's processors are not: the dearest slice of a step took 15 to 33% more CPU time than the mean. To move
   work between lanes would change which stream holds which byte, on which resuming depends.
-- **With 32 spines and four lanes,** the first lane took the others' locks five to nine times as often as in most runs with 8, and some steps took twice the median. We did not find what for.
 
 These were tried with 256 MiB, three runs each, and left out:
 

@@ -141,7 +141,7 @@ void set_tick(ClusterPlan& plan, Duration tick) {
 
 int suitable_lanes(const ClusterPlan& plan, int cores) {
   constexpr double kBitsPerSecondOfALane = 12.5e9;
-  constexpr int kMostWorthHaving = 4;  // Four already gain little over two (journal/lanes.md).
+  constexpr int kMostWorthHaving = 4;  // More have not been measured (docs/performance.md).
   constexpr int kCoresPerLane = 2;     // The applications need some too.
   if (!plan.is_native()) return 1;
   int64_t hosts = 1;
