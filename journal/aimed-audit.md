@@ -81,7 +81,7 @@ A reader who had written none of it took the opening barrier, the lock for each 
 | defect | how it showed | mend |
 |---|---|---|
 | Two plans can have streams of the same bytes, which one means as a partial sum and the other as the result. On three hosts, leaders and recursive doubling do | One daemon was restarted with a `packet_cost` that the others lacked. Ranks put in 1, 10 and 100, and one succeeded with 11 or 211. So it went in 8 of 12 groups of three hosts | The plan that `auto` chooses is part of every stream's fingerprint, so the call fails as a mismatch; `test_small_tensors.py`. The patterns *inside* two levels are not part of it. By reading, they could be confused only where `link_rate` or the delays differ between hosts and a hop takes less time than one packet |
-| A cable at 5% towards its host can still [stall an operation](slow-cables.md#a-cable-that-crawls-before-any-train-has-measured-it) that follows a small one, as a first collective now does | `test_progress_is_heard_along_a_chain_of_waiting_hosts` timed out in 2 of 240 runs, and in none of 384 with the opening barrier taken out. Before `6caaacc` it did in 48 of 48 | **Not mended**, and the cause of the last two is not known |
+| A cable at 5% towards its host could still [stall an operation](slow-cables.md#a-cable-that-crawls-before-any-train-has-measured-it) that follows a small one, as a first collective now does | `test_progress_is_heard_along_a_chain_of_waiting_hosts` timed out in 2 of 240 runs, and in none of 384 with the opening barrier taken out. Before `6caaacc` it did in 48 of 48 | Repeats that only an open has prompted are bounded. It then passed 1,300 runs, beside 8 failures in 1,300 without |
 | `formerly` can give one host a past name of another | `weft cabling update` accepted it. If the first host later returned under that name, it would be taken for the second | **Not mended**; [stated](../docs/cabling.md#a-name-is-a-host) |
 | The opening barrier takes one of a client's 1,024 requests | A new group of three hosts took 1,023 | [Stated](../docs/api.md) |
 

@@ -107,7 +107,11 @@ Its opens passed that queue, so it took the window for lost. The reports made th
 | Let late probes prompt a train | Not built. One uneven train restores the whole budget, and a busy machine makes many. |
 | `ReturnMeter`: once six probes in a row return late and far apart, one of them from the leaf, pause for three times as long as they took | Data had two thirds of the cable, but much of it was copies, which are no progress. Every run still timed out. |
 | That, and `CrawlWatch`: an open's answer proves no loss while a crawling last hop still delivers | 6 of 56 runs timed out, behind copies that were decided on before the first sign. |
-| **Both, with those repeats taken back, and two slow arrivals as a sign too** | None of 32 did. The longest gap in new data was 0.78 s. |
+| Both, with those repeats taken back, and two slow arrivals as a sign too | None of 32 did, and the longest gap in new data was 0.78 s. We called it mended too soon: 8 of 1,300 later runs timed out. |
+| **That, and a bound on repeats that only an open has prompted,** to a 256th of the timeout at the nominal rate | None of 1,300 did, in runs side by side with those of the last row. |
+
+The watch needs a sign, and until it has one each answer to an open may put another window of copies in the queue. The bound needs none. If the packets really were lost, the first
+repeat to arrive proves it, so it costs one round trip. With the default timeout of 10 s it is 39 ms of a link, which only a slow one's window exceeds.
 
 In the simulator, a step with a cable at 1% of 400 Gb/s used to fail, and now takes 2.47. About one soak seed in a hundred runs differently.
 

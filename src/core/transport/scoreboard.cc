@@ -9,7 +9,7 @@ void Scoreboard::restart_at(uint64_t slot) {
   first_ = slot;
   entries_.clear();
   repeats_.clear();
-  in_flight_ = arrived_beyond_gap_ = 0;
+  in_flight_ = arrived_beyond_gap_ = guesses_ = 0;
   paths_.resize(spines_ + 1);
 }
 
@@ -21,6 +21,10 @@ uint8_t Scoreboard::record_send(uint64_t slot, PathId path, Instant now) {
     return 0;
   }
   repeats_.pop();
+  if (is_guess(slot)) {
+    guesses_ = open_guesses() + 1;
+    guessed_at_ = now;
+  }
   Entry& entry = entries_[slot - first_];
   const auto attempt = static_cast<uint8_t>(entry.attempt % Receipt::kLastAttempt + 1);
   entry = {now, path, attempt, State::kInFlight};

@@ -31,6 +31,13 @@ class Scoreboard {
     return repeats_.empty() ? std::nullopt : std::optional(repeats_.front());
   }
 
+  // A repeat is a guess if nothing that was sent after the packet is known to have arrived. Only an
+  // open has then passed it, and it may still be in the last hop's queue.
+  bool is_guess(uint64_t slot) const { return entries_[slot - first_].sent_at >= newest_arrived_; }
+
+  // Those that may still be in that queue themselves.
+  int open_guesses() const { return guessed_at_ > newest_arrived_ ? guesses_ : 0; }
+
   // `slot` is next_repeat() or next_new(). Returns how often it was sent before.
   uint8_t record_send(uint64_t slot, PathId path, Instant now);
 
@@ -112,6 +119,9 @@ class Scoreboard {
   Instant newest_arrived_;
   std::vector<PathRecord> paths_;  // The last is for kNoPath.
   Instant answered_;
+
+  int guesses_ = 0;
+  Instant guessed_at_;  // When the last of them was sent.
 };
 
 }  // namespace weft

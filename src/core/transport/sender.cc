@@ -14,6 +14,11 @@ constexpr int kRoundTripsBetweenReferences = 64;
 // A sender that hears nothing asks, and repeats what was lost, about this often before it gives up.
 constexpr int kWaitsPerTimeout = 16;
 
+// Repeats that may be needless could take this small a part of the timeout at the nominal rate. On
+// a last hop that keeps a twentieth of that rate, they then hold new data up for under a tenth of
+// it.
+constexpr int kGuessingPerTimeout = 256;
+
 // Lasting congestion would hide a lossy link for good, so one drop in this many is reported as a
 // possible fault all the same. Probes pass the queues, and cannot mistake one for the other.
 constexpr int kDropsPerLongShot = 32;
@@ -61,6 +66,7 @@ bool Sender::transmit(Packet& packet, Instant now, Instant& paced_until) {
   const std::optional<uint64_t> repeat = scoreboard_.next_repeat();
   const uint64_t slot = repeat.value_or(scoreboard_.next_new());
   if (slot >= limit_ || (!repeat && !has_new_data())) return false;
+  if (repeat && must_await_guesses(*repeat)) return false;
   const Piece piece = map_.piece(slot);
   if (!request_.storage->prepare_read(piece.range, piece.at, piece.length)) return false;
 
@@ -109,6 +115,15 @@ bool Sender::transmit(Packet& packet, Instant now, Instant& paced_until) {
   context_.counters.retransmitted_packets += repeat.has_value();
   context_.counters.bytes_sent += piece.length;
   return true;
+}
+
+// A last hop may crawl and give no sign of it for a long while. Each answer to an open would then
+// put another window of copies in its queue. If the packets really were lost, the first repeat to
+// arrive proves it and frees the rest. One may always be in flight, so that one can arrive.
+bool Sender::must_await_guesses(uint64_t slot) const {
+  return scoreboard_.is_guess(slot) && scoreboard_.in_flight() > 0 &&
+         scoreboard_.open_guesses() * context_.timing.packet >
+             request_.timeout / kGuessingPerTimeout;
 }
 
 // A run ends at once if its path may have left use, and a repeat never joins one: it could follow

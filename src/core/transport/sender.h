@@ -88,6 +88,7 @@ class Sender {
   void record_acceptance();
   bool has_received_from_peer() const;
   bool is_reference_stale(Instant now) const;
+  bool must_await_guesses(uint64_t slot) const;
   PathId choose_path(const Piece& piece, bool is_repeat, Instant now);
   Instant share_opens_at() const;
   void pace(const Packet& packet);

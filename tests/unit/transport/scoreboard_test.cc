@@ -66,6 +66,21 @@ TEST_F(Sent, APacketOvertakenOnItsOwnPathIsLost) {
   EXPECT_EQ(board_.next_repeat(), 1U);
 }
 
+TEST_F(Sent, RepeatsThatOnlyAnOpenPromptedAreGuessesUntilOneArrives) {
+  board_.record_answer(Instant(100us));
+  ASSERT_EQ(losses().size(), 20U);
+  for (int slot = 0; slot < 3; ++slot) {
+    ASSERT_TRUE(board_.is_guess(slot));
+    board_.record_send(slot, 0, Instant(1us * (200 + slot)));
+  }
+  EXPECT_EQ(board_.open_guesses(), 3);
+
+  const Receipt receipt{.slot = 2, .path = 0, .attempt = 1};
+  board_.apply({.bitmap = bitmap_, .receipts = {&receipt, 1}});
+  EXPECT_EQ(board_.open_guesses(), 0);
+  EXPECT_FALSE(board_.is_guess(3));
+}
+
 TEST_F(Sent, ALateReceiptForTheFirstAttemptAccusesNothing) {
   ASSERT_THAT(acknowledge({5}), ElementsAre(1));
   ASSERT_EQ(board_.record_send(1, 1, Instant(30us)), 1);
