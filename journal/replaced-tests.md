@@ -213,3 +213,16 @@ The opening barrier also changed what some tests reach, though they still passed
 |---|---|---|
 | `test_ranks_with_different_roots_do_not_all_succeed` | **It no longer tested its case:** the first pair waited in the barrier, so none of its opens was lost. With the guard in `Sender::receive_completed` taken out, it passed three times in three. | It begins with a barrier. Without that guard it now fails three times in three. |
 | `test_a_barrier_and_a_send_wait_for_the_last_rank`, `test_a_rank_that_never_arrives` | On more than two hosts they reached only the opening barrier, and never the call itself. | Each runs as before, and again after a first barrier. |
+
+## A reading of that reader's changes, and of those since `986c61f`
+
+Another reader, who had written none of them, compared them with the documents and the code, and ran nothing.
+
+| change | verdict |
+|---|---|
+| `test_ranks_with_different_roots_do_not_all_succeed` (`0f52444`) | As strict. The fault, the wait and the assertion are the same, and without the added barrier the case cannot arise. Like the old test, it accepts any mismatch, so it would miss its defect in a run where host1 happened to ask again while host2 was still broadcasting. |
+| `test_a_barrier_and_a_send_wait_for_the_last_rank` (`78aa9bf`) | Stricter. The first case is the old test. The second fails if an application's own barrier does not wait, which the opening barrier would hide. |
+| `test_a_rank_that_never_arrives` (`78aa9bf`) | Stricter. Both old cases remain, with the same timeout and words, and each is repeated for a later call. No test checks that a timeout in the opening barrier quotes the application's own call. |
+| The referee's stall allowance (`89d4b2c`) | **Looser.** With 1 s, a shorter silence marks no link as failed, and `weft check` waits up to 2 s longer. The planted mistakes are permanent, so they would still be named. But the tests that replace switches and swap hosts were written after the allowance had become 0, and had passed with it. |
+| `collective_test.cc`, `auto_test.cc` and `trial.h` (`61863ec`) | A move and a rename. Every assertion, bound and seed is still there. |
+| `slow_cable_test.cc` (`6caaacc`) | Two new tests, and no change to an old one. Nothing else changed in `tests/`, `lab/soak/` or `tools/`. |
