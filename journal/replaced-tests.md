@@ -226,3 +226,6 @@ Another reader, who had written none of them, compared them with the documents a
 | The referee's stall allowance (`89d4b2c`) | **Looser.** With 1 s, a shorter silence marks no link as failed, and `weft check` waits up to 2 s longer. The planted mistakes are permanent, so they would still be named. But the tests that replace switches and swap hosts were written after the allowance had become 0, and had passed with it. |
 | `collective_test.cc`, `auto_test.cc` and `trial.h` (`61863ec`) | A move and a rename. Every assertion, bound and seed is still there. |
 | `slow_cable_test.cc` (`6caaacc`) | Two new tests, and no change to an old one. Nothing else changed in `tests/`, `lab/soak/` or `tools/`. |
+
+So `test_bring_up.py` again gives no stall allowance, as before `89d4b2c`, and runs with the 0 that `weft init` writes for real switches.
+That is more than [the documents](../docs/srv6.md#what-differs-from-switch-processes) promise of switches that are software, but the test has not failed by it.

@@ -39,8 +39,8 @@ def plug_in(cables, addresses):
 
 
 class PageHall(Hall):
-    """Runs the page's commands. Only the directory, the links' rate and the allowance for an
-    emulated processor's stalls are not the page's."""
+    """Runs the page's commands. Only the directory, the links' rate and the delay of a hop on an
+    emulated processor are not the page's."""
 
     def __init__(self, program):
         super().__init__(program, program.with_name("hall"))
@@ -52,7 +52,7 @@ class PageHall(Hall):
         [command] = [command for command in self.commands if command.startswith(start)]
         self.unused.discard(command)
         command = (command.replace("/etc/weft", str(self.directory)).replace("leaf-a", switch)
-                   .replace("100Gbps", "10Mbps --hop-delay 2ms --stall-allowance 1s"))
+                   .replace("100Gbps", "10Mbps --hop-delay 2ms"))
         # Without $WEFT_FABRIC, which would hide a command's lack of --fabric.
         environment = os.environ | {"PATH": f"{self.program.parent}:{os.environ['PATH']}"}
         return self.spawn(*place, "sh", "-c", "exec " + command, cwd=self.program.parent, env=environment, **options)
