@@ -50,6 +50,7 @@ and commits, why one won, and what we guessed wrong. If you read three, read the
 |---|---|
 | [durable-files](durable-files.md) | One exchange, one offset, and a power cut that really drops bytes. |
 | [places-at-a-receiver](places-at-a-receiver.md) | A dead sender kept every place, and "busy" counted as progress. |
+| [a-daemon-that-falls-behind](a-daemon-that-falls-behind.md) | Holding a late packet cost more than serving it, so a slow receiver never caught up. |
 | [saved-and-superseded](saved-and-superseded.md) | A missing file proves nothing, and a send takes its turn while its application still waits. |
 | [files-off-the-packet-thread](files-off-the-packet-thread.md) | Blocking code travels to the disk as jobs, and a slow disk holds its stream back. |
 | [paths-as-data](paths-as-data.md) | Paths are data, and switches remember nothing. |

@@ -69,6 +69,36 @@ the present five seconds, so clients that crash or freeze meet again at the next
 removed only once confirmed, so a new client resumes whatever it finds. A second delivery shows as a new inode under an old name.
 A fault on a machine without hosts excuses no failure at all. The checker is itself tested with forged records.
 
+## A network that could not carry the test
+
+Over plain switches, `run-timing` on 7 VMs took 1.3 to 2.3, and `95b87cc` was slower than `8f8b5cc` in three pairs of three. We took that for a regression. Before looking for it, we
+loaded 7 VMs of 4 cores with plain UDP echoes, from each leaf's machine to the spines' (`bench/bare_network.py`).
+
+| Mb/s from each leaf | datagrams lost | 99th percentile of the round trip, ms |
+|---|---|---|
+| 1 | none | 14 |
+| 600 | 0 to 0.2% | 12 to 77 |
+| 1,200 | 0.7 to 10% | 50 to 113 |
+| 1,800, as in the scenario | 4.9 to 14.5% | 95 to 147 |
+
+The longest echo took 248 ms, and the hypervisor was withholding the VMs' cores for much of the time. No transport can show 2 ms there. A run now reports that stolen time, and warns of it.
+The two versions then took turns on the same VMs, with slower links:
+
+| hosts' links | worst step, the newer code | worst step, `8f8b5cc` |
+|---|---|---|
+| 600 Mb/s | 2.12, with an overload of 6.8 ms | 2.72, with 3.2 ms |
+| 400 Mb/s | 1.29 | 1.39 |
+| 200 Mb/s | 1.32, 1.20 | 1.14, 1.17 |
+
+At 400 Mb/s, later runs of both versions did not end in the time that we had given them. Each version won two pairs. Counting the first three, the newer code lost five of seven, which chance alone does
+about one time in four. The comparison needs a quieter network.
+
+## One core for a spine
+
+To spend fewer core-hours than 225 VMs take, we ran the 2,048 hosts at `6caaacc` on 64 VMs of two cores, each with a leaf and its hosts, and 32 of one core for the spines.
+The steps took 41.7, 43.3 and 45.7 s, or 3.1 to 3.4 times the ideal, and we stopped the run. We should have expected it: [the figures below](#the-whole-topology) say that a spine's machine is busy for
+1.05 cores at this rate, most of it in the tunnel. But we did not measure the machines' load in that run, nor run older code on them, so this is a likely cause and not a proven one.
+
 ## The first design's figures
 
 Measured on up to 96 VMs of 4 cores and 16 GB, with authentication on and every byte checked; none was wrong in any run. The
