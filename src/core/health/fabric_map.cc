@@ -137,7 +137,7 @@ const Path* FabricMap::only_way_to(LeafId leaf) const {
   return path != paths.end() && links_.has_failed(*path) ? &*path : nullptr;
 }
 
-const Path* FabricMap::sound_path_to(LeafId leaf, const Path* other_than) const {
+const Path* FabricMap::sound_path_to(LeafId leaf, std::span<const Path* const> other_than) const {
   const std::span<const Path> paths = paths_to(leaf);
   const auto is_drained = [this](const Path& path) {
     return !paths_->drained.empty() &&
@@ -146,7 +146,8 @@ const Path* FabricMap::sound_path_to(LeafId leaf, const Path* other_than) const 
   const uint64_t first = random_.below(paths.size());
   for (size_t step = 0; step < paths.size(); ++step) {
     const Path& path = paths[(first + step) % paths.size()];
-    if (&path != other_than && !links_.has_failed(path) && !is_drained(path)) return &path;
+    const bool is_taken = std::ranges::count(other_than, &path) > 0;
+    if (!is_taken && !links_.has_failed(path) && !is_drained(path)) return &path;
   }
   return any_path_to(leaf);
 }

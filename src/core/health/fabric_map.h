@@ -76,7 +76,7 @@ class FabricMap {
   int detours_to_include(std::span<const SegmentList> detours, Link up, int wanted) const;
 
   // A path that is believed to work, if there is one, and else any. Null within this host's leaf.
-  const Path* sound_path_to(LeafId leaf, const Path* other_than = nullptr) const;
+  const Path* sound_path_to(LeafId leaf, std::span<const Path* const> other_than = {}) const;
   const Path* any_path_to(LeafId leaf) const;
 
   // A path that has delivered when none that is believed to work did. Null unless there is one, and

@@ -11,6 +11,13 @@ using Purpose = Notice::Purpose;
 // will compare tables when it is back.
 constexpr int kMostAttempts = 6;
 
+// An announcement goes to each leaf by this many paths at once. Four links may fail together, and
+// the first verdict must get past the three that nobody knows of yet.
+constexpr size_t kMostCopies = 4;
+
+// Even by a single path, since one relay may be dead.
+constexpr size_t kFewestCopies = 2;
+
 constexpr int kQueriesAtStart = 3;
 
 // In units of Timing::probe_return: long enough for an announcement to have done its work.
@@ -49,8 +56,9 @@ void Gossip::send(Announcement& announcement, Instant now) {
   const Packet packet = announcement.notice.to_packet();
   for (const LeafId leaf : announcement.unconfirmed) {
     const std::span<const HostId> hosts = map_.hosts_on(leaf);
-    const Path* first = map_.sound_path_to(leaf);
-    std::vector<const Path*> paths = {first, map_.sound_path_to(leaf, first)};
+    std::vector<const Path*> paths;
+    const size_t copies = std::clamp(map_.paths_to(leaf).size(), kFewestCopies, kMostCopies);
+    while (paths.size() < copies) paths.push_back(map_.sound_path_to(leaf, paths));
     if (announcement.attempts > 0) {
       for (const Path& path : map_.paths_to(leaf)) paths.push_back(&path);
     }

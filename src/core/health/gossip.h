@@ -10,7 +10,7 @@ namespace weft {
 
 // Keeps all hosts' link tables equal.
 //
-// A verdict reaches everybody in two steps: its prober announces it to two hosts on each leaf, by
+// A verdict reaches everybody in two steps: its prober announces it to four hosts on each leaf, by
 // different spines, and each of those tells its neighbours. Whoever still misses it, or has just
 // started, finds out by comparing digests with hosts drawn at random.
 class Gossip {

@@ -71,6 +71,16 @@ TEST_P(GossipTest, ASecondDeadUplinkThatNobodyKnowsOfCostsNoTime) {
   EXPECT_THAT(network.hosts_using(kLink), IsEmpty());
 }
 
+TEST_P(GossipTest, ThreeMoreDeadUplinksThatNobodyKnowsOfCostNoTime) {
+  drop_queries_and([](const Packet& packet, const Notice&) {
+    return crosses(packet, kLink) || crosses(packet, Link::up(0, 2)) ||
+           crosses(packet, Link::up(0, 3)) || crosses(packet, Link::up(0, 4));
+  });
+  network.announce(kProber, {kLink});
+  run_two_steps();
+  EXPECT_THAT(network.hosts_using(kLink), IsEmpty());
+}
+
 TEST_P(GossipTest, TheLastLivingHostOfEachLeafIsTold) {
   for (int host = 0; host < kShape.hosts(); ++host) {
     if (host % kShape.hosts_per_leaf != 0) network.kill(host);
@@ -110,7 +120,7 @@ TEST_P(GossipTest, AnnouncementsEndOnceConfirmedAndALeafThatIsCutOffIsGivenUp) {
   });
   network.announce(kProber, {kLink});
   network.run_for(kPromised);
-  EXPECT_EQ(to_others, 2 * (kShape.leaves - 1));
+  EXPECT_EQ(to_others, 2 + 4 * (kShape.leaves - 2));  // Its own leaf needs no path, and gets two.
   EXPECT_GT(std::exchange(to_cut_leaf, 0), kShape.spines);
   network.run_for(10 * kPromised);
   EXPECT_EQ(to_cut_leaf, 0);
