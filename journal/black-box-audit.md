@@ -116,6 +116,32 @@ All 59 mutations were caught in each clean run that tried them. So were eight bu
 On processes at 100 Mb/s, 2% loss by size took 9 to 28 s to find, on those crowded cores. A file that shared its hosts with
 three jobs got as little as 1.4 Mb/s, as it did in the old design.
 
+## After the opening barrier and the bounds on repeats
+
+Somebody who had written none of the code repeated the audit at `8ea4dcc`, with four new seeds and 300 s each. The runs went two at a time on a
+busy machine of 32 cores. Even seeds have three lanes. Each run caught all 75 mutations, and none was repeated.
+
+| seed | faults | calls by ranks | that failed | files | sends | that failed | promises broken |
+|---|---|---|---|---|---|---|---|
+| 77301 | 116 | 241,288 | 90 | 3,233 | 3,361 | 44 | none |
+| 77302 | 111 | 210,544 | 92 | 3,022 | 2,833 | 39 | none |
+| 77303 | 116 | 244,580 | 104 | 3,621 | 3,765 | 25 | none |
+| 77304 | 115 | 139,277 | 88 | 2,483 | 2,288 | 63 | none |
+
+Two smaller checks were aimed at the newest changes. `test_opening_barrier.py` forms subsets over lossy links while daemons restart with empty disks, and each rank leaves as soon as
+it has finished. On 100 seeds, all 26,253 calls were exact, and on more than two hosts none ended before every rank had come. The test fails on the code from before the barrier.
+
+The other sent single messages at 20 Mb/s with a timeout of 2 s. All 99 arrived that met 75% loss, a wrong MTU on all spines but one, or a last hop at 5% of its rate, alone or with blackholes.
+Neither check got a wrong byte, but two defects were found. **Neither is mended.**
+
+| defect | how to see it | what we know |
+|---|---|---|
+| A restart behind a crawling cable can time out a message, though it should cost only time. The error says that each host waits for the other, and names no cable. | Start a fabric with `--link-rate 20Mbps --lanes 3`. Hosts 0 and 2 form a group with a timeout of 2 s, and pass a barrier. Degrade `leaf1>host2` to 0.05, send 400 KB, and half a second later kill `host0` for 200 ms. | With either end killed, 8 of 8 runs failed with three lanes, and 2 of 28 with one. Captures show the leaf still delivering the old streams' packets, which no longer count, while the new ones wait behind them. Each lane had queued about 30, or a second's worth. With 10 s none of 36 failed, but one stalled for 8 s. Before `6caaacc`, 20 of 20 failed. |
+| A first collective that is refused can still fail its group, though `WEFT_INVALID` should leave it unharmed. | With 1,023 requests in flight, call the first collective of a group of three hosts. Let the requests end, wait out the timeout, and call it on all ranks. | It failed 5 times of 5. The opening barrier takes the last request and stays in flight, so it times out unless the other ranks come. |
+
+Besides [promises 43 to 59](../tests/audit/README.md#promises-that-it-does-not-check), the audit does not check that a first collective waits for all ranks, `weft_find_sender`, `weft_find_caller`,
+renamed and renumbered hosts, the mismatch between hosts whose plans differ, hung disks, or what is collected after a day.
+
 ## What the documents leave out
 
 - A relapsing link is held out for at most a minute. One flap of two seconds is enough to earn that
