@@ -132,12 +132,12 @@ Two smaller checks were aimed at the newest changes. `test_opening_barrier.py` f
 it has finished. On 100 seeds, all 26,253 calls were exact, and on more than two hosts none ended before every rank had come. The test fails on the code from before the barrier.
 
 The other sent single messages at 20 Mb/s with a timeout of 2 s. All 99 arrived that met 75% loss, a wrong MTU on all spines but one, or a last hop at 5% of its rate, alone or with blackholes.
-Neither check got a wrong byte, but two defects were found. **Neither is mended.**
+Neither check got a wrong byte, but two defects were found. The second is mended. The first is an explicit failure, and is [stated as a limit](../docs/slow-cables.md): the leaf holds more than a timeout's worth of packets, and no host can take them back.
 
 | defect | how to see it | what we know |
 |---|---|---|
 | A restart behind a crawling cable can time out a message, though it should cost only time. The error says that each host waits for the other, and names no cable. | Start a fabric with `--link-rate 20Mbps --lanes 3`. Hosts 0 and 2 form a group with a timeout of 2 s, and pass a barrier. Degrade `leaf1>host2` to 0.05, send 400 KB, and half a second later kill `host0` for 200 ms. | With either end killed, 8 of 8 runs failed with three lanes, and 2 of 28 with one. Captures show the leaf still delivering the old streams' packets, which no longer count, while the new ones wait behind them. Each lane had queued about 30, or a second's worth. With 10 s none of 36 failed, but one stalled for 8 s. Before `6caaacc`, 20 of 20 failed. |
-| A first collective that is refused can still fail its group, though `WEFT_INVALID` should leave it unharmed. | With 1,023 requests in flight, call the first collective of a group of three hosts. Let the requests end, wait out the timeout, and call it on all ranks. | It failed 5 times of 5. The opening barrier takes the last request and stays in flight, so it times out unless the other ranks come. |
+| A first collective that is refused can still fail its group, though `WEFT_INVALID` should leave it unharmed. | With 1,023 requests in flight, call the first collective of a group of three hosts. Let the requests end, wait out the timeout, and call it on all ranks. | It failed 5 times of 5. The opening barrier takes the last request and stays in flight, so it times out unless the other ranks come. The library now begins it only if there is room for both. |
 
 Besides [promises 43 to 59](../tests/audit/README.md#promises-that-it-does-not-check), the audit does not check that a first collective waits for all ranks, `weft_find_sender`, `weft_find_caller`,
 renamed and renumbered hosts, the mismatch between hosts whose plans differ, hung disks, or what is collected after a day.

@@ -230,6 +230,8 @@ Status Client::arrange(Loan& loan, const Membership& membership, const Call& cal
 Status Client::open_group(const std::shared_ptr<Membership>& membership) {
   const bool is_first = membership->operations_started[kOpeningBarrier] == 0;
   if (!is_first || membership->roster.members() <= 2) return {};
+  // If the call itself were then refused, the barrier would wait alone and fail the group.
+  if (const Status room = check_room_for(2); !room) return room;
   const Call barrier{.collective = {.kind = CollectiveKind::kBarrier}};
   Loan loan;
   const Status arranged = arrange(loan, *membership, barrier, {});
@@ -390,13 +392,16 @@ void Client::record_success(const Operation& operation) {
   sequences.add(*operation.sequence, *operation.sequence);
 }
 
+Status Client::check_room_for(size_t requests) const {
+  if (operations_.size() - free_slots_.size() + requests <= kSlots) return {};
+  return Error{ErrorCode::kInvalid,
+               fmt::format("a client may have {} requests at once: wait for some", kSlots)};
+}
+
 Result<Operation*> Client::take_slot(Duration timeout) {
   if (broken_) return *broken_;
+  if (const Status room = check_room_for(1); !room) return room.error();
   if (free_slots_.empty()) {
-    if (operations_.size() == kSlots) {
-      return Error{ErrorCode::kInvalid,
-                   fmt::format("a client may have {} requests at once: wait for some", kSlots)};
-    }
     free_slots_.push_back(static_cast<uint32_t>(operations_.size()));
     operations_.push_back({this, free_slots_.back()});
   }

@@ -77,6 +77,7 @@ class Client {
   void release_opening_barriers();
   Result<Operation*> submit(const std::shared_ptr<Membership>& membership, const Call& call,
                             Loan& loan, Status status);
+  Status check_room_for(size_t requests) const;
   Result<Operation*> take_slot(Duration timeout);
   void free_slot(Operation& operation);
   void launch(Operation& operation, Outgoing message);
