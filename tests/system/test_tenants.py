@@ -125,7 +125,10 @@ def test_knowing_a_groups_id_admits_no_other_user_on_any_host(fabric, connect, l
 
     alice = enter(ALICE, 0, 1)
     caller = np.zeros(1, np.int32)
-    assert library.call("find_caller", connect(ALICE, 2).handle, key, 100.0, caller) == OK
+    listener = connect(ALICE, 2)
+    # The call does not wait for the other host, whose first packet may still be on its way.
+    wait_for(lambda: library.call("find_caller", listener.handle, key, 100.0, caller) != PENDING)
+    assert library.call("find_caller", listener.handle, key, 100.0, caller) == OK and caller[0] == 0
     for user in MALLORY, 0:
         assert library.call("find_caller", connect(user, 2).handle, key, 0.1, caller) == PENDING
         # First the rank that Alice is waiting for, then her own. They make a group by themselves.
