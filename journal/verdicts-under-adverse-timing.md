@@ -72,3 +72,19 @@ Slowing small probes too, or those of idle hosts, starved probations (27 seeds o
 - **The rival policies and the switch poller still ship.** The lab's processes choose a policy by its name in the fabric's file, which `src/config`
   checks. Moving 280 lines out would need a registry in the core that the lab fills at start-up, and `greedy` needs the controller's relay of loads.
   The poller is part of the leader's term, and is off unless switches answer.
+
+## News that met other dead links
+
+**The problem.** In `run-half-down`, four uplinks of one leaf are dead from the start. At `8ea4dcc`, data went onto one for 38 to 44 ms after its verdict in three runs of six, against the promised 5.
+The judge does not check that figure in this scenario, so we saw it only by reading every column. The defect was old, but data used to have left those links before the verdict came.
+
+**The cause.** A verdict went to each leaf by two spines. The first of four verdicts picks them among seven, of which three are dead, so both copies are lost for one leaf in seven.
+That leaf is told again only after a probe's longest return, which is 38 ms on those processes.
+
+| option | why not, or why |
+|---|---|
+| Repeat sooner | A confirmation takes a round trip, which on processes is already more than 5 ms. |
+| Use every path at once | 2,016 packets for each verdict at full size, and half a second of a link in the crowd. |
+| **Use four spines** | Four links may fail together, and one of them is the news itself. So one copy always arrives, for twice the few packets. |
+
+With four copies the worst of three runs was 3.7 ms, in turn with three of the old code whose worst was 43.9. The first 256 drawn worlds did not change in their share: 253 keep every promise.

@@ -50,7 +50,20 @@ Two hosts need no barrier: the one that is left knows the other.
 **The soak does not run the library,** so its groups have no such barrier. We left it so, since it then tests the transport's own guards, and seed 950028543 still shows their limit.
 Simulated steps are without it too, as the steps of a job that has been set up are. Runs on real processes pay for it in their first step.
 
+**What that first step pays** is more than we expected. These are first steps over their ideal, on a VM of 32 cores, with the three variants of `2dc452f` in turn.
+
+| | `run-healthy` | `run-half-down` | `run-crowd` |
+|---|---|---|---|
+| no barrier, which is unsafe | 1.12, 1.15, 1.17 | 1.11, 1.12, 1.12 | 1.21, 1.17, 1.17 |
+| dissemination with a radix of 4: half the rounds | 1.13, 1.13, 1.16 | 1.19, 1.20, 1.19 | 1.24, 1.26, 1.27 |
+| through each leaf's leader: a seventh of the streams | 1.15, 1.09, 1.09 | 1.18, 1.21, 1.18 | 1.29, 1.24, 1.29 |
+| **dissemination with a radix of 2,** on another such VM | 1.16, 1.16, 1.14 | 1.17, 1.20, 1.21 | 1.33, 1.26, 1.26 |
+
+A barrier costs about 0.07 where links are dead from the start or 2,048 hosts share a machine, and leaves the crowd little room under 1.3. We guessed first that its rounds were the cost, and then its packets.
+Neither cure gained clearly where it mattered, so the simplest barrier stayed. Running it before the first step's clock starts would hide the cost, but the scenarios' contract sends nothing before a step is released.
+
 **What it uncovered.** An old test, of a cable at 5% of its rate, failed as soon as any operation came before its own: [probes shut the data out](slow-cables.md).
+And data now starts late enough to meet [news that was late](verdicts-under-adverse-timing.md#news-that-met-other-dead-links).
 
 ## Believing "completed"
 

@@ -229,7 +229,7 @@ Status Client::arrange(Loan& loan, const Membership& membership, const Call& cal
 // Of two hosts, one that is left knows the other, so they need no barrier.
 Status Client::open_group(const std::shared_ptr<Membership>& membership) {
   const bool is_first = membership->operations_started[kOpeningBarrier] == 0;
-  if (std::getenv("X_NONE") || !is_first || membership->roster.members() <= 2) return {};
+  if (!is_first || membership->roster.members() <= 2) return {};
   // If the call itself were then refused, the barrier would wait alone and fail the group.
   if (const Status room = check_room_for(2); !room) return room;
   const Call barrier{.collective = {.kind = CollectiveKind::kBarrier}};
