@@ -27,6 +27,10 @@ sample, so each now has a test of its own.
 Seed 930060397, found later, is like 900769601. While a wrong MTU was being confirmed, small probes that were lost on detours failed the other
 direction, though the cable's own loop had lost none of that size. That loop now clears it.
 
+Seed 17166 failed once verdicts went by four spines, which changes what every later draw meets. With one direction dead, a passing fault had left one of the other's two detours set aside
+as lost. Three hundred round trips later, a loss of 0.5% elsewhere took a probe on the second, and the two together made a verdict. Where detours alone can tell, 256 returns in a row now put them all back.
+An age limit on those marks was the other option, but a loss of 2% in full packets can need hundreds of round trips to touch every detour. Only that seed tests this mend.
+
 ## What we chose against
 
 - **Always taking 16 detours** when they alone can tell. At a loss of 2% that is 800 full-size probes and not 200, for a verdict that

@@ -374,6 +374,10 @@ void CableMonitor::count_probes(Instant now) {
           detector.evidence(telling_loop(direction)).lost_at() == now) {
         apply(direction, LinkEvent::kLoss, now);
       }
+      // Where detours alone can tell, a rare loss on one must not complete what a past fault began.
+      if (telling_loop(direction) == direction && !detector.evidence(direction).has_lost_lately()) {
+        detector.take_back_detours(direction);
+      }
     }
   }
   // What the prober's own outage lost says nothing of this cable, and is no cause to watch it.

@@ -54,6 +54,9 @@ class LossDetector {
     return std::popcount(either & ((uint64_t{1} << first) - 1));
   }
 
+  // Each detour must lose again.
+  void take_back_detours(Direction direction) { loops_[direction].set_aside = 0; }
+
   // When the latest probe left that is known to have crossed this direction.
   Instant crossed_at(Direction direction) const {
     return std::max(loops_[direction].returned_sent_at, loops_[Loops::kCable].returned_sent_at);
