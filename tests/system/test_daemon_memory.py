@@ -8,7 +8,10 @@ RECORDS = 30_000
 
 
 def peak_kibibytes(process):
-    return int(Path(f"/proc/{process}/status").read_text().split("VmHWM:")[1].split()[0])
+    """Without the pages of its program and libraries, which differ by 1.5 MB between equal daemons."""
+    status = Path(f"/proc/{process}/status").read_text()
+    peak, code = (int(status.split(key)[1].split()[0]) for key in ("VmHWM:", "RssFile:"))
+    return peak - code
 
 
 def test_collecting_a_days_records_takes_no_memory(fabric):
@@ -26,4 +29,4 @@ def test_collecting_a_days_records_takes_no_memory(fabric):
     wait_for(lambda: not any(path.exists() for path in old), "the sweep")
     assert len(os.listdir(records)) == RECORDS - len(old)
     # Listing them all at once takes 4 MB.
-    assert peak_kibibytes(daemon) - peak_kibibytes(fabric.pid("host1")) < 2000
+    assert peak_kibibytes(daemon) - peak_kibibytes(fabric.pid("host1")) < 1000
