@@ -188,6 +188,18 @@ A last reader, who had written none of them, read the remaining changes.
 |---|---|---|
 | `test_bring_up.py` passes `--stall-allowance 1s` to `weft init` | It was written to replace `"100ms"` by `"1s"` in the cluster file, as switches on an emulated processor need. `weft init` then came to write `"0ns"`, and the replacement silently did nothing. The test had not failed. | The same, with the allowance that it was written with, and that the referee's other tests have. |
 
+## A daemon's memory, without the pages of its program
+
+`test_collecting_a_days_records_takes_no_memory` failed once, with 2,024 KiB against a bound of 2,000. It now leaves the pages of mapped
+files out of each daemon's peak, and its bound is 1,000 KiB. A reader who had not written that change checked it by planting
+[the old defect](memory-for-each-file.md), so that the garbage collector listed a whole folder at once.
+
+| question | verdict |
+|---|---|
+| Was the old test wrong? | Yes. It counted the pages of the program and its libraries, which differed between the two daemons by -1,808 to 160 KiB in seven runs. That is nearly its whole bound, so it could fail a sound daemon or pass the defect. The failure itself did not recur. |
+| Is the new one as strict? | It is stricter on private memory, with the same workload. It failed four times in four with the defect, at about 2,455 KiB. It passed six times in six without it, at 260 to 344 KiB in the four runs that were measured. It no longer sees mapped files, but the collector maps none. |
+| Is any noise left? | Yes. It subtracts the present file pages from an earlier peak, so pages that the kernel has taken back count as private. In one run that probably explains why both daemons stood about 1,100 KiB below their peaks. If it happened to the collecting daemon alone, the test would fail wrongly. |
+
 ## A first collective now waits for every rank
 
 | change | why | what it now demands |
