@@ -142,6 +142,34 @@ Neither check got a wrong byte, but two defects were found. The second is mended
 Besides [promises 43 to 59](../tests/audit/README.md#promises-that-it-does-not-check), the audit does not check that a first collective waits for all ranks, `weft_find_sender`, `weft_find_caller`,
 renamed and renumbered hosts, the mismatch between hosts whose plans differ, hung disks, or what is collected after a day.
 
+## After verdicts by four spines, and detours that are taken back
+
+Somebody who had written none of the code repeated the audit at `e3ef784`, with four new seeds and 300 s each, two at a time on a machine of 32 cores at a load
+of 50 to 80. No run got a wrong byte or lost a file, and none was repeated. The three clean runs each caught all 75 mutations.
+
+| seed | faults | calls by ranks | that failed | files | sends | that failed | promises broken |
+|---|---|---|---|---|---|---|---|
+| 77311 | 9 | 44,761 | 0 | 750 | 367 | 2 | **`nothing_hangs`, in *split path*,** which ended the run in its fourth episode |
+| 77312 | 111 | 167,545 | 64 | 2,897 | 2,449 | 64 | none |
+| 77313 | 114 | 327,236 | 96 | 3,802 | 3,549 | 74 | none |
+| 77314 | 111 | 173,526 | 54 | 3,129 | 2,940 | 71 | none |
+
+**In 77311 a file crawled, but did not hang.** The audit allows each client 120 s for two files, and one file of 4.0 MB had come only to 3.6 MB. Its sender had ranks of all
+three jobs, and [its files together have a weight of 1](../docs/api.md) against 16 for each job. They got about 1.4 Mb/s, and a 49th of the 55 Mb/s that the host last sent is 1.1.
+In the end five files shared that. So the audit can ask more than the weights promise. Its limit was not changed, and the seed stands as a failure.
+
+**The same run showed a defect of `e3ef784`:** the leaf's only way out had healed, and was still labelled dead two minutes later. It carried the data all the same. In one pair of runs
+under the same faults, an all-reduce took a tenth longer with that label than without, so we cannot rule out that it tipped the seed.
+
+| defect | how to see it | what we know |
+|---|---|---|
+| A healed direction does not return while its reverse is dead and some of its detours are too. | Start three leaves and six spines, with two hosts on each leaf. Blackhole `spine1>leaf2`, `spine2>leaf2` and `spine3>leaf2` for good, and `leaf2>spine1` for 5 s. | At `5f692bc` it was back within 2 s of healing, and at `e3ef784` not in a minute. A probation needs its dead detours to stay set aside. Now 256 returns put them back, and two losses then cancel what those returns had earned. No checker of the audit sees this, since it heals all faults at once. |
+
+A trial build that takes no detour back during a probation brought the link back within 3 s. It kept every promise in soak seeds 1 to 20,000, which include 17166.
+
+Reading the other changes since `8ea4dcc` found no defect. The figures for [four spines](verdicts-under-adverse-timing.md#news-that-met-other-dead-links) hold: 63 leaves by 32 spines are 2,016 packets,
+which at 122 bytes take 0.49 s at 4 Mb/s. With four dead uplinks of eight, two copies missed 13.3% of 14,000 leaves, where one in seven is 14.3%. Three copies missed 2.8%, and four missed none.
+
 ## What the documents leave out
 
 - A relapsing link is held out for at most a minute. One flap of two seconds is enough to earn that

@@ -241,3 +241,12 @@ Another reader, who had written none of them, compared them with the documents a
 
 So `test_bring_up.py` again gives no stall allowance, as before `89d4b2c`, and runs with the 0 that `weft init` writes for real switches.
 That is more than [the documents](../docs/srv6.md#what-differs-from-switch-processes) promise of switches that are software, but the test has not failed by it.
+
+## A second reading of the changes from `8ea4dcc` to `e3ef784`
+
+The reader had written neither of them.
+
+| change | verdict |
+|---|---|
+| `test_knowing_a_groups_id_admits_no_other_user_on_any_host` (`33297fc`) | The old test was wrong. It asked once, and took its timeout of 100 s for a wait. `weft.h` says that this timeout covers only the host's own daemon, which cannot know of a caller before a packet has come. The new test waits for that packet, for up to the 120 s that other tests allow, and any error still fails it. It is as strict: other users are still asked only once the caller is known, and the caller's number is now compared too. That comparison is weak, since the expected 0 is also what the buffer starts with. |
+| `AnnouncementsEndOnceConfirmedAndALeafThatIsCutOffIsGivenUp` (`651915b`) | The old count, 14, was that of two copies, and is outdated. The new one is as strict: exactly 26, which is four for each of six leaves and two for the prober's own, so a single repeat still fails it. With two or three copies it fails on all five seeds. The new test of three more dead uplinks fails on four seeds with two copies, and on one with three. |
