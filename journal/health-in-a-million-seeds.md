@@ -28,8 +28,9 @@ Seed 930060397, found later, is like 900769601. While a wrong MTU was being conf
 direction, though the cable's own loop had lost none of that size. That loop now clears it.
 
 Seed 17166 failed once verdicts went by four spines, which changes what every later draw meets. With one direction dead, a passing fault had left one of the other's two detours set aside
-as lost. Three hundred round trips later, a loss of 0.5% elsewhere took a probe on the second, and the two together made a verdict. Where detours alone can tell, 256 returns in a row now put them all back.
-An age limit on those marks was the other option, but a loss of 2% in full packets can need hundreds of round trips to touch every detour. Only that seed tests this mend.
+as lost. Three hundred round trips later, a loss of 0.5% elsewhere took a probe on the second, and the two together made a verdict. Where detours alone can tell, 256 returns in a row now outdate those losses, and every detour must lose again.
+Our first mend (`e3ef784`) put the detours back in use at that point. Dead ones then kept spoiling a probation, so [a healed link stayed out](black-box-audit.md#after-verdicts-by-four-spines-and-detours-that-are-taken-back), which 80,000 seeds did not show. The second changes no choice of probes.
+An age limit on those marks was the other option, but a loss of 2% in full packets can need hundreds of round trips to touch every detour. Only that seed tests the mend, and a unit test the probation.
 
 ## What we chose against
 

@@ -28,5 +28,5 @@ def test_collecting_a_days_records_takes_no_memory(fabric):
     daemon = wait_for(lambda: fabric.pid("host0"))
     wait_for(lambda: not any(path.exists() for path in old), "the sweep")
     assert len(os.listdir(records)) == RECORDS - len(old)
-    # Listing them all at once takes 4 MB.
+    # Listing them all at once takes over 2 MB.
     assert peak_kibibytes(daemon) - peak_kibibytes(fabric.pid("host1")) < 1000

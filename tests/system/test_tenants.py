@@ -124,7 +124,7 @@ def test_knowing_a_groups_id_admits_no_other_user_on_any_host(fabric, connect, l
         return struct.unpack_from("i", client.memory.bytes, protocol.OUTPUT)[0]
 
     alice = enter(ALICE, 0, 1)
-    caller = np.zeros(1, np.int32)
+    caller = np.full(1, -1, np.int32)
     listener = connect(ALICE, 2)
     # The call does not wait for the other host, whose first packet may still be on its way.
     wait_for(lambda: library.call("find_caller", listener.handle, key, 100.0, caller) != PENDING)

@@ -376,7 +376,7 @@ void CableMonitor::count_probes(Instant now) {
       }
       // Where detours alone can tell, a rare loss on one must not complete what a past fault began.
       if (telling_loop(direction) == direction && !detector.evidence(direction).has_lost_lately()) {
-        detector.take_back_detours(direction);
+        detector.outdate_losses(direction);
       }
     }
   }

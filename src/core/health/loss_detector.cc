@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <utility>
 
 #include "core/wire/health_messages.h"
 
@@ -101,6 +102,7 @@ void LossDetector::count(const Probe& probe, Instant now) {
   loop.set_aside |= uint64_t{1} << probe.route;
   if (std::countr_one(loop.set_aside) < probe.routes) return;
   loop.set_aside = 0;
+  if (std::exchange(loop.has_old_losses, false)) return;
   loop.all_lost_at = now;
   loop.all_lost_among = probe.routes;
 }

@@ -54,8 +54,10 @@ class LossDetector {
     return std::popcount(either & ((uint64_t{1} << first) - 1));
   }
 
-  // Each detour must lose again.
-  void take_back_detours(Direction direction) { loops_[direction].set_aside = 0; }
+  // The detours that have lost so far stay set aside, but must lose again to count as all lost.
+  void outdate_losses(Direction direction) {
+    loops_[direction].has_old_losses = loops_[direction].set_aside != 0;
+  }
 
   // When the latest probe left that is known to have crossed this direction.
   Instant crossed_at(Direction direction) const {
@@ -90,6 +92,7 @@ class LossDetector {
     Instant returned_sent_at = Instant::min();
     Instant lost_sent_at = Instant::min();
     uint64_t set_aside = 0;  // A bit for each route that has lost since `all_lost_at`.
+    bool has_old_losses = false;
     size_t turn = 0;
     Instant all_lost_at = Instant::min();
     int all_lost_among = 0;

@@ -96,6 +96,16 @@ TEST_F(CableMonitorTest, DetoursOverLinksThatHaveSinceFailedProveNothing) {
   EXPECT_THAT(run(100), ElementsAre("leaf0>spine0 fails"));
 }
 
+TEST_F(CableMonitorTest, AHealedDirectionComesBackThoughItsReverseAndMostDetoursAreDead) {
+  label(kUp);
+  label(kDown);
+  drops = [](const Packet& probe) {
+    return crosses(probe, kDown) || (is_detour(probe) && probe.segments.nodes[3].index() == 1);
+  };
+  monitor().start_probation(now);
+  EXPECT_THAT(run(2000), ElementsAre("leaf0>spine0 works"));
+}
+
 TEST_F(CableMonitorTest, AWrongMtuLeavesSmallProbesToClearTheOtherDirection) {
   drops = [](const Packet& probe) {
     return probe.length > 0 ? crosses(probe, kUp) : is_detour(probe);
