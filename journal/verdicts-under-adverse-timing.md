@@ -88,3 +88,20 @@ That leaf is told again only after a probe's longest return, which is 38 ms on t
 | **Use four spines** | Four links may fail together, and one of them is the news itself. So one copy always arrives, for twice the few packets. |
 
 With four copies the worst of three runs was 3.7 ms, in turn with three of the old code whose worst was 43.9. The first 256 drawn worlds did not change in their share: 253 keep every promise.
+
+## A fault that begins on a cable already under watch
+
+**The problem.** After that change `wider/sim-all-to-all` failed: a link that corrupts 2% was named gray, and not failed in the 0.7 ms that the run has left. On seeds 20 to 59 the code before the change
+missed it 9 times too, so the file's own seed had merely been lucky.
+
+**The cause.** Another link's losses had put this cable under watch a millisecond earlier. Its 700 clean probes from then made the first real losses look mild. And its one burst of cheap small probes, which
+the first few reports buy, had been spent on nothing.
+
+| seeds 20 to 59 | not failed in time | of those, named gray |
+|---|---|---|
+| before | 13 | 11 |
+| never gray while lost data says that the loss is heavy | 5 | 2 |
+| a gray verdict needs 700 probes since the loss was last heavy | 6 | 0 |
+| **that, and a second burst when the loss first becomes heavy** | 1 | 1 |
+
+The first attempt fails whenever traffic dips, since lost data is measured against all that the link could carry. To repeat a row, run `weft sim scenarios/wider/sim-all-to-all.toml --seed N`.

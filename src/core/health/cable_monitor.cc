@@ -97,7 +97,9 @@ void CableMonitor::receive(const LossReport& report, Instant now) {
   OneWay& link = links_[direction];
   apply(direction, LinkEvent::kLoss, now);
   const bool had_several = link.reported.has_several_losses();
+  const bool had_heavy = link.reported.has_been_heavy();
   link.reported.add(report, timing_, now);
+  if (link.reported.heavy_share(0s, timing_, now) > 0) detectors_[kSmall].start_run();
   // Where a gray link explains some loss, all that is left to see is whether it has got worse.
   if (report.is_explained || link.state.condition == Condition::kGray) {
     full_owed_ = std::max(full_owed_, kFullWhenGray);
@@ -105,7 +107,8 @@ void CableMonitor::receive(const LossReport& report, Instant now) {
   }
   // A packet or two that seem lost were most often only late, and a lossy link soon takes more.
   if (!link.reported.has_several_losses()) return check(now);
-  if (!had_several) small_owed_ = kSmallForLoss;
+  // Those first few may have been another link's, and the probes spent before this one's fault.
+  if (!had_several || had_heavy != link.reported.has_been_heavy()) small_owed_ = kSmallForLoss;
   full_owed_ = std::max(full_owed_, kFullPerReport * link.reported.count());
 }
 

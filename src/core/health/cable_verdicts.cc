@@ -63,7 +63,7 @@ bool CableMonitor::has_failed(Direction direction, Size size, Instant now) const
 
 bool CableMonitor::is_gray(Direction direction, Size size, Instant now) const {
   const auto is_mild = [](const LossDetector& detector) {
-    return detector.sent() >= kLongRun && detector.loss() <= detector.break_even() &&
+    return detector.sent_in_run() >= kLongRun && detector.loss() <= detector.break_even() &&
            !detector.evidence(Loops::kCable).is_troubled();
   };
   const OneWay& link = links_[direction];

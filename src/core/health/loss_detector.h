@@ -73,6 +73,11 @@ class LossDetector {
   double loss() const { return lost_ / std::max<double>(sent_, 1); }
   bool has_met_burst() const { return has_met_burst_; }
 
+  // Clean probes from before a fault began would make any loss look mild. So a run of probes starts
+  // anew whenever lost data says that the loss is heavy.
+  void start_run() { sent_before_run_ = sent_; }
+  int sent_in_run() const { return sent_ - sent_before_run_; }
+
   // Whether the prober's own cable has been dark, and has come back.
   bool has_outlived_outage() const { return has_outlived_outage_; }
 
@@ -112,6 +117,7 @@ class LossDetector {
 
   std::array<Loop, Loops::kKinds> loops_;
   int sent_ = 0;
+  int sent_before_run_ = 0;
   int lost_ = 0;
   bool has_met_burst_ = false;
   bool has_outlived_outage_ = false;

@@ -20,6 +20,7 @@ class ReportedLoss {
     share_ = share_ * std::exp(-ratio(now - std::exchange(reported_at_, now), window)) +
              report.losses * ratio(timing.packet, window);
     heavy_since_ = share_ >= kHeavy ? std::min(heavy_since_, now) : kNever;
+    has_been_heavy_ |= share_ >= kHeavy;
     if (report.is_explained) return;
     losses_ = std::min(losses_ + report.losses, kSeveral);
     count_ = std::min(count_ + 1, kMostCounted);
@@ -32,6 +33,8 @@ class ReportedLoss {
         heavy_since_ <= reported_at_ - least && now < reported_at_ + window_of(timing);
     return lasts ? share_ : 0;
   }
+
+  bool has_been_heavy() const { return has_been_heavy_; }
 
   // These leave out the reports that a gray link elsewhere may explain.
   int count() const { return count_; }
@@ -51,6 +54,7 @@ class ReportedLoss {
   double share_ = 0;
   Instant reported_at_;
   Instant heavy_since_ = kNever;
+  bool has_been_heavy_ = false;
   int count_ = 0;
   int losses_ = 0;
   std::set<NodeId> far_leaves_;
