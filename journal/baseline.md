@@ -51,7 +51,7 @@ Those switches reported a dark link at once. Hosts must now find it for themselv
 Figures of earlier code from other VMs, which the present code does not match or has not been measured for:
 
 - At `f6b2f5a`, 64 hosts held 1.3 at 500 Mb/s (1.13 to 1.21), and 16 hosts at 1.5 Gb/s. At `794c509`, 64 hosts at 500 Mb/s take 1.39 to 1.51.
-- Through kernel switches, the striped ring of `./dev peers` took 1.05. It now takes 1.16 to 1.18.
+- Through kernel switches, the striped ring of `./dev peers` took 1.05. At `794c509` it takes 1.16 to 1.18.
 - Idle, 2,048 daemons used 0.08 cores, and the largest held 13.9 MB (`bench/idle.py`).
 - 2,048 hosts were back in sync 0.4 s after the controller's restart, on under 0.03 cores (`bench/controller.py`).
 
