@@ -170,6 +170,31 @@ A trial build that takes no detour back during a probation brought the link back
 Reading the other changes since `8ea4dcc` found no defect. The figures for [four spines](verdicts-under-adverse-timing.md#news-that-met-other-dead-links) hold: 63 leaves by 32 spines are 2,016 packets,
 which at 122 bytes take 0.49 s at 4 Mb/s. With four dead uplinks of eight, two copies missed 13.3% of 14,000 leaves, where one in seven is 14.3%. Three copies missed 2.8%, and four missed none.
 
+## After outdated losses, and a fresh run of probes for gray verdicts
+
+Somebody who had written none of the code repeated the audit at `74fcd49`, with 300 s for each seed, three at once on a machine of 32 cores at a load of about 40.
+Two seeds were new, and 77311 was run once on the mended code. Each run caught all 75 mutations, and none was repeated.
+
+| seed | faults | calls by ranks | that failed | files | sends | that failed | promises broken |
+|---|---|---|---|---|---|---|---|
+| 77311 | 112 | 207,822 | 134 | 3,061 | 3,214 | 83 | none |
+| 77322 | 111 | 154,452 | 62 | 3,238 | 3,327 | 111 | none |
+| 77323 | 114 | 296,291 | 55 | 3,813 | 3,518 | 113 | none |
+
+A seed does not fix the scheduling, and the load was lower than before. So this pass does not prove that the dead label was what failed 77311, and the audit can still ask more of a file than its weight promises.
+
+**The healed link now returns.** Under the faults of the last section it was back about 1.4 s after healing, and about 2.4 s with a fourth spine dead. Each was tried once.
+
+Reading the changes since `e3ef784` found no defect, and soak seeds 773000001 to 773003000 kept every promise. Simulations aimed at the new rule for gray verdicts compared `74fcd49` with its parent, on 20 seeds each.
+They ran an all-to-all of 64 MiB on four leaves of four hosts, with four spines at 400 Gb/s. A link that loses 0.3, 0.5 or 0.6% one way is still named on every seed. A loss of 2% that begins 1 ms after another link's blackhole
+is now failed within 0.7 ms and never named gray, where the parent took up to 1.3 ms and named it on six seeds. `74fcd49` added no test, so it rests on `wider/sim-all-to-all`, which its parent also passes on most seeds.
+
+The same simulations found one defect, which is older than that change. It gives no wrong answer.
+
+| defect | how to see it | what we know |
+|---|---|---|
+| A cable that loses 0.5% each way is mostly neither named nor failed, though [the promises](../docs/promises.md) say that such a loss is named if probes meet it. | In that simulation, let `leaf1-spine2` lose 0.005 from 500 us on. | Within 15 ms it was named on 2 seeds of 20, and on the same two by the parent. Within 110 ms it was named on 2 seeds of 10, one direction was failed on one, and nothing was said on seven. Steps stayed within 1.21 of the ideal. Most likely the cable's own loop, which loses 1%, is above the 0.8% that a gray verdict allows, while each direction's detours lose too little to fail it. |
+
 ## What the documents leave out
 
 - A relapsing link is held out for at most a minute. One flap of two seconds is enough to earn that
