@@ -165,6 +165,9 @@ def test_an_operator_sees_forgeries_and_replays(fabric, tmp_path):
     first = fabric.pid("host3")
     os.kill(first, signal.SIGKILL)
     wait_for(lambda: fabric.pid("host3") not in (None, first), "host3 to start again")
+    # A capture leaves out a node that is still starting, so first wait until it answers.
+    with capture(fabric, tmp_path / "start.pcapng"):
+        intruder.see_through(tmp_path / "start.pcapng")
     attack(intruder, tmp_path, lambda: None)
     assert answers_to(attack(intruder, tmp_path, act)) == 0
     assert status_of(fabric)["discards"]["stale"]["host3"] >= 1
