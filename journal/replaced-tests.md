@@ -250,3 +250,8 @@ The reader had written neither of them.
 |---|---|
 | `test_knowing_a_groups_id_admits_no_other_user_on_any_host` (`33297fc`) | The old test was wrong. It asked once, and took its timeout of 100 s for a wait. `weft.h` says that this timeout covers only the host's own daemon, which cannot know of a caller before a packet has come. The new test waits for that packet, for up to the 120 s that other tests allow, and any error still fails it. It is as strict: other users are still asked only once the caller is known, and the caller's number is now compared too. That comparison is weak, since the expected 0 is also what the buffer starts with. |
 | `AnnouncementsEndOnceConfirmedAndALeafThatIsCutOffIsGivenUp` (`651915b`) | The old count, 14, was that of two copies, and is outdated. The new one is as strict: exactly 26, which is four for each of six leaves and two for the prober's own, so a single repeat still fails it. With two or three copies it fails on all five seeds. The new test of three more dead uplinks fails on four seeds with two copies, and on one with three. |
+
+## A capture that began too soon
+
+`test_an_operator_sees_forgeries_and_replays` began a capture as soon as a restarted daemon had a process. A capture leaves out a node that does not yet answer, and under AddressSanitizer it once did.
+The test now first waits for that daemon's answer. A second reader found its assertions unchanged, and one old weakness: the packets of that wait could themselves be the stale ones that it counts.
