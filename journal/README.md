@@ -106,3 +106,49 @@ and commits, why one won, and what we guessed wrong. If you read three, read the
 | [replaced-tests](replaced-tests.md) | A second reader compared each changed fault test with the old one, and tightened those that had weakened. |
 | [a-newcomers-reading](a-newcomers-reading.md) | What somebody who had seen only the listing and one page got wrong. |
 | [fuzzing](fuzzing.md) | Fuzzing a protocol whose packets are signed. |
+
+## The bugs of 9d21989
+
+Reviews of that commit found 90 bugs. Each entry says how one showed, what caused it, how it was mended, which test shows it, and what the mend cost.
+A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a crash, **S** security, **F** work that failed although a path survived,
+**T** a promise about time or blame. **N** marks those that were found while these were being mended.
+
+**Plans and groups**
+
+| | |
+|---|---|
+
+**The transport**
+
+| | |
+|---|---|
+
+**Clients and departures**
+
+| | |
+|---|---|
+
+**PyTorch and Python**
+
+| | |
+|---|---|
+
+**Files**
+
+| | |
+|---|---|
+
+**The controller and keys**
+
+| | |
+|---|---|
+
+**Names, secrets and tenants**
+
+| | |
+|---|---|
+
+**Health and steering**
+
+| | |
+|---|---|
