@@ -1,0 +1,6 @@
+# shellcheck shell=bash
+# Shows each bug that is still open, as an expected failure. Arguments go to pytest.
+build_in build programs
+need test
+use_python tests tests/requirements.txt
+pytest tests/open_bugs "$@"
