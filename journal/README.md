@@ -122,6 +122,7 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 
 | | |
 |---|---|
+| [H1](h1-a-lane-locked-twice.md) | A lane's lock was taken twice, and the daemon stopped for good |
 
 **Clients and departures**
 

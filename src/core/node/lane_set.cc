@@ -1,6 +1,7 @@
 #include "core/node/lane_set.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace weft {
 
@@ -31,8 +32,12 @@ SideLane& LaneSet::lend(int number, LaneLock& lock, TrafficMeter& traffic) {
 }
 
 void LaneSet::visit(Side& side, const std::function<void(SideLane&)>& action) {
+  // A nested visit would wait for its own lock for ever. It is an error without locks too, so that
+  // simulated runs find it.
+  WEFT_CHECK(!std::exchange(is_visiting_, true));
   if (side.lock != nullptr) side.lock->lock();
   action(*side.lane);
+  is_visiting_ = false;
   if (side.lock != nullptr) side.lock->unlock();
 }
 

@@ -68,6 +68,7 @@ class LaneSet final : private SideLanes {
   int turn_bytes_;
   int bytes_in_turn_ = 0;
   int bytes_out_of_turn_ = 0;
+  bool is_visiting_ = false;
 };
 
 }  // namespace weft

@@ -100,10 +100,12 @@ class Operation {
     HostId host;
     ErrorCode code;
     const char* symptom;
-    bool may_be_held_up = false;  // Its ranks may only be waiting in another operation.
+    bool may_be_held_up = false;   // Its ranks may only be waiting in another operation.
+    bool ignores_queries = false;  // Nothing else speaks against it.
   };
 
-  // Visits this lane's slice, and then those of the side lanes that have not ended.
+  // Visits this lane's slice, and then those of the side lanes that have not ended. `visit` runs
+  // under a lane's lock, so it must not look at the other slices.
   void for_each_slice(const std::function<void(const Operation&)>& visit) const;
 
   void hand_out_slices(Instant now);

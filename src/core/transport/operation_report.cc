@@ -13,6 +13,11 @@ std::vector<Operation::Suspect> Operation::suspects(Instant now) const {
   for_each_slice([&](const Operation& slice) {
     std::ranges::copy(suspects_in(slice, now), std::back_inserter(found));
   });
+  // One that answers opens is not deaf, so its ranks may have been in another queue until now. That
+  // is asked of every lane, and so only now that none is locked.
+  for (Suspect& suspect : found) {
+    if (suspect.ignores_queries) suspect.may_be_held_up = answers_opens(suspect.host);
+  }
   // The surest come first.
   std::ranges::stable_sort(found, {}, [&](const Suspect& suspect) {
     return std::pair(came_late(suspect, now), suspect.may_be_held_up);
@@ -63,10 +68,9 @@ std::vector<Operation::Suspect> Operation::suspects_in(const Operation& slice, I
     if (!has_asked || asked == unanswered_since_.end() || asked->second > now - timeout_ / 8) {
       continue;
     }
-    // One that answers opens is not deaf, so its ranks may have been in another queue until now.
     found.push_back({peer, ErrorCode::kTimedOut,
                      "does not answer; check that its daemon and its ranks run and its link is up",
-                     /*may_be_held_up=*/answers_opens(peer)});
+                     /*may_be_held_up=*/false, /*ignores_queries=*/true});
   }
   if (!found.empty()) return found;
   // Control packets still try links that are out of use, so a peer may answer and yet get no data.

@@ -21,7 +21,7 @@ class SideLanes {
 
   // Calls `action` for each side lane in turn, while nothing else runs on that lane and its driver
   // holds no pointer into an application's memory. `now` is as given, or later if the lane has
-  // seen a later time.
+  // seen a later time. A lane's lock cannot be taken twice, so `action` must not call this again.
   using Action = std::function<void(int lane, Transport& transport, Instant now)>;
   virtual void for_each(Instant now, const Action& action) = 0;
 };
