@@ -138,6 +138,9 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 
 | | |
 |---|---|
+| [w11-believed-after-a-failed-sync](w11-believed-after-a-failed-sync.md) | After a failed sync and a restart, what was never written was believed |
+| [w19-notes-of-the-first-release](w19-notes-of-the-first-release.md) | An upgrade from 0.1.0 let an earlier send follow a later one |
+| [h6-questions-use-up-descriptors](h6-questions-use-up-descriptors.md) | Questions about old transfers used up descriptors |
 
 **The controller and keys**
 

@@ -280,6 +280,13 @@ void MemoryDisk::age(const std::string& name, std::chrono::hours time) {
   inode.version = ++last_version_;
 }
 
+void MemoryDisk::fail_writeback() {
+  for (size_t left = unsynced_.size(); left > 0; --left) {
+    Change change = unsynced_.pop();
+    if (change.kind != Change::kWrite) unsynced_.push(std::move(change));
+  }
+}
+
 void MemoryDisk::cut_power(Random& random) {
   constexpr double kSharesKept[] = {0, 0.5, 0.9};
   const double share_kept = kSharesKept[random.below(std::size(kSharesKept))];

@@ -80,7 +80,9 @@ class MemoryDisk final : public Disk, public Directory, public Sources {
   // Sets a file's time back, as `touch` can. As on a real disk, that gives it a new version.
   void age(const std::string& name, std::chrono::hours time);
 
-  // These three are for when the node is dead: it must hold no file and no task.
+  // These four are for when the node is dead: it must hold no file and no task.
+  void
+  fail_writeback();  // As after a failed sync: unsynced writes read back, and no sync saves them.
   void cut_power(Random& random);  // Each unsynced change is kept, lost or torn.
   void restore(const Snapshot& snapshot);
   void wipe() { restore({}); }

@@ -69,6 +69,9 @@ class File {
   virtual Status resize(uint64_t size) = 0;
   virtual Result<FileFacts> facts() = 0;
   virtual DigestTask digest(Instant now) = 0;
+
+  // Has the next sync cover what other programs have written to a file of the state directory.
+  virtual void include_in_next_sync() {}
 };
 
 // Gives the names of some more of a folder's files, in no order, and fewer than `most` only at the
@@ -79,7 +82,9 @@ using Listing = std::function<std::vector<std::string>(size_t most)>;
 //
 // A change is visible at once and survives the death of the process. A power cut may undo any
 // change, or any part of a write, unless a sync that began after it has succeeded. Only a rename
-// is never half done.
+// is never half done. A write whose sync has failed may still read back, even in a later process,
+// but no later sync covers it. So what is read is known to be durable only once it has been written
+// again and synced.
 //
 // Names are relative, such as "received/step9/weights", and never lead out of the directory, not
 // through symbolic links either. Folders come into being as they are needed.

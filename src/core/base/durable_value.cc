@@ -26,7 +26,7 @@ Result<Slot> read_slot(Directory& directory, const std::string& name) {
   const Result<bool> exists = directory.exists(name);
   if (!exists) return exists.error();
   if (!*exists) return Slot{};
-  Result<std::unique_ptr<File>> file = directory.open(name);
+  Result<std::unique_ptr<File>> file = directory.open_to_read(name);
   if (!file) return file.error();
   const Result<FileFacts> facts = (*file)->facts();
   if (!facts) return facts.error();
@@ -66,15 +66,21 @@ Result<DurableValue::Found> DurableValue::read(Directory& directory, const std::
   return newest;
 }
 
+Result<bool> DurableValue::exists(Directory& directory, const std::string& name) {
+  const Result<bool> first = directory.exists(file_name(name, 0));
+  return first && !*first ? directory.exists(file_name(name, 1)) : first;
+}
+
 Status DurableValue::erase(Directory& directory, const std::string& name) {
   const Status first = directory.remove(file_name(name, 0));
   return first ? directory.remove(file_name(name, 1)) : first;
 }
 
+// The same bytes go to the same place, so a write that is cut short does no harm.
 void DurableValue::adopt(const Found& found, Instant now) {
   serial_ = found.serial;
   spare_ = found.slot;
-  if (found.value) sync_ = disk_.sync(now);
+  if (found.value) save(*found.value, now);
 }
 
 Result<std::optional<std::string>> DurableValue::load_at_start(Instant now) {
@@ -99,12 +105,16 @@ Status DurableValue::advance(Instant now) {
   }
   if (sync_ || !waiting_) return {};
   failed_ = false;
-  Slot slot{++serial_, *std::exchange(waiting_, std::nullopt)};
+  ++serial_;
+  save(*std::exchange(waiting_, std::nullopt), now);
+  return {};
+}
+
+void DurableValue::save(std::string value, Instant now) {
   writing_ =
-      disk_.run(now, [name = file_name(name_, spare_), slot = std::move(slot)](
+      disk_.run(now, [name = file_name(name_, spare_), slot = Slot{serial_, std::move(value)}](
                          Directory& directory) { return write_slot(directory, name, slot); });
   sync_ = disk_.sync(now);
-  return {};
 }
 
 std::function<Status(Directory&)> DurableValue::copy_job(std::string value) const {

@@ -25,12 +25,14 @@ class DurableValue {
 
   DurableValue(Disk& disk, std::string name);
 
-  // For a job. Both block.
+  // For a job. They block.
   static Result<Found> read(Directory& directory, const std::string& name);
+  static Result<bool> exists(Directory& directory, const std::string& name);  // Even if torn.
   static Status erase(Directory& directory, const std::string& name);
 
-  // To be called once, first, with what read() gave. That may have been left unsynced by a process
-  // that died, so it too counts as saved only when is_saved() says so.
+  // To be called once, first, with what read() gave. An earlier process may have died before
+  // its sync, or seen that fail, so the value is written again. It too counts as saved only when
+  // is_saved() says so.
   void adopt(const Found& found, Instant now);
 
   // Reads and adopts the value in one blocking call, for a node that is starting.
@@ -57,6 +59,7 @@ class DurableValue {
   static std::string file_name(const std::string& name, int slot);  // Of slot 0 or 1.
 
  private:
+  void save(std::string value, Instant now);
   Status finish_saving(Instant now);
 
   Disk& disk_;

@@ -99,6 +99,21 @@ Status add_to_archive(Directory& directory, TransferKey key, const files::Receiv
                             static_cast<uint16_t>(record.outcome())});
 }
 
+Status rewrite_in_archive(Directory& directory, TransferKey key) {
+  const Key filed = key_of(key);
+  const Result<std::vector<Entry>> entries = read_all_entries<Entry>(directory, bucket_path(filed));
+  if (!entries) return entries.error();
+  const Result<std::unique_ptr<File>> file = directory.open(bucket_path(filed));
+  if (!file) return file.error();
+  for (size_t index = 0; index < entries->size(); ++index) {
+    const Entry& entry = (*entries)[index];
+    if (entry.id != filed.id || entry.sender != filed.sender) continue;
+    Status written = (*file)->write(index * sizeof(Entry), std::as_bytes(std::span(&entry, 1)));
+    if (!written) return written;
+  }
+  return {};
+}
+
 Result<std::optional<TurnNote>> find_turn_in_archive(Directory& directory, uint64_t name_hash) {
   using Found = std::optional<TurnNote>;
   const Result<std::optional<Entry>> found = find_latest(directory, {kTurns, name_hash});

@@ -26,6 +26,9 @@ Result<std::optional<ArchivedTransfer>> find_in_archive(Directory& directory, Tr
 // The caller syncs the disk before it removes the record.
 Status add_to_archive(Directory& directory, TransferKey key, const files::ReceiverJournal& record);
 
+// Writes a transfer's entry again where it is, so that the next sync covers it.
+Status rewrite_in_archive(Directory& directory, TransferKey key);
+
 Result<std::optional<TurnNote>> find_turn_in_archive(Directory& directory, uint64_t name_hash);
 Status add_turn_to_archive(Directory& directory, uint64_t name_hash, const TurnNote& note);
 

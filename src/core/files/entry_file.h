@@ -7,10 +7,10 @@
 
 namespace weft {
 
-// Reads a file of fixed-size entries, and leaves out those whose `checksum` is not their
-// `expected_checksum()`. A missing file has none. For a job on the disk.
+// Reads a file of fixed-size entries, torn ones too. A missing file has none. For a job on the
+// disk.
 template <typename Entry>
-Result<std::vector<Entry>> read_entries(Directory& directory, const std::string& path) {
+Result<std::vector<Entry>> read_all_entries(Directory& directory, const std::string& path) {
   const Result<std::optional<FileFacts>> facts = directory.look_up(path);
   if (!facts) return facts.error();
   if (!*facts) return std::vector<Entry>();
@@ -19,7 +19,15 @@ Result<std::vector<Entry>> read_entries(Directory& directory, const std::string&
   std::vector<Entry> entries((*facts)->size / sizeof(Entry));
   const Status read = (*file)->read(0, std::as_writable_bytes(std::span(entries)));
   if (!read) return read.error();
-  std::erase_if(entries,
+  return entries;
+}
+
+// The same, without those whose `checksum` is not their `expected_checksum()`.
+template <typename Entry>
+Result<std::vector<Entry>> read_entries(Directory& directory, const std::string& path) {
+  Result<std::vector<Entry>> entries = read_all_entries<Entry>(directory, path);
+  if (!entries) return entries;
+  std::erase_if(*entries,
                 [](const Entry& entry) { return entry.checksum != entry.expected_checksum(); });
   return entries;
 }

@@ -28,11 +28,6 @@ bool is_old(Directory& directory, const std::string& path, CalendarTime old_befo
   return facts && (!*facts || (*facts)->modified < old_before);
 }
 
-bool is_absent(Directory& directory, const std::string& path) {
-  const Result<bool> exists = directory.exists(path);
-  return exists && !*exists;
-}
-
 // Returns whether the record is in the archive, and so may go after a sync.
 bool retire_record(Directory& directory, TransferKey key, CalendarTime old_before) {
   for (const int slot : {0, 1}) {
@@ -41,7 +36,7 @@ bool retire_record(Directory& directory, TransferKey key, CalendarTime old_befor
   }
   const Result<StoredTransfer> found = load_transfer(directory, key);
   if (!found) return false;
-  if (found->archived) return true;
+  if (found->archived) return true;  // Its entry has been written again.
 
   files::ReceiverJournal journal;
   if (!found->record.value || !journal.ParseFromString(*found->record.value)) journal.Clear();
@@ -59,10 +54,8 @@ bool retire_record(Directory& directory, TransferKey key, CalendarTime old_befor
 }
 
 void remove_if_unrecorded(Directory& directory, TransferKey key) {
-  for (const int slot : {0, 1}) {
-    if (!is_absent(directory, DurableValue::file_name(record_path(key), slot))) return;
-  }
-  std::ignore = directory.remove(partial_path(key));
+  const Result<bool> is_recorded = DurableValue::exists(directory, record_path(key));
+  if (is_recorded && !*is_recorded) std::ignore = directory.remove(partial_path(key));
 }
 
 uint64_t name_hash_of(const std::string& note_file) {

@@ -40,7 +40,12 @@ Status PartialFile::follow_stored(const StoredTransfer& found, Instant now) {
     journal_.set_outcome(found.archived->outcome);
     journal_.mutable_manifest()->set_size(found.archived->size);
     manifest_hash_ = found.archived->manifest_hash;
-    stage_ = Stage::kConcluded;
+    const auto believe = [this](std::monostate, Instant) {
+      stage_ = Stage::kConcluded;
+      return Status();
+    };
+    if (!found.needs_sync) return believe({}, now);
+    step_.await(context_.disk.sync(now), believe);
     return {};
   }
   record_.adopt(found.record, now);

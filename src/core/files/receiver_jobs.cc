@@ -20,6 +20,18 @@ Result<std::shared_ptr<File>> open_partial_file(Directory& directory, TransferKe
   return assigned ? file : assigned.error();
 }
 
+// A record is removed only after its entry in the archive has been synced. While it is still there,
+// that sync may have failed.
+Result<StoredTransfer> confirm_archived(Directory& directory, TransferKey key,
+                                        const ArchivedTransfer& archived) {
+  const Result<bool> is_recorded = DurableValue::exists(directory, record_path(key));
+  if (!is_recorded) return is_recorded.error();
+  if (Status written = *is_recorded ? rewrite_in_archive(directory, key) : Status(); !written) {
+    return written.error();
+  }
+  return StoredTransfer{.archived = archived, .needs_sync = *is_recorded};
+}
+
 }  // namespace
 
 Result<StoredTransfer> load_transfer(Directory& directory, TransferKey key) {
@@ -27,7 +39,7 @@ Result<StoredTransfer> load_transfer(Directory& directory, TransferKey key) {
   // older copy left.
   const Result<std::optional<ArchivedTransfer>> archived = find_in_archive(directory, key);
   if (!archived) return archived.error();
-  if (*archived) return StoredTransfer{.archived = *archived};
+  if (*archived) return confirm_archived(directory, key, **archived);
   const Result<DurableValue::Found> record = DurableValue::read(directory, record_path(key));
   if (!record) return record.error();
   return StoredTransfer{.record = *record};
@@ -61,7 +73,9 @@ Result<std::shared_ptr<File>> open_under_name(Directory& directory,
   const Result<std::optional<FileFacts>> facts = directory.look_up(path);
   if (!facts) return facts.error();
   if (!*facts || (*facts)->size != manifest.size()) return std::shared_ptr<File>();
-  return shared(directory.open_to_read(path));
+  Result<std::shared_ptr<File>> file = shared(directory.open_to_read(path));
+  if (file) (*file)->include_in_next_sync();
+  return file;
 }
 
 }  // namespace weft

@@ -11,6 +11,7 @@ namespace weft {
 
 struct StoredTransfer {
   std::optional<ArchivedTransfer> archived;
+  bool needs_sync = false;     // Before `archived` may be relied on.
   DurableValue::Found record;  // Only if it is not archived.
 };
 Result<StoredTransfer> load_transfer(Directory& directory, TransferKey key);
@@ -24,7 +25,8 @@ Result<std::shared_ptr<File>> make_partial_file(Directory& directory, TransferKe
 // Whether `file` still has the partial file's name.
 Result<bool> is_still_partial(Directory& directory, TransferKey key, File& file);
 
-// The file that has the manifest's name. Null unless there is one, of the manifest's size.
+// The file that has the manifest's name. Null unless there is one, of the manifest's size. The
+// next sync covers it, whoever wrote it.
 Result<std::shared_ptr<File>> open_under_name(Directory& directory,
                                               const files::Manifest& manifest);
 

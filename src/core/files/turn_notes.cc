@@ -24,6 +24,16 @@ struct Entry {
   }
 };
 
+// All that release 0.1.0 kept in a note's file.
+struct SingleEntry {
+  TurnNote note;
+  uint64_t checksum = 0;
+
+  uint64_t expected_checksum() const {
+    return mix(mix(mix(note.incarnation, note.serial), note.placed), note.replaced) | 1;
+  }
+};
+
 std::string note_path(uint64_t name_hash) {
   return fmt::format("{}/{:016x}", kTurnsFolder, name_hash);
 }
@@ -35,7 +45,12 @@ Result<std::optional<Entry>> latest_entry(Directory& directory, uint64_t name_ha
   for (const Entry& entry : *entries) {
     if (!latest || entry.number > latest->number) latest = entry;
   }
-  return latest;
+  if (latest) return latest;
+  // It counts as the ring's first entry, so the next one is written behind it.
+  const Result<std::vector<SingleEntry>> single =
+      read_entries<SingleEntry>(directory, note_path(name_hash));
+  if (!single) return single.error();
+  return single->empty() ? latest : Entry{single->front().note};
 }
 
 }  // namespace

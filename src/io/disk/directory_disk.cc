@@ -106,6 +106,8 @@ class RealFile final : public File {
 
   Result<FileFacts> facts() override { return facts_of(file_->get(), name_); }
 
+  void include_in_next_sync() override { note_change(); }
+
   DigestTask digest(Instant now) override {
     auto hashing = std::make_shared<Hashing>(file_, name_);
     auto task = std::make_unique<WorkerTask<Digest>>(hashing->outcome(), now, hashing);
@@ -175,7 +177,6 @@ class RealDirectory final : public Directory {
     if (number < 0) return disk_error("open", name);
     auto file = share_descriptor(Descriptor(number));
     if (Result<FileFacts> facts = facts_of(number, name); !facts) return facts.error();
-    syncer_.note_file(file);
     return std::unique_ptr<File>(std::make_unique<RealFile>(&syncer_, std::move(file), name));
   }
 

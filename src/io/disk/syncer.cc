@@ -10,6 +10,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr size_t kMostFiles = 256;
 constexpr size_t kMostFolders = 128;
 constexpr size_t kMostEntriesSearched = 1 << 16;
 
@@ -23,6 +24,12 @@ void Syncer::Folders::add(ino_t inode, const std::shared_ptr<Descriptor>& folder
   if (open.contains(inode)) return;
   are_too_many |= open.size() == kMostFolders;
   if (!are_too_many) open[inode] = folder;
+}
+
+// A file is kept open until it is synced, and work that fails half way asks for no sync.
+void Syncer::note_file(const std::shared_ptr<Descriptor>& file) {
+  if (files_.size() >= kMostFiles) start(std::make_shared<std::promise<Status>>());
+  files_.try_emplace(file->get(), file);
 }
 
 void Syncer::note_folder(const std::shared_ptr<Descriptor>& folder) {
@@ -74,7 +81,7 @@ Status Syncer::sync(const Batch& batch) {
 }
 
 // An earlier incarnation of this node may have died between a rename and its sync. Files need no
-// such care, since opening one counts as changing it.
+// such care, since what is relied on in them is written again.
 //
 // Tenants can write here. They may make the search long, cut it short, or turn a folder into a link
 // to a file system that cannot be synced, which is no fault of this disk.

@@ -21,7 +21,7 @@ class Syncer {
   explicit Syncer(std::filesystem::path directory) : directory_(std::move(directory)) {}
 
   // A file that was written to, or a folder whose entries changed.
-  void note_file(const std::shared_ptr<Descriptor>& file) { files_.try_emplace(file->get(), file); }
+  void note_file(const std::shared_ptr<Descriptor>& file);
   void note_folder(const std::shared_ptr<Descriptor>& folder);
 
   void start(std::shared_ptr<std::promise<Status>> outcome);
