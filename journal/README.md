@@ -123,6 +123,10 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 | | |
 |---|---|
 | [H1](h1-a-lane-locked-twice.md) | A lane's lock was taken twice, and the daemon stopped for good |
+| [F4](f4-side-lanes-forget-successes.md) | Side lanes forgot their successes in a long job |
+| [F5](f5-progress-in-large-groups.md) | In a large group, nobody asked most hosts about their progress |
+| [F6](f6-a-sender-sleeps.md) | A waiting sender slept through its receiver's restart |
+| [T12](t12-a-storm-of-warnings.md) | A host forgot that it had warned, and warned again without end |
 
 **Clients and departures**
 

@@ -412,6 +412,20 @@ void Operation::note_query(Instant now) {
   is_starved_ = std::ranges::any_of(senders_, &Sender::has_data_to_send);
 }
 
+bool Operation::reopen_to(HostId peer, Instant now) {
+  if (outbox_.is_backlogged(now)) return false;
+  bool has_reopened = false;
+  for (const auto& sender : senders_) {
+    if (sender->peer() != peer || !(sender->is_unknown_there() || sender->is_unanswered()) ||
+        sender->open_due_at() < now + context_.timing.probe_patience) {
+      continue;
+    }
+    outbox_.push_latest(sender->make_open(/*is_backlogged=*/false, now), request_.id);
+    has_reopened = true;
+  }
+  return has_reopened;
+}
+
 void Operation::skip_waits() {
   for (const auto& sender : senders_) sender->skip_wait();
 }
@@ -423,7 +437,9 @@ void Operation::send(Packet packet, HostId peer, const OperationId& subject) {
 
 void Operation::ask_about_progress(Instant now) {
   std::vector<HostId> peers = awaited_peers();
-  std::ranges::sort(peers);
+  // Each host goes round in an order of its own, so that every peer is asked by some however many
+  // there are, and news spreads from wherever it is.
+  std::ranges::sort(peers, {}, [&](HostId peer) { return mix(context_.self, peer); });
   peers.erase(std::unique(peers.begin(), peers.end()), peers.end());
   const Packet query = ProgressQuery{request_.id.group, request_.id.sequence, now}.to_packet();
   for (size_t asked = 0; asked < std::min(peers.size(), kMostAskedAtOnce); ++asked) {

@@ -50,6 +50,9 @@ class Operation {
   void note_query(Instant now);
   void skip_waits();
 
+  // Sends the opens that `peer` has not accepted, if their next turn is far off. False if none is.
+  bool reopen_to(HostId peer, Instant now);
+
   // Who holds it up, if it has stalled for half its timeout and can tell.
   std::optional<Warning> find_hold_up(Instant now) const;
 

@@ -69,6 +69,21 @@ void Transport::slice_ended(const Completion& completion, Instant now) {
   abort(completion.id.group, operation->request().hosts, completion.status.error(), now);
 }
 
+// Successes are kept as runs of sequences. A side lane that knew only of the operations that it has
+// a slice of would need a run for each, and soon have to forget some.
+void Transport::share_success(const OperationId& id, Incarnation incarnation) {
+  constexpr size_t kSuccessesPerVisit = 256;
+  if (context_.side_lanes == nullptr) return;
+  unshared_successes_.emplace_back(id, incarnation);
+  if (unshared_successes_.size() < kSuccessesPerVisit) return;
+  context_.side_lanes->for_each(Instant::min(), [&](int, Transport& lane, Instant) {
+    for (const auto& [each, ranks] : unshared_successes_) {
+      lane.outcomes_.record_success(each.group, ranks, each.sequence, each.sequence);
+    }
+  });
+  unshared_successes_.clear();
+}
+
 void Transport::for_each_side_slice(
     const Operation& operation, Instant now,
     const std::function<void(Transport& lane, Operation& slice, Instant now)>& action) const {

@@ -456,7 +456,9 @@ Instant Sender::open_due_at() {
   const bool is_urgent =
       unanswered_opens_ > 0 || scoreboard_.in_flight() > 0 || expects_losses(open_sent_at_);
   const Duration interval = std::max(usual, is_urgent ? waited / 4 : waited);
-  return open_sent_at_ + std::min(interval, std::max(usual, request_.timeout / kWaitsPerTimeout));
+  // However long the timeout: a receiver that restarts forgets who was waiting for it.
+  const Duration longest = std::min(request_.timeout / kWaitsPerTimeout, timing.idle_check);
+  return open_sent_at_ + std::min(interval, std::max(usual, longest));
 }
 
 Packet Sender::make_open(bool is_backlogged, Instant now) {

@@ -126,7 +126,10 @@ void Transport::follow_up(Operation& operation, Instant now) {
   operation.report_progress(now, /*is_last=*/true);
   if (Operation* next = next_in_queue(id)) next->progress().follow(operation.progress());
   outcomes_.record_success(id.group, request.own_incarnation(), id.sequence, id.sequence);
-  if (!request.is_file()) success_log_.append(id, request.own_incarnation());
+  if (!request.is_file()) {
+    success_log_.append(id, request.own_incarnation());
+    share_success(id, request.own_incarnation());
+  }
   completions_.push({.id = id, .advanced_at = advanced_at});
   remove(operation);
 }

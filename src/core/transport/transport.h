@@ -120,6 +120,8 @@ class Transport {
   void start(Operation& operation, Instant now);
   Status count_complete_slices(Operation& operation, Instant now);
   void follow_up(Operation& operation, Instant now);
+  void share_success(const OperationId& id, Incarnation incarnation);
+  void reopen_if_asked_after(Operation& operation, HostId asker, Instant now);
   void feed_if_starved(Operation& operation);
   void feed_if_asked_after(Operation& operation, Instant now);
   void for_each_side_slice(
@@ -143,6 +145,7 @@ class Transport {
   Outbox outbox_;
   Outcomes outcomes_;
   SuccessLog success_log_;
+  std::vector<std::pair<OperationId, Incarnation>> unshared_successes_;  // With the side lanes.
 
   std::map<OperationId, std::unique_ptr<Operation>> operations_;
   Turns turns_;                       // Those that have started and have something to send.

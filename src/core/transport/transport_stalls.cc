@@ -51,6 +51,7 @@ void Transport::receive_query(const ProgressQuery& query, HostId asker, Instant 
       operations_.lower_bound({asked.group, queue_of(asked.sequence) << kSendNumberBits});
   if (first == operations_.end() || first->first > asked) return;
   if (first->first == asked) feed_if_asked_after(*first->second, now);
+  if (Operation* operation = find(asked)) reopen_if_asked_after(*operation, asker, now);
 
   Operation* latest = first->second.get();
   for (auto next = first; next != operations_.end() && next->first <= asked; ++next) {
@@ -88,6 +89,14 @@ void Transport::feed_if_starved(Operation& operation) {
   if (found != operations_.begin() && are_in_one_queue(std::prev(found)->first, id)) return;
   operation.skip_waits();
   turns_.put_first(operation, operation.request());
+}
+
+// The asker has the operation now, and its timeout may be shorter than the pause between opens.
+void Transport::reopen_if_asked_after(Operation& operation, HostId asker, Instant now) {
+  if (!operation.reopen_to(asker, now)) return;
+  for_each_side_slice(operation, now, [asker](Transport&, Operation& slice, Instant then) {
+    slice.reopen_to(asker, then);
+  });
 }
 
 void Transport::feed_if_asked_after(Operation& operation, Instant now) {

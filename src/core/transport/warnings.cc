@@ -40,6 +40,8 @@ void Warnings::keep(const Warning& warning) {
 }
 
 bool Warnings::is_news(HostId self, HostId culprit, Instant since) const {
+  // Among many witnesses, this host's own warning is soon pushed out of those heard.
+  if (said_ && said_->heard_at >= since) return false;
   bool is_known = false;
   bool is_accused = false;
   for (const Warning& warning : heard_) {

@@ -23,6 +23,15 @@ TEST(Warnings, AHostWithManyStalledOperationsWarnsOnce) {
   EXPECT_TRUE(warnings.is_news(0, 2, kStart + 6s));
 }
 
+TEST(Warnings, AHostWarnsOnceHoweverManyOthersDo) {
+  Warnings warnings;
+  warnings.say({0, 1000, "does not answer", kStart + 5s});
+  for (HostId witness = 1; witness < 100; ++witness) {
+    warnings.hear({witness, static_cast<HostId>(1000 + witness), "does not answer", kStart + 5s});
+  }
+  EXPECT_FALSE(warnings.is_news(0, 1000, kStart + 4s));
+}
+
 TEST(Warnings, OnlyTheLatestAccusationOfAWitnessCounts) {
   Warnings warnings;
   warnings.hear({1, 0, "has restarted", kStart + 5s});
