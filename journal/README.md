@@ -117,6 +117,7 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 
 | | |
 |---|---|
+| [W2, W3](w2-hosts-that-choose-differently.md) | hosts whose settings differ gave a wrong sum with success |
 
 **The transport**
 

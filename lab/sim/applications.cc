@@ -67,7 +67,7 @@ void Applications::submit(Running& running, Host& host, Instant now) {
   const Task& task = *running.task;
   if (task.durable) return send_file(task, host, now);
   ++submissions_;
-  const Settings& settings = context_.settings;
+  const Settings& settings = settings_for(task);
   const auto advise_relief = [this, &task, &host, has_resumed = running.relief.has_value()](
                                  const Relief& in_force, double part_left) {
     return advise(task, host, has_resumed, in_force, part_left);
@@ -101,10 +101,15 @@ void Applications::submit(Running& running, Host& host, Instant now) {
   host.submit(std::move(request), clock_.read(now));
 }
 
+const Settings& Applications::settings_for(const Task& task) const {
+  const auto own = task.other_settings.find(self_);
+  return own != task.other_settings.end() ? own->second : context_.settings;
+}
+
 Relief Applications::advise(const Task& task, const Host& host, bool has_resumed,
                             const Relief& in_force, double part_left) {
   if (task.opinions.empty()) {
-    return choose_relief(task.collective, *task.roster, context_.settings, host.link_states(),
+    return choose_relief(task.collective, *task.roster, settings_for(task), host.link_states(),
                          part_left, in_force);
   }
   const uint64_t occasion = mix(submissions_, host.link_states().size());

@@ -62,6 +62,7 @@ class Applications {
 
   std::shared_ptr<Member> join(const Task& task);
   void submit(Running& running, Host& host, Instant now);
+  const Settings& settings_for(const Task& task) const;
   Relief advise(const Task& task, const Host& host, bool has_resumed, const Relief& in_force,
                 double part_left);
   void send_file(const Task& task, Host& host, Instant now);

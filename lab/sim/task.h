@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -32,6 +33,9 @@ struct Task {
   // the cables, and draws again whenever it hands in a task or hears of another link. The greatest
   // occurs only to a host that has run the task before, so that some changes of plan come late.
   std::vector<Relief> opinions;
+
+  // What some hosts plan by, in place of the fabric's settings.
+  std::map<HostId, Settings> other_settings;
 };
 
 // A send involves the hosts of two ranks, and anything else the whole group.

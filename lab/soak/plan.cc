@@ -45,6 +45,10 @@ std::string describe_behaviour(const Session& session, const Plan& plan) {
                         ratio(rejoin.returns_at, plan.round_trip),
                         session.has_new_input ? "new" : "the same");
   }
+  for (const auto& [host, settings] : session.tasks.back()->other_settings) {
+    text += fmt::format("    host{} plans by other settings, with a latency of {} B\n", host,
+                        settings.latency_bytes());
+  }
   for (const auto& [host, calls] : session.other_calls) {
     for (const Collective& call : calls) {
       text += fmt::format("    host{} calls {}\n", host, describe(call, *first.roster));
@@ -162,6 +166,8 @@ std::vector<std::string> kinds_of_faults(const Plan& plan) {
     if (session.leaves_early) kinds.emplace_back("group that leaves early");
     if (!session.rejoins.empty()) kinds.emplace_back("group with ranks that come back");
     if (!session.other_calls.empty()) kinds.emplace_back("group that disagrees");
+    if (!session.tasks.back()->other_settings.empty())
+      kinds.emplace_back("group with mixed settings");
     if (timeout < plan.timeout && !session.is_file()) kinds.emplace_back("group on a slow link");
   }
   return kinds;

@@ -102,6 +102,9 @@ Plan draw_repetitive_plan(uint64_t seed);
 // Repeated calls or disputes, where `auto` charges for packets and goes by a drawn round trip.
 Plan draw_plan_with_small_costs(uint64_t seed);
 
+// Groups in which some hosts plan by other settings than the rest.
+Plan draw_plan_with_mixed_settings(uint64_t seed, int lanes = 1);
+
 // A seed's faults and work, with applications and operators that behave.
 Plan draw_well_behaved_plan(uint64_t seed, int lanes = 1);
 

@@ -4,6 +4,8 @@
 #include <set>
 #include <tuple>
 
+#include "core/collective/relief_choice.h"
+#include "lab/sim/simulation.h"
 #include "lab/soak/checker.h"
 
 namespace weft::soak {
@@ -69,6 +71,7 @@ class Completes final : public Checker {
     // Ranks that come back are refused, by their own daemon or by a peer.
     if (code == kInvalid || code == kMismatch) culprits.merge(returned_hosts(session, now));
     if (code == kMismatch || code == kTimedOut) culprits.merge(disagreeing_hosts(session));
+    if (code == kMismatch || code == kTimedOut) culprits.merge(hosts_that_plan_apart(session));
     // Ranks call nothing more after a failure, and the news of it can be lost with their daemon.
     if (code == kPeerLost || code == kTimedOut) culprits.merge(Nodes(failed_[task.id.group]));
     return culprits;
@@ -112,6 +115,24 @@ class Completes final : public Checker {
         const sim::Task& task = *session.tasks[position];
         const Roster& roster = *task.roster;
         if (describe(calls[position], roster) == describe(task.collective, roster)) continue;
+        for (const HostId host : roster.hosts()) hosts.insert(NodeId::host(host));
+      }
+    }
+    return hosts;
+  }
+
+  // Other settings excuse nothing unless they lead to other choices, as they may under a relief.
+  Nodes hosts_that_plan_apart(const Session& session) const {
+    const Settings usual = sim::settings_in_simulation(state_.plan.scenario);
+    Nodes hosts;
+    for (const auto& task : session.tasks) {
+      for (const auto& [odd_host, settings] : task->other_settings) {
+        const Roster& roster = *task->roster;
+        if (plan(task->collective, roster, odd_host, settings)->choices ==
+                plan(task->collective, roster, odd_host, usual)->choices &&
+            !may_relieve(task->collective, roster, settings)) {
+          continue;
+        }
         for (const HostId host : roster.hosts()) hosts.insert(NodeId::host(host));
       }
     }

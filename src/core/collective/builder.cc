@@ -29,7 +29,7 @@ Result<Schedule> Builder::finish() && {
   }
   for (auto* each_way : {&schedule_.outgoing, &schedule_.incoming}) {
     for (Stream& stream : *each_way) {
-      stream.layout += choice_;
+      stream.layout += mark_;
       // A ring has thousands of ranges, and a simulator holds thousands of rings.
       stream.ranges.shrink_to_fit();
     }

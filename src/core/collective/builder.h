@@ -58,10 +58,8 @@ class Builder {
   void expect_incast() { schedule_.is_incast = true; }
   void set_pace(double pace) { schedule_.pace = pace; }
 
-  // For a choice that rests on the settings, which may differ between hosts. Two plans can have
-  // streams of the same bytes, which one means as a partial sum and the other as the result. So the
-  // choice goes into every Stream::layout.
-  void note_choice(uint64_t choice) { choice_ = mix(choice); }
+  // Goes into every Stream::layout. Daemons of 0.2.0 compare those, but not Schedule::choices.
+  void mark_layouts(uint64_t mark) { mark_ = mix(mark); }
 
   // `origin` says which bytes these are, as for Stream::append. Ranges that wait for one another
   // must agree on it, and other local work needs none.
@@ -102,7 +100,7 @@ class Builder {
   StreamIndex incoming_index_;
   int first_ordinal_ = 0;
   uint16_t turn_ = 0;
-  uint64_t choice_ = 0;
+  uint64_t mark_ = 0;
 };
 
 }  // namespace weft

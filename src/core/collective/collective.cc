@@ -98,8 +98,16 @@ std::optional<Grid> grid_for(const Planning& planning, const Relief& relief) {
   if (!relief.is_well_formed() || !std::ranges::all_of(relief.hosts, is_member)) {
     return std::nullopt;
   }
-  return Grid::best(planning.roster, static_cast<int>(relief.hosts.size()), planning.bytes,
-                    planning.latency_bytes, planning.spines);
+  return planning.chooser.choose([&](const Costs& costs) {
+    std::optional<Grid> grid = Grid::best(planning.roster, static_cast<int>(relief.hosts.size()),
+                                          planning.bytes, costs.latency_bytes, costs.spines);
+    if (grid) {
+      const uint64_t slot_for_each =
+          static_cast<uint64_t>(grid->width) * planning.builder.slot_bytes();
+      grid->slice_bytes = round_up(grid->slice_bytes, slot_for_each);
+    }
+    return grid;
+  });
 }
 
 // Each lane gets an equal part of every block, so that all are busy in every round. A small
@@ -128,6 +136,77 @@ bool goes_by_measured_round_trip(const Collective& collective, const Roster& ros
   return roster.round_trip() > 0s && collective.kind == CollectiveKind::kAllReduce &&
          collective.algorithm == Algorithm::kAuto &&
          collective.count * size_of(collective.element) <= kMostBytes;
+}
+
+Costs costs_for(const Collective& collective, const Roster& roster, const Settings& settings,
+                const Relief& relief) {
+  Costs costs{
+      .latency_bytes = settings.latency_bytes(),
+      .quiet = {.latency = settings.quiet_latency_bytes(),
+                .packet = static_cast<uint64_t>(settings.link_rate.bytes_in(settings.packet_cost)),
+                .shared_cores = settings.shared_cores,
+                .slot_bytes = settings.slot_bytes()},
+      .spines = settings.spines_to_reckon_with(),
+  };
+  // A relief is chosen by the settings, and its grid must be the one that it was chosen for.
+  if (relief.empty() && goes_by_measured_round_trip(collective, roster)) {
+    costs.latency_bytes = costs.quiet.latency =
+        static_cast<uint64_t>(settings.link_rate.bytes_in(roster.round_trip() / 2));
+  }
+  return costs;
+}
+
+// The one place where planning reads the settings. They leave it as Costs, or have been noted.
+struct Groundwork {
+  Groundwork(const Collective& collective, const Roster& roster, const Settings& settings,
+             const Relief& relief)
+      : chooser(costs_for(collective, roster, settings, relief)),
+        slot_bytes(noted(settings.slot_bytes())),
+        stripes(noted(stripes_for(collective, roster, settings))),
+        has_other_plans(noted(may_relieve(collective, roster, settings))) {
+    chooser.note(roster.hash_of_leaves());
+  }
+
+  template <typename Choice>
+  Choice noted(Choice choice) {
+    chooser.note(choice);
+    return choice;
+  }
+
+  Chooser chooser;
+  int slot_bytes;
+  Stripes stripes;
+  bool has_other_plans;
+};
+
+Result<Schedule> plan_on(Groundwork groundwork, const Collective& collective, const Roster& roster,
+                         HostId self, const Relief& relief) {
+  Builder builder(self, groundwork.slot_bytes, groundwork.stripes);
+  const Planning planning{.collective = collective,
+                          .roster = roster,
+                          .self = self,
+                          .builder = builder,
+                          .bytes = collective.count * size_of(collective.element),
+                          .chooser = groundwork.chooser};
+  if (!relief.empty()) {
+    const std::optional<Grid> grid =
+        groundwork.has_other_plans ? grid_for(planning, relief) : std::nullopt;
+    if (!grid) {
+      return invalid("\"{}\" cannot relieve hosts {}; run one build of Weft on every host",
+                     describe(collective, roster), fmt::join(relief.hosts, ", "));
+    }
+    plan_relieved_all_reduce(planning, relief, *grid);
+  } else if (planning.bytes == 0 && collective.kind != CollectiveKind::kSend) {
+    // Even with no bytes to move the hosts exchange a token, so that one that asked for a different
+    // operation is noticed.
+    plan_barrier(planning);
+  } else {
+    traits_of(collective).plan(planning);
+  }
+  if (groundwork.has_other_plans) plan_stream_to_sponsor(planning);
+  Result<Schedule> schedule = std::move(builder).finish();
+  if (schedule) schedule->choices = groundwork.chooser.digest();
+  return schedule;
 }
 
 }  // namespace
@@ -220,42 +299,7 @@ Result<Schedule> plan(const Collective& collective, const Roster& roster, HostId
                    self);
   }
 
-  Builder builder(self, settings.slot_bytes(), stripes_for(collective, roster, settings));
-  Planning planning{
-      .collective = collective,
-      .roster = roster,
-      .self = self,
-      .builder = builder,
-      .bytes = collective.count * size_of(collective.element),
-      .latency_bytes = settings.latency_bytes(),
-      .quiet = {.latency = settings.quiet_latency_bytes(),
-                .packet = static_cast<uint64_t>(settings.link_rate.bytes_in(settings.packet_cost)),
-                .shared_cores = settings.shared_cores,
-                .slot_bytes = settings.slot_bytes()},
-      .spines = settings.spines_to_reckon_with(),
-  };
-  // A relief is chosen by the settings, and its grid must be the one that it was chosen for.
-  if (relief.empty() && goes_by_measured_round_trip(collective, roster)) {
-    planning.latency_bytes = planning.quiet.latency =
-        static_cast<uint64_t>(settings.link_rate.bytes_in(roster.round_trip() / 2));
-  }
-  const bool has_other_plans = may_relieve(collective, roster, settings);
-  if (!relief.empty()) {
-    const std::optional<Grid> grid = has_other_plans ? grid_for(planning, relief) : std::nullopt;
-    if (!grid) {
-      return invalid("\"{}\" cannot relieve hosts {}; run one build of Weft on every host",
-                     describe(collective, roster), fmt::join(relief.hosts, ", "));
-    }
-    plan_relieved_all_reduce(planning, relief, *grid);
-  } else if (planning.bytes == 0 && collective.kind != CollectiveKind::kSend) {
-    // Even with no bytes to move the hosts exchange a token, so that one that asked for a different
-    // operation is noticed.
-    plan_barrier(planning);
-  } else {
-    traits_of(collective).plan(planning);
-  }
-  if (has_other_plans) plan_stream_to_sponsor(planning);
-  return std::move(builder).finish();
+  return plan_on({collective, roster, settings, relief}, collective, roster, self, relief);
 }
 
 }  // namespace weft

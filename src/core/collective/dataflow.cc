@@ -48,7 +48,7 @@ void Dataflow::receive_and_reduce(Inlet& inlet, const Extents& extents, Outcome 
   for (const Extent extent : extents) {
     for (const Piece& own : pieces_of(extent)) {
       const Place to = place_for(own, outcome);
-      if (own.gate.is_open() || bytes > options_.landing_bytes) {
+      if (own.gate.is_open() || bytes > options_.landing.bytes_) {
         reduce(inlet, Piece{.extent = own.extent}, own, to, outcome);
       } else {
         reduce(local_work_for(inlet), land(inlet, own.extent), own, to, outcome);

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "core/collective/builder.h"
+#include "core/collective/chooser.h"
 #include "core/collective/team.h"
 
 namespace weft {
@@ -21,9 +22,9 @@ enum class Outcome : uint8_t { kPartial, kResult };
 class Dataflow {
  public:
   struct Options {
-    // Rounds of at most this many bytes land in scratch and are reduced from there. That costs a
+    // Rounds of at most this size land in scratch and are reduced from there. That costs a
     // copy, but their sender need not first hear that this host is ready for them.
-    uint64_t landing_bytes = 0;
+    LandingLimit landing;
 
     // Lets the first partial reduction of a byte wait where its result will go. The result cannot
     // come until everyone who needed that partial has saved it, so it is never needed again.

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <tuple>
 #include <vector>
 
 #include "core/collective/roster.h"
@@ -11,7 +12,7 @@ namespace weft {
 
 // How an all-reduce that relieves some hosts arranges the others: in rows of one width. The
 // relieved hosts, and any that are left over, are guests of a row. Times are in bytes, as in
-// Planning: what a sound link carries meanwhile.
+// Costs: what a sound link carries meanwhile.
 struct Grid {
   int rows = 1;
   int width = 1;
@@ -19,6 +20,9 @@ struct Grid {
   double load = 2;           // How many tensors a host that sums carries each way.
   double busy = 0;           // For how long the busiest link of those that sum is in use.
   double idle = 0;           // The time to fill and to empty the pipeline of slices.
+
+  // For Chooser. The rest only says how good the grid is, or follows from these.
+  auto as_tuple() const { return std::tie(rows, width, slice_bytes); }
 
   // The quickest, or none if too few hosts are left to hold their guests' input.
   static std::optional<Grid> best(const Roster& roster, int relieved, uint64_t bytes,

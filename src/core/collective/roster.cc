@@ -45,6 +45,7 @@ Result<Roster> Roster::make(std::span<const HostId> host_of_rank, const Shape& s
     if (shape.leaf_of(host) != last_leaf) roster.by_leaf_.emplace_back();
     last_leaf = shape.leaf_of(host);
     roster.by_leaf_.back().push_back(member);
+    roster.hash_of_leaves_ = mix(roster.hash_of_leaves_, roster.by_leaf_.size());
   }
   return roster;
 }

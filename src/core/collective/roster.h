@@ -46,6 +46,9 @@ class Roster {
   // Differs if any rank lives elsewhere.
   uint64_t hash() const { return hash_; }
 
+  // Differs if by_leaf() does, which rests on the shape in this host's settings.
+  uint64_t hash_of_leaves() const { return hash_of_leaves_; }
+
  private:
   Roster() = default;
 
@@ -55,6 +58,7 @@ class Roster {
   std::vector<std::vector<int>> ranks_of_member_;
   std::vector<std::vector<int>> by_leaf_;
   uint64_t hash_ = 0;
+  uint64_t hash_of_leaves_ = 0;
   Duration round_trip_{};
 };
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <tuple>
 #include <vector>
 
 #include "core/base/result.h"
@@ -15,6 +16,8 @@ inline constexpr uint64_t kTokenBytes = 8;
 struct Stripes {
   int lanes = 1;
   uint64_t bytes = 0;  // In each stripe. Whole slots.
+
+  auto as_tuple() const { return std::tie(lanes, bytes); }
 };
 
 // For each range of each stream of a schedule, the `origin` that Stream::append was given.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <tuple>
 
 #include "core/collective/collective.h"
 
@@ -14,6 +15,7 @@ struct SmallPlan {
   // Recursive doubling is among leaders, each of which first sums this many hosts' tensors.
   int hosts_per_leader = 1;
 
+  auto as_tuple() const { return std::tie(algorithm, hosts_per_leader); }
   bool operator==(const SmallPlan&) const = default;
 };
 

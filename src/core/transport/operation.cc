@@ -209,7 +209,8 @@ Receiver* Operation::find_receiver(HostId peer, uint16_t ordinal) {
 
 Status Operation::receive_open(const Open& open, const Packet& packet, Instant now) {
   Receiver* receiver = find_receiver(packet.source.index(), open.ordinal);
-  if (receiver == nullptr ||
+  const bool chose_otherwise = open.choices != 0 && open.choices != request_.schedule.choices;
+  if (receiver == nullptr || chose_otherwise ||
       open.fingerprint != fingerprint_of(request_.description,
                                          request_.schedule.incoming[receiver->index()],
                                          receiver->slots())) {

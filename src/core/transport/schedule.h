@@ -103,6 +103,10 @@ struct Schedule {
   std::vector<Stream> incoming;
   uint64_t scratch_bytes = 0;
 
+  // A digest of all that the host chose by its own settings, which its peers must have chosen too.
+  // Zero if nothing is chosen, as for a file.
+  uint64_t choices = 0;
+
   bool has_turns = false;  // Whether Range::turn comes before the order of the outgoing streams.
 
   // All incoming streams will start at once, so each sender is told of the others beforehand.

@@ -15,6 +15,7 @@ constexpr size_t kProgressBytes = 24;
 // An open's flags.
 constexpr uint8_t kHasData = 1;
 constexpr uint8_t kIsSponsored = 2;
+constexpr uint8_t kHasChoices = 4;
 
 // A receipt packs its kind, attempt and path into 16 bits.
 constexpr uint16_t kPathMask = 0x03ff;
@@ -67,20 +68,25 @@ std::optional<Message> get_progress(ByteReader& reader) {
 }  // namespace
 
 Packet Open::to_packet() const {
-  const auto text = std::string_view(description).substr(0, kLongestDescription);
+  // They come last, where daemons of 0.2.0 take them for a part of the description.
+  const size_t choices_bytes = choices != 0 ? sizeof choices : 0;
+  const auto text = std::string_view(description).substr(0, kLongestDescription - choices_bytes);
   Packet packet;
-  const size_t bytes = kOpenBytes + relief.hosts.size() * sizeof(uint16_t) + text.size();
+  const size_t bytes =
+      kOpenBytes + relief.hosts.size() * sizeof(uint16_t) + text.size() + choices_bytes;
   ByteWriter writer = start_body(packet, PacketKind::kOpen, bytes);
   writer.put(group);
   writer.put(sequence);
   writer.put(ordinal);
   writer.put(serial);
-  writer.put<uint8_t>((has_data ? kHasData : 0) | (is_sponsored ? kIsSponsored : 0));
+  writer.put<uint8_t>((has_data ? kHasData : 0) | (is_sponsored ? kIsSponsored : 0) |
+                      (choices != 0 ? kHasChoices : 0));
   writer.put(fingerprint);
   writer.put(incarnation);
   writer.put(static_cast<uint8_t>(relief.hosts.size()));
   for (const HostId host : relief.hosts) writer.put<uint16_t>(host);
   writer.put_text(text);
+  if (choices != 0) writer.put(choices);
   return packet;
 }
 
@@ -102,6 +108,11 @@ std::optional<Open> Open::from(const Packet& packet) {
     return std::nullopt;
   }
   open.description = reader.get_rest_as_text();
+  if ((flags & kHasChoices) != 0) {
+    if (open.description.size() < sizeof open.choices) return std::nullopt;
+    open.description.resize(open.description.size() - sizeof open.choices);
+    open.choices = ByteReader(packet.body().last(sizeof open.choices)).get<uint64_t>();
+  }
   return open;
 }
 

@@ -32,6 +32,7 @@ struct Open {
   Relief relief;              // Which plan it runs.
   bool is_sponsored = false;  // With a relief: its sponsor has accepted the sender's ranks.
   std::string description;    // Only with a relief, or once the first has gone unanswered.
+  uint64_t choices = 0;       // Schedule::choices. Daemons of 0.2.0 send none.
 
   Packet to_packet() const;
   static std::optional<Open> from(const Packet& packet);

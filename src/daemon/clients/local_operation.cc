@@ -201,12 +201,13 @@ Result<LocalOperation::Workspace> LocalOperation::open_workspace(const Schedule&
   const std::span<uint64_t> state(reinterpret_cast<uint64_t*>(&workspace[PlanRecords::kBytes]),
                                   words);
 
-  const uint64_t fingerprint = plan_->fingerprint;
+  const uint64_t fingerprint = mix(plan_->fingerprint, schedule.choices) | 1;
   std::atomic<uint64_t>& recorded = plan_records().current().fingerprint;
   if (recorded == 0) {
     std::ranges::fill(state, 0);
     recorded = fingerprint;
-  } else if (recorded != fingerprint) {
+  } else if (recorded != fingerprint && recorded != plan_->fingerprint) {
+    // The second is what a daemon of 0.2.0 records, which knows nothing of the choices.
     return Error{ErrorCode::kUnavailable,
                  fmt::format("the daemon of {} came back with another plan, and cannot resume "
                              "\"{}\": form a new group",

@@ -21,7 +21,10 @@ void plan_all_gather(const Planning& planning) {
   const Team team = Team::in_leaf_order(planning.roster, planning.self);
   const Partition blocks = by_ranks(planning.roster, team, part);
   const int leaves = static_cast<int>(planning.roster.by_leaf().size());
-  if (planning.ring_hides_latency(part * planning.roster.ranks(), team.size(), leaves)) {
+  const bool use_ring = planning.chooser.choose([&](const Costs& costs) {
+    return costs.ring_hides_latency(part * planning.roster.ranks(), team.size(), leaves);
+  });
+  if (use_ring) {
     RingPattern(flow, team, blocks).all_gather();
   } else {
     circulant_all_gather(flow, team, blocks);

@@ -12,7 +12,7 @@ void plan_barrier(const Planning& planning) {
 
   // The token's value is not used. Reducing it makes each round wait for all earlier rounds.
   const Extent token{0, kTokenBytes};
-  Dataflow flow(builder, {.landing_bytes = kTokenBytes});
+  Dataflow flow(builder, {.landing = LandingLimit(kTokenBytes)});
   flow.hold(token, builder.allocate_scratch(kTokenBytes));
 
   for (int distance = 1; distance < team.size(); distance *= 2) {

@@ -18,9 +18,9 @@ int digits_for(int hosts, int base) {
   return digits;
 }
 
-int quickest_base(const Planning& planning, int hosts) {
+int quickest_base(const Costs& costs, uint64_t bytes, int hosts) {
   const auto cost = [&](int base) {
-    return digits_for(hosts, base) * (planning.bytes + (base - 1) * planning.latency_bytes);
+    return digits_for(hosts, base) * (bytes + (base - 1) * costs.latency_bytes);
   };
   int best = 2;
   for (int base = 3; base <= hosts; ++base) {
@@ -37,7 +37,8 @@ void plan_broadcast(const Planning& planning) {
   const int root = planning.collective.root;
   const int number =
       team.wrap(team.own_position() - team.position_of(planning.roster.member_of(root)));
-  const int base = quickest_base(planning, team.size());
+  const int base = planning.chooser.choose(
+      [&](const Costs& costs) { return quickest_base(costs, planning.bytes, team.size()); });
 
   // The place value of the last digit that is not 0; for the root, of the first digit.
   int worth = 1;

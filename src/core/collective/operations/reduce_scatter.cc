@@ -12,7 +12,7 @@ namespace {
 
 void reduce_in_rounds(const Planning& planning, const Team& team) {
   const uint64_t part = planning.bytes;
-  Dataflow flow(planning.builder, {.landing_bytes = planning.landing_bytes()});
+  Dataflow flow(planning.builder, {.landing = planning.chooser.landing_limit()});
   flow.hold({0, part * planning.roster.ranks()}, input_at(0));
   circulant_reduce_scatter(flow, team, by_ranks(planning.roster, team, part), Outcome::kPartial);
 
@@ -68,7 +68,10 @@ void plan_reduce_scatter(const Planning& planning) {
   const Team team = Team::in_leaf_order(planning.roster, planning.self);
   const uint64_t block_bytes = planning.bytes * planning.roster.ranks() / team.size();
   // Each step waits for the last through a grant, and so must last longer than a round trip.
-  if (team.size() > 1 && block_bytes >= 2 * planning.latency_bytes) {
+  const bool is_large = planning.chooser.choose([&](const Costs& costs) {
+    return team.size() > 1 && block_bytes >= 2 * costs.latency_bytes;
+  });
+  if (is_large) {
     reduce_pair_by_pair(planning, team);
   } else {
     reduce_in_rounds(planning, team);

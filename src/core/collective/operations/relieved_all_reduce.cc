@@ -36,13 +36,12 @@ size_t find_row(const std::vector<std::vector<int>>& rows, int member) {
 template <typename PlanSlice>
 void for_each_slice(const Planning& planning, const Grid& grid, PlanSlice plan_slice) {
   Builder& builder = planning.builder;
-  const uint64_t slice_bytes =
-      round_up(grid.slice_bytes, static_cast<uint64_t>(grid.width) * builder.slot_bytes());
+  const uint64_t slice_bytes = grid.slice_bytes;
   for (uint64_t start = 0; start < planning.bytes; start += slice_bytes) {
     const Extent slice{start, std::min(slice_bytes, planning.bytes - start)};
     // Whatever could hold up its sender lands in scratch, or one late block would stop a stream
     // with many slices behind it.
-    Dataflow flow(builder, {.landing_bytes = slice_bytes, .partials_in_output = true});
+    Dataflow flow(builder, {.landing = LandingLimit(slice_bytes), .partials_in_output = true});
     flow.hold(slice, input_at(start));
     plan_slice(static_cast<int>(start / slice_bytes), flow,
                in_whole_slots(slice, grid.width, builder.slot_bytes()));

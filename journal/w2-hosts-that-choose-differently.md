@@ -1,0 +1,22 @@
+# W2, W3: hosts that choose differently
+
+**How it showed.** One of four daemons had another `hop_delay`. A reduce-scatter of 1, 10, 100 and 1000 gave one rank success and 1110.
+With another `link_rate`, a two-level all-reduce gave three of six ranks half the sum.
+
+**The cause.** Planners choose patterns by the host's own settings. Two patterns can have a stream of the same bytes, which is an input in one and
+a partial sum in the other. A planner had to remember to note its choice in the streams' layouts, and only one of seven places did.
+
+**The fix.** Planners no longer have the settings. They hand a function to a `Chooser`, which calls it with the costs and mixes its answer into a digest.
+The size of a slot, the stripes of lanes, whether the call has relieved plans and which hosts share a leaf are noted too. Every open carries the digest,
+and a restarted daemon compares it with the one under which it saved its progress. In a two-level all-reduce every host now makes the choices of all rows
+and all stretches, so that the digests can be equal. Only the limit for landing in scratch is not noted: it changes no stream between hosts, and planners cannot read it.
+
+**Options that lost,** by argument. A digest of the settings themselves is simpler, but a rolling change of `hop_delay` would then fail every job, and not only the calls near a threshold.
+Putting the digest into the layouts would have failed every running job in an upgrade from 0.2.0.
+
+**Tests.** `mixed_settings_test.cc` changes one setting in 4,000 drawn calls: equal digests must mean equal streams on every host.
+`weft soak --mixed` runs groups whose hosts differ through the transport, and `unnoticed_choices_test.cc` has its first seeds.
+
+**The cost.** 8 bytes in each open; the time was not measured. A daemon of 0.2.0 takes those bytes for the end of the description. By reading, it then no longer recognises
+a dispute about a relief, and such an all-reduce fails with an error. Streams with such a daemon are no better guarded than before.
+Hosts with different payloads can no longer exchange even one packet's worth.

@@ -1,0 +1,95 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <ranges>
+#include <tuple>
+#include <type_traits>
+
+#include "core/base/random.h"
+#include "core/collective/small_choice.h"
+
+namespace weft {
+
+// What a host's own settings say that moving data costs. Times are in the bytes that a link carries
+// meanwhile.
+struct Costs {
+  uint64_t latency_bytes = 0;  // Of one packet across the fabric, and so of a round.
+  SmallCosts quiet;            // For a tensor too small to keep anything busy.
+  int spines = 0;
+
+  // Whether a ring keeps its links busy, with some to spare: each block must take longer to send
+  // than the average hop takes. A hop within a leaf crosses two links rather than four.
+  bool ring_hides_latency(uint64_t tensor_bytes, int positions, int leaves) const {
+    constexpr double kMargin = 1.3;
+    return static_cast<double>(tensor_bytes) >= kMargin * lap_bytes(positions, leaves);
+  }
+
+  // What a link carries while one packet goes round a ring.
+  double lap_bytes(int positions, int leaves) const {
+    return static_cast<double>(latency_bytes) * (positions + (leaves > 1 ? leaves : 0)) / 2;
+  }
+};
+
+// Rounds up to this size land in scratch (see Dataflow). That changes no stream between hosts, so
+// hosts need not agree on it, and only Dataflow can read it.
+class LandingLimit {
+ public:
+  LandingLimit() = default;
+  explicit LandingLimit(uint64_t bytes) : bytes_(bytes) {}
+
+ private:
+  friend class Dataflow;
+  uint64_t bytes_ = 0;
+};
+
+// A planner's only way to the Costs. Hosts' settings may differ, and two plans can have streams of
+// the same bytes, which one means as a partial sum and the other as an input or the result. So all
+// that is chosen goes into a digest, which the two ends of every stream compare. Hosts whose
+// settings differ can still work together on any call for which they choose alike.
+//
+// Every host must make all of an operation's choices, also those that only concern other hosts.
+class Chooser {
+ public:
+  explicit Chooser(const Costs& costs) : costs_(costs) {}
+
+  // Returns `decide(costs)`, which must have no other effect.
+  template <typename Decide>
+  auto choose(const Decide& decide) {
+    auto choice = decide(costs_);
+    note(choice);
+    return choice;
+  }
+
+  // A number, a list of choices, or a structure with a method `as_tuple`.
+  template <typename Choice>
+  void note(const Choice& choice) {
+    if constexpr (std::is_integral_v<Choice> || std::is_enum_v<Choice>) {
+      digest_ = mix(digest_, static_cast<uint64_t>(choice));
+    } else if constexpr (std::ranges::range<Choice>) {
+      note(choice.size());
+      for (const auto& each : choice) note(each);
+    } else {
+      std::apply([this](const auto&... field) { (note(field), ...); }, choice.as_tuple());
+    }
+  }
+
+  template <typename Choice>
+  void note(const std::optional<Choice>& choice) {
+    note(choice.has_value());
+    if (choice) note(*choice);
+  }
+
+  // A round follows the last when that is half done, and so hides a round trip only if it is twice
+  // as long.
+  LandingLimit landing_limit() const { return LandingLimit(4 * costs_.latency_bytes); }
+
+  // For Schedule::choices. Never zero.
+  uint64_t digest() const { return digest_ | 1; }
+
+ private:
+  const Costs costs_;
+  uint64_t digest_ = 0;
+};
+
+}  // namespace weft

@@ -1,0 +1,22 @@
+#include <gtest/gtest.h>
+
+#include "lab/soak/plan_runner.h"
+
+namespace weft::soak {
+namespace {
+
+TEST(Soak, GivesNoWrongAnswerWhileHostsPlanByDifferentSettings) {
+  Outcome totals;
+  for (uint64_t seed = 1; seed <= 60; ++seed) {
+    const Outcome outcome = run_plan(draw_plan_with_mixed_settings(seed));
+    EXPECT_FALSE(outcome.violation)
+        << "weft soak --mixed --replay " << seed << ": " << outcome.violation->what;
+    totals.tasks_succeeded += outcome.tasks_succeeded;
+    totals.tasks_failed += outcome.tasks_failed;
+  }
+  EXPECT_GT(totals.tasks_failed, 0);
+  EXPECT_GT(totals.tasks_succeeded, totals.tasks_failed);
+}
+
+}  // namespace
+}  // namespace weft::soak
