@@ -7,6 +7,7 @@
 #include "controller/new_fabric_mark.h"
 #include "controller/sqlite_store.h"
 #include "core/control/leader_term.h"
+#include "core/topology/names.h"
 
 namespace weft {
 namespace {
@@ -76,7 +77,7 @@ ControllerDriver::~ControllerDriver() {
 void ControllerDriver::visit(const std::function<void(Controller&, Instant)>& visitor) {
   const std::scoped_lock lock(mutex_);
   const Instant deadline = controller_->deadline();
-  follow_cabling(clock_now());
+  follow_names(clock_now());
   visitor(*controller_, clock_now());
   if (controller_->deadline() != deadline) loop_.post([this] { advance(); });
 }
@@ -97,7 +98,7 @@ void ControllerDriver::receive(const ControlMessage& message) {
 void ControllerDriver::advance() {
   const std::scoped_lock lock(mutex_);
   controller_->expire(clock_now());
-  follow_cabling(clock_now());
+  follow_addresses(clock_now());
   while (const std::optional<ControlMessage> message = controller_->take_control()) {
     socket_->send(*message);
   }
@@ -105,10 +106,18 @@ void ControllerDriver::advance() {
   timer_.set(controller_->deadline());
 }
 
-void ControllerDriver::follow_cabling(Instant now) {
+void ControllerDriver::follow_names(Instant now) {
   const LeaderTerm* term = controller_->term(now);
-  if (term == nullptr || term->topology().version() == followed_) return;
-  followed_ = term->topology().version();
+  if (term == nullptr || term->plan_digest() == names_followed_) return;
+  names_followed_ = term->plan_digest();
+  use_names(term->topology().labels());
+}
+
+// The socket belongs to the loop's thread, which reads it without the lock.
+void ControllerDriver::follow_addresses(Instant now) {
+  const LeaderTerm* term = controller_->term(now);
+  if (term == nullptr || term->plan_digest() == addresses_followed_) return;
+  addresses_followed_ = term->plan_digest();
   socket_->follow(term->topology().labels());
 }
 

@@ -31,7 +31,8 @@ class ControllerDriver {
 
   void receive(const ControlMessage& message);
   void advance();
-  void follow_cabling(Instant now);
+  void follow_names(Instant now);
+  void follow_addresses(Instant now);
   void log_changes(Instant now);
 
   const Cluster cluster_;
@@ -43,7 +44,8 @@ class ControllerDriver {
 
   std::mutex mutex_;
   std::unique_ptr<Controller> controller_;
-  CablingVersion followed_;
+  uint64_t names_followed_ = 0;  // Both are digests of plans.
+  uint64_t addresses_followed_ = 0;
   KeyWatch keys_;
   std::string logged_state_;
   std::thread thread_;

@@ -8,25 +8,38 @@ class MarkedStore final : public ControlStore {
   MarkedStore(std::unique_ptr<ControlStore> store, std::filesystem::path mark)
       : store_(std::move(store)), mark_(std::move(mark)) {}
 
-  Result<Duration> claim() override { return store_->claim(); }
+  // A standby saves nothing, and its mark must not outlive the leader's.
+  Result<Duration> claim() override {
+    Result<Duration> lease = store_->claim();
+    if (lease && has_mark()) {
+      if (const Result<std::string> record = store_->load(); record && !record->empty()) unmark();
+    }
+    return lease;
+  }
 
   Result<std::string> load() override {
     Result<std::string> record = store_->load();
-    std::error_code unreadable;
-    if (record && record->empty() && std::filesystem::exists(mark_, unreadable)) {
-      return std::string(kNewFabric);
-    }
+    if (record && record->empty() && has_mark()) return std::string(kNewFabric);
     return record;
   }
 
   Status save(const std::string& record) override {
     Status saved = store_->save(record);
-    std::error_code tried_again_at_next_save;
-    if (saved) std::filesystem::remove(mark_, tried_again_at_next_save);
+    if (saved) unmark();
     return saved;
   }
 
  private:
+  bool has_mark() const {
+    std::error_code unreadable;
+    return std::filesystem::exists(mark_, unreadable);
+  }
+
+  void unmark() {
+    std::error_code tried_again_at_next_save;
+    std::filesystem::remove(mark_, tried_again_at_next_save);
+  }
+
   std::unique_ptr<ControlStore> store_;
   std::filesystem::path mark_;
 };

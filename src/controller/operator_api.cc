@@ -19,11 +19,7 @@ constexpr Duration kAnswerTimeout = 3s;
 
 std::vector<std::string> hosts_behind(const LeaderTerm& term, uint64_t version) {
   std::vector<std::string> names;
-  for (const NodeId host : term.poller().hosts()) {
-    const PollState& state = term.poller().state_of(host);
-    if (!term.config().has_member(host.index())) continue;
-    if (!state.heard || state.version < version) names.push_back(host.name());
-  }
+  for (const NodeId host : term.hosts_behind(version)) names.push_back(host.name());
   return names;
 }
 

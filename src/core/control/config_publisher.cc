@@ -37,18 +37,23 @@ void ConfigPublisher::use_plan(PathPlan plan, std::string bytes) {
   has_changes_ = true;
 }
 
-bool ConfigPublisher::yields_to(CablingVersion other) const {
-  return other.is_after(draft_.cabling) || (is_only_planned_ && draft_.cabling.is_after(other));
+bool ConfigPublisher::yields_to(const FabricConfig& copy) const {
+  if (copy.cabling.is_after(draft_.cabling)) return true;
+  // Two operators may each have written a cabling under the same number.
+  const bool is_namesake = copy.cabling == draft_.cabling && copy.cabling.number > 0 &&
+                           copy.plan_digest != draft_.plan_digest;
+  return is_only_planned_ && (draft_.cabling.is_after(copy.cabling) || is_namesake);
 }
 
 bool ConfigPublisher::learn(const FabricConfig& copy, const std::string& plan) {
   if (copy == published_) return true;
   raise_protocol(copy.protocol);
-  if (yields_to(copy.cabling)) {
+  if (yields_to(copy)) {
     if (hash_of(plan) != copy.plan_digest) return false;
     std::optional<PathPlan> newer = read_plan(plan, shape_);
     if (!newer || newer->version != copy.cabling) return false;
     use_plan(std::move(*newer), plan);
+    first_complete_version_ = kUnpublished;
   }
   is_only_planned_ &= copy.cabling != draft_.cabling;
   if (draft_.may_lack_members && !copy.may_lack_members) {
@@ -60,25 +65,48 @@ bool ConfigPublisher::learn(const FabricConfig& copy, const std::string& plan) {
       if (copy.members[host]) admit(static_cast<HostId>(host));
     }
   }
-  if (copy.drains_version > draft_.drains_version) {
+  if (copy.has_later_drains_than(draft_)) {
     draft_.drains = copy.drains;
     draft_.drains_version = copy.drains_version;
+    draft_.drains_base = copy.drains_base;
     apply_drain_requests();
     has_changes_ = true;
+    first_complete_version_ = kUnpublished;
   }
   // The node that holds this copy would reject our version as old, or mistake it for its own. So
   // the next version starts a new epoch above it.
   if (copy.version >= published_.version) {
     draft_.version = std::max(draft_.version, copy.version);
     needs_epoch_ = has_changes_ = true;
+    first_complete_version_ = kUnpublished;
   }
   return true;
+}
+
+void ConfigPublisher::set_members_in_doubt(bool in_doubt) {
+  // A doubt that this term has inherited ends only with a copy that is free of it.
+  if (in_doubt ? draft_.may_lack_members : !are_members_in_doubt_) return;
+  draft_.may_lack_members = are_members_in_doubt_ = in_doubt;
+  has_changes_ = true;
 }
 
 void ConfigPublisher::admit(HostId host) {
   if (draft_.members[host] || !topology_.contains(NodeId::host(host))) return;
   draft_.members[host] = true;
   has_changes_ = true;
+}
+
+void ConfigPublisher::set_heard_everyone(bool has_heard) {
+  has_heard_everyone_ = has_heard;
+  if (!has_heard || !draft_.drains_base) return;
+  drains_changed_ = has_changes_ = true;
+  first_complete_version_ = kUnpublished;
+}
+
+void ConfigPublisher::stamp_drains() {
+  const uint64_t base = draft_.drains_base.value_or(draft_.drains_version);
+  draft_.drains_base = has_heard_everyone_ ? std::nullopt : std::optional(base);
+  draft_.drains_version = draft_.version;
 }
 
 void ConfigPublisher::raise_protocol(uint8_t version) {
@@ -106,10 +134,11 @@ Status ConfigPublisher::publish() {
   // A version is never tried twice, since a save that seems to fail may have happened.
   draft_.version = needs_epoch_ ? (uint64_t{draft_.epoch() + 1} << 32) + 1 : draft_.version + 1;
   needs_epoch_ = false;
-  if (drains_changed_) draft_.drains_version = draft_.version;
+  if (drains_changed_) stamp_drains();
   const Status saved = store_.save(write_record(draft_, plan_bytes_));
   if (!saved) return saved;
   published_ = draft_;
+  first_complete_version_ = std::min(first_complete_version_, published_.version);
   has_changes_ = drains_changed_ = is_only_planned_ = false;
   return {};
 }

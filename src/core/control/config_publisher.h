@@ -28,7 +28,20 @@ class ConfigPublisher {
   // Says that no host has ever joined, so that all who will are known.
   void start_new_fabric() { draft_.may_lack_members = false; }
 
+  // Says that the store's list of members may be an old one, or takes that back.
+  void set_members_in_doubt(bool in_doubt);
+
   void admit(HostId host);
+
+  // Says whether every member has shown its copy. Changes to the drains are tentative until then.
+  void set_heard_everyone(bool has_heard);
+
+  // A host that holds this version or a later one has all that has been learnt. Other terms may
+  // have used the numbers below it. It is out of reach until what was learnt last is published.
+  uint64_t first_complete_version() const { return first_complete_version_; }
+
+  // Nothing yet shows that the draft's topology was ever in force.
+  bool is_only_planned() const { return is_only_planned_; }
 
   // Those that this controller speaks. Until it is raised, a new fabric speaks the oldest.
   ProtocolRange protocols() const { return protocols_; }
@@ -53,8 +66,11 @@ class ConfigPublisher {
  private:
   void use_plan(PathPlan plan, std::string bytes);
   void use_topology(const Topology& topology);
-  bool yields_to(CablingVersion other) const;
+  bool yields_to(const FabricConfig& copy) const;
   void apply_drain_requests();
+  void stamp_drains();
+
+  static constexpr uint64_t kUnpublished = UINT64_MAX;
 
   const Shape shape_;
   ControlStore& store_;
@@ -62,13 +78,16 @@ class ConfigPublisher {
   PathPlan plan_;
   std::string plan_bytes_;
   Topology topology_;
-  bool is_only_planned_ = true;  // Nothing yet shows that this topology was ever in force.
+  bool is_only_planned_ = true;
 
   FabricConfig draft_;  // Its version is the greatest ever seen or tried.
   FabricConfig published_;
   bool has_changes_ = true;
   bool needs_epoch_ = true;
   bool drains_changed_ = false;
+  bool has_heard_everyone_ = false;
+  bool are_members_in_doubt_ = false;
+  uint64_t first_complete_version_ = kUnpublished;
 
   // What operators have asked for in this term, which holds whatever is learnt later.
   std::map<Drain, bool> drain_requests_;

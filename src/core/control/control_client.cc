@@ -93,7 +93,8 @@ void ControlClient::answer(const pb::Poll& poll, NodeId controller, const Report
   answer.set_version(config_.version);
   write_protocols(protocols_, *answer.mutable_protocols());
   answer.set_plan_digest(plan_.digest);
-  if (poll.wants_config() && config_.version != 0) {
+  const bool has_refused = poll.config().version() > std::max(config_.version, offered_.version);
+  if ((poll.wants_config() || has_refused) && config_.version != 0) {
     write_config(config_, *answer.mutable_config());
   }
   if (poll.wants_telemetry()) {
@@ -107,12 +108,16 @@ void ControlClient::answer(const pb::Poll& poll, NodeId controller, const Report
   send(envelope, controller);
 }
 
+// A controller that has missed a change must learn it from us, and not undo it.
+bool ControlClient::would_undo(const FabricConfig& offered) const {
+  return config_.cabling.is_after(offered.cabling) || config_.has_later_drains_than(offered);
+}
+
 void ControlClient::take_config(const pb::FabricConfig& offered) {
   if (offered.version() == 0) return;
   if (offered.version() > config_.version) {
     std::optional<FabricConfig> config = read_config(offered, shape_);
-    // A controller that has missed a change of cabling must learn it from us, and not undo it.
-    if (!config || config_.cabling.is_after(config->cabling)) return;
+    if (!config || would_undo(*config)) return;
     offered_ = std::move(*config);
   } else if (offered.version() < config_.version) {
     return;

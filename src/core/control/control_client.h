@@ -65,6 +65,7 @@ class ControlClient {
  private:
   void answer(const pb::Poll& poll, NodeId controller, const Reporter& reporter, Instant now);
   void add_page(const pb::PlanPage& page);
+  bool would_undo(const FabricConfig& offered) const;
   void take_config(const pb::FabricConfig& offered);
   Status check_protocols(ProtocolRange acceptable) const;
   void adopt_if_complete();

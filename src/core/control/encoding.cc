@@ -85,6 +85,7 @@ ProtocolRange read_protocols(const pb::ProtocolRange& in) {
 void write_config(const FabricConfig& config, pb::FabricConfig& out) {
   out.set_version(config.version);
   out.set_drains_version(config.drains_version);
+  if (config.drains_base) out.set_drains_base(*config.drains_base);
   out.set_may_lack_members(config.may_lack_members);
   out.set_plan_digest(config.plan_digest);
   out.set_cabling_version(config.cabling.bits());
@@ -103,6 +104,8 @@ std::optional<FabricConfig> read_config(const pb::FabricConfig& in, const Shape&
   // The last epoch would leave no room for another after it.
   if (config.epoch() == 0 || config.epoch() == UINT32_MAX) return std::nullopt;
   if (in.drains_version() > in.version()) return std::nullopt;
+  if (in.drains_base() > in.drains_version()) return std::nullopt;
+  if (in.has_drains_base()) config.drains_base = in.drains_base();
   std::optional<std::vector<bool>> members = read_bitmap(in.members(), shape.hosts());
   if (!members) return std::nullopt;
   config.members = std::move(*members);

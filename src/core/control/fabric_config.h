@@ -6,6 +6,7 @@
 #include <set>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "core/base/result.h"
@@ -52,9 +53,20 @@ struct FabricConfig {
   // The version of the protocol that the fabric speaks. It never goes down. Zero: not yet chosen.
   uint8_t protocol = 0;
 
-  // The controller had lost its record, and has heard from no host that still has one. Hosts that
-  // are down may then be members without its knowing.
+  // The controller had lost its record, or could not check its age, and has heard from no host that
+  // still has one. Hosts that are down may then be members without its knowing.
   bool may_lack_members = false;
+
+  // Set while the drains are *tentative*: they were changed before the controller had heard from
+  // every member, so a confirmed change may be missing from them. It is the version of the last
+  // drains that were not, on which they build.
+  std::optional<uint64_t> drains_base;
+
+  // Tentative drains give way to any that are later than their base.
+  bool has_later_drains_than(const FabricConfig& other) const {
+    return std::pair(drains_base.value_or(drains_version), drains_version) >
+           std::pair(other.drains_base.value_or(other.drains_version), other.drains_version);
+  }
 
   // Each term of a controller has a greater epoch than any before it.
   uint32_t epoch() const { return static_cast<uint32_t>(version >> 32); }

@@ -50,6 +50,7 @@ LeaderTerm::LeaderTerm(const Settings& settings, const Topology& topology, NodeI
       timing_(settings),
       written_settings_(settings.as_written),
       is_read_only_(self == kReadOnlyController),
+      is_new_fabric_(saved == ControlStore::kNewFabric),
       telemetry_period_(telemetry_period),
       began_(now),
       publisher_(shape_, topology, store, settings.protocols),
@@ -60,7 +61,7 @@ LeaderTerm::LeaderTerm(const Settings& settings, const Topology& topology, NodeI
       last_heard_(now),
       next_publication_(now),
       next_sweep_(telemetry_period > 0s ? now + telemetry_period : kNever) {
-  if (saved == ControlStore::kNewFabric) publisher_.start_new_fabric();
+  if (is_new_fabric_) publisher_.start_new_fabric();
   if (const auto record = read_record(saved, shape_)) {
     publisher_.learn(record->config, record->plan);
   }
@@ -84,6 +85,7 @@ void LeaderTerm::receive(const ControlMessage& message, Instant now) {
   std::optional<pb::Envelope> envelope = unwrap(message);
   const NodeId from = message.from;
   if (!envelope || !topology().contains(from)) return;
+  const uint64_t plan_before = plan_digest();
   if (from.is_switch()) {
     const pb::SwitchCounters& counters = envelope->switch_counters();
     if (!switch_poller_.accept_answer(from, counters.serial())) return;
@@ -96,12 +98,47 @@ void LeaderTerm::receive(const ControlMessage& message, Instant now) {
   } else if (envelope->has_answer() && poller_.receive_answer(from, envelope->answer(), now)) {
     last_heard_ = now;
     telemetry_.take_answer(from, std::move(*envelope->mutable_answer()), now);
-    if (topology().version() != followed_.version()) follow_topology(now);
+    if (plan_digest() != plan_before) follow_topology(now);
+    if (are_members_checked()) publisher_.set_members_in_doubt(false);
+    if (publisher_.draft().drains_base) publisher_.set_heard_everyone(has_heard_everyone());
   }
 }
 
 void LeaderTerm::note_mismatch(NodeId host, std::string how, Instant now) {
   if (topology().contains(host)) poller_.note_mismatch(host, std::move(how), now);
+}
+
+// The store's list of members may be an old one. It is believed once a host has shown a copy to
+// check it against, or most hosts have shown that they have none.
+bool LeaderTerm::are_members_checked() const {
+  return is_new_fabric_ || poller_.copies_found() > 0 ||
+         2 * int64_t{poller_.hosts_heard()} > std::ssize(poller_.hosts());
+}
+
+bool LeaderTerm::may_be_member(NodeId host) const {
+  return publisher_.draft().has_member(host.index()) || publisher_.draft().may_lack_members;
+}
+
+bool LeaderTerm::has_heard_everyone() const {
+  return std::ranges::all_of(poller_.hosts(), [this](NodeId host) {
+    return poller_.state_of(host).has_shown_config || !may_be_member(host);
+  });
+}
+
+std::vector<NodeId> LeaderTerm::hosts_behind(uint64_t version) const {
+  const uint64_t needed = std::max(version, publisher_.first_complete_version());
+  std::vector<NodeId> hosts = poller_.hosts();
+  std::erase_if(hosts, [&](NodeId host) {
+    const PollState& state = poller_.state_of(host);
+    return !may_be_member(host) || (state.heard && state.version >= needed);
+  });
+  return hosts;
+}
+
+// Hosts never go back to an older cabling, so publishing this one could not be undone.
+bool LeaderTerm::doubts_cabling() const {
+  return publisher_.is_only_planned() && !is_new_fabric_ && !topology().version().is_first() &&
+         poller_.hosts_heard() < std::ssize(poller_.hosts());
 }
 
 // A drain is confirmed only once every member holds it, so one member's answer would nearly always
@@ -110,7 +147,7 @@ void LeaderTerm::note_mismatch(NodeId host, std::string how, Instant now) {
 Instant LeaderTerm::caught_up_at() const {
   const int64_t hosts = std::ssize(poller_.hosts());
   const int64_t heard = poller_.hosts_heard();
-  if (is_read_only_ || heard == 0) return kNever;
+  if (is_read_only_ || heard == 0 || doubts_cabling()) return kNever;
   if (heard == hosts) return began_;
   const FabricConfig& draft = publisher_.draft();
   const int64_t expected = draft.may_lack_members ? hosts : std::ranges::count(draft.members, true);
@@ -126,6 +163,8 @@ Instant LeaderTerm::publish_at() const {
 // Joins are published in batches, spaced so that distributing one takes at most a third of the time
 // until the next.
 void LeaderTerm::publish(Instant now) {
+  if (!is_serving()) publisher_.set_members_in_doubt(!are_members_checked());
+  publisher_.set_heard_everyone(has_heard_everyone());
   last_save_ = publisher_.publish();
   const Duration batch =
       std::max(timing_.first_retry / 2, 3 * poller_.hosts_heard() * timing_.poll_spacing);
@@ -190,6 +229,16 @@ Status LeaderTerm::check_serving() const {
                "the controller is still catching up with the fabric. Try again in a moment"};
 }
 
+// Two cablings cannot be merged, so a new one must follow the latest that any host holds.
+Status LeaderTerm::check_cabling_is_known() const {
+  const auto members =
+      std::ranges::count_if(poller_.hosts(), [this](NodeId host) { return may_be_member(host); });
+  if (has_heard_everyone() || 2 * int64_t{poller_.copies_found()} > members) return {};
+  return Error{ErrorCode::kRefused,
+               "since the controller started, too few hosts have shown it which cabling is in "
+               "force, so this one might undo a later one. Start the other hosts, or add --force"};
+}
+
 Status LeaderTerm::set_topology(const Topology& next, bool force, Instant now) {
   if (Status serving = check_serving(); !serving) return serving;
   if (next == topology() && config().cabling == next.version()) return {};
@@ -201,8 +250,10 @@ Status LeaderTerm::set_topology(const Topology& next, bool force, Instant now) {
   }
   // A controller that restarted would wait for ever for a host to answer.
   if (next.hosts().empty()) return Error{ErrorCode::kInvalid, "a cabling must have a host"};
-  Status status = force ? Status() : check_hosts_remain(next, now);
+  Status status = force ? Status() : check_cabling_is_known();
+  if (status && !force) status = check_hosts_remain(next, now);
   if (status && !force) status = check_paths_remain(make_plan(next, shape_), {});
+  publisher_.set_heard_everyone(has_heard_everyone());
   if (status) status = publisher_.set_topology(next);
   if (!status) return status;
   follow_topology(now);
@@ -231,6 +282,7 @@ Status LeaderTerm::set_drained(std::span<const Drain> drains, bool drained, bool
     const Status safe = check_paths_remain(publisher_.plan(), drains);
     if (!safe) return safe;
   }
+  publisher_.set_heard_everyone(has_heard_everyone());
   const Status status = publisher_.set_drained(drains, drained);
   if (!status) return status;
   for (const Drain& drain : drains) {

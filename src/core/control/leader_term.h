@@ -39,6 +39,13 @@ class LeaderTerm {
   // running, or the last path between two leaves.
   Status set_topology(const Topology& next, bool force, Instant now);
 
+  // The hosts that may be running and have not confirmed the orders up to this version.
+  std::vector<NodeId> hosts_behind(uint64_t version) const;
+
+  // Whether it does not serve because its cabling may never have been applied, and a host that has
+  // not answered may hold the one that was.
+  bool doubts_cabling() const;
+
   // Asks every node for telemetry now.
   void refresh(Instant now);
   void ask_for_trace(HostId host, LeafId leaf, Instant now);
@@ -48,6 +55,7 @@ class LeaderTerm {
     return is_serving() ? publisher_.published() : publisher_.draft();
   }
   const Topology& topology() const { return publisher_.topology(); }
+  uint64_t plan_digest() const { return publisher_.draft().plan_digest; }  // That topology's.
 
   // The nodes that ought to answer: the switches if they are polled, and the hosts.
   std::vector<NodeId> expected_nodes() const;
@@ -64,12 +72,16 @@ class LeaderTerm {
   const Status& last_save() const { return last_save_; }
 
  private:
+  bool are_members_checked() const;
+  bool may_be_member(NodeId host) const;
+  bool has_heard_everyone() const;
   Instant caught_up_at() const;
   Instant publish_at() const;
   void publish(Instant now);
   void sweep(Instant now);
   void follow_topology(Instant now);
   Status check_serving() const;
+  Status check_cabling_is_known() const;
   Status check_paths_remain(const PathPlan& next, std::span<const Drain> drains) const;
   Status check_hosts_remain(const Topology& next, Instant now) const;
 
@@ -77,6 +89,7 @@ class LeaderTerm {
   const ControlTiming timing_;
   const WrittenSettings written_settings_;
   const bool is_read_only_;
+  const bool is_new_fabric_;
   const Duration telemetry_period_;
   const Instant began_;
 

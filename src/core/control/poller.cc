@@ -72,9 +72,7 @@ bool Poller::receive_answer(NodeId node, const pb::Answer& answer, Instant now) 
   }
   const bool had_other_cabling = state.has_other_cabling;
   if (answer.has_config() || answer.version() == 0) {
-    const std::optional<FabricConfig> copy = read_config(answer.config(), shape_);
-    state.has_other_cabling = copy && !publisher_.learn(*copy, arriving_.bytes);
-    set_heard(node, !state.has_other_cabling);
+    take_copy(node, read_config(answer.config(), shape_));
   } else if (answer.version() > publisher_.draft().version) {
     set_heard(node, false);
   }
@@ -100,6 +98,15 @@ bool Poller::receive_answer(NodeId node, const pb::Answer& answer, Instant now) 
     schedule(node, now + timing_.first_retry);
   }
   return true;
+}
+
+void Poller::take_copy(NodeId node, const std::optional<FabricConfig>& copy) {
+  PollState& state = states_[node.index()];
+  state.has_other_cabling = copy && !publisher_.learn(*copy, arriving_.bytes);
+  set_heard(node, !state.has_other_cabling);
+  if (!state.heard || std::exchange(state.has_shown_config, true)) return;
+  // One of this term's own, which another host may have passed on, shows nothing.
+  if (copy && copy->epoch() != publisher_.published().epoch()) ++copies_found_;
 }
 
 void Poller::note_mismatch(NodeId node, std::string how, Instant now) {
@@ -190,8 +197,10 @@ void Poller::send_poll(NodeId node, Instant now, Ring<ControlMessage>& outbox) {
   poll.set_serial(++serial_);
   poll.set_incarnation(state.incarnation);
   poll.set_wants_config(!state.heard);
-  // Every host is likely to hold the same plan, so they are asked one at a time.
-  if (state.has_other_cabling && now >= next_plan_request_) {
+  // Every host is likely to hold the same plan, so they are asked one at a time. One that has
+  // stopped answering must not use up the turn.
+  if (state.has_other_cabling && state.liveness.unanswered_polls == 0 &&
+      now >= next_plan_request_) {
     poll.set_wants_plan(true);
     next_plan_request_ = now + timing_.first_retry / 2;
   }

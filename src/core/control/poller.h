@@ -18,7 +18,8 @@ namespace weft {
 // Where the controller stands with one host.
 struct PollState {
   uint64_t incarnation = 0;
-  bool heard = false;  // It has answered in this incarnation, and shown its config.
+  bool heard = false;             // It has answered in this incarnation, and shown its config.
+  bool has_shown_config = false;  // In any incarnation, even if only that it has none.
   uint64_t version = 0;
   bool has_plan = false;
   ProtocolRange protocols;  // That it speaks.
@@ -73,9 +74,14 @@ class Poller {
   const PollState& state_of(NodeId node) const { return states_[node.index()]; }
   bool is_in_sync(NodeId node) const;
   int hosts_heard() const { return hosts_heard_; }
+
+  // How many hosts had a copy from an earlier term when they first showed their config.
+  int copies_found() const { return copies_found_; }
+
   const std::vector<NodeId>& hosts() const { return hosts_; }
 
  private:
+  void take_copy(NodeId node, const std::optional<FabricConfig>& copy);
   void choose_protocol();
   bool can_update(NodeId node) const;
   bool needs_poll(NodeId node) const;
@@ -97,6 +103,7 @@ class Poller {
   PlanBytes arriving_;
   uint64_t serial_;
   int hosts_heard_ = 0;
+  int copies_found_ = 0;
 };
 
 }  // namespace weft

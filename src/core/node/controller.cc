@@ -73,6 +73,12 @@ void Controller::expire(Instant now) {
 }
 
 Status Controller::store_health() const {
+  if (last_claim_ && term_ && term_->doubts_cabling() && term_->poller().hosts_heard() > 0) {
+    return Error{ErrorCode::kUnavailable,
+                 "its store is empty, and no host that answers knows which cabling is in force. "
+                 "Start the other hosts. If they are lost and its cabling.toml is right, make an "
+                 "empty file `new-fabric` beside that, and restart it"};
+  }
   return last_claim_ && term_ ? term_->last_save() : last_claim_;
 }
 

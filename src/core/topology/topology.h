@@ -19,6 +19,10 @@ struct CablingVersion {
     return origin == other.origin && number > other.number;
   }
 
+  // Whether the fabric was made with it, so that it needed no `apply`. A fabric that was made as a
+  // full grid has no origin.
+  bool is_first() const { return number <= (origin == 0 ? 0 : 1); }
+
   static CablingVersion from_bits(uint64_t bits) {
     return {static_cast<uint32_t>(bits >> 32), static_cast<uint32_t>(bits)};
   }
