@@ -154,6 +154,11 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 | [w12-serving-before-catching-up](w12-serving-before-catching-up.md) | A controller with an old or empty disk erased a drain, confirmed one too soon, and put a cabling in force that nobody had applied |
 | [h18-a-dead-host-took-the-request](h18-a-dead-host-took-the-request.md) | A controller with an old cabling never caught up if one host died just then |
 | [h20-a-race-at-every-apply](h20-a-race-at-every-apply.md) | An operator's thread rebuilt the socket's table of addresses while the loop read it |
+| [w13-an-operators-stale-copy](w13-an-operators-stale-copy.md) | A second operator's stale files brought back a retired key and a removed spine |
+| [w14-a-power-cut-undid-a-rotation](w14-a-power-cut-undid-a-rotation.md) | Nodes confirmed a key file that was only in the page cache |
+| [w15-a-rotation-kept-the-key](w15-a-rotation-kept-the-key.md) | `weft key rotate` reported success and kept the key |
+| [w16-a-late-save-in-etcd](w16-a-late-save-in-etcd.md) | A save that a paused member of etcd served late replaced later ones |
+| [w19-an-upgrade-forgot-etcd](w19-an-upgrade-forgot-etcd.md) | After an upgrade from 0.1.0 the record in etcd was not found, and an old standby could lead |
 
 **Names, secrets and tenants**
 

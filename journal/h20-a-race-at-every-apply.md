@@ -2,4 +2,4 @@
 
 `ControllerDriver::visit` runs on operators' threads, and rebuilt the management socket's table of addresses, which the loop's thread reads without the lock.
 It was found by reading. Now only the loop's thread touches the socket; a visit takes over the new names alone, whose table is made for that.
-`test_stale_copies.py` applies cablings with addresses while the socket is busy, and is marked `sanitized`. It cost nothing.
+`test_stale_copies.py` applies cablings while the socket is busy, and is marked `sanitized`. It cost nothing.

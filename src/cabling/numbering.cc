@@ -218,8 +218,7 @@ Result<Cabling> number_nodes(const Drawing& drawing, const Shape& room, const Ca
   if (!first_names) return first_names.error();
 
   Cabling cabling;
-  const CablingVersion last = before.topology.version();
-  cabling.topology.set_version({last.origin, last.number + 1});
+  cabling.succeed(before);
   for (size_t index = 0; index < drawing.nodes.size(); ++index) {
     cabling.topology.set_label(
         (*numbers)[index], {drawing.nodes[index].name, (*addresses)[index], (*first_names)[index]});

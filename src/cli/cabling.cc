@@ -78,6 +78,7 @@ Status update(const Options& options) {
   if (!next) return next.error();
   Cabling same = *next;
   same.topology.set_version(cluster->topology().version());
+  same.ancestors = cluster->plan().cabling.ancestors;
   if (same == cluster->plan().cabling) {
     fmt::print("That is version {} already.\n", same.topology.version().number);
     return {};

@@ -26,12 +26,8 @@ struct Options : OperatorOptions {
   bool ignores_silent = false;
 };
 
-// The nodes that are not known to hold these keys, and those among them that are part way through
-// a rotation.
-struct Laggards {
-  std::vector<std::string> names;
-  bool are_rotating = false;
-};
+// The nodes that are not known to hold these keys.
+using Laggards = std::vector<std::string>;
 
 Result<Laggards> find_laggards(const Cluster& cluster, const KeyRing& keys, bool ignores_silent) {
   const Result<json> holders = fetch_key_holders(cluster);
@@ -39,8 +35,7 @@ Result<Laggards> find_laggards(const Cluster& cluster, const KeyRing& keys, bool
   Laggards laggards;
   for (const auto& [fingerprint, names] : holders->items()) {
     if (fingerprint == keys.fingerprint() || (fingerprint == kUnknown && ignores_silent)) continue;
-    laggards.names.insert(laggards.names.end(), names.begin(), names.end());
-    laggards.are_rotating |= fingerprint.starts_with(keys.fingerprint() + "+");
+    laggards.insert(laggards.end(), names.begin(), names.end());
   }
   return laggards;
 }
@@ -54,12 +49,43 @@ Result<Laggards> wait_for_nodes(const Cluster& cluster, const KeyRing& keys,
   }
   for (const Instant limit = clock_now() + *patience;; sleep_until(clock_now() + 200ms)) {
     Result<Laggards> laggards = find_laggards(cluster, keys, options.ignores_silent);
-    if (!laggards || laggards->names.empty() || clock_now() >= limit) return laggards;
+    if (!laggards || laggards->empty() || clock_now() >= limit) return laggards;
   }
 }
 
+// Hosts that run with another key cannot answer, and must not pass for hosts that are down.
+Result<int64_t> count_misfits(const Cluster& cluster) {
+  const Result<json> status = fetch_status(cluster);
+  if (!status) return status.error();
+  const json& problems = (*status)["problems"];
+  return std::count_if(problems.begin(), problems.end(),
+                       [](const json& problem) { return problem["kind"] == "mismatch"; });
+}
+
+// Copying a file that has missed a rotation would bring back the key that it retired. A few nodes
+// may have missed that rotation too, so most must agree with the file.
+Status check_file_is_current(const Cluster& cluster, const KeyRing& keys, bool ignores_silent) {
+  const Result<json> holders = fetch_key_holders(cluster);
+  if (!holders) return holders.error();
+  const Result<int64_t> misfits = ignores_silent ? count_misfits(cluster) : int64_t{0};
+  if (!misfits) return misfits.error();
+  int64_t agreeing = 0;
+  int64_t others = *misfits;
+  for (const auto& [fingerprint, names] : holders->items()) {
+    if (fingerprint == kUnknown && ignores_silent) continue;
+    (keys.is_or_follows(fingerprint) ? agreeing : others) += std::ssize(names);
+  }
+  if (agreeing > others) return {};
+  return Error{ErrorCode::kRefused,
+               fmt::format("only {} of {} nodes are known to hold the key in {}, which may be out "
+                           "of date. Nothing was changed. See `weft key`, and copy the file from a "
+                           "node that holds the fabric's key, or start the nodes that are down",
+                           agreeing, agreeing + others, cluster.key_file().string())};
+}
+
 // A step is taken only once every node holds the one before, and the file says which that is. So
-// the command can be stopped at any point, and run again.
+// the command can be stopped at any point, and run again. It succeeds only with a key that it has
+// drawn itself: that of a rotation which it merely finishes may be the very one to be replaced.
 Result<json> rotate(const Cluster& cluster, const Options& options) {
   const Descriptor lock(open(cluster.directory().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   if (flock(lock.get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK) {
@@ -67,20 +93,22 @@ Result<json> rotate(const Cluster& cluster, const Options& options) {
   }
   Result<KeyRing> keys = cluster.read_keys();
   if (!keys) return keys.error();
-  const Result<Laggards> at_first = find_laggards(cluster, *keys, options.ignores_silent);
-  if (!at_first) return at_first.error();
+  const Status current = check_file_is_current(cluster, *keys, options.ignores_silent);
+  if (!current) return current.error();
 
-  for (bool has_begun = at_first->are_rotating;; has_begun = true) {
+  bool has_drawn = false;
+  for (bool has_written = false;; has_written = true) {
     const Result<Laggards> laggards = wait_for_nodes(cluster, *keys, options);
     if (!laggards) return laggards.error();
-    if (!laggards->names.empty() || (has_begun && !keys->is_rotating())) {
+    if (!laggards->empty() || (has_drawn && !keys->is_rotating())) {
       return json{{"file", cluster.key_file()},
                   {"keys", keys->fingerprint()},
-                  {"is_last_step", has_begun && !keys->is_rotating()},
-                  {"behind", laggards->names}};
+                  {"is_last_step", has_written && !keys->is_rotating()},
+                  {"behind", *laggards}};
     }
     FabricKey fresh;
     fill_with_entropy(fresh.bytes);
+    has_drawn |= !keys->is_rotating();
     *keys = keys->rotated(fresh);
     if (const Status saved = cluster.write_keys(*keys); !saved) return saved.error();
   }

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <cctype>
+#include <regex>
+#include <sstream>
 
 #include "config/table_reader.h"
 #include "core/base/hash.h"
@@ -53,6 +55,32 @@ void read_cable(TableReader& table, const Shape& shape, Cabling& cabling) {
   }
 }
 
+uint64_t fingerprint_of(const Topology& topology) {
+  std::string text;
+  for (const Link cable : topology.cables()) text += fmt::format("{}\n", cable.bits());
+  for (const auto& [node, label] : topology.labels()) {
+    text += fmt::format("{} {} {} {}\n", node.bits(), label.name, label.address, label.first_name);
+  }
+  return hash_of(text);
+}
+
+// To TOML it is a comment, because release 0.2.0 refuses a file with a key that it does not know.
+std::string format_ancestor(uint32_t number, uint64_t fingerprint) {
+  return fmt::format("# follows version {} {:016x}", number, fingerprint);
+}
+
+std::map<uint32_t, uint64_t> read_ancestors(std::string_view text) {
+  static const std::regex kLine(R"(# follows version (\d{1,9}) ([0-9a-f]{16})\s?)");
+  std::map<uint32_t, uint64_t> ancestors;
+  std::istringstream lines{std::string(text)};
+  for (std::string line; std::getline(lines, line);) {
+    std::smatch parts;
+    if (!line.starts_with('#') || !std::regex_match(line, parts, kLine)) continue;
+    ancestors[std::stoul(parts[1])] = std::stoull(parts[2], nullptr, 16);
+  }
+  return ancestors;
+}
+
 // What `one` has and `other` lacks.
 void list_extras(const char* verb, const Topology& one, const Topology& other,
                  std::vector<std::string>& changes) {
@@ -90,8 +118,30 @@ std::vector<std::string> describe_changes(const Topology& before, const Topology
   return changes;
 }
 
+void Cabling::succeed(const Cabling& before) {
+  const CablingVersion last = before.topology.version();
+  topology.set_version({last.origin, last.number + 1});
+  ancestors = before.ancestors;
+  if (before.is_planned()) ancestors[last.number] = fingerprint_of(before.topology);
+}
+
+Status Cabling::check_descends_from(const Topology& in_force) const {
+  const uint32_t number = in_force.version().number;
+  const auto ancestor = ancestors.find(number);
+  if (ancestor == ancestors.end() || ancestor->second == fingerprint_of(in_force)) return {};
+  return Error{ErrorCode::kRefused,
+               fmt::format("this cabling.toml was updated from another version {} than the one in "
+                           "force, and would undo what that changed. Update from the cabling.toml "
+                           "that was applied last. Only if that is lost, and this one is right, "
+                           "mend its line to read `{}`",
+                           number, format_ancestor(number, fingerprint_of(in_force)))};
+}
+
+// Without the ancestors, so that every release agrees on it.
 uint64_t Cabling::digest() const {
-  return hash_of(format_cabling_file(*this));
+  Cabling content = *this;
+  content.ancestors.clear();
+  return hash_of(format_cabling_file(content));
 }
 
 std::string Cabling::end_of(Link link) const {
@@ -119,7 +169,7 @@ Result<Cabling> parse_cabling_file(std::string_view text, std::string_view file_
                       {top.tables("past_names"), &read_past_name}};
   if (const Status status = top.finish(); !status) return status.error();
 
-  Cabling cabling;
+  Cabling cabling{.ancestors = read_ancestors(text)};
   cabling.topology.set_version(version);
   for (const auto& [entries, read] : parts) {
     for (const toml::table* entry : entries) {
@@ -157,7 +207,12 @@ std::string format_cabling_file(const Cabling& cabling) {
   for (const auto& [name, first_name] : cabling.past_names) {
     text += fmt::format("  {{name = \"{}\", formerly = \"{}\"}},\n", name, first_name);
   }
-  return text + "]\n";
+  text += "]\n";
+  if (!cabling.ancestors.empty()) text += "\n# `weft cabling apply` reads these lines.\n";
+  for (const auto& [number, fingerprint] : cabling.ancestors) {
+    text += format_ancestor(number, fingerprint) + "\n";
+  }
+  return text;
 }
 
 }  // namespace weft

@@ -21,6 +21,16 @@ struct Cabling {
   // that returns under one is the same host again.
   std::map<std::string, std::string> past_names;
 
+  // The versions that it was updated from, by number, each with the fingerprint of its topology.
+  // Numbers alone cannot tell the cabling in force from another that a stale copy has led to.
+  std::map<uint32_t, uint64_t> ancestors;
+
+  // Makes it the version after `before`.
+  void succeed(const Cabling& before);
+
+  // Fails if it is known not to have been updated from the cabling in force.
+  Status check_descends_from(const Topology& in_force) const;
+
   // If not, it is the full grid of its fabric's shape.
   bool is_planned() const { return topology.version().number > 0; }
 

@@ -1,15 +1,48 @@
 #include "config/key_watch.h"
 
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
 #include <atomic>
 #include <condition_variable>
 #include <map>
 #include <mutex>
 
+#include "io/descriptor.h"
 #include "io/thread.h"
 
 namespace weft {
+namespace {
+
+// A file system that cannot be written to has nothing to lose.
+bool is_synced(const Descriptor& file) {
+  return fsync(file.get()) == 0 || errno == EINVAL || errno == EROFS;
+}
+
+// A rotation goes on once a node shows that it holds the keys, so they must outlast a power cut by
+// then. Whatever copied the file is unlikely to have synced it.
+Status sync_key_file(const std::filesystem::path& path) {
+  std::error_code shown_by_open;
+  const std::filesystem::path target = std::filesystem::canonical(path, shown_by_open);
+  const Descriptor file(open(target.c_str(), O_RDONLY | O_CLOEXEC));
+  if (file.is_open() && is_synced(file)) {
+    const Descriptor folder(open(target.parent_path().c_str(), O_RDONLY | O_CLOEXEC));
+    if (folder.is_open() ? is_synced(folder) : syncfs(file.get()) == 0) return {};
+  }
+  return system_error("cannot sync " + path.string(), ErrorCode::kStorage);
+}
+
+// Gives `held` again if the file changes while it is being synced.
+Result<KeyRing> read_durable_keys(const std::filesystem::path& path, const KeyRing& held) {
+  Result<KeyRing> found = read_key_file(path);
+  if (!found || *found == held) return found;
+  if (const Status synced = sync_key_file(path); !synced) return synced.error();
+  const Result<KeyRing> again = read_key_file(path);
+  return again && *again == *found ? *found : held;
+}
+
+}  // namespace
 
 // It has a thread of its own, since the file may be on a shared disk that hangs.
 class KeyWatch::Reader {
@@ -36,7 +69,7 @@ class KeyWatch::Reader {
     std::unique_lock lock(mutex);
     while (!closing_.wait_for(lock, 1s, [this] { return is_closing_; })) {
       lock.unlock();
-      const Result<KeyRing> found = read_key_file(path_);
+      const Result<KeyRing> found = read_durable_keys(path_, keys);
       if (std::exchange(was_readable, static_cast<bool>(found)) && !found) {
         spdlog::error("event=keys_kept error={:?}", found.error().message);
       }
@@ -63,6 +96,9 @@ Result<KeyWatch> KeyWatch::start(const Cluster& cluster) {
   if (!watch.reader_) {
     const Result<KeyRing> keys = cluster.read_keys();
     if (!keys) return keys.error();
+    if (const Status synced = sync_key_file(cluster.key_file()); !synced) {
+      spdlog::warn("event=keys_not_synced error={:?}", synced.error().message);
+    }
     watch.reader_ = std::make_shared<Reader>(cluster.key_file(), *keys);
     readers[cluster.key_file()] = watch.reader_;
   }

@@ -12,6 +12,17 @@
 namespace weft {
 namespace {
 
+std::string etcd_prefix(const FabricKey& secret) {
+  return "weft/" + secret.derive("name in etcd").to_text().substr(0, 16);
+}
+
+// Release 0.1.0 took the name from the fabric's first key. Empty once that has been retired.
+std::string former_etcd_prefix(const KeyRing& keys) {
+  const std::optional<FabricKey>& first = keys.accepted[0];
+  return first && KeyRing::of(*first).switch_secret == keys.switch_secret ? etcd_prefix(*first)
+                                                                          : "";
+}
+
 Result<std::unique_ptr<ControlStore>> open_store(const Cluster& cluster, NodeId self) {
   if (self == kReadOnlyController) {
     return std::unique_ptr<ControlStore>(std::make_unique<MemoryControlStore>());
@@ -27,9 +38,8 @@ Result<std::unique_ptr<ControlStore>> open_store(const Cluster& cluster, NodeId 
   // Fabrics that share an etcd are kept apart by a name, which a rotation must not change.
   const Result<KeyRing> keys = cluster.read_keys();
   if (!keys) return keys.error();
-  const std::string prefix =
-      "weft/" + keys->switch_secret.derive("name in etcd").to_text().substr(0, 16);
-  return make_etcd_store(cluster.plan().etcd, prefix, self);
+  return make_etcd_store(cluster.plan().etcd, etcd_prefix(keys->switch_secret),
+                         former_etcd_prefix(*keys), self);
 }
 
 }  // namespace

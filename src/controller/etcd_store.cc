@@ -59,8 +59,10 @@ std::string text_at(const json& reply, const char* path) {
 
 class EtcdStore : public ControlStore {
  public:
-  EtcdStore(const std::vector<std::string>& endpoints, const std::string& prefix, NodeId self)
+  EtcdStore(const std::vector<std::string>& endpoints, const std::string& prefix,
+            std::string former_prefix, NodeId self)
       : endpoints_(endpoints),
+        former_prefix_(std::move(former_prefix)),
         leader_key_(to_base64(prefix + "/leader")),
         record_key_(to_base64(prefix + "/config")),
         name_(to_base64(self.name())) {}
@@ -82,30 +84,58 @@ class EtcdStore : public ControlStore {
   }
 
   Result<std::string> load() override {
-    const Result<json> reply = post("kv/range", {{"key", record_key_}});
+    Result<std::string> record = read(record_key_);
+    return record && record->empty() ? read_former_record() : record;
+  }
+
+  // A request that timed out may yet be served, even after later ones. So each names the revision
+  // that it replaces. It is tried again if such a request has just got in ahead of it.
+  Status save(const std::string& record) override {
+    for (size_t tries = 0; tries <= endpoints_.size() && !lease_.empty(); ++tries) {
+      const Result<json> last = post("kv/range", {{"key", record_key_}, {"keys_only", true}});
+      if (!last) return last.error();
+      const std::string revision = text_at(*last, "/kvs/0/mod_revision");
+      const json still_leads = {{"key", leader_key_}, {"target", "LEASE"}, {"lease", lease_}};
+      const json is_unchanged = {{"key", record_key_},
+                                 {"target", "MOD"},
+                                 {"mod_revision", revision.empty() ? "0" : revision}};
+      const json entry = {{"key", record_key_}, {"value", to_base64(record)}};
+      const Result<bool> saved =
+          put_if(std::vector<json>{still_leads, is_unchanged}, std::vector<json>(1, entry));
+      if (!saved) return saved.error();
+      if (*saved) return {};
+    }
+    return Error{ErrorCode::kUnavailable,
+                 "another controller has taken the lead. Ask again, and it will answer"};
+  }
+
+ private:
+  Result<std::string> read(const std::string& key) {
+    const Result<json> reply = post("kv/range", {{"key", key}});
     if (!reply) return reply.error();
     return from_base64(text_at(*reply, "/kvs/0/value"));
   }
 
-  Status save(const std::string& record) override {
-    const Error replaced{ErrorCode::kUnavailable,
-                         "another controller has taken the lead. Ask again, and it will answer"};
-    if (lease_.empty()) return replaced;
-    const Result<bool> saved =
-        put_if({{"key", leader_key_}, {"target", "LEASE"}, {"lease", lease_}},
-               {{"key", record_key_}, {"value", to_base64(record)}});
-    if (!saved) return saved.error();
-    return *saved ? Status() : replaced;
+  Result<std::string> read_former_record() {
+    return former_prefix_.empty() ? std::string() : read(to_base64(former_prefix_ + "/config"));
   }
 
- private:
   Result<Duration> take_lead() {
+    const Result<std::string> former_record = read_former_record();
+    if (!former_record) return former_record.error();
     const Result<json> granted = post("lease/grant", {{"TTL", kLeaseSeconds}});
     if (!granted) return granted.error();
     lease_ = text_at(*granted, "/ID");
-    const Result<bool> won =
-        put_if({{"key", leader_key_}, {"target", "CREATE"}, {"create_revision", "0"}},
-               {{"key", leader_key_}, {"value", name_}, {"lease", lease_}});
+    const json is_vacant = {{"key", leader_key_}, {"target", "CREATE"}, {"create_revision", "0"}};
+    std::vector<json> entries;
+    entries.push_back({{"key", leader_key_}, {"value", name_}, {"lease", lease_}});
+    if (!former_record->empty()) {
+      // Not under our name, since a controller revokes a lease that it finds under its own.
+      entries.push_back({{"key", to_base64(former_prefix_ + "/leader")},
+                         {"value", to_base64("a later release")},
+                         {"lease", lease_}});
+    }
+    const Result<bool> won = put_if(std::vector<json>(1, is_vacant), entries);
     if (!won) return won.error();
     return *won ? kTrustedLease : Duration::zero();
   }
@@ -116,10 +146,10 @@ class EtcdStore : public ControlStore {
     return text_at(*renewed, "/result/TTL").empty() ? Duration::zero() : kTrustedLease;
   }
 
-  Result<bool> put_if(const json& condition, const json& entry) {
-    const json put = {{"request_put", entry}};
-    const Result<json> reply =
-        post("kv/txn", {{"compare", json::array({condition})}, {"success", json::array({put})}});
+  Result<bool> put_if(const std::vector<json>& conditions, const std::vector<json>& entries) {
+    json puts = json::array();
+    for (const json& entry : entries) puts.push_back({{"request_put", entry}});
+    const Result<json> reply = post("kv/txn", {{"compare", conditions}, {"success", puts}});
     if (!reply) return reply.error();
     return reply->contains("succeeded") && reply->at("succeeded") == true;
   }
@@ -143,6 +173,7 @@ class EtcdStore : public ControlStore {
   }
 
   const std::vector<std::string> endpoints_;
+  const std::string former_prefix_;
   const std::string leader_key_;
   const std::string record_key_;
   const std::string name_;
@@ -153,8 +184,9 @@ class EtcdStore : public ControlStore {
 }  // namespace
 
 std::unique_ptr<ControlStore> make_etcd_store(const std::vector<std::string>& endpoints,
-                                              const std::string& prefix, NodeId self) {
-  return std::make_unique<EtcdStore>(endpoints, prefix, self);
+                                              const std::string& prefix,
+                                              const std::string& former_prefix, NodeId self) {
+  return std::make_unique<EtcdStore>(endpoints, prefix, former_prefix, self);
 }
 
 }  // namespace weft

@@ -15,7 +15,12 @@ namespace weft {
 // compares that lease, so etcd itself refuses a leader who was paused and has been replaced.
 // The caller must already hold the port of `self`, which proves that its earlier incarnation is
 // over.
+//
+// `former_prefix`, unless empty, is where release 0.1.0 would have kept this fabric. If there is a
+// record there, it is read while there is none under `prefix`, and the leader also holds the lead
+// there, so that a controller of that release which is still running stands by.
 std::unique_ptr<ControlStore> make_etcd_store(const std::vector<std::string>& endpoints,
-                                              const std::string& prefix, NodeId self);
+                                              const std::string& prefix,
+                                              const std::string& former_prefix, NodeId self);
 
 }  // namespace weft

@@ -204,7 +204,8 @@ Result<json> OperatorApi::apply_cabling(const CablingRequest& request) {
   json view = {{"version", cabling->topology.version().number}};
   const Status ordered = with_term([&](LeaderTerm& term, Instant now) {
     view["changes"] = describe_changes(term.topology(), cabling->topology);
-    const Status status = term.set_topology(cabling->topology, request.force, now);
+    Status status = cabling->check_descends_from(term.topology());
+    if (status) status = term.set_topology(cabling->topology, request.force, now);
     version = term.config().version;
     return status;
   });

@@ -90,7 +90,7 @@ json hosts_by(const std::string& (pb::Telemetry::*read)() const, const LeaderTer
   json groups = json::object();
   for (const NodeId host : term.poller().hosts()) {
     const bool answers = term.liveness(host).answers(now);
-    if (!answers && !term.config().has_member(host.index())) continue;
+    if (!answers && !term.may_be_member(host)) continue;
     const std::string& value = (term.telemetry().node(host).telemetry.*read)();
     groups[answers && !value.empty() ? value : kUnknown].push_back(host.name());
   }

@@ -6,6 +6,7 @@
 //                   that serves packets, is noted in `packet-thread`.
 //   hung            While it exists, calls on paths that begin with its text do not return. Each is
 //                   noted in `waiting`.
+//   syncing         While it exists, each fsync is noted in `synced`.
 #define _GNU_SOURCE
 #include <dirent.h>
 #include <dlfcn.h>
@@ -74,6 +75,7 @@ static void intercept(const char* call, int descriptor, const char* name) {
     if (gettid() == getpid() && read_control("watching", ignored)) {
       note("packet-thread", call, path);
     }
+    if (strcmp(call, "fsync") == 0 && read_control("syncing", ignored)) note("synced", call, path);
     if (is_hung(path)) note("waiting", call, path);
     while (is_hung(path)) usleep(10000);
   }

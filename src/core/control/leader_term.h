@@ -39,6 +39,8 @@ class LeaderTerm {
   // running, or the last path between two leaves.
   Status set_topology(const Topology& next, bool force, Instant now);
 
+  bool may_be_member(NodeId host) const;
+
   // The hosts that may be running and have not confirmed the orders up to this version.
   std::vector<NodeId> hosts_behind(uint64_t version) const;
 
@@ -73,7 +75,6 @@ class LeaderTerm {
 
  private:
   bool are_members_checked() const;
-  bool may_be_member(NodeId host) const;
   bool has_heard_everyone() const;
   Instant caught_up_at() const;
   Instant publish_at() const;

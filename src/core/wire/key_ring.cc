@@ -70,6 +70,15 @@ KeyRing KeyRing::rotated(const FabricKey& fresh) const {
   return next;
 }
 
+bool KeyRing::is_or_follows(std::string_view other) const {
+  const std::string own = fingerprint();
+  if (other == own) return true;
+  if (!is_rotating()) return other.starts_with(own + "+");
+  const std::string sent = own.substr(0, own.find('+'));
+  const bool is_first_step = accepted[(sending + 1) % kNumbers].has_value();
+  return other == (is_first_step ? sent : own.substr(sent.size() + 1) + "+" + sent);
+}
+
 bool KeyRing::is_rotating() const {
   return numbers().size() > 1;
 }

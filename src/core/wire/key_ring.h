@@ -44,6 +44,9 @@ struct KeyRing {
   KeyRing rotated(const FabricKey& fresh) const;
   bool is_rotating() const;
 
+  // Whether a ring with that fingerprint is this one, or the step before it.
+  bool is_or_follows(std::string_view other) const;
+
   bool operator==(const KeyRing&) const = default;
 };
 

@@ -1,0 +1,5 @@
+# A late save rolled etcd back
+
+A save that timed out was sent again to another member, and the first copy stayed valid for as long as the lease. When the paused member woke, it replaced later saves.
+Each save now also compares the record's revision. `test_etcd.py` records the controller's transactions, and sends them to etcd again after a later drain.
+It costs one more request for each save, which was not timed.

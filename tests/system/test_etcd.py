@@ -1,0 +1,80 @@
+"""What is in etcd is not lost to a late request or to an upgrade."""
+import base64
+import hmac
+import json
+import shutil
+import threading
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+
+import pytest
+
+from fabrics import wait_for
+from operating import free_address, request, status_of
+from test_controller import etcd  # noqa: F401
+
+
+def encode(text):
+    return base64.b64encode(text.encode()).decode()
+
+
+def call(etcd, method, **fields):
+    return json.loads(request(f"{etcd.url}/v3/{method}", json.dumps(fields).encode())[1])
+
+
+def entries(etcd):
+    found = call(etcd, "kv/range", key=encode("weft/"), range_end=encode("weft0")).get("kvs", [])
+    return {base64.b64decode(entry["key"]).decode(): entry for entry in found}
+
+
+@pytest.fixture
+def recorder(etcd):
+    """Passes requests on to etcd, and keeps the transactions."""
+    class Relay(BaseHTTPRequestHandler):
+        def do_POST(self):
+            body = self.rfile.read(int(self.headers["content-length"]))
+            if self.path.endswith("txn"):
+                server.transactions.append(body)
+            status, reply = request(etcd.url + self.path, body)
+            self.send_response(status or 503)
+            self.send_header("content-length", len(reply))
+            self.end_headers()
+            self.wfile.write(reply.encode())
+
+        def log_message(self, *_):
+            pass
+
+    host, port = free_address().split(":")
+    with ThreadingHTTPServer((host, int(port)), Relay) as server:
+        server.url, server.transactions = f"http://{host}:{port}", []
+        threading.Thread(target=server.serve_forever).start()
+        yield server
+        server.shutdown()
+
+
+def test_a_save_that_arrives_late_replaces_nothing(etcd, recorder, make_fabric):
+    fabric = make_fabric("--etcd", recorder.url, spines=3)
+    fabric.run("drain", "spine0")
+    late = [body for body in recorder.transactions if b'"LEASE"' in body]
+    fabric.run("drain", "spine1")
+    assert late
+    for body in late:
+        assert not json.loads(request(etcd.url + "/v3/kv/txn", body)[1]).get("succeeded")
+
+
+def test_the_record_and_the_lead_are_taken_over_from_the_first_release(etcd, make_fabric):
+    fabric = make_fabric("--etcd", etcd.url)
+    fabric.run("drain", "spine1")
+    fabric.run("down")
+    key = bytes.fromhex((fabric.directory / "key").read_text())
+    former = "weft/" + hmac.digest(key, b"name in etcd", "sha256").hex()[:16]
+    [record] = [entry for name, entry in entries(etcd).items() if name.endswith("/config")]
+    call(etcd, "kv/deleterange", key=record["key"])
+    call(etcd, "kv/put", key=encode(former + "/config"), value=record["value"])
+    forgotten = call(etcd, "lease/grant", TTL=600)["ID"]
+    call(etcd, "kv/put", key=encode(former + "/leader"), value=encode("controller1"), lease=forgotten)
+    for state in fabric.directory.glob("host*/state"):
+        shutil.rmtree(state)
+
+    fabric.run("up")
+    assert status_of(fabric)["drains"] == ["spine1"]
+    assert wait_for(lambda: entries(etcd).get(former + "/leader"), "a leader")["lease"] != forgotten

@@ -1,0 +1,119 @@
+"""A confirmed key or cabling is not undone by an operator's old copy, nor by a power cut."""
+import contextlib
+import shutil
+import socket
+import subprocess
+import threading
+import urllib.parse
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+
+from fabrics import Fabric
+from halls import SMALL_ROOM, Hall, without
+from operating import page_of, path_states, status_of
+from test_keys_and_upgrades import NODES, Machines
+
+CABLES = ["leaf-a:swp1 gpu-a:eth1", "leaf-b:swp1 gpu-b:eth1",
+          "leaf-a:swp31 spine-x:swp1", "leaf-a:swp32 spine-y:swp1",
+          "leaf-b:swp31 spine-x:swp2", "leaf-b:swp32 spine-y:swp2"]
+
+
+def copy_for_operator(fabric, kind=Fabric):
+    other = kind(fabric.program, fabric.directory.with_name("other"))
+    other.directory.mkdir(0o700)
+    for path in fabric.directory.iterdir():
+        if path.is_file():
+            shutil.copy2(path, other.directory)
+    return other
+
+
+@pytest.mark.parametrize("options", [[], ["--ignore-silent"]], ids=["plain", "ignore_silent"])
+def test_a_copy_that_missed_a_rotation_is_not_copied_anywhere(fabric, tmp_path, options):
+    other = copy_for_operator(fabric)
+    fabric.run("key", "rotate", "--timeout", "100s")
+    refusal = other.run("key", "rotate", "--timeout", "0s", "--copy-with", f"touch {tmp_path}/copied",
+                        *options, status=1)
+    assert not (tmp_path / "copied").exists()
+    assert "out of date" in refusal.stderr
+
+
+@pytest.mark.parametrize("unfinished_on", [["host1"], NODES], ids=["one_host", "everywhere"])
+def test_a_rotation_that_succeeds_has_a_new_key(switches, unfinished_on):
+    machines, key = Machines(switches), switches.directory / "key"
+    in_use, retired, for_switches = "1 " + "1" * 64, "0 " + "0" * 64, "switches " + "5" * 64
+    for node in NODES:
+        lines = [in_use, *[retired] * (node in unfinished_on), for_switches, ""]
+        (machines.files(node) / "key").write_text("\n".join(lines))
+    shutil.copy2(machines.files("controller") / "key", key)
+    machines.start_all()
+    copy = "; ".join(f"cp -p {key} {machines.files(node)}" for node in NODES)
+    switches.run("key", "rotate", "--copy-with", copy, "--timeout", "100s")
+    assert in_use not in key.read_text()
+
+
+def test_a_host_syncs_its_key_file_before_it_confirms_it(make_fabric, tmp_path, monkeypatch):
+    shim = tmp_path / "hanging_disk.so"
+    subprocess.run(["cc", "-shared", "-fPIC", Path(__file__).with_name("hanging_disk.c"), "-o", shim], check=True)
+    with monkeypatch.context() as environment:
+        environment.setenv("LD_PRELOAD", str(shim))
+        environment.setenv("HANGING_DISK", str(tmp_path))
+        fabric = make_fabric()
+    (tmp_path / "synced").touch()
+    (tmp_path / "syncing").touch()
+    fabric.run("key", "rotate", "--timeout", "100s")
+    synced = (tmp_path / "synced").read_text().splitlines()
+    for path in fabric.directory / "key", fabric.directory:
+        assert synced.count(f"fsync {path.resolve()}") >= 4 * 3, "each host, at each step"
+
+
+@pytest.fixture
+def hall(program, tmp_path):
+    with contextlib.closing(Hall(program, tmp_path / "fabric")) as made:
+        yield made
+
+
+def test_a_stale_cabling_is_refused_however_often_it_is_updated(hall):
+    hall.up("--cabling", hall.write_plan(CABLES), *SMALL_ROOM)
+    other = copy_for_operator(hall, Hall)
+    hall.update(without(CABLES, "spine-y"))
+    hall.apply()
+    applied = (hall.directory / "cabling.toml").read_text()
+    for count in range(1, 3):
+        other.update(CABLES + [f"leaf-a:swp{2 + more} gpu-new{more}:eth1" for more in range(count)])
+        shutil.copy(other.directory / "cabling.toml", hall.directory)
+        assert "applied last" in other.apply("--force", status=1).stderr
+    assert set(path_states(hall, "gpu-a", "gpu-b")) == {"spine-x"}
+
+    # A copy that is current may skip versions.
+    (hall.directory / "cabling.toml").write_text(applied)
+    hall.update(without(CABLES, "spine-x"))
+    hall.update(CABLES)
+    hall.apply()
+    assert status_of(hall)["fabric"]["cabling_version"] == 4
+
+
+@pytest.mark.sanitized
+def test_cablings_are_applied_while_the_controllers_socket_is_busy(hall):
+    """Only a sanitizer can see the threads race."""
+    hall.up("--cabling", hall.write_plan(CABLES), *SMALL_ROOM)
+    page = urllib.parse.urlparse(page_of(hall))
+    done = threading.Event()
+
+    def send_nonsense_as_host0():
+        with socket.socket(type=socket.SOCK_DGRAM) as stranger:
+            while not done.wait(0.0005):
+                stranger.sendto(b"\x80" + bytes(63), (page.hostname, page.port))
+
+    controller = hall.pid("controller")
+    with ThreadPoolExecutor() as pool:
+        noise = pool.submit(send_nonsense_as_host0)
+        try:
+            for cables in [without(CABLES, "spine-y"), CABLES] * 3:
+                hall.update(cables)
+                hall.apply()
+        finally:
+            done.set()
+        noise.result()
+    assert hall.pid("controller") == controller
