@@ -134,8 +134,9 @@ WEFT_API weft_status weft_group_set_timeout(weft_group* group, double timeout_se
 WEFT_API void weft_group_abort(weft_group* group, const char* reason);
 
 /* Leaves. Ranks that are still finishing are not disturbed, unless this one has unfinished
- * operations, in which case the group is aborted. A process that ends without leaving counts as
- * dead: the other ranks get WEFT_PEER_LOST, naming it. NULL is allowed. */
+ * operations, in which case the group is aborted. An operation that it never started fails the
+ * group with WEFT_PEER_LOST, naming it. A process that ends without leaving counts as dead: the
+ * other ranks get that error at once. NULL is allowed. */
 WEFT_API void weft_group_destroy(weft_group* group);
 
 /* ---- Requests ------------------------------------------------------------------------------ */
@@ -226,7 +227,8 @@ WEFT_API weft_status weft_receive(weft_group* group, void* output, size_t count,
 
 /* For receiving from any rank: gives one whose send waits here for a weft_receive that has not been
  * started. Senders take turns. Returns WEFT_PENDING if there is none yet, and the group's error if
- * it has failed. It waits only for this host's daemon. */
+ * it has failed. Once every other rank has left it gives WEFT_PEER_LOST, which does not fail the
+ * group. It waits only for this host's daemon. */
 WEFT_API weft_status weft_find_sender(weft_group* group, int* from_rank);
 
 /* ---- Files --------------------------------------------------------------------------------- */

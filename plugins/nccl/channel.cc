@@ -4,18 +4,28 @@
 
 namespace weft::nccl {
 
-Channel::Channel(std::shared_ptr<Client> client, const weft_group_id& id, End end, int other_host)
-    : client_(std::move(client)), end_(end), envelopes_(client_->allocate<Envelope>(kLanes)) {
+Channel::Channel(std::shared_ptr<Client> client, const weft_group_id& id, int other_host,
+                 std::shared_ptr<Presence> presence)
+    : client_(std::move(client)),
+      end_(presence ? kReceiver : kSender),
+      envelopes_(client_->allocate<Envelope>(kLanes)),
+      presence_(std::move(presence)) {
   std::vector<int> hosts(2, other_host);
-  hosts[end] = client_->host();
-  envelope_group_ = client_->join(id, end, hosts, kTimeoutSeconds);
+  hosts[end_] = client_->host();
+  envelope_group_ = client_->join(id, end_, hosts, kTimeoutSeconds);
   parcel_group_ = envelope_group_->subset({kSender, kReceiver});
   // The sender's part in this is how the listener learns its host.
   greeting_ = envelope_group_->barrier();
+  if (end_ == kReceiver) {
+    presence_->accept();
+  } else {
+    listener_.emplace(*client_, id, other_host);
+  }
 }
 
-// Leaving comes first: it ends the requests, which their destructors would otherwise wait for.
-Channel::~Channel() {
+// This ends the requests, which their destructors wait for.
+void Channel::leave() {
+  if (listener_) listener_->stop();
   envelope_group_.reset();
   parcel_group_.reset();
 }
@@ -38,13 +48,22 @@ std::optional<size_t> Channel::test(Message& message) {
 // A request that has thrown counts as ended, so a failure must be remembered.
 void Channel::advance() try {
   if (failure_) throw *failure_;
-  greeting_.test();
+  // To close after the last message would abort a greeting that was still unfinished, and so fail
+  // the other end's sends although they had been delivered.
+  const bool may_finish = has_met_other_end();
   while (opened_ < launched_ && lane_of(opened_).envelope_request.test()) open_envelope(opened_++);
-  while (finished_ < opened_ && lane_of(finished_).parcel_request.test()) deliver(finished_++);
+  while (may_finish && finished_ < opened_ && lane_of(finished_).parcel_request.test())
+    deliver(finished_++);
   while (launched_ < posted_ && launched_ < finished_ + kLanes) launch(launched_++);
 } catch (const Failure& failure) {
   failure_ = failure;
   throw;
+}
+
+bool Channel::has_met_other_end() {
+  const bool has_met = greeting_.test();
+  if (listener_) has_met ? listener_->stop() : listener_->check();
+  return has_met;
 }
 
 void Channel::launch(uint64_t number) {

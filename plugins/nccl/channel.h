@@ -6,11 +6,12 @@
 #include <weft/weft.hpp>
 
 #include "abi.h"
+#include "presence.h"
 
 namespace weft::nccl {
 
 // NCCL posts receives long before the other rank reaches its send, and has its own watchdog. A
-// rank that dies is reported at once whatever this is.
+// rank that dies, or closes its end, is reported within seconds whatever this is.
 inline constexpr double kTimeoutSeconds = 30 * 60;
 
 // One of NCCL's connections: messages one way, in order, each of a size that only the sender knows.
@@ -27,7 +28,7 @@ class Channel {
 
   // The requests that a channel can have at once with its client.
   static constexpr int kLanes = 8;
-  static constexpr int kMostRequests = 2 * kLanes + 1;
+  static constexpr int kMostRequests = 2 * kLanes + 2;
 
   struct Message {
     Channel* channel = nullptr;  // None while this place is free.
@@ -36,9 +37,16 @@ class Channel {
     uint64_t number = 0;
   };
 
-  Channel(std::shared_ptr<Client> client, const weft_group_id& id, End end, int other_host);
+  // Waits for the daemon. The receiver's end takes over its listener's presence.
+  Channel(std::shared_ptr<Client> client, const weft_group_id& id, int other_host,
+          std::shared_ptr<Presence> presence = nullptr);
   Channel(const Channel&) = delete;
-  ~Channel();
+
+  // Waits for the daemon to let go of the requests' memory.
+  ~Channel() { leave(); }
+
+  // Tells the other end, and does not wait.
+  void leave();
 
   // Returns nothing if there are too many already.
   Message* post(void* data, size_t bytes);
@@ -61,6 +69,7 @@ class Channel {
   };
 
   void advance();
+  bool has_met_other_end();
   void launch(uint64_t number);
   void open_envelope(uint64_t number);
   void deliver(uint64_t number);
@@ -76,6 +85,8 @@ class Channel {
   Buffer<Envelope> envelopes_;
   std::array<Lane, kLanes> lanes_;
   Request greeting_;
+  std::shared_ptr<Presence> presence_;
+  std::optional<ListenerWatch> listener_;
   std::optional<Group> envelope_group_;
   std::optional<Group> parcel_group_;
   std::optional<Failure> failure_;

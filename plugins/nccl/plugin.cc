@@ -3,9 +3,12 @@
 #include <chrono>
 #include <climits>
 #include <cstring>
+#include <filesystem>
+#include <map>
 #include <mutex>
 
 #include "channel.h"
+#include "errand.h"
 
 namespace weft::nccl {
 namespace {
@@ -18,6 +21,7 @@ constexpr size_t kMostMessageBytes = INT_MAX;  // test() reports sizes in an int
 
 // NCCL asks again at once, and each question is a visit to the daemon.
 constexpr std::chrono::milliseconds kPauseBetweenAccepts{1};
+constexpr std::chrono::milliseconds kPauseBetweenConnects{50};
 
 // NCCL carries this from the receiver to the sender.
 struct Handle {
@@ -26,15 +30,23 @@ struct Handle {
 };
 static_assert(sizeof(Handle) <= kHandleBytes);
 
+using Opening = Errand<std::unique_ptr<Channel>>;
+
+// It takes these steps in turn, one errand at a time.
 struct Listener {
   Handle handle;
+  std::optional<Errand<std::shared_ptr<Presence>>> arrival;
+  std::shared_ptr<Presence> presence;
   std::chrono::steady_clock::time_point next_look;
+  std::optional<Opening> opening;  // Gives null if no sender has called yet.
 };
 
 struct Plugin {
   std::mutex mutex;
   Logger logger = nullptr;
+  std::string socket;
   std::vector<std::shared_ptr<Client>> clients;
+  std::map<std::string, Opening> connecting;  // By the bytes of the handle.
 };
 
 // Never destroyed: NCCL's threads may outlive main(). The first client serves the listeners.
@@ -42,16 +54,35 @@ Plugin& plugin = *new Plugin;
 
 std::shared_ptr<Client> first_client() {
   const std::lock_guard lock(plugin.mutex);
-  if (plugin.clients.empty()) plugin.clients.push_back(std::make_shared<Client>());
+  if (plugin.clients.empty()) {
+    const char* socket = std::getenv("WEFT_SOCKET");
+    plugin.socket = socket != nullptr && *socket != '\0' ? std::filesystem::absolute(socket) : "";
+    plugin.clients.push_back(std::make_shared<Client>(plugin.socket.c_str()));
+  }
   return plugin.clients.front();
 }
 
+// The first client has found a daemon, so one that is missing now is being restarted.
 std::shared_ptr<Client> client_with_room() {
-  const std::lock_guard lock(plugin.mutex);
-  for (const std::shared_ptr<Client>& client : plugin.clients) {
-    if (client.use_count() <= kChannelsPerClient) return client;
+  const auto deadline =
+      std::chrono::steady_clock::now() + std::chrono::duration<double>(kTimeoutSeconds);
+  first_client();
+  while (true) {
+    std::unique_lock lock(plugin.mutex);
+    for (const std::shared_ptr<Client>& client : plugin.clients) {
+      if (client.use_count() <= kChannelsPerClient) return client;
+    }
+    lock.unlock();
+    try {
+      auto client = std::make_shared<Client>(plugin.socket.c_str());
+      lock.lock();
+      return plugin.clients.emplace_back(std::move(client));
+    } catch (const Failure& failure) {
+      if (failure.status() != WEFT_UNAVAILABLE || std::chrono::steady_clock::now() > deadline)
+        throw;
+    }
+    std::this_thread::sleep_for(kPauseBetweenConnects);
   }
-  return plugin.clients.emplace_back(std::make_shared<Client>());
 }
 
 Outcome complain(Outcome outcome, const char* message) {
@@ -114,17 +145,47 @@ Outcome listen(int, void* handle, void** listener) {
     const std::shared_ptr<Client> client = first_client();
     const Handle made{client->draw_group_id(), client->host()};
     std::memcpy(handle, &made, sizeof made);
-    *listener = new Listener{made};
+    auto fresh = std::make_unique<Listener>(Listener{made});
+    fresh->arrival.emplace([=] { return std::make_shared<Presence>(client, made.id); });
+    *listener = fresh.release();
   });
 }
 
+// NCCL calls this again with the same handle until it is given a connection.
 Outcome connect(int, void* handle, void** connection, void**) {
   *connection = nullptr;
   return guard([=] {
     Handle given;
     std::memcpy(&given, handle, sizeof given);
-    *connection = new Channel(client_with_room(), given.id, Channel::kSender, given.host);
+    const std::string key(static_cast<const char*>(handle), sizeof given);
+    std::unique_lock lock(plugin.mutex);
+    auto earlier = plugin.connecting.extract(key);
+    lock.unlock();
+    Opening opening = earlier ? std::move(earlier.mapped()) : Opening([given] {
+      return std::make_unique<Channel>(client_with_room(), given.id, given.host);
+    });
+    if (opening.is_done()) {
+      *connection = opening.take().release();
+    } else {
+      lock.lock();
+      plugin.connecting.emplace(key, std::move(opening));
+    }
   });
+}
+
+std::unique_ptr<Channel> answer_caller(const Handle& handle, std::shared_ptr<Presence> presence) {
+  int host = 0;
+  const weft_status status =
+      weft_find_caller(first_client()->get(), &handle.id, kTimeoutSeconds, &host);
+  if (status == WEFT_PENDING) return nullptr;
+  check(status);
+  return std::make_unique<Channel>(client_with_room(), handle.id, host, std::move(presence));
+}
+
+// Takes the outcome of an errand that is done, which leaves room for the next.
+template <typename Result>
+Result finish(std::optional<Errand<Result>>& errand) {
+  return std::exchange(errand, std::nullopt)->take();
 }
 
 Outcome accept(void* opaque, void** connection, void**) {
@@ -134,12 +195,17 @@ Outcome accept(void* opaque, void** connection, void**) {
   if (now < listener.next_look) return kSuccess;
   listener.next_look = now + kPauseBetweenAccepts;
   return guard([&] {
-    int host = 0;
-    const weft_status status =
-        weft_find_caller(first_client()->get(), &listener.handle.id, kTimeoutSeconds, &host);
-    if (status == WEFT_PENDING) return;
-    check(status);
-    *connection = new Channel(client_with_room(), listener.handle.id, Channel::kReceiver, host);
+    if (listener.arrival) {
+      if (!listener.arrival->is_done()) return;
+      listener.presence = finish(listener.arrival);
+    }
+    if (!listener.presence) throw Failure(WEFT_UNAVAILABLE, "this listener has failed");
+    if (!listener.opening) {
+      listener.opening.emplace([handle = listener.handle, presence = listener.presence] {
+        return answer_caller(handle, presence);
+      });
+    }
+    if (listener.opening->is_done()) *connection = finish(listener.opening).release();
   });
 }
 
@@ -177,15 +243,22 @@ Outcome test(void* request, int* is_done, int* bytes) {
   });
 }
 
-template <typename Object>
-Outcome close(void* object) {
-  delete static_cast<Object*>(object);
+// It leaves before this returns, since the process may end next, and would then count as dead.
+Outcome close_channel(void* connection) {
+  std::unique_ptr<Channel> channel(static_cast<Channel*>(connection));
+  channel->leave();
+  return guard(
+      [&] { Errand<void>([channel = std::move(channel)]() mutable { channel.reset(); }); });
+}
+
+Outcome close_listener(void* listener) {
+  delete static_cast<Listener*>(listener);
   return kSuccess;
 }
 
 constexpr Registration kRegistration{.add = register_memory,
                                      .remove = [](void*, void*) { return kSuccess; }};
-constexpr Conclusion kConclusion{flush, test, close<Channel>, close<Channel>, close<Listener>};
+constexpr Conclusion kConclusion{flush, test, close_channel, close_channel, close_listener};
 
 }  // namespace
 

@@ -3,10 +3,12 @@
 #include <fcntl.h>
 #include <fmt/core.h>
 #include <sys/mman.h>
+#include <sys/resource.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <bit>
+#include <fstream>
 
 #include "core/base/rounding.h"
 
@@ -17,6 +19,30 @@ namespace {
 constexpr uint64_t kPageBytes = 64 << 10;
 
 constexpr uint64_t kTableBytes = round_up(sizeof(SlotTable), kPageBytes);
+
+// Addresses are handed out in turn only below this, since blocks that live long would otherwise
+// end up strewn over all of them, and leave no gap for a large tensor's scratch.
+constexpr uint64_t kRotatedBytes = uint64_t{4} << 30;
+
+rlim_t limit_on(int resource) {
+  rlimit limit{};
+  return getrlimit(resource, &limit) == 0 ? limit.rlim_cur : RLIM_INFINITY;
+}
+
+// The kernel counts shared memory as a file, and kills a process that writes one past its limit.
+Status check_file_size_limit() {
+  if (limit_on(RLIMIT_FSIZE) >= kClientMemoryBytes) return {};
+  return Error{ErrorCode::kUnavailable,
+               "a client's shared memory counts as a file of 64 GiB, which is more than this "
+               "process may make: raise the limit (ulimit -f)"};
+}
+
+bool never_overcommits() {
+  constexpr int kNeverOvercommit = 2;
+  int policy = 0;
+  std::ifstream("/proc/sys/vm/overcommit_memory") >> policy;
+  return policy == kNeverOvercommit;
+}
 
 // Eight sizes to each doubling, so that operations of similar sizes share spare blocks.
 uint64_t size_class(uint64_t bytes) {
@@ -52,6 +78,7 @@ Status copy_all(Copy copy, int file, Extent extent, Pointer* bytes, const char* 
 }  // namespace
 
 Result<Arena> Arena::create() {
+  if (const Status allowed = check_file_size_limit(); !allowed) return allowed.error();
   Descriptor file(memfd_create("weft", MFD_CLOEXEC | MFD_ALLOW_SEALING));
   if (!file.is_open() || ftruncate(file.get(), kClientMemoryBytes) != 0 ||
       fcntl(file.get(), F_ADD_SEALS, F_SEAL_SHRINK | F_SEAL_GROW | F_SEAL_SEAL) != 0) {
@@ -63,7 +90,9 @@ Result<Arena> Arena::create() {
 }
 
 Arena::Arena(Descriptor file, std::shared_ptr<ClientMemory> memory)
-    : file_(std::make_shared<Descriptor>(std::move(file))), memory_(std::move(memory)) {
+    : file_(std::make_shared<Descriptor>(std::move(file))),
+      memory_(std::move(memory)),
+      never_overcommits_(never_overcommits()) {
   blocks_[0] = {kTableBytes};
 }
 
@@ -72,8 +101,32 @@ Result<void*> Arena::allocate(uint64_t bytes) {
   bytes = std::max<uint64_t>(bytes, 1);
   Result<Blocks::iterator> block = reserve(round_up(bytes, kPageBytes));
   if (!block) return block.error();
-  (*block)->second.allocated = bytes;
-  return static_cast<void*>(memory_->base() + (*block)->first);
+  auto& [offset, contents] = **block;
+  // withdraw() has no way to fail, so whatever could be refused to it is taken now.
+  if (never_overcommits_ || limit_on(RLIMIT_DATA) != RLIM_INFINITY) {
+    contents.reserve = map_privately(offset, contents.reserved);
+    if (contents.reserve == nullptr) {
+      release(*block);
+      return Error{ErrorCode::kUnavailable,
+                   fmt::format("a buffer of {} bytes is more than this process may have: raise the "
+                               "limit (ulimit -d, or vm.overcommit_memory), or free some buffers",
+                               bytes)};
+    }
+  }
+  contents.allocated = bytes;
+  return static_cast<void*>(memory_->base() + offset);
+}
+
+Arena::PrivateView Arena::map_privately(uint64_t offset, uint64_t bytes) const {
+  void* const view = mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_NORESERVE,
+                          descriptor(), offset);
+  if (view == MAP_FAILED) return nullptr;
+  madvise(view, bytes, MADV_DONTDUMP);
+  return {view, Unmap{bytes}};
+}
+
+void Arena::Unmap::operator()(void* view) const {
+  munmap(view, bytes);
 }
 
 Status Arena::free(void* buffer) {
@@ -156,19 +209,21 @@ Result<Arena::Blocks::iterator> Arena::reserve(uint64_t bytes) {
     return Error{ErrorCode::kUnavailable, "this client has given up on its daemon: connect again"};
   }
   std::optional<uint64_t> offset = find_gap(cursor_, bytes);
-  if (!offset) offset = find_gap(0, bytes);
+  if (!offset || *offset + bytes > kRotatedBytes) offset = find_gap(0, bytes);
   if (!offset) {
     trim_spares(0);
     offset = find_gap(0, bytes);
   }
   if (!offset) return full(bytes);
-  cursor_ = *offset + bytes;
+  if (*offset + bytes <= kRotatedBytes) cursor_ = *offset + bytes;
   return blocks_.emplace(*offset, Block{bytes}).first;
 }
 
-// `from` is never inside a block.
 std::optional<uint64_t> Arena::find_gap(uint64_t from, uint64_t bytes) const {
-  for (auto next = blocks_.lower_bound(from); next != blocks_.end(); ++next) {
+  auto next = blocks_.upper_bound(from);
+  const auto& [start, before] = *std::prev(next);  // The table of slots lies at 0.
+  from = std::max(from, start + before.reserved);
+  for (; next != blocks_.end(); ++next) {
     if (next->first - from >= bytes) return from;
     from = next->first + next->second.reserved;
   }
@@ -186,6 +241,7 @@ void Arena::release(Blocks::iterator block) {
 }
 
 Status Arena::copy_in(Extent to, const void* from) const {
+  if (Status allowed = check_file_size_limit(); !allowed) return allowed;
   return copy_all(pwrite, descriptor(), to, static_cast<const std::byte*>(from), "input");
 }
 
@@ -205,11 +261,16 @@ void Arena::copy_within(Extent from, Extent to) const {
 // next written.
 void Arena::withdraw() {
   withdrawn_ = true;
-  for (const auto& [offset, block] : blocks_) {
+  for (auto& [offset, block] : blocks_) {
     if (block.pins == 0) continue;
     void* const address = memory_->base() + offset;
-    WEFT_CHECK(mmap(address, block.reserved, PROT_READ | PROT_WRITE,
-                    MAP_PRIVATE | MAP_FIXED | MAP_NORESERVE, descriptor(), offset) == address);
+    const uint64_t bytes = block.reserved;
+    void* const view =
+        block.reserve != nullptr
+            ? mremap(block.reserve.release(), bytes, bytes, MREMAP_MAYMOVE | MREMAP_FIXED, address)
+            : mmap(address, bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_FIXED | MAP_NORESERVE,
+                   descriptor(), offset);
+    WEFT_CHECK(view == address);
   }
 }
 

@@ -53,10 +53,18 @@ class Arena {
   void detach(Extent output);
 
  private:
+  // A private mapping of part of the file. Until it is written to, it shows what the file holds.
+  struct Unmap {
+    size_t bytes;
+    void operator()(void* view) const;
+  };
+  using PrivateView = std::unique_ptr<void, Unmap>;
+
   struct Block {
     uint64_t reserved = 0;
     uint64_t allocated = 0;  // What the application asked for. Zero if the block is ours.
     int pins = 0;
+    PrivateView reserve;  // For withdraw(), where private memory is rationed.
   };
   using Blocks = std::map<uint64_t, Block>;
 
@@ -64,11 +72,13 @@ class Arena {
 
   Result<Blocks::iterator> reserve(uint64_t bytes);
   std::optional<uint64_t> find_gap(uint64_t from, uint64_t bytes) const;
+  PrivateView map_privately(uint64_t offset, uint64_t bytes) const;
   void release(Blocks::iterator block);
   void trim_spares(uint64_t most_bytes);
 
   std::shared_ptr<const Descriptor> file_;
   std::shared_ptr<ClientMemory> memory_;
+  bool never_overcommits_;
   Blocks blocks_;
   uint64_t cursor_ = 0;
   bool withdrawn_ = false;

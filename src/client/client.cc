@@ -1,6 +1,7 @@
 #include "client/client.h"
 
 #include <fmt/core.h>
+#include <pthread.h>
 
 #include <thread>
 
@@ -17,11 +18,24 @@ constexpr size_t kMostDeparted = 256;
 
 // The daemon refuses a group id that it has seen, but a restart makes it forget. So we remember
 // too.
+struct UsedIds {
+  std::mutex mutex;
+  std::set<uint64_t> uses;
+  Ring<uint64_t> by_age;
+};
+
+// A child of fork() must inherit no lock from a thread that it does not have: neither this mutex,
+// nor the guard of a first use. So this is made as the library is loaded. It is never destroyed.
+UsedIds* const used_ids = [] {
+  const auto unlock = [] { used_ids->mutex.unlock(); };
+  auto* const made = new UsedIds;
+  pthread_atfork([] { used_ids->mutex.lock(); }, unlock, unlock);
+  return made;
+}();
+
 bool is_first_use(const GroupKey& key, int rank) {
   constexpr size_t kMostUses = 1 << 16;
-  static std::mutex mutex;
-  static std::set<uint64_t> uses;
-  static Ring<uint64_t> by_age;
+  auto& [mutex, uses, by_age] = *used_ids;
   const std::lock_guard lock(mutex);
   const uint64_t use = mix(mix(key[0], key[1]), rank);
   if (!uses.insert(use).second) return false;
@@ -187,7 +201,7 @@ void Client::depart(Membership& membership) {
     }
   }
   send({encode(Leave{.member = membership.number})});
-  departed_.emplace_back(membership.key, membership.succeeded);
+  departed_.emplace_back(FormerMember{membership.key, membership.rank}, membership.succeeded);
   if (departed_.size() > kMostDeparted) departed_.pop_front();
   const auto kept_alive = memberships_.extract(membership.number);
   release_if_unused(membership);

@@ -122,8 +122,9 @@ class Client {
   // number may be another's by the time that a daemon sees the call.
   std::map<uint32_t, uint64_t> keys_of_hosts_found_;
 
-  // The groups last left. A peer may yet ask a restarted daemon how their operations ended.
-  std::deque<std::pair<GroupKey, Successes>> departed_;
+  // The groups last left. A peer may yet ask a restarted daemon how their operations ended, or
+  // wait for a rank whose leaving no daemon has heard of.
+  std::deque<std::pair<FormerMember, Successes>> departed_;
 
   Descriptor doorbell_;
   bool is_stopping_ = false;

@@ -34,6 +34,9 @@ OpenSockets& open_sockets() {
   return *sockets;
 }
 
+// As the library is loaded: a child of fork() must not inherit the guard of a first use.
+[[maybe_unused]] const OpenSockets& made_early = open_sockets();
+
 }  // namespace
 
 int DaemonLink::fork_depth() {

@@ -177,7 +177,10 @@ void Client::reintroduce() {
       link_.send({encode(Abort{.code = failure->code, .member = number}, failure->message)});
     }
   }
-  for (const auto& [key, succeeded] : departed_) recall(key, succeeded);
+  for (const auto& [former, succeeded] : departed_) {
+    recall(former.key, succeeded);
+    link_.send({encode(Leave{}, encode(former))});
+  }
 
   // Only now that the daemon has been told: this rank may be the only one here that knows.
   for (Operation* operation : succeeded_unheard) slot_of(*operation).conclude({});

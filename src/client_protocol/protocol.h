@@ -21,7 +21,7 @@
 namespace weft::clients {
 
 inline constexpr uint32_t kProtocolVersion = 3;
-inline constexpr int kMostRanks = 1 << 16;
+inline constexpr int kMostRanks = 1 << kRankBits;
 inline constexpr size_t kLongestMessage = kMostRanks * sizeof(HostId) + 256;
 inline constexpr size_t kLongestJobName = 64;
 inline constexpr uint32_t kNoSlot = 0xffffffff;
@@ -134,9 +134,15 @@ struct Abort {
   MemberNumber member = 0;
 };
 
+// Tail: a FormerMember, if the rank left before this daemon started.
 struct Leave {
   MessageKind kind = MessageKind::kLeave;
   MemberNumber member = 0;
+};
+
+struct FormerMember {
+  GroupKey key{};
+  int64_t rank = 0;
 };
 
 // With the file's descriptor, sends it; without, asks what became of it. Tail: its name there.
@@ -188,9 +194,8 @@ constexpr uint64_t sequence_of(const Collective& collective, uint64_t number) {
 
 // The rank that sends in the operation with this sequence, if it is a send to `receiver`.
 constexpr std::optional<int> sender_in(uint64_t sequence, int receiver) {
-  const uint64_t pair = (sequence - kFirstSendSequence) >> kSendNumberBits;
-  if (sequence < kFirstSendSequence || static_cast<int>(pair % kMostRanks) != receiver) return {};
-  return static_cast<int>(pair / kMostRanks);
+  if (sequence < kFirstSendSequence || receiving_rank(sequence) != receiver) return {};
+  return sending_rank(sequence);
 }
 
 template <typename Message>

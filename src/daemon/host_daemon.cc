@@ -4,11 +4,21 @@
 
 #include <algorithm>
 
+#include "daemon/mapped_words.h"
 #include "daemon/sharing.h"
-#include "daemon/success_file.h"
 
 namespace weft {
 namespace {
+
+// Peers ask about an operation within a few round trips of its end, so only the last matter.
+constexpr size_t kSuccessesLogged = 4096;
+
+// Without the file a peer may time out after a restart. That is no reason not to start.
+std::span<uint64_t> map_notes(const std::filesystem::path& path, size_t count) {
+  const Result<std::span<uint64_t>> words = map_words(path, count);
+  if (!words) spdlog::warn("event=no_restart_notes error=\"{}\"", words.error().message);
+  return words ? *words : std::span<uint64_t>();
+}
 
 void log_if_refused(const Host& host) {
   if (host.admissibility()) return;
@@ -43,13 +53,9 @@ Result<std::unique_ptr<HostDaemon>> HostDaemon::start(EventLoop& loop, const Clu
   host.set_key_fingerprint(keys->keys().fingerprint());
   log_if_refused(host);  // Its saved path set may have shown that.
 
-  // Without the file a peer may time out after a restart. That is no reason not to start.
-  const auto words = map_success_file(cluster.node_directory(NodeId::host(self)) / "successes");
-  if (words) {
-    host.keep_successes_in(SuccessLog(*words, self));
-  } else {
-    spdlog::warn("event=no_success_log error=\"{}\"", words.error().message);
-  }
+  const std::filesystem::path directory = cluster.node_directory(NodeId::host(self));
+  host.keep_successes_in(
+      {map_notes(directory / "successes", SuccessLog::words_for(kSuccessesLogged)), self});
 
   std::optional<FabricKey> salt;
   if (cluster.plan().is_shared) {
@@ -64,6 +70,9 @@ Result<std::unique_ptr<HostDaemon>> HostDaemon::start(EventLoop& loop, const Clu
                                              cluster.client_socket(self), salt);
   if (!server) return server.error();
   daemon->clients_ = std::move(*server);
+  daemon->clients_->keep_ranks_in(
+      {map_notes(directory / "ranks", clients::RankLedger::words_for(Departures::kMost)), self,
+       loop.refresh_now()});
   host.set_rank_directory(&daemon->clients_->groups());
 
   const LaneNicOpener& open_nic = daemon->devices_.open_lane_nic;

@@ -12,7 +12,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from fabrics import PATIENCE
+from fabrics import PATIENCE, wait_for
 
 FUNCTIONS = ("init devices getProperties listen connect accept regMr regMrDmaBuf deregMr isend irecv "
              "iflush test closeSend closeRecv closeListen").split()
@@ -183,3 +183,67 @@ def test_a_message_too_large_for_its_receive_fails_both_ends(fabric, load):
     assert not place.any()
     sender.call("closeSend", sending)
     receiver.call("closeRecv", receiving)
+
+
+def dial(sender, handle):
+    """One call of connect."""
+    configuration = [byref(c_int(-1))] if sender.is_new else []
+    return sender.obtain("connect", 0, *configuration, handle, after=[byref(c_void_p())])
+
+
+def test_a_receive_fails_when_the_other_end_closes(fabric, load):
+    sender, receiver = load(fabric.socket(0)), load(fabric.socket(2))
+    sending, receiving = connect(sender, receiver)
+    exchange(sender, sending, receiver, receiving, [8])
+    place = np.zeros(8, np.uint8)
+    request = receiver.irecv(receiving, place)
+    sender.call("closeSend", sending)
+    with pytest.raises(NcclError, match=str(REMOTE_ERROR)):
+        spin(lambda: receiver.test(request))
+
+
+@pytest.mark.parametrize("other_host", [0, 3])
+def test_a_send_fails_when_the_listener_goes_without_accepting(fabric, load, other_host):
+    sender, receiver = load(fabric.socket(0)), load(fabric.socket(other_host))
+    handle, message = ctypes.create_string_buffer(128), np.ones(8, np.uint8)
+    listener = receiver.obtain("listen", 0, handle)
+    request = sender.isend(spin(lambda: dial(sender, handle)), message)
+    receiver.call("closeListen", listener)
+    with pytest.raises(NcclError, match=str(REMOTE_ERROR)):
+        spin(lambda: sender.test(request))
+
+
+def test_no_call_waits_for_a_daemon_that_is_down(fabric, load):
+    """Each would wait for half an hour, since the daemons return only afterwards."""
+    sender, receiver = load(fabric.socket(0)), load(fabric.socket(2))
+    for host in "host0", "host2":
+        fabric.run("fault", "kill", host)
+        wait_for(lambda: fabric.pid(host) is None)
+    handles = [ctypes.create_string_buffer(128) for _ in range(2)]
+    listeners = [receiver.obtain("listen", 0, handle) for handle in handles]
+    offload = [byref(c_void_p())]
+    for handle, listener in zip(handles, listeners):
+        assert dial(sender, handle) is None
+        assert receiver.obtain("accept", listener, after=offload) is None
+
+    fabric.run("fault", "heal")
+    for handle, listener in zip(handles, listeners):
+        sending = spin(lambda: dial(sender, handle))
+        receiving = spin(lambda: receiver.obtain("accept", listener, after=offload))
+        exchange(sender, sending, receiver, receiving, [5000])
+
+
+def test_a_further_client_waits_for_a_restart(fabric, load):
+    sender, receiver = load(fabric.socket(0)), load(fabric.socket(2))
+    for _ in range(52):
+        connect(sender, receiver)
+    handles = [ctypes.create_string_buffer(128) for _ in range(8)]
+    listeners = [receiver.obtain("listen", 0, handle) for handle in handles]
+    fabric.run("fault", "kill", "host0")
+    wait_for(lambda: fabric.pid("host0") is None)
+    assert not any(dial(sender, handle) for handle in handles)
+    fabric.run("fault", "heal")
+    for handle, listener in zip(handles, listeners):
+        sending = spin(lambda: dial(sender, handle))
+        receiving = spin(lambda: receiver.obtain("accept", listener, after=[byref(c_void_p())]))
+        exchange(sender, sending, receiver, receiving, [5000])

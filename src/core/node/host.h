@@ -88,6 +88,14 @@ class Host : private Reporter {
 
   const Outcomes& outcomes() const { return transport_.outcomes(); }
 
+  // Ranks that have gone, and the question whether one has. See Transport.
+  void record_departure(const GroupRank& rank) { transport_.record_departure(rank); }
+  const Departures& departed_here() const { return transport_.departed_here(); }
+  const Departures& departed_elsewhere() const { return transport_.departed_elsewhere(); }
+  void ask_whether_departed(const OperationId& id, HostId peer, Instant now) {
+    transport_.ask_whether_departed(id, peer, now);
+  }
+
   // A host that is waiting for this one to submit an operation of the group.
   std::optional<HostId> caller_of(GroupId group) const { return transport_.caller_of(group); }
 

@@ -22,6 +22,10 @@ constexpr int kLocalSlotsPerTurn = 64;
 constexpr int kRollCalls = 8;
 constexpr int kQueriesPerRollCall = 4;  // To a peer that does not answer.
 
+// A roll call also finds that a rank has gone, or that the news of a failure was missed. That must
+// not take minutes because the timeout is half an hour.
+constexpr Duration kLongestBetweenRollCalls = 1s;
+
 // It asks this many of the peers that it waits for whether anything advances, and others next time.
 constexpr size_t kMostAskedAtOnce = 32;
 
@@ -381,7 +385,8 @@ Status Operation::expire(Instant now) {
   if (!started_) return {};
 
   if (has_local_work_) do_local_work(now);
-  const Duration between_roll_calls = std::max(timeout_ / kRollCalls, context_.timing.probe_return);
+  const Duration between_roll_calls = std::max(
+      std::min(timeout_ / kRollCalls, kLongestBetweenRollCalls), context_.timing.probe_return);
   const bool is_roll_call = now >= std::max(progress_.here(), roll_call_at_) + between_roll_calls;
   if (is_roll_call) {
     roll_call_at_ = now;

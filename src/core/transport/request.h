@@ -39,6 +39,17 @@ constexpr uint64_t queue_of(uint64_t sequence) {
   return sequence < kFirstSendSequence ? 0 : sequence >> kSendNumberBits;
 }
 
+// A queue of sends is numbered by its sender and its receiver, each in this many bits.
+inline constexpr int kRankBits = 16;
+
+constexpr int sending_rank(uint64_t sequence) {
+  return static_cast<uint16_t>(queue_of(sequence) >> kRankBits);
+}
+
+constexpr int receiving_rank(uint64_t sequence) {
+  return static_cast<uint16_t>(queue_of(sequence));
+}
+
 constexpr bool are_in_one_queue(const OperationId& a, const OperationId& b) {
   return a.group == b.group && queue_of(a.sequence) == queue_of(b.sequence);
 }
@@ -110,6 +121,9 @@ Error rejoined_with_old_id(HostId host);
 
 // The error for a request on `self` that still needs `peer`, where the operation has succeeded.
 Error finished_without(HostId peer, HostId self, const Request& request);
+
+// The error for an operation that needs a rank which has gone.
+Error left_without_starting(int rank, HostId host, std::string_view description);
 
 // Success means that all incoming streams are saved here, and all outgoing ones at their receivers.
 struct Completion {

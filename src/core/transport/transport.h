@@ -6,6 +6,7 @@
 #include <span>
 #include <vector>
 
+#include "core/transport/departures.h"
 #include "core/transport/early_opens.h"
 #include "core/transport/operation.h"
 #include "core/transport/outcomes.h"
@@ -38,6 +39,14 @@ class Transport {
     return early_opens_.awaited_operations(group);
   }
   void storage_advanced(const OperationId& id, Instant now);
+
+  // A rank of this host has gone. Whoever waits for it is told so when it next asks.
+  void record_departure(const GroupRank& rank) { departed_here_.record(rank); }
+  const Departures& departed_here() const { return departed_here_; }
+
+  // For a rank that waits with no operation. The peer answers as if it waited in this one.
+  void ask_whether_departed(const OperationId& id, HostId peer, Instant now);
+  const Departures& departed_elsewhere() const { return departed_elsewhere_; }
 
   // For the first of several lanes. The others must outlive it.
   void set_side_lanes(SideLanes& lanes) { context_.side_lanes = &lanes; }
@@ -137,6 +146,8 @@ class Transport {
   void explain_stall(GroupId group, HostId asker, Instant now);
   void receive_query(const ProgressQuery& query, HostId asker, Instant now);
   void receive_report(const ProgressReport& report, HostId peer, Instant now);
+  bool report_departure(const OperationId& id, HostId asker);
+  void receive_departure(const OperationId& id, int rank, HostId peer, Instant now);
   Operation* next_in_queue(const OperationId& id) const;
   std::vector<Operation*> operations_of(GroupId group) const;
 
@@ -146,6 +157,8 @@ class Transport {
   Outcomes outcomes_;
   SuccessLog success_log_;
   std::vector<std::pair<OperationId, Incarnation>> unshared_successes_;  // With the side lanes.
+  Departures departed_here_;
+  Departures departed_elsewhere_;
 
   std::map<OperationId, std::unique_ptr<Operation>> operations_;
   Turns turns_;                       // Those that have started and have something to send.

@@ -46,6 +46,7 @@ void Transport::receive_query(const ProgressQuery& query, HostId asker, Instant 
     send(Abort{asked.group, *failure}.to_packet(), asker, OperationId{asked.group});
     return;
   }
+  if (report_departure(asked, asker)) return;
   explain_stall(asked.group, asker, now);
   const auto first =
       operations_.lower_bound({asked.group, queue_of(asked.sequence) << kSendNumberBits});
@@ -65,6 +66,9 @@ void Transport::receive_query(const ProgressQuery& query, HostId asker, Instant 
 }
 
 void Transport::receive_report(const ProgressReport& report, HostId peer, Instant now) {
+  if (report.departed_rank) {
+    return receive_departure({report.group, report.sequence}, *report.departed_rank, peer, now);
+  }
   const auto found = operations_.find({report.group, report.sequence});
   if (found == operations_.end()) return;
   Operation& operation = *found->second;

@@ -47,7 +47,7 @@ NodeId get_node(ByteReader& reader) {
   return NodeId::from_bits(reader.get<uint16_t>());
 }
 
-// A report is laid out as a query, with nine bytes more.
+// A report is laid out as a query, with nine bytes more, and two for a rank that has gone.
 void put_progress(ByteWriter& writer, uint64_t group, uint64_t sequence, Instant time) {
   writer.put(group);
   writer.put(sequence);
@@ -254,10 +254,12 @@ std::optional<ProgressQuery> ProgressQuery::from(const Packet& packet) {
 
 Packet ProgressReport::to_packet() const {
   Packet packet;
-  ByteWriter writer = start_body(packet, PacketKind::kProgressReport, kProgressBytes + 9);
+  ByteWriter writer = start_body(packet, PacketKind::kProgressReport,
+                                 kProgressBytes + 9 + (departed_rank ? sizeof(uint16_t) : 0));
   put_progress(writer, group, sequence, advanced_at);
   writer.put(static_cast<uint8_t>(has_succeeded));
   writer.put(static_cast<uint64_t>(asked_at.time_since_epoch().count()));
+  if (departed_rank) writer.put(static_cast<uint16_t>(*departed_rank));
   return packet;
 }
 
@@ -266,6 +268,7 @@ std::optional<ProgressReport> ProgressReport::from(const Packet& packet) {
   auto report = get_progress<ProgressReport>(reader);
   const auto has_succeeded = reader.get<uint8_t>();
   const auto asked_at = static_cast<int64_t>(reader.get<uint64_t>());
+  if (report && reader.left() > 0) report->departed_rank = reader.get<uint16_t>();
   if (!report || !reader.ok() || reader.left() != 0 || has_succeeded > 1) return std::nullopt;
   report->has_succeeded = has_succeeded == 1;
   report->asked_at = Instant(Duration(asked_at));

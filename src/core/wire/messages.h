@@ -138,6 +138,9 @@ struct ProgressReport {
   bool has_succeeded = false;  // The operation is over here, so nothing more will be sent for it.
   Instant asked_at{};  // The query's `sent_at`, which a replayed report cannot make look recent.
 
+  // The operation will never start here, since it needs this rank. Also the answer to an open.
+  std::optional<int> departed_rank;
+
   Packet to_packet() const;
   static std::optional<ProgressReport> from(const Packet& packet);
 };

@@ -65,6 +65,11 @@ ClientServer::~ClientServer() {
   unlink(path_.c_str());
 }
 
+void ClientServer::keep_ranks_in(RankLedger ledger) {
+  groups_.keep_ranks_in(std::move(ledger));
+  expire();
+}
+
 void ClientServer::deliver_completions(Instant now) {
   while (const std::optional<Completion> completion = daemon_.host.take_completion()) {
     groups_.complete(*completion, now);

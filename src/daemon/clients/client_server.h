@@ -21,6 +21,9 @@ class ClientServer {
                                                      const std::optional<FabricKey>& salt);
   ~ClientServer();
 
+  // Reads the last daemon's ledger, and goes on with it.
+  void keep_ranks_in(RankLedger ledger);
+
   void deliver_completions(Instant now);
 
   // When a client last asked for anything.

@@ -29,7 +29,7 @@ Error other_roster(const Daemon& daemon) {
 
 }  // namespace
 
-Result<LocalGroup*> GroupTable::join(const User& user, const Join& join,
+Result<LocalGroup*> GroupTable::join(const User& user, pid_t process, const Join& join,
                                      std::span<const HostId> hosts) {
   Result<Roster> roster = Roster::make(hosts, daemon_.settings.shape, round_trip_in(join.key));
   if (!roster) return roster.error();
@@ -56,7 +56,31 @@ Result<LocalGroup*> GroupTable::join(const User& user, const Join& join,
   }
   entry.last_join = ++joins_;
   if (!entry.group->admit(static_cast<int>(join.rank))) return already_used(join.rank, daemon_);
+  ledger_.note_present({id, static_cast<int>(join.rank)}, process);
   return entry.group.get();
+}
+
+void GroupTable::leave(LocalGroup& group, int rank, Instant now) {
+  record_departure({group.id(), rank});
+  group.leave(rank, now);
+}
+
+void GroupTable::lose(LocalGroup& group, int rank, Instant now) {
+  record_departure({group.id(), rank});
+  group.lose(rank, now);
+}
+
+void GroupTable::miss(const GroupRank& rank, Instant now) {
+  const auto entry = groups_.find(rank.group);
+  // A successor under the old id is refused by its peers, who say why.
+  if (entry != groups_.end() && entry->second.group->has(rank.rank)) return;
+  record_departure(rank);
+  if (entry != groups_.end()) entry->second.group->miss(rank.rank, now);
+}
+
+void GroupTable::record_departure(const GroupRank& rank) {
+  ledger_.note_gone(rank);
+  daemon_.host.record_departure(rank);
 }
 
 Status GroupTable::record_use(UserState& own, GroupId id, const Roster& roster, const Join& join) {
@@ -101,7 +125,8 @@ void GroupTable::complete(const Completion& completion, Instant now) {
 }
 
 Instant GroupTable::expire(Instant now) {
-  Instant next = kNever;
+  for (const GroupRank& rank : ledger_.take_gone(now)) miss(rank, now);
+  Instant next = ledger_.deadline();
   for (const auto& [id, entry] : groups_) next = std::min(next, entry.group->expire(now));
   return next;
 }

@@ -7,6 +7,7 @@
 
 #include "core/base/ring.h"
 #include "daemon/clients/local_group.h"
+#include "daemon/clients/rank_ledger.h"
 #include "daemon/clients/user.h"
 
 namespace weft::clients {
@@ -16,8 +17,15 @@ class GroupTable : public RankDirectory {
  public:
   explicit GroupTable(const Daemon& daemon) : daemon_(daemon) {}
 
+  void keep_ranks_in(RankLedger ledger) { ledger_ = std::move(ledger); }
+
   // The group stays for as long as the rank is present.
-  Result<LocalGroup*> join(const User& user, const Join& join, std::span<const HostId> hosts);
+  Result<LocalGroup*> join(const User& user, pid_t process, const Join& join,
+                           std::span<const HostId> hosts);
+  void leave(LocalGroup& group, int rank, Instant now);
+  void lose(LocalGroup& group, int rank, Instant now);
+  // For a rank that this daemon has never served.
+  void miss(const GroupRank& rank, Instant now);
 
   std::optional<HostId> caller_of(const User& user, const GroupKey& key) const;
 
@@ -53,11 +61,13 @@ class GroupTable : public RankDirectory {
 
   Status record_use(UserState& own, GroupId id, const Roster& roster, const Join& join);
   void forget_idle_groups(UserId user);
+  void record_departure(const GroupRank& rank);
 
   const Daemon& daemon_;
   std::map<UserId, UserState> users_;
   std::map<GroupId, Entry> groups_;
   uint64_t joins_ = 0;
+  RankLedger ledger_;
 };
 
 }  // namespace weft::clients

@@ -31,6 +31,10 @@ bool LocalGroup::admit(int rank) {
 void LocalGroup::leave(int rank, Instant now) {
   present_.erase(rank);
   departed_.insert(rank);
+  miss(rank, now);
+}
+
+void LocalGroup::miss(int rank, Instant now) {
   for (const auto& [sequence, entry] : operations_) {
     Status status = check_nobody_left(*entry.operation);
     if (entry.operation->has_part_of(rank)) {
@@ -40,6 +44,8 @@ void LocalGroup::leave(int rank, Instant now) {
     }
     if (!status) return fail(status.error(), now);
   }
+  // They would hear when they next ask, but then each of them would tell all the others.
+  if (const Status status = check_nobody_waits_elsewhere(); !status) fail(status.error(), now);
 }
 
 void LocalGroup::lose(int rank, Instant now) {
@@ -115,14 +121,63 @@ ReliefAdvice LocalGroup::advice_on(const Collective& collective) const {
 }
 
 Status LocalGroup::check_nobody_left(const LocalOperation& operation) const {
-  if (departed_.empty()) return {};
+  if (departed_.empty() && !daemon_.host.departed_here().find_needed_by({id_, 0})) return {};
   for (const int rank : operation.missing_ranks()) {
-    if (!departed_.contains(rank)) continue;
-    return Error{ErrorCode::kPeerLost,
-                 fmt::format("rank {} on {} left its group without starting \"{}\"", rank,
-                             daemon_.name(), operation.description())};
+    if (has_gone(rank)) return left_without_starting(rank, daemon_.self, operation.description());
   }
   return {};
+}
+
+bool LocalGroup::has_gone(int rank) const {
+  return departed_.contains(rank) || daemon_.host.departed_here().contains({id_, rank});
+}
+
+Status LocalGroup::check_nobody_waits_elsewhere() const {
+  for (const uint64_t sequence : daemon_.host.awaited_operations(id_)) {
+    const std::optional<int> rank = daemon_.host.departed_here().find_needed_by({id_, sequence});
+    if (!rank || operations_.contains(sequence) ||
+        daemon_.host.outcomes().succeeded_for({id_, sequence})) {
+      continue;
+    }
+    return Error{ErrorCode::kPeerLost,
+                 fmt::format("rank {} on {} left its group, or ended, without starting {}", *rank,
+                             daemon_.name(),
+                             sequence < kFirstSendSequence
+                                 ? "a collective that the others are in"
+                                 : fmt::format("a receive from rank {}", sending_rank(sequence))),
+                 daemon_.self};
+  }
+  return {};
+}
+
+// One rank that remains is reason enough to wait, so only the first of them is asked after. Its
+// host's answer also brings any news of a failure that this one has missed.
+Status LocalGroup::check_a_sender_remains(int receiver, Instant now) {
+  int& other = first_remaining_elsewhere_;
+  for (; other < roster_->ranks(); ++other) {
+    if (roster_->host_of(other) == daemon_.self) continue;
+    if (!daemon_.host.departed_elsewhere().contains({id_, other})) break;
+    ask_after_it_at_ = now;
+  }
+  if (other < roster_->ranks()) {
+    if (now < ask_after_it_at_) return {};
+    ask_after_it_at_ = now + kGatheringCheckPeriod;
+    const Collective send{.kind = CollectiveKind::kSend, .root = other, .peer = receiver};
+    daemon_.host.ask_whether_departed({id_, sequence_of(send, most_operations(send) - 1)},
+                                      roster_->host_of(other), now);
+    return {};
+  }
+  const auto remains = [&](int rank) { return rank != receiver && !has_gone(rank); };
+  if (roster_->ranks() == 1 ||
+      std::ranges::any_of(roster_->ranks_of(roster_->member_at(daemon_.self)), remains)) {
+    return {};
+  }
+  const int named = receiver == 0 ? 1 : 0;
+  return Error{ErrorCode::kPeerLost,
+               fmt::format("nobody is left to send to rank {}: rank {} on {} has left its group, "
+                           "or ended{}",
+                           receiver, named, host_name(roster_->host_of(named)),
+                           roster_->ranks() > 2 ? ", and so have all the others" : "")};
 }
 
 void LocalGroup::complete(const Completion& completion, Instant now) {
@@ -179,7 +234,10 @@ Result<int> LocalGroup::next_sender_to(int rank, Instant now) {
       senders.insert(*sender);
     }
   }
-  if (senders.empty()) return -1;
+  if (senders.empty()) {
+    if (const Status remains = check_a_sender_remains(rank, now); !remains) return remains.error();
+    return -1;
+  }
   int& last = last_sender_.try_emplace(rank, -1).first->second;
   const auto next = senders.upper_bound(last);
   last = next != senders.end() ? *next : *senders.begin();

@@ -49,6 +49,9 @@ class LocalGroup {
   bool admit(int rank);
   void leave(int rank, Instant now);
   void lose(int rank, Instant now);
+  // It went while the daemon was down, or before.
+  void miss(int rank, Instant now);
+  bool has(int rank) const { return present_.contains(rank); }
 
   // Operations. `submit` has been validated against the roster. add() returns when expire() is
   // next due.
@@ -85,6 +88,9 @@ class LocalGroup {
   ReliefAdvice advice_on(const Collective& collective) const;
   void replan(Operations::iterator entry, const Relief& relief, Instant now);
   Status check_nobody_left(const LocalOperation& operation) const;
+  Status check_nobody_waits_elsewhere() const;
+  Status check_a_sender_remains(int receiver, Instant now);
+  bool has_gone(int rank) const;
   Operations::iterator conclude(Operations::iterator entry, const Status& status, Instant now);
   void record_failure(const Error& error, Instant now);
   void hear_of_failure(Instant now);
@@ -97,7 +103,9 @@ class LocalGroup {
   std::set<int> present_;
   std::set<int> departed_;
   Operations operations_;
-  std::map<int, int> last_sender_;  // By receiver.
+  std::map<int, int> last_sender_;     // By receiver.
+  int first_remaining_elsewhere_ = 0;  // All other hosts' ranks below it have gone.
+  Instant ask_after_it_at_{};
   std::optional<Error> failure_;
 };
 

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <cctype>
 
+#include "io/process.h"
+
 namespace weft::clients {
 namespace {
 
@@ -74,7 +76,7 @@ bool Session::handle(Received& received, Instant now) {
 void Session::close(Instant now) {
   for (const auto& [number, member] : members_) {
     refund(member);
-    member.group->lose(member.rank, now);
+    services_.groups.lose(*member.group, member.rank, now);
   }
   members_.clear();
   if (account_ != nullptr) services_.files.forget(*account_);
@@ -146,7 +148,7 @@ Status Session::admit(const Join& join, std::span<const HostId> hosts) {
                  fmt::format("this {} is in too many groups: destroy those that it no longer uses",
                              user_.is_tenant() ? "user" : "client")};
   }
-  Result<LocalGroup*> group = services_.groups.join(user_, join, hosts);
+  Result<LocalGroup*> group = services_.groups.join(user_, process_of_peer(socket()), join, hosts);
   if (!group) return group.error();
   (*group)->name_job(job_);
   members_[join.member] = {*group, static_cast<int>(join.rank)};
@@ -225,7 +227,12 @@ bool Session::leave(std::string_view message, Instant now) {
   if (!leave) return false;
   if (const auto member = members_.extract(leave->member)) {
     refund(member.mapped());
-    member.mapped().group->leave(member.mapped().rank, now);
+    services_.groups.leave(*member.mapped().group, member.mapped().rank, now);
+  } else if (const std::optional<FormerMember> former = take<FormerMember>(message)) {
+    if (former->rank < 0 || former->rank >= kMostRanks || --account_->budget->recalls < 0) {
+      return false;
+    }
+    services_.groups.miss({user_.group_id(former->key), static_cast<int>(former->rank)}, now);
   }
   return true;
 }

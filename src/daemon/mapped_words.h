@@ -8,9 +8,9 @@
 
 namespace weft {
 
-// Maps the file that holds a daemon's SuccessLog, for as long as the process lives. It belongs
+// Maps a file of notes for the next daemon, for as long as the process lives. It belongs
 // beside the daemon's socket, in a file system that is kept in memory: it is never synced, and must
 // outlive the process but not the machine.
-Result<std::span<uint64_t>> map_success_file(const std::filesystem::path& path);
+Result<std::span<uint64_t>> map_words(const std::filesystem::path& path, size_t count);
 
 }  // namespace weft

@@ -1,0 +1,23 @@
+# H12: NCCL was not told of a peer that was gone
+
+**How it showed.** `test` stayed pending for up to 30 minutes when the other end (1) closed, (2) died before `accept`, (3) died while our daemon restarted,
+or (4) died while its own did. `connect` and `accept` blocked while the daemon was down, and `closeRecv` while it was frozen.
+
+**The causes, and their mends.**
+
+1. Leaving was told to nobody: see [H2](h2-a-rank-that-leaves.md).
+2. A listener knows no roster, so its daemon knew nothing of it. It now joins a second group at once, in which the sender waits for a message that never comes (`plugins/nccl/presence.h`).
+3. The news of a death is sent four times in 84 round trips, and the first roll call came after 225 s. Roll calls are now at most a second apart.
+4. The new daemon could not tell a dead rank from a late one. A mapped file beside the socket now says which process each rank belongs to, and which ranks
+   have gone (`src/daemon/clients/rank_ledger.h`). A rank that left while no daemon ran says so when its client reconnects.
+   To call a rank dead because it has not reconnected after some seconds would fail a job whose process was merely stopped.
+
+Calls that wait for the daemon now run on threads of their own (`plugins/nccl/errand.h`), and `connect` and `accept` ask to be called again.
+A message now finishes only after the connection's greeting, since closing in between aborted the greeting and failed a delivered send. That last race has no test: it was seen in 2 of 936 connections.
+
+**Tests.** `tests/system/test_departures.py` for 3 and 4, and `tests/system/test_nccl_plugin.py` for the rest.
+
+**What remains.** A rank's peers still wait out their timeout if its process lies in a PID namespace that the daemon cannot see into, or if it closes its whole client
+while the daemon is down and then lives on. If the machine is lost, so is the ledger.
+
+**The cost.** A connection takes one more group, and a client holds 55 connections and not 58. Each `listen`, `connect`, look of `accept` and close starts a thread. The ledger is 192 KiB.

@@ -1,0 +1,44 @@
+#include "presence.h"
+
+#include "channel.h"
+
+namespace weft::nccl {
+namespace {
+
+constexpr int kListener = 0;
+constexpr int kWatcher = 1;
+
+weft_group_id presence_id(weft_group_id connection) {
+  connection.bytes[0] ^= 1;
+  return connection;
+}
+
+}  // namespace
+
+// The watcher's host is not known yet. It matters only if it is this one, since no operation of the
+// group ever starts here.
+Presence::Presence(std::shared_ptr<Client> client, const weft_group_id& connection)
+    : client_(std::move(client)),
+      group_(client_->join(presence_id(connection), kListener, {client_->host(), client_->host()},
+                           kTimeoutSeconds)) {}
+
+void Presence::accept() {
+  group_.abort("the connection has been accepted");
+}
+
+ListenerWatch::ListenerWatch(Client& client, const weft_group_id& connection, int listeners_host)
+    : group_(client.join(presence_id(connection), kWatcher, {listeners_host, client.host()},
+                         kTimeoutSeconds)),
+      request_(group_->receive(&unused_, 1, kListener)) {}
+
+void ListenerWatch::check() {
+  try {
+    request_.test();
+  } catch (const Failure& failure) {
+    if (failure.status() != WEFT_PEER_LOST) return;
+    throw Failure(WEFT_PEER_LOST,
+                  std::string("the receiver went without accepting: ") + failure.what());
+  }
+}
+
+}  // namespace weft::nccl

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <weft/weft.hpp>
+
+// How a sender learns that a listener has gone without accepting.
+//
+// A listener cannot join the connection's group until it knows the sender's host, so its daemon
+// could not tell a listener that has died from one that is slow to accept. It therefore joins
+// another group at once, in which it never sends, and the sender waits there for a message from it.
+namespace weft::nccl {
+
+// The listener's side.
+class Presence {
+ public:
+  Presence(std::shared_ptr<Client> client, const weft_group_id& connection);
+
+  // From now on the connection's own group tells whether this end is there.
+  void accept();
+
+ private:
+  std::shared_ptr<Client> client_;
+  Group group_;
+};
+
+// The sender's side.
+class ListenerWatch {
+ public:
+  ListenerWatch(Client& client, const weft_group_id& connection, int listeners_host);
+  ~ListenerWatch() { stop(); }
+
+  // Throws if the listener has gone.
+  void check();
+  void stop() { group_.reset(); }
+
+ private:
+  std::byte unused_{};
+  std::optional<Group> group_;
+  Request request_;
+};
+
+}  // namespace weft::nccl

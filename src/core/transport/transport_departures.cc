@@ -1,0 +1,42 @@
+// How a host that waits for a rank learns that the rank has gone.
+//
+// Only the rank's own host can tell an operation that the rank has finished, and that others are
+// still finishing, from one that it will never start. So it says nothing unasked: it answers the
+// opens and queries of the second kind, and the host that waits then fails the group for all.
+
+#include <fmt/core.h>
+
+#include "core/transport/transport.h"
+
+namespace weft {
+
+Error left_without_starting(int rank, HostId host, std::string_view description) {
+  return {ErrorCode::kPeerLost,
+          fmt::format("rank {} on {} left its group, or ended, without starting \"{}\"", rank,
+                      host_name(host), description),
+          host};
+}
+
+void Transport::ask_whether_departed(const OperationId& id, HostId peer, Instant now) {
+  if (is_ready()) send(ProgressQuery{id.group, id.sequence, now}.to_packet(), peer, id);
+}
+
+// For an operation that has neither succeeded here nor failed.
+bool Transport::report_departure(const OperationId& id, HostId asker) {
+  const std::optional<int> rank = departed_here_.find_needed_by(id);
+  if (!rank || operations_.contains(id)) return false;
+  send(
+      ProgressReport{.group = id.group, .sequence = id.sequence, .departed_rank = rank}.to_packet(),
+      asker, id);
+  return true;
+}
+
+void Transport::receive_departure(const OperationId& id, int rank, HostId peer, Instant now) {
+  departed_elsewhere_.record({id.group, rank});
+  if (const Operation* operation = find(id)) {
+    const Request& request = operation->request();
+    abort(id.group, request.hosts, left_without_starting(rank, peer, request.description), now);
+  }
+}
+
+}  // namespace weft

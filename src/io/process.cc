@@ -1,0 +1,27 @@
+#include "io/process.h"
+
+#include <poll.h>
+#include <sys/socket.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <cerrno>
+
+#include "io/descriptor.h"
+
+namespace weft {
+
+pid_t process_of_peer(int socket) {
+  ucred peer{};
+  socklen_t size = sizeof peer;
+  return getsockopt(socket, SOL_SOCKET, SO_PEERCRED, &peer, &size) == 0 ? peer.pid : 0;
+}
+
+bool has_process_ended(pid_t process) {
+  const Descriptor handle(static_cast<int>(syscall(SYS_pidfd_open, process, 0)));
+  if (!handle.is_open()) return errno == ESRCH;
+  pollfd ending{handle.get(), POLLIN, 0};
+  return poll(&ending, 1, 0) == 1;
+}
+
+}  // namespace weft

@@ -1,0 +1,93 @@
+"""Neither a resource limit, a fork nor the history of its buffers breaks an application."""
+import os
+import signal
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from c_api import UNAVAILABLE
+from fabrics import PATIENCE
+
+PREAMBLE = """
+import os, resource, signal, sys
+import numpy as np
+from c_api import Library, failure_of
+library, socket = Library(sys.argv[1]), os.environ["WEFT_SOCKET"]
+signal.signal(signal.SIGXFSZ, signal.SIG_DFL)  # Python ignores it, and a C program does not.
+def limit(kind, size):
+    resource.setrlimit(kind, (size, size))
+def report(action):
+    failure = failure_of(action)
+    print(failure.status, failure, flush=True)
+"""
+
+
+@pytest.fixture
+def application(fabric, program, monkeypatch):
+    """Runs Python code on host0, and returns the lines that it printed."""
+    monkeypatch.setenv("OPENBLAS_NUM_THREADS", "1")  # Each thread's buffer counts as data.
+
+    def run(code):
+        process = fabric.spawn(sys.executable, "-c", PREAMBLE + code, program.with_name("libweft.so"),
+                               fabric.pid("host0"), host=0, cwd=Path(__file__).parent)
+        output = process.communicate(timeout=PATIENCE)[0]
+        assert process.returncode == 0, output
+        return output.splitlines()
+
+    return run
+
+
+def test_a_limit_on_the_size_of_files_gives_advice(application):
+    lines = application("""
+client = library.connect(socket)
+rank = client.join(client.draw_id(), 0, [0])
+limit(resource.RLIMIT_FSIZE, 1 << 16)
+report(lambda: library.connect(socket))
+report(lambda: rank.allreduce(np.ones(4), np.ones(4)))
+""")
+    assert [line.startswith(f"{UNAVAILABLE} ") and "ulimit -f" in line for line in lines] == [True] * 2
+
+
+def test_under_a_limit_on_data_buffers_outlast_a_frozen_daemon(fabric, application):
+    """The application takes all the memory that it may, in buffers, before the daemon freezes."""
+    try:
+        refusal, freeze, kept = application("""
+limit(resource.RLIMIT_DATA, 2 << 30)
+client = library.connect(socket)
+rank = client.join(client.draw_id(), 0, [0, 1], 1)
+buffers = []
+def take_all():
+    for _ in range(16):
+        buffers.append(library.make("alloc", client.handle, 300 << 20))
+report(take_all)
+import ctypes
+for buffer in buffers:
+    ctypes.memset(buffer, 7, 1 << 20)
+os.kill(int(sys.argv[2]), signal.SIGSTOP)
+requests = [rank.start("receive", buffer, 100_000, 6, 1) for buffer in buffers]
+report(requests[0].wait)
+print(all(ctypes.string_at(buffer.value + 200_000, 2) == b"\\7\\7" for buffer in buffers))
+""")
+    finally:
+        os.kill(fabric.pid("host0"), signal.SIGCONT)
+    assert "ulimit -d" in refusal and "frozen" in freeze and kept == "True"
+
+
+def test_a_child_forms_groups_whatever_its_parents_threads_were_doing(fabric, program, tmp_path):
+    here = Path(__file__).parent
+    subprocess.run(["cc", "-pthread", here / "forking_client.c", "-o", tmp_path / "client",
+                    f"-I{here.parents[1] / 'include'}", f"-L{program.parent}",
+                    f"-Wl,-rpath,{program.parent}", "-lweft"], check=True)
+    assert fabric.spawn(tmp_path / "client", host=0).wait(PATIENCE) == 0
+
+
+def test_blocks_that_live_long_leave_room_for_a_large_one(fabric, library):
+    client = library.connect(fabric.socket(0))
+    for _ in range(21):
+        temporary = library.make("alloc", client.handle, 3 << 30)
+        client.join(client.draw_id(), 0, [0])
+        library.make("alloc", client.handle, 50 << 20)
+        library.call("free", client.handle, temporary)
+    assert library.make("alloc", client.handle, 50 << 30)

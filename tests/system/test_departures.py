@@ -1,0 +1,142 @@
+"""A rank that has gone is named to whoever waits for it, within seconds whatever the timeout."""
+import signal
+import sys
+import time
+from ctypes import byref, c_int
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+from c_api import OK, PEER_LOST, PENDING, Failure, check_sum, failure_of, wait_all
+from fabrics import wait_for
+
+pytestmark = pytest.mark.sanitized
+
+HOSTS = [0, 1, 2, 3]
+TIMEOUT = 1800  # PyTorch's default.
+SOON = 30
+
+
+def word():
+    return np.zeros(1, np.int32)
+
+
+def is_named(request, rank):
+    failure = failure_of(lambda: request.wait(SOON))
+    return failure.status == PEER_LOST and f"rank {rank} on host{rank}" in str(failure)
+
+
+def find_sender(each):
+    return each.library.call("find_sender", each.handle, byref(c_int()))
+
+
+def stop_daemon(fabric, host):
+    fabric.run("fault", "kill", f"host{host}")
+    wait_for(lambda: fabric.pid(f"host{host}") is None)
+
+
+WAYS_TO_WAIT = {
+    "allreduce": lambda each: each.allreduce(word(), word()),
+    "its broadcast": lambda each: each.broadcast(word(), 3),
+    "send": lambda each: each.send(word(), 3),
+    "receive": lambda each: each.receive(word(), 3),
+}
+
+
+@pytest.mark.parametrize("leaves_first", [True, False], ids=["before", "during"])
+@pytest.mark.parametrize("way", WAYS_TO_WAIT)
+def test_whatever_waits_for_a_rank_that_has_left_fails(fabric, library, way, leaves_first):
+    *others, leaver = ranks = library.form(fabric, HOSTS, TIMEOUT)
+    check_sum(ranks, 10)
+    if leaves_first:
+        leaver.leave()
+    requests = [WAYS_TO_WAIT[way](each) for each in others[:1]]
+    if not leaves_first:
+        assert requests[0].wait(0.1) == PENDING
+        leaver.leave()
+    if way in ("allreduce", "its broadcast"):  # Rank 0 may be waiting for the others first.
+        try:
+            requests += [WAYS_TO_WAIT[way](each) for each in others[1:]]
+        except Failure as failure:
+            assert failure.status == PEER_LOST
+    assert all(is_named(request, 3) for request in requests)
+
+
+def test_those_who_do_not_need_it_go_on(fabric, library):
+    *others, leaver = ranks = library.form(fabric, HOSTS, TIMEOUT)
+    check_sum(ranks, 10)
+    receiving = others[0].receive(word(), 1)
+    leaver.leave()
+    assert receiving.wait(2.5) == PENDING and find_sender(others[2]) == PENDING
+    wait_all([others[1].send(word(), 0), receiving])
+
+
+def test_a_wait_for_any_sender_ends_when_all_have_left(fabric, library):
+    server, *others = library.form(fabric, [0, 0, 1, 2], TIMEOUT)
+    for each in others:
+        deadline = time.monotonic() + 0.6
+        while time.monotonic() < deadline:
+            assert find_sender(server) == PENDING
+            time.sleep(0.01)
+        each.leave()
+    failure = failure_of(lambda: wait_for(lambda: find_sender(server) != PENDING))
+    assert failure.status == PEER_LOST and "rank 1 on host0" in str(failure)
+
+
+@pytest.mark.parametrize("when", ["before the restart", "while its daemon is down"])
+def test_a_restarted_daemon_knows_who_has_left(fabric, library, when):
+    stayer, leaver = library.form(fabric, HOSTS[:2], TIMEOUT)
+    if when == "before the restart":
+        leaver.client.close()
+        check_sum(library.form(fabric, [1]))  # The daemon has read all that came before.
+    stop_daemon(fabric, 1)
+    if when == "while its daemon is down":
+        leaver.leave()
+    fabric.run("fault", "heal")
+    assert is_named(stayer.receive(word(), 1), 1)
+
+
+IDLE_RANK = """
+import os, sys
+import numpy as np
+from c_api import Library
+client = Library(sys.argv[1]).connect(os.environ["WEFT_SOCKET"])
+rank = client.join(bytes.fromhex(sys.argv[2]), 1, [0, 1], 1800)
+print("joined", flush=True)
+sys.stdin.readline()
+rank.send(np.zeros(1, np.int32), 0).wait()
+"""
+
+
+@pytest.fixture
+def waiting(fabric, library, program):
+    """A receive on host0, and the process on host1 that it waits for."""
+    client = library.connect(fabric.socket(0))
+    group_id = client.draw_id()
+    other = fabric.spawn(sys.executable, "-c", IDLE_RANK, program.with_name("libweft.so"),
+                         group_id.hex(), host=1, cwd=Path(__file__).parent, stdin=-1)
+    assert other.stdout.readline() == "joined\n"
+    return client.join(group_id, 0, [0, 1], TIMEOUT).receive(word(), 1), other
+
+
+@pytest.mark.parametrize("down", [0, 1], ids=["the other daemon", "its own daemon"])
+def test_a_rank_that_dies_while_a_daemon_is_down_is_named(fabric, waiting, down):
+    receiving, other = waiting
+    stop_daemon(fabric, down)
+    other.kill()
+    time.sleep(1)  # The news of its death is repeated for less than this.
+    fabric.run("fault", "heal")
+    assert is_named(receiving, 1)
+
+
+def test_a_rank_that_is_stopped_through_a_restart_is_not_taken_for_dead(fabric, waiting):
+    receiving, other = waiting
+    other.send_signal(signal.SIGSTOP)
+    stop_daemon(fabric, 1)
+    fabric.run("fault", "heal")
+    wait_for(lambda: fabric.pid("host1"))
+    assert receiving.wait(3) == PENDING
+    other.send_signal(signal.SIGCONT)
+    print(file=other.stdin, flush=True)
+    assert receiving.wait(SOON) == OK
