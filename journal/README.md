@@ -152,6 +152,9 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 | [w11-believed-after-a-failed-sync](w11-believed-after-a-failed-sync.md) | After a failed sync and a restart, what was never written was believed |
 | [w19-notes-of-the-first-release](w19-notes-of-the-first-release.md) | An upgrade from 0.1.0 let an earlier send follow a later one |
 | [h6-questions-use-up-descriptors](h6-questions-use-up-descriptors.md) | Questions about old transfers used up descriptors |
+| [f1-slow-and-busy-disks](f1-slow-and-busy-disks.md) | Files timed out on slow and busy disks and while they were hashed, and a hung source outlasted its timeout |
+| [h7-one-timeout-for-all-callers](h7-one-timeout-for-all-callers.md) | A call about a file obeyed another call's timeout, or was given an old failure |
+| [f7-offers-crowd-out-files](f7-offers-crowd-out-files.md) | Many senders' offers crowded out their files |
 
 **The controller and keys**
 

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "core/base/rounding.h"
+
 namespace weft {
 namespace {
 
@@ -16,26 +18,40 @@ Error stray_name(const std::string& name) {
   return {ErrorCode::kInvalid, fmt::format("the name {} leads out of its directory", name)};
 }
 
-class SlowDigest final : public DiskTask<Digest> {
- public:
-  SlowDigest(Digest digest, Instant done) : digest_(digest), done_(done) {}
-
-  Instant deadline() const override { return done_; }
-  std::optional<Result<Digest>> poll(Instant now) override {
-    if (now < done_) return std::nullopt;
-    return digest_;
-  }
-
- private:
-  Digest digest_;
-  Instant done_;
-};
+// What a daemon reads or writes in one call.
+constexpr uint64_t kPieceBytes = 64 << 10;
 
 }  // namespace
 
+Instant MemoryDisk::Span::last_progress(Instant now) const {
+  if (now >= ends) return ends;
+  const auto pieces = static_cast<int64_t>(std::max<uint64_t>(1, divide_up(bytes, kPieceBytes)));
+  const Duration each = std::max(Duration(1), (ends - begins) / pieces);
+  return now < begins + each ? kNoProgress : begins + (now - begins) / each * each;
+}
+
+class MemoryDisk::SlowDigest final : public DiskTask<Digest> {
+ public:
+  SlowDigest(Digest digest, Span span, Instant now) : digest_(digest), span_(span), given_(now) {}
+
+  Instant deadline() const override { return span_.ends; }
+  std::optional<Result<Digest>> poll(Instant now) override {
+    if (now < span_.ends) return std::nullopt;
+    return digest_;
+  }
+  Instant last_progress(Instant now) override { return std::max(given_, span_.last_progress(now)); }
+
+ private:
+  Digest digest_;
+  Span span_;
+  Instant given_;
+};
+
 class MemoryDisk::Task final : public DiskTask<std::monostate> {
  public:
-  Task(MemoryDisk& disk, std::shared_ptr<Job> job) : disk_(disk), job_(std::move(job)) {}
+  // A job on sources is in no queue, and has a `span` of its own.
+  Task(MemoryDisk& disk, std::shared_ptr<Job> job, Instant now, std::optional<Span> span = {})
+      : disk_(disk), job_(std::move(job)), given_(now), span_(span) {}
 
   Instant deadline() const override { return job_->done; }
   std::optional<Status> poll(Instant now) override {
@@ -44,20 +60,27 @@ class MemoryDisk::Task final : public DiskTask<std::monostate> {
     if (job_->work) job_->work();  // It is on sources, and in no queue.
     return Status();
   }
+  Instant last_progress(Instant now) override {
+    if (now >= job_->done) return job_->done;
+    return std::max(given_,
+                    span_ ? span_->last_progress(now) : disk_.last_progress_of_directory(now));
+  }
 
  private:
   MemoryDisk& disk_;
   std::shared_ptr<Job> job_;
+  Instant given_;
+  std::optional<Span> span_;
 };
 
 // Takes effect only when it is polled, which exposes an owner that confirms data before the sync
 // ends.
 class MemoryDisk::Sync final : public DiskTask<std::monostate> {
  public:
-  Sync(MemoryDisk& disk, Instant begins)
+  Sync(MemoryDisk& disk, Instant begins, Instant now)
       : disk_(disk),
         beginning_(disk.enqueue(
-            {begins, [this] { changes_ = disk_.settled_changes_ + disk_.unsynced_.size(); }})),
+            {begins, [this] { changes_ = disk_.settled_changes_ + disk_.unsynced_.size(); }}, now)),
         done_(begins + disk.timing_.sync) {}
 
   Instant deadline() const override { return done_; }
@@ -66,6 +89,9 @@ class MemoryDisk::Sync final : public DiskTask<std::monostate> {
     disk_.run_jobs(now);
     disk_.settle(changes_);
     return Status();
+  }
+  Instant last_progress(Instant now) override {
+    return now >= done_ ? done_ : beginning_->last_progress(now);
   }
 
  private:
@@ -77,8 +103,8 @@ class MemoryDisk::Sync final : public DiskTask<std::monostate> {
 
 class MemoryDisk::OpenFile final : public File {
  public:
-  OpenFile(MemoryDisk& disk, std::shared_ptr<Inode> inode)
-      : disk_(disk), inode_(std::move(inode)) {}
+  OpenFile(MemoryDisk& disk, std::shared_ptr<Inode> inode, bool is_source = false)
+      : disk_(disk), inode_(std::move(inode)), is_source_(is_source) {}
 
   Status read(uint64_t offset, std::span<std::byte> bytes) override {
     if (offset + bytes.size() > inode_->visible.size()) {
@@ -106,8 +132,11 @@ class MemoryDisk::OpenFile final : public File {
   Result<FileFacts> facts() override { return inode_->facts(); }
 
   DigestTask digest(Instant now) override {
-    const Duration time = disk_.timing_.digest.time_for(inode_->visible.size());
-    return std::make_unique<SlowDigest>(inode_->visible.digest(), now + time);
+    const uint64_t size = inode_->visible.size();
+    const Instant begins =
+        std::max(now, is_source_ ? disk_.sources_hung_until_ : disk_.directory_hung_until_);
+    const Span span{begins, begins + disk_.timing_.digest.time_for(size), size};
+    return std::make_unique<SlowDigest>(inode_->visible.digest(), span, now);
   }
 
  private:
@@ -119,6 +148,7 @@ class MemoryDisk::OpenFile final : public File {
 
   MemoryDisk& disk_;
   std::shared_ptr<Inode> inode_;
+  bool is_source_;
 };
 
 Result<std::unique_ptr<File>> MemoryDisk::open(const std::string& name) {
@@ -136,7 +166,7 @@ Result<std::unique_ptr<File>> MemoryDisk::open_to_read(const std::string& name) 
 
 Result<std::unique_ptr<File>> MemoryDisk::open_source(const std::string& path) {
   if (!sources_.contains(path)) return no_such_file(path);
-  return std::unique_ptr<File>(std::make_unique<OpenFile>(*this, sources_[path]));
+  return std::unique_ptr<File>(std::make_unique<OpenFile>(*this, sources_[path], true));
 }
 
 Result<bool> MemoryDisk::exists(const std::string& name) {
@@ -183,7 +213,7 @@ Result<std::vector<std::string>> MemoryDisk::list(const std::string& folder) {
 
 SyncTask MemoryDisk::sync(Instant now) {
   calendar_time(now);
-  auto task = std::make_unique<Sync>(*this, std::max(now, directory_busy_until_));
+  auto task = std::make_unique<Sync>(*this, std::max(now, directory_busy_until_), now);
   run_jobs(now);
   return task;
 }
@@ -196,29 +226,40 @@ void MemoryDisk::run_at_start(const std::function<void(Directory&)>& job) {
 SyncTask MemoryDisk::start(std::function<void(Directory&)> job, uint64_t bytes, Instant now) {
   run_jobs(now);
   const bool is_idle = jobs_.empty() && directory_busy_until_ <= now;
-  directory_busy_until_ =
-      std::max(now, directory_busy_until_) + timing_.access + timing_.transfer.time_for(bytes);
+  const Instant begins = std::max(now, directory_busy_until_);
+  directory_busy_until_ = begins + timing_.access + timing_.transfer.time_for(bytes);
+  last_progress_of_directory(now);  // Lets go of the spans that are over.
+  spans_.push({begins, directory_busy_until_, bytes});
   // A job takes effect either as late or as early as it may, at random, so that tests meet both
   // outcomes when a job's task is dropped or its node dies.
   if (is_idle && mix(++jobs_given_, 0) % 2 == 0) {
     job(*this);
-    return enqueue({directory_busy_until_, nullptr});
+    return enqueue({directory_busy_until_, nullptr}, now);
   }
-  return enqueue({directory_busy_until_, [this, job = std::move(job)] { job(*this); }});
+  return enqueue({directory_busy_until_, [this, job = std::move(job)] { job(*this); }}, now);
 }
 
 SyncTask MemoryDisk::start_on_sources(std::function<void(Sources&)> job, uint64_t bytes,
                                       Instant now) {
-  const Instant done =
-      std::max(now, sources_hung_until_) + timing_.access + timing_.transfer.time_for(bytes);
+  const Instant begins = std::max(now, sources_hung_until_);
+  const Instant done = begins + timing_.access + timing_.transfer.time_for(bytes);
   return std::make_unique<Task>(
-      *this, std::make_shared<Job>(Job{done, [this, job = std::move(job)] { job(*this); }}));
+      *this, std::make_shared<Job>(Job{done, [this, job = std::move(job)] { job(*this); }}), now,
+      Span{begins, done, bytes});
 }
 
-SyncTask MemoryDisk::enqueue(Job job) {
+SyncTask MemoryDisk::enqueue(Job job, Instant now) {
   auto shared = std::make_shared<Job>(std::move(job));
   jobs_.push(shared);
-  return std::make_unique<Task>(*this, std::move(shared));
+  return std::make_unique<Task>(*this, std::move(shared), now);
+}
+
+Instant MemoryDisk::last_progress_of_directory(Instant now) {
+  for (; !spans_.empty(); spans_.pop()) {
+    directory_worked_at_ = std::max(directory_worked_at_, spans_.front().last_progress(now));
+    if (now < spans_.front().ends) break;
+  }
+  return directory_worked_at_;
 }
 
 void MemoryDisk::run_jobs(Instant now) {

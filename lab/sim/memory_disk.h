@@ -54,8 +54,11 @@ class MemoryDisk final : public Disk, public Directory, public Sources {
   SyncTask sync(Instant now) override;
   void run_at_start(const std::function<void(Directory&)>& job) override;
 
-  // No job that is given from now on ends before `until`.
-  void hang_directory(Instant until) { directory_busy_until_ = until; }
+  // For the jobs that are given from now on.
+  void set_timing(Timing timing) { timing_ = timing; }
+
+  // No job that is given from now on, nor any hashing, gets anywhere before `until`.
+  void hang_directory(Instant until) { directory_busy_until_ = directory_hung_until_ = until; }
   void hang_sources(Instant until) { sources_hung_until_ = until; }
 
   // Makes or changes an application's file. No fault of the state directory touches it.
@@ -96,6 +99,16 @@ class MemoryDisk final : public Disk, public Directory, public Sources {
   class OpenFile;
   class Sync;
   class Task;
+  class SlowDigest;
+
+  // When some work is done, of which a disk shows each piece as progress.
+  struct Span {
+    Instant begins;
+    Instant ends;
+    uint64_t bytes = 0;
+
+    Instant last_progress(Instant now) const;
+  };
 
   struct Job {
     Instant done;
@@ -125,7 +138,8 @@ class MemoryDisk final : public Disk, public Directory, public Sources {
   SyncTask start(std::function<void(Directory&)> job, uint64_t bytes, Instant now) override;
   SyncTask start_on_sources(std::function<void(Sources&)> job, uint64_t bytes,
                             Instant now) override;
-  SyncTask enqueue(Job job);
+  SyncTask enqueue(Job job, Instant now);
+  Instant last_progress_of_directory(Instant now);
   void run_jobs(Instant now);
 
   static void move(Names& names, const Change& change);
@@ -148,7 +162,10 @@ class MemoryDisk final : public Disk, public Directory, public Sources {
 
   Ring<std::weak_ptr<Job>> jobs_;  // On the state directory. Each belongs to its task.
   uint64_t jobs_given_ = 0;
+  Ring<Span> spans_;  // Of those jobs, whether or not their tasks have been dropped.
+  Instant directory_worked_at_ = kNoProgress;
   Instant directory_busy_until_;
+  Instant directory_hung_until_;
   Instant sources_hung_until_;
 };
 

@@ -105,6 +105,10 @@ Plan draw_plan_with_small_costs(uint64_t seed);
 // Groups in which some hosts plan by other settings than the rest.
 Plan draw_plan_with_mixed_settings(uint64_t seed, int lanes = 1);
 
+// A seed's usual plan, on disks that are sound but so slow that a few calls outlast a short
+// timeout.
+Plan draw_plan_with_slow_disks(uint64_t seed);
+
 // A seed's faults and work, with applications and operators that behave.
 Plan draw_well_behaved_plan(uint64_t seed, int lanes = 1);
 

@@ -72,8 +72,8 @@ class NothingHangs final : public Checker {
     if (host == nullptr) return false;
     if (task.durable) {
       const FileProgress file = host->files().progress(task.id.group).value_or(FileProgress());
-      return changes(wait.progress,
-                     file.bytes_saved + file.bytes_delivered + static_cast<uint64_t>(file.phase));
+      return changes(wait.progress, file.bytes_saved + file.bytes_delivered + file.disk_steps +
+                                        static_cast<uint64_t>(file.phase));
     }
     for (const OperationReport& report :
          host->operations(state_.fabric.host(id).clock().read(now))) {

@@ -26,6 +26,9 @@ struct Digest {
   bool operator==(const Digest&) const = default;
 };
 
+// The last progress of work that there is none of.
+inline constexpr Instant kNoProgress = Instant::min();
+
 // Work that a disk does while its node goes on. If the task is dropped, the work is either done in
 // its turn or not at all, and the same goes for a node that dies.
 template <typename Value>
@@ -38,6 +41,11 @@ class DiskTask {
 
   // Nothing until the work is over. Not to be called again after that.
   virtual std::optional<Result<Value>> poll(Instant now) = 0;
+
+  // When the disk last got a piece of this work done, or of work that this waits behind; until
+  // then, when the task began. Work that came later never counts. So this tells a disk that is
+  // slow or busy from a call that hangs.
+  virtual Instant last_progress(Instant now) = 0;
 };
 
 template <typename Value>
@@ -203,6 +211,7 @@ class Disk::JobTask final : public DiskTask<Value> {
     if (!task_->poll(now)) return std::nullopt;
     return std::move(*outcome_);
   }
+  Instant last_progress(Instant now) override { return task_->last_progress(now); }
 
  private:
   SyncTask task_;
@@ -221,6 +230,12 @@ std::optional<Result<Value>> take_outcome(DiskTaskOf<Value>& task, Instant now) 
 template <typename... Tasks>
 Instant earliest_deadline(const Tasks&... tasks) {
   return std::min({(tasks ? tasks->deadline() : kNever)...});
+}
+
+// The last progress of any of some tasks, any of which may be null.
+template <typename... Tasks>
+Instant latest_progress(Instant now, const Tasks&... tasks) {
+  return std::max({(tasks ? tasks->last_progress(now) : kNoProgress)...});
 }
 
 // Whether a name keeps to its directory: no empty part, no "." or "..", no control character.

@@ -45,6 +45,7 @@ class DurableValue {
   // an error the value is given up, and another may be stored.
   Status advance(Instant now);
   Instant deadline() const { return writing_ ? writing_->deadline() : earliest_deadline(sync_); }
+  Instant last_progress(Instant now) const { return latest_progress(now, writing_, sync_); }
 
   // Whether the last value is durable, and with it all that was written to the disk before it.
   bool is_saved() const { return !sync_ && !waiting_ && !failed_; }

@@ -21,6 +21,7 @@ class DiskStep {
   void await(DiskTaskOf<Value> task, Then then) {
     WEFT_CHECK(!is_pending());
     deadline_ = task->deadline();
+    last_progress_ = [task = task.get()](Instant now) { return task->last_progress(now); };
     poll_ = [this, task = std::shared_ptr(std::move(task)), then](Instant now) -> Status {
       std::optional<Result<Value>> outcome = task->poll(now);
       deadline_ = outcome ? kNever : task->deadline();
@@ -39,11 +40,15 @@ class DiskStep {
 
   bool is_pending() const { return deadline_ != kNever; }
   Instant deadline() const { return deadline_; }
+  Instant last_progress(Instant now) const {
+    return is_pending() ? last_progress_(now) : kNoProgress;
+  }
 
  private:
   using Poll = std::function<Status(Instant)>;
 
   Poll poll_;
+  std::function<Instant(Instant)> last_progress_;  // Of the task that `poll_` owns.
   Instant deadline_ = kNever;
 };
 

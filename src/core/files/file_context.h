@@ -38,7 +38,11 @@ struct FileContext {
   // whether those ahead of them advance.
   uint64_t work_done = 0;
 
+  // When the disk last got something done for one of those.
+  Instant disk_worked_at = kNoProgress;
+
   int offer_exchanges = 0;  // The sends and questions that are under way.
+  int incoming_files = 0;   // Those that it is answering.
 
   // Set by a storage, which is called from inside the transport and so cannot act at once, and by a
   // transfer that frees a name for another.

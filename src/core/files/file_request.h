@@ -17,6 +17,10 @@ namespace weft {
 // restarts of both ends: however often a file is sent under one id, it is delivered once.
 using TransferId = uint64_t;
 
+// Tells apart the calls that share a transfer. Of those that have none, the latest stands for all.
+using CallerId = uint64_t;
+inline constexpr CallerId kNoCaller = 0;
+
 // Where files appear, inside the receiver's state directory.
 inline constexpr char kReceivedFolder[] = "received";
 inline constexpr char kTenantsFolder[] = "users";  // It has a folder for each, named by its UserId.
@@ -54,6 +58,8 @@ struct FileRequest {
   // one can know it from `note_receiver_key`, which is called before any receiver acts.
   std::optional<HostKey> receiver_key;
   std::function<void(HostKey)> note_receiver_key;
+
+  CallerId caller = kNoCaller;
 };
 
 enum class FilePhase : uint8_t {
@@ -73,6 +79,7 @@ struct FileProgress {
   uint64_t bytes_in_all = 0;
   uint32_t setbacks = 0;  // How often the receiver said that it had lost bytes which it once held.
   uint64_t bytes_delivered = 0;  // To the receiver's memory, without a gap.
+  uint64_t disk_steps = 0;       // Grows while a disk, at either end, does work that it waits for.
 };
 
 // For a transfer, success means that the file is under its name at the receiver: whole, checked and
@@ -82,6 +89,7 @@ struct FileCompletion {
   Status status;
   FileAction action = FileAction::kSend;
   FileProgress progress;
+  std::optional<CallerId> only_for;  // Its time has run out, and other callers go on waiting.
 };
 
 // How a send ends whose cancellation did not find it saved. kAborted says that the file will never

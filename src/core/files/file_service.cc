@@ -85,7 +85,7 @@ Status FileService::send(const FileRequest& request, Instant now) {
     const FileQueryKey key{request.id, request.action};
     std::unique_ptr<FileQuery>& query = queries_[key];
     if (!query) query = std::make_unique<FileQuery>(context_, request, now);
-    if (!query->join(request)) return identity_in_use();
+    if (!query->join(request, now)) return identity_in_use();
     if (advance_query(*query, now)) queries_.erase(key);
   } else {
     std::unique_ptr<OutgoingFile>& file = outgoing_[request.id];
@@ -98,6 +98,14 @@ Status FileService::send(const FileRequest& request, Instant now) {
 
 std::optional<FileCompletion> FileService::take_completion() {
   return completions_.try_pop();
+}
+
+void FileService::leave(TransferId id, FileAction action, CallerId caller) {
+  if (action == FileAction::kSend) {
+    if (const auto file = outgoing_.find(id); file != outgoing_.end()) file->second->leave(caller);
+  } else if (const auto query = queries_.find({id, action}); query != queries_.end()) {
+    query->second->leave(caller);
+  }
 }
 
 std::optional<FileProgress> FileService::progress(TransferId id) const {
@@ -147,31 +155,37 @@ void FileService::advance(Instant now) {
   }
 }
 
+bool FileService::advance_query(FileQuery& query, Instant now) {
+  query.advance(now);
+  std::vector<FileCompletion> answers = query.take_lapses();
+  if (query.completion()) answers.push_back(*query.completion());
+  for (const FileCompletion& answer : answers) {
+    completions_.push(answer);
+    if (answer.action == FileAction::kCancel) follow_cancellation(answer, query.receiver(), now);
+  }
+  if (!query.completion()) deadline_ = std::min(deadline_, query.deadline());
+  return query.completion().has_value();
+}
+
 // A cancellation that gets no answer still stops the sending. One that comes too late leaves the
 // transfer to hear for itself that it has succeeded.
-bool FileService::advance_query(FileQuery& query, Instant now) {
-  if (!advance_sender(query, now)) return false;
-  const FileCompletion& answer = *query.completion();
-  if (answer.action != FileAction::kCancel || answer.progress.phase == FilePhase::kSaved) {
-    return true;
-  }
+void FileService::follow_cancellation(const FileCompletion& answer, HostId receiver, Instant now) {
+  if (answer.progress.phase == FilePhase::kSaved) return;
   const auto file = outgoing_.find(answer.id);
-  if (file == outgoing_.end() || file->second->receiver() != query.receiver()) return true;
+  if (file == outgoing_.end() || file->second->receiver() != receiver) return;
   file->second->abandon(answer.status, now);
   completions_.push(*file->second->completion());
   outgoing_.erase(file);
-  return true;
 }
 
-// Returns whether it has ended, and its completion has been queued.
-template <typename End>
-bool FileService::advance_sender(End& end, Instant now) {
-  end.advance(now);
-  if (end.completion()) {
-    completions_.push(*end.completion());
+bool FileService::advance_sender(OutgoingFile& file, Instant now) {
+  file.advance(now);
+  for (const FileCompletion& lapse : file.take_lapses()) completions_.push(lapse);
+  if (file.completion()) {
+    completions_.push(*file.completion());
     return true;
   }
-  deadline_ = std::min(deadline_, end.deadline());
+  deadline_ = std::min(deadline_, file.deadline());
   return false;
 }
 
@@ -219,7 +233,8 @@ void FileService::receive_offer(HostId from, const files::Offer& offer, Instant 
     incoming_.erase(known);
   }
   if (!admission_.admit(from, key, offer, now)) {
-    files::Answer busy = bare_answer(files::Answer::BUSY);
+    files::Answer busy = report_of_work(/*attempt=*/0, context_.disk_worked_at);
+    busy.set_state(files::Answer::BUSY);
     busy.set_work_done(context_.work_done);
     return answer_offer(context_, from, offer, std::move(busy), now);
   }

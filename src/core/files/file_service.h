@@ -37,10 +37,14 @@ class FileService {
   ~FileService();
 
   // Unless it is refused here, a request leads to a completion. If the transfer is under way
-  // already, the request joins it, and they share one. So an application that lost touch simply
-  // sends again; and after a restart a completion may come that nobody waits for.
+  // already, the request joins it, and they share one, unless a caller's own time runs out
+  // first. So an application that lost touch simply sends again; and after a restart a completion
+  // may come that nobody waits for.
   Status send(const FileRequest& request, Instant now);
   std::optional<FileCompletion> take_completion();
+
+  // The caller has gone. Its request goes on.
+  void leave(TransferId id, FileAction action, CallerId caller);
 
   // Nothing unless the transfer is under way.
   std::optional<FileProgress> progress(TransferId id) const;
@@ -66,10 +70,10 @@ class FileService {
   void receive_offer(HostId from, const files::Offer& offer, Instant now);
   void receive_answer(HostId from, const files::Answer& answer, Instant now);
 
+  // Both return whether it has ended, and its completion has been queued.
+  bool advance_sender(OutgoingFile& file, Instant now);
   bool advance_query(FileQuery& query, Instant now);
-
-  template <typename End>
-  bool advance_sender(End& end, Instant now);
+  void follow_cancellation(const FileCompletion& answer, HostId receiver, Instant now);
 
   FileContext context_;
   std::map<TransferId, std::unique_ptr<OutgoingFile>> outgoing_;

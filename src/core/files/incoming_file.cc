@@ -53,10 +53,20 @@ void answer_offer(FileContext& context, HostId sender, const files::Offer& offer
   answer.set_id(offer.id());
   answer.set_cookie(context.cookie);
   if (context.key != context.self) answer.set_receiver(context.key);
+  const Duration gap = offer_gap_among(context.incoming_files, context.settings);
+  if (gap > longest_offer_gap(context.settings)) answer.set_offer_gap_ticks(gap.count());
   *answer.mutable_nonce() = offer.nonce();
   files::Datagram datagram;
   *datagram.mutable_answer() = std::move(answer);
   send_datagram(context, sender, datagram, offer.is_repeat(), now);
+}
+
+files::Answer report_of_work(uint64_t attempt, Instant disk_worked_at) {
+  files::Answer answer;
+  answer.set_state(files::Answer::WORKING);
+  answer.set_attempt(attempt);
+  answer.set_disk_mark(disk_worked_at.time_since_epoch().count());
+  return answer;
 }
 
 IncomingFile::IncomingFile(FileContext& context, HostId sender, TransferKey key, UserId user,
@@ -66,7 +76,11 @@ IncomingFile::IncomingFile(FileContext& context, HostId sender, TransferKey key,
       user_(user),
       file_(context, key, now),
       last_offer_(now),
-      stream_(context, FileStream::End::kReceiver, sender, file_) {}
+      created_at_(now),
+      disk_worked_at_(now),
+      stream_(context, FileStream::End::kReceiver, sender, file_) {
+  ++context_.incoming_files;
+}
 
 void IncomingFile::receive(const files::Offer& offer, Instant now) {
   has_place_ |= offer.has_manifest();
@@ -80,6 +94,7 @@ void IncomingFile::receive(const files::Offer& offer, Instant now) {
         host_name(context_.self), file_.manifest().size());
     return answer_offer(context_, sender_, offer, failure(ErrorCode::kMismatch, message), now);
   }
+  if (owes_answer_ && is_about_to_know()) put_off(offer, now);
   offer_ = offer;
   last_offer_ = now;
   owes_answer_ = true;
@@ -94,12 +109,31 @@ void IncomingFile::receive(const files::Offer& offer, Instant now) {
 // Only the latest of each session is kept.
 void IncomingFile::defer(const files::Offer& offer, Instant now) {
   last_offer_ = now;
+  if (!deferred_.empty()) put_off(offer, now);
   for (files::Offer& earlier : deferred_) {
     if (earlier.nonce().session() != offer.nonce().session()) continue;
     if (earlier.nonce().serial() < offer.nonce().serial()) earlier = offer;
     return;
   }
   if (deferred_.size() < kMostOffersPutAside) deferred_.push_back(offer);
+}
+
+// The disk is taking longer than the gap between two offers, and silence would look like a fault.
+void IncomingFile::put_off(const files::Offer& offer, Instant now) {
+  has_put_off_ = true;
+  note_progress(now);
+  answer_offer(context_, sender_, offer, report_of_work(attempt(), disk_worked_at_), now);
+}
+
+void IncomingFile::note_progress(Instant now) {
+  const Instant worked_at = file_.last_progress(now);
+  if (worked_at <= disk_worked_at_) return;
+  disk_worked_at_ = worked_at;
+  if (has_place_) context_.disk_worked_at = std::max(context_.disk_worked_at, worked_at);
+}
+
+uint64_t IncomingFile::attempt() const {
+  return mix(context_.cookie, created_at_.time_since_epoch().count()) | 1;
 }
 
 // After a success the transport's completion record must stay, to repeat the last acknowledgement.
@@ -150,7 +184,9 @@ Status IncomingFile::serve(Instant now) {
   const uint64_t saved = file_.bytes_saved();
   const uint64_t writable = file_.writable(0);
   const GroupId group = file_.group();
+  note_progress(now);  // Of tasks that are about to end.
   if (Status advanced = file_.advance(now); !advanced) return advanced;
+  note_progress(now);
 
   if (file_.stage() != stage || file_.bytes_saved() != saved) last_change_ = now;
   if (file_.group() != group) {
@@ -177,7 +213,7 @@ files::Answer IncomingFile::make_answer() const {
                                "again under the same identity",
                                host_name(context_.self), error.message));
   }
-  files::Answer answer;
+  files::Answer answer = report_of_work(attempt(), disk_worked_at_);
   if (file_.stage() != Stage::kConcluded) {
     answer.set_state(file_.stage() == Stage::kUnknown ? files::Answer::UNKNOWN
                                                       : files::Answer::RECEIVING);
@@ -195,7 +231,10 @@ files::Answer IncomingFile::make_answer() const {
 
 Instant IncomingFile::over_at() const {
   if (!may_stop()) return kNever;
-  const Duration linger = 2 * longest_offer_gap(context_.settings);
+  // A busy sender offers rarely, and a slow disk should not have to begin anew for each offer.
+  const bool is_slow = has_put_off_ || !deferred_.empty() || is_about_to_know();
+  const Duration linger =
+      2 * std::max(longest_offer_gap(context_.settings), is_slow ? kRarestOffers : Duration());
   return last_offer_ + (is_settled() ? linger : std::max(linger, timeout_));
 }
 

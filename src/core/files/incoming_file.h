@@ -12,11 +12,16 @@ namespace weft {
 void answer_offer(FileContext& context, HostId sender, const files::Offer& offer,
                   files::Answer answer, Instant now);
 
+// An answer that says how the disk gets on. Unless its state is changed, it says nothing else.
+files::Answer report_of_work(uint64_t attempt, Instant disk_worked_at);
+
 // The receiver's end of a transfer. It exists only while offers keep coming, and is rebuilt from
 // the journal by the next one, so a restart needs no code of its own.
 class IncomingFile {
  public:
   IncomingFile(FileContext& context, HostId sender, TransferKey key, UserId user, Instant now);
+  IncomingFile(const IncomingFile&) = delete;
+  ~IncomingFile() { --context_.incoming_files; }
 
   HostId sender() const { return sender_; }
   UserId user() const { return user_; }
@@ -44,7 +49,10 @@ class IncomingFile {
  private:
   void defer(const files::Offer& offer, Instant now);
   bool is_about_to_know() const;
+  void put_off(const files::Offer& offer, Instant now);
+  void note_progress(Instant now);
   Status serve(Instant now);
+  uint64_t attempt() const;
   files::Answer make_answer() const;
   Instant over_at() const;
 
@@ -57,7 +65,10 @@ class IncomingFile {
   std::vector<files::Offer> deferred_;  // Until the journal has been read.
   Instant last_offer_;
   Instant last_change_;  // Of its stage, or of the bytes that are saved.
+  Instant created_at_;
+  Instant disk_worked_at_;
   Duration timeout_{};
+  bool has_put_off_ = false;
   bool has_place_ = false;
   bool owes_answer_ = false;
   FileStream stream_;

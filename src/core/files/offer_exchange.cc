@@ -17,6 +17,12 @@ constexpr int kOffersInATimeout = 32;
 // would keep a receiver's processor busy with answering, and leave none for the bytes.
 constexpr Duration kGapAmongAllOffers = 2ms;
 
+// Offers may take one part in this many of a receiver's link, at about this size each. A sender
+// obliges only as long as its timeout still holds a few.
+constexpr int kLinkShareOfOffers = 20;
+constexpr uint64_t kOfferBytes = 256;
+constexpr int kFewestOffersInATimeout = 8;
+
 // Fewer may be lost by chance, or only be late.
 constexpr int kEchoesLostOnADeadLink = 3;
 
@@ -28,6 +34,10 @@ Duration shortest_offer_gap(const Settings& settings) {
 
 Duration longest_offer_gap(const Settings& settings) {
   return std::max<Duration>(100ms, shortest_offer_gap(settings));
+}
+
+Duration offer_gap_among(int files, const Settings& settings) {
+  return settings.link_rate.time_for(kOfferBytes * kLinkShareOfOffers * files);
 }
 
 void send_datagram(FileContext& context, HostId peer, const files::Datagram& datagram,
@@ -69,6 +79,11 @@ bool OfferExchange::join(const FileRequest& request) {
   if (request.note_receiver_key) awaiting_key_.push_back(request.note_receiver_key);
   bind(receiver_key_ ? receiver_key_ : request.receiver_key);
   return true;
+}
+
+void OfferExchange::begin_new_session(Instant now) {
+  session_ = context_.random.next();
+  offer_now(now);
 }
 
 void OfferExchange::bind(std::optional<HostKey> key) {
@@ -119,9 +134,11 @@ Status OfferExchange::offer(files::Offer content, Instant now) {
 }
 
 Duration OfferExchange::longest_gap() const {
-  const Duration in_turn = context_.offer_exchanges * kGapAmongAllOffers;
-  return std::min(std::max(longest_offer_gap(context_.settings), in_turn),
-                  timeout_ / kOffersInATimeout);
+  const Duration in_turn = std::min(context_.offer_exchanges * kGapAmongAllOffers, kRarestOffers);
+  const Duration own = std::min(std::max(longest_offer_gap(context_.settings), in_turn),
+                                timeout_ / kOffersInATimeout);
+  return std::max(own,
+                  std::min({gap_asked_for_, kRarestOffers, timeout_ / kFewestOffersInATimeout}));
 }
 
 // To a host whose own link is out, every receiver seems silent. So while offers go unanswered, it
@@ -156,6 +173,7 @@ bool OfferExchange::accept(HostId from, const files::Answer& answer, Instant now
   bind(answerer);
   last_answered_ = serial;
   absence_ = Absence(timeout_);
+  gap_asked_for_ = Duration(answer.offer_gap_ticks());
   if (answer.state() != files::Answer::STALE_COOKIE) return true;
   if (cookie_ != answer.cookie()) {
     cookie_ = answer.cookie();

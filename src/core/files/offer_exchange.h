@@ -16,6 +16,12 @@ namespace weft {
 Duration shortest_offer_gap(const Settings& settings);
 Duration longest_offer_gap(const Settings& settings);
 
+// With very many transfers at either end the gap is longer still, but never longer than this.
+inline constexpr Duration kRarestOffers = 4s;
+
+// What a receiver of so many files asks of each sender, to keep its link free for their bytes.
+Duration offer_gap_among(int files, const Settings& settings);
+
 void send_datagram(FileContext& context, HostId peer, const files::Datagram& datagram,
                    bool is_repeat, Instant now);
 
@@ -35,6 +41,10 @@ class OfferExchange {
 
   // Speaks for `request` too, unless that is meant for another host. Returns whether it does.
   bool join(const FileRequest& request);
+
+  // Takes no answer to an earlier offer from now on. A receiver repeats a failure to the session
+  // that met it, and gives a new one a fresh try.
+  void begin_new_session(Instant now);
 
   void set_timeout(Duration timeout) { timeout_ = timeout; }
 
@@ -84,6 +94,7 @@ class OfferExchange {
   uint64_t last_answered_ = 0;
   uint64_t cookie_ = 0;
   Duration gap_{};
+  Duration gap_asked_for_{};  // By the receiver.
   Instant offered_at_;
   Instant next_offer_ = kNever;
   Absence absence_{timeout_};  // Since the last answer.

@@ -10,7 +10,8 @@
 namespace weft {
 namespace {
 
-// Hashing shows no progress, so it is given the time that a very slow disk would need.
+// A receiver of release 0.2.0 shows no progress while it checks a file, so it is given the time
+// that a very slow disk would need.
 constexpr Rate kSlowestHashing = Rate::from_bits_per_second(80e6);
 
 // The stream gives up a little before the transfer, because it can name the link that is to blame.
@@ -56,7 +57,7 @@ OutgoingFile::OutgoingFile(FileContext& context, files::SenderJournal journal, D
       journal_(std::move(journal)),
       record_(std::move(record)),
       exchange_(context, journal_.id(), split_full_name(journal_.manifest().name()).first,
-                journal_.receiver(), timeout(), receiver_key_in(journal_)),
+                journal_.receiver(), Duration(journal_.timeout_ticks()), receiver_key_in(journal_)),
       last_progress_(now),
       last_answer_(now),
       stream_(context, FileStream::End::kSender, journal_.receiver(), *this) {
@@ -76,7 +77,9 @@ std::unique_ptr<OutgoingFile> OutgoingFile::resume(FileContext& context, Transfe
     context.background_jobs.push(record.erase(now));
     return nullptr;
   }
-  return std::unique_ptr<OutgoingFile>(new OutgoingFile(context, journal, std::move(record), now));
+  std::unique_ptr<OutgoingFile> file(new OutgoingFile(context, journal, std::move(record), now));
+  file->callers_.add(kNoCaller, Duration(journal.timeout_ticks()), now);
+  return file;
 }
 
 bool OutgoingFile::join(const FileRequest& request, Instant now) {
@@ -86,10 +89,14 @@ bool OutgoingFile::join(const FileRequest& request, Instant now) {
       (request.source_version == 0 || request.source_version == journal_.source_version());
   if (!is_same || !exchange_.join(request)) return false;
   if (!opened_) opened_ = request.opened;
-  journal_.set_timeout_ticks(request.timeout.count());
-  exchange_.set_timeout(request.timeout);
-  last_progress_ = last_answer_ = now;
-  if (!journal_.has_turn()) were_given_up_.push_back(request.was_given_up);
+  callers_.add(request.caller, request.timeout, now);
+  follow_callers();
+  receivers_work_.forget_attempts();
+  if (journal_.has_turn()) {
+    exchange_.begin_new_session(now);
+  } else {
+    were_given_up_.emplace(request.caller, request.was_given_up);
+  }
   return true;
 }
 
@@ -103,7 +110,12 @@ void OutgoingFile::receive(HostId from, const files::Answer& answer, Instant now
   // A second answer to the same offer may be a replay, so it does not prove that the receiver is
   // still running.
   if (exchange_.last_answered() > answered_before) last_answer_ = now;
-  if (answer.state() == files::Answer::BUSY) {
+  // While the source is being hashed, that is what the send waits for.
+  if (receivers_work_.follow(answer) && journal_.is_hashed()) note_disk_work(last_answer_);
+  if (answer.state() == files::Answer::WORKING) {
+    work_ahead_.reset();
+    receiver_waits_for_disk_since_ = std::min(receiver_waits_for_disk_since_, now);
+  } else if (answer.state() == files::Answer::BUSY) {
     wait_for_place(answer);
   } else if (answer.state() == files::Answer::TURN) {
     if (Status taken = take_turn(answer.turn(), now); !taken) finish(taken, now);
@@ -148,7 +160,7 @@ void OutgoingFile::advance(Instant now) {
 
 Instant OutgoingFile::deadline() const {
   return std::min({source_step_.deadline(), buffer_ ? buffer_->deadline() : kNever,
-                   record_.deadline(), exchange_.next_offer(), give_up_at()});
+                   record_.deadline(), exchange_.next_offer(), callers_.deadline(waiting_since())});
 }
 
 void OutgoingFile::finish(Status status, Instant now) {
@@ -179,6 +191,7 @@ bool OutgoingFile::prepare_read(const Range&, uint64_t at, int length) {
 }
 
 Status OutgoingFile::step(Instant now) {
+  note_disk_work(own_disks_progress(now));  // Of tasks that are about to end.
   if (Status stepped = source_step_.advance(now); !stepped) return local_trouble(stepped.error());
   if (!journal_.is_hashed() && !source_step_.is_pending()) {
     if (source_) {
@@ -195,7 +208,8 @@ Status OutgoingFile::step(Instant now) {
   if (progress_.phase == FilePhase::kHashing && journal_.is_hashed() && record_.is_saved()) {
     enter(journal_.has_turn() ? FilePhase::kOffering : FilePhase::kAwaitingTurn, now);
   }
-  if (now >= give_up_at()) return explain_timeout(now);
+  note_disk_work(own_disks_progress(now));
+  if (Status awaited = fail_lapsed_callers(now); !awaited) return awaited;
   return offer_if_due(now);
 }
 
@@ -222,7 +236,8 @@ Status OutgoingFile::offer_if_due(Instant now) {
 // that of every send that begins after the application hears of a failure.
 Status OutgoingFile::take_turn(const files::Turn& turn, Instant now) {
   if (journal_.has_turn()) return {};
-  const auto holds = [](const std::function<bool()>& condition) {
+  const auto holds = [](const auto& entry) {
+    const std::function<bool()>& condition = entry.second;
     return condition && condition();
   };
   if (std::ranges::all_of(std::exchange(were_given_up_, {}), holds)) {
@@ -288,6 +303,7 @@ void OutgoingFile::wait_for_place(const files::Answer& answer) {
 
 void OutgoingFile::follow(const files::Answer& answer, Instant now) {
   work_ahead_.reset();
+  does_receiver_show_work_ = answer.has_disk_mark();
   if (answer.saved() < progress_.bytes_saved) ++progress_.setbacks;
   note_lost_bytes(answer);
   if (answer.saved() != progress_.bytes_saved || progress_.phase == FilePhase::kOffering) {
@@ -316,61 +332,101 @@ void OutgoingFile::follow(const files::Answer& answer, Instant now) {
 
 // A receiver that has restarted, or begun the file afresh, has only what it says is saved.
 void OutgoingFile::note_lost_bytes(const files::Answer& answer) {
-  if (answer.saved() > progress_.bytes_saved) redos_ = 0;
+  if (answer.saved() > progress_.bytes_saved) {
+    redos_ = 0;
+    receivers_work_.forget_attempts();
+  }
   const uint64_t filling = answer.cookie() ^ answer.group();
   if (std::exchange(filling_, filling) == filling) return;
   if (answer.saved() < progress_.bytes_delivered && ++redos_ <= kMostRedos) {
     progress_.bytes_delivered = answer.saved();
+    furthest_read_ = 0;
   }
 }
 
-Instant OutgoingFile::give_up_at() const {
-  const Duration hashing = kSlowestHashing.time_for(progress_.bytes_in_all);
-  if (progress_.phase == FilePhase::kHashing) return last_progress_ + hashing + timeout();
-  if (progress_.phase != FilePhase::kChecking) return last_progress_ + timeout();
-  return std::min(last_answer_, last_progress_ + hashing) + timeout();
+void OutgoingFile::note_disk_work(Instant at) {
+  if (at <= last_progress_) return;
+  last_progress_ = at;
+  ++progress_.disk_steps;
 }
 
-Error OutgoingFile::explain_timeout(Instant now) const {
+// Only work that the send is waiting for counts. Reading the same bytes again does not, since a
+// stream that keeps failing would do that for ever.
+Instant OutgoingFile::own_disks_progress(Instant now) {
+  if (!journal_.is_hashed() || source_step_.is_pending()) return source_step_.last_progress(now);
+  if (!buffer_) return record_.last_progress(now);
+  if (buffer_->end() < furthest_read_ || receivers_work_.is_going_in_circles()) return kNoProgress;
+  furthest_read_ = buffer_->end();
+  return buffer_->last_progress(now);
+}
+
+// Offers must come often enough for the hastiest caller. After a restart the transfer waits by
+// itself for as long as the most patient would.
+void OutgoingFile::follow_callers() {
+  exchange_.set_timeout(callers_.shortest_timeout());
+  journal_.set_timeout_ticks(callers_.longest_timeout().count());
+}
+
+Instant OutgoingFile::waiting_since() const {
+  if (progress_.phase != FilePhase::kChecking || does_receiver_show_work_) return last_progress_;
+  return std::min(last_answer_, last_progress_ + kSlowestHashing.time_for(progress_.bytes_in_all));
+}
+
+// Returns the last caller's error, with which the transfer ends.
+Status OutgoingFile::fail_lapsed_callers(Instant now) {
+  while (const std::optional<Callers::Lapse> lapse = callers_.take_lapse(waiting_since(), now)) {
+    exchange_.set_timeout(lapse->timeout);
+    Error error = explain_timeout(lapse->timeout, now);
+    if (callers_.is_empty()) return error;
+    lapses_.push_back(
+        {journal_.id(), std::move(error), FileAction::kSend, progress_, lapse->caller});
+    std::erase_if(were_given_up_,
+                  [this](const auto& entry) { return !callers_.contains(entry.first); });
+    follow_callers();
+  }
+  return {};
+}
+
+Error OutgoingFile::explain_timeout(Duration timeout, Instant now) const {
   if (needs_application_ && !opened_) {
     return local_trouble({ErrorCode::kTimedOut,
                           "its daemon has restarted, and may not open the file by itself; send it "
                           "again under the same identity"});
   }
-  if (source_step_.is_pending() || (buffer_ && buffer_->reading_since() < now - timeout() / 2)) {
+  if (source_step_.is_pending() || (buffer_ && buffer_->reading_since() < now - timeout / 2)) {
     return local_trouble({ErrorCode::kTimedOut, "the disk that holds it does not respond"});
   }
   if (progress_.phase == FilePhase::kHashing ||
-      (!record_.is_saved() && now - last_answer_ > timeout() / 2)) {
+      (!record_.is_saved() && now - last_answer_ > timeout / 2)) {
     return local_trouble({ErrorCode::kTimedOut, "its disk does not respond"});
   }
-  const bool is_silent = now - last_answer_ > timeout() / 2;
+  const bool is_silent = now - last_answer_ > timeout / 2;
   if (work_ahead_ && !is_silent) {
     return {ErrorCode::kTimedOut,
             fmt::format("{} has no room for {}, and none of the files that it is receiving has "
                         "advanced for {:g} s; check its disk",
-                        host_name(receiver()), journal_.manifest().name(), to_seconds(timeout())),
+                        host_name(receiver()), journal_.manifest().name(), to_seconds(timeout)),
             journal_.receiver()};
   }
   // The stream cannot see why the receiver grants no more bytes, so the receiver's answers say
   // whether its disk is the cause.
-  const bool is_receivers_disk = !is_silent && receiver_waits_for_disk_since_ < now - timeout() / 2;
+  const bool is_receivers_disk = !is_silent && receiver_waits_for_disk_since_ < now - timeout / 2;
   // A stream that failed early in the wait, as when this daemon was paused, does not explain it.
-  if (stream_error_ && stream_failed_at_ >= now - timeout() / 2 && !is_receivers_disk) {
+  if (stream_error_ && stream_failed_at_ >= now - timeout / 2 && !is_receivers_disk) {
     if (stream_error_->code != ErrorCode::kPeerLost) return *stream_error_;
     // That ends a collective, whose memory is gone, but a file can go on.
     return {ErrorCode::kTimedOut,
             fmt::format("{} has restarted, and has saved no more of {} for {:g} s; see that it "
                         "runs and that its disk responds, then try again",
-                        host_name(receiver()), journal_.manifest().name(), to_seconds(timeout())),
+                        host_name(receiver()), journal_.manifest().name(), to_seconds(timeout)),
             journal_.receiver()};
   }
   if (is_silent || exchange_.was_cut_off()) return exchange_.silence(now);
-  return {ErrorCode::kTimedOut,
-          fmt::format("{} answers, but has saved no more of {} for {:g} s; check its disk",
-                      host_name(journal_.receiver()), journal_.manifest().name(),
-                      to_seconds(timeout())),
-          journal_.receiver()};
+  return {
+      ErrorCode::kTimedOut,
+      fmt::format("{} answers, but has saved no more of {} for {:g} s; check its disk",
+                  host_name(journal_.receiver()), journal_.manifest().name(), to_seconds(timeout)),
+      journal_.receiver()};
 }
 
 Error OutgoingFile::local_trouble(const Error& cause) const {

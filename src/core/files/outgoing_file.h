@@ -1,14 +1,17 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <optional>
 #include <vector>
 
 #include "core/base/durable_value.h"
+#include "core/files/callers.h"
 #include "core/files/disk_step.h"
 #include "core/files/file_stream.h"
 #include "core/files/offer_exchange.h"
 #include "core/files/read_ahead.h"
+#include "core/files/receivers_work.h"
 
 namespace weft {
 
@@ -30,6 +33,8 @@ class OutgoingFile final : private Storage {
   // Returns false unless `request` asks for this very transfer. If it does, its time starts now.
   bool join(const FileRequest& request, Instant now);
 
+  void leave(CallerId caller) { callers_.leave(caller); }
+
   // Ends it with an error, after a cancellation that did not come too late.
   void abandon(const Status& cancellation, Instant now);
 
@@ -42,6 +47,9 @@ class OutgoingFile final : private Storage {
   HostId receiver() const { return static_cast<HostId>(journal_.receiver()); }
   const FileProgress& progress() const { return progress_; }
   const std::optional<FileCompletion>& completion() const { return completion_; }
+
+  // The failures of callers whose time has run out while others wait.
+  std::vector<FileCompletion> take_lapses() { return std::exchange(lapses_, {}); }
 
  private:
   OutgoingFile(FileContext& context, files::SenderJournal journal, DurableValue record,
@@ -66,16 +74,24 @@ class OutgoingFile final : private Storage {
   void follow(const files::Answer& answer, Instant now);
   void note_lost_bytes(const files::Answer& answer);
 
-  Duration timeout() const { return Duration(journal_.timeout_ticks()); }
-  Instant give_up_at() const;
-  Error explain_timeout(Instant now) const;
+  void note_disk_work(Instant at);
+  Instant own_disks_progress(Instant now);
+
+  Duration timeout() const { return callers_.shortest_timeout(); }
+  void follow_callers();
+  Instant waiting_since() const;
+  Status fail_lapsed_callers(Instant now);
+  Error explain_timeout(Duration timeout, Instant now) const;
   Error local_trouble(const Error& cause) const;
 
   FileContext& context_;
   files::SenderJournal journal_;
   DurableValue record_;
   OfferExchange exchange_;
-  std::vector<std::function<bool()>> were_given_up_;  // Of each request, until there is a turn.
+  Callers callers_;
+  std::vector<FileCompletion> lapses_;
+  // Of each request, until there is a turn.
+  std::multimap<CallerId, std::function<bool()>> were_given_up_;
   std::shared_ptr<File> opened_;    // FileRequest::opened. None in a later incarnation, at first.
   bool needs_application_ = false;  // To open the source for this daemon.
   std::optional<SourceFile> source_;
@@ -87,6 +103,9 @@ class OutgoingFile final : private Storage {
   Instant last_progress_;
   Instant last_answer_;
   Instant receiver_waits_for_disk_since_ = kNever;
+  ReceiversWork receivers_work_;
+  bool does_receiver_show_work_ = true;
+  uint64_t furthest_read_ = 0;          // Since the receiver last lost bytes.
   std::optional<uint64_t> work_ahead_;  // Answer::work_done, while it waits for a place.
   std::optional<Error> stream_error_;   // Since the last progress.
   Instant stream_failed_at_;

@@ -109,6 +109,12 @@ Instant PartialFile::deadline() const {
   return std::min({writes, sync_ ? kNever : next_sync(), earliest_deadline(sync_, hashing_)});
 }
 
+Instant PartialFile::last_progress(Instant now) {
+  return name_.share_progress(std::max({step_.last_progress(now), record_.last_progress(now),
+                                        buffer_ ? buffer_->last_progress(now) : kNoProgress,
+                                        latest_progress(now, sync_, hashing_)}));
+}
+
 void PartialFile::write(const Range&, uint64_t at, int length, const Payload& payload) {
   if (buffer_) buffer_->write(at, {payload.data(), static_cast<size_t>(length)});
 }

@@ -58,6 +58,9 @@ class PartialFile final : public Storage {
   Status advance(Instant now);
   Instant deadline() const;
 
+  // Of all the work that it is waiting for: see DiskTask.
+  Instant last_progress(Instant now);
+
   Stage stage() const { return stage_; }
   const files::Manifest& manifest() const { return journal_.manifest(); }
   GroupId group() const { return journal_.group(); }

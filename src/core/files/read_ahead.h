@@ -28,13 +28,19 @@ class ReadAhead {
   Status advance(Instant now);
   Instant deadline() const { return reading_ ? reading_->deadline() : kNever; }
 
+  // Of a read that the link is waiting for, if there is one.
+  Instant last_progress(Instant now) const {
+    return wanted_ > end() ? latest_progress(now, reading_) : kNoProgress;
+  }
+
+  uint64_t end() const { return begin_ + chunks_.size() * kChunkBytes; }  // Of what it holds.
+
   // When the read that is under way began, or kNever.
   Instant reading_since() const { return reading_ ? reading_since_ : kNever; }
 
  private:
   using Chunks = std::vector<Chunk>;
 
-  uint64_t end() const { return begin_ + chunks_.size() * kChunkBytes; }
   uint64_t chunks_to_read() const;
   void ask_to_advance();
 

@@ -10,12 +10,15 @@ namespace weft {
 
 void TurnIssuer::receive(HostId sender, const files::Offer& offer, Instant now) {
   const std::pair key{sender, offer.id()};
-  if (waiting_.size() >= most_waiting_ && !waiting_.contains(key)) return;  // It will ask again.
+  if (waiting_.size() >= most_waiting_ && !waiting_.contains(key)) {
+    return put_off(sender, offer, disk_worked_at_, now);
+  }
   Waiting& waiting = waiting_[key];
   // A send must not be given a turn that was drawn before it began, for another under its identity.
   if (waiting.turn && offer.nonce().session() == waiting.offer.nonce().session()) {
-    if (offer.nonce().serial() > waiting.offer.nonce().serial()) waiting.offer = offer;
-    return;
+    if (offer.nonce().serial() <= waiting.offer.nonce().serial()) return;
+    waiting.offer = offer;
+    return put_off(sender, offer, waiting.turn->last_progress(now), now);
   }
   waiting.offer = offer;
   waiting.turn =
@@ -27,10 +30,16 @@ void TurnIssuer::receive(HostId sender, const files::Offer& offer, Instant now) 
   deadline_ = std::min(deadline_, waiting.turn->deadline());
 }
 
+void TurnIssuer::put_off(HostId sender, const files::Offer& offer, Instant disk_worked_at,
+                         Instant now) {
+  answer_offer(context_, sender, offer, report_of_work(context_.cookie, disk_worked_at), now);
+}
+
 void TurnIssuer::advance(Instant now) {
   deadline_ = kNever;
   std::erase_if(waiting_, [&](const auto& entry) {
     const auto& [key, waiting] = entry;
+    disk_worked_at_ = std::max(disk_worked_at_, waiting.turn->last_progress(now));
     const std::optional<Result<files::Turn>> turn = waiting.turn->poll(now);
     if (!turn) {
       deadline_ = std::min(deadline_, waiting.turn->deadline());

@@ -20,6 +20,8 @@ class TurnIssuer {
   Instant deadline() const { return deadline_; }
 
  private:
+  void put_off(HostId sender, const files::Offer& offer, Instant disk_worked_at, Instant now);
+
   struct Waiting {
     files::Offer offer;  // The latest.
     DiskTaskOf<files::Turn> turn;
@@ -29,6 +31,7 @@ class TurnIssuer {
   size_t most_waiting_;
   uint64_t turns_issued_ = 0;
   std::map<std::pair<HostId, TransferId>, Waiting> waiting_;
+  Instant disk_worked_at_ = kNoProgress;  // For any that waits.
   Instant deadline_ = kNever;
 };
 

@@ -27,6 +27,9 @@ class WriteBehind {
 
   Status advance(Instant now);
   Instant deadline() const { return writes_.empty() ? kNever : writes_.front().task->deadline(); }
+  Instant last_progress(Instant now) const {
+    return writes_.empty() ? kNoProgress : writes_.front().task->last_progress(now);
+  }
 
   uint64_t written() const { return written_; }
 

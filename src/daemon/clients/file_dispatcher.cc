@@ -59,11 +59,10 @@ void FileDispatcher::order(const User& user, const FileOrder& order, std::string
                           daemon_.name(), user.closer().shared())});
   }
   const std::shared_ptr<Descriptor> file = user.closer().share(std::move(source));
-  const Instant give_up_at = now + request.timeout;
   DiskTaskOf<ProvenSource> proof = run_on<ProvenSource>(
       file_threads(), [file] { return prove_source(file); }, now);
   proof_timer_.set(proof->deadline());
-  unproven_.push_back({std::move(request), std::move(reply), std::move(proof), give_up_at});
+  unproven_.push_back({std::move(request), std::move(reply), std::move(proof)});
 }
 
 void FileDispatcher::follow_proofs(Instant now) {
@@ -89,7 +88,7 @@ bool FileDispatcher::settle(Unproven& order, Instant now) {
     submit(order.request, std::move(order.reply), order.is_awaited, now);
   } else if (proven) {
     order.reply.slot().conclude(proven->error());
-  } else if (now >= order.give_up_at) {
+  } else if (now >= order.proof->last_progress(now) + order.request.timeout) {
     order.reply.slot().conclude(
         Error{ErrorCode::kTimedOut,
               fmt::format("{} cannot send {}: the disk that holds it does not respond",
@@ -114,14 +113,15 @@ void FileDispatcher::cancel_unproven(const FileCompletion& cancellation) {
   });
 }
 
-void FileDispatcher::submit(const FileRequest& request, Reply reply, bool is_awaited, Instant now) {
+void FileDispatcher::submit(FileRequest request, Reply reply, bool is_awaited, Instant now) {
   // An earlier order's outcome, still in the queue, must not be taken for this one's.
   hand_out_completions();
+  if (is_awaited) request.caller = ++last_caller_;
   if (Status taken = daemon_.host.files().send(request, now); !taken) {
     return reply.slot().conclude(taken);
   }
   if (!is_awaited) return;
-  waiters_.emplace(request.id, Waiter{std::move(reply), request.action});
+  waiters_.emplace(request.id, Waiter{std::move(reply), request.action, request.caller});
 }
 
 void FileDispatcher::hand_out_completions() {
@@ -134,7 +134,9 @@ void FileDispatcher::complete(const FileCompletion& completion) {
   if (completion.action == FileAction::kCancel) cancel_unproven(completion);
   auto [waiter, end] = waiters_.equal_range(completion.id);
   while (waiter != end) {
-    if (waiter->second.action != completion.action) {
+    const CallerId caller = waiter->second.caller;
+    if (waiter->second.action != completion.action ||
+        completion.only_for.value_or(caller) != caller) {
       ++waiter;
       continue;
     }
@@ -149,8 +151,12 @@ void FileDispatcher::complete(const FileCompletion& completion) {
 
 void FileDispatcher::forget(const Account& account) {
   for (Unproven& order : unproven_) order.is_awaited &= &order.reply.account() != &account;
-  std::erase_if(waiters_,
-                [&](const auto& entry) { return &entry.second.reply.account() == &account; });
+  std::erase_if(waiters_, [&](const auto& entry) {
+    const auto& [id, waiter] = entry;
+    if (&waiter.reply.account() != &account) return false;
+    daemon_.host.files().leave(id, waiter.action, waiter.caller);
+    return true;
+  });
 }
 
 }  // namespace weft::clients

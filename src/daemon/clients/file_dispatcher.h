@@ -31,6 +31,7 @@ class FileDispatcher {
   struct Waiter {
     Reply reply;
     FileAction action = FileAction::kSend;
+    CallerId caller = kNoCaller;
   };
 
   // An order whose descriptor another thread is examining, since its file system may be hung.
@@ -38,7 +39,6 @@ class FileDispatcher {
     FileRequest request;
     Reply reply;
     DiskTaskOf<ProvenSource> proof;
-    Instant give_up_at;
     bool is_awaited = true;
     bool is_cancelled = false;  // The receiver has yet to say whether that was in time.
   };
@@ -46,11 +46,12 @@ class FileDispatcher {
   void follow_proofs(Instant now);
   bool settle(Unproven& order, Instant now);
   void cancel_unproven(const FileCompletion& cancellation);
-  void submit(const FileRequest& request, Reply reply, bool is_awaited, Instant now);
+  void submit(FileRequest request, Reply reply, bool is_awaited, Instant now);
   void complete(const FileCompletion& completion);
 
   const Daemon& daemon_;
   std::multimap<TransferId, Waiter> waiters_;
+  CallerId last_caller_ = kNoCaller;
   std::list<Unproven> unproven_;
   Timer proof_timer_;
 };

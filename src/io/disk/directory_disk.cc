@@ -52,8 +52,11 @@ class Hashing {
 
   std::shared_future<Result<Digest>> outcome() { return promise_.get_future().share(); }
 
+  uint64_t progress() const { return work_.progress(); }
+
   // Returns whether it is finished.
   bool take_turn() {
+    const PooledWork::Turn turn(work_);
     std::vector<std::byte> chunk(kChunkBytes);
     for (int round = 0; round < kChunksInATurn; ++round) {
       const ssize_t count = ::pread(file_->get(), chunk.data(), chunk.size(), offset_);
@@ -64,6 +67,7 @@ class Hashing {
       }
       XXH3_128bits_update(&state_, chunk.data(), count);
       offset_ += count;
+      PooledWork::note_step();
     }
     return false;
   }
@@ -81,6 +85,7 @@ class Hashing {
   SharedDescriptor file_;
   std::string name_;
   uint64_t offset_ = 0;
+  PooledWork work_;
   std::promise<Result<Digest>> promise_;
 };
 
@@ -91,12 +96,18 @@ class RealFile final : public File {
       : syncer_(syncer), file_(std::move(file)), name_(std::move(name)) {}
 
   Status read(uint64_t offset, std::span<std::byte> bytes) override {
-    return read_whole(file_->get(), name_, offset, bytes);
+    Status read = read_whole(file_->get(), name_, offset, bytes);
+    PooledWork::note_step();
+    return read;
   }
 
   Status write(uint64_t offset, std::span<const std::byte> bytes) override {
+    WEFT_CHECK(syncer_ != nullptr);
+    syncer_->admit(bytes.size());
     note_change();
-    return write_whole(file_->get(), name_, offset, bytes);
+    Status written = write_whole(file_->get(), name_, offset, bytes);
+    ++syncer_->steps()->of_jobs;
+    return written;
   }
 
   Status resize(uint64_t size) override {
@@ -110,7 +121,8 @@ class RealFile final : public File {
 
   DigestTask digest(Instant now) override {
     auto hashing = std::make_shared<Hashing>(file_, name_);
-    auto task = std::make_unique<WorkerTask<Digest>>(hashing->outcome(), now, hashing);
+    auto task = std::make_unique<WorkerTask<Digest>>(hashing->outcome(), now, hashing,
+                                                     [hashing] { return hashing->progress(); });
     hashing_threads().add([wanted = std::weak_ptr(hashing)] {
       const std::shared_ptr<Hashing> held = wanted.lock();
       return held == nullptr || held->take_turn();
@@ -261,6 +273,8 @@ class RealDirectory final : public Directory {
     return tenants_.assign(name, tenant, folder, size);
   }
 
+  const std::shared_ptr<DiskSteps>& steps() const { return syncer_.steps(); }
+
   void start_sync(std::shared_ptr<std::promise<Status>> outcome) {
     syncer_.start(std::move(outcome));
   }
@@ -319,9 +333,16 @@ class DirectoryDisk final : public Disk {
 
   SyncTask sync(Instant now) override {
     auto outcome = std::make_shared<std::promise<Status>>();
-    auto task =
-        std::make_unique<WorkerTask<std::monostate>>(outcome->get_future().share(), now, outcome);
-    worker_.add([this, wanted = std::weak_ptr(outcome)] {
+    // Jobs count only until the sync has left their queue. Later ones go on even if it hangs.
+    auto jobs_ahead = std::make_shared<std::atomic<uint64_t>>(UINT64_MAX);
+    const auto progress = [steps = directory_.steps(), jobs_ahead] {
+      const uint64_t jobs = steps->of_jobs;
+      return steps->of_syncs + std::min<uint64_t>(jobs, *jobs_ahead);
+    };
+    auto task = std::make_unique<WorkerTask<std::monostate>>(outcome->get_future().share(), now,
+                                                             outcome, progress);
+    worker_.add([this, wanted = std::weak_ptr(outcome), jobs_ahead] {
+      *jobs_ahead = directory_.steps()->of_jobs.load();
       if (auto held = wanted.lock()) directory_.start_sync(std::move(held));
       return true;
     });
@@ -345,9 +366,12 @@ class DirectoryDisk final : public Disk {
   SyncTask start(std::function<void(Directory&)> job, uint64_t, Instant now) override {
     const auto work = [this, job = std::move(job)] {
       job(directory_);
+      ++directory_.steps()->of_jobs;
       return Status();
     };
-    return run_on<std::monostate>(worker_, work, now);
+    // Syncs count too, since a write may be waiting for them.
+    const auto progress = [steps = directory_.steps()] { return steps->of_jobs + steps->of_syncs; };
+    return run_on<std::monostate>(worker_, work, progress, now);
   }
 
   SyncTask start_on_sources(std::function<void(Sources&)> job, uint64_t, Instant now) override {

@@ -3,6 +3,9 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
+#include <algorithm>
+#include <utility>
+
 #include "io/disk/whole_io.h"
 
 namespace weft {
@@ -13,6 +16,14 @@ namespace fs = std::filesystem;
 constexpr size_t kMostFiles = 256;
 constexpr size_t kMostFolders = 128;
 constexpr size_t kMostEntriesSearched = 1 << 16;
+
+using Seconds = std::chrono::duration<double>;
+
+// The window holds what the disk saves in the first, and shrinks if one call takes the second. Both
+// are well within the default timeout.
+constexpr Seconds kWindowTime = 1500ms;
+constexpr Seconds kLongStep = 2s;
+constexpr double kMostGrowth = 4;
 
 Descriptor open_folder(const fs::path& path) {
   return Descriptor(::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
@@ -38,6 +49,19 @@ void Syncer::note_folder(const std::shared_ptr<Descriptor>& folder) {
   folders_.add(facts.st_ino, folder);
 }
 
+// The disk syncs one half of the window while the other is written.
+void Syncer::admit(uint64_t bytes) {
+  std::unique_lock lock(mutex_);
+  if (bytes_written_ >= window_ / 2) {
+    lock.unlock();
+    start(std::make_shared<std::promise<Status>>());
+    lock.lock();
+  }
+  has_synced_.wait(lock, [this] { return bytes_in_batches_ < window_; });
+  if (bytes_written_ == 0) first_write_ = Clock::now();
+  bytes_written_ += bytes;
+}
+
 void Syncer::start(std::shared_ptr<std::promise<Status>> outcome) {
   std::unique_lock lock(mutex_);
   const bool is_new = !next_;
@@ -45,6 +69,9 @@ void Syncer::start(std::shared_ptr<std::promise<Status>> outcome) {
   next_->files.insert(files_.begin(), files_.end());
   next_->folders.are_too_many |= folders_.are_too_many;
   for (const auto& [inode, folder] : folders_.open) next_->folders.add(inode, folder);
+  if (next_->bytes == 0) next_->first_write = first_write_;
+  next_->bytes += bytes_written_;
+  bytes_in_batches_ += std::exchange(bytes_written_, 0);
   next_->outcomes.push_back(std::move(outcome));
   lock.unlock();
   files_.clear();
@@ -60,22 +87,50 @@ void Syncer::run_next() {
   std::unique_lock lock(mutex_);
   const std::unique_ptr<Batch> batch = std::move(next_);
   lock.unlock();
+  last_step_ = Clock::now();
+  longest_step_ = {};
   if (health_) health_ = sync(*batch);
+  note_step();
+  lock.lock();
+  bytes_in_batches_ -= batch->bytes;
+  fit_window(*batch);
+  lock.unlock();
+  has_synced_.notify_one();
   for (const auto& outcome : batch->outcomes) outcome->set_value(health_);
+}
+
+void Syncer::note_step() {
+  const auto before = std::exchange(last_step_, Clock::now());
+  longest_step_ = std::max<Seconds>(longest_step_, last_step_ - before);
+  ++steps_->of_syncs;
+}
+
+// The disk's rate is reckoned from the batch's first write, since an earlier sync may have done
+// most of its work. That is too low when the writes came slowly, so only a long call shrinks the
+// window. A small batch says little about a large one, so it grows by steps.
+void Syncer::fit_window(const Batch& batch) {
+  const Seconds age = last_step_ - batch.first_write;
+  const double growth = kWindowTime / std::max(age, kWindowTime / kMostGrowth);
+  const auto bytes = static_cast<uint64_t>(static_cast<double>(batch.bytes) * growth);
+  const uint64_t fitting = std::clamp(bytes, kLeastWindow, kMostWindow);
+  window_ = longest_step_ > kLongStep ? std::min(window_, fitting) : std::max(window_, fitting);
 }
 
 Status Syncer::sync(const Batch& batch) {
   // Only a hint, which lets the device work on all the files at once.
   for (const auto& [number, owner] : batch.files) {
     ::sync_file_range(number, 0, 0, SYNC_FILE_RANGE_WRITE);
+    note_step();
   }
   for (const auto& [number, owner] : batch.files) {
     if (::fdatasync(number) != 0) return failure();
+    note_step();
   }
   const bool is_first = std::exchange(is_first_, false);
   if (batch.folders.are_too_many) return sync_file_system();
   for (const auto& [inode, folder] : batch.folders.open) {
     if (::fdatasync(folder->get()) != 0) return failure();
+    note_step();
   }
   return is_first ? sync_all_folders() : Status();
 }
@@ -85,7 +140,7 @@ Status Syncer::sync(const Batch& batch) {
 //
 // Tenants can write here. They may make the search long, cut it short, or turn a folder into a link
 // to a file system that cannot be synced, which is no fault of this disk.
-Status Syncer::sync_all_folders() const {
+Status Syncer::sync_all_folders() {
   std::vector<fs::path> folders = {directory_, directory_ / ".."};
   std::error_code error;
   fs::recursive_directory_iterator entry(directory_, fs::directory_options::skip_permission_denied,
@@ -101,6 +156,7 @@ Status Syncer::sync_all_folders() const {
   for (const fs::path& path : folders) {
     const Descriptor folder = open_folder(path);
     if (folder.is_open() && ::fsync(folder.get()) != 0 && errno != EINVAL) return failure();
+    note_step();
   }
   return {};
 }

@@ -2,6 +2,9 @@
 
 #include <sys/types.h>
 
+#include <atomic>
+#include <chrono>
+#include <condition_variable>
 #include <filesystem>
 #include <future>
 #include <map>
@@ -15,7 +18,17 @@
 
 namespace weft {
 
+// Counts the calls on a state directory that have returned, which is all that shows that its disk
+// works.
+struct DiskSteps {
+  std::atomic<uint64_t> of_jobs = 0;
+  std::atomic<uint64_t> of_syncs = 0;
+};
+
 // Syncs whatever has changed. All who ask while one sync runs share the next.
+//
+// The kernel takes in gigabytes at once, and a sync of those would look like one that hangs. So
+// writes wait while more is unsynced than the disk has lately saved in a second or two.
 class Syncer {
  public:
   explicit Syncer(std::filesystem::path directory) : directory_(std::move(directory)) {}
@@ -24,9 +37,16 @@ class Syncer {
   void note_file(const std::shared_ptr<Descriptor>& file);
   void note_folder(const std::shared_ptr<Descriptor>& folder);
 
+  // To be called before each write. It may wait for the disk.
+  void admit(uint64_t bytes);
+
+  const std::shared_ptr<DiskSteps>& steps() const { return steps_; }
+
   void start(std::shared_ptr<std::promise<Status>> outcome);
 
  private:
+  using Clock = std::chrono::steady_clock;
+
   // Senders' names decide how many folders change, so only a few are kept open. With more, the
   // whole file system is synced. They are known by inode, since a consumer may move one away.
   struct Folders {
@@ -39,27 +59,42 @@ class Syncer {
   struct Batch {
     std::map<int, std::shared_ptr<Descriptor>> files;
     Folders folders;
+    uint64_t bytes = 0;
+    Clock::time_point first_write;
     std::vector<std::shared_ptr<std::promise<Status>>> outcomes;
   };
 
   void run_next();
   Status sync(const Batch& batch);
-  Status sync_all_folders() const;
+  void note_step();
+  void fit_window(const Batch& batch);
+  Status sync_all_folders();
   Status sync_file_system() const;
   Error failure() const;
 
+  static constexpr uint64_t kLeastWindow = 2 << 20;
+  static constexpr uint64_t kMostWindow = 128 << 20;
+
   const std::filesystem::path directory_;
+  const std::shared_ptr<DiskSteps> steps_ = std::make_shared<DiskSteps>();
 
   // Only for the thread that changes the directory.
   std::map<int, std::shared_ptr<Descriptor>> files_;
   Folders folders_;
+  uint64_t bytes_written_ = 0;     // Since the last start().
+  Clock::time_point first_write_;  // Of those.
 
   std::mutex mutex_;
   std::unique_ptr<Batch> next_;
+  std::condition_variable has_synced_;
+  uint64_t bytes_in_batches_ = 0;
+  uint64_t window_ = kLeastWindow;  // While the batches hold this much, writes wait.
 
   // The worker's alone.
   bool is_first_ = true;
   Status health_;
+  Clock::time_point last_step_;
+  std::chrono::duration<double> longest_step_{};  // Of the batch in hand.
 
   Worker worker_;  // Last, so that it stops first.
 };

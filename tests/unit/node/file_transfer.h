@@ -81,6 +81,14 @@ class FileTransfer : public testing::Test, private Observer {
     run_until([this, end = now_ + duration] { return now_ >= end; });
   }
 
+  // The others are paused meanwhile, and what this host sends is lost.
+  void run_alone(HostId id, Duration duration) {
+    for (const Instant end = now_ + duration; now_ < end; now_ += settings_.packet_time()) {
+      if (host(id).deadline() <= now_) host(id).expire(now_);
+      std::ignore = host(id).transmit(now_);
+    }
+  }
+
   void run_until_saved(uint64_t bytes) {
     run_until([&] { return acknowledged_ >= bytes; });
   }

@@ -104,6 +104,7 @@ class LoggedSync final : public DiskTask<std::monostate> {
         step_(real.sync(now)) {}
 
   Instant deadline() const override { return step_->deadline(); }
+  Instant last_progress(Instant now) override { return step_->last_progress(now); }
 
   std::optional<Status> poll(Instant now) override {
     std::optional<Status> outcome = step_->poll(now);

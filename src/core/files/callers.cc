@@ -1,0 +1,43 @@
+#include "core/files/callers.h"
+
+#include <algorithm>
+
+namespace weft {
+
+void Callers::leave(CallerId caller) {
+  const auto left = calls_.extract(caller);
+  if (left.empty()) return;
+  Call& unawaited = calls_[kNoCaller];
+  unawaited.timeout = std::max(unawaited.timeout, left.mapped().timeout);
+  unawaited.made_at = std::max(unawaited.made_at, left.mapped().made_at);
+}
+
+std::optional<Callers::Lapse> Callers::take_lapse(Instant last_progress, Instant now) {
+  const auto over = std::ranges::find_if(
+      calls_, [&](const auto& entry) { return now >= entry.second.deadline(last_progress); });
+  if (over == calls_.end()) return std::nullopt;
+  const Lapse lapse{over->first, over->second.timeout};
+  calls_.erase(over);
+  calls_.erase(kNoCaller);
+  return lapse;
+}
+
+Instant Callers::deadline(Instant last_progress) const {
+  Instant first = kNever;
+  for (const auto& [caller, call] : calls_) first = std::min(first, call.deadline(last_progress));
+  return first;
+}
+
+Duration Callers::shortest_timeout() const {
+  Duration shortest = Duration::max();
+  for (const auto& [caller, call] : calls_) shortest = std::min(shortest, call.timeout);
+  return shortest;
+}
+
+Duration Callers::longest_timeout() const {
+  Duration longest{};
+  for (const auto& [caller, call] : calls_) longest = std::max(longest, call.timeout);
+  return longest;
+}
+
+}  // namespace weft

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "core/files/file_request.h"
+
+namespace weft {
+
+// The calls that share one transfer or one question. Each has a timeout of its own, counted from
+// the last progress, or from the call if that is later.
+class Callers {
+ public:
+  struct Lapse {
+    CallerId caller;
+    Duration timeout;
+  };
+
+  void add(CallerId caller, Duration timeout, Instant now) { calls_[caller] = {timeout, now}; }
+
+  // Its call goes on, as one that nobody waits for.
+  void leave(CallerId caller);
+
+  // Removes a call whose time has run out. Those that nobody waits for go with it: they must not
+  // act later for a request that an application has been told has failed.
+  std::optional<Lapse> take_lapse(Instant last_progress, Instant now);
+
+  bool is_empty() const { return calls_.empty(); }
+  bool contains(CallerId caller) const { return calls_.contains(caller); }
+
+  Instant deadline(Instant last_progress) const;
+  Duration shortest_timeout() const;
+  Duration longest_timeout() const;
+
+ private:
+  struct Call {
+    Duration timeout{};
+    Instant made_at = Instant::min();
+
+    Instant deadline(Instant last_progress) const {
+      return std::max(made_at, last_progress) + timeout;
+    }
+  };
+
+  std::map<CallerId, Call> calls_;
+};
+
+}  // namespace weft

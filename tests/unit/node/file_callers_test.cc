@@ -1,0 +1,78 @@
+// Calls that share an identity share its outcome, but not their timeouts or an old failure.
+
+#include "unit/node/file_transfer.h"
+
+namespace weft {
+namespace {
+
+class FileCallers : public FileTransfer {
+ protected:
+  FileCallers() {
+    disk(kSender).put_source(request_.source, contents_ = Contents::patterned(9, 1));
+  }
+
+  void call(CallerId caller, Duration timeout) {
+    request_.caller = caller;
+    request_.timeout = timeout;
+    ASSERT_TRUE(sender().send(request_, now_));
+  }
+
+  void expect_timeout(Duration after, std::optional<CallerId> only_for) {
+    const FileCompletion completion = finish();
+    ASSERT_FALSE(completion.status);
+    EXPECT_EQ(completion.status.error().code, ErrorCode::kTimedOut);
+    EXPECT_EQ(completion.only_for, only_for);
+    EXPECT_NEAR(to_seconds(now_ - Instant()), to_seconds(after), 1e-3);
+  }
+};
+
+TEST_F(FileCallers, EachHasItsOwnTimeout) {
+  kill(kReceiver);
+  for (const FileAction action : {FileAction::kSend, FileAction::kQuery, FileAction::kCancel}) {
+    const Duration start = now_ - Instant();
+    request_.action = action;
+    call(1, 30ms);
+    call(2, 60ms);
+    run_for(10ms);
+    call(3, 5ms);
+    expect_timeout(start + 15ms, 3);
+    expect_timeout(start + 30ms, 1);
+    expect_timeout(start + 60ms, std::nullopt);
+  }
+}
+
+TEST_F(FileCallers, ThePatientOneStillSucceeds) {
+  kill(kReceiver);
+  call(1, 1s);
+  call(2, 5ms);
+  expect_timeout(5ms, 2);
+  start(kReceiver);
+  expect_delivery();
+}
+
+// Otherwise the file could take its turn after that of a send which began after the failure.
+TEST_F(FileCallers, OneThatHasLeftDoesNotOutliveAnothersFailure) {
+  kill(kReceiver);
+  call(1, 1h);
+  sender().leave(request_.id, FileAction::kSend, 1);
+  call(2, 5ms);
+  expect_timeout(5ms, std::nullopt);
+  EXPECT_FALSE(sender().progress(request_.id));
+}
+
+TEST_F(FileCallers, ANewOneIsNotGivenAnOldFailure) {
+  request_.timeout = 1s;
+  disk(kReceiver).set_capacity(kMegabyte);
+  begin(2 * kMegabyte);
+  run_until([&] { return sender().progress(request_.id)->phase == FilePhase::kSending; });
+  // The receiver meets the failure, and its answer is lost.
+  disk(kReceiver).hang_directory(now_ + 500us);
+  run_for(400us);
+  run_alone(kReceiver, 1ms);
+  disk(kReceiver).set_capacity(100 * kMegabyte);
+  call(kNoCaller, 1s);
+  expect_delivery();
+}
+
+}  // namespace
+}  // namespace weft
