@@ -1,0 +1,53 @@
+"""python_rank.py numpy|torch MEETING RANK HOST...: one rank of the episode `python_ranks`.
+
+It prints "joined", and then "right" if ten seconds of sums were. The last rank then exits, and the others print their next error.
+"""
+
+import sys
+import time
+
+import numpy as np
+import weft
+
+library, meeting, rank, hosts = sys.argv[1], sys.argv[2], int(sys.argv[3]), list(map(int, sys.argv[4:]))
+
+if library == "numpy":
+    group = weft.connect().join(bytes.fromhex(meeting), rank, hosts, timeout=600)
+
+    def add(array):
+        return group.allreduce(array).wait()
+
+else:
+    import torch
+    import torch.distributed as dist
+    import weft.torch_backend
+
+    weft.torch_backend.register()
+    dist.init_process_group("weft", init_method=meeting, rank=rank, world_size=len(hosts))
+
+    def add(array):
+        subgroup = dist.new_group() if len(array) % 20 == 0 else None
+        dist.all_reduce(torch.from_numpy(array), group=subgroup)
+        if subgroup:
+            dist.destroy_process_group(subgroup)
+        return array
+
+
+def is_over(end):
+    return add(np.array([time.monotonic() > end], np.int64))[0] > 0
+
+
+is_over(0)
+print("joined", flush=True)
+try:
+    lengths, end = np.random.default_rng(1), time.monotonic() + 10
+    while not is_over(end):
+        values = np.arange(int(2 ** lengths.uniform(0, 17)))
+        assert np.array_equal(add(values * (rank + 1)), values * sum(range(len(hosts) + 1))), "a wrong sum"
+    print("right", flush=True)
+    time.sleep(2)
+    if rank == len(hosts) - 1:
+        sys.exit(1)
+    is_over(0)
+except Exception as error:
+    print(repr(error), flush=True)
