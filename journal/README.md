@@ -128,6 +128,7 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 | [F5](f5-progress-in-large-groups.md) | In a large group, nobody asked most hosts about their progress |
 | [F6](f6-a-sender-sleeps.md) | A waiting sender slept through its receiver's restart |
 | [T12](t12-a-storm-of-warnings.md) | A host forgot that it had warned, and warned again without end |
+| [H3](h3-a-restart-is-no-progress.md) | A restart or a change of plan counted as progress |
 
 **Clients and departures**
 

@@ -58,7 +58,13 @@ void Applications::submit_to(Host& host, Instant now) {
     if (found->second.has_ended) {
       running_.erase(found);
     } else {
-      submit(found->second, host, now);
+      Running& running = found->second;
+      if (running.last_progress) {
+        running.has_restarted_again = !running.last_progress->note_restart(clock_.read(now));
+      } else {
+        running.last_progress = {clock_.read(now)};
+      }
+      submit(running, host, now);
     }
   }
 }
@@ -95,7 +101,10 @@ void Applications::submit(Running& running, Host& host, Instant now) {
                   .timeout = task.timeout,
                   .relief = running.relief,
                   .advise_relief = advise_relief,
-                  .participants = running.participants.get()};
+                  .participants = running.participants.get(),
+                  .last_progress = running.last_progress,
+                  .keep_progress = [&running](Instant at) { running.last_progress->at = at; },
+                  .has_restarted_again = running.has_restarted_again};
   request.storage = &running.memory->attach(request.schedule);
   if (context_.watcher != nullptr) context_.watcher->submitted(self_, request, now);
   host.submit(std::move(request), clock_.read(now));

@@ -55,7 +55,9 @@ class Applications {
     std::shared_ptr<Member> member;
     std::vector<uint64_t> deliveries;
     std::unique_ptr<Participants> participants;
-    std::optional<Relief> relief;    // Chosen once, and kept through restarts of the daemon.
+    std::optional<Relief> relief;  // Chosen once, and kept through restarts of the daemon.
+    std::optional<LastProgress> last_progress;  // On the daemon's clock, once it has had the task.
+    bool has_restarted_again = false;
     Instant waiting_since = kNever;  // Set once the daemon is found to be away.
     bool has_ended = false;          // For the application, though not yet for the daemon.
   };

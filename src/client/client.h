@@ -131,6 +131,7 @@ class Client {
   Duration tick_ = 1s;
   Duration retry_delay_{};
   std::optional<Instant> silent_since_;
+  std::optional<Instant> lost_at_;  // The daemon, and none that has come since has answered.
   uint64_t heartbeat_ = 0;
   std::thread watchdog_;
 };

@@ -125,7 +125,8 @@ void Client::tend_link(Instant now) {
   if (!welcome) {
     if (!was_up) return;
     retry_delay_ = kFirstRetryDelay;
-    silent_since_ = now;
+    // A daemon that dies before it has read what we repeat to it can time nothing out.
+    silent_since_ = lost_at_ = lost_at_.value_or(now);
     for (Operation& operation : operations_) {
       if (!operation.is_active) continue;
       // The daemon may have died between storing an outcome and waking its waiter, or before it
@@ -190,7 +191,10 @@ void Client::reintroduce() {
 // Operations are timed out by the daemon, so this must catch a daemon that no longer answers.
 void Client::watch_silence(Instant now) {
   const uint64_t heartbeat = arena_.table().heartbeat;
-  if (std::exchange(heartbeat_, heartbeat) != heartbeat && link_.is_up()) silent_since_.reset();
+  if (std::exchange(heartbeat_, heartbeat) != heartbeat && link_.is_up()) {
+    silent_since_.reset();
+    lost_at_.reset();
+  }
   const std::vector<Operation*> waiting = unfinished();
   if (waiting.empty()) return;
   if (!silent_since_) {

@@ -4,6 +4,7 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <climits>
 #include <cstring>
 
@@ -14,6 +15,7 @@ namespace weft::clients {
 void Slot::clear() {
   plans = 0;
   incarnation = 0;
+  progress_owner_ = 0;
   receiver_key_ = 0;
   state_ = kPending;
 }
@@ -21,6 +23,19 @@ void Slot::clear() {
 std::optional<uint64_t> Slot::receiver_key() const {
   const uint64_t stored = receiver_key_;
   return stored == 0 ? std::nullopt : std::optional(stored - 1);
+}
+
+std::optional<LastProgress> Slot::last_progress(uint64_t owner, Instant now) const {
+  if (progress_owner_ != owner) return std::nullopt;
+  return LastProgress{std::clamp(advanced_at_.load(), Instant(), now),
+                      std::clamp(restarted_at_.load(), Instant(), now)};
+}
+
+// The owner goes last, so that a daemon which dies here leaves no other request's times to this.
+void Slot::set_last_progress(uint64_t owner, const LastProgress& last) {
+  advanced_at_.store(last.at, std::memory_order_release);
+  restarted_at_.store(last.restarted_at, std::memory_order_release);
+  progress_owner_.store(owner, std::memory_order_release);
 }
 
 bool Slot::claim_success() {

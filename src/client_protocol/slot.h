@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <optional>
 
+#include "core/base/last_progress.h"
 #include "core/base/result.h"
 #include "core/base/time.h"
 
@@ -55,6 +56,11 @@ class Slot {
   // That of the host's ranks in the operation. Zero until it has started with this rank in it.
   std::atomic<uint64_t> incarnation;
 
+  // By the daemon alone, on its clock. `owner` tells this request from the slot's earlier ones,
+  // since a library of release 0.2.0 knows nothing of these words and does not clear them.
+  std::optional<LastProgress> last_progress(uint64_t owner, Instant now) const;
+  void set_last_progress(uint64_t owner, const LastProgress& last);
+
   // The answers to questions.
   int32_t found;  // A host for FindCaller and FindHost, a rank for FindSender, or -1.
   enum class FileState : uint32_t { kUnknown, kPartial, kSaved, kCancelled };
@@ -78,7 +84,11 @@ class Slot {
   bool change(uint32_t from, uint32_t to) { return state_.compare_exchange_strong(from, to); }
 
   std::atomic<uint32_t> state_;    // A futex.
-  std::array<char, 972> message_;  // Only the daemon writes it, since it may do so before it loses.
+  std::array<char, 948> message_;  // Only the daemon writes it, since it may do so before it loses.
+
+  std::atomic<uint64_t> progress_owner_;
+  std::atomic<Instant> advanced_at_;
+  std::atomic<Instant> restarted_at_;
 
   std::atomic<uint64_t> receiver_key_;  // Plus one, so that zero is none.
 };

@@ -1,5 +1,6 @@
 #include <algorithm>
 #include <map>
+#include <vector>
 
 #include "lab/soak/checker.h"
 
@@ -7,15 +8,42 @@ namespace weft::soak {
 namespace {
 
 // Every party learns the outcome within the timeout, counted from the last progress that any host
-// shows for its operation or one queued before it, or from the end of the fault phase, in
-// which pauses and restarts stop clocks.
+// shows for its operation or one queued before it. That holds during the faults too: a host may
+// count from its first restart since, and ranks from when their daemon stopped running, but no
+// restart after that puts anything off. Only files may count from the end of the fault phase.
 class NothingHangs final : public Checker {
  public:
-  explicit NothingHangs(RunState& state) : Checker("nothing hangs", state) {}
+  explicit NothingHangs(RunState& state)
+      : Checker("nothing hangs", state), daemons_(state.plan.scenario.settings.shape.hosts()) {}
 
   void task_begun(HostId host, const sim::Task& task, Instant now) override {
     waiting_[{host, task.id}] = {&task};
     moved_at_[task.id] = now;
+  }
+
+  // A call that was made while the daemon was away counts from when a daemon first hears of it.
+  void submitted(HostId host, const Request& request, Instant now) override {
+    const auto found = waiting_.find({host, request.id});
+    if (found == waiting_.end()) return;
+    Wait& wait = found->second;
+    if (!std::exchange(wait.was_submitted, true)) note_move(request.id, now);
+    if (std::exchange(wait.was_dropped, false)) wait.restarts.push_back(now);
+  }
+
+  void replanned(HostId host, const OperationId& id, Instant) override {
+    const auto wait = waiting_.find({host, id});
+    if (wait != waiting_.end()) wait->second.progress = 0;
+  }
+
+  // What it has done since the last look would otherwise die with it.
+  void node_killed(NodeId node, Instant now) override {
+    if (!node.is_host()) return;
+    for (auto& [key, wait] : waiting_) {
+      if (key.first != node.index()) continue;
+      if (has_moved(key.first, wait)) note_move(key.second, now);
+      wait.bytes_received = 0;
+      wait.was_dropped = wait.was_submitted;
+    }
   }
 
   void task_ended(const sim::Ending& ending) override {
@@ -28,17 +56,17 @@ class NothingHangs final : public Checker {
 
   void look() override {
     const Plan& plan = state_.plan;
-    if (state_.now() < plan.fault_phase_ends || state_.fabric.now() < next_look_) return;
     const Instant now = state_.fabric.now();
+    watch_daemons(now);
+    if (now < next_look_) return;
     next_look_ = now + plan.timeout / 64;
     for (auto& [key, wait] : waiting_) {
-      if (has_moved(key.first, wait)) moved_at_[key.second] = now;
+      if (has_moved(key.first, wait)) note_move(key.second, now);
       wait.looked_at = now;
     }
     for (const auto& [key, wait] : waiting_) {
       // Packets that are on their way may be progress that nobody shows yet.
-      const Instant since =
-          std::max(last_moved_at(key.second), state_.origin + plan.fault_phase_ends);
+      const Instant since = counted_from(key.first, wait);
       if (now <= since + wait.task->timeout + 10 * plan.round_trip) continue;
       report_violation("host{} still waits for {:x}/{}, which last moved at {:.1f}", key.first,
                        key.second.group, key.second.sequence, state_.in_round_trips(since));
@@ -51,7 +79,38 @@ class NothingHangs final : public Checker {
     uint64_t progress = 0;
     uint64_t bytes_received = 0;  // By its host, for any operation.
     Instant looked_at{};
+    bool was_submitted = false;
+    bool was_dropped = false;       // By a daemon that died.
+    std::vector<Instant> restarts;  // When it was submitted again after that.
   };
+
+  struct Daemon {
+    bool is_running = true;
+    Instant changed_at{};  // When it last began or ceased to run.
+  };
+
+  void note_move(const OperationId& id, Instant at) { moved_at_[id] = std::max(moved_at_[id], at); }
+
+  void watch_daemons(Instant now) {
+    for (HostId id = 0; id < std::ssize(daemons_); ++id) {
+      Daemon& daemon = daemons_[id];
+      const bool is_running = state_.fabric.host(id).is_running();
+      if (std::exchange(daemon.is_running, is_running) != is_running) daemon.changed_at = now;
+    }
+  }
+
+  Instant counted_from(HostId host, const Wait& wait) {
+    const sim::Task& task = *wait.task;
+    const Instant moved_at = last_moved_at(task.id);
+    const Instant latest = std::max(moved_at, state_.origin + state_.plan.fault_phase_ends);
+    if (task.durable) return latest;
+    const Daemon& daemon = daemons_[host];
+    // One that has just come back must end at once what is overdue.
+    Instant since = std::max(moved_at, daemon.changed_at - (daemon.is_running ? task.timeout : 0s));
+    const auto restart = std::ranges::upper_bound(wait.restarts, moved_at);
+    if (restart != wait.restarts.end()) since = std::max(since, *restart);
+    return std::min(since, latest);
+  }
 
   Instant last_moved_at(const OperationId& id) {
     Instant latest = moved_at_[id];
@@ -83,13 +142,15 @@ class NothingHangs final : public Checker {
       const bool has_received =
           changes(wait.bytes_received, host->counters().bytes_received) &&
           now - report.since_progress >= wait.looked_at - state_.plan.round_trip;
-      return changes(wait.progress, report.bytes_done) || has_received;
+      // A restarted sender learns again how far it had come, which is no progress.
+      return changes(wait.progress, std::max(wait.progress, report.bytes_done)) || has_received;
     }
     return false;
   }
 
   std::map<std::pair<HostId, OperationId>, Wait> waiting_;
   std::map<OperationId, Instant> moved_at_;
+  std::vector<Daemon> daemons_;
   Instant next_look_;
 };
 

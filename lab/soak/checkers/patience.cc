@@ -9,8 +9,8 @@
 namespace weft::soak {
 namespace {
 
-// A timeout means no progress. For that long, no bytes of the operation or of one queued before it
-// were acknowledged to its host, or to any host that this one waits for through however many
+// A timeout means no progress. For that long, no new bytes of the operation or of one queued before
+// it were acknowledged to its host, or to any host that this one waits for through however many
 // others. Where nothing is broken, the checker of completion allows no timeout at all.
 class Patience final : public Checker {
  public:
@@ -35,11 +35,19 @@ class Patience final : public Checker {
     }
   }
 
+  void replanned(HostId host, const OperationId& id, Instant) override {
+    if (const auto part = parts_.find({host, id}); part != parts_.end())
+      part->second.acknowledged.clear();
+  }
+
   void stream_acknowledged(HostId host, const OperationId& id, int stream, uint64_t offset,
                            Instant now) override {
     const auto part = parts_.find({host, id});
     if (part == parts_.end()) return;
-    part->second.moved_at = now;
+    // A restarted sender is told again of bytes that had been acknowledged before.
+    uint64_t& acknowledged = part->second.acknowledged[stream];
+    if (offset > acknowledged) part->second.moved_at = now;
+    acknowledged = std::max(acknowledged, offset);
     const auto& [name, length] = part->second.outgoing[stream];
     if (offset == length) finished_.insert(name);
   }
@@ -70,6 +78,7 @@ class Patience final : public Checker {
   struct Part {
     Instant begun_at;
     Instant moved_at;
+    std::map<int, uint64_t> acknowledged;                   // By outgoing stream.
     std::vector<std::pair<StreamName, uint64_t>> outgoing;  // With its length.
     std::vector<std::pair<StreamName, HostId>> streams;     // Both ways, with the other end.
   };

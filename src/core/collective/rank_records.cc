@@ -18,6 +18,10 @@ bool recognize_in(uint64_t& word, Incarnation incarnation) {
   return (known | kKnowsUs) == (incarnation | kKnowsUs);
 }
 
+// An outgoing stream's word holds its Delivery, and above that how many slots are acknowledged.
+constexpr int kDeliveryBits = 8;
+constexpr uint64_t kDeliveryMask = (uint64_t{1} << kDeliveryBits) - 1;
+
 class RecordedParticipants final : public Participants {
  public:
   RecordedParticipants(const Roster& roster, Incarnation own, std::span<uint64_t> peers,
@@ -34,10 +38,16 @@ class RecordedParticipants final : public Participants {
   void record_known_to(HostId peer) override { std::atomic_ref(word_of(peer)) |= kKnowsUs; }
 
   Delivery delivery(int stream) const override {
-    return static_cast<Delivery>(deliveries_[stream]);
+    return static_cast<Delivery>(deliveries_[stream] & kDeliveryMask);
   }
   void record_delivery(int stream, Delivery delivery) override {
-    deliveries_[stream] = static_cast<uint64_t>(delivery);
+    deliveries_[stream] = (deliveries_[stream] & ~kDeliveryMask) | static_cast<uint64_t>(delivery);
+  }
+  bool record_acknowledged(int stream, uint64_t slots) override {
+    const uint64_t word = deliveries_[stream];
+    if (slots <= word >> kDeliveryBits) return false;
+    deliveries_[stream] = slots << kDeliveryBits | (word & kDeliveryMask);
+    return true;
   }
 
  private:

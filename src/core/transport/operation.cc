@@ -53,11 +53,15 @@ Operation::Operation(Context& context, StreamTable& streams, Outbox& outbox, Req
       outbox_(outbox),
       request_(std::move(request)),
       saved_(request_.schedule.incoming.size()),
-      progress_(request_.timeout, now),
+      progress_(request_.timeout, request_.last_progress.value_or(LastProgress{now})),
       absence_(request_.timeout),
+      submitted_at_(now),
       roll_call_at_(now),
       timeout_(scaled(request_.timeout, 1 - kTimeoutSpread * context.random.unit())),
-      deadline_(now + timeout_) {
+      deadline_(std::max(now, progress_.idle_since() + timeout_)) {
+  // One that is resumed asks soon what it has missed, for its peers have been waiting meanwhile.
+  roll_call_at_ = std::clamp(now - between_roll_calls() + between_queries(),
+                             std::min(progress_.here(), now), now);
   for (const auto* each_way : {&request_.schedule.outgoing, &request_.schedule.incoming}) {
     for (const Stream& stream : *each_way) {
       bytes_in_all_ += stream.length(context.settings.slot_bytes());
@@ -307,9 +311,15 @@ void Operation::do_local_work(Instant now) {
 }
 
 Status Operation::receive_ack(Sender& sender, const Ack& ack, Instant now) {
+  const bool is_first_answer = !sender.has_started();
   const Result<bool> has_advanced = sender.receive(ack, now);
   if (!has_advanced) return has_advanced.error();
-  if (*has_advanced) progress_.advance(now);
+  if (*has_advanced) {
+    // The first answer says how far the stream has come, which an earlier daemon may have known.
+    const bool is_news =
+        request_.is_file() || request_.participants->record_acknowledged(sender.index(), ack.saved);
+    if (is_news || !is_first_answer || sender.is_finished()) progress_.advance(now);
+  }
   if (!strangers_.empty() && sender.was_accepted()) std::erase(strangers_, sender.peer());
   if (sender.is_finished()) {
     slots_sent_ += sender.slots_received();
@@ -356,15 +366,15 @@ bool Operation::transmit(Packet& packet, Instant now, Instant& paced_until) {
 
 Status Operation::watch_timeout(Instant now) {
   // On a choked link an acknowledgement may leave long after its data came, and a query never.
-  if (now - progress_.anywhere() > timeout_ / 2) {
+  if (now - progress_.idle_since() > timeout_ / 2) {
     for (const Receiver& receiver : receivers_) progress_.hear(receiver.news_sent_at());
   }
   absence_.note_timer(deadline_, now);
-  absence_.count_from(progress_.anywhere(), now);
+  absence_.count_from(progress_.idle_since(), now);
 
   const Duration misdating = std::min(std::ssize(request_.hosts) * context_.timing.round_trip / 2,
                                       scaled(timeout_, kMostMisdating));
-  const Instant stalled_at = progress_.anywhere() + misdating;
+  const Instant stalled_at = progress_.idle_since() + misdating;
   const Instant name_at = stalled_at + scaled(timeout_, kPatienceWithACulprit);
   const Instant give_up_at = stalled_at + timeout_;
   if (now >= name_at) {
@@ -385,9 +395,7 @@ Status Operation::expire(Instant now) {
   if (!started_) return {};
 
   if (has_local_work_) do_local_work(now);
-  const Duration between_roll_calls = std::max(
-      std::min(timeout_ / kRollCalls, kLongestBetweenRollCalls), context_.timing.probe_return);
-  const bool is_roll_call = now >= std::max(progress_.here(), roll_call_at_) + between_roll_calls;
+  const bool is_roll_call = now >= std::max(progress_.here(), roll_call_at_) + between_roll_calls();
   if (is_roll_call) {
     roll_call_at_ = now;
     if (!request_.is_on_side_lane) ask_about_progress(now);
@@ -395,7 +403,7 @@ Status Operation::expire(Instant now) {
   }
   if (now >= ask_again_at_) ask_again(now);
   deadline_ = std::min(deadline_, ask_again_at_);
-  deadline_ = std::min(deadline_, std::max(progress_.here(), roll_call_at_) + between_roll_calls);
+  deadline_ = std::min(deadline_, std::max(progress_.here(), roll_call_at_) + between_roll_calls());
 
   // On a link that control packets fill, an open is unanswered because it has not left yet. To
   // repeat it would lengthen the queue without end, and keep all data behind it.
@@ -456,6 +464,11 @@ void Operation::ask_about_progress(Instant now) {
   ask_again_at_ = now + between_queries();
 }
 
+Duration Operation::between_roll_calls() const {
+  return std::max(std::min(timeout_ / kRollCalls, kLongestBetweenRollCalls),
+                  context_.timing.probe_return);
+}
+
 Duration Operation::between_queries() const {
   return std::max(timeout_ / (kRollCalls * kQueriesPerRollCall), context_.timing.probe_return);
 }
@@ -482,6 +495,9 @@ void Operation::note_answer_from(HostId peer, Instant asked_at) {
 }
 
 void Operation::report_progress(Instant now, bool is_last) {
+  if (request_.keep_progress) {
+    if (const std::optional<Instant> at = progress_.take_unkept()) request_.keep_progress(*at);
+  }
   progress_.tell_askers(now, is_last, [&](HostId asker, const ProgressReport& report) {
     send(report.to_packet(), asker, {report.group, report.sequence});
   });

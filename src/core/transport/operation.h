@@ -62,7 +62,7 @@ class Operation {
 
   Progress& progress() { return progress_; }
 
-  // Answers the hosts that have asked about its progress. `is_last` is for when it has finished.
+  // Keeps its progress, and tells the hosts that have asked. `is_last` is for when it has finished.
   void report_progress(Instant now, bool is_last = false);
 
   // Asks the requesters, once, when this lane's streams have ended. An error if they have given up.
@@ -121,6 +121,7 @@ class Operation {
   void do_local_work(Instant now);
   void ask_about_progress(Instant now);
   void ask_again(Instant now);
+  Duration between_roll_calls() const;
   Duration between_queries() const;
   void send(Packet packet, HostId peer, const OperationId& subject);
   Receiver* find_receiver(HostId peer, uint16_t ordinal);
@@ -175,6 +176,7 @@ class Operation {
   size_t peers_asked_ = 0;
   std::map<HostId, Instant> unanswered_since_;  // The first query that a peer has left open.
   std::map<HostId, Instant> answered_at_;  // When the last query that it has answered was sent.
+  Instant submitted_at_;
   Instant started_at_;
   Instant roll_call_at_;
   Instant ask_again_at_ = kNever;

@@ -101,7 +101,7 @@ bool Operation::answers_opens(HostId peer) const {
 
 // A peer that still answered through most of this stall did not cause it, however silent it is now.
 bool Operation::has_answered_mostly(HostId peer, Instant now) const {
-  const Instant stalled_at = progress_.anywhere();
+  const Instant stalled_at = progress_.idle_since();
   const auto answered = answered_at_.find(peer);
   if (answered == answered_at_.end() || answered->second <= stalled_at) return false;
   const auto asked = unanswered_since_.find(peer);
@@ -142,7 +142,7 @@ bool Operation::awaits_bytes_from(HostId peer) const {
 }
 
 std::optional<Warning> Operation::find_hold_up(Instant now) const {
-  if (!started_ || request_.is_on_side_lane || now < progress_.anywhere() + timeout_ / 2) {
+  if (!started_ || request_.is_on_side_lane || now < progress_.idle_since() + timeout_ / 2) {
     return std::nullopt;
   }
   if (const std::vector<Suspect> found = suspects(now); !found.empty()) {
@@ -173,11 +173,11 @@ bool Operation::is_cut_off(Instant now) const {
   const Duration patience = std::max(2 * context_.timing.round_trip, timeout_ / 8);
   // On a link that control packets fill, an echo is overdue only once its warning has left.
   const Instant said_by = outbox_.sent_through(now) - patience;
-  return hears_no_peer(now) && warnings_.is_unechoed(progress_.anywhere(), said_by);
+  return hears_no_peer(now) && warnings_.is_unechoed(progress_.idle_since(), said_by);
 }
 
 std::string Operation::explain_cut(HostId peer) const {
-  return context_.steering.explain_cut(peer, warnings_.has_heard(progress_.anywhere()));
+  return context_.steering.explain_cut(peer, warnings_.has_heard(progress_.idle_since()));
 }
 
 // Whether the first suspect's silence is more than a symptom of this host's being cut off: it began
@@ -202,17 +202,17 @@ Error Operation::blame(HostId awaited, ErrorCode code, std::string message, Inst
   const HostId self = context_.self;
   const Instant since = now - timeout_ / 2;
   const Warning* cause = warnings_.cause_behind(self, awaited, since);
-  if (cause == nullptr) cause = warnings_.before_losing_touch(progress_.anywhere());
+  if (cause == nullptr) cause = warnings_.before_losing_touch(progress_.idle_since());
   // Two hosts may name each other. If this host has named one of them too, that decides.
   if (cause != nullptr && cause->witness == awaited &&
       warnings_.accusation(cause->culprit, awaited, since) != nullptr &&
-      warnings_.accusation(self, awaited, progress_.anywhere()) != nullptr) {
+      warnings_.accusation(self, awaited, progress_.idle_since()) != nullptr) {
     cause = nullptr;
   }
   if (!is_waiting_too(awaited, now)) {
     // A peer that has not come this far, and waits for this host, knows more than this host does.
     // But a deaf one names everybody, so it must hear opens, unless this host's link is unproven.
-    const bool is_credible = answers_opens(awaited) || !warnings_.has_echo(progress_.anywhere());
+    const bool is_credible = answers_opens(awaited) || !warnings_.has_echo(progress_.idle_since());
     if (cause == nullptr && is_credible) cause = warnings_.accusation(awaited, self, since);
     // A host that has only just come back in touch knows nothing against the peer.
     if (cause == nullptr) cause = warnings_.accusation(self, self, since);
@@ -227,10 +227,15 @@ Error Operation::blame(HostId awaited, ErrorCode code, std::string message, Inst
 Error Operation::explain_timeout(const std::vector<Suspect>& suspects, Instant now) const {
   const std::string stalled =
       fmt::format("{} made no progress on {} for {:.3g} s", request_.description,
-                  host_name(context_.self), to_seconds(now - progress_.anywhere()));
+                  host_name(context_.self), to_seconds(now - progress_.idle_since()));
   if (std::optional<Error> error = absence_.explain(context_.self, now)) {
     error->message = fmt::format("{}: {}", stalled, error->message);
     return *error;
+  }
+  // It has had too little time to learn anything against its peers.
+  if (request_.has_restarted_again && submitted_at_ > progress_.idle_since() + timeout_ / 2) {
+    return {ErrorCode::kTimedOut, fmt::format("{}: {}", stalled, keeps_restarting(context_.self)),
+            context_.self};
   }
   if (!started_) {
     const PathTable& paths = context_.steering.paths();
@@ -257,8 +262,8 @@ Error Operation::explain_timeout(const std::vector<Suspect>& suspects, Instant n
   const std::string cut = explain_cut(peer);
   // A host that could start only late, and has heard nothing since, has had no time to miss its
   // echo.
-  if (started_at_ > progress_.anywhere() + timeout_ / 2 && answered_at_.empty() &&
-      !warnings_.has_heard(progress_.anywhere())) {
+  if (started_at_ > progress_.idle_since() + timeout_ / 2 && answered_at_.empty() &&
+      !warnings_.has_heard(progress_.idle_since())) {
     return {
         ErrorCode::kTimedOut,
         fmt::format("{}: {} was out of touch with the fabric for most of that time; check its "
@@ -293,7 +298,7 @@ Error Operation::explain_timeout(const std::vector<Suspect>& suspects, Instant n
   // hit one of them, and what was heard before that says more than the silence.
   const bool has_lost_touch =
       came_late(first, now) || (first.code == ErrorCode::kTimedOut && hears_no_peer(now) &&
-                                warnings_.before_losing_touch(progress_.anywhere()) != nullptr);
+                                warnings_.before_losing_touch(progress_.idle_since()) != nullptr);
   const bool is_held_up = first.may_be_held_up && warnings_.is_waiting(peer, now - timeout_ / 2);
   if (is_held_up || has_lost_touch) return blame(peer, first.code, std::move(message), now);
   return {first.code, std::move(message), peer};

@@ -11,7 +11,10 @@ void Operation::hand_out_slices(Instant now) {
   joint_claim_ = std::make_unique<JointClaim>(request_.requesters, context_.settings.lanes);
   request_.requesters = joint_claim_.get();
   context_.side_lanes->for_each(now, [&](int number, Transport& lane, Instant then) {
-    lane.submit(take_slice(request_, number), then);
+    Request slice = take_slice(request_, number);
+    slice.last_progress = progress_.last();
+    slice.keep_progress = nullptr;
+    lane.submit(std::move(slice), then);
   });
 }
 
@@ -71,10 +74,10 @@ void Transport::slice_ended(const Completion& completion, Instant now) {
 
 // Successes are kept as runs of sequences. A side lane that knew only of the operations that it has
 // a slice of would need a run for each, and soon have to forget some.
-void Transport::share_success(const OperationId& id, Incarnation incarnation) {
+void Transport::share_success(const Request& request) {
   constexpr size_t kSuccessesPerVisit = 256;
-  if (context_.side_lanes == nullptr) return;
-  unshared_successes_.emplace_back(id, incarnation);
+  if (context_.side_lanes == nullptr || request.is_file()) return;
+  unshared_successes_.emplace_back(request.id, request.own_incarnation());
   if (unshared_successes_.size() < kSuccessesPerVisit) return;
   context_.side_lanes->for_each(Instant::min(), [&](int, Transport& lane, Instant) {
     for (const auto& [each, ranks] : unshared_successes_) {

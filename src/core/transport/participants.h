@@ -33,6 +33,9 @@ class Participants {
   // `stream` is an index into Schedule::outgoing.
   virtual Delivery delivery(int stream) const = 0;
   virtual void record_delivery(int stream, Delivery delivery) = 0;
+
+  // Notes that the receiver has saved this many slots. False if as many had been confirmed before.
+  virtual bool record_acknowledged(int /*stream*/, uint64_t /*slots*/) { return true; }
 };
 
 }  // namespace weft

@@ -8,7 +8,7 @@
 
 namespace weft {
 
-// When an operation last got anywhere, which is what its timeout is counted from.
+// When an operation last got anywhere, which is what its timeout is counted from (LastProgress).
 //
 // An operation may have nothing to do on this host while it, or one queued before it, advances on
 // another. So a host that is idle asks the peers that it waits for. They answer, and for a while
@@ -18,10 +18,17 @@ namespace weft {
 // It can therefore only be too early: hosts that wait in a circle cannot keep each other alive.
 class Progress {
  public:
-  Progress(Duration timeout, Instant now) : timeout_(timeout), here_(now), anywhere_(now) {}
+  Progress(Duration timeout, const LastProgress& last)
+      : timeout_(timeout),
+        here_(last.at),
+        anywhere_(last.at),
+        restarted_at_(last.restarted_at),
+        kept_(last.at) {}
 
   Instant here() const { return here_; }
   Instant anywhere() const { return std::max(here_, anywhere_); }
+  Instant idle_since() const { return std::max(anywhere(), restarted_at_); }
+  LastProgress last() const { return {anywhere(), restarted_at_}; }
 
   void advance(Instant now) { here_ = now; }
   void hear(Instant at) { anywhere_ = std::max(anywhere_, at); }
@@ -30,6 +37,15 @@ class Progress {
   void follow(const Progress& earlier) {
     here_ = std::max(here_, earlier.here_);
     hear(earlier.anywhere_);
+    restarted_at_ = std::max(restarted_at_, earlier.restarted_at_);
+  }
+
+  // Progress that is worth passing on to where it is kept: any at all after a restart, and else
+  // enough to matter to the timeout.
+  std::optional<Instant> take_unkept() {
+    const bool is_first = kept_ < restarted_at_ && restarted_at_ <= anywhere();
+    if (!is_first && anywhere() - kept_ < timeout_ / kRecordsPerTimeout) return std::nullopt;
+    return kept_ = anywhere();
   }
 
   bool has_askers() const { return !askers_.empty(); }
@@ -63,6 +79,7 @@ class Progress {
   static constexpr int kQueryLifetimesPerTimeout = 2;
   static constexpr int kMostReportsPerTimeout = 16;
   static constexpr int kLastNewsPerTimeout = 128;
+  static constexpr int kRecordsPerTimeout = 256;
 
   struct Asker {
     ProgressQuery query;
@@ -73,6 +90,8 @@ class Progress {
   Duration timeout_;
   Instant here_;
   Instant anywhere_;
+  Instant restarted_at_;
+  Instant kept_;
   std::map<std::pair<HostId, uint64_t>, Asker> askers_;  // By host, and the operation asked about.
 };
 

@@ -19,6 +19,10 @@ Error rejoined_with_old_id(HostId host) {
           host};
 }
 
+std::string keeps_restarting(HostId host) {
+  return fmt::format("the daemon of {} keeps restarting; see its log", host_name(host));
+}
+
 Error finished_without(HostId peer, HostId self, const Request& request) {
   return {
       ErrorCode::kMismatch,

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "core/base/last_progress.h"
 #include "core/base/result.h"
 #include "core/base/time.h"
 #include "core/base/users.h"
@@ -108,6 +109,12 @@ struct Request {
   // Must live as long as the storage. None if nobody can end the operation but this host.
   Requesters* requesters = nullptr;
 
+  // What the timeout counts from, if not from now, and where to keep later progress for the next
+  // daemon. `has_restarted_again` says that this daemon is not the first to start since then.
+  std::optional<LastProgress> last_progress;
+  std::function<void(Instant at)> keep_progress;
+  bool has_restarted_again = false;
+
   // Set by the transport, for the slices that it makes (side_lanes.h).
   bool is_on_side_lane = false;
 
@@ -118,6 +125,9 @@ struct Request {
 
 // The error for a group in which `host` has ranks other than those that began it.
 Error rejoined_with_old_id(HostId host);
+
+// Why an operation has timed out on a host that has restarted more than once since it advanced.
+std::string keeps_restarting(HostId host);
 
 // The error for a request on `self` that still needs `peer`, where the operation has succeeded.
 Error finished_without(HostId peer, HostId self, const Request& request);

@@ -54,6 +54,7 @@ class Sender {
   }
   bool is_finished() const { return finished_; }
   uint64_t stream_id() const { return stream_id_; }
+  int index() const { return index_; }
   HostId peer() const { return stream_.peer; }
   uint64_t slots_unsent() const { return map_.slots() - scoreboard_.next_new(); }
   uint64_t slots_received() const { return finished_ ? map_.slots() : scoreboard_.arrived(); }

@@ -57,10 +57,11 @@ void Transport::submit(Request request, Instant now) {
   const OperationId id = request.id;
   const auto earlier = superseded_.extract(id);
   if (Status checked = check(request); !checked) return completions_.push({id, std::move(checked)});
+  // To change the plan is no progress, and must not put off the timeout.
+  if (earlier) request.last_progress = earlier.mapped().last();
   auto& operation = operations_[id];
   operation = std::make_unique<Operation>(context_, streams_, outbox_, std::move(request), now);
-  // To change the plan is no progress, and must not put off the timeout.
-  if (earlier) operation->progress() = earlier.mapped();
+  if (earlier) operation->progress() = earlier.mapped();  // With those who have asked about it.
   deadline_ = std::min(deadline_, operation->deadline());
   if (is_ready()) return start(*operation, now);
   waiting_.push_back(id);
@@ -122,14 +123,13 @@ void Transport::follow_up(Operation& operation, Instant now) {
   const OperationId id = request.id;
   const Instant advanced_at = operation.progress().here();
   operation.flush_acks(now);
-  operation.progress().advance(now);
+  // A slice that is empty, or was complete, ends again after every restart.
+  if (!request.is_on_side_lane) operation.progress().advance(now);
   operation.report_progress(now, /*is_last=*/true);
   if (Operation* next = next_in_queue(id)) next->progress().follow(operation.progress());
   outcomes_.record_success(id.group, request.own_incarnation(), id.sequence, id.sequence);
-  if (!request.is_file()) {
-    success_log_.append(id, request.own_incarnation());
-    share_success(id, request.own_incarnation());
-  }
+  if (!request.is_file()) success_log_.append(id, request.own_incarnation());
+  share_success(request);
   completions_.push({.id = id, .advanced_at = advanced_at});
   remove(operation);
 }

@@ -129,7 +129,7 @@ class Transport {
   void start(Operation& operation, Instant now);
   Status count_complete_slices(Operation& operation, Instant now);
   void follow_up(Operation& operation, Instant now);
-  void share_success(const OperationId& id, Incarnation incarnation);
+  void share_success(const Request& request);
   void reopen_if_asked_after(Operation& operation, HostId asker, Instant now);
   void feed_if_starved(Operation& operation);
   void feed_if_asked_after(Operation& operation, Instant now);

@@ -76,8 +76,11 @@ Instant LocalGroup::add(const Submit& submit, Part part, Instant now) {
                                                        std::chrono::milliseconds(submit.timeout_ms),
                                                        static_cast<Weight>(submit.weight));
   }
-  entry.last_progress = now;
   Status status = entry.operation->add(std::move(part), submit.collective);
+  if (status) {
+    entry.operation->note_arrival({id_, sequence}, progress_before(sequence), now);
+    status = entry.operation->check_restarts(now);
+  }
   if (status) status = start_if_gathered(sequence, *entry.operation, now);
   if (!status) {
     fail(status.error(), now);
@@ -98,10 +101,19 @@ Status LocalGroup::start_if_gathered(uint64_t sequence, LocalOperation& operatio
         planner_.start(operation.collective(), roster_, daemon_.self, daemon_.settings, *relief));
   }
   if (!operation.plan()->is_ready || awaits_opening(sequence)) return {};
+  // Until its first start it has waited for this host alone, and its peers get the whole timeout.
+  operation.note_progress(operation.has_run() ? progress_before(sequence) : LastProgress{now});
   Result<Request> request = operation.start({id_, sequence}, daemon_.settings);
   if (!request) return request.error();
   daemon_.host.submit(std::move(*request), now);
   return {};
+}
+
+LastProgress LocalGroup::progress_before(uint64_t sequence) const {
+  auto earlier = operations_.lower_bound(sequence);
+  if (earlier == operations_.begin() || queue_of((--earlier)->first) != queue_of(sequence))
+    return {};
+  return earlier->second.operation->last_progress();
 }
 
 // Every rank submits the barrier first, also to a restarted daemon, unless it has succeeded.
@@ -249,7 +261,9 @@ LocalGroup::Operations::iterator LocalGroup::conclude(Operations::iterator entry
   entry->second.operation->conclude(status);
   const uint64_t queue = queue_of(entry->first);
   const auto next = operations_.erase(entry);
-  if (next != operations_.end() && queue_of(next->first) == queue) next->second.last_progress = now;
+  if (next != operations_.end() && queue_of(next->first) == queue) {
+    next->second.operation->note_progress({now});
+  }
   return next;
 }
 
@@ -303,7 +317,7 @@ Instant LocalGroup::expire(Instant now) {
       continue;
     }
     const Duration patience = patience_with_ranks(operation.timeout());
-    const Instant deadline = (is_first ? entry.last_progress : now) + patience;
+    const Instant deadline = (is_first ? operation.last_progress().counted_from() : now) + patience;
     if (is_first && deadline <= now) {
       fail(
           {ErrorCode::kTimedOut,
@@ -324,7 +338,7 @@ void LocalGroup::list_gatherings(std::vector<Gathering>& gatherings, Instant now
     if (entry.operation->is_running() || awaits_opening(sequence)) continue;
     gatherings.push_back({{id_, sequence},
                           entry.operation->description(),
-                          now - entry.last_progress,
+                          now - entry.operation->last_progress().at,
                           entry.operation->missing_ranks()});
   }
 }

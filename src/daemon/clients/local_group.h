@@ -79,11 +79,11 @@ class LocalGroup {
  private:
   struct Entry {
     std::unique_ptr<LocalOperation> operation;
-    Instant last_progress;
   };
   using Operations = std::map<uint64_t, Entry>;
 
   Status start_if_gathered(uint64_t sequence, LocalOperation& operation, Instant now);
+  LastProgress progress_before(uint64_t sequence) const;
   bool awaits_opening(uint64_t sequence) const;
   ReliefAdvice advice_on(const Collective& collective) const;
   void replan(Operations::iterator entry, const Relief& relief, Instant now);

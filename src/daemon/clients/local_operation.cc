@@ -64,6 +64,34 @@ Status LocalOperation::add(Part part, const Collective& collective) {
   return {};
 }
 
+void LocalOperation::note_arrival(const OperationId& id, const LastProgress& of_earlier,
+                                  Instant now) {
+  owner_ = mix(id.group, id.sequence) | 1;
+  std::optional<LastProgress> kept = parts_.back().reply.slot().last_progress(owner_, now);
+  if (kept) has_restarted_again_ |= !kept->note_restart(now);
+  last_progress_.follow(of_earlier);
+  note_progress(kept.value_or(LastProgress{now}));
+}
+
+void LocalOperation::note_progress(const LastProgress& progress) {
+  last_progress_.follow(progress);
+  for (const Part& part : parts_) part.reply.slot().set_last_progress(owner_, last_progress_);
+}
+
+bool LocalOperation::has_run() const {
+  return std::ranges::any_of(parts_,
+                             [](const Part& part) { return part.reply.slot().incarnation != 0; });
+}
+
+Status LocalOperation::check_restarts(Instant now) const {
+  if (!has_restarted_again_ || now < last_progress_.counted_from() + timeout_) return {};
+  return Error{
+      ErrorCode::kTimedOut,
+      fmt::format("{} made no progress on {} for {:.3g} s: {}", description_, host_name(self_),
+                  to_seconds(now - last_progress_.at), keeps_restarting(self_)),
+      self_};
+}
+
 Error LocalOperation::no_part_for(int rank) const {
   return {ErrorCode::kInvalid,
           fmt::format("rank {} has no part to add to \"{}\"", rank, description_)};
@@ -141,7 +169,10 @@ Result<Request> LocalOperation::start(OperationId id, const Settings& settings) 
                  .relief = advise_relief_ ? std::optional(relief_) : std::nullopt,
                  .advise_relief = advise_relief_,
                  .participants = participants_.get(),
-                 .requesters = this};
+                 .requesters = this,
+                 .last_progress = last_progress_,
+                 .keep_progress = [this](Instant at) { note_progress({at}); },
+                 .has_restarted_again = has_restarted_again_};
 }
 
 Status LocalOperation::identify_ranks(std::span<uint64_t> deliveries) {

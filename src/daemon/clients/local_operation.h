@@ -39,6 +39,20 @@ class LocalOperation final : public Requesters {
   // Keeps the part even if it does not fit, so that it hears of the failure with the others.
   Status add(Part part, const Collective& collective);
 
+  // For the part just added. A rank's call is progress, but not its repetition to a new daemon.
+  void note_arrival(const OperationId& id, const LastProgress& of_earlier, Instant now);
+
+  // Its last progress is kept in every part's slot, since any may be the first to reach a new
+  // daemon.
+  const LastProgress& last_progress() const { return last_progress_; }
+  void note_progress(const LastProgress& progress);
+
+  // Whether it has been handed to the transport before, by this daemon or an earlier one.
+  bool has_run() const;
+
+  // An error if its timeout has run out over several restarts. This daemon may not last either.
+  Status check_restarts(Instant now) const;
+
   // The local ranks whose parts are still to come.
   std::vector<int> missing_ranks() const;
   bool awaits_receive() const;
@@ -99,6 +113,9 @@ class LocalOperation final : public Requesters {
   std::string description_;
   std::vector<Role> missing_;
   std::vector<Part> parts_;
+  uint64_t owner_ = 0;  // Of the last progress in the parts' slots.
+  LastProgress last_progress_;
+  bool has_restarted_again_ = false;
   ReliefAdvice advise_relief_;  // Null for a call that has only one plan.
   Relief relief_;
   std::shared_ptr<PendingPlan> plan_;

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <deque>
 #include <functional>
 #include <map>
@@ -34,10 +35,14 @@ class RankMemory final : public Storage, public Participants {
     return deliveries_.contains(stream) ? deliveries_.at(stream) : Delivery{};
   }
   void record_delivery(int stream, Delivery delivery) override { deliveries_[stream] = delivery; }
+  bool record_acknowledged(int stream, uint64_t slots) override {
+    return std::exchange(acknowledged_[stream], std::max(acknowledged_[stream], slots)) < slots;
+  }
 
  private:
   static constexpr std::byte kZeros[1 << 14] = {};
   std::map<int, uint64_t> saved_;
+  std::map<int, uint64_t> acknowledged_;
   std::map<int, Delivery> deliveries_;
 };
 
@@ -87,12 +92,16 @@ class BareHosts : private Observer {
     Machine& machine = machines_[id];
     machine.host = std::make_unique<Host>(settings_, id, ++starts_, static_cast<Observer&>(*this),
                                           machine.disk, now_);
+    machine.is_frozen = false;
     machine.lanes.clear();
     for (int lane = 1; lane < settings_.lanes; ++lane) {
       machine.lanes.push_back(&machine.host->lend_lane(lane, lock_));
     }
     machine.host->install(plan_paths(settings_.shape, id), now_);
   }
+
+  // Until it restarts.
+  void freeze(HostId id) { machines_[id].is_frozen = true; }
 
   // With memory of its own, and no streams yet.
   Request request(OperationId id, std::vector<HostId> hosts, Duration timeout) {
@@ -160,11 +169,13 @@ class BareHosts : private Observer {
     MemoryDisk disk;
     std::unique_ptr<Host> host;
     std::vector<SideLane*> lanes;
+    bool is_frozen = false;
   };
 
   void deliver(const Packet& packet) {
     if (!packet.destination.is_host() || (loses && loses(packet))) return;
     Machine& machine = machines_[packet.destination.index()];
+    if (machine.is_frozen) return;
     if (packet.lane == 0) {
       machine.host->receive(packet, now_);
     } else {
@@ -178,6 +189,7 @@ class BareHosts : private Observer {
   }
 
   void serve(HostId id) {
+    if (machines_[id].is_frozen) return;
     Host& served = host(id);
     for (SideLane* lane : machines_[id].lanes) {
       if (lane->deadline() <= now_) lane->expire(now_);

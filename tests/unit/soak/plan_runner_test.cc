@@ -15,6 +15,18 @@ TEST(Soak, KeepsEveryPromiseOnTheFirstSeeds) {
   }
 }
 
+TEST(Soak, AnAcknowledgementThatADeadDaemonMissedIsProgress) {
+  const std::optional<Violation> violation = run_plan(draw_plan(4139)).violation;
+  EXPECT_FALSE(violation) << "weft soak --replay 4139: " << violation->what;
+}
+
+TEST(Soak, AChangeOfPlanIsNoProgressOnAnyLane) {
+  const Outcome outcome = run_plan(draw_disputed_plan(813001016, 3));
+  EXPECT_FALSE(outcome.violation) << "weft soak --disputes --lanes 3 --replay 813001016: "
+                                  << outcome.violation->what;
+  EXPECT_GT(outcome.changes_of_plan, 0);
+}
+
 TEST(Soak, KeepsEveryPromiseWhileHostsDisputeThePlan) {
   uint64_t changes_of_plan = 0;
   for (uint64_t seed = 1; seed <= 40; ++seed) {

@@ -1,0 +1,78 @@
+"""A daemon that dies again and again puts off nobody's timeout."""
+import socket
+import threading
+import time
+
+import pytest
+
+from c_api import LONG, TIMED_OUT, UNAVAILABLE, Failure, check_sum, failure_of
+
+TIMEOUT = 2
+PATIENCE = 15 * TIMEOUT
+
+
+def failure_amid_restarts(fabric, host, request):
+    deadline = time.monotonic() + PATIENCE
+    while time.monotonic() < deadline:
+        fabric.run("fault", "kill", f"host{host}", "--for", "20ms")
+        try:
+            request.wait(TIMEOUT / 4)
+        except Failure as failure:
+            return failure
+    raise AssertionError("it still waits")
+
+
+@pytest.mark.parametrize("hosts", [[0, 1], [0, 0]], ids=["for_another_host", "for_its_own_host"])
+def test_a_rank_that_waits_times_out_while_its_daemon_keeps_restarting(make_fabric, library, hosts):
+    fabric = make_fabric()
+    first, _ = ranks = library.form(fabric, hosts, LONG)
+    check_sum(ranks)
+    library.call("group_set_timeout", first.handle, float(TIMEOUT))
+    # On a loaded machine a daemon may take so long to start that the library gives up first.
+    assert failure_amid_restarts(fabric, 0, first.barrier()).status in (TIMED_OUT, UNAVAILABLE)
+
+
+class DyingDaemon:
+    """Stands between a client and its daemon. Once it is failing, it passes on the greetings of each
+    new connection and then hangs up, as a daemon does that dies of the first request."""
+
+    def __init__(self, path, daemon):
+        self.listener = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET)
+        self.listener.bind(str(path))
+        self.listener.listen()
+        self.daemon = daemon
+        self.is_failing = False
+        threading.Thread(target=self.serve, daemon=True).start()
+
+    def serve(self):
+        while True:
+            try:
+                client, _ = self.listener.accept()
+            except OSError:
+                return
+            with client, socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET) as daemon:
+                try:
+                    daemon.connect(str(self.daemon))
+                    self.relay(client, daemon)
+                except OSError:
+                    continue
+
+    def relay(self, client, daemon):
+        hello, files, _, _ = socket.recv_fds(client, 1024, 1)
+        socket.send_fds(daemon, [hello], files)
+        for file in files:
+            socket.close(file)
+        client.send(daemon.recv(1024))
+        while (message := client.recv(1 << 16)) and not self.is_failing:
+            daemon.send(message)
+
+
+def test_the_library_gives_up_on_daemons_that_die_before_they_read(make_fabric, library, tmp_path):
+    daemon = DyingDaemon(tmp_path / "s", make_fabric().socket(0))
+    client = library.connect(tmp_path / "s")
+    rank = client.join(client.draw_id(), 0, [0, 1], LONG)
+    library.call("group_set_timeout", rank.handle, float(TIMEOUT))
+    daemon.is_failing = True
+    barrier = rank.barrier()
+    assert failure_of(lambda: barrier.wait(PATIENCE)).status == UNAVAILABLE
+    daemon.listener.shutdown(socket.SHUT_RDWR)

@@ -1,0 +1,81 @@
+// A restart is no progress, and yet one restart costs only time.
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "unit/node/bare_hosts.h"
+
+namespace weft {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr OperationId kMessage{1, kFirstSendSequence};
+constexpr Duration kTimeout = 2s;
+
+// Host 0 sends, and its daemon restarts. The parameter is the number of lanes.
+class Restarts : public testing::TestWithParam<int> {
+ protected:
+  Restarts() : hosts_({1, 1, 2}, GetParam()) {
+    send_ = hosts_.request(kMessage, {0, 1}, kTimeout);
+    send_.schedule.outgoing = hosts_.streams(1, GetParam(), kSlots);
+    send_.last_progress = {hosts_.now()};
+    send_.keep_progress = [this](Instant at) { send_.last_progress->at = at; };
+    hosts_.host(0).submit(send_, hosts_.now());
+  }
+
+  void receive() { hosts_.receive(0, 1, kMessage, kTimeout, GetParam(), kSlots); }
+
+  void restart_sender() {
+    hosts_.restart(0);
+    send_.has_restarted_again = !send_.last_progress->note_restart(hosts_.now());
+    hosts_.host(0).submit(send_, hosts_.now());
+  }
+
+  void keep_restarting_sender() {
+    for (int restarts = 0; restarts < 20; ++restarts) {
+      hosts_.run_for(kTimeout / 3);
+      if (hosts_.ending(0, kMessage) != nullptr) return;
+      restart_sender();
+    }
+  }
+
+  static constexpr int kSlots = 8;
+  BareHosts hosts_;
+  Request send_;
+};
+
+TEST_P(Restarts, PutOffTheHostsOwnTimeoutOnlyOnce) {
+  keep_restarting_sender();
+  ASSERT_NE(hosts_.ending(0, kMessage), nullptr);
+  EXPECT_LE(hosts_.now() - Instant(), 2 * kTimeout);
+  EXPECT_THAT(hosts_.first_error(), HasSubstr("host0 keeps restarting"));
+}
+
+// Half of each stream arrives, and every new daemon is told so again.
+TEST_P(Restarts, AreNoProgressForAPeer) {
+  hosts_.loses = [&](const Packet& packet) {
+    return packet.kind == PacketKind::kData &&
+           packet.offset >= uint64_t{kSlots / 2} * hosts_.settings().slot_bytes();
+  };
+  receive();
+  keep_restarting_sender();
+  const BareHosts::Ending* ending = hosts_.ending(1, kMessage);
+  ASSERT_NE(ending, nullptr);
+  EXPECT_LT(ending->at - Instant(), scaled(kTimeout, 1.1));
+}
+
+TEST_P(Restarts, CostOnlyTimeIfTheCallThatWasAwaitedCameMeanwhile) {
+  hosts_.run_for(scaled(kTimeout, 0.8));
+  hosts_.freeze(0);
+  receive();
+  hosts_.run_for(kTimeout / 2);
+  restart_sender();
+  hosts_.run_for(kTimeout / 4);
+  EXPECT_TRUE(hosts_.has_succeeded(0, kMessage)) << hosts_.first_error();
+}
+
+INSTANTIATE_TEST_SUITE_P(WithAndWithoutSideLanes, Restarts, testing::Values(1, 3));
+
+}  // namespace
+}  // namespace weft
