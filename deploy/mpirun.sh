@@ -7,7 +7,9 @@ fabric=$PWD/fabric-$$
 scenario=$1
 shift
 
-"$weft" init --fabric "$fabric" --scenario "$scenario" --state-root "/tmp/weft-$$" "$@"
+# Weft refuses a state root that another user made first, so nobody must be able to foresee its name.
+state=$(mktemp --dry-run "/tmp/weft-$$-XXXXXXXXXX")
+"$weft" init --fabric "$fabric" --scenario "$scenario" --state-root "$state" "$@"
 
 # Each MPI rank runs all the nodes of one machine, so it must not be bound to one core.
 # shellcheck disable=SC2016  # Each rank expands its own number.

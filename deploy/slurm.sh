@@ -6,8 +6,10 @@ weft=${WEFT:-$(command -v weft || echo build/weft)}
 fabric=$PWD/fabric-$SLURM_JOB_ID
 
 mapfile -t machines < <(scontrol show hostnames "$SLURM_JOB_NODELIST")
+# Weft refuses a state root that another user made first, so nobody must be able to foresee its name.
+state=$(mktemp --dry-run "/tmp/weft-$SLURM_JOB_ID-XXXXXXXXXX")
 # Not on the usual ports, where the machines may run the weft service.
-"$weft" init --fabric "$fabric" --scenario "$1" --state-root "/tmp/weft-$SLURM_JOB_ID" \
+"$weft" init --fabric "$fabric" --scenario "$1" --state-root "$state" \
   "${machines[@]/%/:${WEFT_PORT:-12000}}"
 
 # shellcheck disable=SC2016  # Each task expands its own number.

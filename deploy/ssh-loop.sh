@@ -21,7 +21,7 @@ trap stop EXIT
 
 for number in "${!machines[@]}"; do
   machine=${machines[number]}
-  ssh "$machine" 'tar -xzf -' <"$bundle"
+  ssh "$machine" 'tar --no-same-owner -xzf -' <"$bundle"
   tar -C "$fabric" --ignore-failed-read -cf - cluster.toml key token salt new-fabric |
     ssh "$machine" 'mkdir -p -m 700 weft/fabric && tar -C weft/fabric --no-same-owner -xf -'
   ssh -n "$machine" "weft/weft start --fabric weft/fabric --machine $number" &

@@ -174,6 +174,9 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 
 | | |
 |---|---|
+| [w1-file-on-the-wrong-host](w1-file-on-the-wrong-host.md) | A name that the plan lacked was read as a number. |
+| [w9-renamed-host-forgets](w9-renamed-host-forgets.md) | A renamed host finds its folder by itself, and cannot take the name of another. |
+| [s1-state-root-and-modes](s1-state-root-and-modes.md) | Who may own a state root, who may enter a node's folder, and who owns the bundle. |
 
 **Health and steering**
 

@@ -143,24 +143,36 @@ Result<std::vector<std::string>> find_addresses(const Drawing& drawing) {
   return addresses;
 }
 
+// Every name that a renamed host has or has had, with that host's first name.
+std::map<std::string, std::string> names_of_renamed_hosts(const Cabling& cabling) {
+  std::map<std::string, std::string> names = cabling.past_names;
+  for (const auto& [node, label] : cabling.topology.labels()) {
+    if (!label.first_name.empty()) names[label.name] = label.first_name;
+  }
+  return names;
+}
+
 // By node. Empty for one that has never had another name. A plan need say `formerly` only once,
 // and may give any later name in place of the first.
 Result<std::vector<std::string>> find_first_names(const Drawing& drawing, const Cabling& before) {
-  std::map<std::string, std::string> earlier;
-  for (const auto& [node, label] : before.topology.labels()) {
-    if (!label.first_name.empty()) earlier[label.name] = label.first_name;
-  }
+  const std::map<std::string, std::string> renamed = names_of_renamed_hosts(before);
+  const auto first_of = [&](const std::string& name) {
+    return renamed.contains(name) ? renamed.at(name) : name;
+  };
   Mistakes mistakes(drawing.file_name);
   std::vector<std::string> first_names;
   std::map<std::string, std::string> owners;
   for (const Drawing::Node& node : drawing.nodes) {
-    std::string first = node.former_name.empty() ? node.name : node.former_name;
-    if (earlier.contains(node.name)) {
-      first = earlier[node.name];
-    } else if (earlier.contains(first)) {
-      first = earlier[first];
-    } else if (node.role == Role::kHost && before.past_names.contains(first)) {
-      first = before.past_names.at(first);
+    std::string first = node.role == Role::kHost ? first_of(node.name) : node.name;
+    // `weft cabling show` writes the first name, which then needs no looking up.
+    if (!node.former_name.empty() && node.former_name != first) {
+      if (renamed.contains(node.name) && first_of(node.former_name) != first) {
+        mistakes.add(node.line,
+                     fmt::format("{} is a name of the host that was first called {}, so {} cannot "
+                                 "take it; give that one a name that no host has had",
+                                 node.name, first, node.former_name));
+      }
+      first = first_of(node.former_name);
     }
     if (const auto [owner, is_new] = owners.try_emplace(first, node.name); !is_new) {
       mistakes.add(
@@ -173,6 +185,25 @@ Result<std::vector<std::string>> find_first_names(const Drawing& drawing, const 
   }
   if (const Status status = mistakes.status(); !status) return status.error();
   return first_names;
+}
+
+// If a renamed host's first name became another's, `formerly` could mean either of them.
+Status check_first_names_stay_taken(const Drawing& drawing, const Cabling& before,
+                                    const std::vector<std::string>& first_names) {
+  const std::map<std::string, std::string> renamed = names_of_renamed_hosts(before);
+  std::set<std::string> taken(first_names.begin(), first_names.end());
+  for (const auto& [name, first] : renamed) taken.insert(first);
+  Mistakes mistakes(drawing.file_name);
+  for (size_t index = 0; index < drawing.nodes.size(); ++index) {
+    const Drawing::Node& node = drawing.nodes[index];
+    if (first_names[index].empty() || renamed.contains(node.name) || !taken.contains(node.name)) {
+      continue;
+    }
+    mistakes.add(node.line, fmt::format("{} was the first name of another host, so {} cannot take "
+                                        "it; give that one a name that no host has had",
+                                        node.name, node.former_name));
+  }
+  return mistakes.status();
 }
 
 std::map<std::string, std::string> find_past_names(const Cabling& before, const Topology& after) {
@@ -216,6 +247,9 @@ Result<Cabling> number_nodes(const Drawing& drawing, const Shape& room, const Ca
   if (!addresses) return addresses.error();
   const Result<std::vector<std::string>> first_names = find_first_names(drawing, before);
   if (!first_names) return first_names.error();
+  if (const Status kept = check_first_names_stay_taken(drawing, before, *first_names); !kept) {
+    return kept.error();
+  }
 
   Cabling cabling;
   cabling.succeed(before);

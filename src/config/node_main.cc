@@ -6,6 +6,7 @@
 #include <CLI/CLI.hpp>
 #include <csignal>
 
+#include "config/node_directory.h"
 #include "config/version.h"
 #include "io/descriptor.h"
 #include "io/node_log.h"
@@ -52,12 +53,7 @@ Status load_and_run(const std::string& directory, const std::string& name,
 Status run_as_node(const Cluster& cluster, NodeId self, NodeBody body) {
   std::signal(SIGPIPE, SIG_IGN);
   raise_descriptor_limit();
-  std::error_code error;
-  std::filesystem::create_directories(cluster.state_directory(self), error);
-  if (error) {
-    return system_error("cannot make " + cluster.state_directory(self).string(),
-                        ErrorCode::kStorage, error.value());
-  }
+  if (Status prepared = prepare_node_directory(cluster, self); !prepared) return prepared;
   const NodeLog log(self.name());
   spdlog::info("event=started pid={} address={}", getpid(),
                cluster.management_address(self).text());

@@ -176,6 +176,12 @@ Result<json> OperatorApi::drain(const DrainRequest& request) {
   uint64_t version = 0;
   json view = {{"target", request.target}, {"drained", request.drained}};
   const Status ordered = with_term([&](LeaderTerm& term, Instant now) {
+    // This process still knows the names of switches that have left the plan.
+    for (const NodeId node : {drains->front().from, drains->front().to}) {
+      if (!request.drained || node.is_none() || term.topology().contains(node)) continue;
+      return Status(Error{ErrorCode::kInvalid,
+                          fmt::format("the cabling that is in force has no {}", node.name())});
+    }
     const Status status = term.set_drained(*drains, request.drained, request.force, now);
     version = term.config().version;
     view["drains"] = drains_view(term.config());

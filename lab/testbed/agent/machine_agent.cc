@@ -22,6 +22,38 @@ Result<AgentReply> done(const Status& status) {
   return reply;
 }
 
+// As a command that has just loaded the plan sees it, where a switch that has left goes by number.
+void use_only_names(Labels labels, const Shape& shape) {
+  use_names(labels);
+  for (const NodeId node : shape.nodes()) {
+    if (node.is_switch() && given_name(node) != nullptr && !node_given_name(node.numbered_name())) {
+      labels.try_emplace(node, Label{node.numbered_name()});
+    }
+  }
+  use_names(labels);
+}
+
+// The cabling may have changed since the nodes here were started, and a number be another's now.
+Result<Fault> parse_fault_by_present_names(const std::string& text, const Cluster& cluster) {
+  const Result<Cabling> present = cluster.read_cabling();
+  if (!present) return present.error();
+  use_only_names(present->topology.labels(), cluster.settings().shape);
+  Result<Fault> fault = parse_fault(text, cluster.settings().shape);
+  if (!fault || !present->is_planned()) return fault;
+  std::vector<NodeId> nodes = {fault->node};
+  for (const Link link : fault->links) nodes.insert(nodes.end(), {link.from, link.to});
+  for (const NodeId node : nodes) {
+    if (node.is_host() && cluster.topology().contains(node) && present->topology.contains(node) &&
+        !present->topology.has_same_node(cluster.topology(), node)) {
+      return Error{ErrorCode::kInvalid,
+                   fmt::format("{} has the number that {} had when the testbed was started; start "
+                               "the testbed again",
+                               node.name(), cluster.topology().label_of(node).name)};
+    }
+  }
+  return fault;
+}
+
 }  // namespace
 
 Result<FabricKey> read_channel_key(const Cluster& cluster) {
@@ -327,7 +359,7 @@ int MachineAgent::first_free_fault_id() const {
 }
 
 Result<int> MachineAgent::inject(const Inject& request) {
-  const Result<Fault> fault = parse_fault(request.fault(), cluster_.settings().shape);
+  const Result<Fault> fault = parse_fault_by_present_names(request.fault(), cluster_);
   if (!fault) return fault.error();
   const ClusterPlan& plan = cluster_.plan();
   if (Status suits = check_fault_suits(*fault, plan.switches, plan.network.shaped); !suits) {

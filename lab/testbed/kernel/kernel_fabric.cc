@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "config/node_directory.h"
 #include "io/shell.h"
 #include "lab/testbed/kernel/filters.h"
 #include "srv6/host_setup.h"
@@ -54,8 +55,8 @@ Status KernelFabric::add_namespace(NodeId node) {
   Result<NetworkNamespace> made = NetworkNamespace::create();
   if (!made) return made.error();
   const fs::path link = namespace_path(cluster_, node);
+  if (Status prepared = prepare_node_directory(cluster_, node); !prepared) return prepared;
   std::error_code error;
-  fs::create_directories(link.parent_path(), error);
   fs::remove(link, error);
   fs::create_symlink(made->path(), link, error);
   if (error) {

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <fstream>
 
+#include "config/node_directory.h"
 #include "core/wire/control_codec.h"
 #include "daemon/udp/link_socket.h"
 #include "io/clock.h"
@@ -30,8 +31,7 @@ Error disk_error(const fs::path& path, const std::error_code& error) {
 
 // The kernel lets go of it however we die, and tells `weft down` who holds it.
 Result<Descriptor> take_lock(const Cluster& cluster, int machine) {
-  std::error_code error;
-  fs::create_directories(cluster.state_root(), error);
+  if (const Status prepared = prepare_state_root(cluster); !prepared) return prepared.error();
   const fs::path path = lock_file(cluster, machine);
   Descriptor file(open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
   if (!file.is_open()) return system_error("cannot write " + path.string());
@@ -157,9 +157,7 @@ Status Launcher::start(NodeId node) {
   if (child.process) return {};
   // Switches that the cabling plan lacks are started all the same, so that it can gain them.
   if (node.is_host() && !cluster_.topology().contains(node)) return {};
-  std::error_code error;
-  fs::create_directories(cluster_.state_directory(node), error);
-  if (error) return disk_error(cluster_.state_directory(node), error);
+  if (Status prepared = prepare_node_directory(cluster_, node); !prepared) return prepared;
 
   Result<ChildProcess> process = ChildProcess::start(
       {.arguments = {"node", node.numbered_name(), "--fabric", cluster_.directory().string()},

@@ -9,10 +9,10 @@ namespace weft {
 
 Result<std::vector<Drain>> Drain::parse(std::string_view name, const Shape& shape) {
   std::vector<Drain> drains;
-  if (const Result<std::vector<Link>> links = parse_link(name, shape)) {
-    for (const Link link : *links) drains.push_back({link.from, link.to});
-  } else if (const std::optional<NodeId> node = NodeId::parse(name)) {
+  if (const std::optional<NodeId> node = NodeId::parse(name)) {
     drains.push_back({*node, NodeId()});
+  } else if (const Result<std::vector<Link>> links = parse_link(name, shape)) {
+    for (const Link link : *links) drains.push_back({link.from, link.to});
   }
   if (drains.empty() || !drains.front().fits(shape)) {
     if (has_given_names()) {

@@ -22,6 +22,16 @@ size_t find_joint(std::string_view text) {
   return best;
 }
 
+// With nodes called a, a-b, b-c and c, the text a-b-c could be either of two links.
+bool has_two_joints(std::string_view text) {
+  int joints = 0;
+  for (size_t at = 0; at < text.size(); ++at) {
+    joints +=
+        text[at] == '-' && NodeId::parse(text.substr(0, at)) && NodeId::parse(text.substr(at + 1));
+  }
+  return joints > 1;
+}
+
 Error not_in_cabling(std::string_view kind, std::string_view text) {
   return invalid("there is no {} \"{}\"; `weft cabling show` lists those that there are", kind,
                  text);
@@ -61,6 +71,10 @@ Result<std::vector<Link>> parse_link(std::string_view text, const Shape& shape) 
         "\"{}\" is not a link; write \"leaf0>spine0\" for one direction, or \"leaf0-spine0\" for "
         "both",
         text);
+  }
+  if (has_two_joints(text)) {
+    return invalid(
+        "\"{}\" could be more than one link; name each direction, with > between its ends", text);
   }
   const Result<NodeId> from = parse_node(text.substr(0, middle), shape);
   if (!from) return from.error();

@@ -14,8 +14,11 @@ std::optional<int> number_after(std::string_view prefix, std::string_view name, 
 }  // namespace
 
 std::optional<NodeId> NodeId::parse(std::string_view name) {
-  const std::optional<NodeId> named = node_given_name(name);
-  return named ? named : parse_numbered(name);
+  if (const std::optional<NodeId> named = node_given_name(name)) return named;
+  const std::optional<NodeId> node = parse_numbered(name);
+  if (!node || node->is_controller()) return node;
+  // With a plan, host03 or a host3 that has left it must not be taken for whoever has the number 3.
+  return node->name() == name ? node : std::nullopt;
 }
 
 std::string NodeId::name() const {

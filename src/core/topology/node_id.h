@@ -35,7 +35,8 @@ class NodeId {
   static std::optional<NodeId> parse_numbered(std::string_view name);
   std::string numbered_name() const;
 
-  // The name that the cabling plan gives it (labels.h) or, failing that, its numbered one.
+  // The name that the cabling plan gives it (labels.h) or, failing that, its numbered one. A node
+  // that has a name is never meant by its number.
   static std::optional<NodeId> parse(std::string_view name);
   std::string name() const;
 

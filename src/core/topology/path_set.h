@@ -63,13 +63,16 @@ struct PathSet {
     return other.is_spine() && index < spines.size() && spines[index];
   }
 
-  // By its name in the plan or, failing that, as hostN.
+  // By its name in the plan. Only a fabric without a plan has hosts that go by their numbers.
   std::optional<HostId> host_called(std::string_view name) const {
     for (const auto& [node, label] : labels) {
       if (node.is_host() && label.name == name) return node.index();
     }
     const std::optional<NodeId> node = NodeId::parse_numbered(name);
-    if (!node || !node->is_host() || node->index() >= leaf_of.size()) return std::nullopt;
+    if (!labels.empty() || !node || !node->is_host() || node->numbered_name() != name ||
+        node->index() >= leaf_of.size()) {
+      return std::nullopt;
+    }
     return node->index();
   }
 

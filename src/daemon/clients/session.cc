@@ -272,10 +272,10 @@ bool Session::find_host(std::string_view message) {
   // Otherwise the library asks again, since a newer path set may have the name.
   const bool is_certain = !host.path_set().leaf_of.empty() && !host.path_set().may_be_old;
   reply->slot().found = found ? *found : -1;
-  const Labels& labels = host.path_set().labels;
-  if (const auto label = found ? labels.find(NodeId::host(*found)) : labels.end();
-      label != labels.end()) {
-    reply->slot().set_receiver_key(label->second.key());
+  if (found) {
+    const Labels& labels = host.path_set().labels;
+    const auto label = labels.find(NodeId::host(*found));
+    reply->slot().set_receiver_key(label != labels.end() ? label->second.key() : *found);
   }
   Status status = found ? Status() : host.admissibility();
   if (is_certain && !found) {

@@ -1,0 +1,150 @@
+#include "config/node_directory.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+
+#include "core/base/invalid.h"
+#include "io/descriptor.h"
+
+namespace weft {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr int kMostLinks = 40;  // As in the kernel.
+
+Error cannot_prepare(const fs::path& path) {
+  return system_error("cannot prepare " + path.string(), ErrorCode::kStorage);
+}
+
+Error unsafe(const fs::path& path, const char* why) {
+  return invalid("{} {}, so it cannot hold a node's state; choose another place with --state-root",
+                 path.string(), why);
+}
+
+Status check_owner(const fs::path& path, const struct stat& facts) {
+  if (facts.st_uid == geteuid() || facts.st_uid == 0) return {};
+  return unsafe(path, "belongs to another user");
+}
+
+// Makes the folders of a path from the top down. In a place such as /tmp anybody may have made the
+// next one first, and could exchange all below it later. Elsewhere, whoever owns a folder above the
+// state root was given it by an administrator.
+Status make_path(const fs::path& path, int links_left = kMostLinks) {
+  fs::path reached;
+  bool is_public = false;
+  for (const fs::path& part : path) {
+    if (part.empty()) continue;
+    reached /= part;
+    struct stat facts {};
+    if (lstat(reached.c_str(), &facts) != 0) {
+      if (mkdir(reached.c_str(), 0755) != 0 && errno != EEXIST) return cannot_prepare(reached);
+      if (lstat(reached.c_str(), &facts) != 0) return cannot_prepare(reached);
+    }
+    if (Status own = check_owner(reached, facts); is_public && !own) return own;
+    if (S_ISLNK(facts.st_mode)) {
+      if (stat(reached.c_str(), &facts) != 0 || links_left == 0) return cannot_prepare(reached);
+      std::error_code error;
+      const fs::path target = reached.parent_path() / fs::read_symlink(reached, error);
+      if (Status made = make_path(target, links_left - 1); !made) return made;
+    }
+    is_public = (facts.st_mode & S_IWOTH) != 0;
+  }
+  return {};
+}
+
+// Without the sticky bit, anybody can exchange what is in such a folder.
+Status check_nobody_can_exchange(const fs::path& path) {
+  std::error_code error;
+  for (fs::path below : {path, fs::canonical(path, error)}) {
+    for (; below.has_relative_path(); below = below.parent_path()) {
+      struct stat facts {};
+      if (stat(below.c_str(), &facts) != 0) return cannot_prepare(below);
+      if ((facts.st_mode & (S_IWOTH | S_ISVTX)) == S_IWOTH) {
+        return unsafe(below, "can be changed by any user");
+      }
+    }
+  }
+  return {};
+}
+
+// An older release left these folders to the umask, so their modes are mended too.
+Status make_own_folder(const fs::path& path, mode_t forbidden) {
+  if (mkdir(path.c_str(), 0700) != 0 && errno != EEXIST) return cannot_prepare(path);
+  struct stat facts {};
+  for (const auto look : {lstat, stat}) {
+    if (look(path.c_str(), &facts) != 0) return cannot_prepare(path);
+    if (Status own = check_owner(path, facts); !own) return own;
+  }
+  if ((facts.st_mode & forbidden) == 0) return {};
+  if (chmod(path.c_str(), facts.st_mode & ALLPERMS & ~forbidden) != 0) return cannot_prepare(path);
+  return {};
+}
+
+// The names that a host has had, but for any that is another's now.
+std::vector<std::string> earlier_names(const Cabling& cabling, const Label& host) {
+  std::vector<std::string> names = {host.first_name.empty() ? host.name : host.first_name};
+  for (const auto& [name, first_name] : cabling.past_names) {
+    if (first_name == names.front()) names.push_back(name);
+  }
+  for (const auto& [node, label] : cabling.topology.labels()) std::erase(names, label.name);
+  return names;
+}
+
+// The directory stays where it is, and the new name becomes a link to it. That is one step, so no
+// crash can interrupt it, and a daemon finds its records with either version of the cabling file.
+Status link_to_earlier_directory(const Cluster& cluster, NodeId host) {
+  const fs::path present = cluster.node_directory(host);
+  std::error_code error;
+  for (const auto& name :
+       earlier_names(cluster.plan().cabling, cluster.topology().label_of(host))) {
+    const fs::path earlier = cluster.state_root() / name;
+    if (!fs::exists(earlier / "state", error)) {
+      if (!error) continue;
+      return system_error("cannot examine " + earlier.string(), ErrorCode::kStorage, error.value());
+    }
+    if (symlink(name.c_str(), present.c_str()) == 0) {
+      const Descriptor root(open(cluster.state_root().c_str(), O_RDONLY | O_CLOEXEC));
+      if (fsync(root.get()) != 0) return cannot_prepare(present);
+    } else if (errno != EEXIST) {
+      return cannot_prepare(present);
+    }
+    if (fs::equivalent(earlier, present, error)) continue;
+    return invalid(
+        "{} has been called {}, and both {} and {} exist. Move away the one that does not hold its "
+        "records",
+        host.name(), name, earlier.string(), present.string());
+  }
+  return {};
+}
+
+}  // namespace
+
+Status prepare_state_root(const Cluster& cluster) {
+  const fs::path root = cluster.state_root();
+  if (Status made = make_path(root); !made) return made;
+  struct stat facts {};
+  if (stat(root.c_str(), &facts) != 0) return cannot_prepare(root);
+  // Whoever could exchange the fabric's own directory would have no need of its nodes' state.
+  if (!cluster.plan().state_root.empty()) {
+    if ((facts.st_mode & S_IWOTH) != 0) return unsafe(root, "can be changed by any user");
+    if (Status fixed = check_nobody_can_exchange(root); !fixed) return fixed;
+  }
+  return make_own_folder(root, S_IWGRP | S_IWOTH);
+}
+
+Status prepare_node_directory(const Cluster& cluster, NodeId node) {
+  Status status = prepare_state_root(cluster);
+  if (status && node.is_host() && cluster.plan().cabling.is_planned()) {
+    status = link_to_earlier_directory(cluster, node);
+  }
+  // Tenants pass through to their socket and their files: see open_to_tenants().
+  const mode_t forbidden = cluster.plan().is_shared && node.is_host() ? 0066 : 0077;
+  if (status) status = make_own_folder(cluster.node_directory(node), forbidden);
+  if (status) status = make_own_folder(cluster.state_directory(node), forbidden);
+  return status;
+}
+
+}  // namespace weft
