@@ -177,6 +177,8 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 | [w1-file-on-the-wrong-host](w1-file-on-the-wrong-host.md) | A name that the plan lacked was read as a number. |
 | [w9-renamed-host-forgets](w9-renamed-host-forgets.md) | A renamed host finds its folder by itself, and cannot take the name of another. |
 | [s1-state-root-and-modes](s1-state-root-and-modes.md) | Who may own a state root, who may enter a node's folder, and who owns the bundle. |
+| [s6-tenant-hangs-the-disk](s6-tenant-hangs-the-disk.md) | Opening a FIFO can wait for ever, so only regular files are opened. |
+| [s8-tenants-share-of-the-disk](s8-tenants-share-of-the-disk.md) | A hard link counts a tenant's file wherever it goes. |
 
 **Health and steering**
 

@@ -2,7 +2,9 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <linux/openat2.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 
 #include <algorithm>
 #include <cstdio>
@@ -39,6 +41,37 @@ Result<FileFacts> facts_of(int file, const std::string& name) {
     return Error{ErrorCode::kInvalid, fmt::format("{} is not a regular file", name)};
   }
   return facts_in(facts);
+}
+
+// For a name that a tenant can change. Whatever has it is examined before it is opened: even with
+// O_NONBLOCK, opening a FIFO waits for a lock that the FIFO's owner can hold for ever.
+Result<SharedDescriptor> open_regular_file(int folder, const std::string& name, int flags,
+                                           const std::string& shown) {
+  const auto failure = [&] {
+    if (errno != EACCES || folder != AT_FDCWD) return disk_error("open", shown);
+    return system_error("cannot open " + shown, ErrorCode::kUnavailable);  // See Sources.
+  };
+  const Descriptor place(::openat(folder, name.c_str(), O_PATH | O_CLOEXEC | flags));
+  if (!place.is_open()) return failure();
+  if (Result<FileFacts> facts = facts_of(place.get(), shown); !facts) return facts.error();
+  // Without O_NONBLOCK this would wait for whoever has a lease on the file.
+  Descriptor file(::open(fmt::format("/proc/self/fd/{}", place.get()).c_str(),
+                         O_RDONLY | O_NONBLOCK | O_CLOEXEC));
+  if (!file.is_open()) return failure();
+  return share_descriptor(std::move(file));
+}
+
+// A tenant may have mounted a file system of its own, which need never answer, inside its folder.
+// No file could be renamed into one, so it is not entered.
+Descriptor enter_folder(int outer, const std::string& name, bool is_tenants) {
+  constexpr int kFlags = O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC;
+  if (is_tenants) {
+    const open_how how{.flags = kFlags, .resolve = RESOLVE_NO_XDEV};
+    Descriptor inner(
+        static_cast<int>(::syscall(SYS_openat2, outer, name.c_str(), &how, sizeof how)));
+    if (inner.is_open() || (errno != ENOSYS && errno != EPERM)) return inner;
+  }
+  return Descriptor(::openat(outer, name.c_str(), kFlags));
 }
 
 // Hashes a file in turns, so that a small one never waits for a large one.
@@ -144,16 +177,10 @@ class RealFile final : public File {
 class RealSources final : public Sources {
  public:
   Result<std::unique_ptr<File>> open_source(const std::string& path) override {
-    // Without O_NONBLOCK, a pipe put in the file's place would hang this thread.
-    const int number = ::open(path.c_str(), O_RDONLY | O_NONBLOCK | O_NOCTTY | O_CLOEXEC);
-    if (number < 0 && errno == EACCES) {
-      return system_error("cannot open " + path, ErrorCode::kUnavailable);
-    }
-    if (number < 0) return disk_error("open", path);
-    auto file = share_descriptor(Descriptor(number));
-    if (Result<FileFacts> facts = facts_of(number, path); !facts) return facts.error();
-    ::posix_fadvise(number, 0, 0, POSIX_FADV_SEQUENTIAL);
-    return std::unique_ptr<File>(std::make_unique<RealFile>(nullptr, std::move(file), path));
+    Result<SharedDescriptor> file = open_regular_file(AT_FDCWD, path, 0, path);
+    if (!file) return file.error();
+    ::posix_fadvise((*file)->get(), 0, 0, POSIX_FADV_SEQUENTIAL);
+    return std::unique_ptr<File>(std::make_unique<RealFile>(nullptr, std::move(*file), path));
   }
 };
 
@@ -184,11 +211,10 @@ class RealDirectory final : public Directory {
     const Result<Entry> entry = find(name, Intent::kLook);
     if (!entry) return entry.error();
     if (!entry->folder) return system_error("cannot open " + name, ErrorCode::kStorage, ENOENT);
-    const int number =
-        ::openat(entry->at(), entry->name.c_str(), O_RDONLY | O_NONBLOCK | O_NOFOLLOW | O_CLOEXEC);
-    if (number < 0) return disk_error("open", name);
-    auto file = share_descriptor(Descriptor(number));
-    if (Result<FileFacts> facts = facts_of(number, name); !facts) return facts.error();
+    const Result<SharedDescriptor> opened =
+        open_regular_file(entry->at(), entry->name, O_NOFOLLOW, name);
+    if (!opened) return opened.error();
+    SharedDescriptor file = *opened;
     return std::unique_ptr<File>(std::make_unique<RealFile>(&syncer_, std::move(file), name));
   }
 
@@ -305,8 +331,7 @@ class RealDirectory final : public Directory {
           return disk_error("make the folder", entry.folder_name + part);
         }
       }
-      Descriptor inner(
-          ::openat(entry.at(), part.c_str(), O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC));
+      Descriptor inner = enter_folder(entry.at(), part, entry.folder_name.starts_with("users/"));
       if (!inner.is_open() && errno == ENOENT && intent == Intent::kLook) return Entry{};
       if (!inner.is_open()) {
         return disk_error("enter (links are not followed)", entry.folder_name + part);

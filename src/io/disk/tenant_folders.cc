@@ -12,12 +12,15 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// A file also has journals, a note, and perhaps folders of its own.
-constexpr uint64_t kBytesBesideFile = 16 << 10;
+// No tenant gets the last of the disk, so that the daemon can write its journals and the operator
+// can still send.
+constexpr int kReservedPart = 32;
+constexpr uint64_t kLargestReserve = uint64_t{1} << 30;
 
-// A tenant decides how much is in its folder, and others wait for the disk while that is counted.
+// A tenant decides how many files it has, and others wait for the disk while they are counted.
 constexpr int kRestAfterCounting = 20;  // Times as long as the count took.
-constexpr std::chrono::seconds kLongestCount(2);
+constexpr std::chrono::seconds kMostRestSaved(5);
+constexpr std::chrono::milliseconds kLongestWaitForWalk(50);
 constexpr int kDeepestCounted = 128;  // No name goes deeper, and each level takes a descriptor.
 
 // The ledger is counted again at this length, to forget the files that have arrived.
@@ -41,61 +44,122 @@ Status make_folder(const fs::path& path, UserId tenant) {
   return status ? set_access(path, ACL_TYPE_ACCESS, list) : status;
 }
 
+uint64_t bytes_missing(const struct stat& facts, uint64_t size) {
+  return size - std::min<uint64_t>(size, facts.st_blocks * 512);
+}
+
+// What the tenant wrote itself, and the files that an older release saved without a second name.
+uint64_t bytes_not_held_in(const fs::path& folder) {
+  std::error_code error;
+  uint64_t bytes = 0;
+  fs::recursive_directory_iterator entry(folder, fs::directory_options::skip_permission_denied,
+                                         error);
+  for (; !error && entry != fs::end(entry); entry.increment(error)) {
+    if (entry.depth() >= kDeepestCounted) entry.disable_recursion_pending();
+    struct stat facts {};
+    if (lstat(entry->path().c_str(), &facts) != 0) continue;
+    if (S_ISREG(facts.st_mode) && facts.st_nlink > 1 && facts.st_uid == geteuid()) continue;
+    bytes += facts.st_blocks * 512 + kBytesBesideFile;
+  }
+  return bytes;
+}
+
 }  // namespace
 
 Status TenantFolders::assign(const std::string& file, UserId tenant, const std::string& folder,
                              uint64_t size) {
+  struct stat facts {};
+  if (lstat((state_ / file).c_str(), &facts) != 0) return disk_error("examine", file);
+  const uint64_t missing = bytes_missing(facts, size);
   Ledger& ledger = ledgers_[tenant];
-  if (const auto earlier = ledger.arriving.extract(file)) ledger.arriving_bytes -= earlier.mapped();
-  const uint64_t cost = size + kBytesBesideFile;
-  const bool is_due = ledger.next_count == Clock::time_point() ||
-                      ledger.arriving.size() >= kUsualMostArriving || !has_room(tenant, cost);
-  if (is_due && Clock::now() >= ledger.next_count) count(ledger, folder);
-  if (!has_room(tenant, cost)) {
-    return Error{ErrorCode::kStorage,
-                 fmt::format("user {} would hold more of the disk than it leaves free; remove some "
-                             "of its files from {}",
-                             tenant, (state_ / folder).string())};
+  // A file that is resumed has been admitted already, even if by an earlier daemon.
+  if (!held_.has(tenant, facts.st_ino, size)) {
+    ledger.arriving.erase(file);
+    if (Status room = admit(tenant, folder, size, missing); !room) return room;
+    if (Status added = held_.add(tenant, facts.st_ino, size, state_ / file); !added) return added;
+    ledger.held_bytes += size + kBytesBesideFile;
   }
-  ledger.arriving[file] = cost;
-  ledger.arriving_bytes += cost;
+  if (ledger.arriving.emplace(file, size).second) {
+    ledger.promised_bytes += missing + kBytesBesideFile;
+  }
 
   if (Status made = make_folder(state_ / folder, tenant); !made) return made;
   return set_access(state_ / file, ACL_TYPE_ACCESS,
                     fmt::format("u::rw-,u:{}:r--,g::---,m::r--,o::---", tenant));
 }
 
-// Bytes that have arrived since the last count are taken off the free space twice, which errs on
-// the safe side until the next.
-bool TenantFolders::has_room(UserId tenant, uint64_t size) const {
-  std::error_code error;
-  uint64_t unused = fs::space(state_, error).available;
-  for (const auto& [user, ledger] : ledgers_) unused -= std::min(unused, ledger.arriving_bytes);
-  const Ledger& own = ledgers_.at(tenant);
-  return !error && is_within_share(tenant, own.stored_bytes + own.arriving_bytes, unused, size);
+Status TenantFolders::admit(UserId tenant, const std::string& folder, uint64_t size,
+                            uint64_t missing) {
+  Ledger& own = ledgers_.at(tenant);
+  const auto has_room = [&] {
+    const uint64_t unused = unused_bytes();
+    return missing <= unused &&
+           is_within_share(tenant, own.held_bytes + own.other_bytes + (size - missing), unused,
+                           missing + kBytesBesideFile);
+  };
+  if (!own.is_counted || own.arriving.size() >= kUsualMostArriving) count(tenant, own, folder);
+  if (has_room()) return {};
+  // Others' figures matter too: their files may have arrived long ago, and have been removed since.
+  for (auto& [user, ledger] : ledgers_) count(user, ledger, user == tenant ? folder : "");
+  if (has_room()) return {};
+  if (own.held_bytes + own.other_bytes == 0) {
+    return Error{ErrorCode::kStorage,
+                 fmt::format("with this file alone, user {} would hold more of the disk than it "
+                             "leaves free; {} has only {} bytes for tenants",
+                             tenant, state_.string(), unused_bytes())};
+  }
+  return Error{ErrorCode::kStorage,
+               fmt::format("user {} would hold more of the disk than it leaves free; remove some "
+                           "of its files from {}, or from where it has moved them",
+                           tenant, (state_ / folder).string())};
 }
 
-void TenantFolders::count(Ledger& ledger, const std::string& folder) const {
-  const Clock::time_point start = Clock::now();
-  std::erase_if(ledger.arriving, [&](const auto& entry) {
-    const bool has_left = access((state_ / entry.first).c_str(), F_OK) != 0;
-    if (has_left) ledger.arriving_bytes -= entry.second;
-    return has_left;
-  });
-
+uint64_t TenantFolders::unused_bytes() const {
   std::error_code error;
-  uint64_t bytes = 0;
-  fs::recursive_directory_iterator entry(state_ / folder,
-                                         fs::directory_options::skip_permission_denied, error);
-  for (; !error && entry != fs::end(entry) && Clock::now() < start + kLongestCount;
-       entry.increment(error)) {
-    if (entry.depth() >= kDeepestCounted) entry.disable_recursion_pending();
+  const fs::space_info space = fs::space(state_, error);
+  if (error) return 0;
+  uint64_t taken = std::min<uint64_t>(space.capacity / kReservedPart, kLargestReserve);
+  for (const auto& [user, ledger] : ledgers_) taken += ledger.promised_bytes;
+  return space.available - std::min<uint64_t>(space.available, taken);
+}
+
+void TenantFolders::count(UserId tenant, Ledger& ledger, const std::string& folder_to_walk) {
+  const Clock::time_point start = Clock::now();
+  if (start < ledger.next_count) return;
+  count_promises(ledger);
+  ledger.held_bytes = held_.count(tenant);
+  if (!folder_to_walk.empty()) walk_folder(ledger, folder_to_walk);
+  ledger.next_count = std::max(ledger.next_count, start - kMostRestSaved) +
+                      kRestAfterCounting * (Clock::now() - start);
+}
+
+void TenantFolders::count_promises(Ledger& ledger) const {
+  ledger.promised_bytes = 0;
+  std::erase_if(ledger.arriving, [&](const auto& entry) {
     struct stat facts {};
-    if (lstat(entry->path().c_str(), &facts) == 0) bytes += facts.st_blocks * 512;
-    bytes += kBytesBesideFile;
-  }
-  ledger.stored_bytes = bytes;
-  ledger.next_count = Clock::now() + kRestAfterCounting * (Clock::now() - start);
+    if (lstat((state_ / entry.first).c_str(), &facts) != 0) return true;
+    ledger.promised_bytes += bytes_missing(facts, entry.second) + kBytesBesideFile;
+    return false;
+  });
+}
+
+// A walk that takes long serves a later count.
+void TenantFolders::walk_folder(Ledger& ledger, const std::string& folder) const {
+  const auto take_result = [&](Clock::duration patience) {
+    if (ledger.walk.valid() && ledger.walk.wait_for(patience) == std::future_status::ready) {
+      ledger.other_bytes = ledger.walk.get();
+    }
+  };
+  ledger.is_counted = true;
+  take_result({});
+  if (ledger.walk.valid()) return;
+  const auto bytes = std::make_shared<std::promise<uint64_t>>();
+  ledger.walk = bytes->get_future();
+  ledger.walker.add([bytes, path = state_ / folder] {
+    bytes->set_value(bytes_not_held_in(path));
+    return true;
+  });
+  take_result(kLongestWaitForWalk);
 }
 
 }  // namespace weft

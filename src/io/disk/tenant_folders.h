@@ -2,11 +2,14 @@
 
 #include <chrono>
 #include <filesystem>
+#include <future>
 #include <map>
 #include <string>
 
 #include "core/base/result.h"
 #include "core/base/users.h"
+#include "io/disk/held_files.h"
+#include "io/disk/thread_pool.h"
 
 namespace weft {
 
@@ -17,7 +20,8 @@ namespace weft {
 // of the file system would count them as its own.
 class TenantFolders {
  public:
-  explicit TenantFolders(std::filesystem::path state) : state_(std::move(state)) {}
+  explicit TenantFolders(std::filesystem::path state)
+      : state_(std::move(state)), held_(state_ / "transfers/held") {}
 
   // See Directory::assign. It blocks.
   Status assign(const std::string& file, UserId tenant, const std::string& folder, uint64_t size);
@@ -25,17 +29,28 @@ class TenantFolders {
  private:
   using Clock = std::chrono::steady_clock;
 
+  // Between two counts its figures only rise, which errs on the safe side.
   struct Ledger {
-    std::map<std::string, uint64_t> arriving;  // Sizes, by the file that they are bound for.
-    uint64_t arriving_bytes = 0;
-    uint64_t stored_bytes = 0;  // When the folder was last counted.
+    std::map<std::string, uint64_t> arriving;  // Whole sizes, by the file that they are bound for.
+    uint64_t promised_bytes = 0;               // What those files have yet to take of the disk.
+    uint64_t held_bytes = 0;                   // Of its HeldFiles, at their whole sizes.
+    uint64_t other_bytes = 0;                  // Whatever else lies in its folder.
+    bool is_counted = false;
     Clock::time_point next_count;
+
+    // The tenant decides what is in its folder, so that is walked by a thread of the tenant's.
+    ThreadPool walker{1};
+    std::future<uint64_t> walk;
   };
 
-  bool has_room(UserId tenant, uint64_t size) const;
-  void count(Ledger& ledger, const std::string& folder) const;
+  Status admit(UserId tenant, const std::string& folder, uint64_t size, uint64_t missing);
+  uint64_t unused_bytes() const;
+  void count(UserId tenant, Ledger& ledger, const std::string& folder_to_walk);
+  void count_promises(Ledger& ledger) const;
+  void walk_folder(Ledger& ledger, const std::string& folder) const;
 
   std::filesystem::path state_;
+  HeldFiles held_;
   std::map<UserId, Ledger> ledgers_;
 };
 

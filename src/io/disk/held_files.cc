@@ -1,0 +1,124 @@
+#include "io/disk/held_files.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <csignal>
+
+#include "core/base/time.h"
+#include "io/descriptor.h"
+#include "io/disk/whole_io.h"
+#include "io/thread.h"
+
+namespace weft {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr Duration kShortestRest = 1s;
+constexpr int kRestAfterSweeping = 100;  // Times as long as the sweep took.
+
+template <typename Visit>
+void for_each_in(const fs::path& folder, Visit visit) {
+  std::error_code error;
+  for (fs::directory_iterator entry(folder, error); !error && entry != fs::end(entry);
+       entry.increment(error)) {
+    visit(entry->path());
+  }
+}
+
+// Returns whether the file is gone. The kernel grants a write lease only on a file that nobody else
+// has open or mapped.
+bool free_if_unused(const fs::path& link) {
+  const Descriptor file(open(link.c_str(), O_RDWR | O_NONBLOCK | O_NOFOLLOW | O_CLOEXEC));
+  if (!file.is_open()) return errno == ENOENT;
+  // Whoever breaks the lease would send us SIGIO, which is fatal. This signal is ignored.
+  fcntl(file.get(), F_SETSIG, SIGURG);
+  const bool is_leased = fcntl(file.get(), F_SETLEASE, F_WRLCK) == 0;
+  if (!is_leased && errno == EAGAIN) return false;
+  struct stat facts {};
+  if (fstat(file.get(), &facts) != 0 || facts.st_nlink > 1) return false;
+  // A lease overlooks descriptors made with O_PATH, which would keep the blocks.
+  if (is_leased && ftruncate(file.get(), 0) != 0) return false;
+  return unlink(link.c_str()) == 0;
+}
+
+}  // namespace
+
+HeldFiles::HeldFiles(fs::path folder) : folder_(std::move(folder)) {
+  if (access(folder_.c_str(), F_OK) == 0) start_sweeping();
+}
+
+HeldFiles::~HeldFiles() {
+  if (!sweeper_.joinable()) return;
+  std::unique_lock lock(mutex_);
+  is_stopping_ = true;
+  lock.unlock();
+  stopped_.notify_one();
+  sweeper_.join();
+}
+
+fs::path HeldFiles::link_of(UserId tenant, uint64_t inode, uint64_t size) const {
+  return folder_ / fmt::format("{}/{}-{}", tenant, size, inode);
+}
+
+bool HeldFiles::has(UserId tenant, uint64_t inode, uint64_t size) const {
+  // In a copy of the state directory, the names no longer match the inodes.
+  struct stat facts {};
+  return lstat(link_of(tenant, inode, size).c_str(), &facts) == 0 && facts.st_ino == inode;
+}
+
+Status HeldFiles::add(UserId tenant, uint64_t inode, uint64_t size, const fs::path& file) {
+  const fs::path name = link_of(tenant, inode, size);
+  std::error_code reported_below;
+  fs::create_directories(name.parent_path(), reported_below);
+  const std::lock_guard lock(freeing_);
+  unlink(name.c_str());
+  if (link(file.c_str(), name.c_str()) != 0) return disk_error("make a link to", file);
+  start_sweeping();
+  return {};
+}
+
+uint64_t HeldFiles::sweep(const fs::path& links) {
+  uint64_t bytes = 0;
+  for_each_in(links, [&](const fs::path& link) {
+    struct stat facts {};
+    if (lstat(link.c_str(), &facts) != 0) return;
+    if (facts.st_nlink == 1) {
+      const std::lock_guard lock(freeing_);
+      if (free_if_unused(link)) return;
+    }
+    // A file that has been removed grows no further.
+    const uint64_t size =
+        facts.st_nlink > 1 ? std::strtoull(link.filename().c_str(), nullptr, 10) : 0;
+    bytes += std::max<uint64_t>(size, facts.st_blocks * 512) + kBytesBesideFile;
+  });
+  return bytes;
+}
+
+// If the system has no thread to give, the next file makes another attempt.
+void HeldFiles::start_sweeping() {
+  if (sweeper_.joinable()) return;
+  try {
+    sweeper_ = start_without_signals([this] { sweep_until_stopped(); });
+  } catch (const std::system_error&) {
+    return;
+  }
+}
+
+void HeldFiles::sweep_until_stopped() {
+  Duration rest = kShortestRest;
+  std::unique_lock lock(mutex_);
+  while (!stopped_.wait_for(lock, rest, [this] { return is_stopping_; })) {
+    lock.unlock();
+    const auto start = std::chrono::steady_clock::now();
+    for_each_in(folder_, [this](const fs::path& links) { sweep(links); });
+    const Duration spent = std::chrono::steady_clock::now() - start;
+    rest = std::clamp<Duration>(kRestAfterSweeping * spent, kShortestRest, 1min);
+    lock.lock();
+  }
+}
+
+}  // namespace weft

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <condition_variable>
+#include <filesystem>
+#include <mutex>
+#include <thread>
+
+#include "core/base/result.h"
+#include "core/base/users.h"
+
+namespace weft {
+
+// A file also has journals, a note, and perhaps folders of its own.
+inline constexpr uint64_t kBytesBesideFile = 16 << 10;
+
+// Knows which of the files that tenants were sent still take up the disk. A tenant may move them
+// where the daemon cannot look, so each has a second name here, a hard link, out of its reach.
+// When that is a file's last name and nobody has it open, the tenant has let go, and it is freed.
+class HeldFiles {
+ public:
+  explicit HeldFiles(std::filesystem::path folder);
+  ~HeldFiles();
+
+  // These block, and are for one thread. `size` is what the file is to grow to.
+  bool has(UserId tenant, uint64_t inode, uint64_t size) const;
+  Status add(UserId tenant, uint64_t inode, uint64_t size, const std::filesystem::path& file);
+
+  // Frees what the tenant has let go of, and returns how much of the disk the rest takes or will.
+  uint64_t count(UserId tenant) { return sweep(folder_ / std::to_string(tenant)); }
+
+ private:
+  std::filesystem::path link_of(UserId tenant, uint64_t inode, uint64_t size) const;
+  uint64_t sweep(const std::filesystem::path& links);
+  void start_sweeping();
+  void sweep_until_stopped();
+
+  std::filesystem::path folder_;
+  std::mutex freeing_;  // Two threads that had one file open would each take it to be in use.
+  std::mutex mutex_;
+  std::condition_variable stopped_;
+  bool is_stopping_ = false;
+  std::thread sweeper_;  // So that a removed file's space comes back even if no other file arrives.
+};
+
+}  // namespace weft

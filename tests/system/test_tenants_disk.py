@@ -1,0 +1,115 @@
+"""Tenants share a receiver's disk, which here is small."""
+import contextlib
+import os
+import shutil
+from pathlib import Path
+
+import pytest
+
+from c_api import OK, Failure
+from fabrics import Fabric, wait_for
+from test_tenants import ALICE, MALLORY, acting_as, file_of, folder, pytestmark  # A fixture, and marks.
+
+DISK = 16 << 20
+
+
+class SmallDisk(Fabric):
+    """host1 has the disk, which is mounted only for the fabric's own processes."""
+
+    def __init__(self, program, library, folder):
+        super().__init__(program, folder / "fabric")
+        self.library, self.folder, self.clients = library, folder, {}
+
+    def begin(self):
+        mounted = self.directory / "host1/state"
+        mounted.mkdir(parents=True)
+        self.launcher = self.spawn(
+            "unshare", "--mount", "sh", "-c", f'mount -t tmpfs -o size={DISK} small {mounted} && exec "$@"', "sh",
+            self.program, "up", "--foreground", "--shared", "--leaves", 2, "--spines", 2, "--hosts-per-leaf", 1)
+        assert " is up" in self.launcher.stdout.readline()
+        self.state = Path(f"/proc/{self.launcher.pid}/root{mounted}")
+
+    def client(self, user):
+        if user not in self.clients:
+            with acting_as(user):
+                self.clients[user] = self.library.connect(self.socket(0))
+        return self.clients[user]
+
+    def send(self, user, name, size):
+        return self.client(user).send_file(os.urandom(8).hex(), 1, file_of(user, self.folder, bytes(size)), name)
+
+    def takes(self, user, name, size):
+        try:
+            return self.send(user, name, size).wait() == OK
+        except Failure as failure:
+            assert "more of the disk than it leaves free" in str(failure)
+            return False
+
+    def used(self):
+        return shutil.disk_usage(self.state).used
+
+    def restart_receiver(self):
+        killed = self.pid("host1")
+        self.run("fault", "kill", "host1", "--for", "20ms")
+        wait_for(lambda: self.pid("host1") not in (None, killed), "a new daemon")
+
+
+@pytest.fixture
+def disk(program, library, folder):
+    with contextlib.closing(SmallDisk(program, library, folder)) as made:
+        made.begin()
+        yield made
+
+
+@pytest.mark.parametrize("hiding", ["moved", "open"])
+def test_a_file_counts_for_as_long_as_it_takes_up_the_disk(disk, hiding):
+    with contextlib.ExitStack() as hidden:
+        for number in range(8):
+            if not disk.takes(MALLORY, "file", DISK // 10):
+                break
+            file = disk.state / f"users/{MALLORY}/file"
+            if hiding == "open":
+                hidden.enter_context(file.open("rb"))
+                file.unlink()
+            else:
+                hidden.callback(file.rename(disk.state / f"hidden{number}").unlink)
+        assert number == 4
+        disk.restart_receiver()
+        assert not disk.takes(MALLORY, "file", DISK // 10)
+        assert disk.takes(ALICE, "hers", DISK // 10)
+    wait_for(lambda: disk.used() < DISK // 5, "the space of the removed files")
+    wait_for(lambda: disk.takes(MALLORY, "file", DISK // 5), "room for Mallory")
+
+
+def test_a_removed_file_is_whole_for_whoever_still_reads_it(disk):
+    assert disk.takes(ALICE, "read", 1000) and disk.takes(ALICE, "unread", DISK // 4)
+    with (disk.state / f"users/{ALICE}/read").open("rb") as file:
+        shutil.rmtree(disk.state / f"users/{ALICE}")
+        assert not disk.takes(ALICE, "huge", DISK)  # Before it refuses, the daemon frees all that it can.
+        wait_for(lambda: disk.used() < DISK // 8, "the space of the other file")
+        assert file.read() == bytes(1000)
+
+
+def test_many_users_leave_a_reserve(disk):
+    for user in range(3000, 3016):
+        size = (DISK - disk.used()) * 2 // 5
+        while size > 1000 and not disk.takes(user, "file", size):
+            size //= 2
+    assert disk.send(0, "operators", DISK // 100).wait() == OK
+
+
+def test_files_that_are_gone_count_against_nobody(disk):
+    for user, size in (3000, DISK // 3), (3001, DISK // 4), (3002, DISK // 4):
+        assert disk.takes(user, "file", size)
+        (disk.state / f"users/{user}/file").unlink()
+    assert disk.takes(ALICE, "first", DISK // 4)
+
+
+def test_a_file_that_was_admitted_is_resumed(disk):
+    """The disk fills up meanwhile, so that the test need not stop the transfer at a certain point."""
+    disk.run("fault", "degrade", "host0-leaf0", "--share", 0.1)
+    request = disk.send(ALICE, "weights", DISK // 4)
+    wait_for(lambda: disk.used() > DISK // 32, "the first bytes")
+    (disk.state / "other").write_bytes(bytes(DISK * 6 // 10))
+    disk.restart_receiver()
+    assert request.wait() == OK
