@@ -179,6 +179,9 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 | [s1-state-root-and-modes](s1-state-root-and-modes.md) | Who may own a state root, who may enter a node's folder, and who owns the bundle. |
 | [s6-tenant-hangs-the-disk](s6-tenant-hangs-the-disk.md) | Opening a FIFO can wait for ever, so only regular files are opened. |
 | [s8-tenants-share-of-the-disk](s8-tenants-share-of-the-disk.md) | A hard link counts a tenant's file wherever it goes. |
+| [s7-descriptors-that-never-close](s7-descriptors-that-never-close.md) | Tenants' descriptors are closed on their own account, and last by another process. |
+| [s11-many-user-ids](s11-many-user-ids.md) | One user's many ids have one share, and newcomers have a reserve. |
+| [s12-forged-lines-of-status](s12-forged-lines-of-status.md) | A tenant's words become one line without control characters. |
 
 **Health and steering**
 

@@ -7,6 +7,7 @@
 #include "cli/operator_options.h"
 #include "config/units.h"
 #include "controller/operator_client.h"
+#include "core/base/text.h"
 
 namespace weft::cli {
 namespace {
@@ -17,8 +18,9 @@ using nlohmann::json;
 constexpr size_t kMostProblems = 10;
 constexpr size_t kMostOperations = 4;
 
+// Errors quote tenants' words, such as the names of files, and may come from an older daemon.
 std::string text_of(const json& value) {
-  return value.get<std::string>();
+  return as_one_line(value.get<std::string>());
 }
 
 void print_rest(const json& list, size_t shown) {

@@ -4,6 +4,7 @@
 #include "config/node_main.h"
 #include "daemon/host_daemon.h"
 #include "daemon/native/native_nic.h"
+#include "daemon/sharing.h"
 #include "daemon/udp/udp_nic.h"
 #include "daemon/verdict_logger.h"
 #include "io/disk/directory_disk.h"
@@ -95,5 +96,6 @@ int main(int argc, char** argv) {
                          {.name = "weftd",
                           .summary = "The daemon of one host of a Weft fabric.",
                           .role = "host",
-                          .run = weft::run_daemon});
+                          .run = weft::run_daemon,
+                          .before_threads = weft::start_keeper_if_shared});
 }

@@ -1,6 +1,7 @@
 #include "daemon/sharing.h"
 
 #include "core/files/receiver_layout.h"
+#include "daemon/clients/keeper.h"
 #include "io/descriptor.h"
 
 namespace weft {
@@ -26,6 +27,10 @@ Status open_to_tenants(const Cluster& cluster, NodeId host) {
     }
   }
   return {};
+}
+
+void start_keeper_if_shared(const Cluster& cluster) {
+  if (cluster.plan().is_shared) clients::start_keeper();
 }
 
 }  // namespace weft

@@ -8,4 +8,7 @@ namespace weft {
 // received files, and not the operator's files or anybody's transfers.
 Status open_to_tenants(const Cluster& cluster, NodeId host);
 
+// Before the process has threads: see clients/keeper.h.
+void start_keeper_if_shared(const Cluster& cluster);
+
 }  // namespace weft

@@ -2,6 +2,7 @@
 
 #include <charconv>
 #include <optional>
+#include <string>
 #include <string_view>
 
 namespace weft {
@@ -10,6 +11,21 @@ inline std::string_view trimmed(std::string_view text) {
   while (text.starts_with(' ')) text.remove_prefix(1);
   while (text.ends_with(' ')) text.remove_suffix(1);
   return text;
+}
+
+// For others' words that are to reach a terminal or a log. Line breaks and control characters,
+// those of UTF-8 too, become spaces, so that the words cannot pass for a line of ours.
+inline std::string as_one_line(std::string_view text) {
+  std::string line;
+  for (const char letter : text) {
+    const auto code = static_cast<unsigned char>(letter);
+    if (code >= 0x80 && code < 0xa0 && line.ends_with('\xc2')) {
+      line.back() = ' ';
+    } else {
+      line += code < 0x20 || code == 0x7f ? ' ' : letter;
+    }
+  }
+  return line;
 }
 
 // Takes a number, with `prefix` before it, off the front of `text`.

@@ -13,6 +13,12 @@ namespace {
 
 constexpr size_t kMostClients = 256;
 
+// Each greedy tenant halves what is left of those, so a shared daemon has more in reserve. They are
+// for a tenant's first clients, enough for one job, and the last of them for the operator.
+constexpr size_t kReservedClients = 128;
+constexpr size_t kFirstClients = 8;
+constexpr size_t kOperatorsClients = 16;
+
 // A client that floods gets no more than this before the link, and the others, have their turn.
 constexpr int kMessagesPerTurn = 16;
 
@@ -24,8 +30,9 @@ constexpr Duration kPause = 5ms;
 
 // In a process with threads, the kernel waits several milliseconds whenever its table of
 // descriptors has to grow. It never shrinks, so it is grown once, before any packet moves.
-void grow_descriptor_table(const Descriptor& any) {
-  const Descriptor highest(fcntl(any.get(), F_DUPFD_CLOEXEC, 4 * kMostClients - 1));
+void grow_descriptor_table(const Descriptor& any, bool is_shared) {
+  const Descriptor highest(
+      fcntl(any.get(), F_DUPFD_CLOEXEC, (is_shared ? 16 : 4) * kMostClients - 1));
 }
 
 }  // namespace
@@ -41,7 +48,7 @@ Result<std::unique_ptr<ClientServer>> ClientServer::start(EventLoop& loop, const
   if (salt && chmod(socket.c_str(), 0666) != 0) {
     return system_error("cannot share " + socket.string());
   }
-  grow_descriptor_table(*listener);
+  grow_descriptor_table(*listener, salt.has_value());
   return std::unique_ptr<ClientServer>(
       new ClientServer(loop, daemon, socket, std::move(*listener), salt));
 }
@@ -51,15 +58,19 @@ ClientServer::ClientServer(EventLoop& loop, const Daemon& daemon, std::filesyste
     : loop_(loop),
       daemon_(daemon),
       path_(std::move(path)),
+      kept_listener_(kOperator, listener, Kept::Kind::kOwnSocket),
       listener_(std::move(listener)),
       listener_watch_(loop, listener_.get(), [this](uint32_t) { accept_client(); }),
       listener_rest_(loop, [this] { listener_watch_.change(EPOLLIN); }),
       resumption_(loop, [this] { resume_clients(); }),
       salt_(salt),
+      door_(loop, path_),
       groups_(daemon_),
       files_(loop, daemon_),
       expiry_(loop, [this] { expire(); }),
-      buffer_(new char[kLongestMessage]) {}
+      buffer_(new char[kLongestMessage]) {
+  if (salt_) subordinate_ids_.emplace();
+}
 
 ClientServer::~ClientServer() {
   unlink(path_.c_str());
@@ -99,9 +110,12 @@ void ClientServer::accept_client() {
   const Result<User*> user = identify(socket.get());
   if (const Status room = user ? check_room_for(**user) : user.error(); !room) {
     turn_away(socket.get(), room.error().message);
-    return hang_up(std::move(socket));
+    hang_up(std::move(socket), user ? *user : nullptr);
+    if (user && (*user)->is_tenant()) door_.bar_if_stuck(**user);
+    return;
   }
   Connection& connection = connections_[socket.get()];
+  if ((*user)->is_tenant()) connection.kept = Kept((*user)->id(), socket, Kept::Kind::kOwnSocket);
   connection.session = std::make_unique<Session>(
       std::move(socket), **user,
       Session::Services{daemon_, groups_, files_, reclaimer_, next_expiry_});
@@ -118,12 +132,27 @@ Result<User*> ClientServer::identify(int socket) {
   }
   const Result<uid_t> tenant = user_of_peer(socket);
   if (!tenant) return tenant.error();
-  return &users_.try_emplace(*tenant, *tenant, *salt_).first->second;
+  if (!users_.contains(*tenant)) users_.try_emplace(*tenant, *tenant, *salt_, share_of(*tenant));
+  return &users_.at(*tenant);
+}
+
+std::shared_ptr<Share> ClientServer::share_of(UserId tenant) {
+  const std::string owner = subordinate_ids_->owner_of(tenant, loop_.now());
+  if (owner.empty()) return std::make_shared<Share>(tenant);
+  std::shared_ptr<Share>& share = container_shares_[owner];
+  if (share == nullptr) share = std::make_shared<Share>(tenant);
+  return share;
 }
 
 Status ClientServer::check_room_for(const User& user) const {
-  const size_t unused = kMostClients - connections_.size();
-  if (is_within_share(user.id(), user.seats(), unused)) return {};
+  const auto fits_in = [&](size_t places) {
+    return is_within_share(user.id(), user.seats(), places - std::min(places, connections_.size()));
+  };
+  if (fits_in(kMostClients)) return {};
+  if (salt_ && user.seats() < (user.is_tenant() ? kFirstClients : kMostClients) &&
+      fits_in(kMostClients + kReservedClients - (user.is_tenant() ? kOperatorsClients : 0))) {
+    return {};
+  }
   return Error{ErrorCode::kUnavailable,
                user.is_tenant() ? fmt::format("user {} has {} clients already, which is its share",
                                               user.id(), user.seats())
@@ -198,14 +227,17 @@ void ClientServer::resume_clients() {
 void ClientServer::drop(Session& session) {
   session.close(loop_.now());
   Descriptor socket = session.take_socket();
-  connections_.erase(socket.get());
-  hang_up(std::move(socket));
+  auto connection = connections_.extract(socket.get());
+  connection.mapped().watch.reset();
+  hang_up(std::move(socket), &session.user(), std::move(connection.mapped().kept), session.seat());
 }
 
-// The client hears of it at once. Closing may take long, since unread messages can hold files.
-void ClientServer::hang_up(Descriptor socket) {
+// The client hears of it at once. Closing may take long, since unread messages can hold files, so a
+// tenant's connection is closed by its own threads, and keeps its seat until then.
+void ClientServer::hang_up(Descriptor socket, const User* user, Kept kept, Seat seat) {
   shutdown(socket.get(), SHUT_RDWR);
-  sockets_.close(std::move(socket));
+  if (user == nullptr || !user->is_tenant()) return sockets_.close(std::move(socket));
+  user->closer().close(std::move(socket), std::move(kept), std::move(seat));
 }
 
 void ClientServer::expire() {

@@ -4,7 +4,10 @@
 #include <map>
 #include <memory>
 
+#include "daemon/clients/door.h"
+#include "daemon/clients/keeper.h"
 #include "daemon/clients/session.h"
+#include "daemon/clients/subordinate_ids.h"
 #include "io/event_loop.h"
 
 namespace weft::clients {
@@ -33,6 +36,7 @@ class ClientServer {
 
  private:
   struct Connection {
+    Kept kept;  // Of a tenant's socket. First, so that it goes last.
     std::unique_ptr<Session> session;
     std::unique_ptr<Watch> watch;  // None while the client is paused.
   };
@@ -42,6 +46,7 @@ class ClientServer {
 
   void accept_client();
   Result<User*> identify(int socket);
+  std::shared_ptr<Share> share_of(UserId tenant);
   Status check_room_for(const User& user) const;
   void watch(Connection& connection);
   void serve(Connection& connection);
@@ -50,12 +55,13 @@ class ClientServer {
   void pause(Connection& connection);
   void resume_clients();
   void drop(Session& session);
-  void hang_up(Descriptor socket);
+  void hang_up(Descriptor socket, const User* user, Kept kept = {}, Seat seat = {});
   void expire();
 
   EventLoop& loop_;
   Daemon daemon_;
   std::filesystem::path path_;
+  Kept kept_listener_;  // Connections that wait to be accepted can hold descriptors too.
   Descriptor listener_;
   Watch listener_watch_;
   Timer listener_rest_;
@@ -63,7 +69,10 @@ class ClientServer {
   bool has_paused_ = false;
   std::optional<FabricKey> salt_;
   std::map<UserId, User> users_;
-  Closer sockets_;
+  std::map<std::string, std::shared_ptr<Share>> container_shares_;  // By owner, as in /etc/subuid.
+  std::optional<SubordinateIds> subordinate_ids_;
+  Door door_;
+  Closer sockets_;  // For connections that are no tenant's.
   Reclaimer reclaimer_;
   GroupTable groups_;
   FileDispatcher files_;

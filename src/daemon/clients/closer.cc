@@ -12,8 +12,9 @@ namespace {
 constexpr int kInterruption = SIGURG;
 constexpr timespec kLongestLinger{.tv_nsec = 200'000};
 
-// Closing a socket with SO_LINGER waits for as long as its maker chose, and so does closing a
-// client's connection that has such a socket in an unread message. Only a signal ends that wait.
+}  // namespace
+
+// Only a signal ends that wait.
 void close_without_lingering(int descriptor) {
   struct sigaction action {};
   action.sa_handler = [](int) {};
@@ -34,13 +35,17 @@ void close_without_lingering(int descriptor) {
   if (has_timer) timer_delete(timer);
 }
 
-}  // namespace
-
-void Closer::close(Descriptor descriptor) const {
+void Closer::close(Descriptor descriptor, Kept kept, std::shared_ptr<const void> held) const {
   if (!descriptor.is_open()) return;
+  if (user_ != kOperator && kept.is_empty())
+    kept = Kept(user_, descriptor, Kept::Kind::kTenantsFile);
   ++counts_->waiting;
-  threads_.add([counts = counts_, number = descriptor.release()] {
-    close_without_lingering(number);
+  threads_.add([counts = counts_, user = user_, number = descriptor.release(),
+                kept = std::make_shared<Kept>(std::move(kept)), held = std::move(held)] {
+    Descriptor own(number);
+    if (user != kOperator && kept->is_empty()) *kept = Kept::patiently(user, own);
+    close_without_lingering(own.release());
+    kept->release();
     --counts->waiting;
     return true;
   });

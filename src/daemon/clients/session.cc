@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cctype>
 
+#include "core/base/text.h"
 #include "io/process.h"
 
 namespace weft::clients {
@@ -23,14 +24,6 @@ Error unknown_rank(const Daemon& daemon) {
   return {
       ErrorCode::kUnavailable,
       fmt::format("the daemon of {} no longer knows this rank: form a new group", daemon.name())};
-}
-
-// A client's words reach the operator's terminal through `weft status`.
-std::string without_control_characters(std::string_view text) {
-  std::string safe(text);
-  std::ranges::replace_if(
-      safe, [](unsigned char letter) { return std::iscntrl(letter) != 0 && letter != '\n'; }, ' ');
-  return safe;
 }
 
 }  // namespace
@@ -216,8 +209,7 @@ bool Session::abort(std::string_view message, Instant now) {
   const std::optional<Abort> abort = take<Abort>(message);
   if (!abort || abort->code > ErrorCode::kStorage) return false;
   if (const auto member = members_.find(abort->member); member != members_.end()) {
-    member->second.group->fail(
-        {abort->code, without_control_characters(message.substr(0, kLongestReason))}, now);
+    member->second.group->fail({abort->code, as_one_line(message.substr(0, kLongestReason))}, now);
   }
   return true;
 }
@@ -282,8 +274,7 @@ bool Session::find_host(std::string_view message) {
     status = Error{
         ErrorCode::kRefused,
         fmt::format("{} does not know {}: the cabling that it has been given has no such host",
-                    services_.daemon.name(),
-                    without_control_characters(message.substr(0, kLongestName)))};
+                    services_.daemon.name(), as_one_line(message.substr(0, kLongestName)))};
   }
   reply->slot().conclude(status);
   return true;

@@ -26,6 +26,7 @@ class Session {
       : socket_(std::move(socket)), user_(user), seat_(user.take_seat()), services_(services) {}
 
   User& user() const { return user_; }
+  const Seat& seat() const { return seat_; }
   int socket() const { return socket_.get(); }
   Descriptor take_socket() { return std::move(socket_); }
 

@@ -30,8 +30,7 @@ constexpr Duration kLongestBurst = 10ms;
 
 }  // namespace
 
-User::User(UserId tenant, const FabricKey& salt)
-    : id_(tenant), salt_(salt), budget_(std::make_shared<Budget>(kTenantBudget)) {}
+Share::Share(UserId tenant) : budget(std::make_shared<Budget>(kTenantBudget)), closer(tenant) {}
 
 GroupId User::group_id(const GroupKey& key) const {
   if (is_tenant()) return salt_.hash(fmt::format("group {} {} {}", id_, key[0], key[1]));
@@ -47,11 +46,11 @@ TransferId User::transfer_id(uint64_t identity) const {
 }
 
 std::shared_ptr<Budget> User::budget_for_client() const {
-  return is_tenant() ? budget_ : std::make_shared<Budget>(kClientBudget);
+  return is_tenant() ? share_->budget : std::make_shared<Budget>(kClientBudget);
 }
 
 void User::charge(Duration processor_time, Instant now) {
-  resumes_at_ = std::max(resumes_at_, now - 2 * kLongestBurst) + 2 * processor_time;
+  share_->resumes_at = std::max(share_->resumes_at, now - 2 * kLongestBurst) + 2 * processor_time;
 }
 
 }  // namespace weft::clients

@@ -14,12 +14,24 @@ namespace weft::clients {
 // One of the daemon's places for a client, taken for as long as any copy of this exists.
 using Seat = std::shared_ptr<const void>;
 
-// The operator or one tenant, as the daemon knows it: what its names stand for, and what all its
-// clients together hold.
+// What all the clients of the operator, or of one tenant, together hold. The ids that one user was
+// given for its containers have one share among them.
+struct Share {
+  Share() = default;  // The operator's.
+  explicit Share(UserId tenant);
+
+  Seat seats = std::make_shared<char>();
+  std::shared_ptr<Budget> budget;
+  Closer closer;
+  Instant resumes_at{};
+};
+
+// The operator or one tenant, as the daemon knows it: what its names stand for, and its share.
 class User {
  public:
   User() = default;  // The operator.
-  User(UserId tenant, const FabricKey& salt);
+  User(UserId tenant, const FabricKey& salt, std::shared_ptr<Share> share)
+      : id_(tenant), salt_(salt), share_(std::move(share)) {}
 
   UserId id() const { return id_; }
   bool is_tenant() const { return id_ != kOperator; }
@@ -31,26 +43,23 @@ class User {
   GroupId group_id(const GroupKey& key) const;
   TransferId transfer_id(uint64_t identity) const;
 
-  Seat take_seat() const { return std::make_shared<Seat>(seats_); }
-  size_t seats() const { return seats_.use_count() - 1; }
+  Seat take_seat() const { return std::make_shared<Seat>(share_->seats); }
+  size_t seats() const { return share_->seats.use_count() - 1; }
 
   // Each of the operator's clients has its own. A tenant's clients share one.
   std::shared_ptr<Budget> budget_for_client() const;
 
   // Each user has its own, so that descriptors which never close hold up nobody else.
-  const Closer& closer() const { return closer_; }
+  const Closer& closer() const { return share_->closer; }
 
   // A tenant's requests may take half of the packet thread's time, after a short burst.
   void charge(Duration processor_time, Instant now);
-  bool has_time_left(Instant now) const { return now >= resumes_at_; }
+  bool has_time_left(Instant now) const { return now >= share_->resumes_at; }
 
  private:
   UserId id_ = kOperator;
   FabricKey salt_;
-  Seat seats_ = std::make_shared<char>();
-  std::shared_ptr<Budget> budget_;
-  Closer closer_;
-  Instant resumes_at_{};
+  std::shared_ptr<Share> share_ = std::make_shared<Share>();
 };
 
 }  // namespace weft::clients

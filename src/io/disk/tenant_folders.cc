@@ -1,10 +1,10 @@
 #include "io/disk/tenant_folders.h"
 
 #include <fmt/core.h>
-#include <sys/acl.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include "io/disk/access_list.h"
 #include "io/disk/whole_io.h"
 
 namespace weft {
@@ -26,22 +26,14 @@ constexpr int kDeepestCounted = 128;  // No name goes deeper, and each level tak
 // The ledger is counted again at this length, to forget the files that have arrived.
 constexpr size_t kUsualMostArriving = 4096;
 
-Status set_access(const fs::path& path, acl_type_t type, const std::string& list) {
-  acl_t parsed = acl_from_text(list.c_str());
-  const bool is_set = parsed != nullptr && acl_set_file(path.c_str(), type, parsed) == 0;
-  Status status = is_set ? Status() : disk_error("set an access control list on", path);
-  acl_free(parsed);
-  return status;
-}
-
 // The tenant may remove and rename what is there. The list is inherited by folders made inside it,
 // and names the daemon's user so that it can enter those that the tenant makes.
 Status make_folder(const fs::path& path, UserId tenant) {
   if (mkdir(path.c_str(), 0700) != 0 && errno != EEXIST) return disk_error("make", path);
   const std::string list =
       fmt::format("u::rwx,u:{}:rwx,u:{}:rwx,g::---,m::rwx,o::---", geteuid(), tenant);
-  const Status status = set_access(path, ACL_TYPE_DEFAULT, list);
-  return status ? set_access(path, ACL_TYPE_ACCESS, list) : status;
+  const Status status = set_default_access_list(path, list);
+  return status ? set_access_list(path, list) : status;
 }
 
 uint64_t bytes_missing(const struct stat& facts, uint64_t size) {
@@ -84,8 +76,8 @@ Status TenantFolders::assign(const std::string& file, UserId tenant, const std::
   }
 
   if (Status made = make_folder(state_ / folder, tenant); !made) return made;
-  return set_access(state_ / file, ACL_TYPE_ACCESS,
-                    fmt::format("u::rw-,u:{}:r--,g::---,m::r--,o::---", tenant));
+  return set_access_list(state_ / file,
+                         fmt::format("u::rw-,u:{}:r--,g::---,m::r--,o::---", tenant));
 }
 
 Status TenantFolders::admit(UserId tenant, const std::string& folder, uint64_t size,

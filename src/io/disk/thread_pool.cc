@@ -17,14 +17,12 @@ using namespace std::chrono_literals;
 constexpr auto kStuckAfter = 20ms;
 constexpr auto kIdleLife = 5s;
 
-// Enough for every transfer that a host may be sending to be stuck in a thread of its own.
-constexpr int kMostThreads = 1100;
-
 }  // namespace
 
 class ThreadPool::State : public std::enable_shared_from_this<State> {
  public:
-  explicit State(int usual_threads) : usual_threads_(usual_threads) {}
+  State(int usual_threads, int most_threads)
+      : usual_threads_(usual_threads), most_threads_(most_threads) {}
 
   void add(Job job) {
     std::unique_lock lock(mutex_);
@@ -74,7 +72,7 @@ class ThreadPool::State : public std::enable_shared_from_this<State> {
     std::this_thread::sleep_for(kStuckAfter);
     lock.lock();
     is_watching_ = false;
-    return turns_ == turns_before && is_short_of_threads() && threads_ < kMostThreads;
+    return turns_ == turns_before && is_short_of_threads() && threads_ < most_threads_;
   }
 
   void work() {
@@ -95,6 +93,7 @@ class ThreadPool::State : public std::enable_shared_from_this<State> {
   }
 
   const int usual_threads_;
+  const int most_threads_;
   std::mutex mutex_;
   std::condition_variable has_jobs_;
   std::condition_variable needs_threads_;
@@ -106,7 +105,8 @@ class ThreadPool::State : public std::enable_shared_from_this<State> {
   bool is_watching_ = false;
 };
 
-ThreadPool::ThreadPool(int usual_threads) : state_(std::make_shared<State>(usual_threads)) {}
+ThreadPool::ThreadPool(int usual_threads, int most_threads)
+    : state_(std::make_shared<State>(usual_threads, most_threads)) {}
 
 void ThreadPool::add(Job job) const {
   state_->add(std::move(job));

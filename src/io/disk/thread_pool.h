@@ -16,8 +16,11 @@ class ThreadPool {
   // Returns whether it is finished. If not, it runs again after the others have had a turn.
   using Job = std::function<bool()>;
 
+  // Enough for every transfer that a host may be sending to be stuck in a thread of its own.
+  static constexpr int kMostThreads = 1100;
+
   // It uses `usual_threads` as long as none is stuck.
-  explicit ThreadPool(int usual_threads);
+  explicit ThreadPool(int usual_threads, int most_threads = kMostThreads);
 
   void add(Job job) const;
 
