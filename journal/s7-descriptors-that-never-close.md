@@ -7,12 +7,12 @@ shared, and the daemon stopped accepting when 256 waited. A thread in that state
 
 **Fix.** A tenant's connection is closed by that tenant's threads, 32 at most, and keeps its seat until then. Connections that are turned away have no seat, so a tenant with 512
 descriptors waiting is refused by the kernel, through the socket's access control list (`Door`). The last close is made in another process, the keeper, which has a second reference to the listening
-socket, to each tenant's connection, and to each descriptor that is being closed. So unread messages do not hold up a dying daemon either. A thread with a table of descriptors
+socket, to each tenant's connection, and to each descriptor that the daemon has read. So unread messages do not hold up a dying daemon either. A thread with a table of descriptors
 of its own was not enough, by reasoning: the ports would be freed, but systemd would never learn that the process had ended.
 
 **Test.** `tests/system/test_tenants_places.py`.
 
 **Cost.** A shared daemon has a second process, and its unit `KillMode=process`. Each tenant's connection and passed descriptor costs a socket pair and two messages; not measured.
 
-**Left, by reading.** A descriptor is the daemon's alone from when it is read until it is handed over, which for a file to send is after it has been examined; a daemon that is killed just then can still be held.
+**Left, by reading.** A descriptor is the daemon's alone while its message is handled, and for longer if the keeper is far behind; a daemon that is killed just then can still be held.
 A tenant who may use FUSE can make any close of its file wait, not only the last. A list holds about 500 users on ext4, so somebody with more ids cannot be barred under all of them.

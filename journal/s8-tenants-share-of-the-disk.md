@@ -11,5 +11,5 @@ then it is freed. The link also tells a later daemon that the file was admitted.
 
 **Test.** `tests/system/test_tenants_disk.py`.
 
-**Cost.** A removed file's space comes back only at the daemon's next sweep, a second later or, with very many files, up to a minute, and not while the daemon is down. The sweep is paced to take 1% of
+**Cost.** A removed file's space comes back only at the daemon's next sweep, when the next file comes or a second later or, with very many or very large files, up to a minute, and not while the daemon is down. The sweep is paced to take 1% of
 a thread's time; this was not measured. There is a new folder, `transfers/held`, which 0.2.0 ignores: after going back to it, remove that folder. Files that 0.2.0 saved have no link, and count only while they lie in their tenant's folder.

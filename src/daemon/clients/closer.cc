@@ -53,8 +53,10 @@ void Closer::close(Descriptor descriptor, Kept kept, std::shared_ptr<const void>
 
 std::shared_ptr<Descriptor> Closer::share(Descriptor descriptor) const {
   ++counts_->shared;
-  return {new Descriptor(std::move(descriptor)), [closer = *this](Descriptor* last) {
-            closer.close(std::move(*last));
+  const auto kept = std::make_shared<Kept>(
+      user_ == kOperator ? Kept() : Kept(user_, descriptor, Kept::Kind::kTenantsFile));
+  return {new Descriptor(std::move(descriptor)), [closer = *this, kept](Descriptor* last) {
+            closer.close(std::move(*last), std::move(*kept));
             --closer.counts_->shared;
             delete last;
           }};

@@ -50,7 +50,12 @@ class Keeper {
   };
 
   static void hang_up(const Held& held) {
-    if (held.order.kind == Kept::Kind::kOwnSocket) shutdown(held.descriptor.get(), SHUT_RDWR);
+    if (held.order.kind != Kept::Kind::kOwnSocket) return;
+    shutdown(held.descriptor.get(), SHUT_RDWR);
+    // If it is the listener, clients may wait in its queue. The keeper's end closes their sockets.
+    for (int client = 0; (client = accept(held.descriptor.get(), nullptr, nullptr)) >= 0;) {
+      shutdown(client, SHUT_RDWR);
+    }
   }
 
   void take_order() {

@@ -16,9 +16,12 @@ namespace weft {
 namespace {
 
 namespace fs = std::filesystem;
+using Clock = std::chrono::steady_clock;
 
-constexpr Duration kShortestRest = 1s;
+constexpr Clock::duration kSweepPeriod = 1s;
 constexpr int kRestAfterSweeping = 100;  // Times as long as the sweep took.
+constexpr Clock::duration kLongestRest = 1min;
+constexpr Clock::duration kMostRestSaved = 5s;
 
 template <typename Visit>
 void for_each_in(const fs::path& folder, Visit visit) {
@@ -56,7 +59,7 @@ HeldFiles::~HeldFiles() {
   std::unique_lock lock(mutex_);
   is_stopping_ = true;
   lock.unlock();
-  stopped_.notify_one();
+  changed_.notify_one();
   sweeper_.join();
 }
 
@@ -78,6 +81,9 @@ Status HeldFiles::add(UserId tenant, uint64_t inode, uint64_t size, const fs::pa
   unlink(name.c_str());
   if (link(file.c_str(), name.c_str()) != 0) return disk_error("make a link to", file);
   start_sweeping();
+  // A job often removes one checkpoint to make room for the next.
+  has_new_file_ = true;
+  changed_.notify_one();
   return {};
 }
 
@@ -109,14 +115,17 @@ void HeldFiles::start_sweeping() {
 }
 
 void HeldFiles::sweep_until_stopped() {
-  Duration rest = kShortestRest;
+  Clock::time_point rested;
   std::unique_lock lock(mutex_);
-  while (!stopped_.wait_for(lock, rest, [this] { return is_stopping_; })) {
+  while (!changed_.wait_until(lock, rested, [this] { return is_stopping_; })) {
+    changed_.wait_for(lock, kSweepPeriod, [this] { return is_stopping_ || has_new_file_; });
+    if (is_stopping_) return;
+    has_new_file_ = false;
     lock.unlock();
-    const auto start = std::chrono::steady_clock::now();
+    const Clock::time_point start = Clock::now();
     for_each_in(folder_, [this](const fs::path& links) { sweep(links); });
-    const Duration spent = std::chrono::steady_clock::now() - start;
-    rest = std::clamp<Duration>(kRestAfterSweeping * spent, kShortestRest, 1min);
+    rested = std::max(rested, start - kMostRestSaved) +
+             std::min(kRestAfterSweeping * (Clock::now() - start), kLongestRest);
     lock.lock();
   }
 }

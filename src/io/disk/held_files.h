@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <filesystem>
 #include <mutex>
@@ -37,7 +38,8 @@ class HeldFiles {
   std::filesystem::path folder_;
   std::mutex freeing_;  // Two threads that had one file open would each take it to be in use.
   std::mutex mutex_;
-  std::condition_variable stopped_;
+  std::condition_variable changed_;
+  std::atomic<bool> has_new_file_ = false;  // If its signal is missed, the period ends the wait.
   bool is_stopping_ = false;
   std::thread sweeper_;  // So that a removed file's space comes back even if no other file arrives.
 };
