@@ -145,6 +145,15 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 
 | | |
 |---|---|
+| [w4-the-order-of-callbacks](w4-the-order-of-callbacks.md) | A thread that has taken a future starts its next collective after that future's callbacks, which have threads of their own. |
+| [w5-failed-work](w5-failed-work.md) | Failed work raises from `is_completed()`, and the two methods that PyTorch answers itself are wrapped. Futures hold whole outputs. |
+| [w6-calls-that-were-half-done](w6-calls-that-were-half-done.md) | Every call is checked before any is started, and what does not fit waits its turn. |
+| [w7-different-collectives](w7-different-collectives.md) | Each collective that Weft has no operation for begins with its own empty one. |
+| [h10-a-rank-that-never-joined](h10-a-rank-that-never-joined.md) | All ranks join an idle group at the start, and what it hears is passed on to tags and monitored barriers. |
+| [h13-the-largest-part-goes-on](h13-the-largest-part-goes-on.md) | Under torchft all replicas try the same hosts, and those outside the largest part stay away. |
+| [h14-closing-at-any-moment](h14-closing-at-any-moment.md) | A group is destroyed by its last user, and nothing that a signal interrupts stays locked. |
+| [f12-timeouts-and-endings](f12-timeouts-and-endings.md) | A call's own timeout counts, a receive's runs from when it is asked for, and destroying a group lets its work end. |
+| [f23-many-process-groups](f23-many-process-groups.md) | Process groups share connections beyond the eighth, and wait for a daemon that restarts. |
 
 **Files**
 

@@ -129,6 +129,11 @@ WEFT_API weft_status weft_group_set_weight(weft_group* group, int weight);
 /* Replaces the timeout of weft_group_create, for the operations that are started afterwards. */
 WEFT_API weft_status weft_group_set_timeout(weft_group* group, double timeout_seconds);
 
+/* Whether this host knows that `rank` has left, for those who wait for it in some other way. Asking
+ * makes the daemon find out, so ask again. Returns the group's error if it has failed, but does not
+ * fail it. It waits only for this host's daemon. */
+WEFT_API weft_status weft_group_has_left(weft_group* group, int rank, int* has_left);
+
 /* Fails the group on every rank with WEFT_ABORTED, quoting `reason`, which may be NULL. Requests
  * must still be waited for. */
 WEFT_API void weft_group_abort(weft_group* group, const char* reason);

@@ -93,7 +93,8 @@ class Client:
         if not isinstance(group_id, bytes) or len(group_id) != GROUP_ID_BYTES:
             raise InvalidError(f"a group id is the {GROUP_ID_BYTES} bytes from draw_group_id()")
         arguments = group_id, number(rank), len(hosts), numbers(hosts), float(timeout)
-        return Group(self, create("weft_group_create", self._open(), *arguments))
+        connection = self._open()
+        return Group(self, connection, create("weft_group_create", connection, *arguments))
 
     def find_host(self, name: str, *, timeout: float = 10) -> int:
         """The number that a host has now. It changes if the host moves, so ask before each use."""
@@ -148,10 +149,10 @@ class Client:
 
     def close(self) -> None:
         """Closes the client's groups. Its arrays stay valid, and its file transfers go on."""
+        self._connection = None  # First, so that a group which is being joined sees it.
         for group in list(self._groups):
             group.close()
         self._file_transfers.clear()
-        self._connection = None
         atexit.unregister(self._close_at_exit)
 
     def __enter__(self) -> "Client":

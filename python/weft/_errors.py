@@ -37,7 +37,7 @@ class StorageError(Error):
     """A disk is full or failing, or a file changed."""
 
 
-class StillPendingError(TimeoutError):
+class StillPendingError(TimeoutError, RuntimeError):
     """Not a failure: the caller's own wait ran out, and the operation goes on."""
 
 

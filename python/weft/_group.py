@@ -1,8 +1,10 @@
 """Groups of ranks, and what they can do together."""
 
+import contextlib
 import threading
+import time
 from ctypes import byref, c_int, c_void_p
-from typing import TYPE_CHECKING, Callable, Literal, Sequence, get_args
+from typing import TYPE_CHECKING, Callable, Iterator, Literal, Sequence, get_args
 
 import numpy
 
@@ -17,6 +19,9 @@ if TYPE_CHECKING:
 # Both are in the order of their C enumerations.
 Reduction = Literal["sum", "average", "product", "min", "max"]
 Algorithm = Literal["auto", "ring", "halving-doubling", "auto-fixed"]
+
+# How long close() waits for calls in other threads. Only a daemon that is down holds one longer.
+_LONGEST_PARTING_SECONDS = 2
 
 
 def _code_of(choice: str, choices: object) -> int:
@@ -34,14 +39,19 @@ class Group:
     a whole: after one error from wait(), close it and form another.
     """
 
-    def __init__(self, client: "Client", handle: c_void_p) -> None:
+    def __init__(self, client: "Client", connection: object, handle: c_void_p) -> None:
         self._client = client
-        self._handle: c_void_p | None = handle
-        self._lock = threading.RLock()
+        self._handle: c_void_p | None = handle  # None once no further call may begin.
+        self._connection = connection  # Disconnecting would free the handle. None once it has left.
+        self._undestroyed = [handle]
+        self._callers: dict[object, int] = {}  # The thread of each call that uses the handle.
         self._unfinished: set[Request] = set()
         self.rank: int = library().weft_group_rank(handle)
         self.size: int = library().weft_group_size(handle)
         client._groups.add(self)
+        if client._connection is None:  # It was closed while this group was being joined.
+            self.close()
+            raise InvalidError("the client has been closed")
 
     def allreduce(
         self,
@@ -122,47 +132,55 @@ class Group:
     def find_sender(self) -> int | None:
         """A rank whose send waits for a receive() that has not been started. They take turns."""
         rank = c_int()
-        with self._lock:
-            status = library().weft_find_sender(self._open(), byref(rank))
+        with self._in_use() as handle:
+            status = library().weft_find_sender(handle, byref(rank))
         if status not in (OK, PENDING):
             raise last_error(status)
         return rank.value if status == OK else None
 
+    def has_left(self, rank: int) -> bool:
+        """Whether this host knows that `rank` has left. Asking makes it find out, so ask again."""
+        has_left = c_int()
+        with self._in_use() as handle:
+            call("weft_group_has_left", handle, number(rank), byref(has_left))
+        return bool(has_left.value)
+
     def subset(self, ranks: Sequence[int]) -> "Group":
         """A group whose rank i is `ranks[i]` of this one. Only those ranks call this."""
-        with self._lock:
-            handle = create("weft_group_subset", self._open(), numbers(ranks), len(ranks))
-            return Group(self._client, handle)
+        with self._in_use() as handle:
+            subset = create("weft_group_subset", handle, numbers(ranks), len(ranks))
+            return Group(self._client, self._connection, subset)
 
     def set_weight(self, weight: int) -> None:
         """Sets its share of a contended link, from 1 to 256. Groups start at 16; files have 1."""
-        with self._lock:
-            call("weft_group_set_weight", self._open(), number(weight))
+        with self._in_use() as handle:
+            call("weft_group_set_weight", handle, number(weight))
 
     def set_timeout(self, seconds: float) -> None:
         """Replaces the timeout given to join(), for operations that are started afterwards."""
-        with self._lock:
-            call("weft_group_set_timeout", self._open(), float(seconds))
+        with self._in_use() as handle:
+            call("weft_group_set_timeout", handle, float(seconds))
 
     def abort(self, reason: str = "") -> None:
         """Fails the group on every rank with AbortedError, quoting `reason`."""
-        with self._lock:
-            if self._handle is not None:
-                library().weft_group_abort(self._open(), reason.encode(errors="replace") or None)
+        with self._in_use_unless_closed() as handle:
+            if handle is not None:
+                library().weft_group_abort(handle, reason.encode(errors="replace") or None)
 
     def close(self) -> None:
         """Leaves. This aborts the group if any of this rank's operations is unfinished."""
-        with self._lock:
-            if self._handle is None:
-                return
-            handle = self._open()
-            if not all(request.done() for request in list(self._unfinished)):
-                self.abort("it closed the group with operations unfinished")
-            for request in list(self._unfinished):
-                request.done(timeout=None)
+        with self._in_use_unless_closed() as handle:
             self._handle = None
-            library().weft_group_destroy(handle)
-            self._client._groups.discard(self)
+            if handle is not None and not all(each.done() for each in list(self._unfinished)):
+                library().weft_group_abort(handle, b"it closed the group with operations unfinished")
+                for request in list(self._unfinished):
+                    request.done(timeout=None)
+        # A process that ends before it has left counts as dead. But a signal handler cannot wait for
+        # the call that it has interrupted.
+        if threading.get_ident() not in list(self._callers.values()):
+            deadline = time.monotonic() + _LONGEST_PARTING_SECONDS
+            while self._connection is not None and time.monotonic() < deadline:
+                time.sleep(0.001)
 
     def __enter__(self) -> "Group":
         return self
@@ -172,19 +190,42 @@ class Group:
             self.abort(f"it raised {error!r}")
         self.close()
 
-    def _open(self) -> c_void_p:
+    @contextlib.contextmanager
+    def _in_use_unless_closed(self) -> Iterator[c_void_p | None]:
+        """Keeps the handle valid, whichever thread or signal handler closes the group meanwhile."""
         self._client._check_process()
-        if self._handle is None:
-            raise InvalidError("the group has been closed")
-        return self._handle
+        caller = object()
+        try:
+            self._callers[caller] = threading.get_ident()
+            yield self._handle
+        finally:
+            self._callers.pop(caller, None)
+            if self._handle is None and not self._callers:
+                self._destroy()
+
+    @contextlib.contextmanager
+    def _in_use(self) -> Iterator[c_void_p]:
+        with self._in_use_unless_closed() as handle:
+            if handle is None:
+                raise InvalidError("the group has been closed")
+            yield handle
+
+    def _destroy(self) -> None:
+        try:
+            handle = self._undestroyed.pop()
+        except IndexError:  # Another caller has come first.
+            return
+        library().weft_group_destroy(handle)
+        self._connection = None
+        self._client._groups.discard(self)
 
     def _start(
         self, function: str, finish: Callable[[], Result], *arguments: Array | int
     ) -> Request[Result]:
         raw = [address_of(item) if isinstance(item, numpy.ndarray) else item for item in arguments]
-        with self._lock:
+        with self._in_use() as handle:
             if len(self._unfinished) >= MOST_REQUESTS:
                 for request in list(self._unfinished):  # Some may have been dropped unwaited.
                     request.done()
-            handle = create(function, self._open(), *raw)
-            return Request(handle, finish, (self, arguments), self._unfinished)
+            started = create(function, handle, *raw)
+            return Request(started, finish, (self, self._connection, arguments), self._unfinished)

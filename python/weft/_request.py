@@ -31,12 +31,12 @@ class Request(Generic[Result]):
         in_use: object,
         unfinished: set["Request"],
     ) -> None:
-        self._handle = handle
+        self._handle = [handle]  # Empty once the library has freed it.
         self._finish = finish
         self._in_use = in_use
         self._process = os.getpid()
-        self._lock = threading.Lock()
-        self._status = [PENDING]
+        self._lock = threading.RLock()  # A signal handler may wait for it too, or close its group.
+        self._status: list[int] = []  # Empty while it is pending.
         self._ended = False
         self._error: Error | None = None
         self._result: Result
@@ -62,22 +62,31 @@ class Request(Generic[Result]):
         deadline = math.inf if timeout is None else time.monotonic() + timeout
         while not self._ended:
             seconds = min(max(0, deadline - time.monotonic()), _LONGEST_CALL_SECONDS)
-            if self._lock.acquire(timeout=seconds):
-                try:
-                    self._advance(seconds)
-                finally:
-                    self._lock.release()
+            self._advance_unless_busy(seconds)
             if time.monotonic() >= deadline:
                 break
         return self._ended
 
+    # A signal handler can run, and raise, after any call. So a call whose result must not be lost is
+    # made by map() inside a list's extend(), which run no Python until the result is stored.
+
+    def _advance_unless_busy(self, seconds: float) -> None:
+        locked: list[bool] = []
+        try:
+            locked.extend(map(self._lock.acquire, [True], [seconds]))
+            if locked == [True]:
+                self._advance(seconds)
+        finally:
+            if locked == [True]:
+                self._lock.release()
+
     def _advance(self, seconds: float) -> None:
-        if self._status == [PENDING]:
-            # The call frees the handle when it ends. With a plain assignment, Ctrl-C could come
-            # between that and the storing of its result; map() runs no Python in between.
-            self._status[:] = map(library().weft_wait, [self._handle], [seconds])
-        if self._status == [PENDING] or self._ended:
+        if not self._status:
+            statuses = map(library().weft_wait, self._handle, [seconds])
+            self._status.extend(filter(PENDING.__ne__, statuses))
+        if not self._status or self._ended:
             return
+        self._handle.clear()
         if self._status == [OK]:
             self._result = self._finish()
         else:

@@ -361,6 +361,19 @@ weft_status weft_group_set_timeout(weft_group* group, double timeout_seconds) {
   });
 }
 
+weft_status weft_group_has_left(weft_group* group, int rank, int* has_left) {
+  return with_client(client_of(group), [&](Client& client) -> Status {
+    if (has_left == nullptr) return invalid("a null pointer was given for the answer");
+    if (rank < 0 || rank >= weft_group_size(group)) {
+      return invalid("there is no rank {} in a group of {}", rank, weft_group_size(group));
+    }
+    const Result<bool> answer = client.has_left(*group->membership, rank);
+    if (!answer) return answer.error();
+    *has_left = *answer ? 1 : 0;
+    return {};
+  });
+}
+
 void weft_group_abort(weft_group* group, const char* reason) {
   with_client(client_of(group), [&](Client& client) {
     client.abort(*group->membership,

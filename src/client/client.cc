@@ -353,6 +353,13 @@ Result<int> Client::find_sender(const Membership& membership) {
   return ask(FindSender{.member = membership.number}, timeout_of(membership));
 }
 
+Result<bool> Client::has_left(const Membership& membership, int rank) {
+  const Result<int> answer = ask(FindSender{.member = membership.number}, timeout_of(membership),
+                                 encode(AskAfter{.rank = rank}));
+  if (!answer) return answer.error();
+  return *answer == AskAfter::kHasLeft;
+}
+
 bool Client::wait(const Operation& operation, Instant deadline) {
   Slot& slot = slot_of(operation);
   while (!slot.is_concluded()) {

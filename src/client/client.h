@@ -60,6 +60,8 @@ class Client {
   Result<int> find_host(std::string_view name, Duration timeout);
   Result<int> find_sender(const Membership& membership);
 
+  Result<bool> has_left(const Membership& membership, int rank);
+
   // Returns whether the operation has ended. Then release() gives its outcome.
   bool wait(const Operation& operation, Instant deadline);
   Status release(Operation& operation);

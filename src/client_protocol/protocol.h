@@ -169,6 +169,14 @@ struct FindSender {
   MemberNumber member = 0;
 };
 
+// As the tail of FindSender, asks instead whether this rank has left. A daemon of 0.2.0 ignores a
+// tail, and none of its answers is kHasLeft.
+struct AskAfter {
+  static constexpr int32_t kHasLeft = -2;
+
+  int32_t rank = 0;
+};
+
 // Asks for the number of a host. Tail: its name.
 struct FindHost {
   MessageKind kind = MessageKind::kFindHost;

@@ -16,6 +16,7 @@ import torch.distributed as dist
 import weft
 from fabrics import wait_for
 from weft.torch_backend.channels import derived_id
+from weft.torch_backend.roll_calls import roll_call
 
 RANKS = int(os.environ.get("WEFT_TEST_RANKS", 2048))
 HOSTS = [rank // 512 for rank in range(RANKS)]
@@ -42,10 +43,12 @@ def join_the_others(fabric, store):
     return groups, clients.values()
 
 
-def play_the_others(groups, sent, received):
+def play_the_others(groups, collective, sent, received):
     requests = []
     for rank, (main, steps) in groups.items():
-        requests.append(main.broadcast(numpy.empty(0), 0))
+        requests.append(roll_call(main, collective))
+        if collective == "all_to_all":  # The vote on whether all parts are equal.
+            requests.append(steps.allreduce(numpy.zeros(1, numpy.uint8), op="min"))
         if sent:
             requests.append(steps.send(sent[rank].numpy(), 0))
         if received:
@@ -64,21 +67,22 @@ def test_a_rank_exchanges_with_thousands(make_fabric, monkeypatch):
         groups, clients = join_the_others(fabric, store)
         forming.result()
 
-    def check(start, sent, received):
+    def check(collective, start, sent, received):
         work = start()
-        play_the_others(groups, sent, received)
+        play_the_others(groups, collective, sent, received)
         work.wait()
 
     parts = torch.arange(10 * RANKS).view(RANKS, 10)
     gathered, scattered = torch.zeros_like(parts), torch.zeros_like(parts)
-    check(lambda: dist.gather(parts[0], list(gathered), async_op=True), list(parts), None)
-    check(lambda: dist.scatter(scattered[0], list(parts), async_op=True), None, list(scattered))
+    check("gather", lambda: dist.gather(parts[0], list(gathered), async_op=True), list(parts), None)
+    check("scatter", lambda: dist.scatter(scattered[0], list(parts), async_op=True),
+          None, list(scattered))
     assert gathered.equal(parts) and scattered.equal(parts)
 
     splits = [rank % 7 for rank in range(RANKS)]
     outward, inward = torch.rand(2, sum(splits))
     at_others, at_root = torch.zeros(2, sum(splits))
-    check(lambda: dist.all_to_all_single(at_root, outward, splits, splits, async_op=True),
+    check("all_to_all", lambda: dist.all_to_all_single(at_root, outward, splits, splits, async_op=True),
           inward.split(splits), at_others.split(splits))
     assert at_others.equal(outward) and at_root.equal(inward)
 

@@ -6,10 +6,15 @@ PyTorch imports this module while it is itself being imported, so this one must 
     backend.py       the classes that PyTorch may be given
     collectives.py   PyTorch's calls, in terms of Weft's
     channels.py      the Weft groups behind one PyTorch group; rendezvous.py forms the first
+    connections.py   the connections to the daemon, which those groups share
+    calls.py         checks operations, and starts them when there is room
+    roll_calls.py    tells ranks that they have called different collectives
     steps.py         collectives that take several steps: gather, scatter, uneven all-to-all, sparse
-    inbox.py         receiving from any rank
+    inbox.py         receives that wait for their send
     monitored.py     monitored_barrier
-    work.py          operations in flight, and the thread that ends them
+    work.py          operations in flight; finisher.py is the thread that ends them
+    callbacks.py     futures' callbacks, and the order of the collectives that they start
+    watcher.py       the thread that finds sends, and tells tags of ranks that are gone
 """
 
 from typing import Any

@@ -1,35 +1,63 @@
 """PyTorch's collectives, in terms of Weft's. The method names are PyTorch's."""
 
+import atexit
 import itertools
+import os
+import sys
+import traceback
 from datetime import timedelta
-from typing import Iterable, Sequence
+from types import FrameType
+from typing import Callable, Iterator, Sequence
 
 import numpy
 import torch
 import torch.distributed as dist
 from torch import Tensor
 
-from .. import InvalidError, Request
+from .. import AbortedError, InvalidError
 from .._arrays import Array
+from .callbacks import take_turn
+from .calls import Call, Channel
 from .channels import Channels
+from .finisher import Finisher
 from .monitored import monitored_barrier
-from .steps import exchange, outline_of, sum_sparse
-from .tensors import check_sizes, fill, only, reduction_of, view_of, views_of_parts, widened
-from .work import Finisher, Work
+from .roll_calls import roll_call, roll_calls_for_types
+from .steps import exchange, exchange_with_all, outline_of, sum_sparse
+from .tensors import (
+    check_sizes,
+    fill,
+    only,
+    operand_of,
+    reduction_of,
+    view_of,
+    views_of_parts,
+    widened,
+)
+from .work import Work, make_failures_visible
+
+# A thread that is inside PyTorch when the interpreter ends takes the process down.
+_LONGEST_WAIT_FOR_LAST_CALLBACKS_SECONDS = 10
+
+_WAYS_TO_END = {"abort", "shutdown", "_end_at_exit", "destroy_process_group", "_abort_process_group"}
+
+_recorders_kept: list[object] = []
 
 
 class Collectives:
-    """To be mixed with one of PyTorch's classes, which supplies rank() and size()."""
+    """To be mixed with one of PyTorch's classes, which supplies rank() and size().
+
+    Each collective prepares all its calls, which checks them, before it starts any. So one that
+    raises InvalidError has done nothing.
+    """
 
     def __init__(self, store: dist.Store, rank: int, size: int, timeout: timedelta) -> None:
-        self._finisher = Finisher()  # Before the client, so that at exit it stops after it.
-        try:
-            self._channels = Channels(store, rank, size, timeout.total_seconds())
-        except BaseException:
-            self._finisher.stop()
-            raise
-        self._group = self._channels.main
+        make_failures_visible()
+        self._channels = Channels(store, rank, size, timeout.total_seconds())
+        self._main = self._channels.main
+        self._finisher = Finisher()
         self._monitored_barriers = itertools.count()
+        self._process = os.getpid()
+        atexit.register(self._end_at_exit)  # After the client's own, so that it runs first.
 
     # ---- Reductions
 
@@ -45,122 +73,162 @@ class Collectives:
         output = only(tensors)
         own = output.detach().coalesce()
         view_of(own._values())  # Refuses what cannot be sent, before anything has been started.
-        outlines = self._group.allgather(outline_of(own))
-        steps = sum_sparse(self._channels.steps, outlines, own, output)
-        return self._in_steps("sparse_all_reduce", tensors, steps, tensors)
+        outlines = self._main.allgather(outline_of(own))
+        calls = [roll_call(self._main, "sparse_all_reduce"), outlines]
+        steps = itertools.chain(calls, sum_sparse(self._channels.steps, outlines, own, output))
+        return self._start("sparse_all_reduce", opts, tensors, calls, tensors, steps=steps)
 
     def allreduce_coalesced(self, tensors: Sequence[Tensor], opts=None) -> Work:
         op = reduction_of(opts)
-        arrays = [view_of(tensor) for tensor in tensors]
-        requests = [self._group.allreduce(widened(array), op=op) for array in arrays]
-        return self._work("all_reduce", tensors, requests, tensors, _filler(arrays, requests))
+        arrays = [operand_of(tensor, op) for tensor in tensors]
+        sums = [self._main.allreduce(widened(array), op=op) for array in arrays]
+        calls = roll_calls_for_types(self._main, tensors) + sums
+        return self._start("all_reduce", opts, tensors, calls, tensors, _filler(arrays, sums))
 
     def reduce(self, tensors: Sequence[Tensor], opts) -> Work:
-        array = view_of(only(tensors))
-        is_root = self._root_of(opts) == self.rank()
-        operand = widened(array) if is_root else widened(array).copy()
-        request = self._group.allreduce(operand, op=reduction_of(opts))
-        finish = _filler([array], [request]) if is_root else None
-        return self._work("reduce", tensors, [request], tensors, finish)
+        op, root = reduction_of(opts), self._root_of(opts)
+        array = operand_of(only(tensors), op)
+        operand = widened(array) if root == self.rank() else widened(array).copy()
+        total = self._main.allreduce(operand, op=op)
+        calls = [roll_call(self._main, "reduce", root), *roll_calls_for_types(self._main, tensors)]
+        finish = _filler([array], [total]) if root == self.rank() else None
+        return self._start("reduce", opts, tensors, [*calls, total], tensors, finish)
 
     def reduce_scatter(self, outputs, inputs, opts=None) -> Work:
-        output = only(outputs)
+        output, op = only(outputs), reduction_of(opts)
         check_sizes(views_of_parts(only(inputs), self.size(), output), output.numel())
-        whole = torch.cat([part.detach().reshape(-1) for part in only(inputs)])
-        return self.reduce_scatter_single(output, whole, opts)
+        whole = numpy.concatenate([operand_of(part, op).reshape(-1) for part in only(inputs)])
+        return self._reduce_scatter(outputs, [whole], only(inputs), opts)
 
     def reduce_scatter_single(self, output: Tensor, input: Tensor, opts=None) -> Work:
         return self.reduce_scatter_single_coalesced([output], [input], opts)
 
     def reduce_scatter_single_coalesced(self, outputs, inputs, opts=None) -> Work:
+        for output, input in _pairs(outputs, inputs):
+            views_of_parts([input], 1, output)  # Widening would hide that their types differ.
+        wholes = [operand_of(input, reduction_of(opts)) for input in inputs]
+        return self._reduce_scatter(outputs, wholes, inputs, opts)
+
+    def _reduce_scatter(self, outputs, wholes: Sequence[Array], inputs, opts) -> Work:
         op = reduction_of(opts)
-        arrays = [view_of(output) for output in outputs]
-        requests = [
-            self._group.reduce_scatter(widened(view_of(input)), widened(array), op=op)
-            for array, input in zip(arrays, inputs, strict=True)
+        arrays = [operand_of(output, op) for output in outputs]
+        sums = [
+            self._main.reduce_scatter(widened(whole), widened(array), op=op)
+            for array, whole in zip(arrays, wholes)
         ]
-        return self._work("reduce_scatter", inputs, requests, outputs, _filler(arrays, requests))
+        calls = roll_calls_for_types(self._main, outputs) + sums
+        return self._start("reduce_scatter", opts, inputs, calls, outputs, _filler(arrays, sums))
 
     # ---- Moving data
 
     def broadcast(self, tensors: Sequence[Tensor], opts) -> Work:
-        request = self._group.broadcast(view_of(only(tensors)), opts.rootRank)
-        return self._work("broadcast", tensors, [request], tensors)
+        call = self._main.broadcast(view_of(only(tensors)), opts.rootRank)
+        return self._start("broadcast", opts, tensors, [call], tensors)
 
     def allgather(self, outputs, inputs, opts=None) -> Work:
-        return self.allgather_coalesced([[part] for part in only(outputs)], [only(inputs)])
+        return self.allgather_coalesced([[part] for part in only(outputs)], [only(inputs)], opts)
 
     def allgather_coalesced(self, outputs_by_rank, inputs, opts=None) -> Work:
         columns = []
-        for source, *outputs in zip(inputs, *outputs_by_rank, strict=True):
+        for outputs in outputs_by_rank:
+            _pairs(outputs, inputs)
+        for source, *outputs in zip(inputs, *outputs_by_rank):
             columns.append(views_of_parts(outputs, self.size(), source))
             check_sizes(columns[-1], source.numel())
-        requests = [self._group.allgather(view_of(source)) for source in inputs]
+        calls = [self._main.allgather(view_of(source)) for source in inputs]
 
         def finish() -> None:
-            for parts, request in zip(columns, requests):
+            for parts, call in zip(columns, calls):
+                gathered = call.wait()
                 for rank, part in enumerate(parts):
-                    fill(part, request.wait()[rank, ...])
+                    fill(part, gathered[rank, ...])
 
         outputs = [part for parts in outputs_by_rank for part in parts]
-        return self._work("all_gather", inputs, requests, outputs, finish)
+        return self._start("all_gather", opts, inputs, calls, outputs, finish)
 
     def all_gather_single(self, output: Tensor, input: Tensor, opts=None) -> Work:
         return self.all_gather_single_coalesced([output], [input], opts)
 
     def all_gather_single_coalesced(self, outputs, inputs, opts=None) -> Work:
-        requests = [
-            self._group.allgather(view_of(input), view_of(output))
-            for output, input in zip(outputs, inputs, strict=True)
+        calls = [
+            self._main.allgather(view_of(input), view_of(output))
+            for output, input in _pairs(outputs, inputs)
         ]
-        return self._work("all_gather", inputs, requests, outputs)
+        return self._start("all_gather", opts, inputs, calls, outputs)
 
     def gather(self, outputs, inputs, opts) -> Work:
-        source, root = only(inputs), self._root_of(opts)
-        tensors = only(outputs) if root == self.rank() else []
+        tensors = only(outputs) if self._root_of(opts) == self.rank() else []
+        return self._gather(tensors, only(inputs), opts, tensors)
+
+    def gather_single(self, output: Tensor, input: Tensor, opts) -> Work:
+        if self._root_of(opts) != self.rank():
+            return self._gather([], input, opts, [])
+        check_sizes([view_of(output)], self.size() * input.numel())
+        return self._gather(output.view(self.size(), input.numel()).unbind(), input, opts, [output])
+
+    def _gather(self, tensors: Sequence[Tensor], source: Tensor, opts, results) -> Work:
+        root = opts.rootRank
         parts = views_of_parts(tensors, self.size(), source) if root == self.rank() else []
         check_sizes(parts, source.numel())
         # The root's own part is copied last, when the others have arrived.
-        sent = view_of(source).copy() if _share_memory(inputs, tensors) else view_of(source)
-        steps = self._exchange({root: sent}, dict(enumerate(parts)), root)
-        return self._in_steps("gather", inputs, steps, tensors)
-
-    def gather_single(self, output: Tensor, input: Tensor, opts) -> Work:
-        is_root = opts.rootRank == self.rank()
-        return self.gather([output.view(self.size(), -1).unbind()] if is_root else [], [input], opts)
+        sent = view_of(source).copy() if _share_memory([source], tensors) else view_of(source)
+        call = roll_call(self._main, "gather", root)
+        steps = exchange(self._channels.steps, call, {root: sent}, dict(enumerate(parts)))
+        return self._start("gather", opts, [source], [call], results, steps=steps)
 
     def scatter(self, outputs, inputs, opts) -> Work:
         output, root = only(outputs), self._root_of(opts)
         parts = views_of_parts(only(inputs), self.size(), output) if root == self.rank() else []
         check_sizes(parts, output.numel())
-        steps = self._exchange(dict(enumerate(parts)), {root: view_of(output)}, root)
-        return self._in_steps("scatter", only(inputs) if parts else [], steps, outputs)
+        call = roll_call(self._main, "scatter", root)
+        steps = exchange(self._channels.steps, call, dict(enumerate(parts)), {root: view_of(output)})
+        tensors = only(inputs) if parts else []
+        return self._start("scatter", opts, tensors, [call], outputs, steps=steps)
 
     def alltoall(self, outputs: Sequence[Tensor], inputs: Sequence[Tensor], opts=None) -> Work:
+        call = roll_call(self._main, "all_to_all")
+        in_messages = self._prepare_all_to_all(call, outputs, inputs)
+        steps = exchange_with_all(self._channels.steps, call, None, lambda: in_messages)
+        return self._start("all_to_all", opts, inputs, [call], outputs, steps=steps)
+
+    def all_to_all_single(self, output, input, output_splits, input_splits, opts=None) -> Work:
+        output_splits = self._splits_of(output, output_splits)
+        input_splits = self._splits_of(input, input_splits)
+        call = roll_call(self._main, "all_to_all")
+
+        def prepare_messages() -> Iterator[Call]:
+            outputs = output.detach().split(output_splits)
+            return self._prepare_all_to_all(call, outputs, input.detach().split(input_splits))
+
+        if len(set(output_splits)) == len(set(input_splits)) == 1:
+            evenly = self._channels.steps.alltoall(view_of(input), view_of(output))
+            steps = exchange_with_all(self._channels.steps, call, evenly, prepare_messages)
+        else:
+            in_messages = prepare_messages()
+            steps = exchange_with_all(self._channels.steps, call, None, lambda: in_messages)
+        return self._start("all_to_all", opts, [input], [call], [output], steps=steps)
+
+    def _prepare_all_to_all(self, call: Call, outputs, inputs) -> Iterator[Call]:
         sent = views_of_parts(inputs, self.size(), inputs[0])
         received = views_of_parts(outputs, self.size(), inputs[0])
+        check_sizes([received[self.rank()]], sent[self.rank()].size)
         # The first parts arrive before the last are sent.
         if _share_memory(inputs, outputs):
             sent = [part.copy() for part in sent]
-        steps = self._exchange(dict(enumerate(sent)), dict(enumerate(received)))
-        return self._in_steps("all_to_all", inputs, steps, outputs)
-
-    def all_to_all_single(self, output, input, output_splits, input_splits, opts=None) -> Work:
-        if not output_splits and not input_splits:
-            request = self._group.alltoall(view_of(input), view_of(output))
-            return self._work("all_to_all", [input], [request], [output])
-        outputs = output.split(list(output_splits) or self._even_splits(output))
-        return self.alltoall(outputs, input.split(list(input_splits) or self._even_splits(input)))
+        return exchange(self._channels.steps, call, dict(enumerate(sent)), dict(enumerate(received)))
 
     def barrier(self, opts=None) -> Work:
-        return self._work("barrier", [], [self._group.barrier()], [])
+        return self._start("barrier", opts, [], [self._main.barrier()], [])
 
     def _monitored_barrier(self, timeout: timedelta, names_all: bool) -> None:
         # PyTorch passes -1 ms for a timeout that was not given.
         seconds = timeout.total_seconds() if timeout >= timedelta() else self._channels.timeout
         purpose = f"monitored barrier {next(self._monitored_barriers)}"
-        group = self._channels.join(purpose, seconds + self._channels.timeout)
-        monitored_barrier(group, seconds, names_all)
+        channel = self._channels.join_late(purpose, seconds + self._channels.timeout)
+        try:
+            monitored_barrier(channel, seconds, names_all)
+        finally:
+            self._channels.leave(channel)
 
     # What earlier versions of PyTorch call them.
     _allgather_base = all_gather_single
@@ -172,15 +240,19 @@ class Collectives:
     # ---- Messages
 
     def send(self, tensors: Sequence[Tensor], peer: int, tag: int = 0) -> Work:
-        request = self._channels.inbox(tag).group.send(view_of(only(tensors)), peer)
-        return self._finisher.add(Work("send", tensors, [request], tensors), is_message=True)
+        channel = self._channels.inbox(tag).channel
+        call = channel.send(view_of(only(tensors)), peer)
+        work = Work("send", tensors, [call], tensors, channel.timeout, line=call.queue)
+        return self._hand_over(work, channel, [call])
 
     def recv(self, tensors: Sequence[Tensor], peer: int | None, tag: int = 0) -> Work:
         inbox = self._channels.inbox(tag)
-        request = inbox.receive(view_of(only(tensors)), peer, self._channels.timeout)
-        work = Work("recvAnySource" if peer is None else "recv", tensors, [request], tensors)
-        work.find_source = lambda: request.sender if peer is None else peer
-        return self._finisher.add(work, is_message=True)
+        receive = inbox.receive(view_of(only(tensors)), peer)
+        name = "recvAnySource" if peer is None else "recv"
+        line = receive if peer is None else (inbox, peer)
+        work = Work(name, tensors, [receive], tensors, inbox.channel.timeout, line=line)
+        work.receive = receive
+        return self._hand_over(work, inbox.channel, [])
 
     def recv_anysource(self, tensors: Sequence[Tensor], tag: int = 0) -> Work:
         return self.recv(tensors, None, tag)
@@ -189,11 +261,43 @@ class Collectives:
 
     def abort(self) -> None:
         self._channels.abort("it aborted the process group")
-        self.shutdown()
+        self._end(lets_work_end=False)
 
     def shutdown(self) -> None:
-        self._channels.close()
-        self._finisher.stop()
+        # While an error unwinds the script, the other ranks may never do their part.
+        error = sys.exc_info()[1]
+        self._end(lets_work_end=error is None or (isinstance(error, SystemExit) and not error.code))
+
+    def _end_at_exit(self) -> None:
+        if os.getpid() != self._process:
+            return
+        error = None if hasattr(sys, "ps1") else getattr(sys, "last_value", None)
+        if isinstance(error, Exception):
+            self._channels.abort(f"it raised {error!r}")
+        self._end(lets_work_end=error is None)
+
+    def _end(self, *, lets_work_end: bool) -> None:
+        # A callback or a signal handler cannot wait for what it is itself holding up.
+        may_wait = not any(map(_is_in_an_operation, traceback.walk_stack(sys._getframe(1))))
+        try:
+            if lets_work_end and may_wait:
+                self._finisher.drain(self._channels.timeout)
+        finally:
+            self._channels.close()
+            self._finisher.stop()
+        if may_wait:
+            self._finisher.join(_LONGEST_WAIT_FOR_LAST_CALLBACKS_SECONDS)
+            atexit.unregister(self._end_at_exit)
+        else:
+            self._keep_flight_recorder()
+
+    def _keep_flight_recorder(self) -> None:
+        """Removing it, as PyTorch does next, waits for the call that a signal has interrupted."""
+        recorders = getattr(dist.distributed_c10d._world, "pg_flight_recorder_hooks", {})
+        cpu = torch.device("cpu")
+        for group in list(recorders):
+            if cpu in group._device_types and group._get_backend(cpu) is self:
+                _recorders_kept.append(recorders.pop(group))
 
     def set_timeout(self, timeout: timedelta) -> None:
         self._channels.set_timeout(timeout.total_seconds())
@@ -203,29 +307,68 @@ class Collectives:
 
     # ---- Shared by the above
 
-    def _work(self, name: str, inputs, requests: Sequence[Request], outputs, finish=None) -> Work:
-        return self._finisher.add(Work(name, inputs, requests, outputs, finish))
+    def _start(
+        self,
+        name: str,
+        opts,
+        inputs: Sequence[Tensor],
+        calls: Sequence[Call],
+        outputs: Sequence[Tensor],
+        finish: Callable[[], None] | None = None,
+        *,
+        steps: Iterator[Call] | None = None,
+    ) -> Work:
+        """`calls` are in the main channel. If there are `steps`, they must yield those too."""
+        timeout = self._timeout_of(opts)
+        for call in calls:
+            call.timeout = timeout
+        steps_in = None if steps is None else self._channels.steps
+        work = Work(name, inputs, steps or calls, outputs, timeout, finish, steps_in=steps_in)
+        return self._hand_over(work, self._main, calls)
 
-    def _in_steps(self, name: str, inputs, steps: Iterable[Request], outputs) -> Work:
-        return self._finisher.add(Work(name, inputs, steps, outputs, steps_in=self._channels.steps))
+    def _hand_over(self, work: Work, channel: Channel, calls: Sequence[Call]) -> Work:
+        try:
+            if not work.is_message:
+                take_turn(work.ended)
+            channel.room.start(calls)
+            self._finisher.add(work)
+        except BaseException as error:  # Such as Ctrl-C. The script cannot know what has begun.
+            channel.group.abort(f"it raised {error!r}")
+            work.ended.set()
+            raise
+        if channel.is_closed:  # The finisher may have gone.
+            raise AbortedError("the process group has been destroyed")
+        return work
 
-    def _exchange(
-        self, sent: dict[int, Array], received: dict[int, Array], root: int = 0
-    ) -> Iterable[Request]:
-        rank = self.rank()
-        if rank in sent:
-            check_sizes([received[rank]], sent[rank].size)
-        # Empty, but it tells a rank that has called some other collective so at once.
-        roll_call = self._group.broadcast(numpy.empty(0), root)
-        return exchange(self._channels.steps, roll_call, sent, received)
+    def _timeout_of(self, opts) -> float:
+        # PyTorch passes -1 ms for a timeout that was not given.
+        seconds = getattr(opts, "timeout", timedelta()).total_seconds()
+        return seconds if seconds > 0 else self._channels.timeout
 
     def _root_of(self, opts) -> int:
         if not 0 <= opts.rootRank < self.size():
             raise InvalidError(f"there is no rank {opts.rootRank} in a group of {self.size()}")
         return opts.rootRank
 
-    def _even_splits(self, tensor: Tensor) -> list[int]:
-        return [len(tensor) // self.size()] * self.size()
+    def _splits_of(self, tensor: Tensor, splits: Sequence[int]) -> list[int]:
+        rows = len(tensor) if tensor.dim() > 0 else 1
+        splits = list(splits) or [rows // self.size()] * self.size()
+        if len(splits) != self.size() or sum(splits) != rows or min(splits) < 0:
+            raise InvalidError(f"{rows} rows cannot be split among {self.size()} ranks as {splits}")
+        return splits
+
+
+def _is_in_an_operation(place: tuple[FrameType, int]) -> bool:
+    frame, _ = place
+    module = frame.f_globals.get("__name__", "")
+    is_ours = module.startswith(f"{__package__}.") or module == dist.distributed_c10d.__name__
+    return is_ours and frame.f_code.co_name not in _WAYS_TO_END
+
+
+def _pairs(outputs: Sequence[Tensor], inputs: Sequence[Tensor]) -> Iterator[tuple[Tensor, Tensor]]:
+    if len(outputs) != len(inputs):
+        raise InvalidError(f"{len(inputs)} inputs need as many outputs, not {len(outputs)}")
+    return zip(outputs, inputs)
 
 
 def _share_memory(inputs: Sequence[Tensor], outputs: Sequence[Tensor]) -> bool:
@@ -233,9 +376,9 @@ def _share_memory(inputs: Sequence[Tensor], outputs: Sequence[Tensor]) -> bool:
     return any(input.untyped_storage().data_ptr() in written for input in inputs)
 
 
-def _filler(arrays: Sequence[Array], requests: Sequence[Request]):
+def _filler(arrays: Sequence[Array], calls: Sequence[Call]):
     def finish() -> None:
-        for array, request in zip(arrays, requests):
-            fill(array, request.wait())
+        for array, call in zip(arrays, calls):
+            fill(array, call.wait())
 
     return finish

@@ -1,69 +1,153 @@
-"""Receiving from any rank."""
+"""Receives, from their posting until they are started."""
 
-import collections
 import threading
 import time
+from typing import Callable
 
-from .. import Error, Group, Request, TimedOutError
+from .. import AbortedError, Error, InvalidError, TimedOutError
 from .._arrays import Array
+from .calls import Call, Channel
+from .latch import Latch
 
 
 class Inbox:
-    """Matches a group's receives with sends in the order in which they were asked for, as MPI does.
+    """Matches a group's receives with sends in the order in which they were posted, as MPI does.
 
-    Weft receives only from a named rank. So a receive from any rank waits here until the daemon
-    knows of a send, and those after it wait behind it, or they could take that send away. They lose
-    nothing by that: any send that would have ended one of them ends the first instead.
+    A receive may be posted long before its send, and its timeout runs only from when the script asks
+    how it went. So it is started then, or when the daemon knows of a send for it.
+
+    Weft receives only from a named rank. So a receive from any rank always waits here for a send,
+    and those after it wait behind it, or they could take that send away. They lose nothing by that:
+    any send that would have ended one of them ends the first instead.
     """
 
-    def __init__(self, group: Group) -> None:
-        self.group = group
-        self._unmatched: collections.deque[Receive] = collections.deque()
-        self._lock = threading.Lock()
+    def __init__(self, channel: Channel, attend_to: Callable[["Inbox"], None]) -> None:
+        self.channel = channel
+        self._attend_to = attend_to
+        self._unmatched: list[Receive] = []
+        self._latest: dict[int, Call] = {}  # By sender.
+        self._lock = threading.RLock()
 
-    def receive(self, array: Array, sender: int | None, timeout: float) -> "Receive | Request":
+    def receive(self, array: Array, sender: int | None) -> "Receive":
+        self.channel.receive(array, sender or 0)  # Only to check it.
+        receive = Receive(self, array, sender)
         with self._lock:
-            if sender is not None and not self._unmatched:
-                return self.group.receive(array, sender)
-            receive = Receive(self, array, sender, timeout)
             self._unmatched.append(receive)
-            return receive
+        self._attend_to(self)
+        return receive
 
-    def match_if_first(self, receive: "Receive") -> None:
+    def hasten(self, receive: "Receive") -> None:
+        """Starts it if that can be done, with those from the same rank that were posted earlier."""
         with self._lock:
-            if self._unmatched[0] is receive:
-                while self._unmatched and self._unmatched[0].try_to_start(self.group):
-                    self._unmatched.popleft()
+            if receive not in self._unmatched:
+                return
+            due = self._unmatched[: self._unmatched.index(receive) + 1]
+            is_held_back = any(each.sender is None for each in due)
+            for each in due:
+                if each.sender == receive.sender:
+                    each.timeout, each.deadline = receive.timeout, receive.deadline
+                    if not is_held_back:
+                        self._start(each, each.sender)
+
+    def match(self) -> bool:
+        """Starts the receives for which a send waits. Returns whether others remain."""
+        unwanted: set[int] = set()
+        while self._unmatched:
+            latest = self._latest.copy()
+            unbegun = {sender for sender, call in latest.items() if not call.has_begun}
+            try:
+                sender = self.channel.group.find_sender()
+            except Error as error:
+                self._fail_all(error)
+                break
+            if sender is None or sender in unwanted:
+                break
+            with self._lock:
+                # The daemon knew nothing of a receive that began after the question.
+                is_taken = sender in unbegun or self._latest.get(sender) is not latest.get(sender)
+                if is_taken or not self._start_first_for(sender):
+                    unwanted.add(sender)
+        return bool(self._unmatched)
+
+    def withdraw(self, receive: "Receive", error: Error) -> None:
+        with self._lock:
+            if receive in self._unmatched:
+                self._unmatched.remove(receive)
+                if receive.sender is not None:  # The next receive would be given its message.
+                    self.channel.group.abort(str(error))
+                receive.settle(error)
+                self._hasten_those_asked_for()
+
+    def _start_first_for(self, sender: int) -> bool:
+        for receive in self._unmatched:
+            if receive.sender in (None, sender):
+                held_others_back = receive.sender is None
+                self._start(receive, sender)
+                if held_others_back:
+                    self._hasten_those_asked_for()
+                return True
+        return False
+
+    def _hasten_those_asked_for(self) -> None:
+        for receive in [each for each in self._unmatched if each.timeout is not None]:
+            self.hasten(receive)
+
+    def _start(self, receive: "Receive", sender: int) -> None:
+        call = self.channel.receive(receive.array, sender)
+        call.timeout = receive.timeout or call.timeout
+        try:
+            receive.sender = sender
+            self._unmatched.remove(receive)
+            self._latest[sender] = call
+            receive.settle(call.start())
+        except BaseException as error:
+            self.channel.group.abort(f"it raised {error!r}")
+            receive.settle(AbortedError(f"it could not be started: {error!r}"))
+            raise
+
+    def _fail_all(self, error: Error) -> None:
+        if isinstance(error, InvalidError):
+            error = AbortedError("the process group has been destroyed")
+        with self._lock:
+            for receive in self._unmatched[::-1]:
+                self.withdraw(receive, self.channel.explain(error))
 
 
 class Receive:
-    """Stands for a request that may not have been started yet."""
+    """Stands for a call that may not have been made yet."""
 
-    def __init__(self, inbox: Inbox, array: Array, sender: int | None, timeout: float) -> None:
+    def __init__(self, inbox: Inbox, array: Array, sender: int | None) -> None:
+        self.array = array
         self.sender = sender
+        self.timeout: float | None = None  # Until the script asks.
+        self.deadline: float | None = None
         self._inbox = inbox
-        self._array = array
-        self._deadline = time.monotonic() + timeout
-        self._outcome: Request | Error | None = None
+        self._outcome: Call | Error | None = None
+        self._settled = Latch()
 
-    def try_to_start(self, group: Group) -> bool:
-        """Returns whether it has started or failed."""
-        try:
-            if self.sender is None:
-                self.sender = group.find_sender()
-            if self.sender is not None:
-                self._outcome = group.receive(self._array, self.sender)
-            elif time.monotonic() > self._deadline:
-                raise TimedOutError(f"no rank has sent anything to rank {group.rank}")
-        except Error as error:
-            self._outcome = error
-        return self._outcome is not None
+    @property
+    def is_matched(self) -> bool:
+        return isinstance(self._outcome, Call)
+
+    def ask(self, seconds: float) -> None:
+        """The script would like the outcome, and is ready to wait at least this long."""
+        if self._outcome is None and (self.timeout is None or seconds > 0):
+            self.timeout = max(seconds, self._inbox.channel.timeout)
+            self.deadline = time.monotonic() + self.timeout
+            self._inbox.hasten(self)
+
+    def settle(self, outcome: Call | Error) -> None:
+        self._outcome = outcome
+        self._settled.set()
 
     def done(self, seconds: float) -> bool:
-        if self._outcome is None:
-            self._inbox.match_if_first(self)
-        if self._outcome is None:
-            time.sleep(seconds)
+        if not self._settled.wait(seconds):
+            channel = self._inbox.channel
+            if channel.is_closed:
+                self._inbox.withdraw(self, AbortedError("the process group has been destroyed"))
+            elif self.deadline is not None and time.monotonic() > self.deadline:
+                error = TimedOutError(f"no rank has sent anything to rank {channel.rank}")
+                self._inbox.withdraw(self, error)
             return False
         return isinstance(self._outcome, Error) or self._outcome.done(seconds)
 

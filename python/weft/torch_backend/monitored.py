@@ -7,42 +7,43 @@ import time
 
 import numpy
 
-from .. import Error, Group, Request, TimedOutError
+from .. import Error, TimedOutError
+from .calls import Call, Channel
 from .steps import MOST_MESSAGES_IN_FLIGHT
 
 _GLANCE_SECONDS = 0.01
 
 
-def monitored_barrier(group: Group, timeout: float, names_all: bool) -> None:
-    """`group` serves this barrier alone, and its own timeout is longer than `timeout`."""
-    with group:
-        if group.rank == 0:
-            _await_all_ranks(group, timeout, names_all)
-            group.barrier().wait()
+def monitored_barrier(channel: Channel, timeout: float, names_all: bool) -> None:
+    """`channel` serves this barrier alone, and its own timeout is longer than `timeout`."""
+    with channel.group:
+        if channel.rank == 0:
+            _await_all_ranks(channel, timeout, names_all)
+            channel.barrier().start().wait()
             return
         try:
-            group.send(numpy.empty(0), 0).wait()
-            group.barrier().wait()
+            channel.send(numpy.empty(0), 0).start().wait()
+            channel.barrier().start().wait()
         except Error as error:
             raise type(error)(
-                f"Rank {group.rank} successfully reached monitoredBarrier, but received errors "
+                f"Rank {channel.rank} successfully reached monitoredBarrier, but received errors "
                 f"while waiting for send/recv from rank 0: {error}"
             ) from None
 
 
-def _await_all_ranks(group: Group, timeout: float, names_all: bool) -> None:
-    if timeout <= 0 and group.size > 1:
+def _await_all_ranks(channel: Channel, timeout: float, names_all: bool) -> None:
+    if timeout <= 0 and channel.size > 1:
         raise TimedOutError("Rank 0 timed out in monitoredBarrier after 0 ms")
     deadline = time.monotonic() + timeout
-    unasked = list(range(group.size - 1, 0, -1))
-    awaited: dict[int, Request] = {}
+    unasked = list(range(channel.size - 1, 0, -1))
+    awaited: dict[int, Call] = {}
     while awaited or unasked:
         while unasked and len(awaited) < MOST_MESSAGES_IN_FLIGHT:
             rank = unasked.pop()
-            awaited[rank] = group.receive(numpy.empty(0), rank)
+            awaited[rank] = channel.receive(numpy.empty(0), rank).start()
         # The latest is the least likely to be one of those that are missing.
         next(reversed(awaited.values())).done(_GLANCE_SECONDS)
-        for rank in [rank for rank, request in awaited.items() if request.done()]:
+        for rank in [rank for rank, call in awaited.items() if call.done()]:
             awaited.pop(rank).wait()
         if awaited and time.monotonic() > deadline:
             named = f"Ranks {', '.join(map(str, awaited))}" if names_all else f"Rank {min(awaited)}"

@@ -33,6 +33,8 @@ _REDUCTIONS: list[tuple[object, Reduction]] = [
 
 def view_of(tensor: torch.Tensor) -> Array:
     """Unlike Tensor.numpy(), this takes any type and leaves the storage resizable."""
+    if hasattr(tensor, "trigger_wait"):  # The result of a functional collective.
+        tensor = tensor.trigger_wait()
     if tensor.device.type != "cpu":
         raise InvalidError(
             f"the weft backend takes CPU tensors, not {tensor.device.type}; for GPUs use the nccl "
@@ -49,12 +51,21 @@ def view_of(tensor: torch.Tensor) -> Array:
     if tensor.numel() == 0:
         return numpy.empty(shape, dtype)
 
+    if tensor.data_ptr() == 0 and type(tensor) not in (torch.Tensor, torch.nn.Parameter):
+        raise InvalidError(f"a {type(tensor).__name__} has no memory itself; pass a plain tensor")
+
     last = tensor.storage_offset() + sum((n - 1) * step for n, step in zip(shape, tensor.stride()))
     storage = tensor.untyped_storage()
     if storage.nbytes() < (last + 1) * size:
         raise InvalidError("the tensor's storage has been freed or shrunk")
     strides = tuple(step * size for step in tensor.stride())
     return numpy.asarray(Memory(storage, tensor.data_ptr(), shape, size, strides)).view(dtype)
+
+
+def operand_of(tensor: torch.Tensor, op: Reduction) -> Array:
+    """A view for reducing. Complex numbers are added part by part."""
+    is_complex = tensor.is_complex() and not tensor.is_conj() and op in ("sum", "average")
+    return view_of(torch.view_as_real(tensor) if is_complex else tensor)
 
 
 def only(tensors: Sequence):

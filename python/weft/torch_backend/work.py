@@ -1,19 +1,17 @@
 """Operations in flight, as PyTorch sees them."""
 
-import atexit
-import threading
+import functools
 from datetime import timedelta
 from typing import Callable, Iterable, Sequence
 
 import torch
 import torch.distributed as dist
 
-from .. import Group, Request, StillPendingError, TimedOutError
-
-# While a finisher sleeps on one piece of work, it notices others this late at most.
-_GLANCE_SECONDS = 0.002
-
-_this_thread = threading.local()
+from .. import Error, MismatchError, StillPendingError, TimedOutError
+from .callbacks import Callbacks, await_callbacks, is_called_by_autograd
+from .calls import Call, Channel
+from .inbox import Receive
+from .latch import Latch
 
 
 def _show_in_profiler(name: str, inputs: Sequence[torch.Tensor]) -> torch.futures.Future | None:
@@ -27,101 +25,126 @@ def _show_in_profiler(name: str, inputs: Sequence[torch.Tensor]) -> torch.future
 
 
 class Work(dist.Work):
-    """Ends when all its requests have, and `finish` has put their results in place.
+    """Ends when all its calls have, and `finish` has put their results in place.
 
-    `requests` may be a generator that starts them in the group `steps_in`. That group is aborted if
-    anything fails, since the other ranks might wait there in vain.
+    `calls` may be a generator that starts them in the channel `steps_in`. That group is aborted if
+    anything fails, since the other ranks might wait there in vain. Messages that go the same way
+    have the same `line`, and collectives have none.
     """
 
     def __init__(
         self,
         name: str,
         inputs: Sequence[torch.Tensor],
-        requests: Iterable[Request],
+        calls: Iterable[Call | Receive],
         outputs: Sequence[torch.Tensor],
+        timeout: float,
         finish: Callable[[], object] | None = None,
         *,
-        steps_in: Group | None = None,
+        steps_in: Channel | None = None,
+        line: object = None,
     ) -> None:
         super().__init__()
-        self.finisher: Finisher | None = None
-        self.find_source: Callable[[], int] | None = None
-        self.steps_in = steps_in
+        self.line = line
+        self.is_message = line is not None
+        self.receive: Receive | None = None
+        #: Whether the script's last wait for it was interrupted, or ran out.
+        self.is_abandoned = False
+        self.ended = Latch()
+        self._callbacks_due: list[Callbacks] = []
+        self._steps_in = steps_in
         self._name = name
-        self._requests = iter(requests)
-        self._awaited: Request | None = None
+        self._timeout = timeout
+        self._calls = iter(calls)
+        self._awaited: Call | Receive | None = None
         self._tensors = list(outputs)
         self._finish = finish
-        self._error: Exception | None = None
-        self._ended = threading.Event()
-        self._lock = threading.Lock()
-        self._triggers: list[torch.futures.Future] = []
+        self._error: Error | None = None
         self._profiled = _show_in_profiler(name, inputs)
 
     def wait(self, timeout: timedelta | None = None) -> bool:
-        self._end_if_in_callback()
-        if not self._ended.wait(timeout.total_seconds() if timeout else None):
+        seconds = timeout.total_seconds() if timeout else None
+        try:
+            self._ask(seconds or 0)
+            self.ended.wait(seconds)
+        finally:
+            self.is_abandoned = not self.ended.is_set
+        if not self.is_completed():
             raise StillPendingError(f"the operation has not ended after {timeout}, and goes on")
-        if self._error is not None:
-            raise self._error
         return True
 
     def is_completed(self) -> bool:
-        return self._ended.is_set()
-
-    def is_success(self) -> bool:
-        return self._error is None
-
-    def exception(self) -> Exception | None:
-        return self._error
+        """Raises if it has failed, since a script that polls might ask nothing else."""
+        self._ask(0)
+        if not self.ended.is_set:
+            return False
+        if self._error is not None:
+            raise self._error
+        return True
 
     def result(self) -> list[torch.Tensor]:
         self.wait()
         return self._tensors
 
     def source_rank(self) -> int:
-        if self.find_source is None:
+        if self.receive is None:
             raise ValueError("only a receive has a source rank")
         self.wait()
-        return self.find_source()
+        return self.receive.sender
 
     _source_rank = source_rank
 
     def get_future(self) -> torch.futures.Future:
-        self._end_if_in_callback()
-        # C++ callers, such as DistributedDataParallel, do not see an error that is put into a future
-        # by set_exception(). They do see one that a callback raises.
-        trigger: torch.futures.Future = torch.futures.Future()
-        future = trigger.then(lambda _: self.result())
-        with self._lock:
-            if not self._ended.is_set():
-                self._triggers.append(trigger)
-                return future
-        trigger.set_result(None)
-        return future
+        # A message may wait for what this thread does next, so nothing must wait for it.
+        is_ordered = not self.is_message and not is_called_by_autograd()
+        if is_ordered:
+            await_callbacks()
+        self._ask(0)
+        callbacks = Callbacks(self.result, self._timeout)
+        self._callbacks_due.append(callbacks)
+        if self.ended.is_set and self._claim(callbacks):
+            callbacks.run_here()
+        elif is_ordered:
+            callbacks.hold_this_thread_back()
+        return callbacks.future
 
     def advance(self, seconds: float) -> bool:
-        """Sleeps at most this long for one request. Returns whether the work has ended."""
-        if self._ended.is_set():
-            return True
-        while (request := self._next_request()) is not None:
-            if not request.done(seconds):
+        """Sleeps at most this long for one call. Returns whether the work has ended."""
+        while (call := self._next_call()) is not None:
+            if not call.done(seconds):
                 return False
             self._awaited, seconds = None, 0
-            self._attempt(request.wait)
+            self._attempt(call.wait)
         if self._error is None and self._finish is not None:
             self._attempt(self._finish)
         if self._profiled is not None:
             self._profiled.set_result(None)
-        with self._lock:
-            self._ended.set()
-        while self._triggers:
-            self._triggers.pop().set_result(None)
+        self.ended.set()
         return True
 
-    def _next_request(self) -> Request | None:
+    def run_callbacks(self) -> list[Callbacks]:
+        """Once it has ended. Returns those that it has set going."""
+        claimed = [each for each in list(self._callbacks_due) if self._claim(each)]
+        for callbacks in claimed:
+            callbacks.run_apart()
+        return claimed
+
+    def _claim(self, callbacks: Callbacks) -> bool:
+        try:
+            self._callbacks_due.remove(callbacks)
+        except ValueError:
+            return False
+        return True
+
+    def _ask(self, seconds: float) -> None:
+        if self.receive is not None:
+            self.receive.ask(seconds)
+
+    def _next_call(self) -> Call | Receive | None:
         if self._awaited is None:
-            self._awaited = self._attempt(lambda: next(self._requests, None))
+            if self._steps_in is not None:
+                self._steps_in.timeout = self._timeout
+            self._awaited = self._attempt(lambda: next(self._calls, None))
         return self._awaited
 
     def _attempt(self, action: Callable):
@@ -137,70 +160,30 @@ class Work(dist.Work):
         if isinstance(error, TimedOutError):
             # With the word that callers look for in the errors of other backends.
             error = TimedOutError(f"{self._name} has reached its timeout and failed: {error}")
+        elif isinstance(error, MismatchError):
+            error = MismatchError(f"{self._name} is not what another rank has called: {error}")
+        elif not isinstance(error, Error):
+            error = Error(f"{self._name} has failed: {error!r}")
         self._error = error
-        if self.steps_in is not None:
-            self.steps_in.abort(str(error))
-
-    def _end_if_in_callback(self) -> None:
-        # A future's callbacks run on the finisher, and some, like PowerSGD's, wait for more work.
-        if getattr(_this_thread, "finisher", None) is self.finisher:
-            self.finisher.end_now(self)
+        if self._steps_in is not None:
+            self._steps_in.group.abort(str(error))
 
 
-class Finisher:
-    """A thread that ends one group's work, whether or not anybody waits for it.
+def _failure_of(work: dist.Work) -> Error | None:
+    try:
+        work.is_completed()
+    except Error as error:
+        return error
+    return None
 
-    Collectives end in the order in which they began. Messages end in any order, since a receive may
-    be posted long before its send.
+
+@functools.cache
+def make_failures_visible() -> None:
+    """Makes is_success() and exception() true of this backend's work, and changes no other's.
+
+    A script is handed a wrapper in C++, which passes is_completed() on to Python. These two it
+    answers from a field that Python cannot set, so that they would always say that all went well.
     """
-
-    def __init__(self) -> None:
-        self._collectives: list[Work] = []
-        self._messages: list[Work] = []
-        self._changed = threading.Condition()
-        self._stopping = False
-        self._thread = threading.Thread(target=self._run, name="weft", daemon=True)
-        self._thread.start()
-        # A thread that is inside PyTorch when the interpreter ends takes the process down.
-        atexit.register(self.stop)
-
-    def add(self, work: Work, *, is_message: bool = False) -> Work:
-        work.finisher = self
-        with self._changed:
-            (self._messages if is_message else self._collectives).append(work)
-            self._changed.notify()
-        return work
-
-    def end_now(self, work: Work) -> None:
-        """Ends one piece of work out of turn. Only on this finisher's own thread."""
-        # Steps must still be started in the same order as on the other ranks.
-        earlier = []
-        if work.steps_in is not None and not work.is_completed():
-            earlier = self._collectives[: self._collectives.index(work)]
-        for each in [*(each for each in earlier if each.steps_in is not None), work]:
-            while not each.advance(_GLANCE_SECONDS):
-                pass
-
-    def stop(self) -> None:
-        """Returns once all work has ended."""
-        with self._changed:
-            self._stopping = True
-            self._changed.notify()
-        if self._thread is not threading.current_thread():
-            self._thread.join()
-        atexit.unregister(self.stop)
-
-    def _run(self) -> None:
-        _this_thread.finisher = self
-        while True:
-            with self._changed:
-                self._changed.wait_for(
-                    lambda: self._collectives or self._messages or self._stopping
-                )
-                candidates = [(self._collectives, work) for work in self._collectives[:1]]
-                candidates += [(self._messages, work) for work in self._messages]
-            if not candidates:
-                return
-            for index, (queue, work) in enumerate(candidates):
-                if work.advance(_GLANCE_SECONDS if index == 0 else 0):
-                    queue.remove(work)
+    is_success, exception = dist.Work.is_success, dist.Work.exception
+    dist.Work.is_success = lambda work: _failure_of(work) is None and is_success(work)
+    dist.Work.exception = lambda work: _failure_of(work) or exception(work)

@@ -174,9 +174,7 @@ Status LocalGroup::check_a_sender_remains(int receiver, Instant now) {
   if (other < roster_->ranks()) {
     if (now < ask_after_it_at_) return {};
     ask_after_it_at_ = now + kGatheringCheckPeriod;
-    const Collective send{.kind = CollectiveKind::kSend, .root = other, .peer = receiver};
-    daemon_.host.ask_whether_departed({id_, sequence_of(send, most_operations(send) - 1)},
-                                      roster_->host_of(other), now);
+    ask_after(other, receiver, now);
     return {};
   }
   const auto remains = [&](int rank) { return rank != receiver && !has_gone(rank); };
@@ -190,6 +188,31 @@ Status LocalGroup::check_a_sender_remains(int receiver, Instant now) {
                            "or ended{}",
                            receiver, named, host_name(roster_->host_of(named)),
                            roster_->ranks() > 2 ? ", and so have all the others" : "")};
+}
+
+// By naming a send that it can never have started.
+void LocalGroup::ask_after(int rank, int asker, Instant now) {
+  const Collective send{.kind = CollectiveKind::kSend, .root = rank, .peer = asker};
+  daemon_.host.ask_whether_departed({id_, sequence_of(send, most_operations(send) - 1)},
+                                    roster_->host_of(rank), now);
+}
+
+Result<bool> LocalGroup::has_left(int rank, int asker, Instant now) {
+  // A client that asks in a loop must not fill the control class with questions.
+  constexpr int kMostQuestionsInPeriod = 32;
+  hear_of_failure(now);
+  if (failure_) return *failure_;
+  if (roster_->host_of(rank) == daemon_.self) return has_gone(rank);
+  if (daemon_.host.departed_elsewhere().contains({id_, rank})) return true;
+  if (now >= questions_renewed_at_) {
+    questions_renewed_at_ = now + kGatheringCheckPeriod;
+    questions_left_ = kMostQuestionsInPeriod;
+  }
+  if (questions_left_ > 0) {
+    --questions_left_;
+    ask_after(rank, asker, now);
+  }
+  return false;
 }
 
 void LocalGroup::complete(const Completion& completion, Instant now) {

@@ -64,6 +64,9 @@ class LocalGroup {
   // one that always has a send waiting cannot keep the others out.
   Result<int> next_sender_to(int rank, Instant now);
 
+  // As far as this host knows. If it does not, it asks the rank's own host, on behalf of `asker`.
+  Result<bool> has_left(int rank, int asker, Instant now);
+
   // Tells every host. Operations that are running end when the transport has let go of them.
   void fail(const Error& error, Instant now);
 
@@ -91,6 +94,7 @@ class LocalGroup {
   Status check_nobody_waits_elsewhere() const;
   Status check_a_sender_remains(int receiver, Instant now);
   bool has_gone(int rank) const;
+  void ask_after(int rank, int asker, Instant now);
   Operations::iterator conclude(Operations::iterator entry, const Status& status, Instant now);
   void record_failure(const Error& error, Instant now);
   void hear_of_failure(Instant now);
@@ -106,6 +110,8 @@ class LocalGroup {
   std::map<int, int> last_sender_;     // By receiver.
   int first_remaining_elsewhere_ = 0;  // All other hosts' ranks below it have gone.
   Instant ask_after_it_at_{};
+  int questions_left_ = 0;  // That has_left() may send until they are renewed.
+  Instant questions_renewed_at_{};
   std::optional<Error> failure_;
 };
 

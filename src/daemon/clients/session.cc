@@ -246,11 +246,22 @@ bool Session::find_sender(std::string_view message, Instant now) {
   const std::optional<Reply> reply = Reply::open(account_, question->slot);
   if (!reply) return false;
   const auto member = members_.find(question->member);
-  const Result<int> sender = member == members_.end()
-                                 ? unknown_rank(services_.daemon)
-                                 : member->second.group->next_sender_to(member->second.rank, now);
-  reply->slot().found = sender ? *sender : -1;
-  reply->slot().conclude(sender ? Status() : sender.error());
+  if (member == members_.end()) {
+    reply->slot().conclude(unknown_rank(services_.daemon));
+    return true;
+  }
+  const auto [group, rank] = member->second;
+  Result<int> answer = -1;
+  if (const std::optional<AskAfter> other = take<AskAfter>(message)) {
+    if (other->rank < 0 || other->rank >= group->roster().ranks()) return false;
+    const Result<bool> has_left = group->has_left(other->rank, rank, now);
+    if (!has_left) answer = has_left.error();
+    if (has_left && *has_left) answer = AskAfter::kHasLeft;
+  } else {
+    answer = group->next_sender_to(rank, now);
+  }
+  reply->slot().found = answer ? *answer : -1;
+  reply->slot().conclude(answer ? Status() : answer.error());
   return true;
 }
 

@@ -1,0 +1,13 @@
+# F12, F13: timeouts of one call, and the last work of a group
+
+**How it showed.** `barrier(timeout=)`, `irecv().wait(timeout)` and `new_group(timeout=)` were ignored. An early `irecv` timed out and failed its group. `destroy_process_group()` aborted a `reduce` that the root waited for.
+
+**The cause.** Nothing read those timeouts, a receive was started when it was posted, and `shutdown()` closed before it drained.
+
+**The fix.** Each call carries its timeout, and the store is given the group's. A receive is started when the script asks for it or a send has come.
+`shutdown()` and the exit handler let work end first, unless an exception is unwinding the script or a wait was given up: a `finally` must not hang on a collective that will never end.
+
+**Tests.** `test_torch_cases.py`: `timeouts_of_one_call`, `last_work_before_destroying`, `last_work_before_exiting` and `destroyed_on_the_way_out_of_an_error`.
+
+**The cost.** A receive that nobody waits for starts up to 2 ms late, and the daemon is asked that often meanwhile. A send's timeout still runs from its posting, where Gloo's runs from `wait()`:
+a daemon cannot lengthen the timeout of an operation that has begun. Unfinished messages get only ten seconds at the end, or two ranks with unreceived sends would wait for each other.

@@ -1,0 +1,13 @@
+# W7: different collectives were not told apart
+
+**How it showed.** A gather that met an all-to-all succeeded with its data. So did `reduce` against `all_reduce`, and `int8` against `int32`. A correct all-to-all in which only some ranks gave splits failed.
+
+**The cause.** Three collectives announced themselves by the same empty broadcast, others by none, and each rank chose the method of an all-to-all from its own arguments.
+
+**The fix.** Each has a roll call of its own type, with its root. The ranks of an all-to-all vote on whether all parts are equal, since a rank with equal parts cannot know that of the others.
+
+**Tests.** `test_torch_cases.py`: `different_collectives` tries all 66 pairs of 12 calls; `all_to_all_with_any_splits`. The stand-ins of `test_many_ranks.py` play the new roll calls and the vote.
+
+**The cost.** One more empty operation beside a `reduce`, a sparse all-reduce or a reduction of narrow integers. An all-to-all waits for a vote, and for earlier collectives. Neither was timed.
+Ranks of one job need the same release of the package. An error quotes the other rank's roll call, and not the name of its call.
+Broadcasts and all-gathers of types that Weft moves as bytes are still compared by their size alone.

@@ -1,0 +1,396 @@
+"""One rank of a job that runs the case which its first argument names.
+
+Ranks wait for one another, and for the test, through files in the folder that the second names.
+"""
+import faulthandler
+import gc
+import os
+import random
+import signal
+import sys
+import threading
+import time
+import warnings
+from datetime import timedelta
+from pathlib import Path
+
+import pytest
+import torch
+import torch.distributed as dist
+from torch.distributed import _functional_collectives as functional
+from torch.distributed.algorithms.ddp_comm_hooks import powerSGD_hook
+from torch.nn.parallel import DistributedDataParallel
+
+import weft
+
+faulthandler.register(signal.SIGTERM, chain=True)  # To show where a rank that hangs is.
+warnings.simplefilter("ignore")
+CASE, FOLDER = sys.argv[1], Path(sys.argv[2])
+dist.init_process_group("weft")
+RANK, SIZE = dist.get_rank(), dist.get_world_size()
+SHORT, LONG = timedelta(seconds=1), timedelta(seconds=600)
+
+
+def tell(word):
+    (FOLDER / word).touch()
+
+
+def hear(word):
+    while not (FOLDER / word).exists():
+        time.sleep(0.01)
+
+
+def ones(dtype=torch.float32):
+    return torch.ones(SIZE, dtype=dtype)
+
+
+def parts():
+    return [ones() for _ in range(SIZE)]
+
+
+def group_with(timeout):
+    """Forming it, on a busy machine, may take longer than its operations are to be given."""
+    group = dist.new_group()
+    dist.barrier(group)
+    group.set_timeout(timeout)
+    return group
+
+
+def in_many_buckets():
+    torch.manual_seed(0)
+    model = torch.nn.Sequential(*[torch.nn.Linear(64, 64) for _ in range(6)])
+    return DistributedDataParallel(model, bucket_cap_mb=0.01)
+
+
+def train(model, steps):
+    optimizer = torch.optim.SGD(model.parameters(), lr=0.1)
+    torch.manual_seed(RANK)
+    for _ in range(steps):
+        optimizer.zero_grad()
+        model(torch.randn(8, 64)).square().mean().backward()
+        optimizer.step()
+    weights = torch.nn.utils.parameters_to_vector(model.parameters()).detach()
+    everyones = [torch.empty_like(weights) for _ in range(SIZE)]
+    dist.all_gather(everyones, weights)
+    assert all(weights.equal(each) for each in everyones), "the replicas differ"
+
+
+# ---- Callbacks
+
+
+def power_sgd():
+    model = in_many_buckets()
+    state = powerSGD_hook.PowerSGDState(None, start_powerSGD_iter=2)
+    model.register_comm_hook(state, powerSGD_hook.powerSGD_hook)
+    train(model, 30)
+
+
+def callbacks_in_any_timing():
+    """Wherever a script adds its callbacks, each rank finds other futures finished by then."""
+    chance = random.Random(RANK)
+
+    def dawdle():
+        time.sleep(chance.choice([0, 0, 0.005]))
+
+    def start(value):
+        dawdle()
+        tensor = torch.tensor([value])
+        checks.append((tensor, SIZE * value))
+        return dist.all_reduce(tensor, async_op=True)
+
+    def nested(_):
+        start(2).get_future().then(lambda _: start(3).wait())
+
+    for _ in range(40):
+        checks = []
+        start(1).get_future().then(nested)
+        early = start(4).get_future()
+        work = start(5)
+        late = work.get_future().then(lambda _: start(6).wait())
+        dawdle()
+        early.then(lambda _: start(7).wait()).wait()
+        late.wait()
+        dist.barrier()
+        assert [tensor.item() for tensor, _ in checks] == [total for _, total in checks]
+
+
+def callback_that_waits_for_a_future():
+    def weighted_mean(_, bucket):
+        works = [dist.all_reduce(each, async_op=True) for each in (bucket.buffer(), torch.ones(1))]
+        gradients, weight = [work.get_future() for work in works]
+        return gradients.then(lambda total: total.value()[0] / weight.wait()[0])
+
+    model = in_many_buckets()
+    model.register_comm_hook(None, weighted_mean)
+    train(model, 10)
+
+
+def all_buckets_in_flight():
+    """Rank 0 computes its last gradient before rank 1 has begun to compute any."""
+    model = in_many_buckets()
+    train(model, 2)  # The first step has one bucket.
+    loss = model(torch.randn(8, 64)).sum()
+    if RANK == 0:
+        model.module[0].weight.register_hook(lambda _: tell("computed"))
+    hear("computed") if RANK else None
+    loss.backward()
+
+
+# ---- Results and errors
+
+
+def every_way_of_asking():
+    def fail():
+        group = dist.new_group()
+        return dist.all_reduce(torch.ones(RANK + 1), group=group, async_op=True)
+
+    def poll(work):
+        while not work.is_completed():
+            time.sleep(0.001)
+
+    for ask in [poll, dist.Work.wait, dist.Work.result, lambda work: work.get_future().wait(),
+                lambda work: work.get_future().then(lambda ended: ended.value()).wait()]:
+        with pytest.raises(RuntimeError, match="1 float32"):
+            ask(work := fail())
+        assert not work.is_success() and isinstance(work.exception(), weft.MismatchError)
+    for group in None, dist.new_group(backend="gloo"):
+        (work := dist.all_reduce(ones(), group=group, async_op=True)).wait()
+        assert work.is_completed() and work.is_success() and work.exception() is None
+
+
+def more_than_fit_in_flight():
+    count = 3000
+    tensors = [torch.full([10], index) for index in range(count)]
+    dist.all_reduce_coalesced(tensors)
+    hear("started") if RANK else None
+    works = [dist.all_reduce(tensor, async_op=True) for tensor in tensors]
+    received = torch.zeros(count, dtype=torch.int64)
+    works += [dist.irecv(received[index : index + 1], 1 - RANK) for index in range(count)]
+    works += [dist.isend(torch.tensor([index]), 1 - RANK) for index in range(count)]
+    tell("started")
+    for work in works:
+        work.wait()
+    assert all((tensor == 4 * index).all() for index, tensor in enumerate(tensors))
+    assert received.equal(torch.arange(count))
+
+
+def refused_calls_do_nothing():
+    world, good, short = dist.group.WORLD, ones(), torch.ones(1)
+    for bad_call in [
+        lambda: world.allreduce_coalesced([good, ones(torch.float8_e5m2)]),
+        lambda: world.all_gather_single_coalesced([torch.ones(SIZE * SIZE), short], [good, good]),
+        lambda: world.reduce_scatter_single_coalesced([short, good], [good, good]),
+        lambda: dist.all_to_all_single(torch.ones(SIZE + 1, SIZE), torch.ones(SIZE + 1, SIZE)),
+    ]:
+        if RANK == 0:
+            with pytest.raises(weft.InvalidError):
+                bad_call()
+        dist.all_reduce(total := 5 * ones())
+        assert total.equal(5 * SIZE * ones()) and good.equal(ones())
+
+
+def different_collectives():
+    calls = [
+        lambda group: dist.gather(ones(), parts() if RANK == 0 else None, 0, group),
+        lambda group: dist.scatter(ones(), parts() if RANK == 0 else None, 0, group),
+        lambda group: dist.all_to_all(parts(), parts(), group),
+        lambda group: dist.reduce(ones(), 0, group=group),
+        lambda group: dist.reduce(ones(), 1, group=group),
+        lambda group: dist.all_reduce(ones().to_sparse(), group=group),
+        lambda group: dist.all_gather(list(torch.ones(SIZE, 3).long()), torch.ones(3).long(), group),
+        *[lambda group, dtype=dtype: dist.all_reduce(ones(dtype), group=group)
+          for dtype in (torch.float32, torch.bool, torch.int8, torch.int16, torch.int32)],
+    ]
+    for first in range(len(calls)):
+        for second in range(first):
+            group = dist.new_group()
+            with pytest.raises(weft.MismatchError):
+                calls[first if RANK else second](group)
+            dist.barrier()
+            dist.destroy_process_group(group)
+
+
+def all_to_all_with_any_splits():
+    """Rank 0's parts are equal, so it need not give splits, whether or not those of the others are."""
+    for extra in 0, 3:
+        splits = [2 + extra * (RANK > 0 and peer > 0) for peer in range(SIZE)]
+        given, output = splits if RANK else None, torch.empty(sum(splits), dtype=torch.int64)
+        input = torch.full_like(output, RANK)
+        [result] = dist.all_to_all_single(output, input, given, given, async_op=True).get_future().wait()
+        expected = torch.arange(SIZE).repeat_interleave(torch.tensor(splits))
+        assert output.equal(expected) and result.equal(expected)
+
+
+def what_gloo_takes():
+    dist.reduce(total := ones(torch.complex64) * 1j, 0)
+    assert RANK > 0 or total.equal(ones() * SIZE * 1j)
+    dist.reduce_scatter(part := ones(torch.complex64), [ones() * 1j] * SIZE)
+    assert part.equal(ones() * SIZE * 1j)
+    with torch.autocast("cpu"):
+        dist.reduce_scatter(part := ones(torch.float16), [ones(torch.float16)] * SIZE)
+    assert (part == SIZE).all()
+    dist.all_gather(gathered := parts(), functional.all_reduce(ones(), "sum", dist.group.WORLD))
+    assert all((each == SIZE).all() for each in gathered)
+
+
+# ---- Timeouts
+
+
+def timeouts_of_one_call():
+    def be_late():
+        if RANK == 1:
+            time.sleep(2 * SHORT.total_seconds())
+
+    group = group_with(SHORT)
+    be_late()
+    dist.barrier(group, timeout=LONG)
+
+    # Neither the receive nor its group suffers while nobody waits for it.
+    group, tensor = group_with(SHORT), torch.zeros(1)
+    work = dist.irecv(tensor, 1, group) if RANK == 0 else None
+    be_late()
+    dist.barrier(group, timeout=LONG)
+    be_late()
+    group.set_timeout(LONG if RANK else SHORT)
+    work.wait(LONG) if RANK == 0 else dist.send(torch.ones(1), 0, group)
+    assert RANK == 1 or tensor.item() == 1
+
+    group = group_with(LONG)
+    if RANK == 0:
+        work = dist.barrier(group, async_op=True, timeout=SHORT)
+        with pytest.raises(RuntimeError):
+            work.wait(timedelta(milliseconds=1))
+        with pytest.raises(weft.TimedOutError):
+            work.wait()
+        with pytest.raises(weft.TimedOutError, match="not every rank came"):
+            dist.new_group(timeout=SHORT)
+    dist.barrier()
+
+
+# ---- Groups, and their ends
+
+
+def many_groups():
+    groups = [dist.new_group() for _ in range(300 // SIZE)]
+    totals = [torch.tensor([index]) for index in range(len(groups))]
+    for work in [dist.all_reduce(each, group=group, async_op=True)
+                 for each, group in zip(totals, groups)]:
+        work.wait()
+    assert [total.item() for total in totals] == [SIZE * index for index in range(len(groups))]
+    for group in groups[:-1]:
+        dist.destroy_process_group(group)
+    gc.collect()
+    dist.barrier(groups[-1])
+
+
+def group_formed_during_a_restart():
+    dist.barrier()
+    tell(f"ready {RANK}")
+    hear("killed")
+    dist.barrier(dist.new_group())
+
+
+def last_work(ending):
+    """Only rank 0 waits for it, and rank 1 is by then on its way out."""
+    total, message = torch.ones(1), torch.full([1], RANK)
+    if RANK == 0:
+        hear("ending")
+        time.sleep(0.5)
+        dist.reduce(total, 0)
+        dist.recv(message, 1)
+        assert (total.item(), message.item()) == (2, 1)
+    else:
+        dist.reduce(total, 0, async_op=True)
+        dist.isend(message, 0)
+        tell("ending")
+    ending()
+
+
+def last_work_before_destroying():
+    last_work(dist.destroy_process_group)
+
+
+def last_work_before_exiting():
+    last_work(lambda: None)
+
+
+def destroyed_on_the_way_out_of_an_error():
+    if RANK == 0:
+        hear("destroyed")
+        return
+    with pytest.raises(ZeroDivisionError):
+        try:
+            dist.barrier(async_op=True)
+            1 / 0
+        finally:
+            dist.destroy_process_group()
+    tell("destroyed")
+
+
+def interrupted_anywhere():
+    """By Ctrl-C, or by a signal handler that destroys the group."""
+    def interrupt(*_):
+        signals.append(attempt)
+        if attempt % 2:
+            dist.destroy_process_group(group)
+        raise KeyboardInterrupt
+
+    signal.signal(signal.SIGALRM, interrupt)
+    chance, tensor, signals = random.Random(1), torch.ones(50_000), []
+    for attempt in range(200):
+        group = dist.new_group()
+        try:
+            signal.setitimer(signal.ITIMER_REAL, chance.uniform(0.0001, 0.003))
+            while attempt not in signals:  # Python drops what is raised in a finalizer.
+                dist.broadcast(tensor, 0, group, async_op=True).get_future()
+                dist.barrier(group)
+        except (KeyboardInterrupt, RuntimeError):
+            pass
+        if attempt % 2 == 0:
+            dist.destroy_process_group(group)
+
+
+def gone(ending, bystanders=0):
+    """The last rank ends while rank 0 waits for it in groups that it has never joined."""
+    victim = SIZE - 1
+    dist.barrier()
+    if RANK == victim:
+        hear("waiting")
+        return ending()
+    if RANK > 0:
+        return hear("told")
+    tensor = torch.ones(1)
+    works = [dist.irecv(tensor, victim, tag=1), dist.isend(tensor, victim, tag=2)]
+    works += [] if bystanders else [dist.irecv(tensor, tag=3)]
+    threading.Timer(0.2, tell, ["waiting"]).start()
+    for call in [dist.monitored_barrier, *(work.wait for work in works),
+                 lambda: dist.recv(tensor, victim, tag=4)]:
+        with pytest.raises(weft.PeerLostError, match=f"rank {victim}"):
+            call()
+    tell("told")
+
+
+def dead_rank():
+    gone(lambda: os._exit(0))
+
+
+def departed_rank():
+    gone(dist.destroy_process_group)
+
+
+def departed_rank_among_others():
+    gone(dist.destroy_process_group, bystanders=SIZE - 2)
+
+
+def others_go_on_after_a_rank_has_left():
+    dist.barrier()
+    if RANK == 2:
+        dist.destroy_process_group()
+        return tell("left")
+    hear("left")
+    if RANK == 1:
+        time.sleep(4)  # Longer than it takes to give up on a rank that is gone.
+    dist.send(torch.ones(1), 0, tag=1) if RANK else dist.recv(torch.ones(1), 1, tag=1)
+
+
+globals()[CASE]()

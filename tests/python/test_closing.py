@@ -1,0 +1,62 @@
+"""No signal, thread or order of closing crashes or hangs a user of the NumPy API."""
+import sys
+import textwrap
+
+import pytest
+
+from fabrics import PATIENCE
+
+
+def run(fabric, script, *arguments):
+    # The variable makes the C library overwrite what is freed.
+    process = fabric.spawn(sys.executable, "-c", textwrap.dedent(script), *arguments,
+                           env=fabric.environment(0) | {"MALLOC_PERTURB_": "165"})
+    _, errors = process.communicate(timeout=PATIENCE)
+    assert process.returncode == 0, errors
+
+
+def test_a_client_is_closed_while_another_thread_joins(fabric):
+    run(fabric, """
+        import os, signal, sys, time, pytest, weft
+        from concurrent.futures import ThreadPoolExecutor
+
+        daemon, client = int(sys.argv[1]), weft.connect()
+        os.kill(daemon, signal.SIGSTOP)
+        joining = ThreadPoolExecutor().submit(
+            lambda group_id: client.join(group_id, 0, [0], timeout=600).barrier().wait(),
+            client.draw_group_id())
+        time.sleep(0.5)
+        client.close()
+        os.kill(daemon, signal.SIGCONT)
+        with pytest.raises(weft.InvalidError, match="closed"):
+            joining.result()
+    """, fabric.pid("host0"))
+
+
+@pytest.mark.parametrize("handler", ["raises", "closes"])
+def test_a_signal_comes_at_any_moment(fabric, handler):
+    run(fabric, """
+        import random, signal, sys, threading, numpy, weft
+
+        def interrupt(*_):
+            signals.append(attempt)
+            if sys.argv[1] == "raises":
+                raise KeyboardInterrupt
+            group.close()
+
+        signal.signal(signal.SIGALRM, interrupt)
+        client, chance, signals = weft.connect(), random.Random(1), []
+        for attempt in range(500):
+            group = client.join(client.draw_group_id(), 0, [0, 0], timeout=600)  # Rank 1 is late.
+            request = group.barrier()
+            try:
+                signal.setitimer(signal.ITIMER_REAL, chance.uniform(0.0001, 0.001))
+                while attempt not in signals and not request.done():
+                    group.set_weight(16)
+            except (KeyboardInterrupt, weft.InvalidError):
+                pass
+            closing = threading.Thread(target=group.close)  # It cannot take a lock that was left held.
+            closing.start()
+            closing.join()
+            assert request.done(None)
+    """, handler)

@@ -1,0 +1,56 @@
+"""Under PyTorch a result is right, or the script gets an error; and nothing waits in vain."""
+from pathlib import Path
+
+import pytest
+
+from fabrics import wait_for
+from jobs import Job
+
+CASES = Path(__file__).parent / "ranks/cases.py"
+
+
+def start(fabric, folder, case, hosts):
+    return Job(fabric, folder / "job").start_ranks(hosts, CASES, case, folder)
+
+
+def succeed(job):
+    """The ranks' own timeout is half an hour, so one that is still there has not been told."""
+    def statuses():
+        return [process.poll() for process in job.processes]
+
+    wait_for(lambda: any(statuses()) or None not in statuses(), "the ranks to end")
+    assert not any(statuses()), "\n".join(map(job.output, range(len(job.processes))))
+
+
+@pytest.mark.parametrize("case, hosts", [
+    ("power_sgd", [0, 1, 2]),
+    ("callbacks_in_any_timing", [0, 2]),
+    ("callback_that_waits_for_a_future", [0, 2]),
+    ("all_buckets_in_flight", [0, 2]),
+    ("every_way_of_asking", [0, 2]),
+    ("more_than_fit_in_flight", [0, 2]),
+    ("refused_calls_do_nothing", [0, 2]),
+    ("different_collectives", [0, 2]),
+    ("all_to_all_with_any_splits", [0, 2, 0]),
+    ("what_gloo_takes", [0, 2]),
+    ("timeouts_of_one_call", [0, 2]),
+    ("many_groups", [0, 0]),
+    ("last_work_before_destroying", [0, 2]),
+    ("last_work_before_exiting", [0, 2]),
+    ("destroyed_on_the_way_out_of_an_error", [0, 2]),
+    ("interrupted_anywhere", [0]),
+    ("dead_rank", [0, 2]),
+    ("departed_rank", [0, 0]),
+    ("departed_rank_among_others", [0, 1, 2]),
+    ("others_go_on_after_a_rank_has_left", [0, 1, 2]),
+], ids=lambda value: value if isinstance(value, str) else len(value))
+def test_case(fabric, tmp_path, case, hosts):
+    succeed(start(fabric, tmp_path, case, hosts))
+
+
+def test_a_group_is_formed_while_a_daemon_restarts(fabric, tmp_path):
+    job = start(fabric, tmp_path, "group_formed_during_a_restart", [0, 2])
+    wait_for(lambda: len(list(tmp_path.glob("ready *"))) == 2, "both ranks")
+    fabric.run("fault", "kill", "host2", "--for", "2s")
+    (tmp_path / "killed").touch()
+    succeed(job)
