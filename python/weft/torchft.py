@@ -3,11 +3,12 @@
     manager = torchft.Manager(pg=weft.torchft.ProcessGroupWeft(timeout), ...)
 """
 
+import collections
 import secrets
 import time
-from concurrent.futures import ThreadPoolExecutor, as_completed
+from concurrent.futures import ThreadPoolExecutor
 from datetime import timedelta
-from typing import Sequence
+from typing import Collection, Sequence
 
 from torch import Tensor
 from torch._C._distributed_c10d import _create_work_from_future
@@ -18,8 +19,8 @@ from torchft.process_group import ProcessGroupWrapper
 from . import Client, Error, UnavailableError, connect
 from .torch_backend.backend import WeftProcessGroup
 
-# How many other replicas' hosts a replica tries, and for how long, before it counts as cut off.
-_MOST_HOSTS_TRIED = 3
+# How many of the replicas' hosts each replica tries to reach, and for how long.
+_MOST_HOSTS_TRIED = 8
 _ANSWER_SECONDS = 1.0
 
 # In case the hosts that a replica waits to hear from have left the job meanwhile.
@@ -36,14 +37,14 @@ class ProcessGroupWeft(ProcessGroupWrapper):
 
     torchft's lighthouse hears heartbeats over the management network. A host that has lost only the
     fabric would therefore stay in every quorum, and fail every step for all. So before a group is
-    formed each replica checks that it can reach others. One that cannot says so, and stays away from
-    the lighthouse until it can.
+    formed each replica says which others it can reach. Those that are cut off from the largest part
+    of the job stay away from the lighthouse until they reach it again.
     """
 
     def __init__(self, timeout: timedelta = timedelta(seconds=60)) -> None:
         super().__init__(timeout)
         self._error: Exception | None = None
-        self._unreachable: list[int] | None = None  # The hosts that it tried, if it is cut off.
+        self._unreachable: list[int] | None = None  # The hosts that it waits for, if it is cut off.
 
     def configure(self, *arguments, **options) -> None:
         self.abort(errored=False)  # First, since this fails what is still in flight.
@@ -73,7 +74,7 @@ class ProcessGroupWeft(ProcessGroupWrapper):
         """A replica that is cut off waits here, by when it has offered its state to any who need it."""
         if self._unreachable is not None:
             deadline = time.monotonic() + _LONGEST_ABSENCE_SECONDS
-            while not _can_reach_any(self._unreachable) and time.monotonic() < deadline:
+            while not _reach(self._unreachable) and time.monotonic() < deadline:
                 time.sleep(_ANSWER_SECONDS)
             self._unreachable = None
         return self._error
@@ -94,42 +95,58 @@ class ProcessGroupWeft(ProcessGroupWrapper):
 
     def _create_pg(self, store: Store, rank: int, world_size: int) -> WeftProcessGroup:
         roll_call = PrefixStore("roll call", store)
-        others = _choose_hosts_to_try(roll_call, rank, world_size)
-        is_cut_off = not _can_reach_any(others)
-        # With a single other host there is no telling which of the two is cut off.
-        if is_cut_off and len(others) != 1:
-            self._unreachable = others
-        if absent := _share_verdict(roll_call, rank, world_size, is_cut_off, self._timeout):
-            raise UnavailableError(f"replica {', '.join(absent)} of this quorum is cut off")
+        own = _own_host()
+        hosts = _gather(roll_call, "hosts", rank, world_size, own, self._timeout)
+        tried = _spread(sorted({host for each in hosts for host in each}))
+        reached = own and sorted(_reach(set(tried) - set(own)) | (set(tried) & set(own)))
+        reaches = _gather(roll_call, "reached", rank, world_size, reached, self._timeout)
+        core = _find_core(hosts, reaches)
+        absent = [other for other, reach in enumerate(reaches) if core.isdisjoint(reach)]
+        # Of two hosts that do not reach each other, there is no telling which is cut off.
+        if rank in absent and not (own and len(tried) == 2):
+            self._unreachable = sorted(core or set(tried) - set(own)) or None
+        if absent:
+            named = ", ".join(map(str, absent))
+            raise UnavailableError(f"replica {named} of this quorum is cut off")
         return WeftProcessGroup(store, rank, world_size, self._timeout)
 
 
-def _choose_hosts_to_try(store: Store, rank: int, size: int) -> list[int]:
-    """Hosts of replicas that are far apart in rank, and so unlikely to share this one's leaf."""
+def _own_host() -> list[int]:
+    """Empty while its daemon is down."""
     try:
         with connect() as client:
-            own = str(client.host)
+            return [client.host]
     except UnavailableError:
-        own = ""
-    store.set(f"host/{rank}", own)
-    count = min(size, _MOST_HOSTS_TRIED + 1)
-    ranks = [(rank + step * size // count) % size for step in range(1, count)]
-    hosts = {store.get(f"host/{other}").decode() for other in ranks}
-    return [int(host) for host in hosts - {own, ""}]
+        return []
 
 
-def _can_reach_any(hosts: Sequence[int]) -> bool:
+def _spread(hosts: Sequence[int]) -> list[int]:
+    """Some that are far apart in number, and so on as many leaves as can be."""
+    count = min(len(hosts), _MOST_HOSTS_TRIED)
+    return [hosts[step * len(hosts) // count] for step in range(count)]
+
+
+def _find_core(hosts: Sequence[Sequence[int]], reaches: Sequence[Sequence[int]]) -> set[int]:
+    """The hosts tried in the part with most replicas. Empty if hosts are several and all alone.
+
+    The lighthouse forms no quorum of half of the replicas or fewer, so no other part could go on.
+    """
+    replicas_reaching = collections.Counter(host for reach in reaches for host in reach)
+    are_all_alone = all(set(reach) <= set(own) for own, reach in zip(hosts, reaches))
+    if are_all_alone and len(replicas_reaching) != 1:
+        return set()
+    center = max(sorted(replicas_reaching), key=replicas_reaching.__getitem__)
+    return {host for own, reach in zip(hosts, reaches) if center in own for host in reach}
+
+
+def _reach(hosts: Collection[int]) -> set[int]:
+    """Those that answer."""
     try:
-        client = connect()
+        with connect() as client, ThreadPoolExecutor(_MOST_HOSTS_TRIED) as pool:
+            answers = pool.map(lambda host: _answers(client, host), hosts)
+            return {host for host, has_answered in zip(hosts, answers) if has_answered}
     except UnavailableError:
-        return False
-    pool = ThreadPoolExecutor(_MOST_HOSTS_TRIED)
-    try:
-        answers = [pool.submit(_answers, client, host) for host in hosts]
-        return not hosts or any(answer.result() for answer in as_completed(answers))
-    finally:
-        pool.shutdown(wait=False)
-        client.close()
+        return set()
 
 
 def _answers(client: Client, host: int) -> bool:
@@ -141,12 +158,13 @@ def _answers(client: Client, host: int) -> bool:
     return True
 
 
-def _share_verdict(
-    store: Store, rank: int, size: int, is_cut_off: bool, timeout: timedelta
-) -> list[str]:
-    """Returns the ranks that are cut off, the same on all."""
-    store.append("cut off", f" {rank}" if is_cut_off else "")
-    if store.add("answers", 1) == size:
-        store.set("complete", "")
-    store.wait(["complete"], timeout + timedelta(seconds=_ANSWER_SECONDS))
-    return store.get("cut off").decode().split()
+def _gather(
+    store: Store, topic: str, rank: int, size: int, own: Sequence[int], timeout: timedelta
+) -> list[list[int]]:
+    """Returns every replica's numbers, in the order of their ranks."""
+    store.append(topic, " ".join(map(str, [rank, *own])) + "\n")
+    if store.add(f"{topic}/count", 1) == size:
+        store.set(f"{topic}/complete", "")
+    store.wait([f"{topic}/complete"], timeout + timedelta(seconds=_ANSWER_SECONDS))
+    lines = sorted(list(map(int, line.split())) for line in store.get(topic).decode().splitlines())
+    return [numbers for _, *numbers in lines]

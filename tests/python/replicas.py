@@ -16,7 +16,8 @@ Step = namedtuple("Step", "number replicas weights time")
 
 
 class Replicas:
-    def __init__(self, fabric, directory, *options):
+    def __init__(self, fabric, directory, *options, hosts=HOSTS):
+        self.hosts = hosts
         self.fabric = fabric
         self.options = options
         self.job = Job(fabric, directory)
@@ -25,12 +26,12 @@ class Replicas:
                        f"--bind={self.address}", "--join_timeout_ms=1000",
                        "--heartbeat_timeout_ms=2000")
         self.index_of = {}
-        for replica in range(len(HOSTS)):
+        for replica in range(len(hosts)):
             self.start(replica)
 
     def start(self, replica):
         self.index_of[replica] = len(self.job.processes)
-        self.job.start(HOSTS[replica], EXAMPLE, f"--replica={replica}", "--steps=1000000",
+        self.job.start(self.hosts[replica], EXAMPLE, f"--replica={replica}", "--steps=1000000",
                        *self.options, TORCHFT_LIGHTHOUSE=f"http://{self.address}")
 
     def process(self, replica):

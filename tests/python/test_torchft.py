@@ -1,4 +1,6 @@
 """Training goes on under torchft when a replica's host is cut off, and the replica rejoins."""
+import time
+
 import pytest
 
 from replicas import VICTIM, Replicas
@@ -25,3 +27,18 @@ def test_the_survivors_go_on_and_the_replica_rejoins(fabric, tmp_path, fault):
     for step in replicas.steps(0) + replicas.steps(1) + replicas.steps(VICTIM, since=mended_at):
         assert weights.setdefault(step.number, step.weights) == step.weights, step
     assert len(set(weights.values())) == len(weights), "a step changed nothing"
+
+
+@pytest.mark.parametrize("hosts, links, survivors", [
+    ([0, 1, 3, 0, 1, 3], ["host3-leaf1"], 4),
+    ([2, 3, 2, 0, 1], ["leaf1-spine0", "leaf1-spine1"], 3),
+], ids=["replicas placed in turn", "two hosts cut off together"])
+def test_the_largest_part_of_the_job_goes_on(fabric, tmp_path, hosts, links, survivors):
+    replicas = Replicas(fabric, tmp_path / "job", hosts=hosts)
+    replicas.wait_for_steps(0, among=len(hosts))
+    for link in links:
+        fabric.run("fault", "down", link)
+    replicas.wait_for_steps(0, among=survivors, since=time.time())
+
+    fabric.run("fault", "heal")
+    replicas.wait_for_steps(0, among=len(hosts), since=time.time())

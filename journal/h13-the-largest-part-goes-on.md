@@ -1,0 +1,14 @@
+# H13: one cut cable stopped all training
+
+**How it showed.** Six replicas on hosts 0 1 2 0 1 2 took no step after one host lost its cable.
+
+**The cause.** A replica chose whom to try by rank, found one other host, and took the job for one of two hosts. Nor would choosing by host have been enough: two hosts of a cut-off leaf reach each other.
+
+**The fix.** All replicas try the same eight hosts at most, and share the answers through the store. Those that reach none of the largest part stay away until they do.
+
+**Test.** `test_torchft.py::test_the_largest_part_of_the_job_goes_on`, with replicas placed in turn, and with a leaf cut off.
+
+**A wrong guess.** The second test first cut two replicas off from two. They stayed away as they should, but torchft's lighthouse forms no quorum of only half of those that it hears.
+So the largest part is now counted in replicas and not in hosts, and the test parts three from two.
+
+**The cost.** Two exchanges through the store in each reconfiguration, each of a line for every replica. The survivors now wait the same second for a silent host as it waits for them.
