@@ -100,7 +100,7 @@ class Hall(Fabric):
                 lambda: self.json("status").get("controller", {}).get("hosts_in_sync") == self.hosts, 60
             ), "the hosts did not come up"
             for node in self.daemons + self.controllers:
-                shutil.copytree(f"{self.dir}/{node}/state", f"{self.root}/{node}.old", ignore_dangling_symlinks=True)
+                self.back_up(node)
         except BaseException:
             self.__exit__()
             raise
@@ -235,6 +235,18 @@ class Hall(Fabric):
         with open(log, "a") as file:
             self.running[node] = subprocess.Popen(self.inside(node) + command, stdout=file, stderr=file)
 
+    def back_up(self, node):
+        """Keeps the disk that `--disk old` brings back. With etcd a controller has none."""
+        state = f"{self.dir}/{node}/state"
+        with self.paused(node):
+            until(
+                lambda: pathlib.Path(f"/proc/{self.pid(node)}/stat").read_text().rpartition(") ")[2][0] == "T",
+                10,
+                0.001,
+            )
+            if os.path.exists(state):
+                run_command("cp", "-a", state, f"{self.root}/{node}.old")
+
     def restart_the_dead(self):
         while not self.ending.wait(0.2):
             with self.lock:
@@ -323,7 +335,7 @@ class Hall(Fabric):
             if disk:
                 shutil.rmtree(f"{self.dir}/{node}/state", ignore_errors=True)
             if disk == "old":
-                shutil.copytree(f"{self.root}/{node}.old", f"{self.dir}/{node}/state")
+                run_command("cp", "-a", f"{self.root}/{node}.old", f"{self.dir}/{node}/state")
         try:
             yield
         finally:

@@ -326,7 +326,11 @@ def standbys(checkout, rng, tally):
                 fabric.shell(node, "ip route del " + route)
 
         def leader():
-            return until(lambda: fabric.json("status").get("controller", {}).get("name"), 20)
+            def is_serving(node):
+                changes = re.findall(r"event=changed state=(\w+)", pathlib.Path(fabric.dir, node, "log").read_text())
+                return changes[-1:] == ["serving"]
+
+            return until(lambda: [node for node in fabric.controllers if is_serving(node)], 20)[0]
 
         def insist(*words):
             return until(lambda: fabric.cli(*words, "--timeout", "1s").returncode == 0, 20)

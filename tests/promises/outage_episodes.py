@@ -7,8 +7,21 @@ import time
 import numpy as np
 
 from api import AUTO, FIXED, digest, now, wait_all
-from episode import Sum, also_on_kernel, episode, errors, is_ok, leave, meet, noise, repeating, start_collective
+from episode import (
+    Sum,
+    also_on_kernel,
+    episode,
+    errors,
+    is_ok,
+    leave,
+    meet,
+    needs_root,
+    noise,
+    repeating,
+    start_collective,
+)
 from fabric import Fabric, look, until
+from hall import Hall
 
 
 @episode
@@ -403,3 +416,26 @@ def restart_loop(checkout, rng, tally):
             leave(groups)
             sender.close()
             until(lambda: fabric.cli("status").returncode == 0, 10, 0.3)
+
+
+@needs_root
+def outage_shipped(checkout, rng, tally):
+    """On what ships, a host is dead, frozen or cut off for 4.5 s of the default timeout of 10, in the middle of a message and a sum.
+
+    These are large enough for every lane to be at work when the fault comes, which few of a storm's are."""
+    with Hall(checkout, rate=rng.choice(["25Gbps", "100Gbps"])) as fabric:
+        receiver, sender = groups = fabric.group([0, 2], 10)
+        meet(groups)
+        step, sent = Sum(rng, groups, 1 << 22), sender.client.share(np.arange(1, 1 + (1 << 25), dtype=np.int32))
+        received = receiver.client.alloc(sent.size, np.int32)
+        for kind, target in ("kill", "host2"), ("pause", "host2"), ("blackhole", "host2-leaf1"), ("kill", "host0"):
+            received[:], text = 0, f"{kind} {target}, {fabric.lanes} lanes"
+            message = [receiver.receive(received, 1), sender.send(sent, 0)]
+            step.start()
+            until(lambda: received[1 << 18], 10, 0.001)
+            fabric.fault(kind, target, "--for", "4.5s")
+            if not step.finish(tally, [24 if kind == "kill" else 25, 74], text):
+                return
+            if not tally.hold([25, 26], is_ok(message), lambda: f"{text}: {errors(message)}"):
+                return
+            tally.hold(1, np.array_equal(received, sent), text)
