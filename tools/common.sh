@@ -118,6 +118,10 @@ system_tests() {
     pytest --weft="$1/weft" --numprocesses $((CORES < 8 ? 0 : CORES / 4)) "${@:2}"
 }
 
+check_promises() {
+  PATH=$PATH:/usr/sbin:/sbin OPENBLAS_NUM_THREADS=1 python tests/promises/check.py "$@"
+}
+
 # The project's files that match the given patterns, whether committed yet or not.
 sources() {
   git ls-files --cached --others --exclude-standard -- "$@" | while read -r file; do

@@ -16,3 +16,13 @@ else
   cat build/audit.log
   ((status == 0))
 fi
+
+# The audit's fabrics are the testbed's. These two parts of `./dev promises` run what ships.
+if (($# == 0)); then
+  if unshare --net true 2>/dev/null; then
+    need test
+    check_promises 1 --seconds 30 --only storm_shipped,outage_shipped
+  else
+    say "Not auditing the programs that ship: network namespaces need root"
+  fi
+fi
