@@ -6,7 +6,7 @@ a newcomer's file (F9).
 **Cause.** The share counted what lay in the tenant's folder. A resumed file asked for its whole size again. Room that was promised to a tenant's files was given back only when that same tenant ran short.
 
 **Fix.** `HeldFiles` keeps a hard link to every file that is admitted, named for its whole size. It counts until the link is its last name and a write lease shows that nobody has it open;
-then it is freed. The link also tells a later daemon that the file was admitted. Before any refusal every tenant's figures are brought up to date. Tenants never get the last
+then it is freed. A lease overlooks descriptors made with `O_PATH`, so the file is emptied first, but only on ext4, XFS, Btrfs and tmpfs, where no reader can have been overlooked too. The link also tells a later daemon that the file was admitted. Before any refusal every tenant's figures are brought up to date. Tenants never get the last
 1/32 of the disk, or the last GiB if that is less.
 
 **Test.** `tests/system/test_tenants_disk.py`.

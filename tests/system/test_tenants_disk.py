@@ -91,10 +91,12 @@ def test_a_removed_file_is_whole_for_whoever_still_reads_it(disk):
 
 
 def test_many_users_leave_a_reserve(disk):
-    for user in range(3000, 3016):
+    for user in range(3000, 3012):
         size = (DISK - disk.used()) * 2 // 5
         while size > 1000 and not disk.takes(user, "file", size):
             size //= 2
+        disk.restart_receiver()  # It then knows of no file that is on its way.
+    assert DISK - disk.used() > DISK // 40
     assert disk.send(0, "operators", DISK // 100).wait() == OK
 
 

@@ -37,8 +37,9 @@ void close_without_lingering(int descriptor) {
 
 void Closer::close(Descriptor descriptor, Kept kept, std::shared_ptr<const void> held) const {
   if (!descriptor.is_open()) return;
-  if (user_ != kOperator && kept.is_empty())
+  if (user_ != kOperator && kept.is_empty()) {
     kept = Kept(user_, descriptor, Kept::Kind::kTenantsFile);
+  }
   ++counts_->waiting;
   threads_.add([counts = counts_, user = user_, number = descriptor.release(),
                 kept = std::make_shared<Kept>(std::move(kept)), held = std::move(held)] {

@@ -2,7 +2,9 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <linux/magic.h>
 #include <sys/stat.h>
+#include <sys/vfs.h>
 
 #include <algorithm>
 #include <csignal>
@@ -32,6 +34,15 @@ void for_each_in(const fs::path& folder, Visit visit) {
   }
 }
 
+// On overlays and on network file systems, a lease can be granted although the file is mapped, or
+// is open on another machine.
+bool do_leases_see_every_reader(const Descriptor& file) {
+  struct statfs system {};
+  if (fstatfs(file.get(), &system) != 0) return false;
+  return system.f_type == EXT4_SUPER_MAGIC || system.f_type == XFS_SUPER_MAGIC ||
+         system.f_type == BTRFS_SUPER_MAGIC || system.f_type == TMPFS_MAGIC;
+}
+
 // Returns whether the file is gone. The kernel grants a write lease only on a file that nobody else
 // has open or mapped.
 bool free_if_unused(const fs::path& link) {
@@ -44,7 +55,7 @@ bool free_if_unused(const fs::path& link) {
   struct stat facts {};
   if (fstat(file.get(), &facts) != 0 || facts.st_nlink > 1) return false;
   // A lease overlooks descriptors made with O_PATH, which would keep the blocks.
-  if (is_leased && ftruncate(file.get(), 0) != 0) return false;
+  if (is_leased && do_leases_see_every_reader(file) && ftruncate(file.get(), 0) != 0) return false;
   return unlink(link.c_str()) == 0;
 }
 
