@@ -178,6 +178,10 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 | [w15-a-rotation-kept-the-key](w15-a-rotation-kept-the-key.md) | `weft key rotate` reported success and kept the key |
 | [w16-a-late-save-in-etcd](w16-a-late-save-in-etcd.md) | A save that a paused member of etcd served late replaced later ones |
 | [w19-an-upgrade-forgot-etcd](w19-an-upgrade-forgot-etcd.md) | After an upgrade from 0.1.0 the record in etcd was not found, and an old standby could lead |
+| [s5-a-replayed-poll](s5-a-replayed-poll.md) | A replayed poll stopped a host's jobs, and strangers could have hosts polled without limit |
+| [s3-the-token-went-to-any-listener](s3-the-token-went-to-any-listener.md) | The commands handed the operator's token to whoever listened on the controller's port |
+| [h19-a-useless-leader](h19-a-useless-leader.md) | A leader that no host could hear kept the lease for ever |
+| [f22-init-misplaced-hosts](f22-init-misplaced-hosts.md) | `weft init` put hosts on the wrong machines when standbys had their own |
 
 **Names, secrets and tenants**
 

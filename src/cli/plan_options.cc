@@ -70,7 +70,9 @@ void PlanOptions::declare(CLI::App& command) {
   group
       .add_option("--controllers", controllers_, "How many controllers; more than one needs --etcd")
       ->check(count);
-  group.add_option("--etcd", etcd_, "Endpoints, such as http://10.0.0.9:2379")->delimiter(',');
+  group.add_option("--etcd", etcd_, "Endpoints, such as http://10.0.0.9:2379")
+      ->delimiter(',')
+      ->allow_extra_args(false);
   group.add_option("--telemetry", telemetry_, "The polling period (default 1s; 0s is off)");
   group.add_option("--state-root", state_root_, "Where nodes keep their state and logs");
   group.add_flag("--shared", is_shared_, "Serve every user of a host, and keep them apart");

@@ -26,7 +26,8 @@ Status run_controller(const Cluster& cluster, NodeId self) {
   if (!driver) return driver.error();
 
   OperatorApi api(**driver);
-  const http::Server server(loop, std::move(*listener), make_routes(api, *token));
+  RequestChecker checker(*FabricKey::parse(*token), self);
+  const http::Server server(loop, std::move(*listener), make_routes(api, checker));
   loop.run();
   return {};
 }

@@ -88,15 +88,24 @@ std::string OperatorApi::metrics() {
   return text;
 }
 
-Result<json> OperatorApi::status(bool fresh) {
-  const bool is_watching =
-      driver_.self() != kReadOnlyController && driver_.cluster().plan().telemetry_period > 0s;
+bool OperatorApi::is_watching() const {
+  return driver_.self() != kReadOnlyController && driver_.cluster().plan().telemetry_period > 0s;
+}
+
+void OperatorApi::refresh_for_status() {
   // A load is the difference between two reports, and it takes three to call a link slow.
-  for (int earlier = 0; earlier < 2 && fresh && !is_watching; ++earlier) {
+  for (int earlier = 0; earlier < 2 && !is_watching(); ++earlier) {
     refresh();
     sleep_until(clock_now() + 200ms);
   }
-  if (fresh) refresh();
+  refresh();
+}
+
+Result<json> OperatorApi::status(bool fresh, Asker asker) {
+  if (fresh && asker == Asker::kOperator) refresh_for_status();
+  if (fresh && asker == Asker::kStranger) {
+    strangers_refreshes_.share([this] { refresh_for_status(); });
+  }
   json view;
   const Status leads = with_term([&](LeaderTerm& term, Instant now) {
     view = status_view(term, settings(), now);
@@ -104,7 +113,7 @@ Result<json> OperatorApi::status(bool fresh) {
   });
   if (!leads) return leads.error();
   view["controller"] = state();
-  view["controller"]["telemetry"] = is_watching;
+  view["controller"]["telemetry"] = is_watching();
   return view;
 }
 
@@ -130,7 +139,7 @@ Result<json> OperatorApi::cable(const std::string& name) {
   return view;
 }
 
-Result<json> OperatorApi::trace(const std::string& from, const std::string& to) {
+Result<json> OperatorApi::trace(const std::string& from, const std::string& to, Asker asker) {
   const Shape& shape = settings().shape;
   const Result<HostId> source = parse_host(from, shape);
   const Result<HostId> destination = parse_host(to, shape);
@@ -139,6 +148,8 @@ Result<json> OperatorApi::trace(const std::string& from, const std::string& to) 
   if (*source == *destination) {
     return Error{ErrorCode::kInvalid, "a host has no path to itself. Name two different hosts"};
   }
+
+  if (asker == Asker::kStranger) strangers_traces_.wait_for_turn();
 
   // The question is put again if another operator's has taken its place.
   const NodeId host = NodeId::host(*source);

@@ -4,10 +4,14 @@
 #include <string>
 
 #include "controller/controller_driver.h"
+#include "controller/throttle.h"
 
 namespace weft {
 
 class LeaderTerm;
+
+// Asking the nodes takes time from their jobs, so those without the token share a bounded rate.
+enum class Asker { kOperator, kStranger };
 
 struct DrainRequest {
   std::string target;
@@ -33,11 +37,12 @@ class OperatorApi {
   std::string metrics();
 
   // If `fresh`, every node is asked first.
-  Result<nlohmann::json> status(bool fresh);
+  Result<nlohmann::json> status(bool fresh, Asker asker = Asker::kOperator);
 
   // Of a link, or of a host's own cable.
   Result<nlohmann::json> cable(const std::string& name);
-  Result<nlohmann::json> trace(const std::string& from, const std::string& to);
+  Result<nlohmann::json> trace(const std::string& from, const std::string& to,
+                               Asker asker = Asker::kOperator);
 
   // Returns when every host has confirmed the change, or names those that have not.
   Result<nlohmann::json> drain(const DrainRequest& request);
@@ -52,12 +57,16 @@ class OperatorApi {
   Status with_term(const Task& task);
   bool wait_until(Duration timeout, const std::function<bool(const LeaderTerm&, Instant)>& done);
   void refresh();
+  void refresh_for_status();
+  bool is_watching() const;
   void await_confirmation(uint64_t version, Duration timeout, nlohmann::json& view);
   void let_queues_empty() const;
 
   const Settings& settings() const { return driver_.cluster().settings(); }
 
   ControllerDriver& driver_;
+  Throttle strangers_refreshes_{1s};
+  Throttle strangers_traces_{50ms};
 };
 
 }  // namespace weft

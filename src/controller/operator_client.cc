@@ -6,6 +6,7 @@
 #include <map>
 
 #include "controller/api.h"
+#include "controller/signatures.h"
 #include "core/control/fabric_config.h"
 #include "io/http/client.h"
 
@@ -16,39 +17,71 @@ using nlohmann::json;
 
 constexpr size_t kLongestReply = 32 << 20;
 
-Result<json> call(const Address& address, const http::Request& request, Duration timeout) {
-  const Result<http::Response> response =
-      http::fetch(address, request,
-                  {.time_to_connect = 1s, .time_in_all = timeout, .reply_bytes = kLongestReply});
-  json body = response ? json::parse(response->body, nullptr, false) : json();
-  if (!body.is_object()) {
-    return Error{ErrorCode::kUnavailable,
-                 fmt::format("the controller at {} gave no answer. See where things stand with "
-                             "`weft status`",
-                             address.text())};
+// One controller's port, and whatever listens there. Requests are signed if the token can be read.
+class Contact {
+ public:
+  Contact(const Cluster& cluster, int index)
+      : address_(cluster.api_address(NodeId::controller(index))) {
+    if (const Result<std::string> token = cluster.read_token()) {
+      signer_.emplace(*FabricKey::parse(*token), NodeId::controller(index));
+    }
   }
-  if (response->status == 200) return body;
-  Error error{ErrorCode::kRefused, body.value("error", "the controller refused")};
-  for (const auto& [code, status] : kHttpStatuses) {
-    if (response->status == status) error.code = code;
-  }
-  return error;
-}
 
-// A paused controller still accepts connections, so each is asked something quick first.
-std::optional<Address> find_leader(const Cluster& cluster, const http::Fields& headers = {}) {
+  // Once it has proved itself, every later answer must do so too.
+  Result<json> call(http::Request request, Duration timeout) {
+    if (signer_) signer_->sign(request);
+    const Result<http::Response> response =
+        http::fetch(address_, request,
+                    {.time_to_connect = 1s, .time_in_all = timeout, .reply_bytes = kLongestReply});
+    const bool is_signed = response && signer_ && signer_->accept_reply(request, *response);
+    is_proven_ |= is_signed;
+    json body = response ? json::parse(response->body, nullptr, false) : json();
+    if (!body.is_object() || is_signed != is_proven_) {
+      return Error{ErrorCode::kUnavailable,
+                   fmt::format("the controller at {} gave no answer. See where things stand with "
+                               "`weft status`",
+                               address_.text())};
+    }
+    if (response->status == 200) return body;
+    Error error{ErrorCode::kRefused, body.value("error", "the controller refused")};
+    for (const auto& [code, status] : kHttpStatuses) {
+      if (response->status == status) error.code = code;
+    }
+    return error;
+  }
+
+  // Whether it has shown that it holds the token.
+  bool is_proven() const { return is_proven_; }
+  const Address& address() const { return address_; }
+
+ private:
+  Address address_;
+  std::optional<RequestSigner> signer_;
+  bool is_proven_ = false;
+};
+
+// A paused controller still accepts connections, so each is asked something quick first. One that
+// proves itself is preferred to any that only claims to lead.
+std::optional<Contact> find_leader(const Cluster& cluster) {
+  std::optional<Contact> claimant;
   for (int index = 0; index < cluster.settings().controllers; ++index) {
-    const Address address = cluster.api_address(NodeId::controller(index));
-    const Result<json> summary = call(address, {.path = "/api/controller", .headers = headers}, 2s);
-    if (summary && summary->value("serving", false)) return address;
+    Contact contact(cluster, index);
+    const Result<json> summary = contact.call({.path = kSummaryPath}, 2s);
+    if (!summary || !summary->value("serving", false)) continue;
+    if (contact.is_proven()) return contact;
+    claimant = contact;
   }
-  return std::nullopt;
+  return claimant;
 }
 
-Result<json> ask(const Cluster& cluster, const std::string& path, const http::Fields& query,
+// Whose answer will do. The nodes' own are always sealed with the fabric's key.
+enum class Source { kAnyLeader, kProvenLeader };
+
+Result<json> ask(const Cluster& cluster, Source source, const http::Request& request,
                  const std::function<Result<json>(OperatorApi&)>& ask_directly) {
-  if (const std::optional<Address> leader = find_leader(cluster)) {
-    Result<json> reply = call(*leader, {.path = path, .query = query}, 15s);
+  std::optional<Contact> leader = find_leader(cluster);
+  if (leader && (leader->is_proven() || source == Source::kAnyLeader)) {
+    Result<json> reply = leader->call(request, 15s);
     if (reply || reply.error().code != ErrorCode::kUnavailable) return reply;
   }
   const auto driver = ControllerDriver::start(cluster, kReadOnlyController);
@@ -58,27 +91,33 @@ Result<json> ask(const Cluster& cluster, const std::string& path, const http::Fi
 }
 
 Result<json> send_change(const Cluster& cluster, const char* path, json body, Duration timeout) {
-  const Result<std::string> token = cluster.read_token();
-  if (!token) return token.error();
-
-  // With the token, even the search for the leader does not queue behind strangers' requests.
-  http::Fields headers = {{"authorization", "Bearer " + *token}};
+  if (const Result<std::string> token = cluster.read_token(); !token) return token.error();
 
   // Long enough for a restart or a takeover that is under way.
   const Instant limit = clock_now() + std::min<Duration>(timeout, 5s);
-  std::optional<Address> leader;
-  while (!(leader = find_leader(cluster, headers)) && clock_now() < limit) {
+  std::optional<Contact> leader = find_leader(cluster);
+  while (!(leader && leader->is_proven()) && clock_now() < limit) {
     sleep_until(clock_now() + 100ms);
+    leader = find_leader(cluster);
   }
   if (!leader) {
     return Error{ErrorCode::kUnavailable,
                  "no controller is serving, and changes go through the controller. Nothing was "
                  "changed. Start it and try again"};
   }
-  headers["content-type"] = "application/json";
+  if (!leader->is_proven()) {
+    return Error{ErrorCode::kRefused,
+                 fmt::format("what listens at {} has not shown that it holds this machine's token. "
+                             "Nothing was changed. Check that it is the controller, and has the "
+                             "same `token` file. One of release 0.2.0 needs that release's `weft`",
+                             leader->address().text())};
+  }
   body["timeout_s"] = to_seconds(timeout);
-  return call(*leader, {.method = "POST", .path = path, .headers = headers, .body = to_text(body)},
-              timeout + 15s);
+  return leader->call({.method = "POST",
+                       .path = path,
+                       .headers = {{"content-type", "application/json"}},
+                       .body = to_text(body)},
+                      timeout + 15s);
 }
 
 // What each controller says of itself; an empty object if it does not answer.
@@ -86,7 +125,7 @@ std::map<std::string, json> ask_each_controller(const Cluster& cluster) {
   std::map<std::string, json> summaries;
   for (int index = 0; index < cluster.settings().controllers; ++index) {
     const NodeId node = NodeId::controller(index);
-    const Result<json> summary = call(cluster.api_address(node), {.path = "/api/controller"}, 2s);
+    const Result<json> summary = Contact(cluster, index).call({.path = kSummaryPath}, 2s);
     summaries[node.name()] = summary ? *summary : json::object();
   }
   return summaries;
@@ -107,10 +146,8 @@ void explain_idle_controllers(const Cluster& cluster, json& problems) {
   }
 }
 
-}  // namespace
-
-Result<json> fetch_status(const Cluster& cluster) {
-  Result<json> status = ask(cluster, "/api/status", {{"fresh", "1"}},
+Result<json> fetch_status_from(const Cluster& cluster, Source source) {
+  Result<json> status = ask(cluster, source, {.path = "/api/status", .query = {{"fresh", "1"}}},
                             [](OperatorApi& api) { return api.status(true); });
   if (!status) return status;
   json& fabric = (*status)["fabric"];
@@ -131,8 +168,14 @@ Result<json> fetch_status(const Cluster& cluster) {
   return status;
 }
 
+}  // namespace
+
+Result<json> fetch_status(const Cluster& cluster) {
+  return fetch_status_from(cluster, Source::kAnyLeader);
+}
+
 Result<json> fetch_key_holders(const Cluster& cluster) {
-  const Result<json> status = fetch_status(cluster);
+  const Result<json> status = fetch_status_from(cluster, Source::kProvenLeader);
   if (!status) return status;
   json holders = status->value("keys", json::object());
   for (const auto& [name, summary] : ask_each_controller(cluster)) {
@@ -142,7 +185,8 @@ Result<json> fetch_key_holders(const Cluster& cluster) {
 }
 
 Result<json> fetch_trace(const Cluster& cluster, const std::string& from, const std::string& to) {
-  return ask(cluster, "/api/trace", {{"from", from}, {"to", to}},
+  return ask(cluster, Source::kAnyLeader,
+             {.path = "/api/trace", .query = {{"from", from}, {"to", to}}},
              [&](OperatorApi& api) { return api.trace(from, to); });
 }
 

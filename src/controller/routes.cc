@@ -1,7 +1,5 @@
 #include "controller/routes.h"
 
-#include <openssl/crypto.h>
-
 #include "controller/api.h"
 #include "controller/web_page.h"
 
@@ -26,13 +24,6 @@ http::Response reply(const Result<json>& result) {
     if (result.error().code == code) return refusal(status, result.error().message);
   }
   return refusal(500, result.error().message);
-}
-
-bool is_authorized(const http::Request& request, const std::string& token) {
-  const std::string given = http::value_of(request.headers, "authorization");
-  const std::string wanted = "Bearer " + token;
-  return given.size() == wanted.size() &&
-         CRYPTO_memcmp(given.data(), wanted.data(), wanted.size()) == 0;
 }
 
 Duration timeout_in(const json& fields) {
@@ -64,23 +55,24 @@ Result<json> order_drain(OperatorApi& api, const std::string& body, bool drained
   return api.drain(order);
 }
 
-http::Response answer(const http::Request& request, OperatorApi& api, const std::string& token) {
+http::Response answer(const http::Request& request, OperatorApi& api) {
+  const Asker asker = request.is_trusted ? Asker::kOperator : Asker::kStranger;
   const std::string route = request.method + " " + request.path;
   if (route == "GET /") return reply(kPageHtml, "text/html; charset=utf-8");
   if (route == "GET /page.css") return reply(kPageStyle, "text/css; charset=utf-8");
   if (route == "GET /page.js") return reply(kPageScript, "text/javascript; charset=utf-8");
   if (route == "GET /metrics") return reply(api.metrics(), "text/plain; version=0.0.4");
   if (route == "GET /api/controller") return reply(api.state());
-  if (route == "GET /api/status") return reply(api.status(request.query.contains("fresh")));
+  if (route == "GET /api/status") return reply(api.status(request.query.contains("fresh"), asker));
   if (route == "GET /api/cable") return reply(api.cable(http::value_of(request.query, "of")));
   if (route == "GET /api/trace") {
-    return reply(
-        api.trace(http::value_of(request.query, "from"), http::value_of(request.query, "to")));
+    return reply(api.trace(http::value_of(request.query, "from"),
+                           http::value_of(request.query, "to"), asker));
   }
   if (route != "POST /api/drain" && route != "POST /api/undrain" && route != "POST /api/cabling") {
     return refusal(404, "there is no such page. docs/operations.md lists those that there are");
   }
-  if (is_authorized(request, token)) {
+  if (request.is_trusted) {
     if (request.path == "/api/cabling") return reply(order_cabling(api, request.body));
     return reply(order_drain(api, request.body, request.path == "/api/drain"));
   }
@@ -92,22 +84,28 @@ http::Response answer(const http::Request& request, OperatorApi& api, const std:
   return response;
 }
 
-http::Lane choose_lane(const http::Request& request, const std::string& token) {
-  if (is_authorized(request, token)) return http::Lane::kTrusted;
+http::Response answer_or_refuse(const http::Request& request, OperatorApi& api) {
+  try {
+    return answer(request, api);
+  } catch (const json::exception& error) {
+    return refusal(500, error.what());  // One bad view must not end the controller.
+  }
+}
+
+http::Lane choose_lane(const http::Request& request, RequestChecker& checker) {
+  if (checker.admit(request, clock_now())) return http::Lane::kTrusted;
   const bool asks_nodes = request.path == "/api/trace" || request.query.contains("fresh");
   return asks_nodes ? http::Lane::kSlow : http::Lane::kQuick;
 }
 
 }  // namespace
 
-http::Server::Handlers make_routes(OperatorApi& api, const std::string& token) {
-  return {[token](const http::Request& request) { return choose_lane(request, token); },
-          [&api, token](const http::Request& request) {
-            try {
-              return answer(request, api, token);
-            } catch (const json::exception& error) {
-              return refusal(500, error.what());  // One bad view must not end the controller.
-            }
+http::Server::Handlers make_routes(OperatorApi& api, RequestChecker& checker) {
+  return {[&checker](const http::Request& request) { return choose_lane(request, checker); },
+          [&api, &checker](const http::Request& request) {
+            http::Response response = answer_or_refuse(request, api);
+            if (request.is_trusted) checker.sign_reply(request, response, clock_now());
+            return response;
           }};
 }
 

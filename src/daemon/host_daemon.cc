@@ -51,6 +51,7 @@ Result<std::unique_ptr<HostDaemon>> HostDaemon::start(EventLoop& loop, const Clu
   if (!keys) return keys.error();
   daemon->keys_ = *keys;
   host.set_key_fingerprint(keys->keys().fingerprint());
+  host.set_discard_counter([made = daemon.get()] { return made->count_discards(); });
   log_if_refused(host);  // Its saved path set may have shown that.
 
   const std::filesystem::path directory = cluster.node_directory(NodeId::host(self));
@@ -100,13 +101,17 @@ Instant HostDaemon::poll() {
   return link_.deadline();
 }
 
+// This waits for every lane's lock, so it is done only for a report.
+Discards HostDaemon::count_discards() {
+  Discards discards = devices_.nic.discards();
+  for (const auto& lane : lanes_) discards += lane->discards();
+  return discards;
+}
+
 void HostDaemon::receive_control(const ControlMessage& message) {
   if (message.from == check::kChecker && devices_.responder != nullptr) {
     return devices_.send_control(devices_.responder->answer(message));
   }
-  Discards discards = devices_.nic.discards();
-  for (const auto& lane : lanes_) discards += lane->discards();
-  host_.set_discards(discards);
   if (keys_.refresh()) host_.set_key_fingerprint(keys_.keys().fingerprint());
   const bool was_admissible = host_.admissibility().ok();
   host_.receive_control(message, loop_.now());

@@ -43,6 +43,8 @@ class HostDaemon {
  private:
   HostDaemon(EventLoop& loop, const Settings& settings, HostId self, Devices devices);
 
+  Discards count_discards();
+
   EventLoop& loop_;
   Devices devices_;
   KeyWatch keys_;

@@ -118,8 +118,10 @@ ClusterPlan plan_cluster(const Settings& settings, const std::vector<Address>& a
   for (const NodeId node : all_nodes(settings, switches)) {
     if (node.is_host() && plan.has_hosts_in_cabling()) continue;
     const auto machines = static_cast<int>(addresses.size());
+    // Hosts take the first machines, one each if there are enough. The controllers take the last.
+    const int hosts = settings.shape.hosts();
     const size_t machine = plan.is_native() && node.is_host()
-                               ? machine_for(node.index(), settings.shape.hosts(), 0, machines)
+                               ? machine_for(node.index(), hosts, 0, std::min(hosts, machines))
                                : place(node, settings, machines);
     plan.machines[machine].nodes.push_back(node);
   }

@@ -13,6 +13,7 @@ namespace weft {
 namespace {
 
 constexpr size_t kMostWaitingMessages = 1024;
+constexpr size_t kMostTermsRemembered = 1 << 14;
 constexpr int kHellosBeforeUsingSaved = 2;
 
 // How many other hosts each hello goes to. Every one that answers may send the whole plan, so more
@@ -61,7 +62,7 @@ void ControlClient::receive(const ControlMessage& message, const Reporter& repor
   if (!envelope || message.to != self_ || (!is_from_peer && !from.is_controller())) return;
   if (envelope->has_page()) add_page(envelope->page());
   if (envelope->has_poll() && !is_from_peer) answer(envelope->poll(), from, reporter, now);
-  if (envelope->has_hello() && is_from_peer) answer_hello(from, envelope->hello());
+  if (envelope->has_hello() && is_from_peer) answer_hello(from, envelope->hello(), now);
   if (envelope->has_peer_config() && envelope->peer_config().incarnation() == incarnation_) {
     take_config(envelope->peer_config().config());
   }
@@ -69,6 +70,7 @@ void ControlClient::receive(const ControlMessage& message, const Reporter& repor
 
 void ControlClient::answer(const pb::Poll& poll, NodeId controller, const Reporter& reporter,
                            Instant now) {
+  if (!take_serial(controller, poll.serial())) return;
   if (poll.incarnation() == incarnation_ && !is_admitted_ && controller != kReadOnlyController) {
     admissibility_ = check_protocols(read_protocols(poll.acceptable_protocols()));
   }
@@ -97,6 +99,22 @@ void ControlClient::answer(const pb::Poll& poll, NodeId controller, const Report
   if ((poll.wants_config() || has_refused) && config_.version != 0) {
     write_config(config_, *answer.mutable_config());
   }
+  if (may_report(poll, now)) add_reports(poll, reporter, answer, now);
+  send(envelope, controller);
+}
+
+// A report is dear, and a poll that does not echo our incarnation may be a recording. But a term's
+// first poll can echo none, and the controller should know of failed links by the time it serves.
+// One that gets no report asks again.
+bool ControlClient::may_report(const pb::Poll& poll, Instant now) {
+  if (poll.incarnation() == incarnation_) return true;
+  if (poll.incarnation() != 0 || !poll.wants_telemetry() || now < next_first_report_) return false;
+  next_first_report_ = now + timing_.first_retry;
+  return true;
+}
+
+void ControlClient::add_reports(const pb::Poll& poll, const Reporter& reporter, pb::Answer& answer,
+                                Instant now) const {
   if (poll.wants_telemetry()) {
     answer.mutable_telemetry()->set_uptime_seconds(to_seconds(now - started_));
     reporter.report(*answer.mutable_telemetry(), now);
@@ -105,7 +123,25 @@ void ControlClient::answer(const pb::Poll& poll, NodeId controller, const Report
     answer.mutable_trace()->set_leaf(poll.trace_to_leaf());
     reporter.trace(static_cast<LeafId>(poll.trace_to_leaf()), *answer.mutable_trace());
   }
-  send(envelope, controller);
+}
+
+// False for a poll that is replayed, repeated or overtaken. Each term counts its polls from a
+// random number, whose upper half so tells terms apart.
+bool ControlClient::take_serial(NodeId controller, uint64_t serial) {
+  if (last_serials_.size() == kMostTermsRemembered) last_serials_.clear();
+  const auto [last, is_first] = last_serials_.try_emplace({controller, serial >> 32}, serial);
+  if (!is_first && serial <= last->second) return false;
+  last->second = serial;
+  return true;
+}
+
+// A hello echoes nothing, so a replay cannot be told from a repeat, except by coming too soon.
+bool ControlClient::take_hello(const pb::Hello& hello, Instant now) {
+  if (now >= forget_hellos_at_) {
+    recent_hellos_.clear();
+    forget_hellos_at_ = now + timing_.first_retry / 2;
+  }
+  return recent_hellos_.insert(hello.incarnation()).second;
 }
 
 // A controller that has missed a change must learn it from us, and not undo it.
@@ -164,8 +200,8 @@ bool ControlClient::may_use_config() const {
          (has_been_answered_ && config_.version == offered_.version);
 }
 
-void ControlClient::answer_hello(NodeId asker, const pb::Hello& hello) {
-  if (!may_use_config()) return;
+void ControlClient::answer_hello(NodeId asker, const pb::Hello& hello, Instant now) {
+  if (!may_use_config() || !take_hello(hello, now)) return;
   if (hello.plan_digest() != plan_.digest) {
     for (const auto& page : plan_pages(plan_.bytes, config_, hello.incarnation())) {
       send(page, asker);

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -15,6 +17,7 @@
 namespace weft {
 
 namespace pb {
+class Answer;
 class FabricConfig;
 class Poll;
 class Envelope;
@@ -64,13 +67,18 @@ class ControlClient {
 
  private:
   void answer(const pb::Poll& poll, NodeId controller, const Reporter& reporter, Instant now);
+  bool may_report(const pb::Poll& poll, Instant now);
+  void add_reports(const pb::Poll& poll, const Reporter& reporter, pb::Answer& answer,
+                   Instant now) const;
+  bool take_serial(NodeId controller, uint64_t serial);
+  bool take_hello(const pb::Hello& hello, Instant now);
   void add_page(const pb::PlanPage& page);
   bool would_undo(const FabricConfig& offered) const;
   void take_config(const pb::FabricConfig& offered);
   Status check_protocols(ProtocolRange acceptable) const;
   void adopt_if_complete();
   bool may_use_config() const;
-  void answer_hello(NodeId asker, const pb::Hello& hello);
+  void answer_hello(NodeId asker, const pb::Hello& hello, Instant now);
   HostId next_peer();
   void send(const pb::Envelope& envelope, NodeId to);
 
@@ -95,6 +103,11 @@ class ControlClient {
   bool has_been_answered_ = false;
   bool is_admitted_ = false;
   Status admissibility_;
+
+  std::map<std::pair<NodeId, uint64_t>, uint64_t> last_serials_;  // By controller and term.
+  Instant next_first_report_ = Instant::min();
+  std::set<uint64_t> recent_hellos_;  // Their incarnations.
+  Instant forget_hellos_at_ = Instant::min();
 
   std::optional<HostId> suggested_peer_;
   const std::vector<bool> planned_;  // See Settings::planned_hosts.

@@ -66,6 +66,7 @@ class LeaderTerm {
   const Liveness& liveness(NodeId node) const;
   bool awaits_telemetry_from(NodeId node) const;
 
+  Instant began() const { return began_; }
   bool polls_switches() const { return switch_poller_.is_enabled(); }
   const WrittenSettings& written_settings() const { return written_settings_; }
   const Poller& poller() const { return poller_; }

@@ -9,6 +9,7 @@ namespace weft {
 namespace {
 
 constexpr int kPollsInBurst = 64;
+constexpr size_t kMostPastIncarnations = 256;
 
 // Every host knows the states of the links, so a new controller need ask only a few for them.
 constexpr int kHostsPerLinkReport = 8;
@@ -50,10 +51,8 @@ void Poller::receive_page(NodeId node, const pb::PlanPage& page) {
 // A hello may be a replay, so it admits nobody: it only brings the next poll forward.
 void Poller::receive_hello(NodeId node, const pb::Hello& hello, Instant now) {
   PollState& state = states_[node.index()];
-  if (hello.incarnation() != state.incarnation) {
-    state.incarnation = hello.incarnation();
-    set_heard(node, false);
-  }
+  if (state.past_incarnations.contains(hello.incarnation())) return;
+  if (hello.incarnation() != state.incarnation) set_incarnation(node, hello.incarnation());
   state.owed_config = true;
   if (needs_poll(node) || !state.heard) poll_soon(node, now);
 }
@@ -66,9 +65,13 @@ bool Poller::receive_answer(NodeId node, const pb::Answer& answer, Instant now) 
 
   const bool was_heard = state.heard;
   if (answer.incarnation() != state.incarnation) {
-    state.incarnation = answer.incarnation();
+    if (state.past_incarnations.size() == kMostPastIncarnations) state.past_incarnations.clear();
+    if (answer.serial() > state.serial_at_incarnation) {
+      state.past_incarnations.insert(state.incarnation);
+    }
+    state.past_incarnations.erase(answer.incarnation());
+    set_incarnation(node, answer.incarnation());
     state.owed_config = true;
-    set_heard(node, false);
   }
   const bool had_other_cabling = state.has_other_cabling;
   if (answer.has_config() || answer.version() == 0) {
@@ -98,6 +101,12 @@ bool Poller::receive_answer(NodeId node, const pb::Answer& answer, Instant now) 
     schedule(node, now + timing_.first_retry);
   }
   return true;
+}
+
+void Poller::set_incarnation(NodeId node, uint64_t incarnation) {
+  states_[node.index()].incarnation = incarnation;
+  states_[node.index()].serial_at_incarnation = serial_;
+  set_heard(node, false);
 }
 
 void Poller::take_copy(NodeId node, const std::optional<FabricConfig>& copy) {

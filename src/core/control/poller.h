@@ -30,6 +30,10 @@ struct PollState {
   bool wants_telemetry = false;
   std::optional<LeafId> trace_to_leaf;
 
+  // An incarnation is over once another has answered a poll that was sent after we heard of it.
+  uint64_t serial_at_incarnation = 0;
+  std::set<uint64_t> past_incarnations;
+
   uint64_t last_serial = 0;  // Answers up to this one are out of date.
   uint64_t offered_version = 0;
   Duration retry{};
@@ -81,6 +85,7 @@ class Poller {
   const std::vector<NodeId>& hosts() const { return hosts_; }
 
  private:
+  void set_incarnation(NodeId node, uint64_t incarnation);
   void take_copy(NodeId node, const std::optional<FabricConfig>& copy);
   void choose_protocol();
   bool can_update(NodeId node) const;

@@ -9,6 +9,24 @@ namespace {
 
 constexpr Duration kClaimPeriod = 250ms;
 
+// A leader that no host has answered for this long may be cut off from them, or hold another key.
+constexpr Duration kLongestSilence = 5s;
+
+// Enough for a lease to run out and a standby to take it.
+constexpr Duration kHandover = 4s;
+
+bool is_of_no_use(const LeaderTerm& term, Instant now) {
+  const bool speaks_another_protocol =
+      !term.last_save() && term.last_save().error().code == ErrorCode::kRefused;
+  return std::ranges::all_of(term.poller().hosts(),
+                             [&](NodeId host) {
+                               const Liveness& liveness = term.liveness(host);
+                               return liveness.is_silent(now) &&
+                                      liveness.unanswered_since < now - kLongestSilence;
+                             }) ||
+         (speaks_another_protocol && now > term.began() + kLongestSilence);
+}
+
 }  // namespace
 
 Controller::Controller(const Settings& settings, Topology topology, NodeId self, uint64_t seed,
@@ -27,6 +45,7 @@ Controller::~Controller() = default;
 
 // If the store cannot be reached, the lease that it granted last still holds until it runs out.
 void Controller::claim(Instant now) {
+  if (term_ && settings_.controllers > 1 && is_of_no_use(*term_, now)) return resign(now);
   next_claim_ = now + kClaimPeriod;
   const Result<Duration> lease = store_.claim();
   last_claim_ = lease ? Status() : lease.error();
@@ -42,6 +61,13 @@ void Controller::claim(Instant now) {
                                          *saved, telemetry_period_, now);
   }
   if (leads_until_ == kNever) next_claim_ = kNever;
+}
+
+// It stays out of the election until every standby can have had its turn.
+void Controller::resign(Instant now) {
+  leads_until_ = now;
+  term(now);
+  next_claim_ = now + kHandover + (settings_.controllers - 2) * (kLongestSilence + kHandover);
 }
 
 LeaderTerm* Controller::term(Instant now) {

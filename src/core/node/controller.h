@@ -58,6 +58,7 @@ class Controller {
 
  private:
   void claim(Instant now);
+  void resign(Instant now);
 
   const Settings settings_;
   const Topology topology_;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <vector>
 
@@ -127,7 +128,7 @@ class Host : private Reporter {
 
   // What the driver has thrown away, and which keys it holds, for the host to report with its own
   // counters.
-  void set_discards(const Discards& discards) { discards_ = discards; }
+  void set_discard_counter(std::function<Discards()> count) { count_discards_ = std::move(count); }
   void set_key_fingerprint(std::string keys) { key_fingerprint_ = std::move(keys); }
   uint64_t stale_packets() const { return freshness_.stale_packets(); }
 
@@ -158,7 +159,7 @@ class Host : private Reporter {
   OperationLog log_;
   BacklogMeter backlog_;
   TrafficMeter traffic_{settings_};
-  Discards discards_;
+  std::function<Discards()> count_discards_ = [] { return Discards(); };
   std::string key_fingerprint_;
   uint64_t packets_in_a_row_ = 0;
   LinkArbiter arbiter_{timing_};

@@ -135,7 +135,7 @@ void Host::report(pb::Telemetry& telemetry, Instant now) const {
   report_counters(counters(), telemetry);
   report_settings(settings_, telemetry);
   telemetry.set_keys(key_fingerprint_);
-  report_discards(discards_, stale_packets(), *telemetry.mutable_discards());
+  report_discards(count_discards_(), stale_packets(), *telemetry.mutable_discards());
   if (counters().lost_packets > 0) report_losses(steering_.paths(), telemetry);
   report_links(steering_.links(), own_leaf, now, telemetry);
   log_.report(telemetry, now);

@@ -20,6 +20,7 @@ struct Request {
   Fields query;
   Fields headers;
   std::string body;
+  bool is_trusted = false;  // A server sets it, for a request in its trusted lane.
 };
 
 struct Response {

@@ -140,7 +140,7 @@ void Server::dispatch(Connection& connection, Request request) {
 
   // Nothing closes a connection in this phase, so it is still there when its answer is ready.
   connection.phase = Connection::Phase::kAnswering;
-  connection.is_trusted = lane == Lane::kTrusted;
+  request.is_trusted = connection.is_trusted = lane == Lane::kTrusted;
   connection.watch.reset();
   connection.deadline.set(kNever);
   boost::asio::post(pool.threads, [this, &connection, &pool, request = std::move(request)] {

@@ -305,6 +305,41 @@ TEST_F(ControllerTest, ReplaysChangeNothing) {
   EXPECT_TRUE(later.controller().state().is_up(5));
 }
 
+TEST_F(ControllerTest, ReplayedPollsAndHellosCostNextToNothing) {
+  std::vector<ControlMessage> recorded;
+  network.tap = [&](const ControlMessage& message) {
+    if (message.to == kHost0 || message.from == kHost0) recorded.push_back(message);
+  };
+  bring_up();
+  network.term().refresh(network.now);
+  network.term().ask_for_trace(0, 1, network.now);
+  network.settle(kController);
+  network.run_for(1s);
+  network.tap = nullptr;
+
+  for (const bool restarts : {false, true}) {
+    if (restarts) network.start(kHost0);
+    network.run_for(1s);
+    int reports = 0;
+    network.tap = [&](const ControlMessage& message) {
+      const pb::Answer answer = unwrap(message)->answer();
+      reports += answer.has_telemetry() || answer.has_trace();
+    };
+    network.messages = 0;
+    for (int copies = 0; copies < 100; ++copies) {
+      for (const ControlMessage& message : recorded) network.inject(message);
+    }
+    network.run_for(1s);
+    EXPECT_LE(network.messages, 2 * recorded.size());
+    EXPECT_LE(reports, restarts ? 1 : 0)
+        << "only a term's first poll cannot be told from a new one";
+    network.tap = nullptr;
+  }
+  for (const ControlMessage& message : recorded) network.inject(message);
+  network.run_for(1us);
+  EXPECT_TRUE(network.controller().state().is_up(6)) << "an old hello unsettles nothing";
+}
+
 TEST_F(ControllerTest, NeverCutsTheLastPathUnasked) {
   bring_up();
   ASSERT_TRUE(network.drain("spine0"));
@@ -394,6 +429,24 @@ TEST_F(StandbyTest, ALeaderWhoseClockStoodStillIsFencedByTheStore) {
   EXPECT_FALSE(network.drain("spine1"));
   network.run_for(2s);
   expect_drained_everywhere({});
+}
+
+TEST_F(StandbyTest, ALeaderThatNoHostAnswersMakesWay) {
+  network.cut_off = {kController};
+  ASSERT_TRUE(network.drain("spine1"));
+  network.run_for(10s);
+  EXPECT_TRUE(network.controller(1).state().is_up(6));
+  network.run_for(1min);
+  EXPECT_TRUE(network.controller(1).state().is_up(6));
+}
+
+TEST_F(StandbyTest, ALeaderThatOneHostAnswersStays) {
+  const uint32_t epoch = network.term().config().epoch();
+  for (int host = 1; host < kShape.hosts(); ++host) network.kill(NodeId::host(host));
+  ASSERT_TRUE(network.drain("spine1"));
+  network.run_for(1min);
+  ASSERT_TRUE(network.controller(0).state().serving);
+  EXPECT_EQ(network.term().config().epoch(), epoch);
 }
 
 TEST_F(StandbyTest, ADrainThatCannotBeSavedDoesNotHappen) {

@@ -1,0 +1,19 @@
+"""`weft init` gives each node the machine that was named for it."""
+import re
+
+import pytest
+
+from fabrics import Fabric
+
+ETCD = ["--etcd", "http://10.0.1.1:2379,http://10.0.1.2:2379"]
+
+
+@pytest.mark.parametrize("etcd_is_last", [False, True])
+def test_hosts_take_the_first_machines_and_standbys_the_last(program, tmp_path, etcd_is_last):
+    fabric = Fabric(program, tmp_path / "fabric")
+    options = ["--controllers", 3, "--switches", "external", "--leaves", 2, "--spines", 2,
+               "--hosts-per-leaf", 2, "--link-rate", "100Gbps"]
+    fabric.run("init", *(options + ETCD if etcd_is_last else ETCD + options),
+               *(f"10.0.0.{number}" for number in range(1, 8)))
+    assert re.findall(r'nodes = "(.*)"', (fabric.directory / "cluster.toml").read_text()) == [
+        "host0", "host1", "host2", "host3", "controller2", "controller1", "controller"]
