@@ -201,3 +201,4 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 
 | | |
 |---|---|
+| [t9-overload-on-processes](t9-overload-on-processes.md) | Open: the commit that was suspected is innocent, and no one gain explains it. |
