@@ -118,6 +118,7 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 | | |
 |---|---|
 | [W2, W3](w2-hosts-that-choose-differently.md) | hosts whose settings differ gave a wrong sum with success |
+| [W17, W18](w17-roll-call.md) | a rank that came back was accepted if it used the other kind of operation; the soak never ran the rule that keeps it out |
 
 **The transport**
 

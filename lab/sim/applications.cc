@@ -2,10 +2,12 @@
 
 #include <fmt/core.h>
 
+#include "core/collective/opening.h"
 #include "core/collective/rank_records.h"
 #include "core/collective/relief_choice.h"
 #include "lab/sim/checking_storage.h"
 #include "lab/sim/real_memory.h"
+#include "lab/sim/roll_call_memory.h"
 
 namespace weft::sim {
 namespace {
@@ -24,15 +26,17 @@ void Applications::add(std::shared_ptr<const Task> task) {
   const int slot_bytes = context_.settings.slot_bytes();
   Running& running = running_[task->id] = {};
   std::erase(unsubmitted_, task->id);  // A file may be sent again under its old identity.
+  if (!task->durable) running.member = join(*task);
   if (task->durable) {
     const std::string path = source_path(*task);
     if (!disk_.open_source(path)) disk_.put_source(path, file_contents(*task));
+  } else if (task->collective.kind == CollectiveKind::kRollCall) {
+    prepare_roll_call(running, *task);
   } else if (context_.payloads == Payloads::kReal) {
     running.memory = std::make_unique<RealMemory>(*task, self_, slot_bytes);
   } else {
     running.memory = std::make_unique<CheckingStorage>(*task, self_, slot_bytes);
   }
-  if (!task->durable) running.member = join(*task);
   unsubmitted_.push_back(task->id);
   running.task = std::move(task);
 }
@@ -41,6 +45,31 @@ std::shared_ptr<Applications::Member> Applications::join(const Task& task) {
   std::shared_ptr<Member>& member = members_[task.id.group];
   if (member == nullptr) member = std::make_shared<Member>(Member{mix(self_, ++members_made_)});
   return member;
+}
+
+RankRecord Applications::Member::record_of(int rank, const Roster& roster) {
+  std::vector<uint64_t>& words = peers[rank];
+  words.resize(peer_words(roster));
+  return {rank, mix(incarnation, rank), words};
+}
+
+void Applications::prepare_roll_call(Running& running, const Task& task) {
+  std::vector<RankRecord> ranks;
+  for (const int rank : task.roster->ranks_of(task.roster->member_at(self_))) {
+    ranks.push_back(running.member->record_of(rank, *task.roster));
+  }
+  auto memory = std::make_unique<RollCallMemory>(task, self_, context_.settings.slot_bytes(),
+                                                 std::move(ranks));
+  running.requesters = memory.get();
+  running.memory = std::move(memory);
+  running.member->has_roll_call = true;
+}
+
+bool Applications::awaits_opening(const Running& running) const {
+  const OperationId& id = running.task->id;
+  const auto first = running_.find({id.group, kOpeningSequence});
+  return running.member != nullptr && running.member->has_roll_call && first != running_.end() &&
+         waits_for_opening(id.sequence, first->second.task->collective);
 }
 
 void Applications::submit_to(Host& host, Instant now) {
@@ -57,6 +86,10 @@ void Applications::submit_to(Host& host, Instant now) {
     const auto found = running_.find(id);
     if (found->second.has_ended) {
       running_.erase(found);
+    } else if (awaits_opening(found->second)) {
+      unsubmitted_.push_back(id);
+    } else if (found->second.member != nullptr && found->second.member->refusal) {
+      complete(Completion{id, *found->second.member->refusal}, now);
     } else {
       Running& running = found->second;
       if (running.last_progress) {
@@ -81,16 +114,15 @@ void Applications::submit(Running& running, Host& host, Instant now) {
   if (!running.relief && may_relieve(task.collective, *task.roster, settings)) {
     running.relief = advise_relief({}, 1);
   }
-  Result<Schedule> schedule =
-      plan(task.collective, *task.roster, self_, settings, running.relief.value_or(Relief()));
+  const Finish finish =
+      running.member->has_roll_call ? finish_after_opening(task.id.sequence) : Finish::kAlone;
+  Result<Schedule> schedule = plan(task.collective, *task.roster, self_, settings,
+                                   running.relief.value_or(Relief()), finish);
   if (!schedule) {
     complete(Completion{task.id, schedule.error()}, now);
     return;
   }
-  const int number = acting_rank(task, self_);
-  std::vector<uint64_t>& peers = running.member->peers[number];
-  peers.resize(peer_words(*task.roster));
-  const RankRecord rank{number, mix(running.member->incarnation, number), peers};
+  const RankRecord rank = running.member->record_of(acting_rank(task, self_), *task.roster);
   running.deliveries.resize(schedule->outgoing.size());
   running.participants =
       std::move(*make_participants(task.collective, *task.roster, {&rank, 1}, running.deliveries));
@@ -102,6 +134,7 @@ void Applications::submit(Running& running, Host& host, Instant now) {
                   .relief = running.relief,
                   .advise_relief = advise_relief,
                   .participants = running.participants.get(),
+                  .requesters = running.requesters,
                   .last_progress = running.last_progress,
                   .keep_progress = [&running](Instant at) { running.last_progress->at = at; },
                   .has_restarted_again = running.has_restarted_again};
@@ -175,6 +208,9 @@ void Applications::complete(const Completion& completion, Instant now) {
   if (const Running& running = found->second; completion.status) {
     const uint64_t sequence = completion.id.sequence;
     running.member->succeeded[running.participants->own_incarnation()].add(sequence, sequence);
+  }
+  if (found->second.task->collective.kind == CollectiveKind::kRollCall && !completion.status) {
+    found->second.member->refusal = completion.status.error();
   }
   end(found->second, completion.status, now);
   running_.erase(found);

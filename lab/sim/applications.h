@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "core/base/sequence_set.h"
+#include "core/collective/rank_records.h"
 #include "core/node/host.h"
 #include "lab/sim/memory_disk.h"
 #include "lab/sim/node_clock.h"
@@ -23,8 +24,10 @@ class Applications {
 
   void add(std::shared_ptr<const Task> task);
 
-  // Hands in the tasks that the daemon has not been given since it last started.
+  // Hands in the tasks that the daemon has not been given since it last started, but for those that
+  // wait for their group's roll call.
   void submit_to(Host& host, Instant now);
+  bool has_unsubmitted() const { return !unsubmitted_.empty(); }
   void complete(const Completion& completion, Instant now);
   void replan(const OperationId& id, const Relief& relief, Host& host, Instant now);
   void complete(const FileCompletion& completion, Instant now);
@@ -47,6 +50,10 @@ class Applications {
     Incarnation incarnation = 0;
     std::map<int, std::vector<uint64_t>> peers;  // What each rank remembers of the others.
     std::map<Incarnation, SequenceSet> succeeded;
+    bool has_roll_call = false;    // Only the soak's groups may have one.
+    std::optional<Error> refusal;  // If that has failed.
+
+    RankRecord record_of(int rank, const Roster& roster);
   };
 
   struct Running {
@@ -58,11 +65,14 @@ class Applications {
     std::optional<Relief> relief;  // Chosen once, and kept through restarts of the daemon.
     std::optional<LastProgress> last_progress;  // On the daemon's clock, once it has had the task.
     bool has_restarted_again = false;
+    Requesters* requesters = nullptr;
     Instant waiting_since = kNever;  // Set once the daemon is found to be away.
     bool has_ended = false;          // For the application, though not yet for the daemon.
   };
 
   std::shared_ptr<Member> join(const Task& task);
+  void prepare_roll_call(Running& running, const Task& task);
+  bool awaits_opening(const Running& running) const;
   void submit(Running& running, Host& host, Instant now);
   const Settings& settings_for(const Task& task) const;
   Relief advise(const Task& task, const Host& host, bool has_resumed, const Relief& in_force,

@@ -70,6 +70,8 @@ void SimulatedHost::work() {
       may_have_packet_ = true;
     } else {
       applications_.complete(*completion, now_);
+      may_have_packet_ |= applications_.has_unsubmitted();
+      applications_.submit_to(*host_, now_);
     }
   }
   while (const auto completion = host_->files().take_completion()) {

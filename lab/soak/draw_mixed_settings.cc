@@ -78,6 +78,7 @@ Plan draw_plan_with_mixed_settings(uint64_t seed, int lanes) {
     plan.fault_phase.push_back(draw_mixed_group(plan, random));
   }
   draw_faults(plan, random);
+  add_roll_call(plan.fault_phase.front());
   return plan;
 }
 

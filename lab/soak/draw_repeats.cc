@@ -59,6 +59,7 @@ Plan draw_repetitive_plan(uint64_t seed) {
     if (random.chance(0.15)) add_subtle_disagreement(random, session);
   }
   draw_rough_world(plan);
+  add_roll_calls(plan);
   return plan;
 }
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "config/units.h"
+#include "core/collective/opening.h"
 #include "core/settings/timing.h"
 #include "lab/sim/simulation.h"
 #include "lab/soak/draws.h"
@@ -90,7 +91,33 @@ Plan draw_plan(uint64_t seed, int lanes) {
   Random random(mix(seed, sim::kDateStream));
   plan.wall_clock_error = one_of<Duration>(random, {0s, 0s, 1ms, 24h});
   draw_recablings(plan);
+  add_roll_calls(plan);
   return plan;
+}
+
+void add_roll_calls(Plan& plan) {
+  for (Session& session : plan.fault_phase) {
+    if (!session.rejoins.empty()) add_roll_call(session);
+  }
+}
+
+void add_roll_call(Session& session) {
+  const auto is_collective = [](const auto& task) { return queue_of(task->id.sequence) == 0; };
+  const auto first = std::ranges::find_if(session.tasks, is_collective);
+  const auto position = first - session.tasks.begin();
+  auto roll_call = std::make_shared<sim::Task>(**first);
+  roll_call->collective = roll_call_of(*roll_call->roster);
+  roll_call->opinions.clear();
+  for (std::shared_ptr<const sim::Task>& each : session.tasks) {
+    if (!is_collective(each)) continue;
+    auto later = std::make_shared<sim::Task>(*each);
+    ++later->id.sequence;
+    each = std::move(later);
+  }
+  for (auto& [host, calls] : session.other_calls) {
+    calls.insert(calls.begin() + position, roll_call->collective);
+  }
+  session.tasks.insert(first, std::move(roll_call));
 }
 
 void set_lanes(Plan& plan, int lanes) {

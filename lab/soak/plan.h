@@ -112,6 +112,11 @@ Plan draw_plan_with_slow_disks(uint64_t seed);
 // A seed's faults and work, with applications and operators that behave.
 Plan draw_well_behaved_plan(uint64_t seed, int lanes = 1);
 
+// Begins the collectives of each group whose ranks come back with a roll call, as the library does
+// for all. It draws nothing. Other groups go without, and so test the transport's own guards.
+void add_roll_calls(Plan& plan);
+void add_roll_call(Session& session);
+
 // With several lanes, even an operation of a few packets is sliced among them.
 void set_lanes(Plan& plan, int lanes);
 

@@ -5,6 +5,13 @@
 #include "lab/soak/draws.h"
 
 namespace weft::soak {
+namespace {
+
+bool is_roll_call(const std::shared_ptr<const sim::Task>& task) {
+  return task->collective.kind == CollectiveKind::kRollCall;
+}
+
+}  // namespace
 
 void SessionDriver::start(Instant origin) {
   for (const HostId host : session_.hosts()) {
@@ -33,16 +40,21 @@ void SessionDriver::task_ended(const sim::Ending& ending) {
 
 void SessionDriver::call_more(HostId host, Instant earliest) {
   Ranks& ranks = ranks_[host];
-  while (std::ssize(ranks.in_flight) < session_.depth && ranks.next < session_.tasks.size()) {
+  while (std::ranges::count(ranks.in_flight, false, is_roll_call) < session_.depth &&
+         ranks.next < session_.tasks.size()) {
     auto task = task_for(host, ranks.next++);
     if (!sim::takes_part(*task, host)) continue;
+    // As in the library, a roll call is begun together with the collective that follows it.
+    std::vector<std::shared_ptr<const sim::Task>> tasks = {task};
+    if (is_roll_call(task)) tasks.push_back(task_for(host, ranks.next++));
     // Half of the calls that join others in flight follow them at once.
     const bool idles = ranks.in_flight.empty() || random_.chance(0.5);
     ranks.last_call = std::max({ranks.last_call, earliest, state_.fabric.now()}) +
                       (idles ? up_to(random_, session_.pause) : Duration());
-    ranks.in_flight.push_back(task);
-    at(host, ranks.last_call,
-       [this, host, incarnation = ranks.incarnation, task] { begin(host, incarnation, task); });
+    ranks.in_flight.insert(ranks.in_flight.end(), tasks.begin(), tasks.end());
+    at(host, ranks.last_call, [this, host, incarnation = ranks.incarnation, tasks] {
+      for (const auto& each : tasks) begin(host, incarnation, each);
+    });
   }
 }
 

@@ -8,6 +8,7 @@
 #include "client_protocol/group_key.h"
 #include "core/base/random.h"
 #include "core/base/ring.h"
+#include "core/collective/opening.h"
 #include "core/collective/rank_records.h"
 #include "io/clock.h"
 
@@ -227,7 +228,7 @@ Result<Operation*> Client::start(const std::shared_ptr<Membership>& membership, 
   lock.unlock();
   if (status) status = loan.stage_input(arena_);
   lock.lock();
-  if (status && call.collective.kind != CollectiveKind::kSend) status = open_group(membership);
+  if (status) status = open_group(membership, call);
   return submit(membership, call, loan, status);
 }
 
@@ -240,27 +241,32 @@ Status Client::arrange(Loan& loan, const Membership& membership, const Call& cal
       lends_workspace ? workspace_bytes(call.collective, membership.roster, sizes, welcome_) : 0);
 }
 
-// Of two hosts, one that is left knows the other, so they need no barrier.
-Status Client::open_group(const std::shared_ptr<Membership>& membership) {
-  const bool is_first = membership->operations_started[kOpeningBarrier] == 0;
-  if (!is_first || membership->roster.members() <= 2) return {};
-  // If the call itself were then refused, the barrier would wait alone and fail the group.
+Status Client::open_group(const std::shared_ptr<Membership>& membership, const Call& call) {
+  if (!needs_roll_call(call.collective, membership->roster,
+                       membership->operations_started[kOpeningSequence]))
+    return {};
+  // If the call itself were then refused, the roll call would wait alone and fail the group.
   if (const Status room = check_room_for(2); !room) return room;
-  const Call barrier{.collective = {.kind = CollectiveKind::kBarrier}};
+  const Roster& roster = membership->roster;
+  const std::vector<Incarnation> answer =
+      answer_to_roll_call(roster, membership->rank, membership->incarnation);
+  const Call roll_call{.collective = roll_call_of(roster), .input = answer.data()};
   Loan loan;
-  const Status arranged = arrange(loan, *membership, barrier, {});
-  const Result<Operation*> submitted = submit(membership, barrier, loan, arranged);
+  Status status = arrange(loan, *membership, roll_call,
+                          buffer_sizes(roll_call.collective, roster, membership->rank));
+  if (status) status = loan.stage_input(arena_);
+  const Result<Operation*> submitted = submit(membership, roll_call, loan, status);
   if (!submitted) return submitted.error();
-  opening_barriers_.push_back(*submitted);
+  roll_calls_.push_back(*submitted);
   return {};
 }
 
 // No application waits for them. One that has failed has failed its group.
-void Client::release_opening_barriers() {
-  std::erase_if(opening_barriers_, [this](Operation* barrier) {
-    if (!slot_of(*barrier).is_concluded()) return false;
-    settle(*barrier);
-    free_slot(*barrier);
+void Client::release_roll_calls() {
+  std::erase_if(roll_calls_, [this](Operation* roll_call) {
+    if (!slot_of(*roll_call).is_concluded()) return false;
+    settle(*roll_call);
+    free_slot(*roll_call);
     return true;
   });
 }
@@ -379,7 +385,7 @@ Status Client::release(Operation& operation) {
   lock.lock();
   settle(operation);
   free_slot(operation);
-  release_opening_barriers();
+  release_roll_calls();
   return status;
 }
 

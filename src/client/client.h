@@ -75,8 +75,8 @@ class Client {
 
   // All of these need the lock.
   Status arrange(Loan& loan, const Membership& membership, const Call& call, BufferSizes sizes);
-  Status open_group(const std::shared_ptr<Membership>& membership);
-  void release_opening_barriers();
+  Status open_group(const std::shared_ptr<Membership>& membership, const Call& call);
+  void release_roll_calls();
   Result<Operation*> submit(const std::shared_ptr<Membership>& membership, const Call& call,
                             Loan& loan, Status status);
   Status check_room_for(size_t requests) const;
@@ -116,7 +116,7 @@ class Client {
 
   std::deque<Operation> operations_;  // By slot. Never shrinks, so a stale request can be told.
   std::vector<uint32_t> free_slots_;
-  std::vector<Operation*> opening_barriers_;
+  std::vector<Operation*> roll_calls_;
   MemberNumber members_made_ = 0;
   std::map<MemberNumber, std::shared_ptr<Membership>> memberships_;
 

@@ -73,7 +73,8 @@ uint64_t workspace_bytes(const Collective& collective, const Roster& roster, Buf
   constexpr uint64_t kSlack = 256 << 10;
   const uint64_t fixed = kSlack + kBytesPerMember * roster.members();
   const bool reduces = collective.kind == CollectiveKind::kAllReduce ||
-                       collective.kind == CollectiveKind::kReduceScatter;
+                       collective.kind == CollectiveKind::kReduceScatter ||
+                       collective.kind == CollectiveKind::kRollCall;
   if (!reduces) return fixed;
   // A tensor that takes only a round trip or two to send may be exchanged whole in each round.
   const auto measured = static_cast<uint64_t>(fabric.link_rate.bytes_in(roster.round_trip()));

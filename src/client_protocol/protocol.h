@@ -183,12 +183,6 @@ struct FindHost {
   uint32_t slot = 0;
 };
 
-// On more than two hosts, a group's first collective is a barrier that the library adds, and the
-// daemon starts no other until it has succeeded. A rank that comes back under an old group id can
-// pass it only if no rank is left that might hold its predecessor's bytes
-// (journal/who-took-part.md).
-inline constexpr uint64_t kOpeningBarrier = 0;
-
 constexpr uint64_t most_operations(const Collective& collective) {
   return collective.kind == CollectiveKind::kSend ? uint64_t{1} << kSendNumberBits
                                                   : kFirstSendSequence;

@@ -92,9 +92,7 @@ def test_subsets_open_while_daemons_restart_and_early_finishers_leave(make_fabri
     print(len(record), "calls")
     assert len(record) == sum(3 * len(group.members) for group in groups)
     assert not [each for each in record if each["outcome"] != OK or not each["exact"]]
-    # Groups of two hosts have no barrier.
-    assert not [each for each in record
-                if not each["all had come"] and len({hosts[rank] for rank in each["members"]}) > 2]
+    assert not [each for each in record if not each["all had come"]]
 
 
 def test_a_first_collective_that_is_refused_leaves_its_group_unharmed(fabric, library):

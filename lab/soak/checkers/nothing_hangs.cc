@@ -2,6 +2,7 @@
 #include <map>
 #include <vector>
 
+#include "core/collective/opening.h"
 #include "lab/soak/checker.h"
 
 namespace weft::soak {
@@ -65,6 +66,7 @@ class NothingHangs final : public Checker {
       wait.looked_at = now;
     }
     for (const auto& [key, wait] : waiting_) {
+      if (awaits_roll_call(key.first, wait)) continue;
       // Packets that are on their way may be progress that nobody shows yet.
       const Instant since = counted_from(key.first, wait);
       if (now <= since + wait.task->timeout + 10 * plan.round_trip) continue;
@@ -88,6 +90,15 @@ class NothingHangs final : public Checker {
     bool is_running = true;
     Instant changed_at{};  // When it last began or ceased to run.
   };
+
+  // No daemon has had such a call, so its time is that of the roll call, which is judged itself.
+  bool awaits_roll_call(HostId host, const Wait& wait) const {
+    const OperationId& id = wait.task->id;
+    const auto first = waiting_.find({host, {id.group, kOpeningSequence}});
+    return !wait.was_submitted && id.sequence != kOpeningSequence && first != waiting_.end() &&
+           are_in_one_queue(id, first->first.second) &&
+           first->second.task->collective.kind == CollectiveKind::kRollCall;
+  }
 
   void note_move(const OperationId& id, Instant at) { moved_at_[id] = std::max(moved_at_[id], at); }
 

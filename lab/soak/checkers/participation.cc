@@ -63,12 +63,28 @@ class Participation final : public Checker {
       if (other.calls > 0 && other.call != part.call) object(peer, "called " + other.call);
       if (other.calls < part.successes) object(peer, "never called it with these ranks");
     }
+    if (is_meeting_of_all(*ending.task)) {
+      for (const HostId host : ending.task->roster->hosts()) {
+        if (parts_[{id, host}].calls == 0) object(host, "has yet to call it");
+      }
+    }
     for (const auto& [stream, peer] : part.receivers) {
       if (!part.accepted.contains(stream)) object(peer, "never accepted what these ranks sent");
     }
   }
 
  private:
+  // No host may leave a barrier before all have come, even those with which it exchanges nothing.
+  // The same holds for a roll call, and for the collective that follows it.
+  bool is_meeting_of_all(const sim::Task& task) const {
+    const auto is_roll_call = [](const auto& each) {
+      return each->collective.kind == CollectiveKind::kRollCall;
+    };
+    return task.collective.kind == CollectiveKind::kBarrier ||
+           (task.id.sequence <= 1 && task.collective.kind != CollectiveKind::kSend &&
+            std::ranges::any_of(state_.plan.session_of(task.id.group).tasks, is_roll_call));
+  }
+
   // One host's part in one operation.
   struct Part {
     std::string call;

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <utility>
 
 #include "core/base/invalid.h"
 #include "core/collective/operations/operations.h"
@@ -28,7 +29,7 @@ struct KindTraits {
 };
 
 // In the order of CollectiveKind.
-constexpr std::array<KindTraits, 9> kKinds = {{
+constexpr std::array<KindTraits, 10> kKinds = {{
     {"allreduce", Share::kOne, Share::kOne, plan_all_reduce, true},
     {"reduce-scatter", Share::kAll, Share::kOne, plan_reduce_scatter, true},
     {"allgather", Share::kOne, Share::kAll, plan_all_gather},
@@ -38,6 +39,7 @@ constexpr std::array<KindTraits, 9> kKinds = {{
     {"send", Share::kOneAtRoot, Share::kOneAtPeer, plan_send},
     {"permutation", Share::kOne, Share::kOne, plan_permutation},
     {"gather", Share::kOne, Share::kAllAtRoot, plan_gather},
+    {"roll call", Share::kOne, Share::kOne, plan_roll_call},
 }};
 
 // Leaves room for scratch, and for streams twice as long, in the 48 bits of a Place or a Gate.
@@ -116,7 +118,7 @@ Stripes stripes_for(const Collective& collective, const Roster& roster, const Se
   // A Gate can name twice this many streams, and some plans have one from each host.
   constexpr int kMostPeersInAllLanes = 1 << 15;
   const CollectiveKind kind = collective.kind;
-  if (kind == CollectiveKind::kBarrier ||
+  if (kind == CollectiveKind::kBarrier || kind == CollectiveKind::kRollCall ||
       roster.members() * settings.lanes > kMostPeersInAllLanes) {
     return {};
   }
@@ -136,6 +138,13 @@ bool goes_by_measured_round_trip(const Collective& collective, const Roster& ros
   return roster.round_trip() > 0s && collective.kind == CollectiveKind::kAllReduce &&
          collective.algorithm == Algorithm::kAuto &&
          collective.count * size_of(collective.element) <= kMostBytes;
+}
+
+// Whether some host's part needs nothing of some other host.
+bool may_finish_alone(const Collective& collective, const Roster& roster) {
+  using enum CollectiveKind;
+  const CollectiveKind kind = collective.kind;
+  return roster.members() > 2 && (kind == kBroadcast || kind == kPermutation || kind == kGather);
 }
 
 Costs costs_for(const Collective& collective, const Roster& roster, const Settings& settings,
@@ -180,7 +189,7 @@ struct Groundwork {
 };
 
 Result<Schedule> plan_on(Groundwork groundwork, const Collective& collective, const Roster& roster,
-                         HostId self, const Relief& relief) {
+                         HostId self, const Relief& relief, Finish finish) {
   Builder builder(self, groundwork.slot_bytes, groundwork.stripes);
   const Planning planning{.collective = collective,
                           .roster = roster,
@@ -202,6 +211,9 @@ Result<Schedule> plan_on(Groundwork groundwork, const Collective& collective, co
     plan_barrier(planning);
   } else {
     traits_of(collective).plan(planning);
+    if (finish == Finish::kOnceAllHaveStarted && may_finish_alone(collective, roster)) {
+      plan_barrier(planning);
+    }
   }
   if (groundwork.has_other_plans) plan_stream_to_sponsor(planning);
   Result<Schedule> schedule = std::move(builder).finish();
@@ -227,6 +239,12 @@ Status validate(const Collective& collective, const Roster& roster) {
                    static_cast<int>(collective.kind));
   }
   if (collective.kind == CollectiveKind::kBarrier) return {};
+  if (collective.kind == CollectiveKind::kRollCall &&
+      (collective.element != Element::kInt64 || collective.reduction != Reduction::kSum ||
+       std::cmp_not_equal(collective.count, roster.ranks()))) {
+    return invalid(
+        "a roll call sums one int64 for each rank; use the library that came with this daemon");
+  }
 
   const KindTraits& traits = traits_of(collective);
   if (size_of(collective.element) == 0) {
@@ -255,7 +273,7 @@ std::string describe(const Collective& collective, const Roster& roster) {
   const KindTraits& traits = traits_of(collective);
   std::string words(traits.name);
   if (traits.reduces) words += fmt::format(" {}", name_of(collective.reduction));
-  if (traits.input != Share::kNothing) {
+  if (traits.input != Share::kNothing && collective.kind != CollectiveKind::kRollCall) {
     words += fmt::format(" of {} {}", collective.count, name_of(collective.element));
   }
   if (traits.has_root()) {
@@ -292,14 +310,14 @@ BufferSizes buffer_sizes(const Collective& collective, const Roster& roster, int
 }
 
 Result<Schedule> plan(const Collective& collective, const Roster& roster, HostId self,
-                      const Settings& settings, const Relief& relief) {
+                      const Settings& settings, const Relief& relief, Finish finish) {
   if (Status status = validate(collective, roster); !status) return status.error();
   if (roster.member_at(self) == Roster::kNoMember) {
     return invalid("host{} has no rank in this group; connect to the daemon of the rank's own host",
                    self);
   }
 
-  return plan_on({collective, roster, settings, relief}, collective, roster, self, relief);
+  return plan_on({collective, roster, settings, relief}, collective, roster, self, relief, finish);
 }
 
 }  // namespace weft

@@ -26,6 +26,7 @@ enum class CollectiveKind : uint8_t {
   kSend,           // 1 at root    1 at peer    both ends describe it in the same way
   kPermutation,    // 1            1            rank r sends to rank r + 1, the last to the first
   kGather,         // 1            N at root    an incast
+  kRollCall,       // 1            1            the library's own: see opening.h
 };
 
 // For all-reduce. Only kAuto, kAutoFixed and kTwoLevel look at the topology; the rest keep the
@@ -74,12 +75,16 @@ struct BufferSizes {
 // read again after a restart.
 BufferSizes buffer_sizes(const Collective& collective, const Roster& roster, int rank);
 
+// In a broadcast, say, a host could finish its part while others have yet to start theirs.
+enum class Finish : uint8_t { kAlone, kOnceAllHaveStarted };
+
 // The part of host `self`, to be submitted once all of its ranks have asked (for kSend: those of
 // the two that it has). It needs Schedule::scratch_bytes of scratch for the whole host, and one
 // progress word for each of Schedule::incoming. The same arguments always give the same schedule.
 // Of `settings` it uses the shape, the sizes, lanes, and what hops and packets cost. All hosts must
 // come to use the same `relief`, which can be other than empty only if may_relieve().
 Result<Schedule> plan(const Collective& collective, const Roster& roster, HostId self,
-                      const Settings& settings, const Relief& relief = {});
+                      const Settings& settings, const Relief& relief = {},
+                      Finish finish = Finish::kAlone);
 
 }  // namespace weft

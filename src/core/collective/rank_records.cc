@@ -1,6 +1,7 @@
 #include "core/collective/rank_records.h"
 
 #include <atomic>
+#include <cstring>
 
 #include "core/base/random.h"
 #include "core/transport/request.h"
@@ -21,6 +22,18 @@ bool recognize_in(uint64_t& word, Incarnation incarnation) {
 // An outgoing stream's word holds its Delivery, and above that how many slots are acknowledged.
 constexpr int kDeliveryBits = 8;
 constexpr uint64_t kDeliveryMask = (uint64_t{1} << kDeliveryBits) - 1;
+
+// What the roll call does for a group of several hosts. Once is enough, as for that.
+bool recognize_one_another(const Roster& roster, std::span<const RankRecord> ranks) {
+  for (const RankRecord& record : ranks) {
+    if (std::atomic_ref(record.peers[0]) != 0) continue;
+    for (const RankRecord& other : ranks) {
+      if (!recognize_in(record.peers[roster.members() + other.rank], other.incarnation))
+        return false;
+    }
+  }
+  return true;
+}
 
 class RecordedParticipants final : public Participants {
  public:
@@ -83,6 +96,7 @@ Result<std::unique_ptr<Participants>> make_participants(const Collective& collec
                      recognize_in(word_for_other(ranks[1]), ranks[0].incarnation);
     }
   } else {
+    if (roster.members() == 1) are_the_same = recognize_one_another(roster, ranks);
     for (const RankRecord& record : ranks) own = mix(own, record.incarnation);
     for (const RankRecord& record : ranks) {
       are_the_same &= recognize_in(record.peers[roster.member_of(first.rank)], own);
@@ -90,6 +104,18 @@ Result<std::unique_ptr<Participants>> make_participants(const Collective& collec
   }
   if (!are_the_same) return rejoined_with_old_id(roster.host_of(first.rank));
   return {std::make_unique<RecordedParticipants>(roster, own, first.peers, only_peer, deliveries)};
+}
+
+Status read_roll(const Roster& roster, const RankRecord& reader, std::span<const std::byte> roll) {
+  for (int rank = 0; rank < roster.ranks(); ++rank) {
+    Incarnation called = 0;
+    std::memcpy(&called, &roll[rank * sizeof called], sizeof called);
+    if ((rank == reader.rank && called != reader.incarnation) ||
+        !recognize_in(reader.peers[roster.members() + rank], called)) {
+      return rejoined_with_old_id(roster.host_of(rank));
+    }
+  }
+  return {};
 }
 
 }  // namespace weft

@@ -31,4 +31,8 @@ Result<std::unique_ptr<Participants>> make_participants(const Collective& collec
                                                         std::span<const RankRecord> ranks,
                                                         std::span<uint64_t> deliveries);
 
+// Has a rank remember everyone in the result of a roll call (opening.h). Fails if it remembers a
+// predecessor of one of them.
+Status read_roll(const Roster& roster, const RankRecord& reader, std::span<const std::byte> roll);
+
 }  // namespace weft

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "core/collective/opening.h"
 #include "core/collective/relief_choice.h"
 
 namespace weft::clients {
@@ -97,8 +98,8 @@ Status LocalGroup::start_if_gathered(uint64_t sequence, LocalOperation& operatio
   if (operation.plan() == nullptr) {
     const Result<Relief> relief = operation.settle_relief(advice_on(operation.collective()));
     if (!relief) return relief.error();
-    operation.set_plan(
-        planner_.start(operation.collective(), roster_, daemon_.self, daemon_.settings, *relief));
+    operation.set_plan(planner_.start(operation.collective(), roster_, daemon_.self,
+                                      daemon_.settings, *relief, finish_after_opening(sequence)));
   }
   if (!operation.plan()->is_ready || awaits_opening(sequence)) return {};
   // Until its first start it has waited for this host alone, and its peers get the whole timeout.
@@ -116,12 +117,11 @@ LastProgress LocalGroup::progress_before(uint64_t sequence) const {
   return earlier->second.operation->last_progress();
 }
 
-// Every rank submits the barrier first, also to a restarted daemon, unless it has succeeded.
+// Every rank submits the roll call first, also to a restarted daemon, unless it has succeeded.
 bool LocalGroup::awaits_opening(uint64_t sequence) const {
-  const auto first = operations_.find(kOpeningBarrier);
-  return sequence != kOpeningBarrier && queue_of(sequence) == queue_of(kOpeningBarrier) &&
-         first != operations_.end() &&
-         first->second.operation->collective().kind == CollectiveKind::kBarrier;
+  const auto first = operations_.find(kOpeningSequence);
+  return first != operations_.end() &&
+         waits_for_opening(sequence, first->second.operation->collective());
 }
 
 ReliefAdvice LocalGroup::advice_on(const Collective& collective) const {
@@ -223,7 +223,7 @@ void LocalGroup::complete(const Completion& completion, Instant now) {
     replan(entry, *completion.superseded_by, now);
   } else if (completion.status) {
     conclude(entry, {}, now);
-    if (sequence == kOpeningBarrier) expire(now);
+    if (sequence == kOpeningSequence) expire(now);
   } else {
     record_failure(name_ranks(completion.status.error(), *roster_), now);
     conclude(entry, *failure_, now);
@@ -249,7 +249,7 @@ void LocalGroup::recall(const Recall& recall, Instant now) {
     }
     entry = operation.is_running() ? std::next(entry) : conclude(entry, {}, now);
   }
-  if (recall.first_sequence == kOpeningBarrier) expire(now);
+  if (recall.first_sequence == kOpeningSequence) expire(now);
 }
 
 Result<int> LocalGroup::next_sender_to(int rank, Instant now) {
@@ -308,8 +308,8 @@ void LocalGroup::hear_of_failure(Instant now) {
 void LocalGroup::record_failure(const Error& error, Instant now) {
   if (failure_) return;
   failure_ = error;
-  // The application has called no barrier, and must recognise its own call in the message.
-  if (const auto first = operations_.find(kOpeningBarrier + 1);
+  // The application has called no roll call, and must recognise its own call in the message.
+  if (const auto first = operations_.find(kOpeningSequence + 1);
       error.code == ErrorCode::kTimedOut && first != operations_.end() &&
       awaits_opening(first->first)) {
     failure_->message = fmt::format("\"{}\" could not begin, since the group's ranks never met: {}",

@@ -267,11 +267,21 @@ Status LocalOperation::check_waiting() const {
   return {};
 }
 
+Status LocalOperation::read_rolls() const {
+  if (collective_.kind != CollectiveKind::kRollCall) return {};
+  for (const Part& part : parts_) {
+    const RankRecord reader{part.rank, part.incarnation, part.peers};
+    if (Status same = read_roll(roster_, reader, part.buffers.output); !same) return same;
+  }
+  return {};
+}
+
 // Each rank has its own word, so one may give up after another's success has been claimed. That
 // success stands, and its bytes are right. But a send must not succeed without its receive, which
 // is therefore claimed first.
 Status LocalOperation::claim_success() {
   if (Status waiting = check_waiting(); !waiting) return waiting;
+  if (Status same = read_rolls(); !same) return same;
   for (const bool receives : {true, false}) {
     for (const Part& part : parts_) {
       if (part.receives != receives || part.reply.slot().claim_success()) continue;

@@ -104,6 +104,7 @@ class LocalOperation final : public Requesters {
   Result<Workspace> open_workspace(const Schedule& schedule);
   std::vector<RankMemory> rank_memories() const;
   Status identify_ranks(std::span<uint64_t> deliveries);
+  Status read_rolls() const;
 
   Collective collective_;
   const Roster& roster_;

@@ -32,12 +32,13 @@ uint64_t fingerprint_of(const Schedule& schedule, int slot_bytes) {
 std::shared_ptr<PendingPlan> Planner::start(const Collective& collective,
                                             const std::shared_ptr<const Roster>& roster,
                                             HostId self, const Settings& settings,
-                                            const Relief& relief) {
+                                            const Relief& relief, Finish finish) {
   auto result = std::make_shared<PendingPlan>();
-  const auto job = [wanted = std::weak_ptr(result), collective, roster, self, &settings, relief] {
+  const auto job = [wanted = std::weak_ptr(result), collective, roster, self, &settings, relief,
+                    finish] {
     if (const std::shared_ptr<PendingPlan> pending = wanted.lock()) {
       const Result<Schedule>& schedule =
-          pending->schedule.emplace(plan(collective, *roster, self, settings, relief));
+          pending->schedule.emplace(plan(collective, *roster, self, settings, relief, finish));
       if (schedule) pending->fingerprint = fingerprint_of(*schedule, settings.slot_bytes());
       pending->is_ready = true;
     }

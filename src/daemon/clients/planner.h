@@ -26,7 +26,7 @@ class Planner {
   // The result is ready at once for a small group. Dropping it cancels a plan not yet begun.
   std::shared_ptr<PendingPlan> start(const Collective& collective,
                                      const std::shared_ptr<const Roster>& roster, HostId self,
-                                     const Settings& settings, const Relief& relief);
+                                     const Settings& settings, const Relief& relief, Finish finish);
 
  private:
   Worker worker_{/*ends_when_idle=*/true};  // Each user has one, and users come and go.

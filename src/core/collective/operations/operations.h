@@ -40,5 +40,6 @@ void plan_barrier(const Planning& planning);
 void plan_send(const Planning& planning);
 void plan_permutation(const Planning& planning);
 void plan_gather(const Planning& planning);
+void plan_roll_call(const Planning& planning);
 
 }  // namespace weft
