@@ -15,7 +15,8 @@ and all stretches, so that the digests can be equal. Only the limit for landing 
 Putting the digest into the layouts would have failed every running job in an upgrade from 0.2.0.
 
 **Tests.** `mixed_settings_test.cc` changes one setting in 4,000 drawn calls: equal digests must mean equal streams on every host.
-`weft soak --mixed` runs groups whose hosts differ through the transport, and `unnoticed_choices_test.cc` has its first seeds.
+`weft soak --mixed` runs groups whose hosts differ through the transport, and `unnoticed_choices_test.cc` has some of its seeds.
+With the comparison taken out, 18 of its first 3,000 seeds failed, one of them with wrong bytes.
 
 **The cost.** 8 bytes in each open; the time was not measured. A daemon of 0.2.0 takes those bytes for the end of the description. By reading, it then no longer recognises
 a dispute about a relief, and such an all-reduce fails with an error. Streams with such a daemon are no better guarded than before.

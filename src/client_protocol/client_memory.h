@@ -47,6 +47,12 @@ struct Budget {
   int64_t operations = 0;  // In the transport. The ranks of a host make one of a collective.
   int64_t recalls = 0;     // These are never given back.
   int64_t planned_ranges = 0;
+
+  // What of those two is kept for operations that are the first of their queues.
+  int64_t reserved_operations = 0;
+  int64_t reserved_ranges = 0;
+
+  int64_t schedules = 0;  // How many operations hold a part of this budget.
 };
 
 // What the daemon holds on a client's behalf. Operations keep it after the client has gone.

@@ -30,6 +30,10 @@ class Memory:
         state = struct.unpack_from("I", self.bytes, self._slot(slot) + 40)[0]
         return PENDING if state == CLAIMED else state
 
+    def has_started(self, slot):
+        """Whether the operation has been handed to the transport: its ranks are identified then."""
+        return struct.unpack_from("Q", self.bytes, self._slot(slot) + 8)[0] != 0
+
     def message(self, slot):
         return self.bytes[self._slot(slot) + 44:self._slot(slot + 1)].split(b"\0")[0].decode()
 

@@ -10,6 +10,7 @@ import threading
 import pytest
 
 import local_protocol as protocol
+from fabrics import wait_for
 from local_protocol import INPUT, MEMORY_BYTES, OUTPUT, SUCCEEDED, WORKSPACE, RawClient
 
 pytestmark = pytest.mark.sanitized
@@ -127,10 +128,13 @@ def test_requests_groups_and_schedules_are_bounded(fabric):
     # Each of these all-to-alls has 2,400 ranges, and waits for ranks that do not exist.
     client = member(fabric, [0] + [1, 2, 3] * 400)
     extents = (INPUT, 1 << 20, OUTPUT, 1 << 20, WORKSPACE, 1 << 20)
-    for number in range(999):
-        client.socket.send(protocol.submit(1, 2, number=number, kind=4, extents=extents))
-    assert client.request(protocol.submit(1, number=999, kind=4, extents=extents), 1) > SUCCEEDED
-    assert "no room to plan" in client.memory.message(1)
+    for number in range(1000):
+        client.socket.send(protocol.submit(1, 2 + number, number=number, kind=4, extents=extents))
+    fitting = (1 << 21) // 2401  # One more is its copy to itself.
+    wait_for(lambda: client.memory.has_started(2 + fitting - 1), "those that fit")
+    run_honest_job(fabric)
+    assert not any(client.memory.has_started(2 + number) for number in range(fitting, 1000))
+    assert not any(client.memory.outcome(2 + number) for number in range(1000))
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="only root can act as another user")

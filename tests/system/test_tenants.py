@@ -22,7 +22,7 @@ import local_protocol as protocol
 from c_api import (FILE_CANCELLED, FILE_SAVED, FILE_UNKNOWN, INVALID, OK, PENDING, Failure, check_sum,
                    failure_of, wait_all)
 from fabrics import Fabric, wait_for
-from local_protocol import SUCCEEDED, RawClient
+from local_protocol import INPUT, OUTPUT, SUCCEEDED, RawClient
 
 ALICE, MALLORY = 2001, 2002
 PING = struct.pack("I", protocol.PING)
@@ -218,16 +218,25 @@ def test_a_users_clients_share_one_budget(fabric, connect, folder):
 
 
 def test_operations_that_only_wait_are_bounded_for_each_user(fabric, connect, folder):
-    clients = [raw_client(fabric) for _ in range(3)]
-    for client, operations in zip(clients, [1000, 1000, 48]):
-        assert client.request(protocol.join(os.urandom(16), 0, [0, 1, 2, 3]), 0) == SUCCEEDED
-        for number in range(operations):
-            client.socket.send(protocol.submit(1000, 2 + number, number=number))
-        assert client.request(protocol.join(os.urandom(16), 0, [0], member=2), 0) == SUCCEEDED
+    def fill(groups, operations):
+        """Returns a client whose operations wait for ranks that do not exist."""
+        client = raw_client(fabric)
+        for member in range(groups):
+            client.socket.send(protocol.join(os.urandom(16), 0, [0, 1, 2, 3], protocol.NO_SLOT, member))
+            for number in range(operations):
+                client.socket.send(protocol.submit(1000, 2 + member * operations + number, member, number))
+        assert client.request(protocol.join(os.urandom(16), 0, [0], member=groups), 0) == SUCCEEDED
+        return client
+
+    # Long queues leave room for the first operations of others, and those take the rest.
+    clients = [fill(1, 1000), fill(1, 1000), fill(600, 1)]
+    assert sum(each.memory.has_started(2 + slot) for each in clients for slot in range(1000)) == 2048
     check_alice_is_served(fabric, connect, folder)
-    assert clients[2].request(protocol.submit(4, member=2), 1) > SUCCEEDED
-    assert "keep fewer operations" in clients[2].memory.message(1)
-    assert clients[0].memory.outcome(2) == protocol.PENDING
+    clients[2].socket.send(protocol.submit(4, member=600, extents=(INPUT, 16, OUTPUT, 16, 16 << 20, 1 << 20)))
+    check_alice_is_served(fabric, connect, folder)
+    assert clients[2].memory.outcome(1) == clients[0].memory.outcome(2) == protocol.PENDING
+    clients[0].socket.close()
+    assert wait_for(lambda: clients[2].memory.outcome(1)) == SUCCEEDED
 
 
 def test_one_user_gets_half_of_the_transfers(fabric, connect, folder):

@@ -83,9 +83,8 @@ void ClientServer::keep_ranks_in(RankLedger ledger) {
 
 void ClientServer::deliver_completions(Instant now) {
   while (const std::optional<Completion> completion = daemon_.host.take_completion()) {
-    groups_.complete(*completion, now);
-    if (completion->superseded_by && now + kPlanCheckPeriod < next_expiry_) {
-      next_expiry_ = now + kPlanCheckPeriod;
+    if (const Instant due = groups_.complete(*completion, now); due < next_expiry_) {
+      next_expiry_ = due;
       expiry_.set(next_expiry_);
     }
   }

@@ -119,9 +119,9 @@ void GroupTable::recall(const User& user, const Recall& recall, Instant now) {
   }
 }
 
-void GroupTable::complete(const Completion& completion, Instant now) {
+Instant GroupTable::complete(const Completion& completion, Instant now) {
   const auto entry = groups_.find(completion.id.group);
-  if (entry != groups_.end()) entry->second.group->complete(completion, now);
+  return entry != groups_.end() ? entry->second.group->complete(completion, now) : kNever;
 }
 
 Instant GroupTable::expire(Instant now) {

@@ -30,7 +30,7 @@ class GroupTable : public RankDirectory {
   std::optional<HostId> caller_of(const User& user, const GroupKey& key) const;
 
   void recall(const User& user, const Recall& recall, Instant now);
-  void complete(const Completion& completion, Instant now);
+  Instant complete(const Completion& completion, Instant now);
 
   // Returns when to call it next.
   Instant expire(Instant now);

@@ -10,6 +10,9 @@
 namespace weft::clients {
 namespace {
 
+// How often the first operation of a queue looks whether other queues have left it room.
+constexpr Duration kRoomCheckPeriod = 5ms;
+
 // The transport knows only hosts. Adds which ranks live on the one that a timeout blames.
 Error name_ranks(Error error, const Roster& roster) {
   constexpr size_t kMostNamed = 16;
@@ -82,32 +85,65 @@ Instant LocalGroup::add(const Submit& submit, Part part, Instant now) {
     entry.operation->note_arrival({id_, sequence}, progress_before(sequence), now);
     status = entry.operation->check_restarts(now);
   }
-  if (status) status = start_if_gathered(sequence, *entry.operation, now);
+  if (status && !entry.operation->is_gathered()) status = check_nobody_left(*entry.operation);
   if (!status) {
     fail(status.error(), now);
     return kNever;
   }
-  const LocalOperation& operation = *entry.operation;
-  if (operation.is_running()) return kNever;
-  if (operation.plan() != nullptr) return now + kPlanCheckPeriod;
-  return now + std::min(patience_with_ranks(operation.timeout()), kGatheringCheckPeriod);
+  if (entry.operation->is_gathered()) return start_from(sequence, now);
+  return now + std::min(patience_with_ranks(entry.operation->timeout()), kGatheringCheckPeriod);
 }
 
-Status LocalGroup::start_if_gathered(uint64_t sequence, LocalOperation& operation, Instant now) {
-  if (!operation.missing_ranks().empty()) return check_nobody_left(operation);
+// Starts as many as it can of the queue's operations from `sequence` on. Returns when to try again.
+Instant LocalGroup::start_from(uint64_t sequence, Instant now) {
+  for (auto entry = operations_.lower_bound(sequence);
+       entry != operations_.end() && queue_of(entry->first) == queue_of(sequence); ++entry) {
+    const LocalOperation& operation = *entry->second.operation;
+    if (operation.is_running()) continue;
+    if (!operation.is_gathered()) break;
+    const Result<Instant> again = try_to_start(entry, now);
+    if (!again) {
+      fail(again.error(), now);
+      break;
+    }
+    if (!operation.is_running()) return *again;
+  }
+  return kNever;
+}
+
+// Schedules of large groups are large. So a queue's operations are planned and started in order,
+// each when there is room for it. The earliest that is unfinished anywhere is then first on every
+// host, and the transport counts its progress for all that wait behind it.
+Result<Instant> LocalGroup::try_to_start(Operations::iterator entry, Instant now) {
+  const uint64_t sequence = entry->first;
+  LocalOperation& operation = *entry->second.operation;
+  const bool is_first =
+      entry == operations_.begin() || queue_of(std::prev(entry)->first) != queue_of(sequence);
+  if (!is_first && !std::prev(entry)->second.operation->is_running()) {
+    return now + kGatheringCheckPeriod;
+  }
+  // Any other is tried again whenever one before it ends.
+  const Instant look_for_room_at = now + (is_first ? kRoomCheckPeriod : kGatheringCheckPeriod);
   if (operation.plan() == nullptr) {
+    const Result<bool> may_plan = operation.take_room(is_first);
+    if (!may_plan) return may_plan.error();
+    if (!*may_plan) return look_for_room_at;
     const Result<Relief> relief = operation.settle_relief(advice_on(operation.collective()));
     if (!relief) return relief.error();
     operation.set_plan(planner_.start(operation.collective(), roster_, daemon_.self,
                                       daemon_.settings, *relief, finish_after_opening(sequence)));
   }
-  if (!operation.plan()->is_ready || awaits_opening(sequence)) return {};
+  if (!operation.plan()->is_ready) return now + kPlanCheckPeriod;
+  const Result<bool> fits = operation.take_room(is_first);
+  if (!fits) return fits.error();
+  if (!*fits) return look_for_room_at;
+  if (awaits_opening(sequence)) return now + kGatheringCheckPeriod;
   // Until its first start it has waited for this host alone, and its peers get the whole timeout.
   operation.note_progress(operation.has_run() ? progress_before(sequence) : LastProgress{now});
   Result<Request> request = operation.start({id_, sequence}, daemon_.settings);
   if (!request) return request.error();
   daemon_.host.submit(std::move(*request), now);
-  return {};
+  return kNever;
 }
 
 LastProgress LocalGroup::progress_before(uint64_t sequence) const {
@@ -215,29 +251,20 @@ Result<bool> LocalGroup::has_left(int rank, int asker, Instant now) {
   return false;
 }
 
-void LocalGroup::complete(const Completion& completion, Instant now) {
+Instant LocalGroup::complete(const Completion& completion, Instant now) {
   const uint64_t sequence = completion.id.sequence;
   const auto entry = operations_.find(sequence);
-  if (entry == operations_.end()) return;
+  if (entry == operations_.end()) return kNever;
   if (completion.superseded_by) {
-    replan(entry, *completion.superseded_by, now);
+    entry->second.operation->give_up_plan(*completion.superseded_by);
+    if (failure_) conclude(entry, *failure_, now);
   } else if (completion.status) {
     conclude(entry, {}, now);
-    if (sequence == kOpeningSequence) expire(now);
   } else {
     record_failure(name_ranks(completion.status.error(), *roster_), now);
     conclude(entry, *failure_, now);
   }
-}
-
-void LocalGroup::replan(Operations::iterator entry, const Relief& relief, Instant now) {
-  LocalOperation& operation = *entry->second.operation;
-  operation.give_up_plan(relief);
-  if (failure_) {
-    conclude(entry, *failure_, now);
-  } else if (const Status started = start_if_gathered(entry->first, operation, now); !started) {
-    fail(started.error(), now);
-  }
+  return start_from(sequence, now);
 }
 
 void LocalGroup::recall(const Recall& recall, Instant now) {
@@ -249,7 +276,8 @@ void LocalGroup::recall(const Recall& recall, Instant now) {
     }
     entry = operation.is_running() ? std::next(entry) : conclude(entry, {}, now);
   }
-  if (recall.first_sequence == kOpeningSequence) expire(now);
+  // If that leaves a plan to wait for, the next regular check finds it.
+  start_from(recall.first_sequence, now);
 }
 
 Result<int> LocalGroup::next_sender_to(int rank, Instant now) {
@@ -325,18 +353,19 @@ Instant LocalGroup::expire(Instant now) {
   hear_of_failure(now);
   Instant next = kNever;
   std::optional<uint64_t> previous_queue;
-  for (const auto& [sequence, entry] : operations_) {
+  for (auto each = operations_.begin(); each != operations_.end(); ++each) {
+    const auto& [sequence, entry] = *each;
     // A rank that is busy with an earlier operation is not late for this one.
     const bool is_first = std::exchange(previous_queue, queue_of(sequence)) != queue_of(sequence);
     LocalOperation& operation = *entry.operation;
     if (operation.is_running()) continue;
-    if (operation.plan() != nullptr) {
-      if (const Status started = start_if_gathered(sequence, operation, now); !started) {
-        fail(started.error(), now);
+    if (operation.is_gathered()) {
+      const Result<Instant> again = try_to_start(each, now);
+      if (!again) {
+        fail(again.error(), now);
         return kNever;
       }
-      const bool only_waits = awaits_opening(sequence) && operation.plan()->is_ready;
-      next = std::min(next, now + (only_waits ? kGatheringCheckPeriod : kPlanCheckPeriod));
+      next = std::min(next, *again);
       continue;
     }
     const Duration patience = patience_with_ranks(operation.timeout());

@@ -53,11 +53,10 @@ class LocalGroup {
   void miss(int rank, Instant now);
   bool has(int rank) const { return present_.contains(rank); }
 
-  // Operations. `submit` has been validated against the roster. add() returns when expire() is
-  // next due.
+  // Operations. `submit` has been validated against the roster. add() and complete() return when
+  // expire() is next due.
   Instant add(const Submit& submit, Part part, Instant now);
-  // After one that is superseded, expire() is due within kPlanCheckPeriod.
-  void complete(const Completion& completion, Instant now);
+  Instant complete(const Completion& completion, Instant now);
   void recall(const Recall& recall, Instant now);
 
   // A rank whose send to `rank` no receive has met, or -1. Senders are named in rotation, so that
@@ -70,7 +69,7 @@ class LocalGroup {
   // Tells every host. Operations that are running end when the transport has let go of them.
   void fail(const Error& error, Instant now);
 
-  // Starts operations whose plans are ready, and fails the group if a local rank has kept the
+  // Starts operations whose turn has come, and fails the group if a local rank has kept the
   // others waiting too long. Returns when to ask next.
   Instant expire(Instant now);
 
@@ -85,11 +84,11 @@ class LocalGroup {
   };
   using Operations = std::map<uint64_t, Entry>;
 
-  Status start_if_gathered(uint64_t sequence, LocalOperation& operation, Instant now);
   LastProgress progress_before(uint64_t sequence) const;
+  Instant start_from(uint64_t sequence, Instant now);
+  Result<Instant> try_to_start(Operations::iterator entry, Instant now);
   bool awaits_opening(uint64_t sequence) const;
   ReliefAdvice advice_on(const Collective& collective) const;
-  void replan(Operations::iterator entry, const Relief& relief, Instant now);
   Status check_nobody_left(const LocalOperation& operation) const;
   Status check_nobody_waits_elsewhere() const;
   Status check_a_sender_remains(int receiver, Instant now);

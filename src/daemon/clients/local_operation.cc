@@ -12,6 +12,13 @@ namespace {
 
 constexpr size_t kCacheLine = 64;
 
+int64_t ranges_in(const Schedule& schedule) {
+  int64_t ranges = 0;
+  for (const Stream& stream : schedule.incoming) ranges += std::ssize(stream.ranges);
+  for (const Stream& stream : schedule.outgoing) ranges += std::ssize(stream.ranges);
+  return ranges;
+}
+
 }  // namespace
 
 Error rank_lost(int rank, HostId host) {
@@ -141,6 +148,7 @@ void LocalOperation::give_up_plan(const Relief& greater) {
   if (check_waiting()) plan_records().replace(greater);
   refund();
   plan_ = nullptr;
+  ranges_.reset();
   storage_ = nullptr;
 }
 
@@ -150,7 +158,6 @@ Result<Request> LocalOperation::start(OperationId id, const Settings& settings) 
   if (!schedule) return schedule.error();
 
   Part& first = first_part();
-  if (Status charged = charge(first.reply.account(), *schedule); !charged) return charged.error();
   const Result<Workspace> workspace = open_workspace(*schedule);
   if (!workspace) return workspace.error();
   if (Status same = identify_ranks(workspace->deliveries); !same) return same.error();
@@ -187,27 +194,52 @@ Status LocalOperation::identify_ranks(std::span<uint64_t> deliveries) {
   return {};
 }
 
-Status LocalOperation::charge(Account& account, const Schedule& schedule) {
-  int64_t ranges = 0;
-  for (const Stream& stream : schedule.incoming) ranges += std::ssize(stream.ranges);
-  for (const Stream& stream : schedule.outgoing) ranges += std::ssize(stream.ranges);
-  if (ranges > account.budget->planned_ranges || account.budget->operations == 0) {
-    return Error{
-        ErrorCode::kUnavailable,
-        fmt::format("the daemon has no room to plan \"{}\": keep fewer operations in flight",
-                    description_)};
+// A host that put off the first operation of a queue could wait for ever: its peers may be putting
+// off the very ones that hold its room. So the operator's clients may overdraw for those. A tenant
+// may not, and has a reserve for them instead.
+bool LocalOperation::has_room(bool is_first) {
+  const Account& account = first_part().reply.account();
+  const Budget& budget = *account.budget;
+  if (!is_first) {
+    return budget.planned_ranges - *ranges_ >= budget.reserved_ranges &&
+           budget.operations > budget.reserved_operations;
   }
-  account.budget->planned_ranges -= ranges;
-  --account.budget->operations;
+  // With nothing to wait for, it is refused instead.
+  return account.user == kOperator || budget.schedules == 0 ||
+         (*ranges_ <= budget.planned_ranges && budget.operations > 0);
+}
+
+Result<bool> LocalOperation::take_room(bool is_first) {
+  if (plan_ != nullptr) {
+    const Result<Schedule>& schedule = *plan_->schedule;
+    if (!schedule) return schedule.error();
+    refund();
+    ranges_ = ranges_in(*schedule);
+  }
+  if (!ranges_) return true;
+  if (!has_room(is_first)) {
+    plan_ = nullptr;
+    return false;
+  }
+  const Account& account = first_part().reply.account();
+  if (account.user != kOperator && *ranges_ > account.budget->planned_ranges) {
+    return Error{ErrorCode::kUnavailable,
+                 fmt::format("the daemon has no room to plan \"{}\" in the share of user {}: use a "
+                             "smaller group",
+                             description_, account.user)};
+  }
   charged_ = account.budget.get();
-  charged_ranges_ = ranges;
-  return {};
+  charged_->planned_ranges -= *ranges_;
+  --charged_->operations;
+  ++charged_->schedules;
+  return true;
 }
 
 void LocalOperation::refund() {
   if (charged_ == nullptr) return;
   ++charged_->operations;
-  std::exchange(charged_, nullptr)->planned_ranges += charged_ranges_;
+  --charged_->schedules;
+  std::exchange(charged_, nullptr)->planned_ranges += *ranges_;
 }
 
 Status LocalOperation::check_workspace(size_t bytes) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -55,6 +56,7 @@ class LocalOperation final : public Requesters {
 
   // The local ranks whose parts are still to come.
   std::vector<int> missing_ranks() const;
+  bool is_gathered() const { return missing_.empty(); }
   bool awaits_receive() const;
   bool has_part_of(int rank) const;
 
@@ -68,7 +70,13 @@ class LocalOperation final : public Requesters {
   void set_plan(std::shared_ptr<PendingPlan> plan) { plan_ = std::move(plan); }
   const PendingPlan* plan() const { return plan_.get(); }
 
-  // Once the plan is ready. Resumes from whatever progress the workspace holds.
+  // Before it is planned, and again when the plan is ready. Charges its schedule to its client's
+  // budget, if the size is known, and returns false if it must wait for room. It then drops the
+  // plan and remembers only the size, since a schedule that waited would take the very memory that
+  // the budget bounds. `is_first` says that no earlier operation of its queue is unfinished.
+  Result<bool> take_room(bool is_first);
+
+  // Once the ready plan has room. Resumes from whatever progress the workspace holds.
   Result<Request> start(OperationId id, const Settings& settings);
   bool is_running() const { return storage_ != nullptr; }
 
@@ -96,7 +104,7 @@ class LocalOperation final : public Requesters {
   };
 
   Error no_part_for(int rank) const;
-  Status charge(Account& account, const Schedule& schedule);
+  bool has_room(bool is_first);
   void refund();
   Part& first_part();
   PlanRecords plan_records();
@@ -122,8 +130,8 @@ class LocalOperation final : public Requesters {
   std::shared_ptr<PendingPlan> plan_;
   std::unique_ptr<MemoryStorage> storage_;
   std::unique_ptr<Participants> participants_;
-  Budget* charged_ = nullptr;  // Kept alive by one of the parts.
-  int64_t charged_ranges_ = 0;
+  Budget* charged_ = nullptr;      // Kept alive by one of the parts.
+  std::optional<int64_t> ranges_;  // In its schedule, once it has had one.
 };
 
 }  // namespace weft::clients

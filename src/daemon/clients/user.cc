@@ -24,7 +24,9 @@ constexpr Budget kTenantBudget{.members = 8192,
                                .requests = 8 * kSlots,
                                .operations = 2 * kSlots,
                                .recalls = 1 << 20,
-                               .planned_ranges = 1 << 22};
+                               .planned_ranges = 1 << 22,
+                               .reserved_operations = kSlots / 2,
+                               .reserved_ranges = 1 << 21};
 
 constexpr Duration kLongestBurst = 10ms;
 

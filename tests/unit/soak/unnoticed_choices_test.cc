@@ -18,5 +18,17 @@ TEST(Soak, GivesNoWrongAnswerWhileHostsPlanByDifferentSettings) {
   EXPECT_GT(totals.tasks_succeeded, totals.tasks_failed);
 }
 
+TEST(Soak, RefusesHostsThatChoseDifferentlyThoughTheirStreamsAgree) {
+  const uint64_t seeds[] = {
+      151, 186, 280,  // Only some hosts' settings allow for a relief.
+      2946,           // A result would be wrong.
+  };
+  for (const uint64_t seed : seeds) {
+    const std::optional<Violation> violation =
+        run_plan(draw_plan_with_mixed_settings(seed)).violation;
+    EXPECT_FALSE(violation) << "weft soak --mixed --replay " << seed << ": " << violation->what;
+  }
+}
+
 }  // namespace
 }  // namespace weft::soak

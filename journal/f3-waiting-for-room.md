@@ -1,0 +1,25 @@
+# F3, and half of S9: waiting for room
+
+**How it showed.** With 16,384 ranks, the ninth all-to-all in flight, or about the 65th reduce-scatter, failed the group with "no room to plan".
+And a tenant's operations that waited behind a group's opening were planned but not charged: 469 of them held 1.5 GB.
+
+**The cause.** Every operation was planned as soon as its ranks had come, and charged only when it started. What did not fit then was an error.
+
+**The fix.** A queue's operations are planned and started in order. One is charged as soon as its plan is ready. If it does not fit, the plan is dropped and only its size is kept,
+and the operation is planned again once that much has been charged. So at most one plan of a queue is ever uncharged, and only until the next look at it.
+
+Waiting must not make hosts wait for each other in a circle. Within a queue it cannot: the earliest operation that is unfinished anywhere is the first on every host that has it.
+Between queues it could, if two hosts filled their budgets with different groups. So the first operation of a queue is treated apart:
+
+- For the operator's clients it always starts, and may overdraw the budget. Their memory is then bounded by the budget and one schedule for each queue.
+- A tenant's share stays a hard bound. Half of its ranges and a quarter of its operations are kept for first operations. That is at least eight all-to-alls of 16,384 ranks, each in a group of its own.
+
+Nothing times out behind earlier work of its queue, since the transport already counts that as progress, on any host.
+
+**What is left.** If a tenant's first operations alone exceed its share, the next waits until one ends. Its peers on other hosts are not told that it waits behind work that advances,
+and time out if that takes their whole timeout. So do hosts that have each started a different set of them.
+
+**Tests.** `test_api_many_in_flight.py`, for one group and for a budget that other groups hold. Two tests expected the refusal itself, in `test_hostile_clients.py` and `test_tenants.py`.
+They now count the operations that have started against the same bounds.
+
+**The cost.** An operation that had to wait is planned twice. In a large group each plan is begun only when the one before has started, which can add 0.2 ms between them. Neither was measured.
