@@ -100,7 +100,8 @@ WEFT_API weft_status weft_draw_group_id(weft_client* client, weft_group_id* id);
  *
  * An operation fails after `timeout_seconds` without progress, be it for a rank that does not
  * arrive, a path or a daemon; 0 means 10 seconds. Progress counts on any host that it waits for,
- * and in any operation that is queued before it. A group fails as a whole: once one operation has,
+ * and in any operation that is queued before it: the collectives are one queue, and the sends from
+ * one rank to another are one. A group fails as a whole: once one operation has,
  * all others do, on every rank, with the same reason. Destroy it, and form another. */
 WEFT_API weft_status weft_group_create(weft_client* client, const weft_group_id* id, int rank,
                                        int size, const int* hosts, double timeout_seconds,
@@ -189,7 +190,11 @@ typedef enum weft_algorithm {
   WEFT_RING = 1,
   WEFT_HALVING_DOUBLING = 2,
   /* As WEFT_AUTO, but it heeds no measurement, and so gives the same bits on every run. */
-  WEFT_AUTO_FIXED = 3
+  WEFT_AUTO_FIXED = 3,
+  /* The other patterns among which WEFT_AUTO chooses. */
+  WEFT_RECURSIVE_DOUBLING = 4,
+  WEFT_CIRCULANT = 5,
+  WEFT_TWO_LEVEL = 6
 } weft_algorithm;
 
 /* Every rank starts the same collectives in the same order. Counts are in elements. An input and

@@ -38,6 +38,10 @@ namespace {
 static_assert(static_cast<int>(Element::kByte) == WEFT_BYTES);
 static_assert(static_cast<int>(Reduction::kMax) == WEFT_MAX);
 static_assert(static_cast<int>(Algorithm::kAutoFixed) == WEFT_AUTO_FIXED);
+static_assert(static_cast<int>(Algorithm::kRecursiveDoubling) == WEFT_RECURSIVE_DOUBLING);
+static_assert(static_cast<int>(Algorithm::kCirculant) == WEFT_CIRCULANT);
+static_assert(static_cast<int>(Algorithm::kTwoLevel) == WEFT_TWO_LEVEL);
+static_assert(kAlgorithmNames.size() == WEFT_TWO_LEVEL + 1, "validate() accepts all of these");
 static_assert(static_cast<int>(Slot::FileState::kSaved) == WEFT_FILE_SAVED);
 
 constexpr double kDefaultTimeoutSeconds = 10;
