@@ -120,6 +120,7 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 | [W2, W3](w2-hosts-that-choose-differently.md) | hosts whose settings differ gave a wrong sum with success |
 | [W17, W18](w17-roll-call.md) | a rank that came back was accepted if it used the other kind of operation; the soak never ran the rule that keeps it out |
 | [F3, and half of S9](f3-waiting-for-room.md) | in a large group, a few operations in flight failed it; schedules that waited were charged to nobody |
+| [The other half of S12](s12-local-work-in-turns.md) | local work was bounded for each operation, and not for each turn of the loop |
 
 **The transport**
 

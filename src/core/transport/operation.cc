@@ -394,7 +394,7 @@ Status Operation::expire(Instant now) {
   }
   if (!started_) return {};
 
-  if (has_local_work_) do_local_work(now);
+  if (has_local_work_) deadline_ = now;
   const bool is_roll_call = now >= std::max(progress_.here(), roll_call_at_) + between_roll_calls();
   if (is_roll_call) {
     roll_call_at_ = now;

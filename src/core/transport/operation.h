@@ -44,6 +44,11 @@ class Operation {
   // An error if it has been without progress for too long.
   Status expire(Instant now);
 
+  // Copies and reductions on this host. A turn does only a part, and expire() is due while any is
+  // left.
+  bool has_local_work() const { return has_local_work_; }
+  void do_local_work(Instant now);
+
   // Whether it has bytes to send and has got nowhere for a good part of its timeout, or of a
   // peer's. Each such spell is reported once.
   bool take_starvation() { return std::exchange(is_starved_, false); }
@@ -118,7 +123,6 @@ class Operation {
   void keep_in_turn(Sender& sender);
   void open_more_senders(Instant now);
   void incoming_advanced(Receiver& receiver, Instant now);
-  void do_local_work(Instant now);
   void ask_about_progress(Instant now);
   void ask_again(Instant now);
   Duration between_roll_calls() const;

@@ -355,11 +355,26 @@ std::optional<Packet> Transport::transmit_data(Instant now) {
   return packet;
 }
 
+// No packet moves meanwhile, so however many operations have local work, only a few get a turn.
+void Transport::share_out_local_work(Instant now) {
+  constexpr int kMostTurns = 4;
+  auto next = operations_.upper_bound(last_to_work_locally_);
+  int turns = 0;
+  for (size_t seen = 0; seen < operations_.size() && turns < kMostTurns; ++seen, ++next) {
+    if (next == operations_.end()) next = operations_.begin();
+    if (!next->second->has_local_work()) continue;
+    next->second->do_local_work(now);
+    last_to_work_locally_ = next->first;
+    ++turns;
+  }
+}
+
 void Transport::expire(Instant now) {
   outbox_.expire(now);
   if (now >= paced_until_) paced_until_ = kNever;
   if (now < deadline_) return;
 
+  share_out_local_work(now);
   for (auto next = operations_.begin(); next != operations_.end();) {
     const OperationId id = next->first;
     Operation& operation = *next->second;

@@ -140,6 +140,7 @@ class Transport {
   void supersede(Operation& operation, const Relief& greater);
   void remove(const Operation& operation);
   void fail(GroupId group, const Error& error);
+  void share_out_local_work(Instant now);
   void announce(Instant now);
   void warn(const Request& request, const Warning& warning);
   void receive_warning(const StallWarning& warning, HostId witness, Instant now);
@@ -168,6 +169,7 @@ class Transport {
 
   int bytes_owed_to_data_ = 0;  // In return for control packets that have filled the link.
   bool news_was_last_ = false;
+  OperationId last_to_work_locally_;
 
   EarlyOpens early_opens_;
   std::vector<Announcement> announcements_;
