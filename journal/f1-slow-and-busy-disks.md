@@ -11,6 +11,7 @@ And a source that hung during hashing held its send for a second for each 10 MB.
 - Work that is done again could count for ever. So the receiver's counts for six attempts while nothing more is saved, and bytes that are read again do not count.
 - Writes wait while more is unsynced than the disk lately saved in a second and a half. The bound is the disk's and not each file's, since a thousand small bounds add up to a large one.
 - A receiver forgot a waiting request after 200 ms without an offer, though a busy sender offers more rarely. It now keeps it for 8 s.
+- Soak seeds 10904 and 11389 then showed questions that hung. A receiver with no room for a question kept requests that it had answered already; the question used to time out, and now counted others' work as progress. An answered request now makes way.
 
 **Tests.** `BusyDisk.*`, `DiskProgress.*`, `tests/system/test_slow_disks.py`, the seeds in `tests/unit/soak/slow_disks_test.cc`, and `weft soak --slow-disks` in the soak's tier.
 Plans have changed since seeds 5069928 and 5088964 failed, so they are run with the disks that they had, but need not be the same stories.

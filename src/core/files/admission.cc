@@ -1,5 +1,7 @@
 #include "core/files/admission.h"
 
+#include <algorithm>
+
 #include "core/files/incoming_file.h"
 #include "core/files/offer_exchange.h"
 
@@ -20,7 +22,8 @@ Instant stall_horizon(const files::Offer& offer, Instant now) {
 }
 
 bool makes_way(const IncomingFile& file, Instant stalled_before) {
-  return file.may_stop() && (file.is_settled() || file.is_stalled_since(stalled_before));
+  return file.may_stop() &&
+         (file.is_settled() || file.is_idle() || file.is_stalled_since(stalled_before));
 }
 
 }  // namespace
@@ -30,7 +33,9 @@ bool Admission::admit(HostId sender, TransferKey transfer, const files::Offer& o
   const bool is_known = known != files_.end();
   if (!is_known && !find_share(offer, now)) return false;
   // Questions and cancellations are soon over, and have as many places again.
-  if (!offer.has_manifest()) return is_known || files_.size() < 2 * places_;
+  if (!offer.has_manifest()) {
+    return is_known || files_.size() < 2 * places_ || drop_an_idle_one();
+  }
   if (files_.size() < places_ || (is_known && known->second->has_place())) return true;
 
   Instant& next_search = next_search_for_[sender];
@@ -38,6 +43,14 @@ bool Admission::admit(HostId sender, TransferKey transfer, const files::Offer& o
   if (make_room(sender, stall_horizon(offer, now))) return true;
   next_search = now + shortest_offer_gap(context_.settings);
   return false;
+}
+
+bool Admission::drop_an_idle_one() {
+  const auto idle =
+      std::ranges::find_if(files_, [](const auto& entry) { return entry.second->is_idle(); });
+  if (idle == files_.end()) return false;
+  files_.erase(idle);
+  return true;
 }
 
 // A tenant that has its whole share gives up those of its own transfers that are over or stalled.

@@ -24,6 +24,7 @@ class Admission {
   bool admit(HostId sender, TransferKey transfer, const files::Offer& offer, Instant now);
 
  private:
+  bool drop_an_idle_one();
   bool find_share(const files::Offer& offer, Instant now);
   bool has_share_left(UserId user) const;
   bool make_room(HostId sender, Instant stalled_before);

@@ -166,6 +166,10 @@ bool IncomingFile::has_failed_other_than(const files::Offer& offer) const {
   return !status_ && offer.nonce().session() != offer_.nonce().session();
 }
 
+bool IncomingFile::is_idle() const {
+  return may_stop() && !owes_answer_ && deferred_.empty() && (is_settled() || !has_place_);
+}
+
 bool IncomingFile::is_stalled_since(Instant time) const {
   return last_change_ < time && file_.stage() == Stage::kFilling &&
          file_.bytes_saved() == file_.bytes_arrived() &&

@@ -40,6 +40,7 @@ class IncomingFile {
   // For Admission. One that has only been asked about takes no place.
   bool has_place() const { return has_place_; }
   bool is_settled() const { return !status_ || file_.stage() == PartialFile::Stage::kConcluded; }
+  bool is_idle() const;  // It has answered, and is kept only in case it is asked again.
   bool is_stalled_since(Instant time) const;  // For want of bytes, and not by its own disk.
   uint64_t bytes_arrived() const { return file_.bytes_arrived(); }
 

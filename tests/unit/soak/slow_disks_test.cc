@@ -27,6 +27,10 @@ TEST(Soak, AFileWaitsForEachOfItsOwnSlowSteps) {
   }
 }
 
+TEST(Soak, AQuestionDoesNotWaitForThoseThatHaveBeenAnswered) {
+  for (const uint64_t seed : {10904, 11389}) expect_no_violation(draw_plan(seed));
+}
+
 TEST(Soak, ARetryIsNotGivenAFailureFromBeforeTheDiskWasMended) {
   expect_no_violation(draw_plan(960049768));
 }
