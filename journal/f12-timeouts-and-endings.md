@@ -9,5 +9,7 @@
 
 **Tests.** `test_torch_cases.py`: `timeouts_of_one_call`, `last_work_before_destroying`, `last_work_before_exiting` and `destroyed_on_the_way_out_of_an_error`.
 
+**What failed.** The first form kept each sender's last receive, and so its tensor, alive. `nothing_keeps_a_tensor` guards that.
+
 **The cost.** A receive that nobody waits for starts up to 2 ms late, and the daemon is asked that often meanwhile. A send's timeout still runs from its posting, where Gloo's runs from `wait()`:
 a daemon cannot lengthen the timeout of an operation that has begun. Unfinished messages get only ten seconds at the end, or two ranks with unreceived sends would wait for each other.

@@ -33,6 +33,7 @@ def succeed(job):
     ("different_collectives", [0, 2]),
     ("all_to_all_with_any_splits", [0, 2, 0]),
     ("what_gloo_takes", [0, 2]),
+    ("nothing_keeps_a_tensor", [0, 2]),
     ("timeouts_of_one_call", [0, 2]),
     ("many_groups", [0, 0]),
     ("last_work_before_destroying", [0, 2]),

@@ -137,17 +137,13 @@ class Call:
         self._make_request = make_request
         self._outcome: Request | Error | None = None
 
-    @property
-    def has_begun(self) -> bool:
-        return self._outcome is not None
-
     def start(self) -> "Call":
         self.channel.room.start([self])
         return self
 
     def begin(self) -> None:
         """Only for the room, which lets one thread in at a time."""
-        if self.has_begun:
+        if self._outcome is not None:
             return
         group = self.channel.group
         try:

@@ -73,6 +73,7 @@ class Finisher:
             while not self._arrivals.empty() or not (lines or self._is_stopping):
                 if (work := self._arrivals.get()) is not None:
                     lines.setdefault(work.line, collections.deque()).append(work)
+                del work  # Or its tensors would live until the next arrives.
             seconds = _GLANCE_SECONDS
             for name in sorted(lines, key=lambda name: name is not None):  # Collectives first.
                 line = lines[name]

@@ -1,12 +1,13 @@
 """Receives, from their posting until they are started."""
 
+import collections
 import threading
 import time
 from typing import Callable
 
 from .. import AbortedError, Error, InvalidError, TimedOutError
 from .._arrays import Array
-from .calls import Call, Channel
+from .calls import Call, Channel, Queue
 from .latch import Latch
 
 
@@ -25,7 +26,8 @@ class Inbox:
         self.channel = channel
         self._attend_to = attend_to
         self._unmatched: list[Receive] = []
-        self._latest: dict[int, Call] = {}  # By sender.
+        self._started: collections.Counter[int] = collections.Counter()  # By sender.
+        self._queues: dict[int, Queue] = {}
         self._lock = threading.RLock()
 
     def receive(self, array: Array, sender: int | None) -> "Receive":
@@ -53,8 +55,9 @@ class Inbox:
         """Starts the receives for which a send waits. Returns whether others remain."""
         unwanted: set[int] = set()
         while self._unmatched:
-            latest = self._latest.copy()
-            unbegun = {sender for sender, call in latest.items() if not call.has_begun}
+            with self._lock:
+                started = self._started.copy()
+                unbegun = {sender for sender, queue in self._queues.items() if queue.waiting}
             try:
                 sender = self.channel.group.find_sender()
             except Error as error:
@@ -64,7 +67,7 @@ class Inbox:
                 break
             with self._lock:
                 # The daemon knew nothing of a receive that began after the question.
-                is_taken = sender in unbegun or self._latest.get(sender) is not latest.get(sender)
+                is_taken = sender in unbegun or self._started[sender] != started[sender]
                 if is_taken or not self._start_first_for(sender):
                     unwanted.add(sender)
         return bool(self._unmatched)
@@ -98,7 +101,8 @@ class Inbox:
         try:
             receive.sender = sender
             self._unmatched.remove(receive)
-            self._latest[sender] = call
+            self._started[sender] += 1
+            self._queues[sender] = call.queue
             receive.settle(call.start())
         except BaseException as error:
             self.channel.group.abort(f"it raised {error!r}")

@@ -11,6 +11,7 @@ import sys
 import threading
 import time
 import warnings
+import weakref
 from datetime import timedelta
 from pathlib import Path
 
@@ -231,6 +232,16 @@ def what_gloo_takes():
     assert (part == SIZE).all()
     dist.all_gather(gathered := parts(), functional.all_reduce(ones(), "sum", dist.group.WORLD))
     assert all((each == SIZE).all() for each in gathered)
+
+
+def nothing_keeps_a_tensor():
+    tensor = ones()
+    dist.send(tensor, 0) if RANK else dist.recv(tensor, 1)
+    dist.all_reduce(tensor)
+    storage = weakref.ref(tensor.untyped_storage())
+    del tensor
+    while storage() is not None:
+        gc.collect()
 
 
 # ---- Timeouts
