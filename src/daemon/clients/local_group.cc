@@ -148,8 +148,9 @@ Result<Instant> LocalGroup::try_to_start(Operations::iterator entry, Instant now
 
 LastProgress LocalGroup::progress_before(uint64_t sequence) const {
   auto earlier = operations_.lower_bound(sequence);
-  if (earlier == operations_.begin() || queue_of((--earlier)->first) != queue_of(sequence))
+  if (earlier == operations_.begin() || queue_of((--earlier)->first) != queue_of(sequence)) {
     return {};
+  }
   return earlier->second.operation->last_progress();
 }
 
