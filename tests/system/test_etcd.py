@@ -75,6 +75,6 @@ def test_the_record_and_the_lead_are_taken_over_from_the_first_release(etcd, mak
     for state in fabric.directory.glob("host*/state"):
         shutil.rmtree(state)
 
-    fabric.run("up")
+    fabric.up()
     assert status_of(fabric)["drains"] == ["spine1"]
     assert wait_for(lambda: entries(etcd).get(former + "/leader"), "a leader")["lease"] != forgotten
