@@ -36,8 +36,9 @@ class Patience final : public Checker {
   }
 
   void replanned(HostId host, const OperationId& id, Instant) override {
-    if (const auto part = parts_.find({host, id}); part != parts_.end())
+    if (const auto part = parts_.find({host, id}); part != parts_.end()) {
       part->second.acknowledged.clear();
+    }
   }
 
   void stream_acknowledged(HostId host, const OperationId& id, int stream, uint64_t offset,

@@ -76,6 +76,7 @@ std::optional<Packet> Host::transmit(Instant now, Instant start) {
 
 void Host::hear_from_lane(int number, const LaneNews& news, Instant now) {
   last_event_ = now;
+  const LanePass pass = begin_pass();
   lanes_.hear(number, news, now);
   for (const Packet& packet : news.dated_packets) receive(packet, now);
 }

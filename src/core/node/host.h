@@ -60,6 +60,7 @@ class Host : private Reporter {
   // For a driver that gives lanes threads of their own. See LaneSet.
   SideLane& lend_lane(int number, LaneLock& lock) { return lanes_.lend(number, lock, traffic_); }
   void hear_from_lane(int number, const LaneNews& news, Instant now);
+  LanePass begin_pass() const { return transport_.begin_pass(); }
 
   // The management network.
   void receive_control(const ControlMessage& message, Instant now);

@@ -35,10 +35,18 @@ void LaneSet::visit(Side& side, const std::function<void(SideLane&)>& action) {
   // A nested visit would wait for its own lock for ever. It is an error without locks too, so that
   // simulated runs find it.
   WEFT_CHECK(!std::exchange(is_visiting_, true));
-  if (side.lock != nullptr) side.lock->lock();
+  if (side.lock != nullptr && !std::exchange(side.is_locked, true)) side.lock->lock();
   action(*side.lane);
   is_visiting_ = false;
-  if (side.lock != nullptr) side.lock->unlock();
+  if (passes_ == 0) release(side);
+}
+
+void LaneSet::end_pass() {
+  if (--passes_ == 0) std::ranges::for_each(sides_, release);
+}
+
+void LaneSet::release(Side& side) {
+  if (std::exchange(side.is_locked, false)) side.lock->unlock();
 }
 
 void LaneSet::for_each(Instant now, const Action& action) {
@@ -57,7 +65,7 @@ void LaneSet::hear(int number, const LaneNews& news, Instant now) {
   for (const auto& [tell, operation, stream, offset] : news.stream_events) {
     (observer_.*tell)(operation, stream, offset);
   }
-  if (news.was_busy()) first_.side_lane_was_busy(now);
+  for (const Advance& advance : news.advances) first_.slice_advanced(advance, now);
   for (const Completion& completion : news.completions) first_.slice_ended(completion, now);
 }
 

@@ -53,9 +53,13 @@ class LaneSet final : private SideLanes {
     std::unique_ptr<SideLane> lane;
     LaneLock* lock = nullptr;  // Null unless it is lent.
     TransportCounters counters;
+    bool is_locked = false;
   };
 
   void for_each(Instant now, const Action& action) override;
+  void begin_pass() override { ++passes_; }
+  void end_pass() override;
+  static void release(Side& side);
   void visit(Side& side, const std::function<void(SideLane&)>& action);
   std::optional<Packet> transmit_in_turn(Instant now, Instant start);
   void collect_news(Side& side, Instant now);
@@ -69,6 +73,7 @@ class LaneSet final : private SideLanes {
   int bytes_in_turn_ = 0;
   int bytes_out_of_turn_ = 0;
   bool is_visiting_ = false;
+  int passes_ = 0;  // Under way, one inside another.
 };
 
 }  // namespace weft

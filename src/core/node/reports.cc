@@ -141,7 +141,7 @@ void Host::report(pb::Telemetry& telemetry, Instant now) const {
   log_.report(telemetry, now);
   traffic_.report(telemetry);
 
-  for (OperationReport& operation : longest_idle(operations(now))) {
+  for (OperationReport& operation : transport_.operations(now, kMostOperationsReported)) {
     pb::Telemetry::Unfinished& out = add_unfinished(operation, telemetry);
     std::erase(operation.waiting_for, self_);
     operation.waiting_for.resize(std::min(operation.waiting_for.size(), kMostAwaitedHosts));

@@ -42,6 +42,7 @@ bool SideLane::has_urgent_news() {
 }
 
 LaneNews SideLane::take_news() {
+  news_.advances = transport_.take_advances();
   news_.counters = transport_.counters();
   return std::exchange(news_, {});
 }

@@ -27,6 +27,7 @@ struct LaneNews {
   std::vector<Packet> dated_packets;  // For the host to judge, and hand back if they are fresh.
   std::vector<PathTrouble> troubles;
   std::vector<StreamEvent> stream_events;
+  std::vector<Advance> advances;
   std::vector<Completion> completions;
   std::array<int, 2> traffic{};  // Packets, by HostCableMeter::Direction.
   TransportCounters counters;    // Since the lane began.
@@ -52,9 +53,10 @@ class SideLane final : private LaneSteering, private Observer {
   Instant deadline() const { return transport_.deadline(); }
   void expire(Instant now) { transport_.expire(advance_to(now)); }
 
-  // Whether any of the news should reach the host at once. The rest is for counters and meters.
+  // Whether any of the news should reach the host at once. The rest is for timeouts, counters and
+  // meters.
   bool has_urgent_news();
-  bool has_news() { return has_urgent_news() || news_.was_busy(); }
+  bool has_news() { return has_urgent_news() || news_.was_busy() || transport_.has_advances(); }
   LaneNews take_news();
 
   // For the host.

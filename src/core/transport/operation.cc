@@ -46,13 +46,14 @@ constexpr int kRoundTripsUntilReview = 2;
 
 }  // namespace
 
-Operation::Operation(Context& context, StreamTable& streams, Outbox& outbox, Request request,
-                     Instant now)
+Operation::Operation(Context& context, StreamTable& streams, Outbox& outbox, Warnings& warnings,
+                     Request request, Instant now)
     : context_(context),
       streams_(streams),
       outbox_(outbox),
       request_(std::move(request)),
       saved_(request_.schedule.incoming.size()),
+      warnings_(warnings),
       progress_(request_.timeout, request_.last_progress.value_or(LastProgress{now})),
       absence_(request_.timeout),
       submitted_at_(now),
@@ -364,10 +365,22 @@ bool Operation::transmit(Packet& packet, Instant now, Instant& paced_until) {
   return false;
 }
 
+Use Operation::why_it_declined(Instant now) {
+  if (!strangers_.empty()) return Use::kIdle;
+  for (const auto& sender : senders_) {
+    if (sender->is_unanswered() || sender->is_unknown_there() || !sender->has_data_to_send()) {
+      continue;
+    }
+    return sender->is_blocked(now) ? Use::kBlocked : Use::kDeclined;
+  }
+  return Use::kIdle;
+}
+
 Status Operation::watch_timeout(Instant now) {
   // On a choked link an acknowledgement may leave long after its data came, and a query never.
   if (now - progress_.idle_since() > timeout_ / 2) {
     for (const Receiver& receiver : receivers_) progress_.hear(receiver.news_sent_at());
+    follow_slices(now);
   }
   absence_.note_timer(deadline_, now);
   absence_.count_from(progress_.idle_since(), now);
@@ -421,9 +434,10 @@ Status Operation::expire(Instant now) {
 }
 
 // A peer that asks long before this host would have has a shorter timeout, which must be met too.
-void Operation::note_query(Instant now) {
-  if (now - progress_.here() > timeout_ / (2 * kRollCalls)) return;
+bool Operation::note_query(Instant now) {
+  if (now - progress_.here() > timeout_ / (2 * kRollCalls)) return false;
   is_starved_ = std::ranges::any_of(senders_, &Sender::has_data_to_send);
+  return !request_.schedule.outgoing.empty();
 }
 
 bool Operation::reopen_to(HostId peer, Instant now) {

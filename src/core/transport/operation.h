@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "core/transport/absence.h"
+#include "core/transport/line.h"
 #include "core/transport/outbox.h"
 #include "core/transport/progress.h"
 #include "core/transport/receiver.h"
@@ -21,7 +22,9 @@ namespace weft {
 class Operation {
  public:
   // Hands the side lanes their slices, if the schedule has any.
-  Operation(Context& context, StreamTable& streams, Outbox& outbox, Request request, Instant now);
+  // `warnings` are those of its group, and must outlive it.
+  Operation(Context& context, StreamTable& streams, Outbox& outbox, Warnings& warnings,
+            Request request, Instant now);
   ~Operation();
   Operation(const Operation&) = delete;
   Operation& operator=(const Operation&) = delete;
@@ -38,8 +41,10 @@ class Operation {
   void storage_advanced(Instant now);
 
   bool transmit(Packet& packet, Instant now, Instant& paced_until);
+  Use why_it_declined(Instant now);
 
   Instant deadline() const { return deadline_; }
+  Instant timer_at = kNever;  // The deadline under which the transport has filed it.
 
   // An error if it has been without progress for too long.
   Status expire(Instant now);
@@ -52,18 +57,17 @@ class Operation {
   // Whether it has bytes to send and has got nowhere for a good part of its timeout, or of a
   // peer's. Each such spell is reported once.
   bool take_starvation() { return std::exchange(is_starved_, false); }
-  void note_query(Instant now);
+  bool note_query(Instant now);  // False if the query cannot matter to any slice.
   void skip_waits();
 
   // Sends the opens that `peer` has not accepted, if their next turn is far off. False if none is.
   bool reopen_to(HostId peer, Instant now);
 
   // Who holds it up, if it has stalled for half its timeout and can tell.
-  std::optional<Warning> find_hold_up(Instant now) const;
+  std::optional<Warning> find_hold_up(Instant now);
 
   // What the group should now be told about this stall, if anything.
-  std::optional<Warning> warning_due(Instant now) const;
-  Warnings& warnings() { return warnings_; }
+  std::optional<Warning> warning_due(Instant now);
 
   Progress& progress() { return progress_; }
 
@@ -80,9 +84,6 @@ class Operation {
   Status claim_success_if_resumed_complete();
 
   bool has_slices() const { return joint_claim_ != nullptr; }
-
-  // Takes the side lanes' progress for its own, if it has had none here for a while.
-  void follow_slices(Instant now);
 
   // A greater plan that spares this host, if it is worth starting again and not too late for that.
   std::optional<Relief> find_better_plan(Instant now) const;
@@ -117,6 +118,8 @@ class Operation {
   void for_each_slice(const std::function<void(const Operation&)>& visit) const;
 
   void hand_out_slices(Instant now);
+  void follow_slices(Instant now);
+  std::optional<Warning> look_for_hold_up(Instant now) const;
   Status watch_timeout(Instant now);
   bool holds_back_input() const;
   void open_sender(int index, Instant now);
@@ -174,7 +177,9 @@ class Operation {
   // have. So a rank and its successor under the same group id cannot each reach some of them.
   std::vector<HostId> strangers_;
 
-  Warnings warnings_;
+  Warnings& warnings_;
+  std::optional<Warning> hold_up_;  // As last found.
+  Instant hold_up_found_at_ = Instant::min();
   Progress progress_;
   Absence absence_;
   size_t peers_asked_ = 0;

@@ -141,10 +141,21 @@ bool Operation::awaits_bytes_from(HostId peer) const {
   return awaits;
 }
 
-std::optional<Warning> Operation::find_hold_up(Instant now) const {
+std::optional<Warning> Operation::find_hold_up(Instant now) {
   if (!started_ || request_.is_on_side_lane || now < progress_.idle_since() + timeout_ / 2) {
     return std::nullopt;
   }
+  // Every query asks this, and a look at the slices stops every lane.
+  constexpr int kLooksPerTimeout = 128;
+  if (!has_slices() || hold_up_found_at_ < now - timeout_ / kLooksPerTimeout) {
+    hold_up_ = look_for_hold_up(now);
+    hold_up_found_at_ = now;
+  }
+  if (hold_up_) hold_up_->heard_at = now;
+  return hold_up_;
+}
+
+std::optional<Warning> Operation::look_for_hold_up(Instant now) const {
   if (const std::vector<Suspect> found = suspects(now); !found.empty()) {
     return Warning{context_.self, found.front().host, found.front().symptom, now};
   }
@@ -154,7 +165,7 @@ std::optional<Warning> Operation::find_hold_up(Instant now) const {
   return Warning{context_.self, cause->culprit, cause->symptom, now};
 }
 
-std::optional<Warning> Operation::warning_due(Instant now) const {
+std::optional<Warning> Operation::warning_due(Instant now) {
   std::optional<Warning> warning = find_hold_up(now);
   if (!warning || !warnings_.is_news(context_.self, warning->culprit, now - timeout_ / 4)) {
     return std::nullopt;

@@ -13,7 +13,7 @@ void Operation::hand_out_slices(Instant now) {
   context_.side_lanes->for_each(now, [&](int number, Transport& lane, Instant then) {
     Request slice = take_slice(request_, number);
     slice.last_progress = progress_.last();
-    slice.keep_progress = nullptr;
+    slice.keep_progress = [&lane, id = slice.id](Instant at) { lane.note_advance({id, at}); };
     lane.submit(std::move(slice), then);
   });
 }
@@ -49,10 +49,9 @@ Status Transport::count_complete_slices(Operation& operation, Instant now) {
   return claimed;
 }
 
+// Slices tell of their progress by themselves, but not of its last trifle.
 void Operation::follow_slices(Instant now) {
-  // Looking stops each lane for a moment, and this much out of date costs the timeout nothing.
-  constexpr int kLooksPerTimeout = 256;
-  if (!has_slices() || now - progress_.here() < timeout_ / kLooksPerTimeout) return;
+  if (!has_slices()) return;
   for_each_slice([&](const Operation& slice) {
     progress_.advance(std::clamp(slice.progress_.here(), progress_.here(), now));
     for (const Receiver& receiver : slice.receivers_) {
@@ -97,12 +96,11 @@ void Transport::for_each_side_slice(
 }
 
 // Those who have asked must hear of progress that is made after their query, on whichever lane.
-void Transport::side_lane_was_busy(Instant now) {
-  for (const auto& [id, operation] : operations_) {
-    if (!operation->has_slices() || !operation->progress().has_askers()) continue;
-    operation->follow_slices(now);
-    operation->report_progress(now);
-  }
+void Transport::slice_advanced(const Advance& advance, Instant now) {
+  Operation* operation = find(advance.id);
+  if (operation == nullptr) return;
+  operation->progress().advance(std::clamp(advance.at, operation->progress().here(), now));
+  operation->report_progress(now);
 }
 
 }  // namespace weft

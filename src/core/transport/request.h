@@ -51,6 +51,16 @@ constexpr int receiving_rank(uint64_t sequence) {
   return static_cast<uint16_t>(queue_of(sequence));
 }
 
+constexpr OperationId start_of_queue(const OperationId& id) {
+  return {id.group, queue_of(id.sequence) << kSendNumberBits};
+}
+
+constexpr OperationId end_of_queue(const OperationId& id) {
+  constexpr uint64_t kLastSendNumber = (uint64_t{1} << kSendNumberBits) - 1;
+  return {id.group, id.sequence < kFirstSendSequence ? kFirstSendSequence - 1
+                                                     : id.sequence | kLastSendNumber};
+}
+
 constexpr bool are_in_one_queue(const OperationId& a, const OperationId& b) {
   return a.group == b.group && queue_of(a.sequence) == queue_of(b.sequence);
 }

@@ -11,15 +11,19 @@ namespace weft {
 // priority class. The configuration gives only the guess that serves until the first sample.
 class RoundTripMeter {
  public:
-  explicit RoundTripMeter(Timing& timing) : timing_(timing), mean_(timing.round_trip) {}
+  explicit RoundTripMeter(Timing& timing)
+      : timing_(timing), guess_(timing.round_trip), mean_(guess_) {}
 
   // Returns whether the timing has changed. Small changes are not passed on.
   bool add(Duration sample, bool crosses_spines) {
     if (sample <= 0s) return false;
 
     // One figure serves all destinations, so it must be that of the further ones.
-    if (!crosses_spines && (samples_across_spines_ > 0 || sample < mean_)) return false;
-    if (crosses_spines) {
+    // Until one has been measured, nearer ones may raise the guess, and bring it back down.
+    if (!crosses_spines) {
+      if (samples_across_spines_ > 0 || (sample < guess_ && mean_ <= guess_)) return false;
+      sample = std::max(sample, guess_);
+    } else {
       shortest_ = std::min(shortest_, sample);
       ++samples_across_spines_;
     }
@@ -54,6 +58,7 @@ class RoundTripMeter {
   static constexpr int kPrecision = 16;
 
   Timing& timing_;
+  Duration guess_;
   Duration mean_;
   Duration shortest_ = Duration::max();
   uint64_t samples_across_spines_ = 0;

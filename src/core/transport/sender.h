@@ -52,6 +52,10 @@ class Sender {
   bool has_data_to_send() {
     return scoreboard_.next_repeat() || (scoreboard_.next_new() < limit_ && has_new_data());
   }
+  bool is_blocked(Instant now) const {
+    return context_.congestion.opens_at(destination_) > now ||
+           (paths_ != nullptr && context_.congestion.pacer().opens_at() > context_.start);
+  }
   bool is_finished() const { return finished_; }
   uint64_t stream_id() const { return stream_id_; }
   int index() const { return index_; }

@@ -24,6 +24,34 @@ class SideLanes {
   // seen a later time. A lane's lock cannot be taken twice, so `action` must not call this again.
   using Action = std::function<void(int lane, Transport& transport, Instant now)>;
   virtual void for_each(Instant now, const Action& action) = 0;
+
+ private:
+  friend class LanePass;
+  virtual void begin_pass() = 0;
+  virtual void end_pass() = 0;
+};
+
+// While one lives, a lane that has been stopped for a visit stays so. To stop a busy lane means to
+// wait out its turn, which work on many operations must do once, and not for each of them.
+class [[nodiscard]] LanePass {
+ public:
+  explicit LanePass(SideLanes* lanes) : lanes_(lanes) {
+    if (lanes_ != nullptr) lanes_->begin_pass();
+  }
+  ~LanePass() {
+    if (lanes_ != nullptr) lanes_->end_pass();
+  }
+  LanePass(const LanePass&) = delete;
+  LanePass& operator=(const LanePass&) = delete;
+
+ private:
+  SideLanes* lanes_;
+};
+
+// A slice has made progress.
+struct Advance {
+  OperationId id;
+  Instant at;
 };
 
 // Stands between an operation's slices and its requesters. Success needs every lane, so the last to

@@ -35,7 +35,8 @@ Transport::Transport(const Settings& settings, Timing& timing, HostId self, uint
 
 Status Transport::check(const Request& request) const {
   if (const Error* failure = outcomes_.failure_of(request.id.group)) return *failure;
-  if (operations_.contains(request.id) || outcomes_.succeeded_for(request.id)) {
+  if (operations_.contains(request.id) || queued_.contains(request.id) ||
+      outcomes_.succeeded_for(request.id)) {
     return Error{ErrorCode::kInvalid,
                  fmt::format("{} has already had operation {} of group {:016x}; draw a new id "
                              "for each group",
@@ -55,14 +56,27 @@ Status Transport::check(const Request& request) const {
 
 void Transport::submit(Request request, Instant now) {
   const OperationId id = request.id;
+  if (Status checked = check(request); !checked) {
+    superseded_.erase(id);
+    return completions_.push({id, std::move(checked)});
+  }
+  if (!superseded_.contains(id) && must_queue(request)) {
+    queued_.emplace(id, std::move(request));
+  } else {
+    admit(std::move(request), now);
+  }
+}
+
+void Transport::admit(Request request, Instant now) {
+  const OperationId id = request.id;
   const auto earlier = superseded_.extract(id);
-  if (Status checked = check(request); !checked) return completions_.push({id, std::move(checked)});
   // To change the plan is no progress, and must not put off the timeout.
   if (earlier) request.last_progress = earlier.mapped().last();
   auto& operation = operations_[id];
-  operation = std::make_unique<Operation>(context_, streams_, outbox_, std::move(request), now);
+  operation = std::make_unique<Operation>(context_, streams_, outbox_, warnings_[id.group],
+                                          std::move(request), now);
   if (earlier) operation->progress() = earlier.mapped();  // With those who have asked about it.
-  deadline_ = std::min(deadline_, operation->deadline());
+  set_timer(*operation);
   if (is_ready()) return start(*operation, now);
   waiting_.push_back(id);
 }
@@ -117,8 +131,8 @@ void Transport::follow_up(Operation& operation, Instant now) {
   }
   if (!operation.is_finished()) {
     operation.report_progress(now);
-    deadline_ = std::min(deadline_, operation.deadline());
-    return;
+    turns_.wake(operation);
+    return set_timer(operation);
   }
   const OperationId id = request.id;
   const Instant advanced_at = operation.progress().here();
@@ -132,16 +146,24 @@ void Transport::follow_up(Operation& operation, Instant now) {
   share_success(request);
   completions_.push({.id = id, .advanced_at = advanced_at});
   remove(operation);
+  if (const auto queued = queued_.lower_bound(start_of_queue(id));
+      queued != queued_.end() && are_in_one_queue(queued->first, id)) {
+    ended_.push_back(id);
+    deadline_ = std::min(deadline_, now);
+  }
 }
 
 void Transport::remove(const Operation& operation) {
-  turns_.remove(operation, operation.request());
+  turns_.remove(operation);
   const OperationId id = operation.request().id;
   // Even after a success, a lane may not yet have let go of the storage.
   for_each_side_slice(operation, Instant::min(),
                       [](Transport& lane, const Operation& slice, Instant) { lane.remove(slice); });
-  std::erase(waiting_, id);
+  if (!operation.has_started()) std::erase(waiting_, id);
+  timers_.erase({operation.timer_at, id});
   operations_.erase(id);
+  const auto other = operations_.lower_bound({id.group, 0});
+  if (other == operations_.end() || other->first.group != id.group) warnings_.erase(id.group);
 }
 
 Operation* Transport::next_in_queue(const OperationId& id) const {
@@ -171,14 +193,20 @@ void Transport::fail(GroupId group, const Error& error) {
   if (outcomes_.failure_of(group) != nullptr) return;
   outcomes_.record_failure(group, error);
   std::erase_if(superseded_, [group](const auto& each) { return each.first.group == group; });
+  const LanePass pass = begin_pass();
   for (const Operation* operation : operations_of(group)) {
     completions_.push({operation->request().id, error});
     remove(*operation);
+  }
+  for (auto next = queued_.lower_bound({group, 0});
+       next != queued_.end() && next->first.group == group; next = queued_.erase(next)) {
+    completions_.push({next->first, error});
   }
 }
 
 void Transport::forget(GroupId group) {
   for (const Operation* operation : operations_of(group)) remove(*operation);
+  queued_.erase(queued_.lower_bound({group, 0}), queued_.upper_bound({group, UINT64_MAX}));
   outcomes_.forget(group);
 }
 
@@ -342,9 +370,9 @@ std::optional<Packet> Transport::transmit_data(Instant now) {
   packet.emplace();
   Instant paced_until = kNever;
   const bool has_packet = turns_.offer([&](Operation& operation) {
-    if (!operation.transmit(*packet, now, paced_until)) return Turns::Use::kDeclined;
-    deadline_ = std::min(deadline_, operation.deadline());
-    return packet->kind == PacketKind::kData ? Turns::Use::kSentData : Turns::Use::kMeasured;
+    if (!operation.transmit(*packet, now, paced_until)) return operation.why_it_declined(now);
+    set_timer(operation);
+    return packet->kind == PacketKind::kData ? Use::kSentData : Use::kMeasured;
   });
   paced_until_ = has_packet ? kNever : paced_until;
   if (has_packet) {
@@ -353,48 +381,6 @@ std::optional<Packet> Transport::transmit_data(Instant now) {
     packet.reset();
   }
   return packet;
-}
-
-// No packet moves meanwhile, so however many operations have local work, only a few get a turn.
-void Transport::share_out_local_work(Instant now) {
-  constexpr int kMostTurns = 4;
-  auto next = operations_.upper_bound(last_to_work_locally_);
-  int turns = 0;
-  for (size_t seen = 0; seen < operations_.size() && turns < kMostTurns; ++seen, ++next) {
-    if (next == operations_.end()) next = operations_.begin();
-    if (!next->second->has_local_work()) continue;
-    next->second->do_local_work(now);
-    last_to_work_locally_ = next->first;
-    ++turns;
-  }
-}
-
-void Transport::expire(Instant now) {
-  outbox_.expire(now);
-  if (now >= paced_until_) paced_until_ = kNever;
-  if (now < deadline_) return;
-
-  share_out_local_work(now);
-  for (auto next = operations_.begin(); next != operations_.end();) {
-    const OperationId id = next->first;
-    Operation& operation = *next->second;
-    operation.follow_slices(now);
-    if (Operation* behind = next_in_queue(id)) behind->progress().follow(operation.progress());
-    if (const Status alive = operation.expire(now); alive) {
-      if (const auto warning = operation.warning_due(now)) warn(operation.request(), *warning);
-      feed_if_starved(operation);
-      follow_up(operation, now);
-    } else {
-      abort(id.group, operation.request().hosts, alive.error(), now);
-    }
-    next = operations_.upper_bound(id);
-  }
-
-  deadline_ = kNever;
-  for (const auto& [id, operation] : operations_) {
-    deadline_ = std::min(deadline_, operation->deadline());
-  }
-  announce(now);
 }
 
 void Transport::announce(Instant now) {
@@ -413,9 +399,20 @@ void Transport::announce(Instant now) {
   }
 }
 
-std::vector<OperationReport> Transport::operations(Instant now) const {
+std::vector<OperationReport> Transport::operations(Instant now, size_t most) const {
+  std::vector<std::pair<Instant, OperationId>> idlest;
+  idlest.reserve(operations_.size());
+  for (const auto& [id, operation] : operations_) {
+    idlest.emplace_back(operation->progress().anywhere(), id);
+  }
+  most = std::min(most, idlest.size());
+  std::ranges::partial_sort(idlest, idlest.begin() + static_cast<ptrdiff_t>(most));
+  idlest.resize(most);
+
+  const LanePass pass = begin_pass();
   std::vector<OperationReport> reports;
-  for (const auto& [id, operation] : operations_) reports.push_back(operation->report(now));
+  reports.reserve(most);
+  for (const auto& [at, id] : idlest) reports.push_back(find(id)->report(now));
   return reports;
 }
 

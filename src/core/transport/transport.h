@@ -3,6 +3,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <span>
 #include <vector>
 
@@ -54,10 +55,15 @@ class Transport {
   // A side lane has yielded this completion, perhaps some time ago.
   void slice_ended(const Completion& completion, Instant now);
 
-  // A side lane has sent or received something.
-  void side_lane_was_busy(Instant now);
+  // A side lane collects the progress of its slices, and the first lane is told of it.
+  void note_advance(const Advance& advance) { advances_.push_back(advance); }
+  bool has_advances() const { return !advances_.empty(); }
+  std::vector<Advance> take_advances() { return std::exchange(advances_, {}); }
+  void slice_advanced(const Advance& advance, Instant now);
 
-  // Null if it is not here.
+  LanePass begin_pass() const { return LanePass(context_.side_lanes); }
+
+  // Null if it is not here, or is still queued.
   Operation* find(const OperationId& id) const;
 
   bool is_ready() const {
@@ -102,7 +108,9 @@ class Transport {
 
   const TransportCounters& counters() const { return context_.counters; }
   Duration shortest_round_trip() const { return context_.congestion.shortest_round_trip(); }
-  std::vector<OperationReport> operations(Instant now) const;
+
+  // Of those that are not queued, the `most` that have been idle longest, in that order.
+  std::vector<OperationReport> operations(Instant now, size_t most = SIZE_MAX) const;
 
  private:
   // The news of a failure, which is sent a few times rather than acknowledged: a host that misses
@@ -126,6 +134,11 @@ class Transport {
   PathId send(Packet packet, HostId destination, std::optional<OperationId> subject = {});
 
   Status check(const Request& request) const;
+  bool must_queue(const Request& request) const;
+  void dequeue(Instant now);
+  void admit(Request request, Instant now);
+  void expire_queue(const OperationId& first, Instant now);
+  void set_timer(Operation& operation);
   void start(Operation& operation, Instant now);
   Status count_complete_slices(Operation& operation, Instant now);
   void follow_up(Operation& operation, Instant now);
@@ -142,7 +155,7 @@ class Transport {
   void fail(GroupId group, const Error& error);
   void share_out_local_work(Instant now);
   void announce(Instant now);
-  void warn(const Request& request, const Warning& warning);
+  void warn(Operation& operation, const Warning& warning);
   void receive_warning(const StallWarning& warning, HostId witness, Instant now);
   void explain_stall(GroupId group, HostId asker, Instant now);
   void receive_query(const ProgressQuery& query, HostId asker, Instant now);
@@ -161,9 +174,13 @@ class Transport {
   Departures departed_here_;
   Departures departed_elsewhere_;
 
+  std::map<GroupId, Warnings> warnings_;  // While the group has operations.
   std::map<OperationId, std::unique_ptr<Operation>> operations_;
-  Turns turns_;                       // Those that have started and have something to send.
-  std::vector<OperationId> waiting_;  // For is_ready() or a newer path set, oldest first.
+  std::set<std::pair<Instant, OperationId>> timers_;
+  std::map<OperationId, Request> queued_;  // Too far back in their queues to be operations yet.
+  std::vector<OperationId> ended_;         // And may have made room for some of those.
+  Turns turns_;                            // Those that have started and have something to send.
+  std::vector<OperationId> waiting_;       // For is_ready() or a newer path set, oldest first.
 
   std::map<OperationId, Progress> superseded_;  // Until they are submitted again.
 
@@ -174,6 +191,7 @@ class Transport {
   EarlyOpens early_opens_;
   std::vector<Announcement> announcements_;
   Ring<Completion> completions_;
+  std::vector<Advance> advances_;
 
   Instant deadline_ = kNever;
   Instant paced_until_ = kNever;

@@ -43,6 +43,9 @@ void Transport::receive_open(const Packet& packet, Instant now) {
     // To deny an operation that only waits for a path set or a plan would say that its memory is
     // lost.
     if (found != operations_.end() || superseded_.contains(id)) return;
+    if (queued_.contains(id)) {
+      return answer(packet, {.standing = Ack::Standing::kDisputed, .serial = open->serial}, now);
+    }
     report_departure(id, packet.source.index());
     answer(packet, {.standing = Ack::Standing::kNotSubmitted, .serial = open->serial}, now);
     return;

@@ -8,13 +8,15 @@
 namespace weft {
 
 void Transport::receive_warning(const StallWarning& warning, HostId witness, Instant now) {
-  for (Operation* operation : operations_of(warning.group)) {
-    operation->warnings().hear({witness, warning.culprit, warning.symptom, now});
+  const auto found = warnings_.find(warning.group);
+  if (found != warnings_.end()) {
+    found->second.hear({witness, warning.culprit, warning.symptom, now});
   }
 }
 
-void Transport::warn(const Request& request, const Warning& warning) {
-  for (Operation* operation : operations_of(request.id.group)) operation->warnings().say(warning);
+void Transport::warn(Operation& operation, const Warning& warning) {
+  const Request& request = operation.request();
+  warnings_.at(request.id.group).say(warning, operation.progress().idle_since());
   const Packet packet =
       StallWarning{request.id.group, warning.culprit, warning.symptom}.to_packet();
   for (HostId host : request.hosts) send(packet, host, OperationId{request.id.group});
@@ -23,8 +25,18 @@ void Transport::warn(const Request& request, const Warning& warning) {
 // The asker may have missed the warnings, or take this host for the culprit because its ranks wait
 // in another of the group's queues.
 void Transport::explain_stall(GroupId group, HostId asker, Instant now) {
-  for (const Operation* operation : operations_of(group)) {
-    const std::optional<Warning> cause = operation->find_hold_up(now);
+  // Each waiting operation brings queries, so an answer must not cost a look at them all. Those
+  // that are left out still warn by themselves.
+  constexpr int kMostLooks = 32;
+  constexpr int kMostLooksInAQueue = 4;
+  auto next = operations_.lower_bound({group, 0});
+  for (int looks = 0, in_queue = 0;
+       looks < kMostLooks && next != operations_.end() && next->first.group == group; ++looks) {
+    const OperationId id = next->first;
+    const std::optional<Warning> cause = next->second->find_hold_up(now);
+    next = ++in_queue < kMostLooksInAQueue ? std::next(next)
+                                           : operations_.upper_bound(end_of_queue(id));
+    if (next != operations_.end() && !are_in_one_queue(next->first, id)) in_queue = 0;
     if (!cause || cause->culprit == asker) continue;
     send(StallWarning{group, cause->culprit, cause->symptom}.to_packet(), asker,
          OperationId{group});
@@ -47,16 +59,15 @@ void Transport::receive_query(const ProgressQuery& query, HostId asker, Instant 
     return;
   }
   if (report_departure(asked, asker)) return;
+  const LanePass pass = begin_pass();
   explain_stall(asked.group, asker, now);
-  const auto first =
-      operations_.lower_bound({asked.group, queue_of(asked.sequence) << kSendNumberBits});
+  const auto first = operations_.lower_bound(start_of_queue(asked));
   if (first == operations_.end() || first->first > asked) return;
   if (first->first == asked) feed_if_asked_after(*first->second, now);
   if (Operation* operation = find(asked)) reopen_if_asked_after(*operation, asker, now);
 
   Operation* latest = first->second.get();
   for (auto next = first; next != operations_.end() && next->first <= asked; ++next) {
-    next->second->follow_slices(now);
     if (next->second->progress().anywhere() > latest->progress().anywhere()) {
       latest = next->second.get();
     }
@@ -93,6 +104,7 @@ void Transport::feed_if_starved(Operation& operation) {
   if (found != operations_.begin() && are_in_one_queue(std::prev(found)->first, id)) return;
   operation.skip_waits();
   turns_.put_first(operation, operation.request());
+  turns_.wake(operation);
 }
 
 // The asker has the operation now, and its timeout may be shorter than the pause between opens.
@@ -104,7 +116,7 @@ void Transport::reopen_if_asked_after(Operation& operation, HostId asker, Instan
 }
 
 void Transport::feed_if_asked_after(Operation& operation, Instant now) {
-  operation.note_query(now);
+  if (!operation.note_query(now)) return;
   feed_if_starved(operation);
   for_each_side_slice(operation, now, &Transport::feed_if_asked_after);
 }

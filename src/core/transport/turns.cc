@@ -14,6 +14,16 @@ std::optional<GroupId> class_of(const Request& request) {
   return request.is_file() ? std::nullopt : std::optional(request.id.group);
 }
 
+std::optional<HostId> only_peer(const Request& request) {
+  std::optional<HostId> peer;
+  for (const Stream& stream : request.schedule.outgoing) {
+    if (stream.ranges.empty()) continue;
+    if (peer && *peer != stream.peer) return std::nullopt;
+    peer = stream.peer;
+  }
+  return peer;
+}
+
 }  // namespace
 
 Turns::Classes::iterator Turns::find(const Request& request) {
@@ -26,15 +36,24 @@ void Turns::add(Operation& operation, const Request& request) {
     found = classes_.insert(classes_.begin(), {.group = class_of(request), .user = request.user});
   }
   set_weight(*found, request.weight);
-  found->operations.push_back(&operation);
+  found->line.add(operation, only_peer(request));
+  class_of_[&operation] = found;
 }
 
-void Turns::remove(const Operation& operation, const Request& request) {
-  const auto found = find(request);
-  if (found == classes_.end()) return;
-  std::erase(found->operations, &operation);
-  std::erase_if(first_, [&](const First& each) { return each.operation == &operation; });
-  if (!found->operations.empty()) return;
+void Turns::wake(const Operation& operation) {
+  const auto found = class_of_.find(&operation);
+  if (found == class_of_.end()) return;
+  found->second->line.wake(operation);
+  first_.wake(operation);
+}
+
+void Turns::remove(const Operation& operation) {
+  const auto entry = class_of_.extract(&operation);
+  if (entry.empty()) return;
+  const Classes::iterator found = entry.mapped();
+  found->line.remove(operation);
+  first_.remove(operation);
+  if (!found->line.empty()) return;
   set_weight(*found, 0);
   classes_.erase(found);
 }
@@ -53,12 +72,7 @@ uint64_t Turns::time_per_packet(const Class& sender) const {
 }
 
 void Turns::put_first(Operation& operation, const Request& request) {
-  const auto found = find(request);
-  if (found == classes_.end() || std::ranges::count(found->operations, &operation) == 0 ||
-      std::ranges::count(first_, &operation, &First::operation) > 0) {
-    return;
-  }
-  first_.push_back({&operation, found});
+  if (class_of_.contains(&operation)) first_.add(operation, only_peer(request));
 }
 
 // A class that has been waiting goes first, but has saved up nothing meanwhile.

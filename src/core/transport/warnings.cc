@@ -9,7 +9,9 @@ constexpr size_t kMostWarnings = 32;
 
 }  // namespace
 
-void Warnings::say(const Warning& warning) {
+void Warnings::say(const Warning& warning, Instant idle_since) {
+  // That an earlier stall's warning had no echo says nothing about this one.
+  if (said_ && said_->heard_at < idle_since) unechoed_since_ = kNever;
   said_ = warning;
   unechoed_since_ = std::min(unechoed_since_, warning.heard_at);
   keep(warning);

@@ -17,11 +17,13 @@ struct Warning {
   Instant heard_at;
 };
 
-// The latest warnings that an operation has heard. The first host to time out may be waiting for a
-// peer that is stuck in an earlier operation; with these it can name the one at the chain's end.
+// The latest warnings that a host has heard about one group. The first host to time out may be
+// waiting for a peer that is stuck in an earlier operation; with these it can name the one at the
+// chain's end.
 class Warnings {
  public:
-  void say(const Warning& warning);
+  // `idle_since` is when the stall began that it is about.
+  void say(const Warning& warning, Instant idle_since = {});
   void hear(const Warning& warning);
 
   bool has_heard(Instant since) const { return heard_at_ && *heard_at_ > since; }

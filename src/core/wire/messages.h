@@ -71,7 +71,7 @@ struct Ack {
     kOpen,
     kNotSubmitted,  // The receiver's application has not got this far.
     kCompleted,     // The operation has succeeded there, for ranks of this `incarnation`.
-    kDisputed,      // The receiver runs another plan, and one of the two will give way.
+    kDisputed,      // Put off: it is queued there, or one of two plans has yet to give way.
   };
 
   Standing standing = Standing::kOpen;

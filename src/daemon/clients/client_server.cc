@@ -168,6 +168,7 @@ void ClientServer::serve(Connection& connection) {
   User& user = session.user();
   last_served_ = loop_.now();
   const Instant expiry = next_expiry_;
+  const LanePass pass = daemon_.host.begin_pass();
   for (int turn = 0; turn < kMessagesPerTurn && connection.watch != nullptr; ++turn) {
     if (!user.has_time_left(loop_.now()) || user.closer().waiting() >= kMostDescriptorsStuck) {
       pause(connection);
@@ -240,6 +241,7 @@ void ClientServer::hang_up(Descriptor socket, const User* user, Kept kept, Seat 
 }
 
 void ClientServer::expire() {
+  const LanePass pass = daemon_.host.begin_pass();
   next_expiry_ = groups_.expire(loop_.now());
   expiry_.set(next_expiry_);
 }

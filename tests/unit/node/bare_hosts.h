@@ -85,7 +85,11 @@ class BareHosts : private Observer {
   const Settings& settings() const { return settings_; }
   Instant now() const { return now_; }
   Host& host(HostId id) { return *machines_[id].host; }
-  int locks_taken() const { return lock_.times_taken(); }
+  int locks_taken() const {
+    int times = 0;
+    for (const CountingLock& lock : locks_) times += lock.times_taken();
+    return times;
+  }
 
   // Its operations are gone until they are submitted again.
   void restart(HostId id) {
@@ -95,7 +99,7 @@ class BareHosts : private Observer {
     machine.is_frozen = false;
     machine.lanes.clear();
     for (int lane = 1; lane < settings_.lanes; ++lane) {
-      machine.lanes.push_back(&machine.host->lend_lane(lane, lock_));
+      machine.lanes.push_back(&machine.host->lend_lane(lane, locks_.emplace_back()));
     }
     machine.host->install(plan_paths(settings_.shape, id), now_);
   }
@@ -209,7 +213,7 @@ class BareHosts : private Observer {
   const Settings settings_;
   Instant now_;
   uint64_t starts_ = 0;
-  CountingLock lock_;
+  std::deque<CountingLock> locks_;
   std::deque<RankMemory> memories_;
   std::deque<Machine> machines_;
   std::vector<Packet> in_flight_;

@@ -1,0 +1,19 @@
+# H4 and H5: many operations swamped a daemon
+
+**How it showed.** With no fault, 8 ranks that each had 500 to 1,024 messages waiting kept a daemon busy for good, and other jobs on its host failed. With lanes, 8,000 large sends froze it for over ten seconds.
+
+**Cause.** Every waiting operation sent its own opens and queries, and every query, warning, timer and packet then walked all operations. With lanes, most of those walks took every lane's lock for each operation.
+
+**Fix.**
+- Only the first 16 operations of a queue are under way. The rest have no packets, timers or slices. One with a shorter timeout than its predecessor starts anyway, to watch that timeout.
+- Timers are kept in order, and only the queues that are due are looked at. Warnings are kept once for each group. A query looks at 32 operations at most for a culprit.
+- The line for the link passes over operations with nothing to send, and over all but four that wait for the same window. They keep their places.
+- Side lanes post their progress, so nobody stops them to look. A pass over timers, news or a client's messages stops each lane once. A report looks only at the six operations that it lists.
+
+**Tests.** `ManyOperations.*` counts packets and locks on 1, 4 and 8 lanes. `tests/system/test_many_operations.py` runs 8 ranks of 1,024 beside another job.
+
+**Cost.** A stream of tiny messages between two ranks has at most 16 in flight, so it may be slower; speed was not measured. `weft status` does not list operations that are still queued.
+An open for a queued operation gets the answer that already meant "put off", so the wire format is unchanged.
+
+**What is left.** Thousands of queues, each with a waiting operation, still send opens and queries in proportion. That was tried only with 512 queues, in simulated time. A poll still reads one time from each operation under way.
+Soak seed 44 of `--disputes --lanes 3` failed *completion* with this change. A send's slices got no packet out of a host whose link was choked by control packets, while its first lane's did. By the trace, their opens waited in line behind others on a link at a tenth of its rate. That was not confirmed, and is not mended.

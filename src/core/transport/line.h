@@ -1,0 +1,79 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <unordered_map>
+#include <vector>
+
+#include "core/topology/node_id.h"
+
+namespace weft {
+
+class Operation;
+
+// What an operation does when it is offered the link.
+enum class Use : uint8_t {
+  kIdle,      // It has nothing to send until a packet or a timer concerns it.
+  kBlocked,   // A window or the pace holds it back, as it would any other to the same host.
+  kDeclined,  // Something else does.
+  kMeasured,  // It sent a scout or a reference.
+  kSentData,
+};
+
+// Operations in line for the link. Each keeps its place until it is sent to the back, but those
+// that would only decline are passed over at no cost, however many there are.
+class Line {
+ public:
+  // `peer` is the host that it sends to, if there is only one.
+  void add(Operation& operation, std::optional<HostId> peer);
+  void remove(const Operation& operation);
+  void send_to_back(const Operation& operation);
+  bool empty() const { return places_.empty(); }
+
+  // It may no longer be idle.
+  void wake(const Operation& operation);
+
+  struct Taker {
+    Operation* operation;
+    Use use;
+  };
+
+  // Offers the link to one after another, until `transmit(operation)` takes it.
+  template <typename Transmit>
+  std::optional<Taker> offer(Transmit& transmit) {
+    blocked_.clear();
+    for (auto next = awake_.begin(); next != awake_.end();) {
+      Place& place = *next->second;
+      const Use use = transmit(*place.operation);
+      if (use >= Use::kMeasured) return Taker{place.operation, use};
+      note_refusal(place, use);
+      next = awake_.upper_bound(place.number);
+    }
+    return std::nullopt;
+  }
+
+ private:
+  struct Place {
+    Operation* operation;
+    std::optional<HostId> peer;
+    uint64_t number = 0;
+    bool is_awake = true;
+  };
+  using Places = std::map<uint64_t, Place*>;  // By number.
+
+  void note_refusal(Place& place, Use use);
+  void wake(Place& place);
+  void wake_next_to(std::optional<HostId> peer);
+
+  std::unordered_map<const Operation*, Place> places_;
+  Places awake_;
+
+  // Those that wait for the same window as several that are awake. Whenever one of the latter
+  // ceases to wait for it, the first of these takes its place.
+  std::map<HostId, Places> behind_;
+  std::map<HostId, int> blocked_;  // In the offer under way.
+  uint64_t numbers_ = 0;
+};
+
+}  // namespace weft

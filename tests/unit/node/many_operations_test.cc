@@ -1,0 +1,89 @@
+// Eight ranks may each have 1,024 operations in flight. What a host sends, and how often it stops
+// its lanes, must not grow with those that only wait.
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "unit/node/bare_hosts.h"
+
+namespace weft {
+namespace {
+
+constexpr uint64_t kRanks = 8;
+constexpr uint64_t kInFlight = 1024;
+constexpr Duration kTimeout = 2s;
+
+constexpr OperationId message(uint64_t rank, uint64_t number) {
+  return {1, kFirstSendSequence + (rank << kSendNumberBits) + number};
+}
+
+template <typename Action>
+void for_each_message(uint64_t in_flight, Action action) {
+  for (uint64_t number = 0; number < in_flight; ++number) {
+    for (uint64_t rank = 0; rank < kRanks; ++rank) action(message(rank, number));
+  }
+}
+
+// The parameter is the number of lanes.
+class ManyOperations : public testing::TestWithParam<int> {
+ protected:
+  const int lanes_ = GetParam();
+  BareHosts hosts_{{1, 1, 2}, lanes_};
+};
+
+TEST_P(ManyOperations, CostNoMoreWhileTheyWaitThanAFewDo) {
+  const auto cost_of = [&](uint64_t in_flight) {
+    BareHosts hosts({1, 1, 2}, lanes_);
+    for_each_message(in_flight, [&](OperationId id) { hosts.send(0, 1, id, kTimeout, lanes_); });
+    hosts.run_for(kTimeout * 3 / 4);
+    return hosts.packets_sent(PacketKind::kOpen) + hosts.packets_sent(PacketKind::kProgressQuery) +
+           hosts.locks_taken();
+  };
+  EXPECT_LT(cost_of(kInFlight), 2 * cost_of(16));
+}
+
+TEST_P(ManyOperations, AllSucceedWhenTheirPeerComesLate) {
+  for_each_message(kInFlight, [&](OperationId id) { hosts_.receive(0, 1, id, kTimeout, lanes_); });
+  hosts_.run_for(kTimeout * 3 / 4);
+  for_each_message(kInFlight, [&](OperationId id) { hosts_.send(0, 1, id, kTimeout, lanes_); });
+  const Instant end = hosts_.now() + 60s;
+  for_each_message(kInFlight, [&](OperationId id) {
+    while (hosts_.ending(0, id) == nullptr && hosts_.now() < end) hosts_.run_for(10ms);
+    ASSERT_TRUE(hosts_.has_succeeded(0, id) && hosts_.has_succeeded(1, id)) << hosts_.first_error();
+  });
+}
+
+TEST_P(ManyOperations, AllFailWhenTheirPeerNeverComes) {
+  for_each_message(kInFlight, [&](OperationId id) { hosts_.send(0, 1, id, kTimeout, lanes_); });
+  hosts_.run_for(kTimeout + 100ms);
+  for_each_message(kInFlight, [&](OperationId id) { ASSERT_NE(hosts_.ending(0, id), nullptr); });
+  EXPECT_THAT(hosts_.first_error(), testing::HasSubstr("host1 has not started it"));
+}
+
+TEST_P(ManyOperations, DoNotHideTheShorterTimeoutOfOneBehindThem) {
+  for_each_message(100, [&](OperationId id) { hosts_.send(0, 1, id, 100 * kTimeout, lanes_); });
+  hosts_.send(0, 1, message(0, 100), kTimeout, lanes_);
+  hosts_.run_for(kTimeout + 100ms);
+  EXPECT_NE(hosts_.ending(0, message(0, 100)), nullptr);
+}
+
+// Each is in a queue of its own, so all are under way, and all wait for one window.
+TEST_P(ManyOperations, InManyQueuesAllGetTheirTurn) {
+  constexpr uint64_t kQueues = 512;
+  for (uint64_t queue = 0; queue < kQueues; ++queue) {
+    hosts_.receive(0, 1, message(queue, 0), kTimeout, lanes_, /*slots=*/2);
+    hosts_.send(0, 1, message(queue, 0), kTimeout, lanes_, /*slots=*/2);
+  }
+  const int locks = hosts_.locks_taken();
+  hosts_.host(0).operations(hosts_.now());
+  EXPECT_LT(hosts_.locks_taken() - locks, lanes_) << "a report stops each lane once";
+  hosts_.run_for(kTimeout);
+  for (uint64_t queue = 0; queue < kQueues; ++queue) {
+    ASSERT_TRUE(hosts_.has_succeeded(0, message(queue, 0))) << hosts_.first_error();
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(OnAnyNumberOfLanes, ManyOperations, testing::Values(1, 4, 8));
+
+}  // namespace
+}  // namespace weft
