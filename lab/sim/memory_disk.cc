@@ -218,9 +218,11 @@ SyncTask MemoryDisk::sync(Instant now) {
   return task;
 }
 
-void MemoryDisk::run_at_start(const std::function<void(Directory&)>& job) {
+SyncTask MemoryDisk::start_and_wait(std::function<void(Directory&)> job, Instant now) {
+  if (now < directory_hung_until_) return start(std::move(job), 0, now);
   run_jobs(kNever);
   job(*this);
+  return enqueue({now, nullptr}, now);
 }
 
 SyncTask MemoryDisk::start(std::function<void(Directory&)> job, uint64_t bytes, Instant now) {

@@ -52,7 +52,6 @@ class MemoryDisk final : public Disk, public Directory, public Sources {
   Status remove(const std::string& name) override;
   Result<std::vector<std::string>> list(const std::string& folder) override;
   SyncTask sync(Instant now) override;
-  void run_at_start(const std::function<void(Directory&)>& job) override;
 
   // For the jobs that are given from now on.
   void set_timing(Timing timing) { timing_ = timing; }
@@ -136,6 +135,7 @@ class MemoryDisk final : public Disk, public Directory, public Sources {
   };
 
   SyncTask start(std::function<void(Directory&)> job, uint64_t bytes, Instant now) override;
+  SyncTask start_and_wait(std::function<void(Directory&)> job, Instant now) override;
   SyncTask start_on_sources(std::function<void(Sources&)> job, uint64_t bytes,
                             Instant now) override;
   SyncTask enqueue(Job job, Instant now);

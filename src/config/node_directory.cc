@@ -83,6 +83,11 @@ Status make_own_folder(const fs::path& path, mode_t forbidden) {
   return {};
 }
 
+// Tenants pass through to their socket and their files: see open_to_tenants().
+mode_t forbidden_modes(const Cluster& cluster, NodeId node) {
+  return cluster.plan().is_shared && node.is_host() ? 0066 : 0077;
+}
+
 // The names that a host has had, but for any that is another's now.
 std::vector<std::string> earlier_names(const Cabling& cabling, const Label& host) {
   std::vector<std::string> names = {host.first_name.empty() ? host.name : host.first_name};
@@ -140,11 +145,14 @@ Status prepare_node_directory(const Cluster& cluster, NodeId node) {
   if (status && node.is_host() && cluster.plan().cabling.is_planned()) {
     status = link_to_earlier_directory(cluster, node);
   }
-  // Tenants pass through to their socket and their files: see open_to_tenants().
-  const mode_t forbidden = cluster.plan().is_shared && node.is_host() ? 0066 : 0077;
-  if (status) status = make_own_folder(cluster.node_directory(node), forbidden);
-  if (status) status = make_own_folder(cluster.state_directory(node), forbidden);
+  if (status) {
+    status = make_own_folder(cluster.node_directory(node), forbidden_modes(cluster, node));
+  }
   return status;
+}
+
+Status prepare_state_directory(const Cluster& cluster, NodeId node) {
+  return make_own_folder(cluster.state_directory(node), forbidden_modes(cluster, node));
 }
 
 }  // namespace weft

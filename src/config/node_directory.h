@@ -8,8 +8,11 @@ namespace weft {
 // user could plant a journal which has the daemon send it any file, such as the key.
 Status prepare_state_root(const Cluster& cluster);
 
-// Does that, and then makes the node's directory and its state directory, closed to other users.
+// Does that, and then makes the node's directory, closed to other users.
 // A host that has been renamed gets the directory that it had under an earlier name.
 Status prepare_node_directory(const Cluster& cluster, NodeId node);
+
+// The same for the state directory inside it, which may be on a disk of its own that hangs.
+Status prepare_state_directory(const Cluster& cluster, NodeId node);
 
 }  // namespace weft

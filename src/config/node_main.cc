@@ -55,6 +55,10 @@ Status run_as_node(const Cluster& cluster, NodeId self, NodeBody body) {
   std::signal(SIGPIPE, SIG_IGN);
   raise_descriptor_limit();
   if (Status prepared = prepare_node_directory(cluster, self); !prepared) return prepared;
+  // A host must start even if its state directory hangs, so it leaves that to its disk's thread.
+  if (!self.is_host()) {
+    if (Status prepared = prepare_state_directory(cluster, self); !prepared) return prepared;
+  }
   const NodeLog log(self.name());
   spdlog::info("event=started pid={} address={}", getpid(),
                cluster.management_address(self).text());

@@ -7,7 +7,6 @@
 #include "daemon/sharing.h"
 #include "daemon/udp/udp_nic.h"
 #include "daemon/verdict_logger.h"
-#include "io/disk/directory_disk.h"
 
 namespace weft {
 namespace {
@@ -71,7 +70,7 @@ Status run_daemon(const Cluster& cluster, NodeId self) {
       loop, cluster, self,
       [&](const ControlMessage& message) { receiver->receive_control(message); });
   if (!management) return management.error();
-  const Result<std::unique_ptr<Disk>> disk = open_directory_disk(cluster.state_directory(self));
+  const Result<std::unique_ptr<Disk>> disk = open_disk_of(cluster, self);
   if (!disk) return disk.error();
 
   if (Status linked = link_from_runtime_directory(cluster, self); !linked) return linked;

@@ -1,32 +1,52 @@
 #include "daemon/sharing.h"
 
+#include "config/node_directory.h"
 #include "core/files/receiver_layout.h"
 #include "daemon/clients/keeper.h"
 #include "io/descriptor.h"
+#include "io/disk/directory_disk.h"
 
 namespace weft {
+namespace {
 
-Status open_to_tenants(const Cluster& cluster, NodeId host) {
-  namespace fs = std::filesystem;
-  const fs::path state = cluster.state_directory(host);
-  constexpr fs::perms kPrivate = fs::perms::owner_all;
-  constexpr fs::perms kPassable = kPrivate | fs::perms::group_exec | fs::perms::others_exec;
+namespace fs = std::filesystem;
+
+constexpr fs::perms kPrivate = fs::perms::owner_all;
+constexpr fs::perms kPassable = kPrivate | fs::perms::group_exec | fs::perms::others_exec;
+
+Status make_folder(const fs::path& folder, fs::perms mode) {
+  std::error_code error;
+  fs::create_directories(folder, error);
+  if (!error) fs::permissions(folder, mode, error);
+  if (!error) return {};
+  return system_error("cannot set the mode of " + folder.string(), ErrorCode::kStorage,
+                      error.value());
+}
+
+Status share_state_directory(const fs::path& state) {
   // The private folders come first, so that they are never within reach.
   const std::pair<fs::path, fs::perms> folders[] = {{state / kReceivedFolder, kPrivate},
                                                     {state / kTransfersFolder, kPrivate},
                                                     {state / kTenantsFolder, kPassable},
-                                                    {state, kPassable},
-                                                    {cluster.node_directory(host), kPassable}};
+                                                    {state, kPassable}};
   for (const auto& [folder, mode] : folders) {
-    std::error_code error;
-    fs::create_directories(folder, error);
-    if (!error) fs::permissions(folder, mode, error);
-    if (error) {
-      return system_error("cannot set the mode of " + folder.string(), ErrorCode::kStorage,
-                          error.value());
-    }
+    if (Status made = make_folder(folder, mode); !made) return made;
   }
   return {};
+}
+
+}  // namespace
+
+Result<std::unique_ptr<Disk>> open_disk_of(const Cluster& cluster, NodeId host) {
+  return open_directory_disk(cluster.state_directory(host), [&cluster, host] {
+    Status prepared = prepare_state_directory(cluster, host);
+    if (!prepared || !cluster.plan().is_shared) return prepared;
+    return share_state_directory(cluster.state_directory(host));
+  });
+}
+
+Status open_to_tenants(const Cluster& cluster, NodeId host) {
+  return make_folder(cluster.node_directory(host), kPassable);
 }
 
 void start_keeper_if_shared(const Cluster& cluster) {

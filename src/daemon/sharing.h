@@ -1,11 +1,17 @@
 #pragma once
 
+#include <memory>
+
 #include "config/cluster.h"
+#include "core/base/disk.h"
 
 namespace weft {
 
-// Readies a host's directory for a shared fabric: tenants can then reach the socket and their own
-// received files, and not the operator's files or anybody's transfers.
+// Prepares and opens a host's state directory, without waiting long for it. On a shared fabric,
+// tenants can then reach their own received files, and not the operator's or anybody's transfers.
+Result<std::unique_ptr<Disk>> open_disk_of(const Cluster& cluster, NodeId host);
+
+// Lets tenants pass through a host's directory, to its socket and their files.
 Status open_to_tenants(const Cluster& cluster, NodeId host);
 
 // Before the process has threads: see clients/keeper.h.

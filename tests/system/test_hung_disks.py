@@ -156,3 +156,19 @@ def test_the_packet_thread_makes_no_file_call_at_all(fabric, library, disks, tmp
     wait_for(lambda: "protocol" in (fabric.directory / "host0/log").read_text(), "a log line")
     run_barriers(library.form(fabric, [0, 3]), seconds=0.1)
     assert sorted(set(disks.lines("packet-thread"))) == []
+
+
+def test_a_daemon_restarts_and_serves_although_its_disk_hangs(fabric, library, disks, tmp_path):
+    source = make_source(tmp_path / "source", 1000)
+    ranks = library.form(fabric, [0, 3], timeout=20.0)
+    disks.hang(fabric.directory / "host0/state")
+    fabric.run("fault", "kill", "host0", "--for", "50ms")
+    disks.wait_until_stuck()
+    wait_all([each.barrier() for each in ranks])
+
+    patient = send(fabric, source)
+    hasty = send(fabric, source, "--as", "other", timeout="2s")
+    assert hasty.wait(PATIENCE) == 1
+    assert "its disk does not respond" in hasty.stderr.read()
+    disks.mend()
+    assert patient.wait(PATIENCE) == 0, patient.stderr.read()

@@ -56,6 +56,7 @@ Status KernelFabric::add_namespace(NodeId node) {
   if (!made) return made.error();
   const fs::path link = namespace_path(cluster_, node);
   if (Status prepared = prepare_node_directory(cluster_, node); !prepared) return prepared;
+  if (Status prepared = prepare_state_directory(cluster_, node); !prepared) return prepared;
   std::error_code error;
   fs::remove(link, error);
   fs::create_symlink(made->path(), link, error);

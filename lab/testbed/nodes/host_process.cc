@@ -1,5 +1,5 @@
 #include "daemon/host_daemon.h"
-#include "io/disk/directory_disk.h"
+#include "daemon/sharing.h"
 #include "lab/testbed/kernel/kernel_fabric.h"
 #include "lab/testbed/nodes/metered_nic.h"
 #include "lab/testbed/nodes/node_process.h"
@@ -71,7 +71,7 @@ Status run_host(const Cluster& cluster, NodeId self) {
   const Result<std::unique_ptr<TestbedNode>> opened = TestbedNode::open(cluster, self);
   if (!opened) return opened.error();
   TestbedNode& node = **opened;
-  Result<std::unique_ptr<Disk>> real_disk = open_directory_disk(cluster.state_directory(self));
+  Result<std::unique_ptr<Disk>> real_disk = open_disk_of(cluster, self);
   if (!real_disk) return real_disk.error();
   const std::unique_ptr<Disk> disk =
       with_power_cuts(std::move(*real_disk), cluster.state_directory(self));

@@ -158,6 +158,7 @@ Status Launcher::start(NodeId node) {
   // Switches that the cabling plan lacks are started all the same, so that it can gain them.
   if (node.is_host() && !cluster_.topology().contains(node)) return {};
   if (Status prepared = prepare_node_directory(cluster_, node); !prepared) return prepared;
+  if (Status prepared = prepare_state_directory(cluster_, node); !prepared) return prepared;
 
   Result<ChildProcess> process = ChildProcess::start(
       {.arguments = {"node", node.numbered_name(), "--fabric", cluster_.directory().string()},

@@ -174,15 +174,20 @@ class Disk {
 
   virtual CalendarTime calendar_time(Instant now) = 0;
 
-  // The exception, for a node that is starting and has no packets to serve yet: returns only when
-  // the job has run.
-  virtual void run_at_start(const std::function<void(Directory&)>& job) = 0;
+  // The exception, for a node that is starting and has no packets to serve yet: as run(), but waits
+  // a moment for the job. Unless the disk is hung or very slow, the task is over at its first poll.
+  template <typename Job>
+  auto run_at_start(Instant now, Job job) {
+    return typed<Directory>(std::move(job),
+                            [&](auto erased) { return start_and_wait(std::move(erased), now); });
+  }
 
  private:
   template <typename Value>
   class JobTask;
 
   virtual SyncTask start(std::function<void(Directory&)> job, uint64_t bytes, Instant now) = 0;
+  virtual SyncTask start_and_wait(std::function<void(Directory&)> job, Instant now) = 0;
   virtual SyncTask start_on_sources(std::function<void(Sources&)> job, uint64_t bytes,
                                     Instant now) = 0;
 

@@ -83,14 +83,6 @@ void DurableValue::adopt(const Found& found, Instant now) {
   if (found.value) save(*found.value, now);
 }
 
-Result<std::optional<std::string>> DurableValue::load_at_start(Instant now) {
-  Result<Found> found;
-  disk_.run_at_start([&](Directory& directory) { found = read(directory, name_); });
-  if (!found) return found.error();
-  adopt(*found, now);
-  return found->value;
-}
-
 void DurableValue::store(std::string value) {
   WEFT_CHECK(value.size() <= kLargestValue);
   waiting_ = std::move(value);

@@ -35,9 +35,6 @@ class DurableValue {
   // is_saved() says so.
   void adopt(const Found& found, Instant now);
 
-  // Reads and adopts the value in one blocking call, for a node that is starting.
-  Result<std::optional<std::string>> load_at_start(Instant now);
-
   // Takes the place of any value that is still waiting for its turn.
   void store(std::string value);
 

@@ -47,12 +47,19 @@ ControlClient::ControlClient(const Settings& settings, HostId self, uint64_t see
       peer_stride_(stride_through(shape_.hosts())),
       last_peer_(self),
       next_hello_(now) {
+  restore(saved);
+}
+
+void ControlClient::restore(std::string_view saved) {
   std::optional<SavedRecord> record = read_record(saved, shape_);
-  if (!record) return;
-  offered_ = std::move(record->config);
-  arriving_ = {hash_of(record->plan), std::move(record->plan)};
+  if (!record || record->config.version <= config_.version) return;
+  if (config_.version != 0 && would_undo(record->config)) return;
+  FabricConfig awaited = std::exchange(offered_, std::move(record->config));
+  PlanBytes begun = std::exchange(arriving_, {hash_of(record->plan), std::move(record->plan)});
   adopt_if_complete();
-  offered_ = config_;
+  const bool is_still_awaited = awaited.version > config_.version && !would_undo(awaited);
+  offered_ = is_still_awaited ? std::move(awaited) : config_;
+  arriving_ = std::move(begun);
 }
 
 void ControlClient::receive(const ControlMessage& message, const Reporter& reporter, Instant now) {

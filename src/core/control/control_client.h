@@ -45,6 +45,9 @@ class ControlClient {
   ControlClient(const Settings& settings, HostId self, uint64_t seed, std::string_view saved,
                 Instant now);
 
+  // For a `saved` that the disk was slow to give. It counts unless something newer has come since.
+  void restore(std::string_view saved);
+
   void receive(const ControlMessage& message, const Reporter& reporter, Instant now);
   std::optional<ControlMessage> take_message();
 

@@ -10,12 +10,19 @@ namespace weft {
 // A host's ControlClient, with its last valid path set kept on the host's disk.
 //
 // Nothing waits for that disk, and its errors are passed over: the copy only matters when no other
-// host can be asked, and the next path set is written afresh.
+// host can be asked, and the next path set is written afresh. If the disk is slow to give the
+// copy, the host starts as one with an empty disk does.
 class DurableControlClient {
  public:
   DurableControlClient(const Settings& settings, HostId self, uint64_t seed, Disk& disk,
                        Instant now)
-      : record_(disk, "path-set"), client_(settings, self, seed, load(now), now) {}
+      : deadline_(now),
+        record_(disk, kName),
+        loading_(disk.run_at_start(
+            now, [](Directory& directory) { return DurableValue::read(directory, kName); })),
+        client_(settings, self, seed, "", now) {
+    follow_loading(now);
+  }
 
   // Both return a path set if there is a new one, which must be installed at once.
   std::optional<PathSet> receive(const ControlMessage& message, const Reporter& reporter,
@@ -34,22 +41,27 @@ class DurableControlClient {
   Instant deadline() const { return deadline_; }
 
  private:
-  std::string load(Instant now) {
-    deadline_ = now;
-    const Result<std::optional<std::string>> saved = record_.load_at_start(now);
-    return saved ? saved->value_or("") : "";
+  static constexpr char kName[] = "path-set";
+
+  void follow_loading(Instant now) {
+    const std::optional<Result<DurableValue::Found>> found = take_outcome(loading_, now);
+    if (!found || !found->ok()) return;
+    record_.adopt(**found, now);
+    client_.restore((*found)->value.value_or(""));
   }
 
   std::optional<PathSet> advance(Instant now) {
+    follow_loading(now);
     std::optional<PathSet> paths = client_.take_paths();
     if (paths) record_.store(client_.record());
-    static_cast<void>(record_.advance(now));
-    deadline_ = std::min(client_.deadline(), record_.deadline());
+    if (!loading_) static_cast<void>(record_.advance(now));
+    deadline_ = std::min({client_.deadline(), record_.deadline(), earliest_deadline(loading_)});
     return paths;
   }
 
   Instant deadline_;
   DurableValue record_;
+  DiskTaskOf<DurableValue::Found> loading_;
   ControlClient client_;
 };
 

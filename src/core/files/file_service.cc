@@ -3,7 +3,6 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <cstdlib>
 
 #include "core/files/file_query.h"
 #include "core/files/incoming_file.h"
@@ -64,20 +63,29 @@ FileService::FileService(const Settings& settings, HostId self, uint64_t seed, T
       collector_(
           disk, [this](TransferKey key) { return incoming_.contains(key); }, settings.sweep_period,
           now),
+      loader_(disk, self, now),
       now_(now) {
-  // If the journals cannot be read, applications can still send again, and will be told why not.
-  Result<std::vector<std::string>> journals;
-  disk.run_at_start([&](Directory& directory) { journals = directory.list(kSendingFolder); });
-  if (!journals) return;
-  for (const std::string& name : *journals) {
-    const TransferId id = std::strtoull(name.c_str(), nullptr, 16);
-    if (outgoing_.contains(id)) continue;
-    if (auto file = OutgoingFile::resume(context_, id, now)) outgoing_[id] = std::move(file);
-  }
-  context_.needs_advancing = !outgoing_.empty();
+  follow_loading(now);
 }
 
 FileService::~FileService() = default;
+
+void FileService::follow_loading(Instant now) {
+  if (!loader_.is_loading()) return;
+  const std::optional<JournalLoader::Journals> journals = loader_.take_journals(now);
+  if (!journals) {
+    for (const FileCompletion& lapse : loader_.take_lapses(now)) completions_.push(lapse);
+    return;
+  }
+  for (const auto& [id, found] : *journals) {
+    if (auto file = OutgoingFile::resume(context_, id, found, now)) outgoing_[id] = std::move(file);
+  }
+  context_.needs_advancing |= !outgoing_.empty();
+  for (const FileRequest& request : loader_.take_sends()) {
+    Status taken = send(request, now);
+    if (!taken) completions_.push({.id = request.id, .status = taken, .only_for = request.caller});
+  }
+}
 
 Status FileService::send(const FileRequest& request, Instant now) {
   if (Status valid = check(request); !valid) return valid;
@@ -87,6 +95,8 @@ Status FileService::send(const FileRequest& request, Instant now) {
     if (!query) query = std::make_unique<FileQuery>(context_, request, now);
     if (!query->join(request, now)) return identity_in_use();
     if (advance_query(*query, now)) queries_.erase(key);
+  } else if (loader_.is_loading()) {
+    loader_.hold(request, now);
   } else {
     std::unique_ptr<OutgoingFile>& file = outgoing_[request.id];
     if (!file) file = std::make_unique<OutgoingFile>(context_, request, now);
@@ -102,6 +112,7 @@ std::optional<FileCompletion> FileService::take_completion() {
 
 void FileService::leave(TransferId id, FileAction action, CallerId caller) {
   if (action == FileAction::kSend) {
+    loader_.leave(caller);
     if (const auto file = outgoing_.find(id); file != outgoing_.end()) file->second->leave(caller);
   } else if (const auto query = queries_.find({id, action}); query != queries_.end()) {
     query->second->leave(caller);
@@ -141,6 +152,7 @@ void FileService::advance(Instant now) {
   now_ = now;
   context_.needs_advancing = false;
   deadline_ = kNever;
+  follow_loading(now);
   std::erase_if(outgoing_, [&](const auto& entry) { return advance_sender(*entry.second, now); });
   std::erase_if(queries_, [&](const auto& entry) { return advance_query(*entry.second, now); });
   std::erase_if(incoming_, [now](const auto& entry) { return entry.second->is_over(now); });
@@ -171,6 +183,9 @@ bool FileService::advance_query(FileQuery& query, Instant now) {
 // transfer to hear for itself that it has succeeded.
 void FileService::follow_cancellation(const FileCompletion& answer, HostId receiver, Instant now) {
   if (answer.progress.phase == FilePhase::kSaved) return;
+  for (const FileCompletion& failure : loader_.abandon(answer, receiver)) {
+    completions_.push(failure);
+  }
   const auto file = outgoing_.find(answer.id);
   if (file == outgoing_.end() || file->second->receiver() != receiver) return;
   file->second->abandon(answer.status, now);
@@ -211,7 +226,8 @@ Status FileService::check(const FileRequest& request) const {
                     host_name(context_.self), is_query ? queries_.size() : outgoing_.size(),
                     request.user == kOperator ? "" : ", and this user has its share")};
   }
-  if (!is_query && context_.background_jobs.size() >= kMostBackgroundJobs) {
+  if (!is_query && (context_.background_jobs.size() >= kMostBackgroundJobs ||
+                    loader_.waiting() >= kMostTransfers)) {
     return Error{ErrorCode::kStorage,
                  fmt::format("the disk of {} does not respond; mend it, and send again",
                              host_name(context_.self))};

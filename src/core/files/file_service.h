@@ -13,6 +13,7 @@
 #include "core/files/file_context.h"
 #include "core/files/file_request.h"
 #include "core/files/garbage_collector.h"
+#include "core/files/journal_loader.h"
 #include "core/files/turn_issuer.h"
 
 namespace weft {
@@ -60,12 +61,14 @@ class FileService {
     if (context_.needs_advancing) return now_;
     const Instant background_job =
         context_.background_jobs.empty() ? kNever : context_.background_jobs.front()->deadline();
-    return std::min({deadline_, background_job, turns_.deadline(), collector_.deadline()});
+    return std::min(
+        {deadline_, background_job, turns_.deadline(), collector_.deadline(), loader_.deadline()});
   }
 
  private:
   using FileQueryKey = std::pair<TransferId, FileAction>;
 
+  void follow_loading(Instant now);
   Status check(const FileRequest& request) const;
   void receive_offer(HostId from, const files::Offer& offer, Instant now);
   void receive_answer(HostId from, const files::Answer& answer, Instant now);
@@ -82,6 +85,7 @@ class FileService {
   Admission admission_;
   TurnIssuer turns_;
   GarbageCollector collector_;
+  JournalLoader loader_;
   Ring<FileCompletion> completions_;
   Instant now_;
   Instant deadline_ = kNever;

@@ -21,10 +21,6 @@ constexpr double kStreamsShareOfTimeout = 0.9;
 // with nothing saved. Otherwise a receiver that dies at every sync would hold its sender for ever.
 constexpr int kMostRedos = 4;
 
-std::string journal_name(TransferId id) {
-  return fmt::format("{}/{:016x}", kSendingFolder, id);
-}
-
 files::SenderJournal journal_of(const FileRequest& request) {
   files::SenderJournal journal;
   journal.set_id(request.id);
@@ -43,6 +39,10 @@ std::optional<HostKey> receiver_key_in(const files::SenderJournal& journal) {
 }
 
 }  // namespace
+
+std::string journal_name(TransferId id) {
+  return fmt::format("{}/{:016x}", kSendingFolder, id);
+}
 
 OutgoingFile::OutgoingFile(FileContext& context, const FileRequest& request, Instant now)
     : OutgoingFile(context, journal_of(request),
@@ -65,13 +65,12 @@ OutgoingFile::OutgoingFile(FileContext& context, files::SenderJournal journal, D
 }
 
 std::unique_ptr<OutgoingFile> OutgoingFile::resume(FileContext& context, TransferId id,
-                                                   Instant now) {
+                                                   const DurableValue::Found& found, Instant now) {
   DurableValue record(context.disk, journal_name(id));
-  const Result<std::optional<std::string>> loaded = record.load_at_start(now);
-  if (!loaded) return nullptr;
+  record.adopt(found, now);
   files::SenderJournal journal;
-  if (!*loaded || !journal.ParseFromString(**loaded) || journal.id() != id || !journal.has_turn() ||
-      (journal.has_sender_key() && journal.sender_key() != context.key) ||
+  if (!found.value || !journal.ParseFromString(*found.value) || journal.id() != id ||
+      !journal.has_turn() || (journal.has_sender_key() && journal.sender_key() != context.key) ||
       !context.settings.shape.contains(NodeId::host(journal.receiver()))) {
     // If it stays, the next incarnation finds it just as useless.
     context.background_jobs.push(record.erase(now));

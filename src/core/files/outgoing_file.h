@@ -16,6 +16,7 @@
 namespace weft {
 
 inline constexpr char kSendingFolder[] = "transfers/sending";
+std::string journal_name(TransferId id);  // Of a DurableValue.
 
 // The sender's end of a transfer. It gets a turn while it hashes the source, journals both, and
 // from then on does as the receiver's latest answer says. It keeps no offset: the receiver's is the
@@ -27,8 +28,8 @@ class OutgoingFile final : private Storage {
 
   // From the journal of an earlier incarnation. Null if that is torn: nothing was offered then.
   // Null too if it is another host's, which the receiver would take for a new transfer.
-  // It waits for the disk, and so is only for a host that is starting.
-  static std::unique_ptr<OutgoingFile> resume(FileContext& context, TransferId id, Instant now);
+  static std::unique_ptr<OutgoingFile> resume(FileContext& context, TransferId id,
+                                              const DurableValue::Found& found, Instant now);
 
   // Returns false unless `request` asks for this very transfer. If it does, its time starts now.
   bool join(const FileRequest& request, Instant now);

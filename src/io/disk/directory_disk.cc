@@ -131,6 +131,7 @@ class RealFile final : public File {
   Status read(uint64_t offset, std::span<std::byte> bytes) override {
     Status read = read_whole(file_->get(), name_, offset, bytes);
     PooledWork::note_step();
+    if (syncer_ != nullptr) ++syncer_->steps()->of_jobs;
     return read;
   }
 
@@ -186,11 +187,18 @@ class RealSources final : public Sources {
 
 class RealDirectory final : public Directory {
  public:
-  RealDirectory(const fs::path& directory, Descriptor root)
-      : directory_(directory),
-        root_(std::make_shared<Descriptor>(std::move(root))),
-        syncer_(directory),
-        tenants_(directory) {}
+  explicit RealDirectory(const fs::path& directory)
+      : directory_(directory), syncer_(directory), tenants_(directory) {}
+
+  Status open_root(const std::function<Status()>& prepare) {
+    if (prepare) usable_ = prepare();
+    if (!usable_) return usable_;
+    std::error_code reported_below;
+    fs::create_directories(directory_, reported_below);
+    *root_ = Descriptor(::open(directory_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+    if (!root_->is_open()) usable_ = disk_error("open the state directory", directory_);
+    return usable_;
+  }
 
   Result<std::unique_ptr<File>> open(const std::string& name) override {
     const Result<Entry> entry = find(name, Intent::kMake);
@@ -262,6 +270,7 @@ class RealDirectory final : public Directory {
   }
 
   Result<std::vector<std::string>> list(const std::string& folder) override {
+    if (!usable_) return usable_.error();
     std::vector<std::string> names;
     std::error_code error;
     fs::directory_iterator entry(directory_ / folder, error);
@@ -277,6 +286,7 @@ class RealDirectory final : public Directory {
   }
 
   Listing browse(const std::string& folder) override {
+    if (!usable_) return Directory::browse(folder);
     std::error_code missing;
     return [entry = std::make_shared<fs::directory_iterator>(directory_ / folder, missing)](
                size_t most) {
@@ -318,6 +328,7 @@ class RealDirectory final : public Directory {
 
   // Walks one folder at a time and follows no link, so that a name cannot lead elsewhere.
   Result<Entry> find(const std::string& name, Intent intent) {
+    if (!usable_) return usable_.error();
     if (!is_contained_name(name)) {
       return Error{ErrorCode::kInvalid, fmt::format("{} leads out of its directory", name)};
     }
@@ -345,7 +356,8 @@ class RealDirectory final : public Directory {
   void note_folder(const Entry& entry) { syncer_.note_folder(entry.folder); }
 
   fs::path directory_;
-  SharedDescriptor root_;
+  SharedDescriptor root_ = std::make_shared<Descriptor>();
+  Status usable_;
   Syncer syncer_;
   TenantFolders tenants_;
 };
@@ -353,8 +365,7 @@ class RealDirectory final : public Directory {
 // One thread has the directory to itself, and passes syncs on to another so that writes go on.
 class DirectoryDisk final : public Disk {
  public:
-  DirectoryDisk(const fs::path& directory, Descriptor root)
-      : directory_(directory, std::move(root)) {}
+  explicit DirectoryDisk(const fs::path& directory) : directory_(directory) {}
 
   SyncTask sync(Instant now) override {
     auto outcome = std::make_shared<std::promise<Status>>();
@@ -376,15 +387,11 @@ class DirectoryDisk final : public Disk {
 
   CalendarTime calendar_time(Instant) override { return std::chrono::system_clock::now(); }
 
-  void run_at_start(const std::function<void(Directory&)>& job) override {
-    auto done = std::make_shared<std::promise<void>>();
-    const std::future<void> waiting = done->get_future();
-    worker_.add([this, &job, done] {
-      job(directory_);
-      done->set_value();
-      return true;
+  Status open(std::function<Status()> prepare) {
+    opening_ = run_at_start(Instant(), [this, prepare = std::move(prepare)](Directory&) {
+      return directory_.open_root(prepare);
     });
-    waiting.wait();
+    return take_outcome(opening_, Instant()).value_or(Status());
   }
 
  private:
@@ -399,6 +406,19 @@ class DirectoryDisk final : public Disk {
     return run_on<std::monostate>(worker_, work, progress, now);
   }
 
+  // A disk that has been late once is not waited for again.
+  SyncTask start_and_wait(std::function<void(Directory&)> job, Instant now) override {
+    SyncTask task = start(std::move(job), 0, now);
+    auto done = std::make_shared<std::promise<void>>();
+    const std::future<void> waiting = done->get_future();
+    worker_.add([done] {
+      done->set_value();
+      return true;
+    });
+    was_late_ = was_late_ || waiting.wait_for(kPatienceAtStart) != std::future_status::ready;
+    return task;
+  }
+
   SyncTask start_on_sources(std::function<void(Sources&)> job, uint64_t, Instant now) override {
     const auto work = [job = std::move(job)] {
       RealSources sources;
@@ -408,18 +428,21 @@ class DirectoryDisk final : public Disk {
     return run_on<std::monostate>(file_threads(), work, now);
   }
 
+  static constexpr auto kPatienceAtStart = 1s;
+
   RealDirectory directory_;
+  SyncTask opening_;
+  bool was_late_ = false;
   Worker worker_;  // Last, so that it stops first.
 };
 
 }  // namespace
 
-Result<std::unique_ptr<Disk>> open_directory_disk(const fs::path& directory) {
-  std::error_code reported_below;
-  fs::create_directories(directory, reported_below);
-  Descriptor root(::open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (!root.is_open()) return disk_error("open the state directory", directory);
-  return std::unique_ptr<Disk>(std::make_unique<DirectoryDisk>(directory, std::move(root)));
+Result<std::unique_ptr<Disk>> open_directory_disk(const fs::path& directory,
+                                                  std::function<Status()> prepare) {
+  auto disk = std::make_unique<DirectoryDisk>(directory);
+  if (Status opened = disk->open(std::move(prepare)); !opened) return opened.error();
+  return std::unique_ptr<Disk>(std::move(disk));
 }
 
 Result<ProvenSource> prove_source(const SharedDescriptor& file) {

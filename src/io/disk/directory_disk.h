@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <memory>
 
 #include "core/base/disk.h"
@@ -10,7 +11,11 @@ namespace weft {
 
 // A node's real state directory. Its work runs on threads that start when first needed.
 // Tasks carry their own deadlines, so it needs no place in the event loop.
-Result<std::unique_ptr<Disk>> open_directory_disk(const std::filesystem::path& directory);
+//
+// Its first job calls `prepare` and opens the directory. A node must start even if that hangs, so
+// it is waited for only a moment. If it fails later than that, every job does.
+Result<std::unique_ptr<Disk>> open_directory_disk(const std::filesystem::path& directory,
+                                                  std::function<Status()> prepare = {});
 
 // The source of a transfer, from a descriptor that a client has passed: the proof that it may read
 // the file. Refuses anything but a regular file that was opened for reading. It may block.

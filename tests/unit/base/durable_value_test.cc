@@ -22,7 +22,9 @@ TEST(DurableValue, NeverReadsBackOlderThanWhatWasSavedNorTorn) {
     for (int life = 0; life < 8; ++life) {
       {
         DurableValue record(disk, "folder/value");
-        const std::optional<std::string> loaded = *record.load_at_start(now);
+        const DurableValue::Found found = *DurableValue::read(disk, "folder/value");
+        record.adopt(found, now);
+        const std::optional<std::string>& loaded = found.value;
         int current = loaded ? std::stoi(*loaded) : 0;
         ASSERT_GE(current, saved) << seed;
         ASSERT_EQ(loaded.value_or(value_number(0)), value_number(current)) << seed;

@@ -96,11 +96,11 @@ class LoggedDirectory final : public Directory {
 // of its success, so a power cut never undoes what the node was told is durable.
 class LoggedSync final : public DiskTask<std::monostate> {
  public:
-  LoggedSync(Disk& real, UndoLog& log, Instant now)
+  LoggedSync(Disk& real, std::optional<UndoLog>& log, Instant now)
       : real_(real),
         log_(log),
-        closing_(
-            real.run(now, [&log](Directory&) { return Result<uint64_t>(log.close_generation()); })),
+        closing_(real.run(
+            now, [&log](Directory&) { return Result<uint64_t>(log->close_generation()); })),
         step_(real.sync(now)) {}
 
   Instant deadline() const override { return step_->deadline(); }
@@ -113,7 +113,7 @@ class LoggedSync final : public DiskTask<std::monostate> {
     const std::optional<Result<uint64_t>> next_generation = take_outcome(closing_, now);
     WEFT_CHECK(next_generation.has_value());
     step_ = real_.run(now, [&log = log_, end = **next_generation](Directory&) {
-      log.discard_before(end);
+      log->discard_before(end);
       return Status();
     });
     return std::nullopt;
@@ -121,7 +121,7 @@ class LoggedSync final : public DiskTask<std::monostate> {
 
  private:
   Disk& real_;
-  UndoLog& log_;
+  std::optional<UndoLog>& log_;
   DiskTaskOf<uint64_t> closing_;
   SyncTask step_;
 };
@@ -129,18 +129,19 @@ class LoggedSync final : public DiskTask<std::monostate> {
 class LoggedDisk final : public Disk {
  public:
   LoggedDisk(std::unique_ptr<Disk> real, const fs::path& directory)
-      : log_(directory), real_(std::move(real)) {}
+      : real_(std::move(real)), opening_(real_->run(Instant(), [this, directory](Directory&) {
+          Status prepared = prepare_for_power_cuts(directory);
+          log_.emplace(directory);
+          return prepared;
+        })) {}
 
   SyncTask sync(Instant now) override { return std::make_unique<LoggedSync>(*real_, log_, now); }
   CalendarTime calendar_time(Instant now) override { return real_->calendar_time(now); }
-  void run_at_start(const std::function<void(Directory&)>& job) override {
-    real_->run_at_start(logged(job));
-  }
 
  private:
   std::function<Status(Directory&)> logged(std::function<void(Directory&)> job) {
     return [this, job = std::move(job)](Directory& real) {
-      LoggedDirectory directory(real, log_);
+      LoggedDirectory directory(real, *log_);
       job(directory);
       return Status();
     };
@@ -148,6 +149,10 @@ class LoggedDisk final : public Disk {
 
   SyncTask start(std::function<void(Directory&)> job, uint64_t bytes, Instant now) override {
     return real_->run(now, logged(std::move(job)), bytes);
+  }
+
+  SyncTask start_and_wait(std::function<void(Directory&)> job, Instant now) override {
+    return real_->run_at_start(now, logged(std::move(job)));
   }
 
   SyncTask start_on_sources(std::function<void(Sources&)> job, uint64_t bytes,
@@ -159,8 +164,9 @@ class LoggedDisk final : public Disk {
     return real_->run_on_sources(now, run_job, bytes);
   }
 
-  UndoLog log_;                 // Used only by jobs, which run one at a time.
-  std::unique_ptr<Disk> real_;  // Last, so that its jobs end before the log does.
+  std::optional<UndoLog> log_;  // Made by the first job, and used only by jobs, one at a time.
+  std::unique_ptr<Disk> real_;  // After the log, so that its jobs end before that does.
+  SyncTask opening_;
 };
 
 }  // namespace
@@ -174,8 +180,11 @@ Status prepare_for_power_cuts(const fs::path& state_directory) {
 }
 
 std::unique_ptr<Disk> with_power_cuts(std::unique_ptr<Disk> disk, const fs::path& state_directory) {
-  std::error_code unprepared;
-  if (!fs::is_directory(state_directory / UndoLog::kFolder, unprepared)) return disk;
+  const auto look = [](Directory& directory) { return directory.exists(UndoLog::kFolder); };
+  // A disk that is too slow to say gets a log, which can do no harm.
+  const std::optional<Result<bool>> is_prepared =
+      disk->run_at_start(Instant(), look)->poll(Instant());
+  if (is_prepared && !(is_prepared->ok() && **is_prepared)) return disk;
   return std::make_unique<LoggedDisk>(std::move(disk), state_directory);
 }
 

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "core/base/durable_value.h"
+#include "core/files/file_request.h"
+
+namespace weft {
+
+// Reads the journals of the sends that an earlier incarnation left. If the disk is slow or hung,
+// the host starts without them, and new sends wait here: any may be one of those, and must keep its
+// turn.
+class JournalLoader {
+ public:
+  using Journals = std::map<TransferId, DurableValue::Found>;
+
+  JournalLoader(Disk& disk, HostId self, Instant now);
+
+  bool is_loading() const { return task_ != nullptr; }
+  Instant deadline() const;
+
+  // Gives them once. Those that cannot be read are left out: their applications can still send
+  // again, and will be told what is wrong.
+  std::optional<Journals> take_journals(Instant now);
+
+  size_t waiting() const { return sends_.size(); }
+  void hold(const FileRequest& request, Instant now) { sends_.push_back({request, now}); }
+  void leave(CallerId caller);
+  std::vector<FileRequest> take_sends();
+
+  // Both end some of the sends that wait, and return their failures.
+  std::vector<FileCompletion> take_lapses(Instant now);
+  std::vector<FileCompletion> abandon(const FileCompletion& cancellation, HostId receiver);
+
+ private:
+  struct Send {
+    FileRequest request;
+    Instant made_at;
+  };
+
+  Instant deadline_of(const Send& send) const;
+
+  HostId self_;
+  DiskTaskOf<Journals> task_;
+  Instant last_progress_;
+  std::vector<Send> sends_;
+};
+
+}  // namespace weft
