@@ -121,6 +121,7 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 | [W17, W18](w17-roll-call.md) | a rank that came back was accepted if it used the other kind of operation; the soak never ran the rule that keeps it out |
 | [F3, and half of S9](f3-waiting-for-room.md) | in a large group, a few operations in flight failed it; schedules that waited were charged to nobody |
 | [The other half of S12](s12-local-work-in-turns.md) | local work was bounded for each operation, and not for each turn of the loop |
+| [N](n-one-slow-detour.md) | a link was called slow for what one detour showed |
 
 **The transport**
 

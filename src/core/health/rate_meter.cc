@@ -1,6 +1,7 @@
 #include "core/health/rate_meter.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "core/wire/health_messages.h"
 
@@ -17,6 +18,9 @@ constexpr int kRounds = 12;
 // takes. So the rounds are this many divided by its slowdown, within the two bounds.
 constexpr double kRoundsBySlowdown = 18;
 constexpr int kFewestRounds = 3;
+
+// One detour that is slow may owe that to another of its links.
+constexpr int kEnoughDetours = 2;
 
 constexpr double kMayBeTooSlowAbove = 6;
 
@@ -66,6 +70,7 @@ void RateMeter::probe_returned(uint64_t number, Instant arrived_at, Instant now)
   // A link that repeats packets is not slow, but each copy takes its time on the links after it.
   spread = spread * (returned_ - 1) / (returned_ - 1 + copies_);
   quickest_[loop_] = std::min(quickest_[loop_], spread);
+  routes_measured_[loop_] |= 1U << (rounds_ % loops_.routes[loop_].size());
   if (loop_ == Loops::kControl) slowest_control_ = std::max(slowest_control_, spread);
   end_train(now);
 }
@@ -89,12 +94,18 @@ void RateMeter::end_train(Instant now) {
   }
   const Duration cable = quickest_[Loops::kCable];
   const double needed = kRoundsBySlowdown * ratio(std::max(nominal(), slowest_control_), cable);
-  // A direction whose detours have all lost their trains would be blamed for the other's rate.
+  // A direction whose detours have lost their trains would be blamed for the other's rate.
   const bool has_both = std::ranges::all_of(Loops::kDirections, [this](Loops::Kind direction) {
-    return loops_.routes[direction].empty() || quickest_[direction] != Duration::max();
+    return detours_measured(direction) >=
+               std::min<int64_t>(kEnoughDetours, std::ssize(loops_.routes[direction])) ||
+           (quickest_[direction] != Duration::max() && !is_slow(quickest_[direction]));
   });
   is_over_ = !is_slow(cable) || is_as_known(cable) || spoilt_trains_ == kMostSpoiltTrains ||
              rounds_ >= (has_both ? std::clamp<double>(needed, kFewestRounds, kRounds) : kRounds);
+}
+
+int RateMeter::detours_measured(Loops::Kind direction) const {
+  return std::min(std::popcount(routes_measured_[direction]), kEnoughDetours);
 }
 
 bool RateMeter::may_be_too_slow() const {
@@ -115,9 +126,10 @@ bool RateMeter::is_slow(Duration spread) const {
 std::optional<double> RateMeter::share(Loops::Kind direction) const {
   if (!is_over_ || spoilt_trains_ == kMostSpoiltTrains) return std::nullopt;
   if (is_as_known(quickest_[Loops::kCable])) return std::nullopt;
-  // A direction whose detours have lost every train is not blamed for what the other explains.
+  // A direction whose detours have lost their trains is not blamed for what the other explains.
   const Duration reverse = quickest_[Loops::reverse_of(direction)];
-  if (quickest_[direction] == Duration::max() && reverse != Duration::max() &&
+  if (detours_measured(direction) < detours_measured(Loops::reverse_of(direction)) &&
+      (quickest_[direction] == Duration::max() || is_slow(quickest_[direction])) &&
       reverse > scaled(quickest_[Loops::kCable], 1 / kSlowAbove)) {
     return std::nullopt;
   }

@@ -37,6 +37,7 @@ class RateMeter {
   Duration nominal() const { return (timing_.probe_train - 1) * timing_.packet; }
   bool is_as_known(Duration spread) const;
   bool is_slow(Duration spread) const;
+  int detours_measured(Loops::Kind direction) const;
   void end_train(Instant now);
 
   const Loops& loops_;
@@ -58,6 +59,7 @@ class RateMeter {
   Duration longest_gap_{};
 
   std::array<Duration, Loops::kKinds> quickest_;
+  std::array<uint32_t, Loops::kKinds> routes_measured_{};  // A bit for each.
   Duration slowest_control_{};
   int spoilt_trains_ = 0;
   bool is_over_ = false;

@@ -1,0 +1,17 @@
+#include <gtest/gtest.h>
+
+#include "lab/soak/plan_runner.h"
+
+namespace weft::soak {
+namespace {
+
+// A cable loses packets one way and crawls the other. Of the lossy direction's detours, the only
+// one whose train comes back crosses another link that crawls.
+TEST(Soak, CallsNoLinkSlowForWhatOneDetourShows) {
+  const std::optional<Violation> violation =
+      run_plan(draw_plan_with_mixed_settings(1233)).violation;
+  EXPECT_FALSE(violation) << violation->what;
+}
+
+}  // namespace
+}  // namespace weft::soak
