@@ -193,8 +193,9 @@ std::vector<std::string> kinds_of_faults(const Plan& plan) {
     if (session.leaves_early) kinds.emplace_back("group that leaves early");
     if (!session.rejoins.empty()) kinds.emplace_back("group with ranks that come back");
     if (!session.other_calls.empty()) kinds.emplace_back("group that disagrees");
-    if (!session.tasks.back()->other_settings.empty())
+    if (!session.tasks.back()->other_settings.empty()) {
       kinds.emplace_back("group with mixed settings");
+    }
     if (timeout < plan.timeout && !session.is_file()) kinds.emplace_back("group on a slow link");
   }
   return kinds;

@@ -243,8 +243,9 @@ Status Client::arrange(Loan& loan, const Membership& membership, const Call& cal
 
 Status Client::open_group(const std::shared_ptr<Membership>& membership, const Call& call) {
   if (!needs_roll_call(call.collective, membership->roster,
-                       membership->operations_started[kOpeningSequence]))
+                       membership->operations_started[kOpeningSequence])) {
     return {};
+  }
   // If the call itself were then refused, the roll call would wait alone and fail the group.
   if (const Status room = check_room_for(2); !room) return room;
   const Roster& roster = membership->roster;

@@ -28,8 +28,9 @@ bool recognize_one_another(const Roster& roster, std::span<const RankRecord> ran
   for (const RankRecord& record : ranks) {
     if (std::atomic_ref(record.peers[0]) != 0) continue;
     for (const RankRecord& other : ranks) {
-      if (!recognize_in(record.peers[roster.members() + other.rank], other.incarnation))
+      if (!recognize_in(record.peers[roster.members() + other.rank], other.incarnation)) {
         return false;
+      }
     }
   }
   return true;
