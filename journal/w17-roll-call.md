@@ -13,7 +13,7 @@ the daemon writes the result into each rank's words for messages, and fails the 
 Only the hosts that knew the predecessor notice. The others pass the roll call, and in a broadcast the root and the hosts near it could then succeed. So a first collective that is a broadcast, a gather or a permutation
 also runs a barrier's streams, beside its own. Every other kind needs all hosts anyway.
 
-The rules are in `core/collective/opening.h`, and the library, the daemon and the simulated applications all call them. In the soak, every group whose ranks come back now has a roll call, so those seeds
+The rules are in `core/collective/opening.h`, and the library, the daemon and the simulated applications all call them. In the soak, every group whose ranks come back now has a roll call (but for those of `--disputes`, which test the sponsors), so those seeds
 run differently, though nothing else is drawn. Other groups go without, and go on testing the transport's own guards. The checker of participation now also judges that no host leaves a barrier before all have called it.
 
 **Options that lost,** by argument. An all-gather sends a packet for every rank, since each range begins a packet. A second barrier after the roll call would double what every first step pays.

@@ -85,7 +85,7 @@ Plan draw_disputed_plan(uint64_t seed, int lanes) {
   draw_faults(plan, random);
   draw_group_behaviour(plan);
   draw_rough_world(plan);
-  add_roll_calls(plan);
+  // With no roll calls, ranks that come back get as far as disputing, and so test the sponsors.
   return plan;
 }
 
