@@ -21,3 +21,7 @@ With the comparison taken out, 18 of its first 3,000 seeds failed, one of them w
 **The cost.** 8 bytes in each open; the time was not measured. A daemon of 0.2.0 takes those bytes for the end of the description. By reading, it then no longer recognises
 a dispute about a relief, and such an all-reduce fails with an error. Streams with such a daemon are no better guarded than before.
 Hosts with different payloads can no longer exchange even one packet's worth.
+
+**A test that the 8 bytes broke.** `NoiseBetweenSwitchesIsNotTakenForCongestion` wanted one run with the noise margin to be 0.02 quicker than one without, and that gain fell from 0.039 to 0.018.
+Over seeds 1 to 8 the mean slowdown with the margin is 1.089 without those bytes and 1.087 with them, and without the margin 1.118 and 1.124. Without the bytes, seed 7 fails the test.
+So the bytes only drew the jitter anew. The test now holds the mean of four seeds to the same limits.

@@ -79,8 +79,17 @@ TEST(Performance, NoiseBetweenSwitchesIsNotTakenForCongestion) {
     fabric = {leaves = 4, spines = 8, hosts_per_leaf = 8, link_rate = '250Mbps', switch_jitter = '3ms'}
     job = [{name = 'a', kind = 'allreduce', algorithm = 'ring', placement = 'striped', size = '16MiB'}]
   )";
-  const double heeding_noise = slowdown_of(simulate(scenario + "tuning = {noise_margin = 0}"));
-  EXPECT_LT(slowdown_of(simulate(scenario)), std::min(1.1, heeding_noise - 0.02));
+  // Any change in timing draws the jitter anew, which moves one run by more than the margin below.
+  const auto mean_slowdown = [](const std::string& text) {
+    constexpr int kSeeds = 4;
+    double sum = 0;
+    for (int seed = 1; seed <= kSeeds; ++seed) {
+      sum += slowdown_of(simulate("seed = " + std::to_string(seed) + text));
+    }
+    return sum / kSeeds;
+  };
+  const double heeding_noise = mean_slowdown(scenario + "tuning = {noise_margin = 0}");
+  EXPECT_LT(mean_slowdown(scenario), std::min(1.1, heeding_noise - 0.02));
 }
 
 TEST(Performance, AnIncastFillsItsReceiversLinkAndBlamesNothing) {
