@@ -255,3 +255,12 @@ The reader had written neither of them.
 
 `test_an_operator_sees_forgeries_and_replays` began a capture as soon as a restarted daemon had a process. A capture leaves out a node that does not yet answer, and under AddressSanitizer it once did.
 The test now first waits for that daemon's answer. A second reader found its assertions unchanged, and one old weakness: the packets of that wait could themselves be the stale ones that it counts.
+
+## Tests changed with the mends of names, state roots and tenants
+
+The mends changed no test that was there before them.
+
+| change | verdict |
+|---|---|
+| `test_tenants_disk.py` (`eede117`) | Its author changed `test_many_users_leave_a_reserve`, which was new, from 16 users to 12, and added a restart after each and a bound on the free space. It is stricter: the reserve itself is now measured, and the test fails on 0.2.0. |
+| `stopped()` in `test_tenants_places.py` | Changed by the second reader. It signalled a daemon that the test had just killed, which is an error if the launcher has reaped it first. That error is ignored now. No assertion, limit or wait changed. |

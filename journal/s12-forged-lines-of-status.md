@@ -9,3 +9,5 @@
 **Test.** `test_a_reason_for_an_abort_is_one_harmless_line`, for the daemon's part.
 
 **Cost.** Other ranks get a reason of several lines as one.
+
+**A second reader** ran the test, and tried nothing more.

@@ -13,3 +13,5 @@ fault. The disk thread also enters no mount inside a tenant's folder, and no lon
 
 **Left, by reading.** The disk thread still renames into tenants' folders. A tenant who may use FUSE could hold a folder's lock, by listing it into memory that its own file system
 serves. That was not tried.
+
+**A second reader** read the change and found no fault in it, but tried no mounts and no FUSE.

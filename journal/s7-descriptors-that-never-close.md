@@ -16,3 +16,6 @@ of its own was not enough, by reasoning: the ports would be freed, but systemd w
 
 **Left, by reading.** A descriptor is the daemon's alone while its message is handled, and for longer if the keeper is far behind; a daemon that is killed just then can still be held.
 A tenant who may use FUSE can make any close of its file wait, not only the last. A list holds about 500 users on ext4, so somebody with more ids cannot be barred under all of them.
+
+**A second reader** killed the keeper, and the daemon went on serving tenants. The keeper ended with its daemon, whether that was killed or stopped. A tenant that connects and disconnects 3,000 times without a pause
+is often told that it has its share, on a loaded machine, but so it was by 0.2.0.

@@ -11,3 +11,5 @@
   `SEEK_HOLE` takes a lock that the tenant can hold, and `mincore` takes a page that was swapped out for a hole.
 - Register tenants' memory with `userfaultfd`, count the holes that the daemon fills, and drop a client beyond a small allowance. This is the one that would hold. It needs the first change, so it
   turns away the library of 0.2.0; it fails where containers forbid that call; and a hole that the kernel meets while sending gives an error that every sending path must then survive.
+
+**A second reader** tried no fix, and added `tests/open_bugs/tenant_charges_memory_to_the_daemon.py`, which shows it.

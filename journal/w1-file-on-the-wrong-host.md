@@ -16,3 +16,5 @@
 **Test.** `tests/system/test_names.py`. The last three cases have no test.
 
 **Cost.** In a fabric with a plan, `host3` or `leaf0` no longer reaches a node of another name, in a scenario either. Lists such as `--hosts 0-3` are still numbers.
+
+**A second reader** read the two functions and their callers in the commands, and found no name that still reaches another node.

@@ -12,3 +12,5 @@ holds the records, and the daemon refuses to start. A plan that gives one rename
 **Test.** `tests/system/test_names.py`.
 
 **Cost.** A host that W9 has already struck has two folders, and its daemon does not start until one is moved away. Two hosts can no longer exchange names.
+
+**A second reader** renamed a receiver four times, back to its first name and to an earlier one too, and renamed a sender, all in one state root. No file was delivered twice.

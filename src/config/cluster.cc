@@ -90,6 +90,11 @@ Status make_own_directory(const fs::path& directory) {
       stat(directory.c_str(), &found) != 0) {
     return system_error("cannot make " + directory.string(), ErrorCode::kStorage);
   }
+  if ((found.st_mode & S_ISVTX) != 0 && (found.st_mode & S_IWOTH) != 0) {
+    return Error{ErrorCode::kInvalid,
+                 fmt::format("{} is for all users; name a directory inside it with --fabric",
+                             directory.string())};
+  }
   if (found.st_uid == geteuid()) return {};
   return Error{ErrorCode::kInvalid,
                fmt::format("{} belongs to another user; choose another directory with --fabric",

@@ -79,8 +79,9 @@ Status make_own_folder(const fs::path& path, mode_t forbidden) {
     if (Status own = check_owner(path, facts); !own) return own;
   }
   if ((facts.st_mode & forbidden) == 0) return {};
-  if (chmod(path.c_str(), facts.st_mode & ALLPERMS & ~forbidden) != 0) return cannot_prepare(path);
-  return {};
+  if (chmod(path.c_str(), facts.st_mode & ALLPERMS & ~forbidden) == 0) return {};
+  if (errno == EPERM) return unsafe(path, "is open to other users, and only root can close it");
+  return cannot_prepare(path);
 }
 
 // Tenants pass through to their socket and their files: see open_to_tenants().
@@ -132,8 +133,9 @@ Status prepare_state_root(const Cluster& cluster) {
   if (Status made = make_path(root); !made) return made;
   struct stat facts {};
   if (stat(root.c_str(), &facts) != 0) return cannot_prepare(root);
-  // Whoever could exchange the fabric's own directory would have no need of its nodes' state.
-  if (!cluster.plan().state_root.empty()) {
+  // Whoever could exchange the fabric's own directory would have no need of its nodes' state. But
+  // if that is a place such as /tmp, it is not ours to close.
+  if (!cluster.plan().state_root.empty() || (facts.st_mode & S_ISVTX) != 0) {
     if ((facts.st_mode & S_IWOTH) != 0) return unsafe(root, "can be changed by any user");
     if (Status fixed = check_nobody_can_exchange(root); !fixed) return fixed;
   }

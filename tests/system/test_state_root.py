@@ -40,6 +40,16 @@ def test_a_state_root_that_anybody_can_write_to_is_refused(fabric, folder):
     assert fabric.spawn(fabric.program.with_name("weftd"), "host0").wait(20) == 2
 
 
+def test_a_fabric_does_not_close_a_place_that_is_everybodys(fabric):
+    fabric.run("init", "--leaves", 2, "--spines", 2, "--hosts-per-leaf", 1, "127.0.0.1")
+    fabric.directory.chmod(0o1777)
+    assert fabric.spawn(fabric.program.with_name("weftd"), "host0").wait(20) == 2
+    (fabric.directory / "cluster.toml").unlink()
+    refusal = fabric.run("init", "--shared", "--leaves", 2, "--spines", 2, "--hosts-per-leaf", 1, "127.0.0.1", status=2)
+    assert "is for all users" in refusal.stderr
+    assert fabric.directory.stat().st_mode & 0o7777 == 0o1777
+
+
 def test_received_files_are_private_even_in_the_folders_of_an_older_release(fabric, folder):
     root = folder / "state"
     subprocess.run(f"umask 022; mkdir -p {root}/host1/state/received; echo old >{root}/host1/state/received/old",

@@ -20,12 +20,12 @@ class SmallDisk(Fabric):
         super().__init__(program, folder / "fabric")
         self.library, self.folder, self.clients = library, folder, {}
 
-    def begin(self):
+    def begin(self, *wrapper):
         mounted = self.directory / "host1/state"
         mounted.mkdir(parents=True)
         self.launcher = self.spawn(
             "unshare", "--mount", "sh", "-c", f'mount -t tmpfs -o size={DISK} small {mounted} && exec "$@"', "sh",
-            self.program, "up", "--foreground", "--shared", "--leaves", 2, "--spines", 2, "--hosts-per-leaf", 1)
+            *wrapper, self.program, "up", "--foreground", "--shared", "--leaves", 2, "--spines", 2, "--hosts-per-leaf", 1)
         assert " is up" in self.launcher.stdout.readline()
         self.state = Path(f"/proc/{self.launcher.pid}/root{mounted}")
 
@@ -88,6 +88,38 @@ def test_a_removed_file_is_whole_for_whoever_still_reads_it(disk):
         assert not disk.takes(ALICE, "huge", DISK)  # Before it refuses, the daemon frees all that it can.
         wait_for(lambda: disk.used() < DISK // 8, "the space of the other file")
         assert file.read() == bytes(1000)
+
+
+def test_a_replaced_file_is_whole_for_whoever_holds_it_without_having_opened_it(disk):
+    """As a container does into which the file is mounted, and an open() that has only looked the name up."""
+    assert disk.takes(ALICE, "weights", 1000)
+    place = os.open(disk.state / f"users/{ALICE}/weights", os.O_PATH)
+    try:
+        assert disk.takes(ALICE, "weights", 2000)
+        wait_for(lambda: os.fstat(place).st_nlink == 0, "the daemon to let go")
+        assert Path(f"/proc/self/fd/{place}").read_bytes() == bytes(1000)
+    finally:
+        os.close(place)
+
+
+def test_a_file_that_was_given_away_is_freed(program, library, folder):
+    """The daemon lacks root's power over others' files, as it does as a service."""
+    with contextlib.closing(SmallDisk(program, library, folder)) as disk:
+        disk.begin("setpriv", "--bounding-set=-dac_override,-dac_read_search,-lease")
+        assert disk.takes(ALICE, "file", DISK // 4)
+        file = disk.state / f"users/{ALICE}/file"
+        os.chown(file, ALICE, ALICE)
+        file.unlink()
+        wait_for(lambda: disk.used() < DISK // 8, "the space of the file")
+
+
+def test_a_file_that_was_resumed_in_a_copy_of_the_state_directory_is_freed(disk):
+    """Such a file also has a link that is named for its inode on the old disk."""
+    assert disk.takes(ALICE, "file", DISK // 4)
+    file = disk.state / f"users/{ALICE}/file"
+    os.link(file, disk.state / f"transfers/held/{ALICE}/{DISK // 4}-{file.stat().st_ino + 1000}")
+    file.unlink()
+    wait_for(lambda: disk.used() < DISK // 8, "the space of the file")
 
 
 def test_many_users_leave_a_reserve(disk):

@@ -42,7 +42,8 @@ def stopped(pid):
     try:
         yield
     finally:
-        os.kill(pid, signal.SIGCONT)
+        with contextlib.suppress(ProcessLookupError):  # If it was killed meanwhile.
+            os.kill(pid, signal.SIGCONT)
 
 
 def pass_last_reference(connection, ends):

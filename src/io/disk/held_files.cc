@@ -2,9 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
-#include <linux/magic.h>
 #include <sys/stat.h>
-#include <sys/vfs.h>
 
 #include <algorithm>
 #include <csignal>
@@ -34,29 +32,39 @@ void for_each_in(const fs::path& folder, Visit visit) {
   }
 }
 
-// On overlays and on network file systems, a lease can be granted although the file is mapped, or
-// is open on another machine.
-bool do_leases_see_every_reader(const Descriptor& file) {
-  struct statfs system {};
-  if (fstatfs(file.get(), &system) != 0) return false;
-  return system.f_type == EXT4_SUPER_MAGIC || system.f_type == XFS_SUPER_MAGIC ||
-         system.f_type == BTRFS_SUPER_MAGIC || system.f_type == TMPFS_MAGIC;
-}
-
-// Returns whether the file is gone. The kernel grants a write lease only on a file that nobody else
-// has open or mapped.
-bool free_if_unused(const fs::path& link) {
-  const Descriptor file(open(link.c_str(), O_RDWR | O_NONBLOCK | O_NOFOLLOW | O_CLOEXEC));
-  if (!file.is_open()) return errno == ENOENT;
+// The kernel grants a write lease only on a file that nobody else has open or mapped.
+bool is_in_use(const fs::path& link) {
+  const Descriptor file(open(link.c_str(), O_RDONLY | O_NONBLOCK | O_NOFOLLOW | O_CLOEXEC));
+  // An administrator may have given the file away. No tenant can do that.
+  if (!file.is_open()) return errno != ENOENT && errno != EACCES;
   // Whoever breaks the lease would send us SIGIO, which is fatal. This signal is ignored.
   fcntl(file.get(), F_SETSIG, SIGURG);
-  const bool is_leased = fcntl(file.get(), F_SETLEASE, F_WRLCK) == 0;
-  if (!is_leased && errno == EAGAIN) return false;
+  return fcntl(file.get(), F_SETLEASE, F_WRLCK) != 0 && errno == EAGAIN;
+}
+
+// Returns whether the link is gone. The file must never be emptied to free its blocks: a lease
+// overlooks a container into which it is mounted, and an open() that has only looked its name up.
+bool free_if_unused(const fs::path& link) {
+  if (is_in_use(link)) return false;
   struct stat facts {};
-  if (fstat(file.get(), &facts) != 0 || facts.st_nlink > 1) return false;
-  // A lease overlooks descriptors made with O_PATH, which would keep the blocks.
-  if (is_leased && do_leases_see_every_reader(file) && ftruncate(file.get(), 0) != 0) return false;
-  return unlink(link.c_str()) == 0;
+  if (lstat(link.c_str(), &facts) != 0) return errno == ENOENT;
+  return facts.st_nlink == 1 && unlink(link.c_str()) == 0;
+}
+
+std::string link_name(uint64_t inode, uint64_t size) {
+  return fmt::format("{}-{}", size, inode);
+}
+
+uint64_t size_named_by(const fs::path& link) {
+  return std::strtoull(link.filename().c_str(), nullptr, 10);
+}
+
+// In a copy of the state directory, a file that is resumed gets a second link, named for its new
+// inode. Neither would ever be its last name. Returns whether this was the older one, and is gone.
+bool remove_if_superseded(const fs::path& link, uint64_t inode) {
+  const fs::path proper = link.parent_path() / link_name(inode, size_named_by(link));
+  std::error_code missing;
+  return proper != link && fs::equivalent(link, proper, missing) && unlink(link.c_str()) == 0;
 }
 
 }  // namespace
@@ -75,7 +83,7 @@ HeldFiles::~HeldFiles() {
 }
 
 fs::path HeldFiles::link_of(UserId tenant, uint64_t inode, uint64_t size) const {
-  return folder_ / fmt::format("{}/{}-{}", tenant, size, inode);
+  return folder_ / std::to_string(tenant) / link_name(inode, size);
 }
 
 bool HeldFiles::has(UserId tenant, uint64_t inode, uint64_t size) const {
@@ -102,14 +110,13 @@ uint64_t HeldFiles::sweep(const fs::path& links) {
   uint64_t bytes = 0;
   for_each_in(links, [&](const fs::path& link) {
     struct stat facts {};
-    if (lstat(link.c_str(), &facts) != 0) return;
+    if (lstat(link.c_str(), &facts) != 0 || remove_if_superseded(link, facts.st_ino)) return;
     if (facts.st_nlink == 1) {
       const std::lock_guard lock(freeing_);
       if (free_if_unused(link)) return;
     }
     // A file that has been removed grows no further.
-    const uint64_t size =
-        facts.st_nlink > 1 ? std::strtoull(link.filename().c_str(), nullptr, 10) : 0;
+    const uint64_t size = facts.st_nlink > 1 ? size_named_by(link) : 0;
     bytes += std::max<uint64_t>(size, facts.st_blocks * 512) + kBytesBesideFile;
   });
   return bytes;
