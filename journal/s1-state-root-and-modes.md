@@ -14,5 +14,6 @@ units set `UMask` and `StateDirectoryMode`. The bundle is packed as root's.
 
 **Cost.** Other users who read received files of a fabric that is not shared no longer can. `--state-root /tmp` is refused; name a folder inside it.
 
-**A second reader** tried ordinary set-ups. `weft up --fabric DIR`, by root and in a folder such as `/tmp`, took the right to write there from every other user. Such a folder is refused now and left as it is, with `--shared` too,
+**A second reader** tried ordinary set-ups. Root could no longer run a fabric that it had given to a user without privilege, which `./dev referee` does. Root now trusts the owner of the key, whose settings it obeys anyway; so it must not
+run a fabric in a directory that a stranger can change. `weft up --fabric DIR`, by root and in a folder such as `/tmp`, took the right to write there from every other user. Such a folder is refused now and left as it is, with `--shared` too,
 which had always changed its mode. A state root of root's that the daemon's group may write to worked with 0.2.0, and is refused; the message now says why. Chains of links and user namespaces were only read.

@@ -24,15 +24,23 @@ Error unsafe(const fs::path& path, const char* why) {
                  path.string(), why);
 }
 
-Status check_owner(const fs::path& path, const struct stat& facts) {
-  if (facts.st_uid == geteuid() || facts.st_uid == 0) return {};
+// Root may run the nodes of a fabric that it has given to another user, from whom it then takes the
+// key and all the settings.
+uid_t owner_of(const Cluster& cluster) {
+  struct stat key {};
+  if (geteuid() != 0 || stat(cluster.key_file().c_str(), &key) != 0) return geteuid();
+  return key.st_uid;
+}
+
+Status check_owner(const fs::path& path, const struct stat& facts, uid_t owner) {
+  if (facts.st_uid == owner || facts.st_uid == 0) return {};
   return unsafe(path, "belongs to another user");
 }
 
 // Makes the folders of a path from the top down. In a place such as /tmp anybody may have made the
 // next one first, and could exchange all below it later. Elsewhere, whoever owns a folder above the
 // state root was given it by an administrator.
-Status make_path(const fs::path& path, int links_left = kMostLinks) {
+Status make_path(const fs::path& path, uid_t owner, int links_left = kMostLinks) {
   fs::path reached;
   bool is_public = false;
   for (const fs::path& part : path) {
@@ -43,12 +51,12 @@ Status make_path(const fs::path& path, int links_left = kMostLinks) {
       if (mkdir(reached.c_str(), 0755) != 0 && errno != EEXIST) return cannot_prepare(reached);
       if (lstat(reached.c_str(), &facts) != 0) return cannot_prepare(reached);
     }
-    if (Status own = check_owner(reached, facts); is_public && !own) return own;
+    if (Status own = check_owner(reached, facts, owner); is_public && !own) return own;
     if (S_ISLNK(facts.st_mode)) {
       if (stat(reached.c_str(), &facts) != 0 || links_left == 0) return cannot_prepare(reached);
       std::error_code error;
       const fs::path target = reached.parent_path() / fs::read_symlink(reached, error);
-      if (Status made = make_path(target, links_left - 1); !made) return made;
+      if (Status made = make_path(target, owner, links_left - 1); !made) return made;
     }
     is_public = (facts.st_mode & S_IWOTH) != 0;
   }
@@ -71,12 +79,12 @@ Status check_nobody_can_exchange(const fs::path& path) {
 }
 
 // An older release left these folders to the umask, so their modes are mended too.
-Status make_own_folder(const fs::path& path, mode_t forbidden) {
+Status make_own_folder(const fs::path& path, uid_t owner, mode_t forbidden) {
   if (mkdir(path.c_str(), 0700) != 0 && errno != EEXIST) return cannot_prepare(path);
   struct stat facts {};
   for (const auto look : {lstat, stat}) {
     if (look(path.c_str(), &facts) != 0) return cannot_prepare(path);
-    if (Status own = check_owner(path, facts); !own) return own;
+    if (Status own = check_owner(path, facts, owner); !own) return own;
   }
   if ((facts.st_mode & forbidden) == 0) return {};
   if (chmod(path.c_str(), facts.st_mode & ALLPERMS & ~forbidden) == 0) return {};
@@ -130,7 +138,8 @@ Status link_to_earlier_directory(const Cluster& cluster, NodeId host) {
 
 Status prepare_state_root(const Cluster& cluster) {
   const fs::path root = cluster.state_root();
-  if (Status made = make_path(root); !made) return made;
+  const uid_t owner = owner_of(cluster);
+  if (Status made = make_path(root, owner); !made) return made;
   struct stat facts {};
   if (stat(root.c_str(), &facts) != 0) return cannot_prepare(root);
   // Whoever could exchange the fabric's own directory would have no need of its nodes' state. But
@@ -139,7 +148,7 @@ Status prepare_state_root(const Cluster& cluster) {
     if ((facts.st_mode & S_IWOTH) != 0) return unsafe(root, "can be changed by any user");
     if (Status fixed = check_nobody_can_exchange(root); !fixed) return fixed;
   }
-  return make_own_folder(root, S_IWGRP | S_IWOTH);
+  return make_own_folder(root, owner, S_IWGRP | S_IWOTH);
 }
 
 Status prepare_node_directory(const Cluster& cluster, NodeId node) {
@@ -148,13 +157,15 @@ Status prepare_node_directory(const Cluster& cluster, NodeId node) {
     status = link_to_earlier_directory(cluster, node);
   }
   if (status) {
-    status = make_own_folder(cluster.node_directory(node), forbidden_modes(cluster, node));
+    status = make_own_folder(cluster.node_directory(node), owner_of(cluster),
+                             forbidden_modes(cluster, node));
   }
   return status;
 }
 
 Status prepare_state_directory(const Cluster& cluster, NodeId node) {
-  return make_own_folder(cluster.state_directory(node), forbidden_modes(cluster, node));
+  return make_own_folder(cluster.state_directory(node), owner_of(cluster),
+                         forbidden_modes(cluster, node));
 }
 
 }  // namespace weft

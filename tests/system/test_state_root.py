@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from fabrics import Fabric
+from fabrics import Fabric, wait_for
 from test_tenants import MALLORY, folder, succeeds_as  # `folder` is a fixture.
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="only root can act as another user")
@@ -38,6 +38,20 @@ def test_a_state_root_that_another_user_has_prepared_is_refused(fabric, folder, 
 def test_a_state_root_that_anybody_can_write_to_is_refused(fabric, folder):
     fabric.run("init", "--leaves", 2, "--spines", 2, "--hosts-per-leaf", 1, "--state-root", folder, "127.0.0.1")
     assert fabric.spawn(fabric.program.with_name("weftd"), "host0").wait(20) == 2
+
+
+def test_root_runs_a_fabric_that_it_has_given_to_another_user_with_its_key(fabric):
+    fabric.up("--leaves", 2, "--spines", 2, "--hosts-per-leaf", 1)
+    fabric.run("down")
+    for path in fabric.directory, fabric.directory / "host0":
+        os.chown(path, MALLORY, MALLORY)
+    fabric.socket(0).unlink(missing_ok=True)
+    assert fabric.spawn(fabric.program.with_name("weftd"), "host0").wait(20) == 2
+
+    os.chown(fabric.directory / "key", MALLORY, MALLORY)
+    daemon = fabric.spawn(fabric.program.with_name("weftd"), "host0")
+    wait_for(lambda: fabric.socket(0).exists() or daemon.poll() is not None, "the daemon")
+    assert daemon.poll() is None
 
 
 def test_a_fabric_does_not_close_a_place_that_is_everybodys(fabric):
