@@ -12,3 +12,8 @@
 So the largest part is now counted in replicas and not in hosts, and the test parts three from two.
 
 **The cost.** Two exchanges through the store in each reconfiguration, each of a line for every replica. The survivors now wait the same second for a silent host as it waits for them.
+
+**A second reader** tried to explain two tests that had once failed together, both before their first step. The one log that was kept showed a race. When no group can be formed, the all-reduce fails at once,
+so a replica ends its step and withdraws its state before the others have copied it. They wait 60 s for it, and if they are half of the job, as at its start, the rest die of the lighthouse's timeout.
+One answer that is a second late on a busy machine is enough, now that all replicas give up together. Why that run's groups were not formed is unknown.
+After a failed roll call the replicas now wait for one another through the store, for one timeout at most. `test_a_job_starts_while_a_replica_is_cut_off` shows it.

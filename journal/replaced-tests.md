@@ -264,3 +264,10 @@ The mends changed no test that was there before them.
 |---|---|
 | `test_tenants_disk.py` (`eede117`) | Its author changed `test_many_users_leave_a_reserve`, which was new, from 16 users to 12, and added a restart after each and a bound on the free space. It is stricter: the reserve itself is now measured, and the test fails on 0.2.0. |
 | `stopped()` in `test_tenants_places.py` | Changed by the second reader. It signalled a daemon that the test had just killed, which is an error if the launcher has reaped it first. That error is ignored now. No assertion, limit or wait changed. |
+## Tests changed with the mends of the PyTorch backend
+
+| change | verdict |
+|---|---|
+| `test_many_ranks.py` (`6b7cf93`) | As strict, and due. The stand-ins play the new roll calls and the vote. Ranks, sizes and assertions are the same. They take the marks from the package, so it is `different_collectives` that shows the marks to differ. |
+| `replicas.py` (`8f905b9`) | As strict. The hosts became a parameter, whose default is the old list. |
+| `test_the_largest_part_of_the_job_goes_on`, three against two (`8f905b9`) | Due. Its first form, two against two, asked for a quorum that torchft's lighthouse never forms. Two hosts that reach each other are still cut off together. |

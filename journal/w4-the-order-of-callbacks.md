@@ -15,3 +15,6 @@ its futures are taken by C++, whose callbacks start nothing.
 
 **The cost.** Under a hook, and under torchft, only one bucket is in flight; the time was not measured. A script that takes a future and then starts a collective which its peers need first now times out.
 Callbacks that are added by turns to two branches of one future can still run in different orders, as in any backend.
+
+**A second reader** tried PowerSGD on three ranks with random delays: in the fp16 wrapper, with unused parameters, a static graph and `Join`, beside models without a hook, between models under `fully_shard`,
+and with collectives inside `backward()`. Replicas stayed equal, and two trainings gave the same bits. Twelve threads with a group and a hook each got right sums, and the profiler holds no collective back.

@@ -12,3 +12,6 @@ If a start fails or is interrupted, the group is aborted, since the ranks would 
 **What failed.** At first the finisher looked at every message on each pass, and 6,000 did not end in two minutes. It now looks at the first for each peer and direction.
 
 **The cost.** One queue has at most 256 requests in flight. Time was not measured. A tensor for which there is no memory now ends the group.
+
+**A second reader** tried twelve threads, with 400 unwaited all-reduces each, on groups that partly share connections. All sums were right. The tensors of a coalesced call are matched one by one,
+so where the ranks' lists differ in length the shorter succeeds, as separate calls would.

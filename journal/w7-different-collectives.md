@@ -10,4 +10,8 @@
 
 **The cost.** One more empty operation beside a `reduce`, a sparse all-reduce or a reduction of narrow integers. An all-to-all waits for a vote, and for earlier collectives. Neither was timed.
 Ranks of one job need the same release of the package. An error quotes the other rank's roll call, and not the name of its call.
-Broadcasts and all-gathers of types that Weft moves as bytes are still compared by their size alone.
+
+**A second reader** tried types that Weft moves as bytes: an all-gather of -1 as `float8_e5m2` gave -1.5 in `float8_e4m3fn`, and broadcasts and all-to-alls did likewise.
+Now every collective of a type that Weft lacks has a roll call for it (`different_types`), which costs one or two small operations and was not timed. A coalesced call announces which such types it has, but not their places,
+and `dist.broadcast` views 8-bit floats as `uint8` before any backend sees them.
+Messages, and NumPy's calls, still compare such types by size alone: a roll call would be a message itself, which a receive from any rank could take, so the type belongs in the protocol. `tests/open_bugs/message_of_another_type.py` shows it.

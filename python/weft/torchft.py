@@ -4,6 +4,7 @@
 """
 
 import collections
+import contextlib
 import secrets
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -45,10 +46,11 @@ class ProcessGroupWeft(ProcessGroupWrapper):
         super().__init__(timeout)
         self._error: Exception | None = None
         self._unreachable: list[int] | None = None  # The hosts that it waits for, if it is cut off.
+        self._failed_roll_call: Store | None = None
 
     def configure(self, *arguments, **options) -> None:
         self.abort(errored=False)  # First, since this fails what is still in flight.
-        self._error = None
+        self._error = self._failed_roll_call = None
         try:
             super().configure(*arguments, **options)
         except Exception as error:
@@ -72,6 +74,9 @@ class ProcessGroupWeft(ProcessGroupWrapper):
 
     def errored(self) -> Exception | None:
         """A replica that is cut off waits here, by when it has offered its state to any who need it."""
+        roll_call, self._failed_roll_call = self._failed_roll_call, None
+        if roll_call is not None:
+            _await_recoveries(roll_call, self._timeout)
         if self._unreachable is not None:
             deadline = time.monotonic() + _LONGEST_ABSENCE_SECONDS
             while not _reach(self._unreachable) and time.monotonic() < deadline:
@@ -95,6 +100,14 @@ class ProcessGroupWeft(ProcessGroupWrapper):
 
     def _create_pg(self, store: Store, rank: int, world_size: int) -> WeftProcessGroup:
         roll_call = PrefixStore("roll call", store)
+        try:
+            self._check_reach(roll_call, rank, world_size)
+            return WeftProcessGroup(store, rank, world_size, self._timeout)
+        except Exception:
+            self._failed_roll_call = roll_call
+            raise
+
+    def _check_reach(self, roll_call: Store, rank: int, world_size: int) -> None:
         own = _own_host()
         hosts = _gather(roll_call, "hosts", rank, world_size, own, self._timeout)
         tried = _spread(sorted({host for each in hosts for host in each}))
@@ -108,7 +121,19 @@ class ProcessGroupWeft(ProcessGroupWrapper):
         if absent:
             named = ", ".join(map(str, absent))
             raise UnavailableError(f"replica {named} of this quorum is cut off")
-        return WeftProcessGroup(store, rank, world_size, self._timeout)
+
+
+def _await_recoveries(roll_call: Store, timeout: timedelta) -> None:
+    """Waits until all replicas that came to the roll call have reached the end of their step.
+
+    A replica withdraws its state when its step ends. An all-reduce holds it until the others have
+    their copies, but without a group nothing does. They would then wait a minute for that state, and
+    meanwhile be missing from every quorum.
+    """
+    with contextlib.suppress(RuntimeError):  # One has gone since, perhaps with the store.
+        if roll_call.add("ended/count", 1) >= roll_call.add("hosts/count", 0):
+            roll_call.set("ended/complete", "")
+        roll_call.wait(["ended/complete"], timeout)
 
 
 def _own_host() -> list[int]:

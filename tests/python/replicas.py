@@ -37,8 +37,11 @@ class Replicas:
     def process(self, replica):
         return self.job.processes[self.index_of[replica]]
 
+    def output(self, replica):
+        return self.job.output(self.index_of[replica])
+
     def steps(self, replica, since=0):
-        output = self.job.output(self.index_of[replica])
+        output = self.output(replica)
         assert self.process(replica).poll() is None, output[-5000:]
         lines = [line.split() for line in output.split("\n")[:-1] if line.startswith("step ")]
         steps = [Step(int(words[1]), int(words[3]), words[5], float(words[9])) for words in lines]

@@ -31,6 +31,7 @@ def succeed(job):
     ("more_than_fit_in_flight", [0, 2]),
     ("refused_calls_do_nothing", [0, 2]),
     ("different_collectives", [0, 2]),
+    ("different_types", [0, 2]),
     ("all_to_all_with_any_splits", [0, 2, 0]),
     ("what_gloo_takes", [0, 2]),
     ("nothing_keeps_a_tensor", [0, 2]),
@@ -38,6 +39,8 @@ def succeed(job):
     ("many_groups", [0, 0]),
     ("last_work_before_destroying", [0, 2]),
     ("last_work_before_exiting", [0, 2]),
+    ("last_work_before_sys_exit", [0, 2]),
+    ("last_collective_long_before_the_root", [0, 2]),
     ("destroyed_on_the_way_out_of_an_error", [0, 2]),
     ("interrupted_anywhere", [0]),
     ("dead_rank", [0, 2]),
@@ -47,6 +50,12 @@ def succeed(job):
 ], ids=lambda value: value if isinstance(value, str) else len(value))
 def test_case(fabric, tmp_path, case, hosts):
     succeed(start(fabric, tmp_path, case, hosts))
+
+
+def test_a_rank_that_exits_with_stuck_work_holds_nobody(fabric, tmp_path):
+    job = start(fabric, tmp_path, "exit_with_stuck_work", [0, 2])
+    wait_for(lambda: all(process.poll() is not None for process in job.processes), "the ranks to end")
+    assert [process.returncode for process in job.processes] == [3, 0], job.output(0) + job.output(1)
 
 
 def test_a_group_is_formed_while_a_daemon_restarts(fabric, tmp_path):

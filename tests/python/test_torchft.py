@@ -3,6 +3,7 @@ import time
 
 import pytest
 
+from fabrics import wait_for
 from replicas import VICTIM, Replicas
 
 pytestmark = pytest.mark.timeout(900)
@@ -42,3 +43,17 @@ def test_the_largest_part_of_the_job_goes_on(fabric, tmp_path, hosts, links, sur
 
     fabric.run("fault", "heal")
     replicas.wait_for_steps(0, among=len(hosts), since=time.time())
+
+
+def test_a_job_starts_while_a_replica_is_cut_off(fabric, tmp_path):
+    """Its first groups cannot be formed, just when all but one replica must copy the weights."""
+    fabric.run("fault", "down", "host3-leaf1")
+    replicas = Replicas(fabric, tmp_path / "job")
+    replicas.wait_for_steps(0, among=2)
+    wait_for(lambda: "got lighthouse quorum" in replicas.output(VICTIM), "the victim's quorum")
+    replicas.wait_for_steps(0, among=2, since=time.time())
+
+    fabric.run("fault", "heal")
+    replicas.wait_for_steps(VICTIM, among=3)
+    for replica in range(3):
+        assert "got exception in recovery" not in replicas.output(replica)

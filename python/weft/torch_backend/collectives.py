@@ -2,6 +2,7 @@
 
 import atexit
 import itertools
+import math
 import os
 import sys
 import traceback
@@ -19,6 +20,7 @@ from .._arrays import Array
 from .callbacks import take_turn
 from .calls import Call, Channel
 from .channels import Channels
+from .exits import deadline_for_last_work, note_script
 from .finisher import Finisher
 from .monitored import monitored_barrier
 from .roll_calls import roll_call, roll_calls_for_types
@@ -52,6 +54,7 @@ class Collectives:
 
     def __init__(self, store: dist.Store, rank: int, size: int, timeout: timedelta) -> None:
         make_failures_visible()
+        note_script()
         self._channels = Channels(store, rank, size, timeout.total_seconds())
         self._main = self._channels.main
         self._finisher = Finisher()
@@ -82,17 +85,16 @@ class Collectives:
         op = reduction_of(opts)
         arrays = [operand_of(tensor, op) for tensor in tensors]
         sums = [self._main.allreduce(widened(array), op=op) for array in arrays]
-        calls = roll_calls_for_types(self._main, tensors) + sums
-        return self._start("all_reduce", opts, tensors, calls, tensors, _filler(arrays, sums))
+        return self._start("all_reduce", opts, tensors, sums, tensors, _filler(arrays, sums))
 
     def reduce(self, tensors: Sequence[Tensor], opts) -> Work:
         op, root = reduction_of(opts), self._root_of(opts)
         array = operand_of(only(tensors), op)
         operand = widened(array) if root == self.rank() else widened(array).copy()
         total = self._main.allreduce(operand, op=op)
-        calls = [roll_call(self._main, "reduce", root), *roll_calls_for_types(self._main, tensors)]
+        calls = [roll_call(self._main, "reduce", root), total]
         finish = _filler([array], [total]) if root == self.rank() else None
-        return self._start("reduce", opts, tensors, [*calls, total], tensors, finish)
+        return self._start("reduce", opts, tensors, calls, tensors, finish)
 
     def reduce_scatter(self, outputs, inputs, opts=None) -> Work:
         output, op = only(outputs), reduction_of(opts)
@@ -116,8 +118,7 @@ class Collectives:
             self._main.reduce_scatter(widened(whole), widened(array), op=op)
             for array, whole in zip(arrays, wholes)
         ]
-        calls = roll_calls_for_types(self._main, outputs) + sums
-        return self._start("reduce_scatter", opts, inputs, calls, outputs, _filler(arrays, sums))
+        return self._start("reduce_scatter", opts, inputs, sums, outputs, _filler(arrays, sums))
 
     # ---- Moving data
 
@@ -274,14 +275,14 @@ class Collectives:
         error = None if hasattr(sys, "ps1") else getattr(sys, "last_value", None)
         if isinstance(error, Exception):
             self._channels.abort(f"it raised {error!r}")
-        self._end(lets_work_end=error is None)
+        self._end(lets_work_end=error is None, deadline=deadline_for_last_work())
 
-    def _end(self, *, lets_work_end: bool) -> None:
+    def _end(self, *, lets_work_end: bool, deadline: float = math.inf) -> None:
         # A callback or a signal handler cannot wait for what it is itself holding up.
         may_wait = not any(map(_is_in_an_operation, traceback.walk_stack(sys._getframe(1))))
         try:
             if lets_work_end and may_wait:
-                self._finisher.drain(self._channels.timeout)
+                self._finisher.drain(self._channels.timeout, deadline)
         finally:
             self._channels.close()
             self._finisher.stop()
@@ -319,6 +320,9 @@ class Collectives:
         steps: Iterator[Call] | None = None,
     ) -> Work:
         """`calls` are in the main channel. If there are `steps`, they must yield those too."""
+        for_types = roll_calls_for_types(self._main, inputs or outputs)
+        calls = [*for_types, *calls]
+        steps = None if steps is None else itertools.chain(for_types, steps)
         timeout = self._timeout_of(opts)
         for call in calls:
             call.timeout = timeout

@@ -37,11 +37,11 @@ class Finisher:
             self._unfinished.discard(work)
         return work
 
-    def drain(self, timeout: float) -> None:
+    def drain(self, timeout: float, deadline: float) -> None:
         """Lets the work end that other ranks may be waiting for, unless the script has given up."""
         messages_until = time.monotonic() + _LONGEST_WAIT_FOR_MESSAGES_SECONDS
         callbacks_until = time.monotonic() + timeout
-        while not self._is_stopping:
+        while not self._is_stopping and time.monotonic() < deadline:
             unfinished = list(self._unfinished)
             if any(work.is_abandoned for work in unfinished):
                 return

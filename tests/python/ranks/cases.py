@@ -211,6 +211,29 @@ def different_collectives():
             dist.destroy_process_group(group)
 
 
+def different_types():
+    """Of one size, and all moved as bytes. dist.broadcast() would itself turn floats into uint8."""
+    calls = [
+        lambda group, tensor: group.broadcast(tensor, 0).wait(),
+        lambda group, tensor: dist.all_gather(list(tensor.repeat(SIZE, 1)), tensor, group),
+        lambda group, tensor: dist.all_to_all_single(tensor.clone(), tensor, group=group),
+        lambda group, tensor: dist.gather(
+            tensor, None if RANK else list(tensor.repeat(SIZE, 1)), 0, group),
+        lambda group, tensor: dist.scatter(
+            tensor, None if RANK else list(tensor.repeat(SIZE, 1)), 0, group),
+    ]
+    for types in [(torch.int8, torch.uint8), (torch.bool, torch.int8),
+                  (torch.float8_e5m2, torch.float8_e4m3fn)]:
+        for call in calls:
+            group = dist.new_group()
+            call(group, ones(types[0]))
+            dist.barrier()
+            with pytest.raises(weft.MismatchError):
+                call(group, ones(types[RANK]))
+            dist.barrier()
+            dist.destroy_process_group(group)
+
+
 def all_to_all_with_any_splits():
     """Rank 0's parts are equal, so it need not give splits, whether or not those of the others are."""
     for extra in 0, 3:
@@ -325,6 +348,18 @@ def last_work_before_exiting():
     last_work(lambda: None)
 
 
+def last_work_before_sys_exit():
+    last_work(sys.exit)
+
+
+def last_collective_long_before_the_root():
+    """A script that runs to its end waits for longer than one that calls sys.exit()."""
+    dist.barrier()
+    time.sleep(0 if RANK else 12)
+    work = dist.reduce(total := torch.ones(1), 0, async_op=True)
+    assert RANK > 0 or (work.wait() and total.item() == SIZE)
+
+
 def destroyed_on_the_way_out_of_an_error():
     if RANK == 0:
         hear("destroyed")
@@ -336,6 +371,19 @@ def destroyed_on_the_way_out_of_an_error():
         finally:
             dist.destroy_process_group()
     tell("destroyed")
+
+
+def exit_with_stuck_work():
+    """Rank 0 gives up with work in many groups, and rank 1 waits for it in another."""
+    groups = [dist.new_group() for _ in range(20)]
+    dist.barrier()
+    if RANK == 1:
+        with pytest.raises(weft.PeerLostError, match="rank 0"):
+            dist.barrier()
+        return
+    for group in groups:
+        dist.barrier(group, async_op=True)
+    sys.exit(3)
 
 
 def interrupted_anywhere():
