@@ -17,4 +17,5 @@ a daemon cannot lengthen the timeout of an operation that has begun. Unfinished 
 **A second reader** tried `sys.exit(1)` with a collective that would never end. The exit handler waited for it, and so held the process and its peers: Python hides `SystemExit` from exit handlers.
 The script's outermost frame does show whether it returned. If it did not, all groups together now get ten seconds (`test_a_rank_that_exits_with_stuck_work_holds_nobody`, and `last_collective_long_before_the_root` against overcorrection).
 That limit also meets `sys.exit(0)`. Wrapping `sys.exit` would not tell them apart, since `sys.exit(main())` looks the name up before any group exists.
+Ctrl-C held nobody, but a signal handler that destroyed the group waited for such a collective too. It no longer does, if it is a plain function or method (`destroyed_by_a_signal_handler`).
 The send's timeout is left, with `tests/open_bugs/early_isend_times_out.py`. A deadline kept in Python could not see progress, and so would end large sends that are going well.

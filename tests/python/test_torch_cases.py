@@ -42,6 +42,7 @@ def succeed(job):
     ("last_work_before_sys_exit", [0, 2]),
     ("last_collective_long_before_the_root", [0, 2]),
     ("destroyed_on_the_way_out_of_an_error", [0, 2]),
+    ("destroyed_by_a_signal_handler", [0, 2]),
     ("interrupted_anywhere", [0]),
     ("dead_rank", [0, 2]),
     ("departed_rank", [0, 0]),

@@ -20,7 +20,7 @@ from .._arrays import Array
 from .callbacks import take_turn
 from .calls import Call, Channel
 from .channels import Channels
-from .exits import deadline_for_last_work, note_script
+from .exits import deadline_for_last_work, is_in_a_signal_handler, note_script
 from .finisher import Finisher
 from .monitored import monitored_barrier
 from .roll_calls import roll_call, roll_calls_for_types
@@ -265,9 +265,10 @@ class Collectives:
         self._end(lets_work_end=False)
 
     def shutdown(self) -> None:
-        # While an error unwinds the script, the other ranks may never do their part.
+        # When an error or a signal ends the script, the other ranks may never do their part.
         error = sys.exc_info()[1]
-        self._end(lets_work_end=error is None or (isinstance(error, SystemExit) and not error.code))
+        is_well = error is None or (isinstance(error, SystemExit) and not error.code)
+        self._end(lets_work_end=is_well and not is_in_a_signal_handler())
 
     def _end_at_exit(self) -> None:
         if os.getpid() != self._process:

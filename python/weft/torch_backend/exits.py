@@ -9,9 +9,11 @@ import atexit
 import dis
 import functools
 import math
+import signal
 import sys
 import threading
 import time
+import traceback
 from types import FrameType
 
 _LONGEST_WAIT_AFTER_SYS_EXIT_SECONDS = 10
@@ -36,6 +38,11 @@ def deadline_for_last_work() -> float:
     if all(map(_has_returned, _outermost_frames)):
         return math.inf
     return time.monotonic() + _LONGEST_WAIT_AFTER_SYS_EXIT_SECONDS
+
+
+def is_in_a_signal_handler() -> bool:
+    handlers = {getattr(signal.getsignal(each), "__code__", None) for each in signal.valid_signals()}
+    return any(frame.f_code in handlers for frame, _ in traceback.walk_stack(sys._getframe()))
 
 
 def _has_returned(frame: FrameType) -> bool:

@@ -373,6 +373,17 @@ def destroyed_on_the_way_out_of_an_error():
     tell("destroyed")
 
 
+def destroyed_by_a_signal_handler():
+    if RANK == 0:
+        hear("destroyed")
+        return
+    signal.signal(signal.SIGINT, lambda *_: dist.destroy_process_group())
+    dist.barrier(async_op=True)
+    signal.raise_signal(signal.SIGINT)
+    assert not dist.is_initialized()
+    tell("destroyed")
+
+
 def exit_with_stuck_work():
     """Rank 0 gives up with work in many groups, and rank 1 waits for it in another."""
     groups = [dist.new_group() for _ in range(20)]
