@@ -66,10 +66,6 @@ Result<Descriptor> open_socket(const ClusterPlan& plan, NodeId self, int lane, i
   return socket;
 }
 
-bool measures_delay(PacketKind kind) {
-  return kind == PacketKind::kData || kind == PacketKind::kScout || kind == PacketKind::kReference;
-}
-
 }  // namespace
 
 Result<std::unique_ptr<NativeNic>> NativeNic::open(EventLoop& loop, const Cluster& cluster,
@@ -162,12 +158,8 @@ Instant NativeNic::next_start(Instant ready_at) const {
 }
 
 void NativeNic::send(const Packet& packet, Instant start) {
-  // The wait in our own queue is no sign of congestion, so the stamp says when that will end.
-  Packet stamped = packet;
-  const Instant departure =
-      rate_ ? take_link_for(rate_->time_for(packet.link_bytes())) : loop_.now();
-  if (measures_delay(packet.kind)) stamped.sent_at = Timestamp::of(departure);
-  outgoing_.push(codec_.encode_own_header(stamped), stamped);
+  const Duration time = rate_ ? rate_->time_for(packet.link_bytes()) : Duration();
+  batch_.add(packet, rate_ ? take_link_for(time) : loop_.now(), time);
   last_start_ = start;
 }
 
@@ -180,7 +172,16 @@ Instant NativeNic::take_link_for(Duration time) {
   return drained_at_ - time;
 }
 
+void NativeNic::encode_batch() {
+  if (outgoing_.groups()) batch_.bring_groups_together();
+  for (const Packet* packet : batch_.stamp()) {
+    outgoing_.push(codec_.encode_own_header(*packet), *packet);
+  }
+  batch_.clear();
+}
+
 Instant NativeNic::flush() {
+  encode_batch();
   if (outgoing_.empty()) return kNever;
   if (const int refusal = outgoing_.flush(socket_); refusal != 0) complain(refusal);
   is_blocked_ = !outgoing_.empty();

@@ -8,6 +8,7 @@
 #include "config/cluster.h"
 #include "config/key_watch.h"
 #include "daemon/native/receive_batch.h"
+#include "daemon/native/send_batch.h"
 #include "daemon/native/send_queue.h"
 #include "daemon/nic.h"
 #include "io/event_loop.h"
@@ -55,6 +56,7 @@ class NativeNic final : public Nic {
                                                  NodeId self, int lane);
 
   Instant take_link_for(Duration time);
+  void encode_batch();
 
   size_t deliver(const ReceiveBatch::Message& message, const Receiver& receiver);
   void complain(int refusal);
@@ -67,6 +69,7 @@ class NativeNic final : public Nic {
   Descriptor socket_;
   Watch wake_on_arrival_;
   ReceiveBatch incoming_;
+  SendBatch batch_;
   SendQueue outgoing_;
   int packets_per_message_;
   int fixed_run_length_;

@@ -34,22 +34,7 @@ size_t packets_in(const mmsghdr& message) {
 
 void SendQueue::push(const OwnHeaderBytes& header, const Packet& packet) {
   entries_.push_back(
-      {header, packet.segments, packet.traffic_class_on_wire(), packet.length, packet.payload, 0});
-}
-
-void SendQueue::bring_groups_together() {
-  const Entry* previous = nullptr;
-  for (Entry& entry : entries_) {
-    const auto is_alike = [&](const Entry& other) {
-      return other.segments == entry.segments && other.traffic_class == entry.traffic_class;
-    };
-    entry.group = previous != nullptr && is_alike(*previous)
-                      ? previous->group
-                      : std::ranges::find_if(entries_, is_alike) - entries_.begin();
-    previous = &entry;
-  }
-  if (std::ranges::is_sorted(entries_, {}, &Entry::group)) return;
-  std::ranges::stable_sort(entries_, {}, &Entry::group);
+      {header, packet.segments, packet.traffic_class_on_wire(), packet.length, packet.payload});
 }
 
 size_t SendQueue::most_in_message(size_t each) const {
@@ -62,7 +47,7 @@ size_t SendQueue::run_from(size_t first) const {
   const size_t most = most_in_message(each);
   size_t end = first + 1;
   while (end < std::min(entries_.size(), first + most) &&
-         entries_[end].group == entries_[first].group && entries_[end - 1].size() == each &&
+         entries_[end].goes_with(entries_[first]) && entries_[end - 1].size() == each &&
          entries_[end].size() <= each) {
     ++end;
   }
@@ -86,7 +71,6 @@ void SendQueue::add_message(size_t first, size_t count) {
 }
 
 void SendQueue::lay_out() {
-  if (groups_) bring_groups_together();
   pieces_.clear();
   for (Entry& entry : entries_) {
     pieces_.push_back({entry.header.data(), entry.header.size()});

@@ -14,8 +14,8 @@ namespace weft {
 // system call, and copies no payload.
 class SendQueue {
  public:
-  // With `groups`, packets for one path are brought together, and go to the kernel as one message
-  // that it cuts up as late as it can (GSO). Each path keeps its order.
+  // With `groups`, packets in a row for one path go to the kernel as one message
+  // that it cuts up as late as it can (GSO).
   SendQueue(uint16_t port, bool groups) : port_(port), groups_(groups) {}
 
   void push(const OwnHeaderBytes& header, const Packet& packet);
@@ -24,6 +24,7 @@ class SendQueue {
   // reason is lost, as on a cable that leads nowhere. Returns the last such errno, or 0.
   int flush(const Descriptor& socket);
 
+  bool groups() const { return groups_; }
   bool empty() const { return entries_.empty(); }
 
   // How many datagrams of this size can share a message.
@@ -36,9 +37,11 @@ class SendQueue {
     uint8_t traffic_class;
     uint16_t length;
     Payload body;
-    size_t group;  // The place of the first entry that has the same path and class.
 
     size_t size() const { return header.size() + length; }
+    bool goes_with(const Entry& other) const {
+      return segments == other.segments && traffic_class == other.traffic_class;
+    }
   };
 
   // What a message points to, apart from its bytes.
@@ -47,7 +50,6 @@ class SendQueue {
     alignas(cmsghdr) std::array<std::byte, 2 * CMSG_SPACE(sizeof(int))> control;
   };
 
-  void bring_groups_together();
   size_t run_from(size_t first) const;
   void lay_out();
   void add_message(size_t first, size_t count);
