@@ -40,7 +40,7 @@ Result<ProbeSocket> ProbeSocket::open(const Cluster& cluster, NodeId self) {
   set_socket_option(*socket, SOL_SOCKET, SO_TIMESTAMPNS, 1);
   set_socket_option(*socket, SOL_IPV6, IPV6_RECVTCLASS, 1);
   set_socket_option(*socket, SOL_IPV6, IPV6_MTU_DISCOVER, IPV6_PMTUDISC_INTERFACE);
-  return ProbeSocket(std::move(*socket),
+  return ProbeSocket(std::move(*socket), srv6::InterfaceBinding(self, *interface),
                      cluster.settings().payload_bytes + kHeaderBytes - kOuterBytes);
 }
 

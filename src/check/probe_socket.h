@@ -6,6 +6,7 @@
 #include "config/cluster.h"
 #include "core/wire/segment_list.h"
 #include "io/descriptor.h"
+#include "srv6/interface_binding.h"
 
 namespace weft::check {
 
@@ -29,6 +30,9 @@ class ProbeSocket {
 
   int descriptor() const { return socket_.get(); }
 
+  // For an interface that may have come back with another index.
+  void follow_interface(Instant now) { binding_.follow(socket_, now); }
+
   // Returns the bytes that it costs a link. A packet that the kernel refuses is simply lost.
   int send(const SegmentList& segments, const Label& label, bool is_full_size);
 
@@ -36,10 +40,11 @@ class ProbeSocket {
   std::optional<Received> receive();
 
  private:
-  ProbeSocket(Descriptor socket, size_t full_size)
-      : socket_(std::move(socket)), buffer_(full_size) {}
+  ProbeSocket(Descriptor socket, srv6::InterfaceBinding binding, size_t full_size)
+      : socket_(std::move(socket)), binding_(std::move(binding)), buffer_(full_size) {}
 
   Descriptor socket_;
+  srv6::InterfaceBinding binding_;
   std::vector<std::byte> buffer_;
 };
 

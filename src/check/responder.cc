@@ -48,6 +48,7 @@ Responder::Responder(EventLoop& loop, Rate link_rate, NodeId self, ProbeSocket s
       rate_(link_rate) {}
 
 ControlMessage Responder::answer(const ControlMessage& message) {
+  socket_.follow_interface(loop_.now());
   pb::Request request;
   if (!unwrap(message, request)) request.Clear();
   if (request.step() == pb::Request::LISTEN && request.ticket() == ticket_) {

@@ -90,7 +90,7 @@ Result<std::unique_ptr<NativeNic>> NativeNic::open(EventLoop& loop, const Cluste
   Result<Descriptor> socket = open_socket(cluster.plan(), self, lane, *interface);
   if (!socket) return socket.error();
   return std::unique_ptr<NativeNic>(
-      new NativeNic(loop, cluster.plan(), self, lane, *keys, std::move(*socket)));
+      new NativeNic(loop, cluster.plan(), self, lane, *keys, std::move(*socket), *interface));
 }
 
 bool NativeNic::may_group(const ClusterPlan& plan) {
@@ -102,13 +102,14 @@ bool NativeNic::groups_by_itself(const ClusterPlan& plan) {
 }
 
 NativeNic::NativeNic(EventLoop& loop, const ClusterPlan& plan, NodeId self, int lane, KeyWatch keys,
-                     Descriptor socket)
+                     Descriptor socket, int interface)
     : loop_(loop),
       self_(self),
       lane_(lane),
       keys_(std::move(keys)),
       codec_(keys_.keys(), self, fresh_seed()),
       socket_(std::move(socket)),
+      binding_(self, interface),
       wake_on_arrival_(loop, socket_.get(), [](uint32_t) {}),
       outgoing_(port_of_lane(lane),
                 may_group(plan) && set_socket_option(socket_, SOL_UDP, UDP_SEGMENT, 0)),
@@ -181,11 +182,13 @@ void NativeNic::encode_batch() {
 }
 
 Instant NativeNic::flush() {
+  // A lane that only receives meets no error that would tell it to look.
+  binding_.follow(socket_, loop_.now());
   encode_batch();
-  if (outgoing_.empty()) return kNever;
+  if (outgoing_.empty()) return binding_.deadline();
   if (const int refusal = outgoing_.flush(socket_); refusal != 0) complain(refusal);
   is_blocked_ = !outgoing_.empty();
-  return is_blocked_ ? loop_.refresh_now() + kRetryFullSocket : kNever;
+  return is_blocked_ ? loop_.refresh_now() + kRetryFullSocket : binding_.deadline();
 }
 
 Discards NativeNic::discards() const {

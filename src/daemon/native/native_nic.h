@@ -12,6 +12,7 @@
 #include "daemon/native/send_queue.h"
 #include "daemon/nic.h"
 #include "io/event_loop.h"
+#include "srv6/interface_binding.h"
 
 namespace weft {
 
@@ -51,7 +52,7 @@ class NativeNic final : public Nic {
 
  private:
   NativeNic(EventLoop& loop, const ClusterPlan& plan, NodeId self, int lane, KeyWatch keys,
-            Descriptor socket);
+            Descriptor socket, int interface);
   static Result<std::unique_ptr<NativeNic>> open(EventLoop& loop, const Cluster& cluster,
                                                  NodeId self, int lane);
 
@@ -67,6 +68,7 @@ class NativeNic final : public Nic {
   KeyWatch keys_;
   Codec codec_;
   Descriptor socket_;
+  srv6::InterfaceBinding binding_;
   Watch wake_on_arrival_;
   ReceiveBatch incoming_;
   SendBatch batch_;
