@@ -43,6 +43,19 @@ def test_a_fault_is_blamed_exactly(program, tmp_path, fault, blamed):
 
 
 @needs_root
+def test_a_cable_that_crawls_both_ways_is_blamed(make_fabric):
+    """Data soon leaves it, so probes find its shapers idle, with tokens for most of a train."""
+    fabric = make_fabric("--switches", "kernel")
+    fabric.run("fault", "degrade", "leaf1-spine1", "--share", 0.04)
+
+    def is_too_slow(link):
+        return any(f"link={link} condition=too slow" in log.read_text() for log in fabric.directory.glob("host*/log"))
+
+    with Job(fabric, STRIPED):
+        wait_for(lambda: is_too_slow("leaf1>spine1") and is_too_slow("spine1>leaf1"), "both verdicts")
+
+
+@needs_root
 @pytest.mark.parametrize("degraded", [[], ["leaf0>host1"], ["host1>leaf0"]], ids=str)
 def test_links_keep_to_their_rate_and_a_degraded_one_to_its_share(program, tmp_path, degraded):
     """A host whose own link is slow finds its socket full, and must hold its packets back."""

@@ -48,31 +48,40 @@ RateMeter::RateMeter(const Loops& loops, const Timing& timing, int length, doubl
 Packet RateMeter::next_probe(NodeId self, Instant now) {
   deadline_ = now + timing_.probe_patience;
   const std::vector<SegmentList>& routes = loops_.routes[loop_];
-  return make_probe(self, routes[rounds_ % routes.size()], id_,
-                    trains_ * timing_.probe_train + sent_++, length_);
+  return make_probe(self, routes[rounds_ % routes.size()], id_, number_of(sent_++), length_);
 }
 
 // A train that returns out of order measures nothing, and is left to time out.
 void RateMeter::probe_returned(uint64_t number, Instant arrived_at, Instant now) {
-  const uint64_t expected = trains_ * timing_.probe_train + returned_;
+  const uint64_t expected = number_of(returned_);
   copies_ += returned_ > 0 && number == expected - 1;
   if (is_over_ || number != expected) return;
   deadline_ = now + timing_.probe_patience;
-  if (returned_++ == 0) first_arrival_ = last_arrival_ = arrived_at;
-  longest_gap_ = std::max(longest_gap_, arrived_at - std::exchange(last_arrival_, arrived_at));
-  if (returned_ < timing_.probe_train) return;
+  if (returned_++ <= lead_in_) first_arrival_ = last_arrival_ = arrived_at;
+  last_gap_ = arrived_at - std::exchange(last_arrival_, arrived_at);
+  longest_gap_ = std::max(longest_gap_, last_gap_);
+  if (returned_ < train_length()) return;
+  measure_train();
+  end_train(now);
+}
 
+void RateMeter::measure_train() {
   // A slow link spreads a train evenly. One long gap is a stall, or a probe that was held back.
-  Duration spread = arrived_at - first_arrival_;
+  Duration spread = last_arrival_ - first_arrival_;
   if (loop_ != Loops::kControl && 2 * longest_gap_ > spread) {
-    spread = (spread - longest_gap_) * (returned_ - 1) / (returned_ - 2);
+    // But an idle token bucket lets a few packets through at once, and so may show its rate only at
+    // the end of a short train. Later trains get a lead-in that uses those tokens up.
+    if (lead_in_ == 0 && 2 * last_gap_ > longest_gap_ && is_slow(spread)) {
+      lead_in_ = timing_.probe_train;
+      return;
+    }
+    spread = (spread - longest_gap_) * (timing_.probe_train - 1) / (timing_.probe_train - 2);
   }
   // A link that repeats packets is not slow, but each copy takes its time on the links after it.
   spread = spread * (returned_ - 1) / (returned_ - 1 + copies_);
   quickest_[loop_] = std::min(quickest_[loop_], spread);
   routes_measured_[loop_] |= 1U << (rounds_ % loops_.routes[loop_].size());
   if (loop_ == Loops::kControl) slowest_control_ = std::max(slowest_control_, spread);
-  end_train(now);
 }
 
 void RateMeter::expire(Instant now) {

@@ -20,7 +20,7 @@ class RateMeter {
   uint64_t id() const { return id_; }
   bool is_over() const { return is_over_; }
   bool may_be_too_slow() const;
-  bool is_mid_train() const { return sent_ > 0 && sent_ < timing_.probe_train; }
+  bool is_mid_train() const { return sent_ > 0 && sent_ < train_length(); }
   bool has_probe(Instant now) const { return !is_over_ && sent_ == 0 && now >= deadline_; }
 
   Packet next_probe(NodeId self, Instant now);
@@ -35,6 +35,9 @@ class RateMeter {
 
  private:
   Duration nominal() const { return (timing_.probe_train - 1) * timing_.packet; }
+  int train_length() const { return lead_in_ + timing_.probe_train; }
+  uint64_t number_of(int probe) const { return trains_ * 2 * timing_.probe_train + probe; }
+  void measure_train();
   bool is_as_known(Duration spread) const;
   bool is_slow(Duration spread) const;
   int detours_measured(Loops::Kind direction) const;
@@ -51,12 +54,14 @@ class RateMeter {
   int trains_ = 0;
   int rounds_ = 0;  // Of one train on each loop.
   Loops::Kind loop_ = Loops::kCable;
+  int lead_in_ = 0;  // Probes at the head of each train that are not timed.
   int sent_ = 0;
   int returned_ = 0;
   int copies_ = 0;  // Of those that have returned.
   Instant first_arrival_;
   Instant last_arrival_;
   Duration longest_gap_{};
+  Duration last_gap_{};
 
   std::array<Duration, Loops::kKinds> quickest_;
   std::array<uint32_t, Loops::kKinds> routes_measured_{};  // A bit for each.

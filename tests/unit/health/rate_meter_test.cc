@@ -13,6 +13,7 @@ const Settings kSettings{.link_rate = Rate::from_bits_per_second(400e9)};
 struct Route {
   int slowdown = 1;
   int copies = 1;  // Of each probe. None if they are lost.
+  int burst = 0;   // So many probes of a train pass at the full rate, as through a token bucket.
 };
 
 // Runs a test whose loops have these routes, and returns the share of the link's rate that it
@@ -32,11 +33,13 @@ std::optional<double> measure(const std::array<std::vector<Route>, Loops::kKinds
     now = test.deadline();
     test.expire(now);
     if (!test.has_probe(now)) continue;
+    int sent = 0;
     do {
       const Packet probe = test.next_probe(NodeId::host(0), now);
       const Route& route = routes[probe.segments.nodes[0].index()][probe.segments.nodes[1].index()];
+      const int slowdown = sent++ < route.burst ? 1 : route.slowdown;
       for (int copy = 0; copy < route.copies; ++copy) {
-        now += route.slowdown * timing.packet;
+        now += slowdown * timing.packet;
         test.probe_returned(probe.offset, now, now);
       }
     } while (test.is_mid_train());
@@ -47,6 +50,14 @@ std::optional<double> measure(const std::array<std::vector<Route>, Loops::kKinds
 TEST(RateMeter, ALinkThatRepeatsPacketsIsNotSlow) {
   const Route repeats{.copies = 2};
   EXPECT_EQ(measure({{{repeats}, {repeats}, {repeats}, {Route{}}}}, Loops::kUp), 1);
+}
+
+TEST(RateMeter, FindsTheRateOfATokenBucketThatLetsMostOfATrainThroughAtOnce) {
+  const Route shaped{.slowdown = 25, .burst = Timing(kSettings).probe_train - 1};
+  for (const Loops::Kind direction : Loops::kDirections) {
+    const auto share = measure({{{shaped}, {shaped}, {shaped}, {Route{}}}}, direction);
+    EXPECT_NEAR(share.value_or(1), 0.04, 0.001);
+  }
 }
 
 TEST(RateMeter, OnlyAChangeOfRateIsNews) {
