@@ -419,7 +419,9 @@ std::vector<LinkState> CableMonitor::judge_probation(Instant now) {
       link.may_resume = link.state.failed() && !link.state.is_slow();
       apply(direction, link.state.failed() ? LinkEvent::kFailure : LinkEvent::kLoss, now);
     } else if (has_recovered(direction, now)) {
-      recovered.push_back({.link = link.state.link});
+      // A link that has stopped losing probes may still be too slow to use.
+      if (link.state.failed() && !has_measured_in_probation(direction)) measure_rate(now);
+      if (!meter_ || meter_->is_over()) recovered.push_back({.link = link.state.link});
     }
   }
   if (std::ssize(recovered) < std::ranges::count(links_, LinkPhase::kProbation, &OneWay::phase)) {

@@ -115,6 +115,7 @@ class CableMonitor {
   bool has_failed(Direction direction, Size size, Instant now) const;
   bool is_gray(Direction direction, Size size, Instant now) const;
   std::optional<LinkState> find_loss(Direction direction, Instant now) const;
+  bool has_measured_in_probation(Direction direction) const;
   std::optional<LinkState> find_rate(Direction direction) const;
   bool may_be_own_loss(Direction direction) const;
   Instant confirmed_at() const;

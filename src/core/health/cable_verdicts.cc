@@ -110,11 +110,20 @@ std::optional<LinkState> CableMonitor::find_loss(Direction direction, Instant no
   return std::nullopt;
 }
 
+bool CableMonitor::has_measured_in_probation(Direction direction) const {
+  const OneWay& link = links_[direction];
+  return link.phase == LinkPhase::kProbation && measured_at_ >= link.since;
+}
+
 std::optional<LinkState> CableMonitor::find_rate(Direction direction) const {
   const double share = meter_ ? meter_->share(direction).value_or(1) : 1;
   const Condition condition = share < kTooSlowBelow ? Condition::kTooSlow : Condition::kSlow;
-  if (share == 1 || condition <= links_[direction].state.condition) return std::nullopt;
-  return LinkState{.link = links_[direction].state.link,
+  const LinkState& state = links_[direction].state;
+  // The probes that a crawling link held back may have got it called lossy or blackholed.
+  const bool is_relabelled =
+      condition == Condition::kTooSlow && !state.is_slow() && has_measured_in_probation(direction);
+  if (share == 1 || (condition <= state.condition && !is_relabelled)) return std::nullopt;
+  return LinkState{.link = state.link,
                    .condition = condition,
                    .rate_in_percent = static_cast<uint8_t>(std::lround(100 * share))};
 }

@@ -27,6 +27,12 @@ constexpr double kMayBeTooSlowAbove = 6;
 // Of the cable's trains. A link that loses them is for the loss detectors to judge.
 constexpr int kMostSpoiltTrains = 2;
 
+// On each loop. A stall can spoil only one, since the next does not leave until that is back.
+constexpr int kTrainsToDoubt = 6;
+
+// Rates are known in whole percent, so a lower one is known as none.
+constexpr double kLeastKnownShare = 0.01;
+
 // Two hosts that test one cable in step would each see half its rate. So trains are a random time
 // apart: up to this many times their length, which is more than the budget makes them wait.
 constexpr int kLongestPause = 16;
@@ -47,6 +53,7 @@ RateMeter::RateMeter(const Loops& loops, const Timing& timing, int length, doubl
 
 Packet RateMeter::next_probe(NodeId self, Instant now) {
   deadline_ = now + timing_.probe_patience;
+  if (sent_ == 0) left_at_ = now;
   const std::vector<SegmentList>& routes = loops_.routes[loop_];
   return make_probe(self, routes[rounds_ % routes.size()], id_, number_of(sent_++), length_);
 }
@@ -79,6 +86,7 @@ void RateMeter::measure_train() {
   }
   // A link that repeats packets is not slow, but each copy takes its time on the links after it.
   spread = spread * (returned_ - 1) / (returned_ - 1 + copies_);
+  if (may_be_bunched(spread) && doubted_trains_[loop_]++ < kTrainsToDoubt) return;
   quickest_[loop_] = std::min(quickest_[loop_], spread);
   routes_measured_[loop_] |= 1U << (rounds_ % loops_.routes[loop_].size());
   if (loop_ == Loops::kControl) slowest_control_ = std::max(slowest_control_, spread);
@@ -120,6 +128,15 @@ int RateMeter::detours_measured(Loops::Kind direction) const {
 bool RateMeter::may_be_too_slow() const {
   return !is_over_ && quickest_[Loops::kCable] != Duration::max() &&
          quickest_[Loops::kCable] > scaled(nominal(), kMayBeTooSlowAbove);
+}
+
+// A stall after a slow link bunches a train up, as if the link had got its rate back. But no stall
+// can shorten the train's whole trip, so if that too is quicker than the known rate allows, it has.
+bool RateMeter::may_be_bunched(Duration spread) const {
+  if (known_share_ >= 1 || loop_ == Loops::kControl) return false;
+  const double share = std::max(known_share_, kLeastKnownShare);
+  const Duration least = scaled(nominal(), 1 / (share * kSlowAbove));
+  return spread < least && last_arrival_ - left_at_ >= least;
 }
 
 bool RateMeter::is_as_known(Duration spread) const {

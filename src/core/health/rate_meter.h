@@ -11,6 +11,7 @@ namespace weft {
 // all data, so it returns spread out by the slowest link that it crossed and by nothing else.
 // Hosts' jitter spreads it too, so a link is slow only if its quickest train is slower than the
 // control's slowest. One quick train ends the test, and so does one that shows nothing new.
+// Only on a cable that is known to be slow does it take several, since stalls bunch trains up.
 class RateMeter {
  public:
   // `known_share` is the part of the nominal rate at which the cable is already held to run.
@@ -38,6 +39,7 @@ class RateMeter {
   int train_length() const { return lead_in_ + timing_.probe_train; }
   uint64_t number_of(int probe) const { return trains_ * 2 * timing_.probe_train + probe; }
   void measure_train();
+  bool may_be_bunched(Duration spread) const;
   bool is_as_known(Duration spread) const;
   bool is_slow(Duration spread) const;
   int detours_measured(Loops::Kind direction) const;
@@ -57,7 +59,8 @@ class RateMeter {
   int lead_in_ = 0;  // Probes at the head of each train that are not timed.
   int sent_ = 0;
   int returned_ = 0;
-  int copies_ = 0;  // Of those that have returned.
+  int copies_ = 0;   // Of those that have returned.
+  Instant left_at_;  // The first probe of this train.
   Instant first_arrival_;
   Instant last_arrival_;
   Duration longest_gap_{};
@@ -66,6 +69,7 @@ class RateMeter {
   std::array<Duration, Loops::kKinds> quickest_;
   std::array<uint32_t, Loops::kKinds> routes_measured_{};  // A bit for each.
   Duration slowest_control_{};
+  std::array<int, Loops::kKinds> doubted_trains_{};
   int spoilt_trains_ = 0;
   bool is_over_ = false;
 };

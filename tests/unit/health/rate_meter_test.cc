@@ -14,6 +14,7 @@ struct Route {
   int slowdown = 1;
   int copies = 1;  // Of each probe. None if they are lost.
   int burst = 0;   // So many probes of a train pass at the full rate, as through a token bucket.
+  int stalls = 0;  // So many trains in a row are held up after it, and arrive all together.
 };
 
 // Runs a test whose loops have these routes, and returns the share of the link's rate that it
@@ -29,6 +30,7 @@ std::optional<double> measure(const std::array<std::vector<Route>, Loops::kKinds
   const Timing timing(kSettings);
   Instant now;
   RateMeter test(loops, timing, kSettings.slot_bytes(), known_share, 1, now);
+  std::array<int, Loops::kKinds> trains{};
   while (!test.is_over()) {
     now = test.deadline();
     test.expire(now);
@@ -37,7 +39,11 @@ std::optional<double> measure(const std::array<std::vector<Route>, Loops::kKinds
     do {
       const Packet probe = test.next_probe(NodeId::host(0), now);
       const Route& route = routes[probe.segments.nodes[0].index()][probe.segments.nodes[1].index()];
-      const int slowdown = sent++ < route.burst ? 1 : route.slowdown;
+      int& trains_so_far = trains[probe.segments.nodes[0].index()];
+      trains_so_far += sent == 0;
+      const bool is_held_up = trains_so_far <= route.stalls;
+      if (is_held_up && sent == 0) now += timing.probe_train * route.slowdown * timing.packet;
+      const int slowdown = sent++ < route.burst || is_held_up ? 1 : route.slowdown;
       for (int copy = 0; copy < route.copies; ++copy) {
         now += slowdown * timing.packet;
         test.probe_returned(probe.offset, now, now);
@@ -57,6 +63,21 @@ TEST(RateMeter, FindsTheRateOfATokenBucketThatLetsMostOfATrainThroughAtOnce) {
   for (const Loops::Kind direction : Loops::kDirections) {
     const auto share = measure({{{shaped}, {shaped}, {shaped}, {Route{}}}}, direction);
     EXPECT_NEAR(share.value_or(1), 0.04, 0.001);
+  }
+}
+
+TEST(RateMeter, TrainsThatStallsHaveBunchedUpDoNotClearALinkThatCrawls) {
+  const Route stalling{.slowdown = 20, .stalls = 4};
+  const std::array<std::vector<Route>, Loops::kKinds> routes = {
+      {{stalling}, {stalling}, {stalling}, {Route{}}}};
+  EXPECT_EQ(measure(routes, Loops::kUp, 0.05), std::nullopt);
+  // The same where the rate has fallen further, so that the detours are asked too.
+  EXPECT_NEAR(measure(routes, Loops::kUp, 0.1).value_or(1), 0.05, 0.001);
+}
+
+TEST(RateMeter, ALinkThatHasGotItsRateBackIsClearedHoweverLongTheRoundTrip) {
+  for (const Route sound : {Route{}, Route{.stalls = 100}}) {
+    EXPECT_EQ(measure({{{sound}, {sound}, {sound}, {Route{}}}}, Loops::kUp, 0.5), 1);
   }
 }
 
