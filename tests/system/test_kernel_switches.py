@@ -44,8 +44,8 @@ def test_a_fault_is_blamed_exactly(program, tmp_path, fault, blamed):
 
 @needs_root
 def test_a_cable_that_crawls_both_ways_is_blamed(make_fabric):
-    """Data soon leaves it, so probes find its shapers idle, with tokens for most of a train."""
-    fabric = make_fabric("--switches", "kernel")
+    """Its shapers would pass a train that was one message whole, and when idle have tokens for most of one."""
+    fabric = make_fabric("--switches", "kernel", "--run-length", 4)
     fabric.run("fault", "degrade", "leaf1-spine1", "--share", 0.04)
 
     def is_too_slow(link):

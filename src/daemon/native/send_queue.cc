@@ -33,8 +33,11 @@ size_t packets_in(const mmsghdr& message) {
 }  // namespace
 
 void SendQueue::push(const OwnHeaderBytes& header, const Packet& packet) {
-  entries_.push_back(
-      {header, packet.segments, packet.traffic_class_on_wire(), packet.length, packet.payload});
+  // Full-size probes measure rates by how far links spread them out, and a shaper in the kernel
+  // passes a whole message at once.
+  const bool goes_alone = packet.kind == PacketKind::kProbe && packet.length > 0;
+  entries_.push_back({header, packet.segments, packet.traffic_class_on_wire(), packet.length,
+                      packet.payload, goes_alone});
 }
 
 size_t SendQueue::most_in_message(size_t each) const {
@@ -70,7 +73,7 @@ void SendQueue::add_message(size_t first, size_t count) {
   messages_.push_back({.msg_hdr = message});
 }
 
-void SendQueue::lay_out() {
+std::span<mmsghdr> SendQueue::lay_out() {
   pieces_.clear();
   for (Entry& entry : entries_) {
     pieces_.push_back({entry.header.data(), entry.header.size()});
@@ -81,14 +84,14 @@ void SendQueue::lay_out() {
   for (size_t first = 0; first < entries_.size(); first += packets_in(messages_.back())) {
     add_message(first, run_from(first));
   }
+  return messages_;
 }
 
 int SendQueue::flush(const Descriptor& socket) {
-  lay_out();
   int refusal = 0;
   size_t done = 0;
   bool tries_singly = false;
-  for (std::span rest = messages_; !rest.empty();) {
+  for (std::span rest = lay_out(); !rest.empty();) {
     const int sent = sendmmsg(socket.get(), rest.data(), rest.size(), 0);
     if (sent < 0 && errno == EAGAIN) break;
     // Before Linux 6.11, GSO needs an interface that computes checksums.

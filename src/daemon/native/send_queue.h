@@ -3,6 +3,7 @@
 #include <netinet/in.h>
 #include <sys/socket.h>
 
+#include <span>
 #include <vector>
 
 #include "core/wire/codec.h"
@@ -24,6 +25,9 @@ class SendQueue {
   // reason is lost, as on a cable that leads nowhere. Returns the last such errno, or 0.
   int flush(const Descriptor& socket);
 
+  // The messages that a flush would now give the kernel. They last until the next change.
+  std::span<mmsghdr> lay_out();
+
   bool groups() const { return groups_; }
   bool empty() const { return entries_.empty(); }
 
@@ -37,10 +41,12 @@ class SendQueue {
     uint8_t traffic_class;
     uint16_t length;
     Payload body;
+    bool goes_alone;
 
     size_t size() const { return header.size() + length; }
     bool goes_with(const Entry& other) const {
-      return segments == other.segments && traffic_class == other.traffic_class;
+      return segments == other.segments && traffic_class == other.traffic_class && !goes_alone &&
+             !other.goes_alone;
     }
   };
 
@@ -51,7 +57,6 @@ class SendQueue {
   };
 
   size_t run_from(size_t first) const;
-  void lay_out();
   void add_message(size_t first, size_t count);
 
   uint16_t port_;

@@ -1,0 +1,26 @@
+#include "daemon/native/send_queue.h"
+
+#include <gtest/gtest.h>
+
+namespace weft {
+namespace {
+
+size_t messages_for_four(PacketKind kind, uint16_t length) {
+  Packet packet{.segments = {{NodeId::leaf(0), NodeId::host(0)}}, .kind = kind};
+  if (length > 0) packet.pad_to(length);
+  SendQueue queue(1, /*groups=*/true);
+  for (int count = 0; count < 4; ++count) queue.push({}, packet);
+  return queue.lay_out().size();
+}
+
+TEST(SendQueue, PacketsForOnePathShareAMessage) {
+  EXPECT_EQ(messages_for_four(PacketKind::kData, 4096), 1);
+  EXPECT_EQ(messages_for_four(PacketKind::kProbe, 0), 1);
+}
+
+TEST(SendQueue, ATrainOfProbesDoesNotSinceAShaperWouldPassItWhole) {
+  EXPECT_EQ(messages_for_four(PacketKind::kProbe, 4096), 4);
+}
+
+}  // namespace
+}  // namespace weft
