@@ -105,6 +105,7 @@ class PathGroup {
 
   std::optional<PathId> scout_suspended_path(Instant now);
   PathStatus status_of(PathId path) const;
+  void remove_drift();
   void select();
 
   const Tuning& tuning_;
@@ -118,6 +119,7 @@ class PathGroup {
   std::vector<PathId> in_use_;
   std::vector<PathId> spares_;
   std::vector<PathId> for_control_;
+  Duration drift_{};  // The sum of the corrections of lengths that have not been taken back.
   double fair_share_ = 1;
   uint32_t selection_ = 0;
   uint32_t last_check_ = 0;

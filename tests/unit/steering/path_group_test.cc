@@ -114,6 +114,27 @@ TEST_F(Paths, ThatPassedOneCheckGiveWayToThoseThatPassedTwo) {
   EXPECT_THAT(spines_used(), ElementsAre(1));
 }
 
+// Two clocks drift apart by 10 ms in all.
+TEST_F(Paths, DoNotTakeTheClocksDriftForLength) {
+  start(0);
+  judge(Link::up(0, 0), Condition::kBlackholed);
+  DelayMeter delays(timing_);
+  Instant one_way;
+  for (int reference = 0; reference < 20'000; ++reference, one_way += 500ns) {
+    const PathId path = group_->choose_for_reference();
+    const Duration cable = path == 7 ? 3us : 0us;
+    group_->correct_length(
+        path, delays.add_reference(Timestamp::of(one_way + cable), group_->extra_length(path)));
+  }
+  // The path that was out shows no queue on its return, and true differences are kept.
+  const Duration seen = delays.queueing_delay(Timestamp::of(one_way), group_->extra_length(0));
+  EXPECT_LT(std::chrono::abs(seen), timing_.feedback / 2);
+  EXPECT_NEAR(ratio(group_->extra_length(7) - group_->extra_length(1), 1us), 3, 0.5);
+  for (PathId path = 0; path < 8; ++path) {
+    EXPECT_LT(std::chrono::abs(group_->extra_length(path)), timing_.feedback);
+  }
+}
+
 // Spine 0 runs at a quarter of the others' rate, and together they can just carry the load.
 TEST_F(Paths, SettleOnTheSharesThatTheLinksCanCarry) {
   start(0);
