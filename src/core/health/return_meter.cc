@@ -47,10 +47,10 @@ void ReturnMeter::probe_returned(const Packet& probe, Instant arrived_at) {
     return;
   }
   run_.probes = std::min(run_.probes + 1, kProbesInRun);
-  run_.has_own_loop |= is_own_loop;
+  run_.is_proven |= is_own_loop || away > timing_.probe_return;
   run_.unpaid += std::min(took, kMostSlowdown * nominal);
-  if (!run_.has_own_loop) run_.unpaid = std::min(run_.unpaid, timing_.probe_return);
-  if (run_.probes < kProbesInRun || !run_.has_own_loop) return;
+  if (!run_.is_proven) run_.unpaid = std::min(run_.unpaid, timing_.probe_return);
+  if (run_.probes < kProbesInRun || !run_.is_proven) return;
   quiet_until_ = std::max(quiet_until_, arrived_at) + (kCost - 1) * std::exchange(run_.unpaid, {});
 }
 

@@ -14,6 +14,10 @@ namespace weft {
 //
 // Two signs must agree. Probes to the leaf and back are late, which no other cable can cause. And
 // no two probes arrive close together, as they do when it is the host that is late.
+//
+// Probes can fill a link between switches too, which may be somebody's last path. The first sign is
+// then that they return only after they were given up, and so are no longer clocked by their
+// returns.
 class ReturnMeter {
  public:
   ReturnMeter(const Settings& settings, const Timing& timing)
@@ -38,8 +42,8 @@ class ReturnMeter {
   // Probes in a row that have all come back late and far apart.
   struct Run {
     int probes = 0;
-    bool has_own_loop = false;
-    Duration unpaid{};  // The cable's time that they took, and data has not been given back.
+    bool is_proven = false;  // One was to the leaf and back, or so late that it was given up.
+    Duration unpaid{};       // The cable's time that they took, and data has not been given back.
   };
 
   bool take_own_loop(const Packet& probe);
