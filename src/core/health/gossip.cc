@@ -32,6 +32,12 @@ void Gossip::start(Instant now) {
   gives_up_at_ = now + timing_.probe_patience;
 }
 
+void Gossip::start_again(Instant now) {
+  has_caught_up_ = false;
+  gives_up_at_ = kNever;
+  start(now);
+}
+
 void Gossip::link_changed(Instant now) {
   query_pause_ = kPausesAfterChange * timing_.probe_return;
   next_query_at_ = std::min(next_query_at_, now + query_pause_);

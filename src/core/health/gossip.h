@@ -24,6 +24,9 @@ class Gossip {
   // There is a path set, so others can be asked what this host has missed.
   void start(Instant now);
 
+  // This host may have missed news, and asks for it again.
+  void start_again(Instant now);
+
   // Whether another host has told it all that it knows, or none has answered for long.
   bool has_caught_up() const { return has_caught_up_; }
 

@@ -85,6 +85,8 @@ void LaneSet::receive_aside(const Packet& packet, Instant now, Instant arrived_a
 // The first lane's control packets speak for the whole host, so on a choked link they do not wait
 // for their turn. They may get no more than a full packet ahead of what the turns have sent.
 std::optional<Packet> LaneSet::transmit(Instant now, Instant start) {
+  is_held_ = now > lease_;
+  if (is_held_) return std::nullopt;
   if (sides_.empty()) return first_.transmit(now, start);
   if (bytes_out_of_turn_ < turn_bytes_ && first_.has_control_waiting()) {
     if (std::optional<Packet> packet = first_.transmit(now, start)) {
@@ -116,6 +118,7 @@ std::optional<Packet> LaneSet::transmit_in_turn(Instant now, Instant start) {
 }
 
 Instant LaneSet::paced_until() const {
+  if (is_held_) return kNever;
   Instant until = first_.paced_until();
   for (const Side& side : sides_) {
     if (side.lock == nullptr) until = std::min(until, side.lane->paced_until());
@@ -135,6 +138,9 @@ Instant LaneSet::deadline() const {
 }
 
 void LaneSet::expire(Instant now) {
+  if (std::exchange(lease_, steering_.lease()) != steering_.lease()) {
+    for (Side& side : sides_) visit(side, [this](SideLane& lane) { lane.set_lease(lease_); });
+  }
   for (Side& side : sides_) {
     if (side.lock != nullptr) continue;
     side.lane->expire(now);

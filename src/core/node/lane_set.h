@@ -68,6 +68,8 @@ class LaneSet final : private SideLanes {
   Steering& steering_;
   Observer& observer_;
   std::vector<Side> sides_;  // Lane 1 first.
+  Instant lease_ = kNever;   // Steering's, as the lanes know it.
+  bool is_held_ = false;     // It had run out at the last transmit().
   size_t turn_ = 0;          // The lane that has the link.
   int turn_bytes_;
   int bytes_in_turn_ = 0;

@@ -26,7 +26,8 @@ void SideLane::receive(const Packet& packet, Instant now, Instant arrived_at) {
 }
 
 std::optional<Packet> SideLane::transmit(Instant now, Instant start) {
-  std::optional<Packet> packet = transport_.transmit(advance_to(now), start);
+  if (advance_to(now) > lease_) return std::nullopt;
+  std::optional<Packet> packet = transport_.transmit(now_, start);
   if (!packet) return packet;
   packet->lane = static_cast<uint8_t>(number_);
   if (traffic_ != nullptr) traffic_->count(*packet);

@@ -48,7 +48,7 @@ class SideLane final : private LaneSteering, private Observer {
 
   void receive(const Packet& packet, Instant now, Instant arrived_at);
   std::optional<Packet> transmit(Instant now, Instant start);
-  Instant paced_until() const { return transport_.paced_until(); }
+  Instant paced_until() const { return now_ > lease_ ? kNever : transport_.paced_until(); }
   void set_run_length(int packets) { transport_.set_run_length(packets); }
   Instant deadline() const { return transport_.deadline(); }
   void expire(Instant now) { transport_.expire(advance_to(now)); }
@@ -63,6 +63,7 @@ class SideLane final : private LaneSteering, private Observer {
   Transport& transport() { return transport_; }
   void count_packets_in(TrafficMeter& traffic) { traffic_ = &traffic; }
   void set_own_cable_share(double share) { own_cable_share_ = share; }
+  void set_lease(Instant lease) { lease_ = lease; }  // Steering::lease().
   PathTable& paths() override { return paths_; }
 
   // Two threads read the clock for a lane, and its time must still never go back.
@@ -109,6 +110,7 @@ class SideLane final : private LaneSteering, private Observer {
   Transport transport_;
   TrafficMeter* traffic_ = nullptr;  // Null while its packets pass through the host.
   double own_cable_share_ = 1;
+  Instant lease_ = kNever;
   LaneNews news_;
   Instant now_ = Instant::min();
 };

@@ -132,19 +132,32 @@ void Steering::expire(Instant now) {
   // A verdict waits only so long for late probes, so a longer stall may have hidden them.
   const Duration longest_stall = std::min(timing_.host_stall, timing_.verdict_wait());
   if (now - deadline_ > longest_stall) prober_.distrust_probes(now);
+  if (now > lease_ && renewal_at_ != kNever) {
+    renewal_at_ = kNever;
+    gossip_.start_again(now);
+  }
   if (now >= idle_check_at_) {
     idle_check_at_ = now + timing_.idle_check;
     if (has_caught_up()) prober_.probe_next_cable(now);
   }
   gossip_.expire(now);
+  renew_lease(now);
   path_checker_.expire(now);
   reporter_.expire(now);
   gossip_.announce(prober_.advance(now), now);
   gossip_.announce(own_cable_.advance(now), now);
   follow_changes(now);
   may_have_packet_ = true;
-  deadline_ = std::min({idle_check_at_, gossip_.deadline(), path_checker_.deadline(),
-                        reporter_.deadline(), prober_.deadline(now), own_cable_.deadline()});
+  deadline_ =
+      std::min({idle_check_at_, gossip_.deadline(), path_checker_.deadline(), reporter_.deadline(),
+                prober_.deadline(now), own_cable_.deadline(), renewal_at_});
+}
+
+void Steering::renew_lease(Instant now) {
+  const bool is_due = renewal_at_ == kNever ? has_caught_up() : now >= renewal_at_;
+  if (!is_due) return;
+  lease_ = now + timing_.packet_lifetime;
+  renewal_at_ = now + timing_.packet_lifetime / 2;
 }
 
 void Steering::follow_changes(Instant now) {

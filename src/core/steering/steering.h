@@ -33,6 +33,11 @@ class Steering final : public LaneSteering {
   bool is_timing_own_cable() const { return own_cable_.is_mid_train(); }
   bool take_news_of_host_cables() { return std::exchange(has_news_of_host_cables_, false); }
   bool has_caught_up() const override { return gossip_.has_caught_up(); }
+
+  // Lanes may send until then. A host that is frozen for longer may miss news of failed links,
+  // which goes stale in its socket, so it must first catch up again. expire() renews this lease.
+  Instant lease() const { return lease_; }
+
   std::string explain_cut(HostId peer, bool own_cable_works) const override {
     return map_.explain_cut(peer, own_cable_works);
   }
@@ -72,6 +77,7 @@ class Steering final : public LaneSteering {
   void receive_loss_report(const LossReport& report, HostId from, Instant now);
   void receive_notice(const Notice& notice, HostId from, Instant now);
   std::optional<Packet> next_packet(Instant now);
+  void renew_lease(Instant now);
   void follow_changes(Instant now);
 
   // All timed work waits for expire(), by when the driver has handed in everything that has
@@ -91,6 +97,8 @@ class Steering final : public LaneSteering {
 
   uint32_t packets_;
   Instant idle_check_at_ = kNever;
+  Instant lease_ = kNever;
+  Instant renewal_at_ = kNever;  // While it is catching up.
   bool may_have_packet_ = false;
   bool has_news_of_host_cables_ = false;
   Instant deadline_ = kNever;

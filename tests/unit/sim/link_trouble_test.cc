@@ -16,5 +16,20 @@ TEST(LinkTrouble, ProbesLeaveRoomForDataOnALastPathThatCrawls) {
   }
 }
 
+// The news of the link goes stale while host0 sleeps.
+TEST(LinkTrouble, AHostThatWakesSendsNothingOnALinkThatFailedMeanwhile) {
+  for (const int lanes : {1, 3}) {
+    const ScenarioResult result = simulate(fmt::format(R"(
+      fabric = {{leaves = 3, spines = 3, hosts_per_leaf = 2, link_rate = '100Mbps', lanes = {}}}
+      job = [{{name = 'a', kind = 'permutation', hosts = '0,2', size = '16MiB', timeout = '20s'}},
+             {{name = 'b', kind = 'permutation', hosts = '1,4', size = '16MiB', timeout = '20s'}}]
+      fault = [{{kind = 'blackhole', link = 'leaf0>spine1', at = '510ms'}},
+               {{kind = 'pause', node = 'host0', at = '500ms', until = '2500ms'}}])",
+                                                       lanes));
+    expect_every_step_ok(result);
+    EXPECT_LT(result["faults"][0]["last_packet_s"], 1) << lanes;
+  }
+}
+
 }  // namespace
 }  // namespace weft::sim
