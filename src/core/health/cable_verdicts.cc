@@ -16,6 +16,7 @@ constexpr int kLossesInABlackhole = 8;
 
 // In this many probes a link that loses 1% all but surely loses some.
 constexpr int kLongRun = 700;
+constexpr int kVeryLongRun = 8 * kLongRun;
 
 // A tenth, with room for the error of measuring.
 constexpr double kTooSlowBelow = 0.108;
@@ -23,6 +24,17 @@ constexpr double kTooSlowBelow = 0.108;
 // Losses older than this many round trips lead to no verdict: the fault may have ended, and failing
 // the link now would only waste its capacity.
 constexpr int kFreshness = 100;
+
+// The cable's own loop adds up the losses of both directions. So it may lose too much to be mild,
+// while neither direction loses enough to fail. A much longer run that has failed neither decides.
+bool is_mild(const LossDetector& detector) {
+  if (detector.sent_in_run() < kLongRun) return false;
+  const bool is_mild_each_way =
+      detector.sent_in_run() >= kVeryLongRun && detector.loss() <= 2 * LossEvidence::kQuick &&
+      !detector.evidence(Loops::kUp).has_failed() && !detector.evidence(Loops::kDown).has_failed();
+  return is_mild_each_way || (detector.loss() <= detector.break_even() &&
+                              !detector.evidence(Loops::kCable).is_troubled());
+}
 
 }  // namespace
 
@@ -62,10 +74,6 @@ bool CableMonitor::has_failed(Direction direction, Size size, Instant now) const
 }
 
 bool CableMonitor::is_gray(Direction direction, Size size, Instant now) const {
-  const auto is_mild = [](const LossDetector& detector) {
-    return detector.sent_in_run() >= kLongRun && detector.loss() <= detector.break_even() &&
-           !detector.evidence(Loops::kCable).is_troubled();
-  };
   const OneWay& link = links_[direction];
   // Marking a link gray reduces its probing, so never mark one that loses in bursts: the probes
   // would then miss its next. Probes see too few losses to tell the direction, so reports do.

@@ -31,5 +31,13 @@ TEST(LinkTrouble, AHostThatWakesSendsNothingOnALinkThatFailedMeanwhile) {
   }
 }
 
+TEST(LinkTrouble, ACableThatLosesALittleEachWayIsReported) {
+  const ScenarioResult result = simulate(kSixteenHosts + std::string(R"(
+    job = [{kind = 'alltoall', size = '16MiB', steps = 40}]
+    fault = [{kind = 'loss', link = 'leaf1-spine2', share = 0.005, at = '500us'}])"));
+  EXPECT_THAT(result["named"], testing::Not(testing::IsEmpty()));
+  EXPECT_THAT(result["blamed"], testing::IsEmpty());
+}
+
 }  // namespace
 }  // namespace weft::sim
