@@ -31,6 +31,14 @@ constexpr uint64_t kFewestRunsInRange = 4;
 
 constexpr int kMostReferenceStretch = 4;
 
+// The receiver counts the senders to its own link. But its neighbours may have as many, and all of
+// them share the links into its leaf, which may be fewer than its hosts.
+int contenders_on_the_way(const Destination& to, const PathGroup* paths, const Census& census) {
+  if (paths == nullptr || to.contenders <= 1) return to.contenders;
+  const double links = paths->room().share * std::clamp(census.uplinks, 1, census.hosts_on_leaf);
+  return static_cast<int>(to.contenders * std::max(census.hosts_on_leaf / links, 1.0));
+}
+
 }  // namespace
 
 Sender::Sender(Context& context, const Request& request, int index, std::span<const uint64_t> saved,
@@ -71,7 +79,8 @@ bool Sender::transmit(Packet& packet, Instant now, Instant& paced_until) {
   if (!request_.storage->prepare_read(piece.range, piece.at, piece.length)) return false;
 
   if (!std::exchange(is_sending_, true) && destination_.window.is_idle()) {
-    destination_.window.start_among(destination_.contenders, context_.random, now);
+    destination_.window.start_among(
+        contenders_on_the_way(destination_, paths_, context_.timing.census), context_.random, now);
   }
   if (const Instant opens_at =
           std::max(context_.congestion.opens_at(destination_), share_opens_at());
@@ -283,7 +292,8 @@ Result<bool> Sender::receive(const Ack& ack, Instant now) {
   destination_.is_crowded = ack.is_busy && ack.contenders > 1;
   share_ = ack.share;
   if (is_sending_ && !ack.receipts.empty()) {
-    destination_.window.follow_contenders(destination_.contenders);
+    destination_.window.follow_contenders(
+        contenders_on_the_way(destination_, paths_, context_.timing.census));
   }
   limit_ = std::max(limit_, ack.limit);
   received_ = std::max(received_, ack.received);

@@ -39,5 +39,15 @@ TEST(LinkTrouble, ACableThatLosesALittleEachWayIsReported) {
   EXPECT_THAT(result["blamed"], testing::IsEmpty());
 }
 
+// Eight receivers are left behind two links.
+TEST(LinkTrouble, AnAllToAllDoesNotOverloadTheLinksThatALeafHasLeft) {
+  const ScenarioResult result = simulate(R"(
+    fabric = {leaves = 12, spines = 4, hosts_per_leaf = 8, link_rate = '100Gbps', buffer = '256KiB'}
+    job = [{kind = 'alltoall', size = '24MiB'}]
+    fault = [{kind = 'down', link = 'leaf0-spine0'}, {kind = 'down', link = 'leaf0-spine1'}])");
+  EXPECT_LT(slowdown_of(result), 1.3);
+  EXPECT_LT(result["overload_ms"], 2);
+}
+
 }  // namespace
 }  // namespace weft::sim
