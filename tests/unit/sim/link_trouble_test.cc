@@ -16,6 +16,15 @@ TEST(LinkTrouble, ProbesLeaveRoomForDataOnALastPathThatCrawls) {
   }
 }
 
+TEST(LinkTrouble, ABlackholedLinkThatComesBackCrawlingStaysOut) {
+  const ScenarioResult result = simulate(kSixteenHosts + ring_job(20) + R"(
+    fault = [{kind = 'degrade', link = 'leaf1>spine2', share = 0.05, at = '1ms'},
+             {kind = 'blackhole', link = 'leaf1>spine2', at = '200us', until = '2ms'}])");
+  expect_every_step_ok(result);
+  EXPECT_THAT(result["blamed"], testing::ElementsAre("leaf1>spine2"));
+  EXPECT_EQ(result["faults"][0]["data_packets_hit"], 0);
+}
+
 // The news of the link goes stale while host0 sleeps.
 TEST(LinkTrouble, AHostThatWakesSendsNothingOnALinkThatFailedMeanwhile) {
   for (const int lanes : {1, 3}) {
