@@ -209,3 +209,12 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 | | |
 |---|---|
 | [t9-overload-on-processes](t9-overload-on-processes.md) | Open: the commit that was suspected is innocent, and no one gain explains it. |
+| [Stamps before the sort](t2-stamps-before-the-sort.md) | The native NIC sorted a batch after stamping it, so a sender herded onto one spine |
+| [An interface with a new index](f14-interface-with-a-new-index.md) | A daemon never used an interface again that came back with another index |
+| [Trains that shapers pass whole](t16-trains-that-shapers-pass-whole.md) | On kernel switches a cable that crawled both ways was not found |
+| [A crawling link readmitted](t5-a-crawling-link-readmitted.md) | A link that still crawled passed its probation |
+| [Drift taken for length](t3-drift-taken-for-length.md) | Clock drift kept a repaired link unused |
+| [Probes fill the last path](f16-probes-fill-the-last-path.md) | Probes filled a last path that crawled, and data got none of it |
+| [A woken host missed the news](t13-a-woken-host-missed-the-news.md) | A daemon that was frozen sent data on a link that had failed meanwhile |
+| [Mild loss both ways](t15-mild-loss-both-ways.md) | A cable that lost 0.5% each way was neither named nor failed |
+| [The contenders of a leaf](t1-contenders-of-a-leaf.md) | An all-to-all overloaded the links that a leaf had left |
