@@ -25,11 +25,11 @@ TEST(LinkTrouble, ABlackholedLinkThatComesBackCrawlingStaysOut) {
   EXPECT_EQ(result["faults"][0]["data_packets_hit"], 0);
 }
 
-// The news of the link goes stale while host0 sleeps.
+// The news of the link goes stale while host0 sleeps, and fresh news takes several packets' time.
 TEST(LinkTrouble, AHostThatWakesSendsNothingOnALinkThatFailedMeanwhile) {
   for (const int lanes : {1, 3}) {
     const ScenarioResult result = simulate(fmt::format(R"(
-      fabric = {{leaves = 3, spines = 3, hosts_per_leaf = 2, link_rate = '100Mbps', lanes = {}}}
+      fabric = {{leaves = 3, spines = 3, hosts_per_leaf = 2, link_rate = '100Mbps', link_delay = '500us', lanes = {}}}
       job = [{{name = 'a', kind = 'permutation', hosts = '0,2', size = '16MiB', timeout = '20s'}},
              {{name = 'b', kind = 'permutation', hosts = '1,4', size = '16MiB', timeout = '20s'}}]
       fault = [{{kind = 'blackhole', link = 'leaf0>spine1', at = '510ms'}},
