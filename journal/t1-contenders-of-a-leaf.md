@@ -9,3 +9,6 @@
 **The test** is `LinkTrouble.AnAllToAllDoesNotOverloadTheLinksThatALeafHasLeft`.
 
 **The cost.** On an oversubscribed fabric an incast to one host starts with smaller windows than it needs. That was not measured by itself.
+
+**Drawn worlds,** with this and the other changes to health and steering: 252 of the first 256 keep every limit. Worlds 6 and 212 overload a link for 2.2 and 2.1 ms, 33 reacts in 5.3 ms, and 11 has a step of 1.33.
+Before, 6, 11 and 33 kept their limits; the other worlds were not run again on the old code. Whether that is more than a new throw of the dice was not traced.
