@@ -189,6 +189,7 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 | [s3-the-token-went-to-any-listener](s3-the-token-went-to-any-listener.md) | The commands handed the operator's token to whoever listened on the controller's port |
 | [h19-a-useless-leader](h19-a-useless-leader.md) | A leader that no host could hear kept the lease for ever |
 | [f22-init-misplaced-hosts](f22-init-misplaced-hosts.md) | `weft init` put hosts on the wrong machines when standbys had their own |
+| [n-a-first-plan-cut-the-controller-off](n-a-first-plan-cut-the-controller-off.md) | A first cabling plan gave running hosts a port on which they did not listen |
 
 **Names, secrets and tenants**
 

@@ -101,6 +101,18 @@ Status make_own_directory(const fs::path& directory) {
                            directory.string())};
 }
 
+std::map<NodeId, Address> addresses_of_listed_hosts(const ClusterPlan& plan) {
+  std::map<NodeId, Address> addresses;
+  for (const Machine& machine : plan.machines) {
+    int port = machine.address.port() + 1;
+    for (const NodeId node : machine.nodes) {
+      if (node.is_host()) addresses.emplace(node, machine.address.with_port(port));
+      port += ports_of(node, plan.settings.shape);
+    }
+  }
+  return addresses;
+}
+
 // Each such host is a machine of its own, whatever the cluster file said of it before.
 Status add_hosts_of_cabling(ClusterPlan& plan) {
   for (Machine& machine : plan.machines) {
@@ -221,8 +233,11 @@ Result<Cluster> Cluster::arrange(const fs::path& directory, ClusterPlan plan) {
     return Error{ErrorCode::kInvalid,
                  fmt::format("{}: {}", (directory / kClusterFile).string(), why)};
   };
-  if (const Status status = follow_cabling(plan); !status) return refuse(status.error().message);
   Cluster cluster;
+  if (plan.switches == SwitchKind::kExternal) {
+    cluster.addresses_before_plan_ = addresses_of_listed_hosts(plan);
+  }
+  if (const Status status = follow_cabling(plan); !status) return refuse(status.error().message);
   cluster.directory_ = fs::absolute(directory);
   for (int machine = 0; machine < std::ssize(plan.machines); ++machine) {
     int port = plan.machines[machine].address.port() + 1;
@@ -301,6 +316,11 @@ Address Cluster::management_address(NodeId node) const {
 
 Result<Address> Cluster::management_address(const Label& label) {
   return Address::resolve(label.address, kPlannedHostPort + 1);
+}
+
+std::optional<Address> Cluster::address_before_plan(NodeId host) const {
+  const auto found = addresses_before_plan_.find(host);
+  return found == addresses_before_plan_.end() ? std::nullopt : std::optional(found->second);
 }
 
 Address Cluster::link_address(NodeId node, Port port) const {

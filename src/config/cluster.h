@@ -2,6 +2,7 @@
 
 #include <filesystem>
 #include <map>
+#include <optional>
 #include <string>
 #include <utility>
 #include <vector>
@@ -140,6 +141,10 @@ class Cluster {
   // Where a host listens whose label has this address.
   static Result<Address> management_address(const Label& label);
 
+  // On real switches, where the cluster file puts a host, if it lists it. A daemon that started
+  // before its machine had a cabling plan listens there until it stops.
+  std::optional<Address> address_before_plan(NodeId host) const;
+
   // A node's disk: what a restart keeps, and what `disk = "empty"` takes away.
   std::filesystem::path state_directory(NodeId node) const;
   std::filesystem::path log_file(NodeId node) const;
@@ -161,6 +166,7 @@ class Cluster {
   std::filesystem::path directory_;
   ClusterPlan plan_;
   std::map<NodeId, Place> places_;
+  std::map<NodeId, Address> addresses_before_plan_;
 };
 
 }  // namespace weft

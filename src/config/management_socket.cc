@@ -73,6 +73,25 @@ std::optional<Address> ManagementSocket::listed_address_of(NodeId node) const {
   return std::nullopt;
 }
 
+// A fabric's first plan gives its hosts another port, to which each moves only when it restarts
+// with the plan's file. That may be before the plan is applied, or never.
+std::optional<Address> ManagementSocket::second_address_of(NodeId node) const {
+  const std::optional<Address> before = cluster_.address_before_plan(node);
+  const std::optional<Address> listed = before ? listed_address_of(node) : std::nullopt;
+  if (!before || !listed || listed->ip() != before->ip()) return std::nullopt;
+  if (listed->port() != before->port()) return before;
+  if (moved_early_.contains(node)) return before->with_port(kPlannedHostPort + 1);
+  return std::nullopt;
+}
+
+void ManagementSocket::note_address(NodeId sender, const Address& from) {
+  if (!cluster_.contains(sender)) visitors_[sender] = from;
+  const std::optional<Address> before = cluster_.address_before_plan(sender);
+  if (before && from.port() != before->port() && from.port() == kPlannedHostPort + 1) {
+    moved_early_.insert(sender);
+  }
+}
+
 std::optional<Address> ManagementSocket::address_of(NodeId node) const {
   if (std::optional<Address> listed = listed_address_of(node)) return listed;
   const auto found = visitors_.find(node);
@@ -82,6 +101,7 @@ std::optional<Address> ManagementSocket::address_of(NodeId node) const {
 void ManagementSocket::send(const ControlMessage& message) {
   const std::optional<Address> to = address_of(message.to);
   if (to) send_to(*to, message);
+  if (const std::optional<Address> also = second_address_of(message.to)) send_to(*also, message);
 }
 
 void ManagementSocket::send_to(const Address& address, const ControlMessage& message) {
@@ -103,10 +123,10 @@ void ManagementSocket::receive() {
     if (size < 0) return;
     bytes += size;
     const std::optional<ControlMessage> message = codec_.open(std::span(datagram).first(size));
+    const bool is_for_us = message && message->to == self_ && !message->body.empty();
+    if (is_for_us) note_address(message->from, from);
     check_fit(ControlCodec::claimed_sender(std::span(datagram).first(size)), from, message);
-    if (!message || message->to != self_ || message->body.empty()) continue;
-    if (!cluster_.contains(message->from)) visitors_[message->from] = from;
-    handler_(*message);
+    if (is_for_us) handler_(*message);
   }
 }
 
@@ -118,7 +138,9 @@ void ManagementSocket::check_fit(NodeId sender, const Address& from,
   const bool is_poll = self_.is_host() && sender.is_controller();
   if (!is_poll && !(self_.is_controller() && sender.is_host())) return;
   const std::optional<Address> expected = listed_address_of(sender);
-  const bool is_elsewhere = expected && expected->text() != from.text();
+  const std::optional<Address> second = second_address_of(sender);
+  const bool is_elsewhere =
+      expected && expected->text() != from.text() && !(second && second->text() == from.text());
   if (!message) {
     if (is_elsewhere) return;  // Anybody can send nonsense in another's name.
     complain(sender, "holds another key. Copy the right `key` file to it, or to this machine");

@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 
 #include "config/cluster.h"
 #include "config/key_watch.h"
@@ -43,7 +44,9 @@ class ManagementSocket {
   ManagementSocket(EventLoop& loop, const Cluster& cluster, ControlCodec codec, NodeId self,
                    Descriptor socket, Handler handler);
   std::optional<Address> listed_address_of(NodeId node) const;
+  std::optional<Address> second_address_of(NodeId node) const;
   std::optional<Address> address_of(NodeId node) const;
+  void note_address(NodeId sender, const Address& from);
   void send_to(const Address& address, const ControlMessage& message);
   void receive();
   void check_fit(NodeId sender, const Address& from, const std::optional<ControlMessage>& message);
@@ -59,6 +62,7 @@ class ManagementSocket {
   Instant next_complaint_at_;
   std::map<NodeId, Address> planned_;   // These override the cluster's.
   std::map<NodeId, Address> visitors_;  // Of nodes that neither has.
+  std::set<NodeId> moved_early_;        // Hosts heard from a plan's port before we had a plan.
   Descriptor socket_;
   Watch watch_;
 };
