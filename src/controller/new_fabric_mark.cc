@@ -11,7 +11,7 @@ class MarkedStore final : public ControlStore {
   // A standby saves nothing, and its mark must not outlive the leader's.
   Result<Duration> claim() override {
     Result<Duration> lease = store_->claim();
-    if (lease && has_mark()) {
+    if (lease && may_be_marked_) {
       if (const Result<std::string> record = store_->load(); record && !record->empty()) unmark();
     }
     return lease;
@@ -25,7 +25,7 @@ class MarkedStore final : public ControlStore {
 
   Status save(const std::string& record) override {
     Status saved = store_->save(record);
-    if (saved) unmark();
+    if (saved && may_be_marked_) unmark();
     return saved;
   }
 
@@ -38,10 +38,14 @@ class MarkedStore final : public ControlStore {
   void unmark() {
     std::error_code tried_again_at_next_save;
     std::filesystem::remove(mark_, tried_again_at_next_save);
+    may_be_marked_ = static_cast<bool>(tried_again_at_next_save);
   }
 
   std::unique_ptr<ControlStore> store_;
   std::filesystem::path mark_;
+
+  // The mark may be on a shared disk that hangs, so a lease must not depend on looking for it.
+  bool may_be_marked_ = has_mark();
 };
 
 }  // namespace

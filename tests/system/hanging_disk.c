@@ -7,6 +7,7 @@
 //   hung            While it exists, calls on paths that begin with its text do not return. Each is
 //                   noted in `waiting`.
 //   syncing         While it exists, each fsync is noted in `synced`.
+//   controllers     While it exists, controllers count as daemons too.
 #define _GNU_SOURCE
 #include <dirent.h>
 #include <dlfcn.h>
@@ -49,15 +50,17 @@ static int is_hung(const char* path) {
   return read_control("hung", prefix) && strncmp(path, prefix, strlen(prefix)) == 0;
 }
 
-static int is_host_daemon(void) {
+static int is_daemon(void) {
   char name[16] = "";
+  char ignored[PATH_MAX];
   prctl(PR_GET_NAME, name);
-  return strncmp(name, "weft-host", 9) == 0;
+  return strncmp(name, "weft-host", 9) == 0 ||
+         (strcmp(name, "weft-controller") == 0 && read_control("controllers", ignored));
 }
 
 // The call is about `name`, which may be null, inside or as `descriptor`.
 static void intercept(const char* call, int descriptor, const char* name) {
-  if (!is_host_daemon()) return;
+  if (!is_daemon()) return;
   const int saved_errno = errno;
   char path[2 * PATH_MAX] = "";
   if (name == NULL || name[0] != '/') {

@@ -11,6 +11,7 @@ import pytest
 from fabrics import wait_for
 from operating import free_address, request, status_of
 from test_controller import etcd  # noqa: F401
+from test_hung_disks import disks, shim  # noqa: F401
 
 
 def encode(text):
@@ -78,3 +79,18 @@ def test_the_record_and_the_lead_are_taken_over_from_the_first_release(etcd, mak
     fabric.up()
     assert status_of(fabric)["drains"] == ["spine1"]
     assert wait_for(lambda: entries(etcd).get(former + "/leader"), "a leader")["lease"] != forgotten
+
+
+def test_a_leader_does_not_need_the_fabrics_directory(etcd, shim, disks, make_fabric, monkeypatch):
+    """It may be on a shared disk that hangs."""
+    with monkeypatch.context() as environment:
+        environment.setenv("LD_PRELOAD", str(shim))
+        environment.setenv("HANGING_DISK", str(disks.folder))
+        fabric = make_fabric("--etcd", etcd.url)
+    (disks.folder / "controllers").touch()
+    disks.hang(fabric.directory / "new-fabric")
+    try:
+        fabric.run("drain", "spine1", "--timeout", "100s")
+    finally:
+        disks.mend()
+    assert not disks.lines("waiting")
