@@ -6,3 +6,5 @@ A leader with standbys now resigns after 5 s without any host's answer, or if it
 
 The cost is that while every host is down the controllers take turns, and none serves. With `--telemetry 0s` a leader notices only once it has had a reason to poll.
 A leader that still hears one host stays.
+
+**A second reader** tried three controllers of both releases under restarts, and one always came to serve. Resigning was only read: a leader of three that resigns stays out for 13 s, even if its standbys are dead.

@@ -271,3 +271,10 @@ The mends changed no test that was there before them.
 | `test_many_ranks.py` (`6b7cf93`) | As strict, and due. The stand-ins play the new roll calls and the vote. Ranks, sizes and assertions are the same. They take the marks from the package, so it is `different_collectives` that shows the marks to differ. |
 | `replicas.py` (`8f905b9`) | As strict. The hosts became a parameter, whose default is the old list. |
 | `test_the_largest_part_of_the_job_goes_on`, three against two (`8f905b9`) | Due. Its first form, two against two, asked for a quorum that torchft's lighthouse never forms. Two hosts that reach each other are still cut off together. |
+## Tests changed with the mends of the controller
+
+| change | verdict |
+|---|---|
+| `ReplayedPollsAndHellosCostNextToNothing` (`f9ed89a`) | It is new, and its first draft allowed no report after a host's restart. That draft was wrong: a restarted host cannot tell a term's first poll from a recording of it, and an older test needs that poll's report. One report for 100 replays is the least that both allow, and a running host is still allowed none. The replays all come at once, so the limit over time is not tested. |
+| `hanging_disk.c` (`1362aa7`) | It also notes syncs, if asked. Nothing else changed. |
+| `test_the_record_and_the_lead_are_taken_over_from_the_first_release` (`852f872`) | As strict. The fabric is started in the foreground, so that it ends with the test. |

@@ -11,3 +11,5 @@ and is good once, for 30 s, in one run of one controller. An impostor gets one s
 **What it cost.** This release's `weft` cannot give orders to a controller of 0.2.0, since falling back to the token would be the hole again. The old command works with both.
 
 **What is left.** A script that sends the token itself is exposed as before. `weft status` believes a leader that proves nothing, and so does `weft key` about that controller's own keys.
+
+**A second reader** tried the old command against both releases' controllers and the new one against the new, which held. A listener without the token hid a dead host from `weft status` (`tests/open_bugs/status_believes_an_impostor.py`).

@@ -15,3 +15,5 @@ each time, and one of an earlier incarnation made the controller forget that it 
 `?fresh=1` may wait a second. No format changed.
 
 **What is left.** A replay still costs the check of its tag, and a restarted host answers each recorded first poll once, with at most one report in a retry period. A replayed hello of the running incarnation still brings a poll, without a report.
+
+**A second reader** tried hosts and controllers of both releases together, under restarts: every status and trace was answered. Long recordings were not replayed.

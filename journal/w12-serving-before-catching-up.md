@@ -26,3 +26,8 @@ controller had fed it, then passed for evidence. The doubt is now published as `
 host as unconfirmed until it starts or leaves the plan. Speed was not measured.
 
 **What is left.** An unconfirmed order gives way to a confirmed one that it had missed, if the controller restarts again before the two meet.
+
+**A second reader** ran four fabrics that began on 0.2.0, with one to three controllers. Nodes were upgraded one at a time under a job, and then restarted on either release, some with empty disks.
+After each of those 59 steps a drain or undrain was confirmed and seen on every host, and cablings and rotations were mixed in. All held, but a daemon that went back to 0.2.0 failed the job with an error, so the job was stopped for those steps. Hosts were never cut off, so tentative drains in a mixed fabric were only read:
+0.2.0 drops `drains_base`, so the old bug remains until all hosts are upgraded. One new bug was mended: the look for a standby's `new-fabric` touched the fabric's directory at every renewal
+of the lease, so by reading a shared disk that hung would stop every controller. Each save touched it too, as in 0.2.0, and that hang was seen. A controller now looks only until it knows the file to be gone (`test_etcd.py`).

@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "cli/operator_options.h"
+#include "cli/rotation_turn.h"
 #include "config/units.h"
 #include "controller/operator_client.h"
 #include "io/clock.h"
@@ -40,15 +41,10 @@ Result<Laggards> find_laggards(const Cluster& cluster, const KeyRing& keys, bool
   return laggards;
 }
 
-Result<Laggards> wait_for_nodes(const Cluster& cluster, const KeyRing& keys,
-                                const Options& options) {
-  const Result<Duration> patience = parse_duration(options.timeout);
-  if (!patience) return patience.error();
-  if (!options.copy_command.empty()) {
-    if (const Status copied = run_shell(options.copy_command); !copied) return copied.error();
-  }
-  for (const Instant limit = clock_now() + *patience;; sleep_until(clock_now() + 200ms)) {
-    Result<Laggards> laggards = find_laggards(cluster, keys, options.ignores_silent);
+Result<Laggards> wait_for_nodes(const Cluster& cluster, const KeyRing& keys, Duration patience,
+                                bool ignores_silent) {
+  for (const Instant limit = clock_now() + patience;; sleep_until(clock_now() + 200ms)) {
+    Result<Laggards> laggards = find_laggards(cluster, keys, ignores_silent);
     if (!laggards || laggards->empty() || clock_now() >= limit) return laggards;
   }
 }
@@ -78,9 +74,17 @@ Status check_file_is_current(const Cluster& cluster, const KeyRing& keys, bool i
   if (agreeing > others) return {};
   return Error{ErrorCode::kRefused,
                fmt::format("only {} of {} nodes are known to hold the key in {}, which may be out "
-                           "of date. Nothing was changed. See `weft key`, and copy the file from a "
+                           "of date. It was not copied. See `weft key`, and copy the file from a "
                            "node that holds the fabric's key, or start the nodes that are down",
                            agreeing, agreeing + others, cluster.key_file().string())};
+}
+
+// This command may have stood still for so long that another has had a turn meanwhile.
+Status copy_file(const Cluster& cluster, const KeyRing& keys, const RotationTurn& turn,
+                 const std::string& command) {
+  Status status = turn.take();
+  if (status) status = check_file_is_current(cluster, keys, /*ignores_silent=*/true);
+  return status ? run_shell(command) : status;
 }
 
 // A step is taken only once every node holds the one before, and the file says which that is. So
@@ -91,14 +95,23 @@ Result<json> rotate(const Cluster& cluster, const Options& options) {
   if (flock(lock.get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK) {
     return Error{ErrorCode::kRefused, "another `weft key rotate` is under way; let it finish"};
   }
+  const Result<Duration> patience = parse_duration(options.timeout);
+  if (!patience) return patience.error();
   Result<KeyRing> keys = cluster.read_keys();
   if (!keys) return keys.error();
+  const RotationTurn turn(cluster);
+  if (const Status taken = turn.take(*patience); !taken) return taken.error();
   const Status current = check_file_is_current(cluster, *keys, options.ignores_silent);
   if (!current) return current.error();
 
   bool has_drawn = false;
   for (bool has_written = false;; has_written = true) {
-    const Result<Laggards> laggards = wait_for_nodes(cluster, *keys, options);
+    if (!options.copy_command.empty()) {
+      const Status copied = copy_file(cluster, *keys, turn, options.copy_command);
+      if (!copied) return copied.error();
+    }
+    const Result<Laggards> laggards =
+        wait_for_nodes(cluster, *keys, *patience, options.ignores_silent);
     if (!laggards) return laggards.error();
     if (!laggards->empty() || (has_drawn && !keys->is_rotating())) {
       return json{{"file", cluster.key_file()},
@@ -106,6 +119,7 @@ Result<json> rotate(const Cluster& cluster, const Options& options) {
                   {"is_last_step", has_written && !keys->is_rotating()},
                   {"behind", *laggards}};
     }
+    if (const Status kept = turn.take(); !kept) return kept.error();
     FabricKey fresh;
     fill_with_entropy(fresh.bytes);
     has_drawn |= !keys->is_rotating();

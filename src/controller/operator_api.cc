@@ -16,6 +16,7 @@ namespace {
 using nlohmann::json;
 
 constexpr Duration kAnswerTimeout = 3s;
+constexpr Duration kLifeOfTurn = 1min;
 
 std::vector<std::string> hosts_behind(const LeaderTerm& term, uint64_t version) {
   std::vector<std::string> names;
@@ -230,6 +231,15 @@ Result<json> OperatorApi::apply_cabling(const CablingRequest& request) {
   await_confirmation(version, request.timeout, view);
   let_queues_empty();
   return view;
+}
+
+json OperatorApi::take_turn(const TurnRequest& request) {
+  const std::scoped_lock lock(turn_mutex_);
+  if (clock_now() >= turn_ends_ || turn_holder_ == request.holder) {
+    turn_holder_ = request.holder;
+    turn_ends_ = request.is_done ? Instant::min() : clock_now() + kLifeOfTurn;
+  }
+  return {{"holder", turn_holder_}};
 }
 
 void OperatorApi::await_confirmation(uint64_t version, Duration timeout, json& view) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <mutex>
 #include <nlohmann/json.hpp>
 #include <string>
 
@@ -12,6 +13,12 @@ class LeaderTerm;
 
 // Asking the nodes takes time from their jobs, so those without the token share a bounded rate.
 enum class Asker { kOperator, kStranger };
+
+// Asks for the sole right to rotate the key, or gives it back.
+struct TurnRequest {
+  std::string holder;
+  bool is_done = false;
+};
 
 struct DrainRequest {
   std::string target;
@@ -50,6 +57,10 @@ class OperatorApi {
   // The same, after putting in force the cabling.toml in this controller's directory.
   Result<nlohmann::json> apply_cabling(const CablingRequest& request);
 
+  // Gives the `holder` of the turn, who is the asker unless another came first. A turn lapses
+  // unless it is asked for again.
+  nlohmann::json take_turn(const TurnRequest& request);
+
  private:
   using Task = std::function<Status(LeaderTerm&, Instant now)>;
 
@@ -67,6 +78,10 @@ class OperatorApi {
   ControllerDriver& driver_;
   Throttle strangers_refreshes_{1s};
   Throttle strangers_traces_{50ms};
+
+  std::mutex turn_mutex_;
+  std::string turn_holder_;
+  Instant turn_ends_ = Instant::min();
 };
 
 }  // namespace weft

@@ -202,4 +202,9 @@ Result<json> send_cabling(const Cluster& cluster, const CablingRequest& request)
                      {{"digest", request.digest}, {"force", request.force}}, request.timeout);
 }
 
+Result<json> send_turn(const Cluster& cluster, const TurnRequest& request, Duration timeout) {
+  return send_change(cluster, "/api/rotation",
+                     {{"holder", request.holder}, {"done", request.is_done}}, timeout);
+}
+
 }  // namespace weft

@@ -20,5 +20,7 @@ Result<nlohmann::json> fetch_trace(const Cluster& cluster, const std::string& fr
 
 Result<nlohmann::json> send_drain(const Cluster& cluster, const DrainRequest& request);
 Result<nlohmann::json> send_cabling(const Cluster& cluster, const CablingRequest& request);
+Result<nlohmann::json> send_turn(const Cluster& cluster, const TurnRequest& request,
+                                 Duration timeout);
 
 }  // namespace weft

@@ -55,6 +55,17 @@ Result<json> order_drain(OperatorApi& api, const std::string& body, bool drained
   return api.drain(order);
 }
 
+Result<json> order_turn(OperatorApi& api, const std::string& body) {
+  TurnRequest order;
+  try {
+    const json fields = json::parse(body);
+    order = {fields.at("holder").get<std::string>(), fields.value("done", false)};
+  } catch (const json::exception&) {
+    return Error{ErrorCode::kInvalid, "use `weft key rotate`"};
+  }
+  return api.take_turn(order);
+}
+
 http::Response answer(const http::Request& request, OperatorApi& api) {
   const Asker asker = request.is_trusted ? Asker::kOperator : Asker::kStranger;
   const std::string route = request.method + " " + request.path;
@@ -69,10 +80,12 @@ http::Response answer(const http::Request& request, OperatorApi& api) {
     return reply(api.trace(http::value_of(request.query, "from"),
                            http::value_of(request.query, "to"), asker));
   }
-  if (route != "POST /api/drain" && route != "POST /api/undrain" && route != "POST /api/cabling") {
+  if (route != "POST /api/drain" && route != "POST /api/undrain" && route != "POST /api/cabling" &&
+      route != "POST /api/rotation") {
     return refusal(404, "there is no such page. docs/operations.md lists those that there are");
   }
   if (request.is_trusted) {
+    if (request.path == "/api/rotation") return reply(order_turn(api, request.body));
     if (request.path == "/api/cabling") return reply(order_cabling(api, request.body));
     return reply(order_drain(api, request.body, request.path == "/api/drain"));
   }

@@ -10,7 +10,7 @@ from pathlib import Path
 
 import pytest
 
-from fabrics import Fabric
+from fabrics import PATIENCE, Fabric, wait_for
 from halls import SMALL_ROOM, Hall, without
 from operating import page_of, path_states, status_of
 from test_keys_and_upgrades import NODES, Machines
@@ -37,6 +37,24 @@ def test_a_copy_that_missed_a_rotation_is_not_copied_anywhere(fabric, tmp_path, 
                         *options, status=1)
     assert not (tmp_path / "copied").exists()
     assert "out of date" in refusal.stderr
+
+
+def test_no_rotation_overtakes_one_whose_copying_is_slow(fabric, tmp_path):
+    """The slow one would then put the retired key back."""
+    slow = copy_for_operator(fabric)
+    begun, resume = tmp_path / "begun", tmp_path / "resume"
+    copy = (f"touch {begun}; until [ -e {resume} ]; do sleep 0.1; done; "
+            f"cp -p {slow.directory}/key {tmp_path}/next; mv {tmp_path}/next {fabric.directory}/key")
+    rotation = slow.start("key", "rotate", "--timeout", "100s", "--copy-with", copy)
+    try:
+        wait_for(begun.exists, "the copying")
+        refusal = fabric.run("key", "rotate", "--timeout", "100s", status=1)
+    finally:
+        resume.touch()
+        rotation.wait(PATIENCE)
+    assert "under way" in refusal.stderr and str(slow.directory) in refusal.stderr
+    assert rotation.returncode == 0
+    fabric.run("key", "rotate", "--timeout", "100s")
 
 
 @pytest.mark.parametrize("unfinished_on", [["host1"], NODES], ids=["one_host", "everywhere"])
