@@ -136,6 +136,7 @@ class Operation {
   std::vector<Suspect> suspects_in(const Operation& slice, Instant now) const;
   bool is_waiting_too(HostId peer, Instant now) const;
   bool answers_opens(HostId peer) const;
+  bool denies_it(HostId peer) const;
   bool has_answered_mostly(HostId peer, Instant now) const;
   bool came_late(const Suspect& suspect, Instant now) const;
   bool is_silent_by_itself(const std::vector<Suspect>& suspects, Instant now) const;

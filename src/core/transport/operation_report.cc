@@ -99,6 +99,17 @@ bool Operation::answers_opens(HostId peer) const {
   return answers;
 }
 
+// Whether the peer has answered an open, and said that its ranks have not made this call.
+bool Operation::denies_it(HostId peer) const {
+  bool denies = false;
+  for_each_slice([&](const Operation& slice) {
+    denies |= std::ranges::any_of(slice.senders_, [peer](const auto& sender) {
+      return sender->peer() == peer && (sender->is_unknown_there() || sender->is_forgotten_there());
+    });
+  });
+  return denies;
+}
+
 // A peer that still answered through most of this stall did not cause it, however silent it is now.
 bool Operation::has_answered_mostly(HostId peer, Instant now) const {
   const Instant stalled_at = progress_.idle_since();
@@ -243,8 +254,11 @@ Error Operation::explain_timeout(const std::vector<Suspect>& suspects, Instant n
     error->message = fmt::format("{}: {}", stalled, error->message);
     return *error;
   }
-  // It has had too little time to learn anything against its peers.
-  if (request_.has_restarted_again && submitted_at_ > progress_.idle_since() + timeout_ / 2) {
+  // It has had too little time to learn anything against its peers, unless one has told it.
+  const bool has_testimony =
+      !suspects.empty() && now - submitted_at_ > timeout_ / 8 && denies_it(suspects.front().host);
+  if (request_.has_restarted_again && submitted_at_ > progress_.idle_since() + timeout_ / 2 &&
+      !has_testimony) {
     return {ErrorCode::kTimedOut, fmt::format("{}: {}", stalled, keeps_restarting(context_.self)),
             context_.self};
   }
@@ -274,7 +288,7 @@ Error Operation::explain_timeout(const std::vector<Suspect>& suspects, Instant n
   // A host that could start only late, and has heard nothing since, has had no time to miss its
   // echo.
   if (started_at_ > progress_.idle_since() + timeout_ / 2 && answered_at_.empty() &&
-      !warnings_.has_heard(progress_.idle_since())) {
+      !warnings_.has_heard(progress_.idle_since()) && !has_testimony) {
     return {
         ErrorCode::kTimedOut,
         fmt::format("{}: {} was out of touch with the fabric for most of that time; check its "
