@@ -9,3 +9,5 @@
 **Test.** `RoundTripMeter.ComesBackDownWithinOneLeaf`.
 
 **Cost.** None that is known.
+
+**A second reader** read the change and found no fault in it.

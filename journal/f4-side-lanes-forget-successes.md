@@ -10,3 +10,5 @@ and once it was full each new success of a lower queue was forgotten at once.
 **Test.** `ALongJob.SurvivesALostLastAcknowledgementOnASideLane`.
 
 **Cost.** One more visit to each lane for every 256 operations. Speed was not measured.
+
+**A second reader** read the change and found no fault in it.

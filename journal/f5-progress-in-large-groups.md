@@ -10,3 +10,5 @@ A fresh shuffle each time would also do that, but could leave a peer unasked in 
 **Test.** `ALargeGroup.HearsOfProgressOnItsLastHosts`, in simulated time. It was not run with real processes.
 
 **Cost.** None.
+
+**A second reader** read the change and found no fault in it.

@@ -9,3 +9,5 @@
 **Test.** `ASenderThatHasWaitedLong.SoonFindsItsReceiverAfterARestart`, with a receiver's timeout of 0.5 s and of 600 s.
 
 **Cost.** A waiting stream with a timeout above 16 s sends an open each second, where it sent fewer.
+
+**A second reader** found no fault by reading. Receivers that were restarted at random under deep queues, on one lane and on three, caused no timeout.

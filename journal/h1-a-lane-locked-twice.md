@@ -11,3 +11,5 @@ peer answers opens, which visits every lane again. The controller's poll gets th
 did not reach the case, since the soak asked for reports only once its faults had ended.
 
 **Cost.** None that is known. Speed was not measured.
+
+**A second reader** looked for other ways to a lane's lock. `LaneThread::discards` takes it outside `visit`, but only for a controller's poll, which is never answered during a visit or a pass.

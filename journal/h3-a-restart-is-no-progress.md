@@ -21,3 +21,6 @@ next packet and delivers later ones could thus put the timeout off while that da
 **Wrong guesses.** At first no restarted sender's first acknowledgement counted. In seed 4139 it told of bytes whose acknowledgement the dead daemon had missed, so each stream's
 acknowledged offset is now kept too, in spare bits of its word. The soak's *patience* took a repeated acknowledgement for progress, which is this very bug, and now counts only new bytes.
 The checker first dated restarts by its own looks, and so took the daemon that first heard of a task for a restart of it (seed 814).
+
+**A second reader** found that *patience* no longer held a restarted host to anything: with the fresh wait taken out of the transport, 600 seeds passed. It now counts from the first restart,
+and 18 of those seeds fail. Daemons killed 32 times in 20 s, under queues 120 deep with two ranks on some hosts, caused no timeout. What is listed as left was not tried.

@@ -16,4 +16,15 @@
 An open for a queued operation gets the answer that already meant "put off", so the wire format is unchanged.
 
 **What is left.** Thousands of queues, each with a waiting operation, still send opens and queries in proportion. That was tried only with 512 queues, in simulated time. A poll still reads one time from each operation under way.
-Soak seed 44 of `--disputes --lanes 3` failed *completion* with this change. A send's slices got no packet out of a host whose link was choked by control packets, while its first lane's did. By the trace, their opens waited in line behind others on a link at a tenth of its rate. That was not confirmed, and is not mended.
+Soak seed 44 of `--disputes --lanes 3` failed *completion* with this change. A send's slices got no packet out of a host whose link was choked by control packets, while its first lane's did. That is not mended.
+
+**A second reader** traced that seed on the draft of this change that failed it. On a link at a tenth of its rate, a side lane sent one open in about nine round trips, oldest first. The send's was about the twentieth,
+and left after 177 round trips, with a timeout of 99. Only the data of a starved operation goes out of turn, and not its opens, which was so before this change too. The seed passes on the final commit by chance,
+and 5,700 seeds of that draw showed no other like it, so no script shows it.
+
+No deadlock was found. With one operation of a queue under way in place of 16, 3,000 seeds of five draws passed, as did the system tests of progress, departures, slow cables and the budget for schedules.
+On processes, queues 120 deep came through restarts with one lane and three, with mixed timeouts, and with half the daemons of 0.2.0. A departure ended all 150 operations that were left in a queue within about a second.
+By reading, a pass takes the lanes' locks in ascending order, and nothing in one waits for a lane's thread.
+
+Two small things remain. A check that offered the link to all that the line had passed over found no data among them, but did find tail probes: that of a paced all-reduce waits for the operation's next packet or timer if the pace held it back.
+And by reading, a queue whose timeouts alternate between long and short has every short one under way.

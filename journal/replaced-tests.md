@@ -278,3 +278,13 @@ The mends changed no test that was there before them.
 | `ReplayedPollsAndHellosCostNextToNothing` (`f9ed89a`) | It is new, and its first draft allowed no report after a host's restart. That draft was wrong: a restarted host cannot tell a term's first poll from a recording of it, and an older test needs that poll's report. One report for 100 replays is the least that both allow, and a running host is still allowed none. The replays all come at once, so the limit over time is not tested. |
 | `hanging_disk.c` (`1362aa7`) | It also notes syncs, if asked. Nothing else changed. |
 | `test_the_record_and_the_lead_are_taken_over_from_the_first_release` (`852f872`) | As strict. The fabric is started in the foreground, so that it ends with the test. |
+
+## Tests changed with the mends of H1, H3, H4, H5, F4, F5, F6, F20 and T12
+
+The reader had written none of them.
+
+| change | verdict |
+|---|---|
+| `patience.cc` (`b504f83`) | The change was due, since a repeated acknowledgement is no progress, but it left the checker **looser**: nothing held a restarted host to the fresh wait that `docs/api.md` promises. It now counts from a host's first restart since its last new bytes. A new planted bug, `a-restarted-host-does-not-wait-afresh`, passed 600 seeds before that and fails 18 of them now. |
+| `nothing_hangs.cc` (`b504f83`) | Stricter. It looks during the faults too, never counts from later than the end of them unless something has moved, and no longer takes bytes that a restarted sender learns of again for a move. It does count a call from when a daemon first hears of it, which is when its timeout begins. |
+| `bare_hosts.h` (`b504f83`, `de01d4f`) | As strict. Each lane has a lock of its own, as in a daemon, and taking one twice still fails the test. |

@@ -9,3 +9,5 @@
 **Test.** `Warnings.AHostWarnsOnceHoweverManyOthersDo`.
 
 **Cost.** None.
+
+**A second reader** read the change and found no fault in it.

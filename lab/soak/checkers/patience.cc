@@ -11,7 +11,8 @@ namespace {
 
 // A timeout means no progress. For that long, no new bytes of the operation or of one queued before
 // it were acknowledged to its host, or to any host that this one waits for through however many
-// others. Where nothing is broken, the checker of completion allows no timeout at all.
+// others. Nor has its host restarted for the first time since then. Where nothing is broken, the
+// checker of completion allows no timeout at all.
 class Patience final : public Checker {
  public:
   explicit Patience(RunState& state) : Checker("patience", state) {}
@@ -20,8 +21,12 @@ class Patience final : public Checker {
     if (!task.durable) parts_[{host, task.id}] = {.begun_at = now};
   }
 
-  void submitted(HostId host, const Request& request, Instant) override {
+  void submitted(HostId host, const Request& request, Instant now) override {
     Part& part = parts_[{host, request.id}];
+    if (std::exchange(part.was_dropped, false) && part.restarted_at <= part.moved_at) {
+      part.restarted_at = now;
+    }
+    part.was_submitted = true;
     part.outgoing.clear();
     part.streams.clear();
     for (const Stream& stream : request.schedule.outgoing) {
@@ -32,6 +37,12 @@ class Patience final : public Checker {
     for (const Stream& stream : request.schedule.incoming) {
       const StreamName name{request.id, stream.peer, host, stream.ordinal};
       if (!stream.ranges.empty()) part.streams.emplace_back(name, stream.peer);
+    }
+  }
+
+  void node_killed(NodeId node, Instant) override {
+    for (auto& [key, part] : parts_) {
+      if (NodeId::host(key.first) == node) part.was_dropped = part.was_submitted;
     }
   }
 
@@ -79,6 +90,9 @@ class Patience final : public Checker {
   struct Part {
     Instant begun_at;
     Instant moved_at;
+    Instant restarted_at;  // The first restart after `moved_at`, if it is later than that.
+    bool was_submitted = false;
+    bool was_dropped = false;                               // By a daemon that died.
     std::map<int, uint64_t> acknowledged;                   // By outgoing stream.
     std::vector<std::pair<StreamName, uint64_t>> outgoing;  // With its length.
     std::vector<std::pair<StreamName, HostId>> streams;     // Both ways, with the other end.
@@ -100,12 +114,15 @@ class Patience final : public Checker {
     Instant earliest = kNever;
     for (const auto& [key, part] : parts_) {
       if (key.first != ending.host || key.second.group != id.group) continue;
-      earliest = std::min(earliest, std::max(part.begun_at, last_progress(key.second, ending)));
+      earliest =
+          std::min(earliest,
+                   std::max({part.begun_at, part.restarted_at, last_progress(key.second, ending)}));
     }
     if (ending.time - earliest >= scaled(ending.task->timeout, kLeastShareOfTimeout)) return;
-    report_violation("{:x}/{} timed out on host{}, though it was called or advanced at {:.1f}: {}",
-                     id.group, id.sequence, ending.host, state_.in_round_trips(earliest),
-                     ending.status.error().message);
+    report_violation(
+        "{:x}/{} timed out on host{}, though it was called, resumed or advanced at {:.1f}: {}",
+        id.group, id.sequence, ending.host, state_.in_round_trips(earliest),
+        ending.status.error().message);
   }
 
   Instant last_progress(const OperationId& id, const sim::Ending& ending) const {
