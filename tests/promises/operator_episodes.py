@@ -414,8 +414,6 @@ def first_plan(checkout, rng, tally):
         done = fabric.cli("cabling", "apply")
         time.sleep(3)
         status = fabric.cli("status")
-        tally.hold(
-            68,
-            done.returncode == status.returncode == 0,
-            f"apply: {done.stdout} status: {status.stdout} {status.stderr}",
-        )
+        text = f"apply: {done.stdout} status: {status.stdout} {status.stderr}"
+        tally.hold(68, done.returncode == 0 and "4 of 4 hosts answer" in status.stdout, text)
+        tally.hold(71, status.returncode == 0, text)

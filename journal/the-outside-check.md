@@ -1,0 +1,43 @@
+# The outside check, after the first mends
+
+`./dev promises` ran whole twice, as root, each time on a fresh seed: 65 parts on 12 cores of a machine that was busy with other tests. Every part
+could run, and each of [the 84 promises](../docs/promise-list.md) was tried. At `daa34f9` the five storms had 462 faults, 126,977 calls and 1,678 files,
+with no wrong byte, lost file or second delivery.
+
+| promise | seed 912855 at `ef6f119` | seed 418845 at `daa34f9` | part, and what happened |
+|---|---|---|---|
+| P2, P26 | broken | **broken** | `restart_loop`: a file send never times out while its own daemon keeps restarting. Collectives now do |
+| P3 | broken | held | `wrong_labels`: a link that still crawled was put back in use |
+| P4 | broken | **broken** | `last_path`, `wrong_labels`: timeouts beside a clean path. `crawl_restart`. At the first commit also `crawling_last_path` |
+| P13 | broken | **broken** | `missed_news`: a woken daemon sends on a failed link, at the second commit one packet |
+| P24 | broken | **broken** | `crawl_restart`: a restart behind a cable at 5% times out |
+| P56 | held | **broken** | `storm_shipped`: sound links are failed as too slow. See below |
+| P59 | broken | held | `faint_loss`: a loss of 0.5% went unnamed |
+| P68 | broken | **broken** | `first_plan`: a first cabling plan cut the controller off from every host. New, and mended by `1eb4e3c` |
+| the other 75 | held | held | |
+
+**Held means only that this run did not break it.** Several of those have [open bugs](../tests/open_bugs/bugs.toml) that need more hosts, faster links or
+a greedier tenant than the check has: P3, P5, P6, P12 and P82 among them. P5, P6, P9, P11, P44, P51, P61 and P83 each had at most two checks.
+[The check's page](../tests/promises/README.md#what-it-does-not-try) lists what it never tries.
+
+**Sound links failed on what ships.** With the settings for 100 and 400 Gb/s, hosts called sound fabric links too slow, 8 times in a minute.
+It came with `5106ca1`, which hands probes to the kernel one by one. Seeds 1 and 418845 both broke at `daa34f9`, and both
+passed at `ef6f119`, and on later code with only that change switched off: one run each. By reading, the sender then spreads the train itself.
+
+**Sound hosts called slow.** At `5145a94`, `first_plan` breaks P71: with no fault, `weft status` calls all four hosts slow, with that change or without.
+Virtual cables cannot carry the 25 Gb/s of its settings, so the report may be true. The part has not been relaxed for that.
+
+**Seen once.** At `4eb45db`, with three storms on two cores, `storm_restarts` on seed 65 (45 s) had a host with a lossy cable of its own call a sound fabric
+link lossy (P56). Two more runs of that seed did not show it, nor two at `9d21989`. It was not traced.
+
+## Checking the check
+
+- Each new episode was run on `9d21989`. Those aimed at a bug of that commit broke a promise there, with two exceptions. `herding` saw a share of 34%, under
+  its limit of 40%, and sees 34 to 36% now, so it has not been shown to notice herding. `replays` broke in only one of its three runs there, each with another load.
+- `mixed_settings` shows the wrong reduce-scatter, but not the wrong two-level sum.
+- `rejoin` used to prove nothing about a rank that comes back: the library refuses a rank and group id that its own process has used, and the episode took
+  that for the daemon's answer. The successor now has a second copy of the library.
+- `leaks` now fills the table of 65,536 ended groups first. Over the next 3,100 rounds a daemon then grew by about 0.1 MB.
+- The storm on what ships did not find the deadlock of lanes at `9d21989`, in four runs, probably because its operations are over too soon at those rates. `outage_shipped`
+  finds it. The audit tier runs both: they passed 12 runs of 12 before `4eb45db`, with up to four fabrics on two cores, in 37 to 45 s. A link that is held out after the last fault adds up to a minute.
+- The guards in the list of promises were chosen by what the tests' names and documents say. No bug was planted to prove each.
