@@ -136,6 +136,7 @@ class MemoryDisk::OpenFile final : public File {
     const Instant begins =
         std::max(now, is_source_ ? disk_.sources_hung_until_ : disk_.directory_hung_until_);
     const Span span{begins, begins + disk_.timing_.digest.time_for(size), size};
+    disk_.show_work(span.begins, span.ends, now);
     return std::make_unique<SlowDigest>(inode_->visible.digest(), span, now);
   }
 
@@ -213,7 +214,9 @@ Result<std::vector<std::string>> MemoryDisk::list(const std::string& folder) {
 
 SyncTask MemoryDisk::sync(Instant now) {
   calendar_time(now);
-  auto task = std::make_unique<Sync>(*this, std::max(now, directory_busy_until_), now);
+  const Instant begins = std::max(now, directory_busy_until_);
+  show_work(begins, begins + timing_.sync, now);
+  auto task = std::make_unique<Sync>(*this, begins, now);
   run_jobs(now);
   return task;
 }
@@ -232,6 +235,7 @@ SyncTask MemoryDisk::start(std::function<void(Directory&)> job, uint64_t bytes, 
   directory_busy_until_ = begins + timing_.access + timing_.transfer.time_for(bytes);
   last_progress_of_directory(now);  // Lets go of the spans that are over.
   spans_.push({begins, directory_busy_until_, bytes});
+  show_work(begins, directory_busy_until_, now);
   // A job takes effect either as late or as early as it may, at random, so that tests meet both
   // outcomes when a job's task is dropped or its node dies.
   if (is_idle && mix(++jobs_given_, 0) % 2 == 0) {
@@ -245,6 +249,7 @@ SyncTask MemoryDisk::start_on_sources(std::function<void(Sources&)> job, uint64_
                                       Instant now) {
   const Instant begins = std::max(now, sources_hung_until_);
   const Instant done = begins + timing_.access + timing_.transfer.time_for(bytes);
+  show_work(begins, done, now);
   return std::make_unique<Task>(
       *this, std::make_shared<Job>(Job{done, [this, job = std::move(job)] { job(*this); }}), now,
       Span{begins, done, bytes});
@@ -262,6 +267,10 @@ Instant MemoryDisk::last_progress_of_directory(Instant now) {
     if (now < spans_.front().ends) break;
   }
   return directory_worked_at_;
+}
+
+void MemoryDisk::show_work(Instant begins, Instant ends, Instant now) const {
+  if (work_watcher_) work_watcher_(begins - now, ends - now);
 }
 
 void MemoryDisk::run_jobs(Instant now) {

@@ -73,6 +73,11 @@ class MemoryDisk final : public Disk, public Directory, public Sources {
     watcher_ = std::move(watcher);
   }
 
+  // Shows all work as it is given: how long from now it begins, and when it ends.
+  void watch_work(std::function<void(Duration begins, Duration ends)> watcher) {
+    work_watcher_ = std::move(watcher);
+  }
+
   // What somebody else does in the state directory, at any time. Each is durable at once, together
   // with all earlier changes. A file that is open stays so when it loses its name.
   void create_from_outside(const std::string& name, Contents contents);
@@ -140,6 +145,7 @@ class MemoryDisk final : public Disk, public Directory, public Sources {
                             Instant now) override;
   SyncTask enqueue(Job job, Instant now);
   Instant last_progress_of_directory(Instant now);
+  void show_work(Instant begins, Instant ends, Instant now) const;
   void run_jobs(Instant now);
 
   static void move(Names& names, const Change& change);
@@ -163,6 +169,7 @@ class MemoryDisk final : public Disk, public Directory, public Sources {
   Ring<std::weak_ptr<Job>> jobs_;  // On the state directory. Each belongs to its task.
   uint64_t jobs_given_ = 0;
   Ring<Span> spans_;  // Of those jobs, whether or not their tasks have been dropped.
+  std::function<void(Duration, Duration)> work_watcher_;
   Instant directory_worked_at_ = kNoProgress;
   Instant directory_busy_until_;
   Instant directory_hung_until_;

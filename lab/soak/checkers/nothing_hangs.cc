@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <array>
 #include <map>
 #include <vector>
 
@@ -15,11 +16,15 @@ namespace {
 class NothingHangs final : public Checker {
  public:
   explicit NothingHangs(RunState& state)
-      : Checker("nothing hangs", state), daemons_(state.plan.scenario.settings.shape.hosts()) {}
+      : Checker("nothing hangs", state),
+        daemons_(state.plan.scenario.settings.shape.hosts()),
+        disks_(daemons_.size()) {}
 
   void task_begun(HostId host, const sim::Task& task, Instant now) override {
     waiting_[{host, task.id}] = {&task};
     moved_at_[task.id] = now;
+    if (!task.durable) return;
+    for (const HostId end : ends_of(task)) watch_disk(end);
   }
 
   // A call that was made while the daemon was away counts from when a daemon first hears of it.
@@ -79,6 +84,7 @@ class NothingHangs final : public Checker {
   struct Wait {
     const sim::Task* task;
     uint64_t progress = 0;
+    uint64_t disk_steps = 0;
     uint64_t bytes_received = 0;  // By its host, for any operation.
     Instant looked_at{};
     bool was_submitted = false;
@@ -90,6 +96,40 @@ class NothingHangs final : public Checker {
     bool is_running = true;
     Instant changed_at{};  // When it last began or ceased to run.
   };
+
+  // When a disk really works, whatever any daemon says of it.
+  struct DiskWork {
+    std::multimap<Instant, Instant> coming;  // From when to when.
+    Instant busy_until = Instant::min();     // With what has begun.
+
+    Instant last_at(Instant now) {
+      for (; !coming.empty() && coming.begin()->first <= now; coming.erase(coming.begin())) {
+        busy_until = std::max(busy_until, coming.begin()->second);
+      }
+      return std::min(busy_until, now);
+    }
+  };
+
+  static std::array<HostId, 2> ends_of(const sim::Task& file) {
+    return {file.roster->host_of(0), file.roster->host_of(1)};
+  }
+
+  void watch_disk(HostId host) {
+    state_.fabric.host(host).disk().watch_work([this, host](Duration begins, Duration ends) {
+      const Instant now = state_.fabric.now();
+      disks_[host].coming.emplace(now + begins, now + ends);
+      disks_[host].last_at(now);
+    });
+  }
+
+  // Only the sender knows which work it waits for, and when it heard of it. But it is believed only
+  // if a disk at either end has really worked, and lately enough for the news to be on its way.
+  // Faults may hold that news up.
+  bool has_a_disk_worked(const sim::Task& task, Instant now) {
+    Instant latest = state_.origin + state_.plan.fault_phase_ends;
+    for (const HostId end : ends_of(task)) latest = std::max(latest, disks_[end].last_at(now));
+    return now <= latest + task.timeout / 2;
+  }
 
   // No daemon has had such a call, so its time is that of the roll call, which is judged itself.
   bool awaits_roll_call(HostId host, const Wait& wait) const {
@@ -142,8 +182,11 @@ class NothingHangs final : public Checker {
     if (host == nullptr) return false;
     if (task.durable) {
       const FileProgress file = host->files().progress(task.id.group).value_or(FileProgress());
-      return changes(wait.progress, file.bytes_saved + file.bytes_delivered + file.disk_steps +
-                                        static_cast<uint64_t>(file.phase));
+      const bool has_worked =
+          changes(wait.disk_steps, file.disk_steps) && has_a_disk_worked(task, now);
+      return changes(wait.progress,
+                     file.bytes_saved + file.bytes_delivered + static_cast<uint64_t>(file.phase)) ||
+             has_worked;
     }
     for (const OperationReport& report :
          host->operations(state_.fabric.host(id).clock().read(now))) {
@@ -162,6 +205,7 @@ class NothingHangs final : public Checker {
   std::map<std::pair<HostId, OperationId>, Wait> waiting_;
   std::map<OperationId, Instant> moved_at_;
   std::vector<Daemon> daemons_;
+  std::vector<DiskWork> disks_;
   Instant next_look_;
 };
 
