@@ -54,6 +54,7 @@ class Slot {
   std::atomic<uint64_t> plans;
 
   // That of the host's ranks in the operation. Zero until it has started with this rank in it.
+  // For a request about a file, it says only whether some daemon has had that.
   std::atomic<uint64_t> incarnation;
 
   // By the daemon alone, on its clock. `owner` tells this request from the slot's earlier ones,
@@ -65,7 +66,7 @@ class Slot {
   int32_t found;  // A host for FindCaller and FindHost, a rank for FindSender, or -1.
   enum class FileState : uint32_t { kUnknown, kPartial, kSaved, kCancelled };
   FileState file_state;
-  uint64_t file_bytes_saved;
+  uint64_t file_bytes_saved;  // Until the request ends, the furthest that any daemon has come.
   uint64_t file_bytes_in_all;
 
   // The HostKey of a file's receiver. The library repeats an order to the next daemon, by when the

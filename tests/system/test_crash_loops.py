@@ -6,6 +6,7 @@ import time
 import pytest
 
 from c_api import LONG, TIMED_OUT, UNAVAILABLE, Failure, check_sum, failure_of
+from fabrics import wait_for
 
 TIMEOUT = 2
 PATIENCE = 15 * TIMEOUT
@@ -30,6 +31,20 @@ def test_a_rank_that_waits_times_out_while_its_daemon_keeps_restarting(make_fabr
     library.call("group_set_timeout", first.handle, float(TIMEOUT))
     # On a loaded machine a daemon may take so long to start that the library gives up first.
     assert failure_amid_restarts(fabric, 0, first.barrier()).status in (TIMED_OUT, UNAVAILABLE)
+
+
+@pytest.mark.parametrize("is_resumed", [False, True], ids=["before_its_turn", "from_its_journal"])
+def test_a_file_times_out_while_its_senders_daemon_keeps_restarting(make_fabric, library, tmp_path, is_resumed):
+    fabric = make_fabric("--link-rate", "10Mbps")
+    source = tmp_path / "source"
+    source.write_bytes(bytes(50_000_000))
+    client = library.connect(fabric.socket(0))
+    if is_resumed:
+        client.send_file("step", 3, source, "name")
+        wait_for(lambda: any(fabric.directory.glob("host0/state/transfers/sending/*")), "the journal")
+    fabric.run("fault", "pause", "host3")
+    sending = client.send_file("step", 3, source, "name", float(TIMEOUT))
+    assert failure_amid_restarts(fabric, 0, sending).status in (TIMED_OUT, UNAVAILABLE)
 
 
 class DyingDaemon:

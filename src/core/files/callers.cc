@@ -1,8 +1,19 @@
 #include "core/files/callers.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace weft {
+
+void Callers::add(CallerId caller, Duration timeout, Instant now, HeadwayWatcher watcher) {
+  calls_[caller] = {timeout, now, caller == kNoCaller ? nullptr : std::move(watcher)};
+}
+
+void Callers::tell(const Headway& headway, Instant now) const {
+  for (const auto& [caller, call] : calls_) {
+    if (call.watcher) call.watcher(headway, now);
+  }
+}
 
 void Callers::leave(CallerId caller) {
   const auto left = calls_.extract(caller);

@@ -16,7 +16,8 @@ class Callers {
     Duration timeout;
   };
 
-  void add(CallerId caller, Duration timeout, Instant now) { calls_[caller] = {timeout, now}; }
+  void add(CallerId caller, Duration timeout, Instant now, HeadwayWatcher watcher = {});
+  void tell(const Headway& headway, Instant now) const;
 
   // Its call goes on, as one that nobody waits for.
   void leave(CallerId caller);
@@ -36,6 +37,7 @@ class Callers {
   struct Call {
     Duration timeout{};
     Instant made_at = Instant::min();
+    HeadwayWatcher watcher;
 
     Instant deadline(Instant last_progress) const {
       return std::max(made_at, last_progress) + timeout;

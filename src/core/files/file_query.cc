@@ -19,7 +19,7 @@ FileQuery::FileQuery(FileContext& context, const FileRequest& request, Instant n
 bool FileQuery::join(const FileRequest& request, Instant now) {
   if (request.receiver != receiver_ || !exchange_.join(request)) return false;
   if (!callers_.is_empty()) exchange_.begin_new_session(now);
-  callers_.add(request.caller, request.timeout, now);
+  callers_.add(request.caller, request.timeout, now, request.note_headway);
   exchange_.set_timeout(callers_.shortest_timeout());
   receivers_work_.forget_attempts();
   return true;
@@ -29,7 +29,10 @@ void FileQuery::receive(HostId from, const files::Answer& answer, Instant now) {
   const uint64_t answered_before = exchange_.last_answered();
   if (!exchange_.accept(from, answer, now)) return;
   if (exchange_.last_answered() > answered_before) last_answer_ = now;
-  if (receivers_work_.follow(answer)) last_progress_ = last_answer_;
+  if (receivers_work_.follow(answer)) {
+    last_progress_ = last_answer_;
+    callers_.tell({.is_new = true}, now);
+  }
   const FilePhase unfinished =
       answer.saved() < answer.size() ? FilePhase::kSending : FilePhase::kChecking;
   switch (answer.state()) {

@@ -32,6 +32,13 @@ enum class FileAction : uint8_t {
   kCancel,  // Asks the receiver never to save a transfer, and then what became of it.
 };
 
+// What a request has achieved that a restart of its own daemon would not undo.
+struct Headway {
+  uint64_t bytes = 0;   // That the receiver has. An earlier daemon may have come as far.
+  bool is_new = false;  // Work has been done that no later daemon will need again.
+};
+using HeadwayWatcher = std::function<void(const Headway&, Instant now)>;
+
 struct FileRequest {
   TransferId id = 0;
   HostId receiver = 0;
@@ -60,6 +67,7 @@ struct FileRequest {
   std::function<void(HostKey)> note_receiver_key;
 
   CallerId caller = kNoCaller;
+  HeadwayWatcher note_headway;  // Called only while `caller` waits.
 };
 
 enum class FilePhase : uint8_t {

@@ -77,6 +77,7 @@ std::unique_ptr<OutgoingFile> OutgoingFile::resume(FileContext& context, Transfe
     return nullptr;
   }
   std::unique_ptr<OutgoingFile> file(new OutgoingFile(context, journal, std::move(record), now));
+  file->is_journaled_ = journal.is_hashed();
   file->callers_.add(kNoCaller, Duration(journal.timeout_ticks()), now);
   return file;
 }
@@ -88,7 +89,7 @@ bool OutgoingFile::join(const FileRequest& request, Instant now) {
       (request.source_version == 0 || request.source_version == journal_.source_version());
   if (!is_same || !exchange_.join(request)) return false;
   if (!opened_) opened_ = request.opened;
-  callers_.add(request.caller, request.timeout, now);
+  callers_.add(request.caller, request.timeout, now, request.note_headway);
   follow_callers();
   receivers_work_.forget_attempts();
   if (journal_.has_turn()) {
@@ -110,7 +111,10 @@ void OutgoingFile::receive(HostId from, const files::Answer& answer, Instant now
   // still running.
   if (exchange_.last_answered() > answered_before) last_answer_ = now;
   // While the source is being hashed, that is what the send waits for.
-  if (receivers_work_.follow(answer) && journal_.is_hashed()) note_disk_work(last_answer_);
+  if (receivers_work_.follow(answer) && journal_.is_hashed()) {
+    note_disk_work(last_answer_);
+    has_made_headway_ |= journal_.has_turn();
+  }
   if (answer.state() == files::Answer::WORKING) {
     work_ahead_.reset();
     receiver_waits_for_disk_since_ = std::min(receiver_waits_for_disk_since_, now);
@@ -209,6 +213,7 @@ Status OutgoingFile::step(Instant now) {
   }
   note_disk_work(own_disks_progress(now));
   if (Status awaited = fail_lapsed_callers(now); !awaited) return awaited;
+  report_headway(now);
   return offer_if_due(now);
 }
 
@@ -293,7 +298,10 @@ void OutgoingFile::note_digest(Digest digest) {
 
 // As for an operation in a queue, the progress of those ahead counts as its own.
 void OutgoingFile::wait_for_place(const files::Answer& answer) {
-  if (answer.work_done() != work_ahead_) last_progress_ = std::max(last_progress_, last_answer_);
+  if (answer.work_done() != work_ahead_) {
+    last_progress_ = std::max(last_progress_, last_answer_);
+    has_made_headway_ |= work_ahead_.has_value();
+  }
   work_ahead_ = answer.work_done();
   // It may have had a place, and lost it.
   stream_.stop();
@@ -357,6 +365,16 @@ Instant OutgoingFile::own_disks_progress(Instant now) {
   if (buffer_->end() < furthest_read_ || receivers_work_.is_going_in_circles()) return kNoProgress;
   furthest_read_ = buffer_->end();
   return buffer_->last_progress(now);
+}
+
+// Hashing, and getting a turn, are done anew by each daemon until the journal holds both.
+void OutgoingFile::report_headway(Instant now) {
+  if (!is_journaled_ && journal_.has_turn() && journal_.is_hashed() && record_.is_saved()) {
+    is_journaled_ = has_made_headway_ = true;
+  }
+  callers_.tell({std::max(progress_.bytes_saved, progress_.bytes_delivered),
+                 std::exchange(has_made_headway_, false)},
+                now);
 }
 
 // Offers must come often enough for the hastiest caller. After a restart the transfer waits by

@@ -77,6 +77,7 @@ class OutgoingFile final : private Storage {
 
   void note_disk_work(Instant at);
   Instant own_disks_progress(Instant now);
+  void report_headway(Instant now);
 
   Duration timeout() const { return callers_.shortest_timeout(); }
   void follow_callers();
@@ -101,6 +102,8 @@ class OutgoingFile final : private Storage {
   FileProgress progress_{.phase = FilePhase::kHashing};
   Instant last_advanced_;            // The last call of advance().
   bool has_delivered_more_ = false;  // Since then.
+  bool has_made_headway_ = false;    // Likewise: see Headway::is_new.
+  bool is_journaled_ = false;        // With its turn and its digest.
   Instant last_progress_;
   Instant last_answer_;
   Instant receiver_waits_for_disk_since_ = kNever;

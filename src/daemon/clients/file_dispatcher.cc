@@ -4,10 +4,43 @@
 
 #include <algorithm>
 
+#include "core/files/file_stream.h"
 #include "io/disk/file_threads.h"
 
 namespace weft::clients {
 namespace {
+
+uint64_t owner_of(TransferId id) {
+  return mix(id, kFileSequence) | 1;
+}
+
+// Every daemon gives a request its whole timeout. So the slot, which outlives them, keeps what
+// they have achieved, and the request ends here if they come and go for a timeout without headway.
+bool survives_arrival(Slot& slot, const FileRequest& request, Instant now) {
+  const uint64_t owner = owner_of(request.id);
+  // Transfers are tried again under one identity, and every library clears this word.
+  std::optional<LastProgress> kept =
+      slot.incarnation == 0 ? std::nullopt : slot.last_progress(owner, now);
+  if (!kept) slot.file_bytes_saved = 0;
+  if (kept && !kept->note_restart(now)) return now < kept->counted_from() + request.timeout;
+  slot.set_last_progress(owner, kept.value_or(LastProgress{now}));
+  slot.incarnation = 1;
+  return true;
+}
+
+// A request that has outlasted its timeout under one daemon has made progress of some kind, such as
+// the hashing of a large file.
+HeadwayWatcher watch_headway(const FileRequest& request, const Reply& reply, Instant arrival) {
+  return [memory = reply.account().memory, slot = &reply.slot(), owner = owner_of(request.id),
+          proven_at = arrival + request.timeout](const Headway& headway, Instant now) {
+    const uint64_t known = slot->file_bytes_saved;
+    if (slot->is_concluded() || !(headway.is_new || headway.bytes > known || now > proven_at)) {
+      return;
+    }
+    slot->file_bytes_saved = std::max(known, headway.bytes);
+    slot->set_last_progress(owner, {now});
+  };
+}
 
 FileRequest request_of(const User& user, const FileOrder& order, std::string_view name,
                        const Reply& reply) {
@@ -41,6 +74,14 @@ Slot::FileState state_of(FilePhase phase) {
 void FileDispatcher::order(const User& user, const FileOrder& order, std::string_view name,
                            Descriptor& source, Reply reply, Instant now) {
   FileRequest request = request_of(user, order, name, reply);
+  if (!survives_arrival(reply.slot(), request, now)) {
+    return reply.slot().conclude(
+        Error{ErrorCode::kTimedOut,
+              fmt::format("a request about a file made no progress for {:g} s: {}",
+                          to_seconds(request.timeout), keeps_restarting(daemon_.self)),
+              daemon_.self});
+  }
+  request.note_headway = watch_headway(request, reply, now);
   if (request.action == FileAction::kCancel) {
     for (Unproven& each : unproven_) {
       each.is_cancelled |=

@@ -50,6 +50,34 @@ TEST_F(FileCallers, ThePatientOneStillSucceeds) {
   expect_delivery();
 }
 
+// A caller's timeout outlives its daemon, and must be put off only by what stays done.
+TEST_F(FileCallers, ARestartedSenderReportsOnlyRealHeadway) {
+  disk(kSender).put_source(request_.source, contents_ = Contents::patterned(64 * kMegabyte, 1));
+  uint64_t furthest = 0;
+  bool has_advanced = false;
+  request_.note_headway = [&](const Headway& headway, Instant) {
+    has_advanced |= headway.is_new || headway.bytes > furthest;
+    furthest = std::max(furthest, headway.bytes);
+  };
+  const auto advances_in_one_life = [&](Duration life) {
+    restart(kSender);
+    has_advanced = false;
+    call(1, 1s);
+    run_for(life);
+    return has_advanced;
+  };
+  kill(kReceiver);
+  for (int life = 0; life < 3; ++life) EXPECT_FALSE(advances_in_one_life(10ms));
+  start(kReceiver);
+  EXPECT_TRUE(advances_in_one_life(5ms));
+  for (int life = 0; life < 2; ++life) EXPECT_TRUE(advances_in_one_life(1ms));
+
+  // It still answers, but saves nothing.
+  disk(kReceiver).hang_directory(now_ + 1h);
+  for (int life = 0; life < 2; ++life) advances_in_one_life(10ms);
+  for (int life = 0; life < 3; ++life) EXPECT_FALSE(advances_in_one_life(10ms));
+}
+
 // Otherwise the file could take its turn after that of a send which began after the failure.
 TEST_F(FileCallers, OneThatHasLeftDoesNotOutliveAnothersFailure) {
   kill(kReceiver);
