@@ -226,3 +226,8 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 | | |
 |---|---|
 | [the-outside-check](the-outside-check.md) | All 84 promises were tried on real processes: which broke, two new bugs, and where the check is weak |
+**A second reading of the mends of files**
+
+| | |
+|---|---|
+| [n-a-files-sender-keeps-restarting](n-a-files-sender-keeps-restarting.md) | The slot keeps a file's headway, so restarts of its own daemon put off no timeout. |

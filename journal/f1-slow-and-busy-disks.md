@@ -15,7 +15,7 @@ And a source that hung during hashing held its send for a second for each 10 MB.
 
 **Tests.** `BusyDisk.*`, `DiskProgress.*`, `tests/system/test_slow_disks.py`, the seeds in `tests/unit/soak/slow_disks_test.cc`, and `weft soak --slow-disks` in the soak's tier.
 Plans have changed since seeds 5069928 and 5088964 failed, so they are run with the disks that they had, but need not be the same stories.
-The checker *nothing hangs* now takes a send's count of disk steps for movement, as it takes its count of bytes.
+The checker *nothing hangs* now takes a send's count of disk steps for movement, as it takes its count of bytes, but only if a simulated disk at either end has really worked.
 
 **Cost.** New fields and a new state in answers, which 0.2.0 ignores; a receiver of 0.2.0 keeps the old allowance for its check. The speed of files was not measured. The bound on unsynced bytes starts at 2 MiB and
 grows at most fourfold with each sync, and a disk whose every sync takes a second or more, however little it holds, is left with 2 MiB at a time. A small file still waits behind a checkpoint's writes at each of its steps.
@@ -23,3 +23,8 @@ grows at most fourfold with each sync, and a disk whose every sync takes a secon
 **A wrong first try** reckoned the disk's rate from how long a sync took. But a sync also saves what is written while it runs, so the next one can be large and quick, and the bound then grew far too much. It is now reckoned from a batch's first write.
 
 **Left.** One call that takes longer than the timeout cannot be told from a hang.
+
+**A second reader** timed one file against 0.2.0, on a loaded machine. 1 GB took 2.9 to 3.3 s with either release in memory, and 3.2 s against 2.9 s on a disk (three runs each).
+With 20, 100, 250 and 500 ms added to every sync, 200 MB took 1.2, 3.7, 9.6 and 22 s, against 1.1, 2.8, 6.6 and 13 s (one run each).
+With an allowance for hashing put back, both tests of a disk that hangs during it fail. Seed 1506 of `--lanes 3` is one more question that hung: it fails if answered requests do not make way, and is now in the test.
+A sender whose daemon kept restarting [never timed out](n-a-files-sender-keeps-restarting.md). A disk that slows suddenly was not tried.

@@ -11,3 +11,5 @@ reported as failed must not take its turn later for nobody. A call that joins be
 **Tests.** `FileCallers.*`, `test_two_sends_under_one_identity_keep_their_own_timeouts`, and the seed in `tests/unit/soak/slow_disks_test.cc`.
 
 **Cost.** A call that joins drops the answer that is on its way, which costs a round trip. No format changed.
+
+**A second reader** gave all callers the latest timeout again, and no new session: the four tests of `FileCallers` that belong here then fail, as the system test does with 0.2.0. Reading how callers leave and lapse around the turn found nothing.

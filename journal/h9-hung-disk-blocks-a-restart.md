@@ -12,3 +12,6 @@ New sends wait until the journals are read, each for its own timeout, since any 
 **Cost.** If a state directory is refused only after that second, the daemon runs and every transfer fails with that error. No format changed.
 
 **Left.** The fabric's directory and the node's directory are still needed to start, and a daemon that is stopping waits for the job in hand.
+
+**A second reader** restarted a sender in mid-transfer with its state directory hung, so that its journal came late. The file arrived whole, whether its application waited or had left,
+and did not appear if it was cancelled meanwhile. A path set that comes late, and a directory that is refused late, were only read.

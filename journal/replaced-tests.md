@@ -288,3 +288,14 @@ The reader had written none of them.
 | `patience.cc` (`b504f83`) | The change was due, since a repeated acknowledgement is no progress, but it left the checker **looser**: nothing held a restarted host to the fresh wait that `docs/api.md` promises. It now counts from a host's first restart since its last new bytes. A new planted bug, `a-restarted-host-does-not-wait-afresh`, passed 600 seeds before that and fails 18 of them now. |
 | `nothing_hangs.cc` (`b504f83`) | Stricter. It looks during the faults too, never counts from later than the end of them unless something has moved, and no longer takes bytes that a restarted sender learns of again for a move. It does count a call from when a daemon first hears of it, which is when its timeout begins. |
 | `bare_hosts.h` (`b504f83`, `de01d4f`) | As strict. Each lane has a lock of its own, as in a daemon, and taking one twice still fails the test. |
+## Tests changed with the mends of files
+
+The reader had written none of those mends.
+
+| change | verdict |
+|---|---|
+| *nothing hangs* counts a send's disk steps as movement | Due, since a slow disk's work is now progress, but **looser**: it took the system's word. It now believes that only if a simulated disk at either end has really worked within half a timeout, or the faults ended that lately. The new planted bug `a-disk-is-always-said-to-work` fails it in 10 of 352 seeds. It still cannot tell for which transfer a disk worked. |
+| `DurableValue.NeverReadsBackOlderThanWhatWasSavedNorTorn` | As strict. It makes the two calls that `load_at_start` made, with the same seeds and assertions. |
+| The simulated disk's hangs stop hashing and the reads at a start | Stricter. |
+| Three seeds moved from `known_soak_seeds.py` to unit tests | Stricter: they must now pass. |
+| P49 lost its allowance for hashing | Stricter. |

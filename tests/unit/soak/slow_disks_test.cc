@@ -29,6 +29,7 @@ TEST(Soak, AFileWaitsForEachOfItsOwnSlowSteps) {
 
 TEST(Soak, AQuestionDoesNotWaitForThoseThatHaveBeenAnswered) {
   for (const uint64_t seed : {10904, 11389}) expect_no_violation(draw_plan(seed));
+  expect_no_violation(draw_plan(1506, /*lanes=*/3));
 }
 
 TEST(Soak, ARetryIsNotGivenAFailureFromBeforeTheDiskWasMended) {
