@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <array>
 
 #include "core/control/encoding.h"
 
@@ -12,6 +13,7 @@ namespace {
 constexpr size_t kMostSteps = 240;
 constexpr size_t kMostLossyLinks = 256;
 constexpr int kPacketsToTellSpeed = 32;
+constexpr Duration kLifeOfHostSpeed = 5s;
 
 // Losses this long before a link was marked failed are counted against it, since hosts lose packets
 // first and report them later.
@@ -138,7 +140,12 @@ void TelemetryStore::take_ports(NodeId node, const pb::Telemetry& fresh, Instant
     port.counters = counters;
 
     const bool was_slow = port.is_slow();
-    if (rate_is_known_) measure_speed(port);
+    if (rate_is_known_) measure_speed(port, now);
+    if (was_slow && has_speed_lapsed(link, port, now)) {
+      port.speed = 1;
+      note(link.name() + " is no longer known to be slow", now, link);
+      continue;
+    }
     if (port.is_slow() == was_slow) continue;
     port.slow_since = now;
     note(link.name() + (was_slow ? " has its speed back" : " " + describe_speed(port)), now, link);
@@ -168,7 +175,7 @@ uint64_t TelemetryStore::bytes_sent_towards(Link link) const {
 
 // A link counts as slow only after two slow measurements in a row, since one stall of the sender
 // can spoil one.
-void TelemetryStore::measure_speed(PortView& port) const {
+void TelemetryStore::measure_speed(PortView& port, Instant now) const {
   const pb::Telemetry::Port& counters = port.counters;
   const uint64_t bytes = counters.backlog_bytes() - port.backlog_bytes;
   const uint64_t microseconds = counters.backlog_microseconds() - port.backlog_microseconds;
@@ -176,8 +183,19 @@ void TelemetryStore::measure_speed(PortView& port) const {
   const double speed = static_cast<double>(bytes) * 1e6 / static_cast<double>(microseconds) /
                        link_rate_.bytes_per_second();
   port.speed = std::max(speed, std::exchange(port.last_measured_speed, speed));
+  port.measured_at = now;
   port.backlog_bytes = counters.backlog_bytes();
   port.backlog_microseconds = counters.backlog_microseconds();
+}
+
+// A host that is short of processor time drains its backlog slowly too, and once it is idle it
+// cannot measure again. So its reading lasts only if its probes have found the cable unwell.
+bool TelemetryStore::has_speed_lapsed(Link link, const PortView& port, Instant now) const {
+  if (!link.from.is_host() || now - port.measured_at < kLifeOfHostSpeed) return false;
+  return std::ranges::none_of(std::array{link, link.reversed()}, [this](Link direction) {
+    const auto seen = links_.find(direction);
+    return seen != links_.end() && seen->second.state.condition != Condition::kHealthy;
+  });
 }
 
 // Every host reports every link, and the newest state wins. Versions start again if all hosts

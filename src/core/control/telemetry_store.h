@@ -24,6 +24,7 @@ struct PortView {
   // Its true rate over the nominal one, when it last had enough packets waiting to tell.
   double speed = 1;
   double last_measured_speed = 1;
+  Instant measured_at;
   Instant slow_since;
   uint64_t backlog_bytes = 0;
   uint64_t backlog_microseconds = 0;
@@ -111,7 +112,8 @@ class TelemetryStore {
  private:
   void take_ports(NodeId node, const pb::Telemetry& fresh, Instant now);
   void take_traffic(NodeId host, const pb::Telemetry& fresh);
-  void measure_speed(PortView& port) const;
+  void measure_speed(PortView& port, Instant now) const;
+  bool has_speed_lapsed(Link link, const PortView& port, Instant now) const;
   void take_links(NodeId node, const pb::Telemetry& fresh, Instant now);
   void note_change(const LinkView& view);
   void forget_speed(Link link);

@@ -131,6 +131,28 @@ TEST_F(DiagnosisTest, OneStallDoesNotMakeALinkSlow) {
   EXPECT_EQ(send_a_megabyte_in(1000), 0);
 }
 
+TEST_F(DiagnosisTest, AHostThatWasBusyIsNotCalledSlowOnceItIsIdle) {
+  const Link cable{NodeId::host(0), NodeId::leaf(0)};
+  report_slow(cable);
+  EXPECT_THAT(sentences(), ElementsAre(StartsWith("host0 is slow: host0>leaf0 runs at 25%")));
+  for (int second = 0; second < 6; ++second) refresh();
+  EXPECT_EQ(problems(), 0);
+  EXPECT_THAT(events(), ElementsAre("host0>leaf0 runs at 25% of its rate",
+                                    "host0>leaf0 is no longer known to be slow"));
+}
+
+TEST_F(DiagnosisTest, AnIdleLinkStaysSlowIfASwitchOrProbesHaveFoundItSo) {
+  const Link cable{NodeId::host(0), NodeId::leaf(0)};
+  report_dead(cable);
+  telemetry(cable.from).mutable_links(0)->set_condition(static_cast<uint32_t>(Condition::kSlow));
+  report_slow(cable);
+  report_slow(Link::up(1, 1));
+  for (int second = 0; second < 10; ++second) refresh();
+  EXPECT_THAT(sentences(),
+              testing::UnorderedElementsAre(StartsWith("host0 is slow: host0>leaf0 runs at 25%"),
+                                            StartsWith("leaf1>spine1 runs at 25%")));
+}
+
 TEST_F(DiagnosisTest, ForgetsAFailureThatARestartedFabricNoLongerKnowsOf) {
   report_dead(Link::up(0, 1));
   refresh();
