@@ -218,6 +218,7 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 | [Drift taken for length](t3-drift-taken-for-length.md) | Clock drift kept a repaired link unused |
 | [Probes fill the last path](f16-probes-fill-the-last-path.md) | Probes filled a last path that crawled, and data got none of it |
 | [A woken host missed the news](t13-a-woken-host-missed-the-news.md) | A daemon that was frozen sent data on a link that had failed meanwhile |
+| [Sound links and hosts blamed](t14-sound-links-and-hosts-blamed.md) | A host that had been busy stayed marked slow. Open: unshaped links are marked lossy |
 | [Mild loss both ways](t15-mild-loss-both-ways.md) | A cable that lost 0.5% each way was neither named nor failed |
 | [The contenders of a leaf](t1-contenders-of-a-leaf.md) | An all-to-all overloaded the links that a leaf had left |
 

@@ -11,3 +11,5 @@ To exit and be restarted would have been simpler, but works only under a supervi
 **The tests** are in `tests/system/test_interface_changes.py`.
 
 **The cost** is a wake and a read of `/proc/thread-self/net/if_inet6` each second, for each lane. Where that file cannot be opened, the daemon still needs a restart.
+
+**A second reader** read the change and ran its test. The interface is found by its address, so its name does not matter; a renaming was not run.

@@ -9,3 +9,5 @@
 **The test** is `LinkTrouble.ProbesLeaveRoomForDataOnALastPathThatCrawls`.
 
 **The cost.** The pause holds all of that host's probes, so its other verdicts may come later; that was not measured by itself. Transfers complete, but slowly: one that needs 3 s took 23 s at first, and then 8.
+
+**A second reader** read the change and found no fault. A second failure during the pause was not tried.

@@ -299,3 +299,10 @@ The reader had written none of those mends.
 | The simulated disk's hangs stop hashing and the reads at a start | Stricter. |
 | Three seeds moved from `known_soak_seeds.py` to unit tests | Stricter: they must now pass. |
 | P49 lost its allowance for hashing | Stricter. |
+## Tests changed with the mends of health and steering
+
+| change | verdict |
+|---|---|
+| `test_a_cable_that_crawls_both_ways_is_blamed` (`5106ca1`) | It is new. Its fabric was made to group packets, which is the bug's cause. The assertions are the same. |
+| `AHostThatWakesSendsNothing...` (`0e0774e`) | It is new. Longer cables make it stricter, and the limit is the same. |
+| The helper of `rate_meter_test.cc` (`00b3cf1`, `c7ae0cb`) | As strict. It gained two options, which the older tests do not use. |

@@ -11,4 +11,8 @@
 **The cost.** On an oversubscribed fabric an incast to one host starts with smaller windows than it needs. That was not measured by itself.
 
 **Drawn worlds,** with this and the other changes to health and steering: 252 of the first 256 keep every limit. Worlds 6 and 212 overload a link for 2.2 and 2.1 ms, 33 reacts in 5.3 ms, and 11 has a step of 1.33.
-Before, 6, 11 and 33 kept their limits; the other worlds were not run again on the old code. Whether that is more than a new throw of the dice was not traced.
+Before, 6, 11 and 33 kept their limits; the other worlds were not run again on the old code.
+
+**A second reader** ran those worlds on other seeds. Worlds 6 and 33 are chance: 6 overloads a link on 7 seeds of 8 with the old code and on 5 with the new, and 33 misses on one and on none.
+World 11 is this fix's cost. Over 12 seeds its worst step averages 1.17 with the old code, 1.17 with this fix alone switched off, and 1.23 with it, and two seeds then break 1.3.
+There halving-doubling crosses a leaf that has lost links. To apply the factor only from three senders up gave 1.21, with one seed over, and was not kept. It is open: `tests/open_bugs/small_windows_slow_a_step.py`.

@@ -9,3 +9,5 @@
 **The test** is `LinkTrouble.ACableThatLosesALittleEachWayIsReported`.
 
 **The cost.** None was measured. A lossy link behind a slow one, or under duplication, is still found late.
+
+**A second reader** tried a one-way loss of 1, 1.2 and 2% after half a second of clean traffic at 10 Gb/s, on one seed. Data left the link after 36, 13 and 3 ms.

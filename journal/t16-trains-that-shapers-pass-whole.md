@@ -17,3 +17,5 @@ Both directions were then marked in three runs of three, after 0.7 to 1.2 s, and
 covers the whole on kernel switches, though the old code may pass it by chance.
 
 **The cost** is more of the processor for full-size probes, which was not timed. An idle shaper whose burst holds more than a whole train still hides its rate.
+
+**A second reader** read the change and found no fault. Switching it off (the lead-in) changed nothing in drawn worlds 6 and 11.

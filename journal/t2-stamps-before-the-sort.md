@@ -12,3 +12,6 @@ a median of 31% of each 250 ms and at most 41%; without grouping it took 34% and
 
 **The cost** is one more copy of each packet's description, which was not timed. Where the processor is slower than the link, or links are unshaped, a batch's later
 packets still leave after their stamps. Nothing was measured above 10 Gb/s.
+
+**A second reader** read the tags again. A counter is drawn once for each packet, in the order of leaving, and a packet that the socket refuses keeps its header. So no nonce repeats, and counters are now
+less out of order than before. A batch is a few hundred packets at most, and the replay window holds 16,320. Nothing was run above 10 Gb/s.

@@ -15,3 +15,5 @@ on 0 and 3 seeds of 48; whether that is more than chance was not settled.
 **The test** is `Paths.DoNotTakeTheClocksDriftForLength`.
 
 **The cost.** Each step shifts the measured delays by that sixteenth, for a few references.
+
+**A second reader** read the change and found no fault. Switching it off changed nothing in drawn worlds 6 and 11.

@@ -11,3 +11,5 @@ Otherwise six are ignored on each loop. With the stalls the link now stayed out 
 
 **The cost.** A healed link returns one train later, and one that was slow up to six. Seven bunched trains in a row would still clear a crawling link. If the other direction is known
 to crawl at the same rate, the last train shows nothing new, and a blackholed link still passes.
+
+**A second reader** read the change and found no fault. Switching it off changed nothing in drawn worlds 6 and 11.
