@@ -12,9 +12,14 @@
 **What it cost.** With half of the nodes down, a rotation needs `--ignore-silent` even to copy the file. The fingerprints are comments to TOML, because 0.2.0 refuses unknown keys.
 An `update` by 0.2.0 drops them, and such a file is checked by its number alone, as before.
 
-**What is left.** Two rotations from different copies are kept apart only while a controller of this release serves (`tests/open_bugs/rotations_without_a_controller.py`). A node still takes whatever file is put in its directory by hand.
+**What is left.** A node remembers retired keys only while it runs, so at a restart it takes whatever file was put in its directory (`tests/open_bugs/restart_takes_a_retired_key.py`). Saving them was not tried.
 
 **A second reader** let one rotation's copying wait while another ran to its end. The first then put the retired key back on every node, after the second had been confirmed.
 The leading controller now grants a turn to one copy of the directory at a time, which the command renews every second, and the file is checked again before each copying
-(`test_no_rotation_overtakes_one_whose_copying_is_slow`). The turn is not saved: a new leader learns of it at the next renewal. A command that is killed keeps other copies out for a minute, and
-with no controller of this release a rotation starts 5 s later. Cablings that were updated and applied by either release in turn were all accepted.
+(`test_no_rotation_overtakes_one_whose_copying_is_slow`). The turn is not saved: a new leader learns of it at the next renewal. A command that is killed keeps other copies out for a minute.
+Cablings that were updated and applied by either release in turn were all accepted.
+
+**A third reader** found that the command took any failure to get the turn for a grant: with no controller, and also with a wrong token while one served. It now refuses to begin
+(`test_no_rotation_begins_without_a_turn`), so a key cannot be rotated without a controller of this release. A turn cannot stop copying by hand, or a copy that outlives its command,
+and a new leader can grant it twice within a second. So a running node also refuses a file with a key that it saw a rotation drop (`test_running_nodes_refuse_a_key_that_they_have_retired`).
+`test_a_rotation_one_machine_at_a_time` expected a running host to take the retired key. It now restarts that host, and checks as before that the others shut it out.

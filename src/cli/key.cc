@@ -82,7 +82,7 @@ Status check_file_is_current(const Cluster& cluster, const KeyRing& keys, bool i
 // This command may have stood still for so long that another has had a turn meanwhile.
 Status copy_file(const Cluster& cluster, const KeyRing& keys, const RotationTurn& turn,
                  const std::string& command) {
-  Status status = turn.take();
+  Status status = turn.renew();
   if (status) status = check_file_is_current(cluster, keys, /*ignores_silent=*/true);
   return status ? run_shell(command) : status;
 }
@@ -100,7 +100,7 @@ Result<json> rotate(const Cluster& cluster, const Options& options) {
   Result<KeyRing> keys = cluster.read_keys();
   if (!keys) return keys.error();
   const RotationTurn turn(cluster);
-  if (const Status taken = turn.take(*patience); !taken) return taken.error();
+  if (const Status taken = turn.take(); !taken) return taken.error();
   const Status current = check_file_is_current(cluster, *keys, options.ignores_silent);
   if (!current) return current.error();
 
@@ -119,7 +119,7 @@ Result<json> rotate(const Cluster& cluster, const Options& options) {
                   {"is_last_step", has_written && !keys->is_rotating()},
                   {"behind", *laggards}};
     }
-    if (const Status kept = turn.take(); !kept) return kept.error();
+    if (const Status kept = turn.renew(); !kept) return kept.error();
     FabricKey fresh;
     fill_with_entropy(fresh.bytes);
     has_drawn |= !keys->is_rotating();

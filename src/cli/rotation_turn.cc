@@ -11,6 +11,7 @@ namespace weft::cli {
 namespace {
 
 constexpr Duration kRenewalPeriod = 1s;
+constexpr Duration kPatience = 5s;
 
 // The same for a command that is run again, which so need not wait for its own turn to lapse.
 std::string name_of_copy(const Cluster& cluster) {
@@ -36,9 +37,17 @@ RotationTurn::~RotationTurn() {
   keeper_.join();
 }
 
-Status RotationTurn::take(Duration patience) const {
-  const Result<nlohmann::json> turn = send_turn(cluster_, {.holder = name_}, patience);
-  const std::string holder = turn ? turn->value("holder", name_) : name_;
+Status RotationTurn::take() const {
+  const Result<nlohmann::json> turn = send_turn(cluster_, {.holder = name_}, kPatience);
+  return turn ? check_holder(turn->value("holder", "")) : turn.error();
+}
+
+Status RotationTurn::renew() const {
+  const Result<nlohmann::json> turn = send_turn(cluster_, {.holder = name_}, 0s);
+  return turn ? check_holder(turn->value("holder", "")) : Status();
+}
+
+Status RotationTurn::check_holder(const std::string& holder) const {
   if (holder == name_) return {};
   return Error{ErrorCode::kRefused,
                fmt::format("another `weft key rotate` is under way, from {}; let it finish. If it "
@@ -50,7 +59,7 @@ void RotationTurn::keep() {
   std::unique_lock lock(mutex_);
   while (!ending_.wait_for(lock, kRenewalPeriod, [this] { return is_ending_; })) {
     lock.unlock();
-    static_cast<void>(take());
+    static_cast<void>(renew());
     lock.lock();
   }
   static_cast<void>(send_turn(cluster_, {.holder = name_, .is_done = true}, 1s));

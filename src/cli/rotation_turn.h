@@ -17,11 +17,14 @@ class RotationTurn {
   explicit RotationTurn(const Cluster& cluster);
   ~RotationTurn();
 
-  // Fails only if another has it, since a key must be replaceable without a controller too.
-  // It waits for one for up to `patience`, or a few seconds if that is less.
-  Status take(Duration patience = 0s) const;
+  // Fails unless a controller grants it. It waits a few seconds for one to serve.
+  Status take() const;
+
+  // Fails only if another has it: while no controller serves, no other rotation can begin.
+  Status renew() const;
 
  private:
+  Status check_holder(const std::string& holder) const;
   void keep();
 
   const Cluster& cluster_;

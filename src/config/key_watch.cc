@@ -4,10 +4,12 @@
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <atomic>
 #include <condition_variable>
 #include <map>
 #include <mutex>
+#include <set>
 
 #include "io/descriptor.h"
 #include "io/thread.h"
@@ -42,6 +44,29 @@ Result<KeyRing> read_durable_keys(const std::filesystem::path& path, const KeyRi
   return again && *again == *found ? *found : held;
 }
 
+// The keys that rotations have dropped. A copy that comes late must not bring one back.
+class RetiredKeys {
+ public:
+  // Only a rotation's last step retires a key. The right file may yet follow a wrong one.
+  void note_change(const KeyRing& before, const KeyRing& after) {
+    if (!before.is_rotating() || after.is_rotating() || before.rotated({}) != after) return;
+    for (const int number : before.numbers()) {
+      if (number != after.sending) digests_.insert(digest_of(*before.accepted[number]));
+    }
+  }
+
+  bool has_any_of(const KeyRing& keys) const {
+    return std::ranges::any_of(keys.numbers(), [&](int number) {
+      return digests_.contains(digest_of(*keys.accepted[number]));
+    });
+  }
+
+ private:
+  static std::string digest_of(const FabricKey& key) { return key.derive("retired").to_text(); }
+
+  std::set<std::string> digests_;
+};
+
 }  // namespace
 
 // It has a thread of its own, since the file may be on a shared disk that hangs.
@@ -64,17 +89,25 @@ class KeyWatch::Reader {
   std::atomic<uint64_t> changes = 1;
 
  private:
+  Result<KeyRing> read_acceptable_keys() const {
+    Result<KeyRing> found = read_durable_keys(path_, keys);
+    if (!found || !retired_.has_any_of(*found)) return found;
+    return Error{ErrorCode::kRefused,
+                 path_.string() + " has a key that was retired. Copy the current file over it"};
+  }
+
   void follow() {
     bool was_readable = true;
     std::unique_lock lock(mutex);
     while (!closing_.wait_for(lock, 1s, [this] { return is_closing_; })) {
       lock.unlock();
-      const Result<KeyRing> found = read_durable_keys(path_, keys);
+      const Result<KeyRing> found = read_acceptable_keys();
       if (std::exchange(was_readable, static_cast<bool>(found)) && !found) {
         spdlog::error("event=keys_kept error={:?}", found.error().message);
       }
       lock.lock();
       if (!found || *found == keys) continue;
+      retired_.note_change(keys, *found);
       keys = *found;
       ++changes;
       spdlog::info("event=keys_changed keys={}", keys.fingerprint());
@@ -82,6 +115,7 @@ class KeyWatch::Reader {
   }
 
   const std::filesystem::path path_;
+  RetiredKeys retired_;
   bool is_closing_ = false;
   std::condition_variable closing_;
   std::thread thread_;

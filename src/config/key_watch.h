@@ -7,7 +7,7 @@
 namespace weft {
 
 // One thread's view of the fabric's keys, which follows the key file through a rotation. While the
-// file is missing or damaged, the last keys stay.
+// file is missing or damaged, or has a key that this process has seen retired, the last keys stay.
 //
 // All the watches of a process share one reader of the file. So once refreshed, none is behind what
 // another has shown, and any one can speak for the process.

@@ -43,7 +43,9 @@ class Contact {
                                address_.text())};
     }
     if (response->status == 200) return body;
-    Error error{ErrorCode::kRefused, body.value("error", "the controller refused")};
+    const json& reason = body["error"];
+    Error error{ErrorCode::kRefused,
+                reason.is_string() ? reason.get<std::string>() : "the controller refused"};
     for (const auto& [code, status] : kHttpStatuses) {
       if (response->status == status) error.code = code;
     }
@@ -67,20 +69,23 @@ std::optional<Contact> find_leader(const Cluster& cluster) {
   for (int index = 0; index < cluster.settings().controllers; ++index) {
     Contact contact(cluster, index);
     const Result<json> summary = contact.call({.path = kSummaryPath}, 2s);
-    if (!summary || !summary->value("serving", false)) continue;
+    if (!summary || summary->value("serving", json()) != true) continue;
     if (contact.is_proven()) return contact;
     claimant = contact;
   }
   return claimant;
 }
 
-// Whose answer will do. The nodes' own are always sealed with the fabric's key.
-enum class Source { kAnyLeader, kProvenLeader };
+// A reader with neither secret can check no answer, and cannot ask the nodes.
+bool holds_a_secret(const Cluster& cluster) {
+  return cluster.read_token() || cluster.read_keys();
+}
 
-Result<json> ask(const Cluster& cluster, Source source, const http::Request& request,
+// Anybody may listen on a dead controller's port. The nodes' answers are sealed with the key.
+Result<json> ask(const Cluster& cluster, const http::Request& request,
                  const std::function<Result<json>(OperatorApi&)>& ask_directly) {
   std::optional<Contact> leader = find_leader(cluster);
-  if (leader && (leader->is_proven() || source == Source::kAnyLeader)) {
+  if (leader && (leader->is_proven() || !holds_a_secret(cluster))) {
     Result<json> reply = leader->call(request, 15s);
     if (reply || reply.error().code != ErrorCode::kUnavailable) return reply;
   }
@@ -120,13 +125,17 @@ Result<json> send_change(const Cluster& cluster, const char* path, json body, Du
                       timeout + 15s);
 }
 
-// What each controller says of itself; an empty object if it does not answer.
+// What each controller says of itself; an empty object if it does not answer. Of a listener that
+// does not prove itself there is only its address, as `unproven`.
 std::map<std::string, json> ask_each_controller(const Cluster& cluster) {
   std::map<std::string, json> summaries;
   for (int index = 0; index < cluster.settings().controllers; ++index) {
     const NodeId node = NodeId::controller(index);
-    const Result<json> summary = Contact(cluster, index).call({.path = kSummaryPath}, 2s);
-    summaries[node.name()] = summary ? *summary : json::object();
+    Contact contact(cluster, index);
+    const Result<json> summary = contact.call({.path = kSummaryPath}, 2s);
+    json& known = summaries[node.name()] = json::object();
+    if (!summary) continue;
+    known = contact.is_proven() ? *summary : json{{"unproven", contact.address().text()}};
   }
   return summaries;
 }
@@ -135,6 +144,15 @@ std::map<std::string, json> ask_each_controller(const Cluster& cluster) {
 void explain_idle_controllers(const Cluster& cluster, json& problems) {
   const Result<KeyRing> keys = cluster.read_keys();
   for (const auto& [name, summary] : ask_each_controller(cluster)) {
+    if (summary.contains("unproven")) {
+      problems.push_back(
+          {{"kind", "unproven_controller"},
+           {"subject", name},
+           {"text", fmt::format("what listens at {} has not shown that it is {}. Check that it is, "
+                                "and has this machine's `token` file. One of release 0.2.0 needs "
+                                "that release's `weft`",
+                                summary.value("unproven", ""), name)}});
+    }
     std::string why = summary.value("store_error", "");
     if (keys && summary.value("keys", keys->fingerprint()) != keys->fingerprint()) {
       why = "it holds another key. Copy the right `key` file to it, or to this machine";
@@ -146,8 +164,10 @@ void explain_idle_controllers(const Cluster& cluster, json& problems) {
   }
 }
 
-Result<json> fetch_status_from(const Cluster& cluster, Source source) {
-  Result<json> status = ask(cluster, source, {.path = "/api/status", .query = {{"fresh", "1"}}},
+}  // namespace
+
+Result<json> fetch_status(const Cluster& cluster) {
+  Result<json> status = ask(cluster, {.path = "/api/status", .query = {{"fresh", "1"}}},
                             [](OperatorApi& api) { return api.status(true); });
   if (!status) return status;
   json& fabric = (*status)["fabric"];
@@ -168,14 +188,8 @@ Result<json> fetch_status_from(const Cluster& cluster, Source source) {
   return status;
 }
 
-}  // namespace
-
-Result<json> fetch_status(const Cluster& cluster) {
-  return fetch_status_from(cluster, Source::kAnyLeader);
-}
-
 Result<json> fetch_key_holders(const Cluster& cluster) {
-  const Result<json> status = fetch_status_from(cluster, Source::kProvenLeader);
+  const Result<json> status = fetch_status(cluster);
   if (!status) return status;
   json holders = status->value("keys", json::object());
   for (const auto& [name, summary] : ask_each_controller(cluster)) {
@@ -185,8 +199,7 @@ Result<json> fetch_key_holders(const Cluster& cluster) {
 }
 
 Result<json> fetch_trace(const Cluster& cluster, const std::string& from, const std::string& to) {
-  return ask(cluster, Source::kAnyLeader,
-             {.path = "/api/trace", .query = {{"from", from}, {"to", to}}},
+  return ask(cluster, {.path = "/api/trace", .query = {{"from", from}, {"to", to}}},
              [&](OperatorApi& api) { return api.trace(from, to); });
 }
 

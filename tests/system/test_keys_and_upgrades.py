@@ -127,6 +127,7 @@ def test_a_rotation_one_machine_at_a_time(machines):
     assert "bad_tag" not in status_of(fabric)["discards"]
 
     (machines.files("host3") / "key").write_text(old_key)
+    machines.start("host3")  # While it runs it refuses a key that it has retired.
     machines.wait_for_problem("mismatch", "host3", "holds another key")
 
 

@@ -1,5 +1,6 @@
 """A confirmed key or cabling is not undone by an operator's old copy, nor by a power cut."""
 import contextlib
+import json
 import shutil
 import socket
 import subprocess
@@ -12,7 +13,7 @@ import pytest
 
 from fabrics import PATIENCE, Fabric, wait_for
 from halls import SMALL_ROOM, Hall, without
-from operating import page_of, path_states, status_of
+from operating import page_of, path_states, status_of, wait_for_status
 from test_keys_and_upgrades import NODES, Machines
 
 CABLES = ["leaf-a:swp1 gpu-a:eth1", "leaf-b:swp1 gpu-b:eth1",
@@ -55,6 +56,37 @@ def test_no_rotation_overtakes_one_whose_copying_is_slow(fabric, tmp_path):
     assert "under way" in refusal.stderr and str(slow.directory) in refusal.stderr
     assert rotation.returncode == 0
     fabric.run("key", "rotate", "--timeout", "100s")
+
+
+@pytest.mark.parametrize("lacking", ["controller", "token"])
+def test_no_rotation_begins_without_a_turn(fabric, tmp_path, lacking):
+    other = copy_for_operator(fabric)
+    if lacking == "token":
+        (other.directory / "token").write_text("ab" * 32)
+    else:
+        fabric.run("fault", "kill", "controller")
+        wait_for_status(fabric, lambda status: not status["controller"]["serving"], "its death")
+    refusal = other.run("key", "rotate", "--ignore-silent", "--timeout", "0s",
+                        "--copy-with", f"touch {tmp_path}/copied", status=1)
+    assert not (tmp_path / "copied").exists()
+    assert (other.directory / "key").read_text() == (fabric.directory / "key").read_text()
+    assert "Nothing was changed" in refusal.stderr
+
+
+def test_running_nodes_refuse_a_key_that_they_have_retired(switches):
+    machines, key = Machines(switches), switches.directory / "key"
+    machines.start_all()
+    retired = key.read_text()
+    copy = "; ".join(f"cp -p {key} {machines.files(node)}/next; mv {machines.files(node)}/next {machines.files(node)}/key"
+                     for node in NODES)
+    current = json.loads(switches.run("key", "rotate", "--copy-with", copy, "--timeout", "100s", "--json").stdout)["keys"]
+    for node in NODES:
+        shutil.copy2(key, machines.files(node) / "next")
+        (machines.files(node) / "next").write_text(retired)
+        (machines.files(node) / "next").rename(machines.files(node) / "key")
+    wait_for(lambda: all("a key that was retired" in machines.log(node) for node in NODES), "their refusals")
+    wait_for(lambda: sorted(json.loads(switches.run("key", "--json", status=None).stdout)["holders"].get(current, []))
+             == NODES, "all to show the current key")
 
 
 @pytest.mark.parametrize("unfinished_on", [["host1"], NODES], ids=["one_host", "everywhere"])

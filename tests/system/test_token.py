@@ -1,6 +1,7 @@
 """Whoever lacks the token gets nothing from the controller's port, even by listening there."""
 import contextlib
 import http.client
+import json
 import shutil
 import threading
 import time
@@ -61,6 +62,24 @@ def test_an_impostor_gets_neither_the_token_nor_an_order(fabric):
     assert heard and token not in repr(heard)
     assert {method for method, *_ in heard} == {"GET"}
     assert drain.returncode == 1 and "has not shown" in drain.stderr
+
+
+def test_an_impostor_is_named_and_not_believed(fabric):
+    address, well = address_of(fabric), status_of(fabric) | {"problems": []}
+    for node in "controller", "host3":
+        fabric.run("fault", "kill", node)
+    wait_for_status(fabric, lambda status: not status["controller"]["serving"], "its death")
+
+    def repeat(_, path, *__):
+        return 200, {}, json.dumps(well["controller"] if path == "/api/controller" else well).encode()
+
+    with listening(address, repeat):
+        status = json.loads(fabric.run("status", "--json", status=1).stdout)
+        holders = json.loads(fabric.run("key", "--json", status=1).stdout)["holders"]
+    assert not status["controller"]["serving"]
+    kinds = {problem["subject"]: problem["kind"] for problem in status["problems"]}
+    assert "host3" in kinds and kinds["controller"] == "unproven_controller"
+    assert "controller" in holders["unknown"]
 
 
 def test_an_order_that_is_overheard_is_good_once_and_for_nothing_else(fabric, tmp_path):
