@@ -7,5 +7,6 @@ The daemon of a host that waited for it restarted twice, and its timeout said "t
 and said that it did not know the operation.
 
 **The mend.** Such an answer counts, once the daemon has run for an eighth of the timeout. Sooner than that it may only mean that the peer's ranks are reconnecting too.
+The error still says that the daemon keeps restarting. Our first form left that out, and `Restarts.PutOffTheHostsOwnTimeoutOnlyOnce` caught it.
 
 **Test.** `tests/unit/soak/restarted_witness_test.cc`. **The cost.** None: only the words and the culprit of an error change.

@@ -247,7 +247,7 @@ Error Operation::blame(HostId awaited, ErrorCode code, std::string message, Inst
 }
 
 Error Operation::explain_timeout(const std::vector<Suspect>& suspects, Instant now) const {
-  const std::string stalled =
+  std::string stalled =
       fmt::format("{} made no progress on {} for {:.3g} s", request_.description,
                   host_name(context_.self), to_seconds(now - progress_.idle_since()));
   if (std::optional<Error> error = absence_.explain(context_.self, now)) {
@@ -262,6 +262,8 @@ Error Operation::explain_timeout(const std::vector<Suspect>& suspects, Instant n
     return {ErrorCode::kTimedOut, fmt::format("{}: {}", stalled, keeps_restarting(context_.self)),
             context_.self};
   }
+  if (request_.has_restarted_again)
+    stalled += fmt::format(" ({})", keeps_restarting(context_.self));
   if (!started_) {
     const PathTable& paths = context_.steering.paths();
     if (!paths.has_path_set()) {

@@ -112,7 +112,8 @@ NativeNic::NativeNic(EventLoop& loop, const ClusterPlan& plan, NodeId self, int 
       binding_(self, interface),
       wake_on_arrival_(loop, socket_.get(), [](uint32_t) {}),
       outgoing_(port_of_lane(lane),
-                may_group(plan) && set_socket_option(socket_, SOL_UDP, UDP_SEGMENT, 0)),
+                may_group(plan) && set_socket_option(socket_, SOL_UDP, UDP_SEGMENT, 0),
+                plan.settings.packet_time()),
       packets_per_message_(static_cast<int>(
           outgoing_.most_in_message(sizeof(OwnHeaderBytes) + plan.settings.slot_bytes()))),
       fixed_run_length_(std::min(plan.network.run_length, packets_per_message_)),

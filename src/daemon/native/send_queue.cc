@@ -30,12 +30,19 @@ size_t packets_in(const mmsghdr& message) {
   return message.msg_hdr.msg_iovlen / 2;
 }
 
+// Several times what the kernel takes over one message.
+constexpr Duration kShortestPacketToSendAlone = 16us;
+
 }  // namespace
 
+// Trains of full-size probes measure rates by how far links spread them out. A shaper in the kernel
+// passes a whole message at once, and so hides its rate. But on a fast link, probes that are sent
+// one by one are spread out by the sending itself, and a sound link would seem slow.
+SendQueue::SendQueue(uint16_t port, bool groups, Duration packet_time)
+    : port_(port), groups_(groups), splits_trains_(packet_time >= kShortestPacketToSendAlone) {}
+
 void SendQueue::push(const OwnHeaderBytes& header, const Packet& packet) {
-  // Full-size probes measure rates by how far links spread them out, and a shaper in the kernel
-  // passes a whole message at once.
-  const bool goes_alone = packet.kind == PacketKind::kProbe && packet.length > 0;
+  const bool goes_alone = splits_trains_ && packet.kind == PacketKind::kProbe && packet.length > 0;
   entries_.push_back({header, packet.segments, packet.traffic_class_on_wire(), packet.length,
                       packet.payload, goes_alone});
 }

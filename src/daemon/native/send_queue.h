@@ -16,8 +16,8 @@ namespace weft {
 class SendQueue {
  public:
   // With `groups`, packets in a row for one path go to the kernel as one message
-  // that it cuts up as late as it can (GSO).
-  SendQueue(uint16_t port, bool groups) : port_(port), groups_(groups) {}
+  // that it cuts up as late as it can (GSO). `packet_time` is that of a full packet on the link.
+  SendQueue(uint16_t port, bool groups, Duration packet_time);
 
   void push(const OwnHeaderBytes& header, const Packet& packet);
 
@@ -61,6 +61,7 @@ class SendQueue {
 
   uint16_t port_;
   bool groups_;
+  bool splits_trains_;
   std::vector<Entry> entries_;
   std::vector<mmsghdr> messages_;
   std::vector<Envelope> envelopes_;

@@ -5,10 +5,10 @@
 namespace weft {
 namespace {
 
-size_t messages_for_four(PacketKind kind, uint16_t length) {
+size_t messages_for_four(PacketKind kind, uint16_t length, Duration packet_time = 130us) {
   Packet packet{.segments = {{NodeId::leaf(0), NodeId::host(0)}}, .kind = kind};
   if (length > 0) packet.pad_to(length);
-  SendQueue queue(1, /*groups=*/true);
+  SendQueue queue(1, /*groups=*/true, packet_time);
   for (int count = 0; count < 4; ++count) queue.push({}, packet);
   return queue.lay_out().size();
 }
@@ -20,6 +20,10 @@ TEST(SendQueue, PacketsForOnePathShareAMessage) {
 
 TEST(SendQueue, ATrainOfProbesDoesNotSinceAShaperWouldPassItWhole) {
   EXPECT_EQ(messages_for_four(PacketKind::kProbe, 4096), 4);
+}
+
+TEST(SendQueue, OnAFastLinkATrainSharesOneSinceSeveralWouldSpreadItOut) {
+  EXPECT_EQ(messages_for_four(PacketKind::kProbe, 4096, 340ns), 1);
 }
 
 }  // namespace
