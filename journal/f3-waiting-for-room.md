@@ -23,3 +23,6 @@ and time out if that takes their whole timeout. So do hosts that have each start
 They now count the operations that have started against the same bounds.
 
 **The cost.** An operation that had to wait is planned twice. In a large group each plan is begun only when the one before has started, which can add 0.2 ms between them. Neither was measured.
+
+**A second reader** read the change and its tests, and found no new fault. A tenant's 4,200 groups on two hosts all finished a barrier that both hosts began in one order. In opposite orders
+most timed out, as said above: `tests/open_bugs/tenants_queues_wait_in_a_circle.py` shows it. Killing daemons while operations wait for room was not tried.

@@ -306,3 +306,17 @@ The reader had written none of those mends.
 | `test_a_cable_that_crawls_both_ways_is_blamed` (`5106ca1`) | It is new. Its fabric was made to group packets, which is the bug's cause. The assertions are the same. |
 | `AHostThatWakesSendsNothing...` (`0e0774e`) | It is new. Longer cables make it stricter, and the limit is the same. |
 | The helper of `rate_meter_test.cc` (`00b3cf1`, `c7ae0cb`) | As strict. It gained two options, which the older tests do not use. |
+
+## Tests changed with the mends of W2, W3, W17, W18 and F3
+
+The reader had written none of these changes. What was added or tightened is the reader's own.
+
+| change | verdict |
+|---|---|
+| `NoiseBetweenSwitchesIsNotTakenForCongestion` takes the mean of four seeds | The old test was wrong: it asked of one draw of the jitter what holds only on average. Release 0.2.0 itself fails it on 2 of seeds 1 to 12 (gains of -0.006 and 0.014, against 0.02). Over those twelve, the mean slowdown is 1.089 both in 0.2.0 and with a digest in each open, and the gain 0.030 and 0.035, so nothing has become worse. The limits are the same, but a mean could hide that the old run exceeds 1.1, so that run's own limit was added again. Its own gain is 0.016 now, and is not asserted. Leaving the digest out of a ring would bring the old draw back, but it also guards the size of a slot. |
+| `weft soak --disputes` runs without roll calls | Not a change of workload: it never had them in 0.2.0, and had them here only for a few commits. But nothing then tested a dispute after a roll call, so `KeepsEveryPromiseInADisputeThatFollowsARollCall` was added. It has the seed whose test the roll call had broken, and that seed breaks no promise. |
+| Other soaks' groups whose ranks come back have a roll call | Due, since the library always adds one. It could hide the transport's own guards, but the soak still catches `any-rank-may-take-anothers-place` and `completed-is-believed-by-anyone`. |
+| `completion` excuses hosts whose settings differ | It applies only to `--mixed`, which is new. **Too loose:** it excused any call that might be relieved, even if all choices were the same. It now compares the choices of every relieved plan too. It still allows a timeout in place of a mismatch, as for ranks that disagree. |
+| `nothing_hangs` passes over a call that waits for a roll call | As strict. It does so only while that host's roll call is unfinished, which is itself judged, and never for a call that a daemon has had. |
+| `test_requests_groups_and_schedules_are_bounded`, `test_operations_that_only_wait_are_bounded_for_each_user` | The old tests expected the refusal that was the bug. The new ones are as strict: they count exactly how many operations start, against the same bounds. |
+| `test_opening_barrier.py`, `participation`, and seed 950028543 leaving `known_soak_seeds.py` | Stricter. The seed was not counted there, and is now a test that fails with `roll-call-not-awaited`. |

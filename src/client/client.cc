@@ -246,6 +246,10 @@ Status Client::open_group(const std::shared_ptr<Membership>& membership, const C
                        membership->operations_started[kOpeningSequence])) {
     return {};
   }
+  if (!daemon_takes_roll_calls_) {
+    fail(*membership, daemon_is_too_old());
+    return *membership->failure;
+  }
   // If the call itself were then refused, the roll call would wait alone and fail the group.
   if (const Status room = check_room_for(2); !room) return room;
   const Roster& roster = membership->roster;
@@ -260,6 +264,13 @@ Status Client::open_group(const std::shared_ptr<Membership>& membership, const C
   if (!submitted) return submitted.error();
   roll_calls_.push_back(*submitted);
   return {};
+}
+
+Error Client::daemon_is_too_old() const {
+  return {ErrorCode::kUnavailable,
+          fmt::format("the daemon of {} is older than this library, and cannot begin its "
+                      "collectives: upgrade that daemon, or use the library that came with it",
+                      name_)};
 }
 
 // No application waits for them. One that has failed has failed its group.
@@ -303,7 +314,7 @@ Result<Operation*> Client::submit(const std::shared_ptr<Membership>& membership,
   operation.membership = membership;
   operation.sequence = sequence_of(collective, message.number);
   operation.loan = loan;
-  launch(operation, {encode(message)});
+  launch(operation, {encode(message, encode(finish_after_opening(*operation.sequence)))});
   return &operation;
 }
 

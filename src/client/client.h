@@ -76,6 +76,7 @@ class Client {
   // All of these need the lock.
   Status arrange(Loan& loan, const Membership& membership, const Call& call, BufferSizes sizes);
   Status open_group(const std::shared_ptr<Membership>& membership, const Call& call);
+  Error daemon_is_too_old() const;
   void release_roll_calls();
   Result<Operation*> submit(const std::shared_ptr<Membership>& membership, const Call& call,
                             Loan& loan, Status status);
@@ -99,6 +100,7 @@ class Client {
   void run_watchdog();
   void wake_keeper();
   void tend_link(Instant now);
+  void note_daemons_release();
   void reintroduce();
   void watch_silence(Instant now);
   void give_up(const Error& error);
@@ -109,6 +111,7 @@ class Client {
   DaemonLink link_;
   Welcome welcome_;
   Duration round_trip_{};
+  bool daemon_takes_roll_calls_ = false;
   std::string name_;
   int fork_depth_ = DaemonLink::fork_depth();
   std::optional<Error> broken_;

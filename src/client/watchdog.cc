@@ -77,6 +77,7 @@ Status Client::meet_daemon() {
       round_trip_ = arena_.table().round_trip;
       const auto& name = arena_.table().host_name;
       name_.assign(name.begin(), std::ranges::find(name, '\0'));
+      note_daemons_release();
       return {};
     }
   }
@@ -139,11 +140,25 @@ void Client::tend_link(Instant now) {
     link_.flush();
   } else if ((*welcome)->host == host() && (*welcome)->shape == shape()) {
     silent_since_.reset();
+    note_daemons_release();
     reintroduce();
   } else {
     give_up({ErrorCode::kUnavailable,
              fmt::format("{} now belongs to another host or fabric: connect again",
                          link_.path().string())});
+  }
+}
+
+// After each welcome, before the daemon is given any operation. One that does not know the roll
+// call would drop this client for it, again and again.
+void Client::note_daemons_release() {
+  daemon_takes_roll_calls_ = std::exchange(arena_.table().takes_roll_calls, 0) != 0;
+  if (daemon_takes_roll_calls_) return;
+  for (const Operation* roll_call : roll_calls_) {
+    if (slot_of(*roll_call).is_concluded() || slot_of(*roll_call).is_claimed()) continue;
+    Membership& membership = *roll_call->membership;
+    if (!membership.failure) membership.failure = daemon_is_too_old();
+    fail_unfinished(membership, *membership.failure);
   }
 }
 

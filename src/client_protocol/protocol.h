@@ -111,6 +111,7 @@ struct Recall {
 };
 
 // One rank's part in an operation. Sent again, unchanged, to a restarted daemon.
+// Tail: its Finish. The library of 0.2.0 sends none, and its peers' daemons may know only kAlone.
 struct Submit {
   MessageKind kind = MessageKind::kSubmit;
   uint32_t slot = 0;

@@ -43,6 +43,10 @@ class Memory:
     def mark_succeeded(self, slot):
         self.conclude(slot, CLAIMED)
 
+    def take_roll_calls(self):
+        """What a daemon writes before its welcome, after the slots, its name and a round trip."""
+        struct.pack_into("Q", self.bytes, self._slot(1024) + 64 + 8, 1)
+
 
 def make_memory(size=MEMORY_BYTES, seals=fcntl.F_SEAL_SHRINK):
     descriptor = os.memfd_create("test", os.MFD_ALLOW_SEALING | os.MFD_CLOEXEC)

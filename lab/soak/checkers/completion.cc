@@ -4,7 +4,6 @@
 #include <set>
 #include <tuple>
 
-#include "core/collective/relief_choice.h"
 #include "lab/sim/simulation.h"
 #include "lab/soak/checker.h"
 
@@ -121,18 +120,30 @@ class Completes final : public Checker {
     return hosts;
   }
 
-  // Other settings excuse nothing unless they lead to other choices, as they may under a relief.
+  // In the usual plan and in every relieved one. Their choices go by how many hosts are relieved.
+  static bool choose_alike(const sim::Task& task, HostId host, const Settings& one,
+                           const Settings& other) {
+    const Roster& roster = *task.roster;
+    Relief relief;
+    const auto choices_by = [&](const Settings& settings) -> uint64_t {
+      const Result<Schedule> schedule = plan(task.collective, roster, host, settings, relief);
+      return schedule ? schedule->choices : 0;
+    };
+    for (const HostId next : roster.hosts()) {
+      if (choices_by(one) != choices_by(other)) return false;
+      relief.hosts.insert(std::ranges::upper_bound(relief.hosts, next), next);
+    }
+    return true;
+  }
+
+  // Other settings excuse nothing unless they lead to other choices.
   Nodes hosts_that_plan_apart(const Session& session) const {
     const Settings usual = sim::settings_in_simulation(state_.plan.scenario);
     Nodes hosts;
     for (const auto& task : session.tasks) {
       for (const auto& [odd_host, settings] : task->other_settings) {
         const Roster& roster = *task->roster;
-        if (plan(task->collective, roster, odd_host, settings)->choices ==
-                plan(task->collective, roster, odd_host, usual)->choices &&
-            !may_relieve(task->collective, roster, settings)) {
-          continue;
-        }
+        if (choose_alike(*task, odd_host, settings, usual)) continue;
         for (const HostId host : roster.hosts()) hosts.insert(NodeId::host(host));
       }
     }

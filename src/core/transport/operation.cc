@@ -218,8 +218,7 @@ Receiver* Operation::find_receiver(HostId peer, uint16_t ordinal) {
 
 Status Operation::receive_open(const Open& open, const Packet& packet, Instant now) {
   Receiver* receiver = find_receiver(packet.source.index(), open.ordinal);
-  const bool chose_otherwise = open.choices != 0 && open.choices != request_.schedule.choices;
-  if (receiver == nullptr || chose_otherwise ||
+  if (receiver == nullptr ||
       open.fingerprint != fingerprint_of(request_.description,
                                          request_.schedule.incoming[receiver->index()],
                                          receiver->slots())) {
@@ -227,12 +226,7 @@ Status Operation::receive_open(const Open& open, const Packet& packet, Instant n
     dissenter_ = packet.source.index();
     if (packet.attempt == 0) return {};
     if (open.description == request_.description) {
-      return Error{
-          ErrorCode::kMismatch,
-          fmt::format("{} and {} plan \"{}\" differently; run one build of Weft, with "
-                      "one cluster file and so one number of lanes, on every host",
-                      packet.source.name(), host_name(context_.self), request_.description),
-          dissenter_};
+      return planned_differently(packet.source.index(), context_.self, request_);
     }
     return Error{ErrorCode::kMismatch,
                  fmt::format("ranks disagree about operation {}: {} calls \"{}\" but {} calls "

@@ -23,6 +23,14 @@ std::string keeps_restarting(HostId host) {
   return fmt::format("the daemon of {} keeps restarting; see its log", host_name(host));
 }
 
+Error planned_differently(HostId peer, HostId self, const Request& request) {
+  return {ErrorCode::kMismatch,
+          fmt::format("{} and {} plan \"{}\" differently; run one build of Weft, with one cluster "
+                      "file and so one number of lanes, on every host",
+                      host_name(peer), host_name(self), request.description),
+          peer};
+}
+
 Error finished_without(HostId peer, HostId self, const Request& request) {
   return {
       ErrorCode::kMismatch,

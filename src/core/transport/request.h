@@ -139,6 +139,9 @@ Error rejoined_with_old_id(HostId host);
 // Why an operation has timed out on a host that has restarted more than once since it advanced.
 std::string keeps_restarting(HostId host);
 
+// The error for a call that both hosts make, but by plans that do not fit together.
+Error planned_differently(HostId peer, HostId self, const Request& request);
+
 // The error for a request on `self` that still needs `peer`, where the operation has succeeded.
 Error finished_without(HostId peer, HostId self, const Request& request);
 

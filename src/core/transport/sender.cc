@@ -279,6 +279,9 @@ Result<bool> Sender::receive(const Ack& ack, Instant now) {
   if (ack.stream_id != receiver_id_ || !has_started()) {
     if (!is_fresh_answer(ack)) return false;
     if (const Status same = recognize_receiver(ack); !same) return same.error();
+    if (ack.choices != 0 && ack.choices != request_.schedule.choices) {
+      return planned_differently(peer(), context_.self, request_);
+    }
     adopt_receiver(ack, now);
   }
   if (has_only_a_ticket_) record_acceptance();
@@ -486,7 +489,7 @@ Packet Sender::make_open(bool is_backlogged, Instant now) {
             .fingerprint = fingerprint_of(request_.description, stream_, map_.slots()),
             .incarnation = request_.own_incarnation(),
             .relief = request_.relief.value_or(Relief()),
-            .choices = request_.schedule.choices};
+            .wants_choices = request_.schedule.choices != 0};
   // Fingerprints of different plans cannot show that the calls are the same.
   if (unanswered_opens_ > 0 || !open.relief.empty()) open.description = request_.description;
   open.is_sponsored = !open.relief.empty() &&

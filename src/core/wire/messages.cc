@@ -15,7 +15,7 @@ constexpr size_t kProgressBytes = 24;
 // An open's flags.
 constexpr uint8_t kHasData = 1;
 constexpr uint8_t kIsSponsored = 2;
-constexpr uint8_t kHasChoices = 4;
+constexpr uint8_t kWantsChoices = 4;
 
 // A receipt packs its kind, attempt and path into 16 bits.
 constexpr uint16_t kPathMask = 0x03ff;
@@ -24,12 +24,13 @@ constexpr int kAttemptShift = 10;
 constexpr int kKindShift = 13;
 
 // An acknowledgement's first byte has the standing, and says which optional fields follow.
-constexpr uint8_t kStandingMask = 0x07;
+constexpr uint8_t kStandingMask = 0x03;
 constexpr uint8_t kHasIncarnation = 0x80;
 constexpr uint8_t kHasShare = 0x40;
 constexpr uint8_t kHasEcho = 0x20;
 constexpr uint8_t kIsBusy = 0x10;
 constexpr uint8_t kGivesTicket = 0x08;
+constexpr uint8_t kHasChoices = 0x04;
 constexpr float kWholeLink = 65536;
 
 // No stream has this many slots, and sums below it cannot overflow.
@@ -68,25 +69,21 @@ std::optional<Message> get_progress(ByteReader& reader) {
 }  // namespace
 
 Packet Open::to_packet() const {
-  // They come last, where daemons of 0.2.0 take them for a part of the description.
-  const size_t choices_bytes = choices != 0 ? sizeof choices : 0;
-  const auto text = std::string_view(description).substr(0, kLongestDescription - choices_bytes);
+  const auto text = std::string_view(description).substr(0, kLongestDescription);
   Packet packet;
-  const size_t bytes =
-      kOpenBytes + relief.hosts.size() * sizeof(uint16_t) + text.size() + choices_bytes;
+  const size_t bytes = kOpenBytes + relief.hosts.size() * sizeof(uint16_t) + text.size();
   ByteWriter writer = start_body(packet, PacketKind::kOpen, bytes);
   writer.put(group);
   writer.put(sequence);
   writer.put(ordinal);
   writer.put(serial);
   writer.put<uint8_t>((has_data ? kHasData : 0) | (is_sponsored ? kIsSponsored : 0) |
-                      (choices != 0 ? kHasChoices : 0));
+                      (wants_choices ? kWantsChoices : 0));
   writer.put(fingerprint);
   writer.put(incarnation);
   writer.put(static_cast<uint8_t>(relief.hosts.size()));
   for (const HostId host : relief.hosts) writer.put<uint16_t>(host);
   writer.put_text(text);
-  if (choices != 0) writer.put(choices);
   return packet;
 }
 
@@ -100,6 +97,7 @@ std::optional<Open> Open::from(const Packet& packet) {
   const auto flags = reader.get<uint8_t>();
   open.has_data = (flags & kHasData) != 0;
   open.is_sponsored = (flags & kIsSponsored) != 0;
+  open.wants_choices = (flags & kWantsChoices) != 0;
   open.fingerprint = reader.get<uint64_t>();
   open.incarnation = reader.get<uint64_t>();
   open.relief.hosts.resize(reader.get<uint8_t>());
@@ -108,26 +106,24 @@ std::optional<Open> Open::from(const Packet& packet) {
     return std::nullopt;
   }
   open.description = reader.get_rest_as_text();
-  if ((flags & kHasChoices) != 0) {
-    if (open.description.size() < sizeof open.choices) return std::nullopt;
-    open.description.resize(open.description.size() - sizeof open.choices);
-    open.choices = ByteReader(packet.body().last(sizeof open.choices)).get<uint64_t>();
-  }
   return open;
 }
 
 Packet Ack::to_packet() const {
   Packet packet;
   const bool has_incarnation = incarnation != 0;
+  const bool has_choices = choices != 0;
   const bool has_share = share < 1;
   const size_t optional_bytes = (has_incarnation ? sizeof incarnation : 0) +
+                                (has_choices ? sizeof choices : 0) +
                                 (has_share ? sizeof(uint16_t) : 0) + (echo ? sizeof echo->bits : 0);
   ByteWriter writer =
       start_body(packet, PacketKind::kAck,
                  kAckBytes + optional_bytes + bitmap.size() + receipts.size() * kReceiptBytes);
   writer.put<uint8_t>(static_cast<uint8_t>(standing) | (has_incarnation ? kHasIncarnation : 0) |
-                      (has_share ? kHasShare : 0) | (echo ? kHasEcho : 0) |
-                      (is_busy ? kIsBusy : 0) | (gives_ticket ? kGivesTicket : 0));
+                      (has_choices ? kHasChoices : 0) | (has_share ? kHasShare : 0) |
+                      (echo ? kHasEcho : 0) | (is_busy ? kIsBusy : 0) |
+                      (gives_ticket ? kGivesTicket : 0));
   writer.put(stream_id);
   writer.put(serial);
   writer.put(contenders);
@@ -139,6 +135,7 @@ Packet Ack::to_packet() const {
   writer.put(static_cast<uint16_t>(bitmap.size()));
   writer.put(static_cast<uint16_t>(receipts.size()));
   if (has_incarnation) writer.put(incarnation);
+  if (has_choices) writer.put(choices);
   if (has_share) writer.put(static_cast<uint16_t>(share * kWholeLink));
   if (echo) writer.put(echo->bits);
   writer.put_bytes(bitmap);
@@ -170,13 +167,14 @@ std::optional<Ack> Ack::from(const Packet& packet, std::span<Receipt, kMostRecei
   const size_t bitmap_bytes = reader.get<uint16_t>();
   const size_t count = reader.get<uint16_t>();
   if ((flags & kHasIncarnation) != 0) ack.incarnation = reader.get<uint64_t>();
+  if ((flags & kHasChoices) != 0) ack.choices = reader.get<uint64_t>();
   if ((flags & kHasShare) != 0) {
     ack.share = std::max<float>(reader.get<uint16_t>(), 1) / kWholeLink;
   }
   if ((flags & kHasEcho) != 0) ack.echo = Timestamp{reader.get<uint32_t>()};
   ack.bitmap = reader.get_bytes(bitmap_bytes);
-  if (!reader.ok() || ack.standing > Standing::kDisputed || ack.saved > ack.received ||
-      ack.received >= kSlotBound || bitmap_bytes > kMostBitmapBytes || count > kMostReceipts ||
+  if (!reader.ok() || ack.saved > ack.received || ack.received >= kSlotBound ||
+      bitmap_bytes > kMostBitmapBytes || count > kMostReceipts ||
       reader.left() != count * kReceiptBytes) {
     return std::nullopt;
   }

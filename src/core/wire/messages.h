@@ -32,7 +32,10 @@ struct Open {
   Relief relief;              // Which plan it runs.
   bool is_sponsored = false;  // With a relief: its sponsor has accepted the sender's ranks.
   std::string description;    // Only with a relief, or once the first has gone unanswered.
-  uint64_t choices = 0;       // Schedule::choices. Daemons of 0.2.0 send none.
+
+  // Asks for Ack::choices. Daemons of 0.2.0 ignore a flag, but would misread more bytes in an open
+  // or in its answer. So the digest travels in the answer, and only to a sender that asks.
+  bool wants_choices = false;
 
   Packet to_packet() const;
   static std::optional<Open> from(const Packet& packet);
@@ -88,6 +91,7 @@ struct Ack {
 
   // These take room on the wire only when they have something to say.
   uint64_t incarnation = 0;  // Of the receiver's ranks, until data shows that the sender knows it.
+  uint64_t choices = 0;      // Its Schedule::choices, for as long, if the open has asked.
   float share = 1;           // The most of the receiver's link that this stream may use.
   std::optional<Timestamp> echo;  // When a reference that has just arrived was sent.
 

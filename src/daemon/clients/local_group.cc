@@ -58,7 +58,7 @@ void LocalGroup::lose(int rank, Instant now) {
   fail(rank_lost(rank, daemon_.self), now);
 }
 
-Instant LocalGroup::add(const Submit& submit, Part part, Instant now) {
+Instant LocalGroup::add(const Submit& submit, Finish finish, Part part, Instant now) {
   const uint64_t sequence = sequence_of(submit.collective, submit.number);
   if (const auto incarnation = daemon_.host.outcomes().succeeded_for({id_, sequence})) {
     // It succeeded just before the daemon restarted, and this rank had not heard.
@@ -79,6 +79,7 @@ Instant LocalGroup::add(const Submit& submit, Part part, Instant now) {
     entry.operation = std::make_unique<LocalOperation>(submit.collective, *roster_, daemon_.self,
                                                        std::chrono::milliseconds(submit.timeout_ms),
                                                        static_cast<Weight>(submit.weight));
+    entry.finish = finish;
   }
   Status status = entry.operation->add(std::move(part), submit.collective);
   if (status) {
@@ -131,7 +132,7 @@ Result<Instant> LocalGroup::try_to_start(Operations::iterator entry, Instant now
     const Result<Relief> relief = operation.settle_relief(advice_on(operation.collective()));
     if (!relief) return relief.error();
     operation.set_plan(planner_.start(operation.collective(), roster_, daemon_.self,
-                                      daemon_.settings, *relief, finish_after_opening(sequence)));
+                                      daemon_.settings, *relief, entry->second.finish));
   }
   if (!operation.plan()->is_ready) return now + kPlanCheckPeriod;
   const Result<bool> fits = operation.take_room(is_first);

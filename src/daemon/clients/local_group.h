@@ -55,7 +55,7 @@ class LocalGroup {
 
   // Operations. `submit` has been validated against the roster. add() and complete() return when
   // expire() is next due.
-  Instant add(const Submit& submit, Part part, Instant now);
+  Instant add(const Submit& submit, Finish finish, Part part, Instant now);
   Instant complete(const Completion& completion, Instant now);
   void recall(const Recall& recall, Instant now);
 
@@ -81,6 +81,7 @@ class LocalGroup {
  private:
   struct Entry {
     std::unique_ptr<LocalOperation> operation;
+    Finish finish = Finish::kAlone;
   };
   using Operations = std::map<uint64_t, Entry>;
 

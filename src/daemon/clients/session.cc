@@ -102,6 +102,7 @@ bool Session::greet(const Received& received) {
   auto& host_name = account_->memory->table().host_name;
   services_.daemon.name().copy(host_name.data(), host_name.size());
   account_->memory->table().round_trip = services_.daemon.host.round_trip_for_new_group();
+  account_->memory->table().takes_roll_calls = 1;
   const Welcome welcome = make_welcome(services_.daemon.self, services_.daemon.settings);
   return send_message(socket(), encode(welcome)) == Transfer::kDone;
 }
@@ -200,8 +201,9 @@ bool Session::submit(std::string_view message, Instant now) {
             .workspace = *workspace,
             .incarnation = submit->incarnation,
             .peers = {reinterpret_cast<uint64_t*>(peers->data()), words}};
+  const Finish finish = take<Finish>(message).value_or(Finish::kAlone);
   services_.next_expiry =
-      std::min(services_.next_expiry, group->add(*submit, std::move(part), now));
+      std::min(services_.next_expiry, group->add(*submit, finish, std::move(part), now));
   return true;
 }
 

@@ -90,6 +90,7 @@ TEST(Performance, NoiseBetweenSwitchesIsNotTakenForCongestion) {
   };
   const double heeding_noise = mean_slowdown(scenario + "tuning = {noise_margin = 0}");
   EXPECT_LT(mean_slowdown(scenario), std::min(1.1, heeding_noise - 0.02));
+  EXPECT_LT(slowdown_of(simulate(scenario)), 1.1);
 }
 
 TEST(Performance, AnIncastFillsItsReceiversLinkAndBlamesNothing) {

@@ -20,8 +20,8 @@ TEST(Soak, GivesNoWrongAnswerWhileHostsPlanByDifferentSettings) {
 
 TEST(Soak, RefusesHostsThatChoseDifferentlyThoughTheirStreamsAgree) {
   const uint64_t seeds[] = {
-      151, 186, 280,  // Only some hosts' settings allow for a relief.
-      2946,           // A result would be wrong.
+      151,  186,  280,  // Only some hosts' settings allow for a relief.
+      1403, 2946,       // A result would be wrong.
   };
   for (const uint64_t seed : seeds) {
     const std::optional<Violation> violation =

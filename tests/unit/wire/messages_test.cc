@@ -53,6 +53,16 @@ TEST(Ack, CarriesReceiptsOnBothSidesOfTheFirstGap) {
   }
 }
 
+// A daemon of 0.2.0 takes all that follows the relief for the description, and compares it.
+TEST(Open, EndsWithItsDescriptionThoughItAsksForChoices) {
+  const Packet packet = Open{.description = "barrier", .wants_choices = true}.to_packet();
+  EXPECT_EQ(packet.length, 40 + 7);
+  const std::optional<Open> open = Open::from(packet);
+  ASSERT_TRUE(open);
+  EXPECT_TRUE(open->wants_choices);
+  EXPECT_EQ(open->description, "barrier");
+}
+
 TEST(Ack, IsRejectedWhenCutShortAnywhere) {
   const Receipt receipts[2] = {};
   Packet packet = sample_ack(receipts).to_packet();
