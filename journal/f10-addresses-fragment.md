@@ -9,3 +9,5 @@
 **Test.** `test_blocks_that_live_long_leave_room_for_a_large_one` in `tests/system/test_client_limits.py`.
 
 **The cost.** A freed address is reused sooner, and a large buffer's at once, after which its use is no longer recognised as a mistake.
+
+**A second reader** read the mend and ran its tests, and found no fault. It was not attacked in any other way.

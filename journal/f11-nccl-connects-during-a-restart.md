@@ -8,3 +8,5 @@
 It does not hold the plugin's lock meanwhile, which would block every other call.
 
 **Test.** `test_a_further_client_waits_for_a_restart` in `tests/system/test_nccl_plugin.py`. **The cost.** A daemon that has no place for another client is asked again until the timeout, too.
+
+**A second reader** restarted both daemons among hundreds of new connections, and none failed.

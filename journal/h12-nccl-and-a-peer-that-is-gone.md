@@ -20,4 +20,13 @@ A message now finishes only after the connection's greeting, since closing in be
 **What remains.** A rank's peers still wait out their timeout if its process lies in a PID namespace that the daemon cannot see into, or if it closes its whole client
 while the daemon is down and then lives on. If the machine is lost, so is the ledger.
 
-**The cost.** A connection takes one more group, and a client holds 55 connections and not 58. Each `listen`, `connect`, look of `accept` and close starts a thread. The ledger is 192 KiB.
+**The cost.** A connection takes one more group, and a client holds 52 connections and not 58. Each `listen`, `connect`, look of `accept` and close starts a thread. The ledger is 192 KiB.
+
+**A second reader** broke it in three ways, each now mended, with a test that failed before.
+
+- A daemon that came back in another PID namespace looked up the old process ids there, and called a stopped rank dead. Such entries now hold only in the namespace that
+  wrote them. So a rank that dies during such a move leaves its peers to time out.
+- The roll call that now opens a group is one more request, for which the plugin had left no room. With eight long sends on each of 55 connections that were not yet accepted, `isend` failed.
+- If a receiver had posted more receives than there were sends, the sender's closing also failed those that had arrived and had not yet been tested.
+
+553 connections that each closed straight after one message, under 10% loss and restarts, had no error. The plugin's threads were read, and not run under a sanitizer.

@@ -8,3 +8,5 @@
 
 **Test.** `test_a_child_forms_groups_whatever_its_parents_threads_were_doing` in `tests/system/test_client_limits.py`. Its first form, in Python, passed without the mend,
 probably since the threads spent their time waiting for the interpreter. It is now in C. **The cost.** None.
+
+**A second reader** read the mend and ran its tests, and found no fault. It was not attacked in any other way.

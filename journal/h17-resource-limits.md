@@ -12,3 +12,5 @@ and can refuse; giving up then only moves it into place. Refusing every client u
 **What remains.** A process that first sets `ulimit -d` after it has allocated, to less than its buffers, and then meets a frozen daemon, is still aborted.
 
 **The cost.** One `getrlimit` for each allocation, and for each input that is copied. Under those limits buffers now count against them.
+
+**A second reader** read the mend and ran its tests, and found no fault. It was not attacked in any other way.

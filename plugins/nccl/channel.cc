@@ -39,7 +39,11 @@ Channel::Message* Channel::post(void* data, size_t bytes) {
 }
 
 std::optional<size_t> Channel::test(Message& message) {
-  if (message.number >= finished_) advance();
+  try {
+    if (message.number >= finished_) advance();
+  } catch (const Failure&) {
+    if (message.number >= finished_) throw;  // Otherwise it is a later message's.
+  }
   if (message.number >= finished_) return std::nullopt;
   message.channel = nullptr;
   return message.bytes;
@@ -51,13 +55,21 @@ void Channel::advance() try {
   // To close after the last message would abort a greeting that was still unfinished, and so fail
   // the other end's sends although they had been delivered.
   const bool may_finish = has_met_other_end();
-  while (opened_ < launched_ && lane_of(opened_).envelope_request.test()) open_envelope(opened_++);
-  while (may_finish && finished_ < opened_ && lane_of(finished_).parcel_request.test())
-    deliver(finished_++);
+  // A message that has arrived is finished before the next can throw, as it does once the other
+  // end has closed.
+  while (true) {
+    if (may_finish) finish_opened();
+    if (opened_ == launched_ || !lane_of(opened_).envelope_request.test()) break;
+    open_envelope(opened_++);
+  }
   while (launched_ < posted_ && launched_ < finished_ + kLanes) launch(launched_++);
 } catch (const Failure& failure) {
   failure_ = failure;
   throw;
+}
+
+void Channel::finish_opened() {
+  while (finished_ < opened_ && lane_of(finished_).parcel_request.test()) deliver(finished_++);
 }
 
 bool Channel::has_met_other_end() {

@@ -26,9 +26,10 @@ class Channel {
  public:
   enum End : int { kSender = 0, kReceiver = 1 };
 
-  // The requests that a channel can have at once with its client.
+  // The requests that a channel can have at once with its client: two for each lane, the greeting,
+  // the roll call that the library adds before it, and the watch on the listener.
   static constexpr int kLanes = 8;
-  static constexpr int kMostRequests = 2 * kLanes + 2;
+  static constexpr int kMostRequests = 2 * kLanes + 3;
 
   struct Message {
     Channel* channel = nullptr;  // None while this place is free.
@@ -71,6 +72,7 @@ class Channel {
   void advance();
   bool has_met_other_end();
   void launch(uint64_t number);
+  void finish_opened();
   void open_envelope(uint64_t number);
   void deliver(uint64_t number);
   std::byte* parcel_for(uint64_t number, size_t bytes);

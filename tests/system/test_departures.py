@@ -1,5 +1,7 @@
 """A rank that has gone is named to whoever waits for it, within seconds whatever the timeout."""
 import signal
+import socket
+import subprocess
 import sys
 import time
 from ctypes import byref, c_int
@@ -9,7 +11,7 @@ import numpy as np
 import pytest
 
 from c_api import OK, PEER_LOST, PENDING, Failure, check_sum, failure_of, wait_all
-from fabrics import wait_for
+from fabrics import PATIENCE, wait_for
 
 pytestmark = pytest.mark.sanitized
 
@@ -34,6 +36,11 @@ def find_sender(each):
 def stop_daemon(fabric, host):
     fabric.run("fault", "kill", f"host{host}")
     wait_for(lambda: fabric.pid(f"host{host}") is None)
+
+
+def is_listening(path):
+    with socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET) as connection:
+        return connection.connect_ex(str(path)) == 0
 
 
 WAYS_TO_WAIT = {
@@ -140,3 +147,25 @@ def test_a_rank_that_is_stopped_through_a_restart_is_not_taken_for_dead(fabric, 
     other.send_signal(signal.SIGCONT)
     print(file=other.stdin, flush=True)
     assert receiving.wait(SOON) == OK
+
+
+IN_A_PID_NAMESPACE = ["unshare", "--pid", "--mount-proc", "--kill-child"]
+
+
+def test_a_daemon_that_returns_in_a_container_takes_no_rank_for_dead(fabric, waiting, program):
+    """The number that the last daemon noted means no process there."""
+    if subprocess.run([*IN_A_PID_NAMESPACE, "true"], capture_output=True).returncode != 0:
+        pytest.skip("PID namespaces cannot be made here")
+    receiving, other = waiting
+    other.send_signal(signal.SIGSTOP)
+    fabric.run("down")
+    fabric.launcher.wait(PATIENCE)
+    container = fabric.spawn(*IN_A_PID_NAMESPACE, program, "start", stderr=None)
+    try:
+        wait_for(lambda: is_listening(fabric.socket(1)), "the new daemon")
+        assert receiving.wait(3) == PENDING
+        other.send_signal(signal.SIGCONT)
+        print(file=other.stdin, flush=True)
+        assert receiving.wait(SOON) == OK
+    finally:
+        container.kill()  # unshare ignores SIGTERM.

@@ -247,3 +247,33 @@ def test_a_further_client_waits_for_a_restart(fabric, load):
         sending = spin(lambda: dial(sender, handle))
         receiving = spin(lambda: receiver.obtain("accept", listener, after=[byref(c_void_p())]))
         exchange(sender, sending, receiver, receiving, [5000])
+
+
+def test_sends_on_many_connections_may_all_come_before_the_accepts(fabric, load):
+    """Each connection then has all the requests that it can have."""
+    sender, receiver = load(fabric.socket(0)), load(fabric.socket(2))
+    message, place = np.ones(5000, np.uint8), np.zeros(5000, np.uint8)
+    handles = [ctypes.create_string_buffer(128) for _ in range(60)]
+    listeners = [receiver.obtain("listen", 0, handle) for handle in handles]
+    connections = [spin(lambda: dial(sender, handle)) for handle in handles]
+    sends = [[sender.isend(sending, message) for _ in range(8)] for sending in connections]
+    for listener, requests in zip(listeners, sends):
+        receiving = spin(lambda: receiver.obtain("accept", listener, after=[byref(c_void_p())]))
+        for send in requests:
+            receive = receiver.irecv(receiving, place)
+            assert spin(lambda: receiver.test(receive)) == spin(lambda: sender.test(send)) == 5000
+
+
+def test_a_message_that_has_arrived_is_delivered_though_the_next_never_comes(fabric, load):
+    sender, receiver = load(fabric.socket(0)), load(fabric.socket(2))
+    sending, receiving = connect(sender, receiver)
+    exchange(sender, sending, receiver, receiving, [8])
+    message, places = np.ones(8, np.uint8), np.zeros((2, 8), np.uint8)
+    first, second = [receiver.irecv(receiving, place) for place in places]
+    send = sender.isend(sending, message)
+    spin(lambda: sender.test(send))
+    sender.call("closeSend", sending)
+    time.sleep(2)  # For the second to fail. If that takes longer, the test only proves less.
+    assert spin(lambda: receiver.test(first)) == 8 and places[0].all()
+    with pytest.raises(NcclError, match=str(REMOTE_ERROR)):
+        spin(lambda: receiver.test(second))

@@ -5,7 +5,6 @@ import resource
 import signal
 import socket
 import threading
-import time
 from pathlib import Path
 
 import pytest
@@ -17,6 +16,13 @@ from test_tenants import (ALICE, MALLORY, PING, acting_as, check_alice_is_served
                           pytestmark, raw_client)  # Fixtures and marks too.
 
 
+def sleeps_in_splice(thread, source, target):
+    """Its only sleep there that a signal could end is the wait for data, with the pipe's lock held."""
+    task = Path(f"/proc/self/task/{thread.native_id}")
+    arguments = (task / "syscall").read_text().split()[1:4]
+    return arguments == [hex(source), hex(0), hex(target)] and ") S " in (task / "stat").read_text()
+
+
 @contextlib.contextmanager
 def locked_pipe():
     """Yields a way to open it. A thread in splice() holds its lock, for which each last close waits."""
@@ -24,8 +30,8 @@ def locked_pipe():
     ends = [os.open(f"/proc/self/fd/{reader}", os.O_RDONLY) for _ in range(700)]
     holder = threading.Thread(target=os.splice, args=(silent.fileno(), writer, 1))
     holder.start()
-    time.sleep(0.2)  # If the thread is later than this, the test only proves less.
     try:
+        wait_for(lambda: sleeps_in_splice(holder, silent.fileno(), writer), "the pipe to be locked")
         yield ends
     finally:
         other.close()

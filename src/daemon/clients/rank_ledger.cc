@@ -12,7 +12,10 @@ constexpr Duration kBetweenLooks = 500ms;
 }  // namespace
 
 RankLedger::RankLedger(std::span<uint64_t> words, HostId self, Instant now)
-    : words_(words), self_(self), next_look_(now + kBetweenLooks) {
+    : words_(words),
+      self_(self),
+      pid_namespace_(own_pid_namespace()),
+      next_look_(now + kBetweenLooks) {
   for (size_t place = 0; place < words.size() / kEntryWords; ++place) {
     const std::optional<Entry> entry = read(place);
     if (entry && places_.try_emplace(entry->rank, place).second) {
@@ -81,8 +84,10 @@ void RankLedger::write(size_t place, const Entry& entry) {
   words[2] = checksum(words);
 }
 
+// A process id that was noted in another namespace would make a living rank look dead.
 uint64_t RankLedger::checksum(std::span<const uint64_t> words) const {
-  return mix(mix(words[0], words[1]), self_);
+  const bool names_process = static_cast<pid_t>(words[1] & 0xffffffff) != kGone;
+  return mix(mix(words[0], words[1]), mix(self_, names_process ? pid_namespace_ : 0));
 }
 
 }  // namespace weft::clients

@@ -48,6 +48,7 @@ class RankLedger {
 
   std::span<uint64_t> words_;
   HostId self_ = 0;
+  uint64_t pid_namespace_ = 0;
   std::map<GroupRank, size_t> places_;
   Ring<size_t> reusable_;  // Empty places, then those of ranks that have gone.
   std::map<GroupRank, pid_t> unclaimed_;
