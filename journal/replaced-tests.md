@@ -320,3 +320,11 @@ The reader had written none of these changes. What was added or tightened is the
 | `nothing_hangs` passes over a call that waits for a roll call | As strict. It does so only while that host's roll call is unfinished, which is itself judged, and never for a call that a daemon has had. |
 | `test_requests_groups_and_schedules_are_bounded`, `test_operations_that_only_wait_are_bounded_for_each_user` | The old tests expected the refusal that was the bug. The new ones are as strict: they count exactly how many operations start, against the same bounds. |
 | `test_opening_barrier.py`, `participation`, and seed 950028543 leaving `known_soak_seeds.py` | Stricter. The seed was not counted there, and is now a test that fails with `roll-call-not-awaited`. |
+## Tests changed with the mends of departures, the library and the NCCL plugin
+
+The mends changed no test that was there before them.
+
+| change | verdict |
+|---|---|
+| `stopped()` in `test_tenants_places.py` (`da17c77`) | As strict, and due. Only the SIGCONT at the end may find no process, and only where the test itself has killed the daemon. Wherever the daemon should live, it must then serve a request. |
+| `locked_pipe()` there | Changed by the second reader. It slept for 0.2 s and hoped that its thread held the pipe's lock, without which Mallory is never barred. It now waits until the kernel shows that thread asleep in that `splice`. No assertion or limit changed. |
