@@ -29,4 +29,5 @@ while the daemon is down and then lives on. If the machine is lost, so is the le
 - The roll call that now opens a group is one more request, for which the plugin had left no room. With eight long sends on each of 55 connections that were not yet accepted, `isend` failed.
 - If a receiver had posted more receives than there were sends, the sender's closing also failed those that had arrived and had not yet been tested.
 
-553 connections that each closed straight after one message, under 10% loss and restarts, had no error. The plugin's threads were read, and not run under a sanitizer.
+553 connections that each closed straight after one message, under 10% loss and restarts, had no error. Under ThreadSanitizer the plugin's tests pass, with reports only where
+glibc frees the thread-local storage of a detached thread, under a lock that the sanitizer cannot see.

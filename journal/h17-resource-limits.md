@@ -13,4 +13,4 @@ and can refuse; giving up then only moves it into place. Refusing every client u
 
 **The cost.** One `getrlimit` for each allocation, and for each input that is copied. Under those limits buffers now count against them.
 
-**A second reader** read the mend and ran its tests, and found no fault. It was not attacked in any other way.
+**A second reader** read the mend and ran its tests, and found no new fault. `tests/open_bugs/late_data_limit_aborts.py` shows what remains.

@@ -327,4 +327,5 @@ The mends changed no test that was there before them.
 | change | verdict |
 |---|---|
 | `stopped()` in `test_tenants_places.py` (`da17c77`) | As strict, and due. Only the SIGCONT at the end may find no process, and only where the test itself has killed the daemon. Wherever the daemon should live, it must then serve a request. |
-| `locked_pipe()` there | Changed by the second reader. It slept for 0.2 s and hoped that its thread held the pipe's lock, without which Mallory is never barred. It now waits until the kernel shows that thread asleep in that `splice`. No assertion or limit changed. |
+| `waiting` in `test_departures.py` | Changed by the second reader. Its second Python could not load a sanitized library, so its tests could not start under a sanitizer. It is now given the runtime. No assertion or limit changed. |
+| `locked_pipe()` in `test_tenants_places.py` | Changed by the second reader. It slept for 0.2 s and hoped that its thread held the pipe's lock, without which Mallory is never barred. It now waits until the kernel shows that thread asleep in that `splice`. No assertion or limit changed. |

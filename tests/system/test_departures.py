@@ -1,4 +1,5 @@
 """A rank that has gone is named to whoever waits for it, within seconds whatever the timeout."""
+import os
 import signal
 import socket
 import subprocess
@@ -18,6 +19,9 @@ pytestmark = pytest.mark.sanitized
 HOSTS = [0, 1, 2, 3]
 TIMEOUT = 1800  # PyTorch's default.
 SOON = 30
+
+# Another Python that loads a sanitized library needs these too. They are removed before tests run.
+SANITIZER_SETTINGS = [f"{name}={os.environ.get(name, '')}" for name in ("LD_PRELOAD", "LSAN_OPTIONS")]
 
 
 def word():
@@ -121,8 +125,9 @@ def waiting(fabric, library, program):
     """A receive on host0, and the process on host1 that it waits for."""
     client = library.connect(fabric.socket(0))
     group_id = client.draw_id()
-    other = fabric.spawn(sys.executable, "-c", IDLE_RANK, program.with_name("libweft.so"),
-                         group_id.hex(), host=1, cwd=Path(__file__).parent, stdin=-1)
+    other = fabric.spawn("env", *SANITIZER_SETTINGS, sys.executable, "-c", IDLE_RANK,
+                         program.with_name("libweft.so"), group_id.hex(),
+                         host=1, cwd=Path(__file__).parent, stdin=-1)
     assert other.stdout.readline() == "joined\n"
     return client.join(group_id, 0, [0, 1], TIMEOUT).receive(word(), 1), other
 
