@@ -19,6 +19,8 @@ Nothing times out behind earlier work of its queue, since the transport already 
 **What is left.** If a tenant's first operations alone exceed its share, the next waits until one ends. Its peers on other hosts are not told that it waits behind work that advances,
 and time out if that takes their whole timeout. So do hosts that have each started a different set of them.
 
+`tests/open_bugs/tenants_full_share_times_out.py` shows the timeout, behind 2,100 receives whose senders are late.
+
 **Tests.** `test_api_many_in_flight.py`, for one group and for a budget that other groups hold. Two tests expected the refusal itself, in `test_hostile_clients.py` and `test_tenants.py`.
 They now count the operations that have started against the same bounds.
 

@@ -27,4 +27,5 @@ On processes, queues 120 deep came through restarts with one lane and three, wit
 By reading, a pass takes the lanes' locks in ascending order, and nothing in one waits for a lane's thread.
 
 Two small things remain. A check that offered the link to all that the line had passed over found no data among them, but did find tail probes: that of a paced all-reduce waits for the operation's next packet or timer if the pace held it back.
-And by reading, a queue whose timeouts alternate between long and short has every short one under way.
+And a queue whose timeouts alternate between long and short has every short one under way. With 8 ranks of 1,024 such sends, another job ran 6 times slower than beside equal timeouts,
+and with 16 ranks 10 to 15 times; it did not fail. `tests/open_bugs/alternating_timeouts_swamp.py` shows the second.
