@@ -221,6 +221,8 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 | [Sound links and hosts blamed](t14-sound-links-and-hosts-blamed.md) | A host that had been busy stayed marked slow. Open: unshaped links are marked lossy |
 | [Mild loss both ways](t15-mild-loss-both-ways.md) | A cable that lost 0.5% each way was neither named nor failed |
 | [The contenders of a leaf](t1-contenders-of-a-leaf.md) | An all-to-all overloaded the links that a leaf had left |
+| [Gray for a full queue](n-gray-for-a-full-queue.md) | Probes that a full priority queue dropped got a sound cable marked gray |
+| [The ninth detour](n-the-ninth-detour.md) | A sound direction was called blackholed, because its only sound detour was never tried |
 
 **The list of promises**
 

@@ -147,10 +147,15 @@ Loops::Kind CableMonitor::telling_loop(Direction direction) const {
 }
 
 // Where detours alone can tell, those that cross a link which has failed since they were chosen
-// prove nothing, so others must lose too.
+// prove nothing, so others must lose too. The same goes for those that probes show to be broken.
 int CableMonitor::fewest_detours(Direction direction) const {
-  if (links_[direction].state.failed() || !reverse_of(direction).state.failed()) return 0;
-  return map_.detours_to_include(loops_.routes[direction], up_, kToLocate);
+  if (links_[direction].state.failed()) return 0;
+  const std::vector<SegmentList>& detours = loops_.routes[direction];
+  const int beyond_broken = detectors_[kSmall].has_broken_detours(direction)
+                                ? std::min<int>(detours.size(), 2 * kDetoursToFail)
+                                : 0;
+  if (!reverse_of(direction).state.failed()) return beyond_broken;
+  return std::max(beyond_broken, map_.detours_to_include(detours, up_, kToLocate));
 }
 
 // The other direction's probation takes the cable's own loop, which clears this one too. So does

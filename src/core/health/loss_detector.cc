@@ -19,6 +19,9 @@ constexpr int kMostExcess = 24;
 constexpr int kLossesInABurst = 3;
 constexpr int kLossesInAnOutage = 8;
 
+// The cable's own loop returns so often amid an outage of the detours only if that lies elsewhere.
+constexpr int kCrossingsThatClear = 16;
+
 // A loss of 2% all but never spares so many probes in a row.
 constexpr int kCleanRun = 400;
 
@@ -55,6 +58,7 @@ Packet LossDetector::next_probe(LoopSet wanted, size_t routes, NodeId self, Inst
 bool LossDetector::probe_returned(uint64_t number, Instant now) {
   if (number - counted_ >= probes_.size()) return !given_up_.contains(number);
   if (std::exchange(probes_[number - counted_].has_returned, true)) return true;
+  probes_[number - counted_].trip = now - probes_[number - counted_].sent_at;
   --in_flight_;
   count(Instant::min(), now);
   return true;
@@ -72,8 +76,33 @@ void LossDetector::count(Instant overdue, Instant now) {
   }
 }
 
+void LossDetector::note_trip(const Probe& probe) {
+  if (!probe.has_returned) {
+    trip_at_loss_ = latest_trip_;
+    return;
+  }
+  if (evidence(Loops::kCable).lost_in_a_row() > 0) {
+    trip_at_loss_ = std::max(trip_at_loss_, probe.trip);
+  }
+  latest_trip_ = probe.trip;
+  quickest_ = std::min(quickest_, probe.trip);
+}
+
+void LossDetector::note_crossing() {
+  for (const Direction direction : Loops::kDirections) {
+    Loop& detours = loops_[direction];
+    const bool is_dark = detours.evidence.lost_in_a_row() >= kLossesInAnOutage;
+    detours.crossings_while_dark = is_dark ? detours.crossings_while_dark + 1 : 0;
+    detours.has_broken_detours |= detours.crossings_while_dark >= kCrossingsThatClear;
+  }
+}
+
 void LossDetector::count(const Probe& probe, Instant now) {
   Loop& loop = loops_[probe.loop];
+  if (probe.loop == Loops::kCable) {
+    note_trip(probe);
+    if (probe.has_returned) note_crossing();
+  }
   has_outlived_outage_ |= probe.loop == Loops::kControl && probe.has_returned &&
                           loop.evidence.lost_in_a_row() >= kLossesInAnOutage;
   loop.evidence.count(!probe.has_returned, now);

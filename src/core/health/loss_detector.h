@@ -48,6 +48,12 @@ class LossDetector {
   // How many detours that was, from the first.
   int all_lost_among(Direction direction) const { return loops_[direction].all_lost_among; }
 
+  // Whether this direction's detours have lost every probe while the cable's own loop carried many.
+  // A fault of this cable cannot do that, so those detours are broken elsewhere.
+  bool has_broken_detours(Direction direction) const {
+    return loops_[direction].has_broken_detours;
+  }
+
   // How many of the first so many detours have lost since then.
   int set_aside_among(int first) const {
     const uint64_t either = loops_[Loops::kUp].set_aside | loops_[Loops::kDown].set_aside;
@@ -73,6 +79,9 @@ class LossDetector {
   double loss() const { return lost_ / std::max<double>(sent_, 1); }
   bool has_met_burst() const { return has_met_burst_; }
 
+  // By how much the probes on either side of the latest lost one were slower than the quickest.
+  Duration queueing_at_loss() const { return trip_at_loss_ - std::min(quickest_, trip_at_loss_); }
+
   // Clean probes from before a fault began would make any loss look mild. So a run of probes starts
   // anew whenever lost data says that the loss is heavy.
   void start_run() { sent_before_run_ = sent_; }
@@ -89,6 +98,7 @@ class LossDetector {
     uint8_t routes;    // That it was chosen from.
     bool has_control;  // Whether the control was being probed alongside.
     bool has_returned = false;
+    Duration trip{};
   };
 
   struct Loop {
@@ -101,9 +111,13 @@ class LossDetector {
     size_t turn = 0;
     Instant all_lost_at = Instant::min();
     int all_lost_among = 0;
+    int crossings_while_dark = 0;  // Of the cable's own loop, while this one has lost every probe.
+    bool has_broken_detours = false;
   };
 
   void count(const Probe& probe, Instant now);
+  void note_trip(const Probe& probe);
+  void note_crossing();
 
   const Loops& routes_;
   int length_;
@@ -119,6 +133,9 @@ class LossDetector {
   int sent_ = 0;
   int sent_before_run_ = 0;
   int lost_ = 0;
+  Duration quickest_ = Duration::max();
+  Duration latest_trip_{};
+  Duration trip_at_loss_{};
   bool has_met_burst_ = false;
   bool has_outlived_outage_ = false;
 };

@@ -96,6 +96,54 @@ TEST_F(CableMonitorTest, DetoursOverLinksThatHaveSinceFailedProveNothing) {
   EXPECT_THAT(run(100), ElementsAre("leaf0>spine0 fails"));
 }
 
+TEST_F(CableMonitorTest, DetoursThatLoseEverythingDoNotConvictACableThatCarriesMostProbes) {
+  settings.shape.spines = 4;
+  GossipNetwork::Host wider{timing, settings.shape, 0, 1};
+  host.map.install(wider.paths);
+  Random copy = host.random;
+  FabricMap same(0, host.links, copy);
+  same.install(wider.paths);
+  const Loops loops = same.loops_through(kUp);
+  ASSERT_EQ(loops.routes[Loops::kDown].size(), 9);
+  const SegmentList sound = loops.routes[Loops::kDown].back();
+  int sent_up = 0;
+  drops = [&](const Packet& probe) {
+    if (crosses(probe, kUp)) return ++sent_up % 13 == 0;
+    return is_detour(probe) && probe.segments.nodes != sound.nodes;
+  };
+  data_is_lost_on = kUp;
+  EXPECT_THAT(run(500), ElementsAre("leaf0>spine0 fails"));
+}
+
+TEST_F(CableMonitorTest, ProbesLostAtAFullQueueDoNotMakeACableGray) {
+  const auto run_with_rare_reports = [this](int reports) {
+    std::vector<std::string> verdicts;
+    for (int report = 0; report < reports && verdicts.empty(); ++report) {
+      monitor().receive({.link = kUp, .losses = 1, .far_leaf = NodeId::leaf(1 + report % 3)}, now);
+      verdicts = run(20);
+    }
+    return verdicts;
+  };
+  bool is_full = false;
+  int to_lose = 0;
+  delay = [&](const Packet& probe) {
+    return timing.round_trip / 4 + (is_full && !is_control(probe) ? timing.full_queue : 0s);
+  };
+  drops = [&](const Packet& probe) {
+    return !is_detour(probe) && !is_control(probe) && probe.length == 0 && to_lose-- > 0;
+  };
+  EXPECT_THAT(run_with_rare_reports(100), IsEmpty());
+  is_full = true;
+  EXPECT_THAT(run_with_rare_reports(1), IsEmpty());
+  to_lose = 1;
+  EXPECT_THAT(run_with_rare_reports(1), IsEmpty());
+  is_full = false;
+  EXPECT_THAT(run_with_rare_reports(20), IsEmpty());
+
+  to_lose = 1;
+  EXPECT_THAT(run_with_rare_reports(20), ElementsAre("leaf0>spine0 works"));  // Gray: still in use.
+}
+
 TEST_F(CableMonitorTest, AHealedDirectionComesBackThoughItsReverseAndMostDetoursAreDead) {
   label(kUp);
   label(kDown);

@@ -79,6 +79,11 @@ TEST(Soak, KeepsEveryPromiseOnSeedsThatOnceBrokeOne) {
   }
 }
 
+TEST(Soak, BlamesNoDirectionWhoseOnlySoundDetourIsItsNinth) {
+  const std::optional<Violation> violation = run_plan(draw_disputed_plan(2509)).violation;
+  EXPECT_FALSE(violation) << "weft soak --disputes --replay 2509: " << violation->what;
+}
+
 TEST(Soak, KeepsEveryPromiseOnSeedsWhoseGroupsOnceBrokeOne) {
   const uint64_t seeds[] = {
       1402,   // A rank that came back to receive waited for a finished peer, and then blamed it.
