@@ -1,8 +1,8 @@
 // Preloaded into a fabric, this gives each process a disk that is sound, and slow.
 //
-// What is written to a partial file goes to the cache at once, and is written back at a steady rate,
-// which a sync of that file waits for. Files in a folder called "slow" are read at a steady rate,
-// which all readers share.
+// What is written to a partial file goes to the cache at once, and is written back at a steady
+// rate, which a sync of that file waits for. Files in a folder called "slow" are read at a steady
+// rate, which all readers share.
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <limits.h>
