@@ -173,6 +173,7 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 | [h7-one-timeout-for-all-callers](h7-one-timeout-for-all-callers.md) | A call about a file obeyed another call's timeout, or was given an old failure |
 | [f7-offers-crowd-out-files](f7-offers-crowd-out-files.md) | Many senders' offers crowded out their files |
 | [h9-hung-disk-blocks-a-restart](h9-hung-disk-blocks-a-restart.md) | A hung state directory kept a daemon from starting |
+| [n-a-files-sender-keeps-restarting](n-a-files-sender-keeps-restarting.md) | The slot keeps a file's headway, so restarts of its own daemon put off no timeout. |
 
 **The controller and keys**
 
@@ -229,8 +230,3 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 | | |
 |---|---|
 | [the-outside-check](the-outside-check.md) | All 84 promises were tried on real processes: which broke, two new bugs, and where the check is weak |
-**A second reading of the mends of files**
-
-| | |
-|---|---|
-| [n-a-files-sender-keeps-restarting](n-a-files-sender-keeps-restarting.md) | The slot keeps a file's headway, so restarts of its own daemon put off no timeout. |

@@ -264,6 +264,7 @@ The mends changed no test that was there before them.
 |---|---|
 | `test_tenants_disk.py` (`eede117`) | Its author changed `test_many_users_leave_a_reserve`, which was new, from 16 users to 12, and added a restart after each and a bound on the free space. It is stricter: the reserve itself is now measured, and the test fails on 0.2.0. |
 | `stopped()` in `test_tenants_places.py` | Changed by the second reader. It signalled a daemon that the test had just killed, which is an error if the launcher has reaped it first. That error is ignored now. No assertion, limit or wait changed. |
+
 ## Tests changed with the mends of the PyTorch backend
 
 | change | verdict |
@@ -271,6 +272,7 @@ The mends changed no test that was there before them.
 | `test_many_ranks.py` (`6b7cf93`) | As strict, and due. The stand-ins play the new roll calls and the vote. Ranks, sizes and assertions are the same. They take the marks from the package, so it is `different_collectives` that shows the marks to differ. |
 | `replicas.py` (`8f905b9`) | As strict. The hosts became a parameter, whose default is the old list. |
 | `test_the_largest_part_of_the_job_goes_on`, three against two (`8f905b9`) | Due. Its first form, two against two, asked for a quorum that torchft's lighthouse never forms. Two hosts that reach each other are still cut off together. |
+
 ## Tests changed with the mends of the controller
 
 | change | verdict |
@@ -288,6 +290,7 @@ The reader had written none of them.
 | `patience.cc` (`b504f83`) | The change was due, since a repeated acknowledgement is no progress, but it left the checker **looser**: nothing held a restarted host to the fresh wait that `docs/api.md` promises. It now counts from a host's first restart since its last new bytes. A new planted bug, `a-restarted-host-does-not-wait-afresh`, passed 600 seeds before that and fails 18 of them now. |
 | `nothing_hangs.cc` (`b504f83`) | Stricter. It looks during the faults too, never counts from later than the end of them unless something has moved, and no longer takes bytes that a restarted sender learns of again for a move. It does count a call from when a daemon first hears of it, which is when its timeout begins. |
 | `bare_hosts.h` (`b504f83`, `de01d4f`) | As strict. Each lane has a lock of its own, as in a daemon, and taking one twice still fails the test. |
+
 ## Tests changed with the mends of files
 
 The reader had written none of those mends.
@@ -299,6 +302,7 @@ The reader had written none of those mends.
 | The simulated disk's hangs stop hashing and the reads at a start | Stricter. |
 | Three seeds moved from `known_soak_seeds.py` to unit tests | Stricter: they must now pass. |
 | P49 lost its allowance for hashing | Stricter. |
+
 ## Tests changed with the mends of health and steering
 
 | change | verdict |
@@ -320,6 +324,7 @@ The reader had written none of these changes. What was added or tightened is the
 | `nothing_hangs` passes over a call that waits for a roll call | As strict. It does so only while that host's roll call is unfinished, which is itself judged, and never for a call that a daemon has had. |
 | `test_requests_groups_and_schedules_are_bounded`, `test_operations_that_only_wait_are_bounded_for_each_user` | The old tests expected the refusal that was the bug. The new ones are as strict: they count exactly how many operations start, against the same bounds. |
 | `test_opening_barrier.py`, `participation`, and seed 950028543 leaving `known_soak_seeds.py` | Stricter. The seed was not counted there, and is now a test that fails with `roll-call-not-awaited`. |
+
 ## Tests changed with the mends of departures, the library and the NCCL plugin
 
 The mends changed no test that was there before them.
@@ -329,3 +334,13 @@ The mends changed no test that was there before them.
 | `stopped()` in `test_tenants_places.py` (`da17c77`) | As strict, and due. Only the SIGCONT at the end may find no process, and only where the test itself has killed the daemon. Wherever the daemon should live, it must then serve a request. |
 | `waiting` in `test_departures.py` | Changed by the second reader. Its second Python could not load a sanitized library, so its tests could not start under a sanitizer. It is now given the runtime. No assertion or limit changed. |
 | `locked_pipe()` in `test_tenants_places.py` | Changed by the second reader. It slept for 0.2 s and hoped that its thread held the pipe's lock, without which Mallory is never barred. It now waits until the kernel shows that thread asleep in that `splice`. No assertion or limit changed. |
+
+## Tests that second readers changed, read by a third
+
+| change | verdict |
+|---|---|
+| `test_a_rotation_one_machine_at_a_time` restarts the host before it expects a mismatch | Due: it expected a running host to take a key that it had retired, which was the bug. Its assertion is the same. |
+| `patience.cc` counts a host's first restart | Stricter: a timeout may no longer come sooner than a whole timeout after it. |
+| `completion.cc` compares the choices of every relieved plan | Stricter: it excuses only hosts that really choose differently. |
+| `nothing_hangs.cc` asks the simulated disk whether it worked | Stricter than taking the product's word. |
+| `waiting` in `test_departures.py`, and `locked_pipe()` | As strict. One passes on the sanitizer's settings, and the other waits for what it used to hope for. |
