@@ -13,6 +13,11 @@ def test_every_bug_has_its_place():
     assert not stale, "update these in tests/planted/bugs.toml"
 
 
+def test_no_bug_lies_in_a_header():
+    """Only the one file is compiled again."""
+    assert [name for name, bug in BUGS.items() if not bug["file"].endswith(".cc")] == []
+
+
 def test_every_checker_has_a_bug_to_catch():
     promises = {re.search(r'Checker\("([^"]+)"', checker.read_text())[1]
                 for checker in (ROOT / "lab/soak/checkers").glob("*.cc")}
