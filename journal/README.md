@@ -224,9 +224,11 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 | [The contenders of a leaf](t1-contenders-of-a-leaf.md) | An all-to-all overloaded the links that a leaf had left |
 | [Gray for a full queue](n-gray-for-a-full-queue.md) | Probes that a full priority queue dropped got a sound cable marked gray |
 | [The ninth detour](n-the-ninth-detour.md) | A sound direction was called blackholed, because its only sound detour was never tried |
+| [A bunched detour](n-a-bunched-detour.md) | A direction that no train had measured was called too slow for what its reverse explained |
 
-**The list of promises**
+**The whole**
 
 | | |
 |---|---|
 | [the-outside-check](the-outside-check.md) | All 84 promises were tried on real processes: which broke, two new bugs, and where the check is weak |
+| [what-the-mends-cost](what-the-mends-cost.md) | The main job is as fast as it was, within the spread of three runs. Hooks of PyTorch lose their overlap. |

@@ -22,6 +22,10 @@ constexpr int kFewestRounds = 3;
 // One detour that is slow may owe that to another of its links.
 constexpr int kEnoughDetours = 2;
 
+// A queue further along a detour bunches a train up again, so a detour can show as little as one
+// part in this many of the spread that its slow link has caused.
+constexpr double kMostBunching = 2;
+
 constexpr double kMayBeTooSlowAbove = 6;
 
 // Of the cable's trains. A link that loses them is for the loss detectors to judge.
@@ -154,9 +158,11 @@ std::optional<double> RateMeter::share(Loops::Kind direction) const {
   if (is_as_known(quickest_[Loops::kCable])) return std::nullopt;
   // A direction whose detours have lost their trains is not blamed for what the other explains.
   const Duration reverse = quickest_[Loops::reverse_of(direction)];
+  const bool is_unmeasured = quickest_[direction] == Duration::max();
+  const double margin = is_unmeasured && is_slow(reverse) ? kMostBunching : kSlowAbove;
   if (detours_measured(direction) < detours_measured(Loops::reverse_of(direction)) &&
-      (quickest_[direction] == Duration::max() || is_slow(quickest_[direction])) &&
-      reverse > scaled(quickest_[Loops::kCable], 1 / kSlowAbove)) {
+      (is_unmeasured || is_slow(quickest_[direction])) &&
+      reverse > scaled(quickest_[Loops::kCable], 1 / margin)) {
     return std::nullopt;
   }
   const Duration spread = std::min(quickest_[Loops::kCable], quickest_[direction]);

@@ -13,5 +13,11 @@ TEST(Soak, CallsNoLinkSlowForWhatOneDetourShows) {
   EXPECT_FALSE(violation) << violation->what;
 }
 
+// One direction crawls. The other's detours lose their trains, and the first's are bunched up.
+TEST(Soak, CallsNoLinkSlowThatNoTrainHasMeasured) {
+  const std::optional<Violation> violation = run_plan(draw_plan_with_slow_disks(1205)).violation;
+  EXPECT_FALSE(violation) << violation->what;
+}
+
 }  // namespace
 }  // namespace weft::soak

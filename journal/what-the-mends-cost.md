@@ -1,0 +1,24 @@
+# What the mends cost the main job
+
+`9d21989` and `ca61f29` were run in turn on a quiet VM of 32 cores, three times each. The figures are each run's worst step, as a multiple of its ideal.
+
+| scenario, on real processes | `9d21989` | `ca61f29` |
+|---|---|---|
+| `run-healthy` | 1.112, 1.168, 1.200 | 1.114, 1.110, 1.093 |
+| `run-four-faults` | 1.117, 1.114, 1.130 | 1.131, 1.147, 1.139 |
+| `run-kernel-four-faults` | 1.178, 1.194, 1.167 | 1.167, 1.217, 1.192 |
+| `run-timing` | 1.087, 1.088, 1.083 | 1.080, 1.087, 1.081 |
+| `run-timing`'s longest overload, in ms | 3.2, 1.8, 4.5 | 1.8, 1.8, 2.3 |
+| processor time of all four, in s | 756, 780, 757 | 760, 779, 777 |
+
+So three runs show no cost beyond their own spread, except perhaps 0.02 in the first step of `run-four-faults`.
+Simulated, 254 of the 256 drawn worlds that CI runs keep every limit at `fae1e3d`, with a median worst step of 1.073. The two at full size were not run again.
+
+Each bug's entry has its own costs. Those that a user is likeliest to notice:
+
+- Under a communication hook of PyTorch, and under torchft, [one bucket is in flight at a time](w4-the-order-of-callbacks.md). That was not timed.
+- [Only 16 operations of a queue run at once](h4-many-operations-swamp-a-daemon.md), which may slow a stream of tiny messages. That was not timed either.
+- [A file](f1-slow-and-busy-disks.md) of 1 GB took 3.2 s in place of 2.9. With half a second added to each sync, one of 200 MB took 1.7 times as long.
+- [Windows into a leaf that has lost links start smaller](t1-contenders-of-a-leaf.md). In one drawn world that takes the mean worst step from 1.17 to 1.23, and two seeds of twelve over 1.3.
+
+    bench/real_runs.py build/weft scenarios/run-four-faults.toml
