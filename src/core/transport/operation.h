@@ -146,6 +146,7 @@ class Operation {
   bool hears_no_peer(Instant now) const;
   bool is_cut_off(Instant now) const;
   Error blame(HostId awaited, ErrorCode code, std::string message, Instant now) const;
+  Error explain_why_unstarted(const std::string& stalled) const;
   Error explain_timeout(const std::vector<Suspect>& suspects, Instant now) const;
 
   Context& context_;

@@ -246,6 +246,24 @@ Error Operation::blame(HostId awaited, ErrorCode code, std::string message, Inst
           cause->culprit};
 }
 
+Error Operation::explain_why_unstarted(const std::string& stalled) const {
+  const PathTable& paths = context_.steering.paths();
+  if (!paths.has_path_set()) {
+    return {ErrorCode::kUnavailable, stalled + ": it has no path set; start the controller",
+            context_.self};
+  }
+  if (const std::optional<HostId> peer = peer_beyond_path_set()) {
+    return {ErrorCode::kUnavailable,
+            fmt::format("{}: its cabling plan, which may be old, lacks {}; start the controller",
+                        stalled, host_name(*peer)),
+            *peer};
+  }
+  return {ErrorCode::kUnavailable,
+          fmt::format("{}: {} has not yet heard from any other; check its link to {}", stalled,
+                      host_name(context_.self), paths.own_leaf().name()),
+          context_.self};
+}
+
 Error Operation::explain_timeout(const std::vector<Suspect>& suspects, Instant now) const {
   std::string stalled =
       fmt::format("{} made no progress on {} for {:.3g} s", request_.description,
@@ -262,25 +280,10 @@ Error Operation::explain_timeout(const std::vector<Suspect>& suspects, Instant n
     return {ErrorCode::kTimedOut, fmt::format("{}: {}", stalled, keeps_restarting(context_.self)),
             context_.self};
   }
-  if (request_.has_restarted_again)
+  if (request_.has_restarted_again) {
     stalled += fmt::format(" ({})", keeps_restarting(context_.self));
-  if (!started_) {
-    const PathTable& paths = context_.steering.paths();
-    if (!paths.has_path_set()) {
-      return {ErrorCode::kUnavailable, stalled + ": it has no path set; start the controller",
-              context_.self};
-    }
-    if (const std::optional<HostId> peer = peer_beyond_path_set()) {
-      return {ErrorCode::kUnavailable,
-              fmt::format("{}: its cabling plan, which may be old, lacks {}; start the controller",
-                          stalled, host_name(*peer)),
-              *peer};
-    }
-    return {ErrorCode::kUnavailable,
-            fmt::format("{}: {} has not yet heard from any other; check its link to {}", stalled,
-                        host_name(context_.self), paths.own_leaf().name()),
-            context_.self};
   }
+  if (!started_) return explain_why_unstarted(stalled);
   const std::vector<HostId> peers = awaited_peers();
   if (suspects.empty() && peers.empty()) {
     return {ErrorCode::kTimedOut, stalled + ": its storage does not save", context_.self};
