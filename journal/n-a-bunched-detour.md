@@ -9,3 +9,6 @@ The loop showed 10 times the nominal spread, but the reverse's quickest detour o
 would hide a link at 5% behind a reverse at 70%.
 
 **Test.** `Soak.CallsNoLinkSlowThatNoTrainHasMeasured`. **The cost.** A direction that really is up to twice as slow as its reverse goes unmarked until a train crosses it.
+
+**A second reader** showed that this can hide a link that is too slow to use: one at 9%, whose reverse runs at 15% and whose detours are all dead, is never failed. Steps took 1.11, against 1.09 before.
+The trains look the same there as in the seed, so no margin can tell the two apart. We kept the mend, since failing a sound link is worse. `tests/open_bugs/slow_reverse_hides_a_slower_link.py` shows what is left.

@@ -13,4 +13,7 @@ Unlike the old excuse, this covers only that loss, and never stands in the way o
 
 **The cost.** A gray cable is named only after a loss that meets no long queue. The delay was not measured.
 
+**A second reader broke it.** With buffers of 64 KiB at 400 Gb/s, hosts' jitter of 4 us passed for a full queue, and a loss of 0.3% was never named. The wait must now exceed half a round trip too.
+Adding the measured noise did nothing, since it was zero where the probes are judged. `tests/system/test_gray_links.py` has that case.
+
 **A wrong guess.** We suspected [the rule for mild loss both ways](t15-mild-loss-both-ways.md). It needs 5,600 probes, and this verdict came after 898.

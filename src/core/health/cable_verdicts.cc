@@ -86,7 +86,10 @@ bool CableMonitor::is_gray(Direction direction, Size size, Instant now) const {
   }
   const LossDetector& detector = detectors_[size];
   // Control packets can fill the priority queue too, and then much data is lost as well.
-  if (detector.queueing_at_loss() > timing_.full_queue / 2) return false;
+  // Where buffers are shallow, a host's own jitter is longer than any queue. The round trip has it.
+  if (detector.queueing_at_loss() > std::max(timing_.full_queue, timing_.round_trip) / 2) {
+    return false;
+  }
   // Data lost to or from many other leaves points to this link and not to theirs, so the more there
   // are, the fewer probes must be lost, down to a single one.
   const int enough = std::clamp<int>(map_.leaves() - 1, kFarLeavesForGray - 1, kFarLeavesForGray);
