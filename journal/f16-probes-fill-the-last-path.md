@@ -11,3 +11,6 @@
 **The cost.** The pause holds all of that host's probes, so its other verdicts may come later; that was not measured by itself. Transfers complete, but slowly: one that needs 3 s took 23 s at first, and then 8.
 
 **A second reader** read the change and found no fault. A second failure during the pause was not tried.
+
+**What is left.** At `5d305c8`, on a busy machine, the outside check's `crawling_last_path` still ran out its timeout of 10 s once. Four more runs of that seed passed. The cause was not traced,
+so the bug stays open: `tests/open_bugs/crawling_last_path_times_out.py`.

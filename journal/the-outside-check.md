@@ -30,6 +30,9 @@ Virtual cables cannot carry the 25 Gb/s of its settings, so the report may be tr
 **Seen once.** At `4eb45db`, with three storms on two cores, `storm_restarts` on seed 65 (45 s) had a host with a lossy cable of its own call a sound fabric
 link lossy (P56). Two more runs of that seed did not show it, nor two at `9d21989`. It was not traced.
 
+**A third run,** on seed 283758 at `5d305c8`, came after all the mends. 79 promises held, P2, P26 and P68 now among them, and `storm_shipped` passed. Five broke:
+P4 (`wrong_labels`, `crawl_restart`, `crawling_last_path`), P13 (`missed_news`, by one packet), P24 (`crawl_restart`), P56 (`unshaped`) and P71 (`first_plan`, as above).
+
 ## Checking the check
 
 - Each new episode was run on `9d21989`. Those aimed at a bug of that commit broke a promise there, with two exceptions. `herding` saw a share of 34%, under
