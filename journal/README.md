@@ -203,6 +203,7 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 | [s6-tenant-hangs-the-disk](s6-tenant-hangs-the-disk.md) | Opening a FIFO can wait for ever, so only regular files are opened. |
 | [s8-tenants-share-of-the-disk](s8-tenants-share-of-the-disk.md) | A hard link counts a tenant's file wherever it goes. |
 | [s7-descriptors-that-never-close](s7-descriptors-that-never-close.md) | Tenants' descriptors are closed on their own account, and last by another process. |
+| [s10-a-tenant-takes-the-link](s10-a-tenant-takes-the-link.md) | Packets out of turn and control packets were on nobody's account. |
 | [s11-many-user-ids](s11-many-user-ids.md) | One user's many ids have one share, and newcomers have a reserve. |
 | [s12-forged-lines-of-status](s12-forged-lines-of-status.md) | A tenant's words become one line without control characters. |
 | [s9-memory-charged-to-the-daemon](s9-memory-charged-to-the-daemon.md) | Open: why a check for holes would not be enough. |

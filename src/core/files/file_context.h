@@ -1,10 +1,12 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 
 #include "core/base/disk.h"
 #include "core/base/random.h"
 #include "core/base/ring.h"
+#include "core/base/users.h"
 #include "core/files/buffer_budget.h"
 #include "core/files/name_locks.h"
 #include "core/files/rename_memory.h"
@@ -16,6 +18,9 @@ namespace weft {
 
 class Transport;
 
+// The id that stands for all those which have one share with this one.
+using ShareOf = std::function<UserId(UserId)>;
+
 // What all the transfers of one host share.
 struct FileContext {
   const Settings& settings;
@@ -25,6 +30,8 @@ struct FileContext {
   Random random;
   uint64_t cookie = random.next() | 1;  // Identifies this incarnation.
   HostKey key = settings.host_keys.empty() ? self : settings.host_keys[self];
+
+  ShareOf share_of = [](UserId user) { return user; };
 
   BufferBudget buffers;
   NameLocks name_locks;

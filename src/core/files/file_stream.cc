@@ -8,7 +8,7 @@
 
 namespace weft {
 
-void FileStream::start(GroupId group, uint64_t size, Duration timeout, Instant now,
+void FileStream::start(GroupId group, uint64_t size, Duration timeout, UserId user, Instant now,
                        TransferId transfer) {
   stop();
   Range range;
@@ -30,6 +30,7 @@ void FileStream::start(GroupId group, uint64_t size, Duration timeout, Instant n
                   .timeout = timeout,
                   // Files use one lane, and must get there what is due to them on all.
                   .weight = kFileWeight * context_.settings.lanes,
+                  .user = context_.share_of(user),
                   .known_as = OperationId{transfer, kFileSequence}};
   (end_ == End::kSender ? request.schedule.outgoing : request.schedule.incoming).push_back(stream);
   group_ = group;

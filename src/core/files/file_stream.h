@@ -23,7 +23,8 @@ class FileStream {
   ~FileStream() { stop(); }
 
   // The sender's observer knows the stream by `transfer`, whatever its group.
-  void start(GroupId group, uint64_t size, Duration timeout, Instant now, TransferId transfer = 0);
+  void start(GroupId group, uint64_t size, Duration timeout, UserId user, Instant now,
+             TransferId transfer = 0);
   void stop();
   void storage_advanced(Instant now);
 

@@ -204,7 +204,7 @@ Status IncomingFile::serve(Instant now) {
   const uint64_t size = file_.manifest().size();
   const bool wants_bytes = file_.stage() == Stage::kFilling && file_.bytes_saved() < size;
   if (wants_bytes && owes_answer_ && offer_.has_manifest() && !stream_.is_running()) {
-    stream_.start(file_.group(), size, timeout_, now);
+    stream_.start(file_.group(), size, timeout_, user_, now);
   }
   return {};
 }

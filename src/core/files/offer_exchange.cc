@@ -46,7 +46,8 @@ void send_datagram(FileContext& context, HostId peer, const files::Datagram& dat
   // Only the latest offer of a request matters, and only the latest echo.
   std::optional<OperationId> subject;
   if (!datagram.has_answer()) subject = {datagram.offer().id(), datagram.offer().nonce().session()};
-  context.transport.send_message(peer, std::as_bytes(std::span(bytes)), is_repeat, subject, now);
+  context.transport.send_message(peer, std::as_bytes(std::span(bytes)), is_repeat, subject,
+                                 context.share_of(datagram.offer().user()), now);
 }
 
 Status check_file_name(const std::string& name) {

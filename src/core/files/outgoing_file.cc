@@ -334,7 +334,7 @@ void OutgoingFile::follow(const files::Answer& answer, Instant now) {
   if (!source_) return open_source(now);
   if (!buffer_) buffer_.emplace(context_, *source_, timeout());
   stream_.start(answer.group(), progress_.bytes_in_all, scaled(timeout(), kStreamsShareOfTimeout),
-                now, journal_.id());
+                user(), now, journal_.id());
 }
 
 // A receiver that has restarted, or begun the file afresh, has only what it says is saved.

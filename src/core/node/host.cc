@@ -134,8 +134,9 @@ std::optional<Completion> Host::take_completion() {
   return completion;
 }
 
-void Host::abort(GroupId group, const std::vector<HostId>& hosts, const Error& error, Instant now) {
-  transport_.abort(group, hosts, error, now);
+void Host::abort(GroupId group, const std::vector<HostId>& hosts, const Error& error, Instant now,
+                 UserId user) {
+  transport_.abort(group, hosts, error, now, user);
 }
 
 void Host::recall_completed(GroupId group, Incarnation incarnation, uint64_t first_sequence,

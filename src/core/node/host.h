@@ -78,7 +78,8 @@ class Host : private Reporter {
   FileService& files() { return files_; }
 
   // Fails a group here and on `hosts`, such as when one of its ranks has died.
-  void abort(GroupId group, const std::vector<HostId>& hosts, const Error& error, Instant now);
+  void abort(GroupId group, const std::vector<HostId>& hosts, const Error& error, Instant now,
+             UserId user = kOperator);
 
   // Tells a restarted daemon that these operations of a group had succeeded here, so that it can
   // answer a peer who missed the last acknowledgement.
@@ -94,8 +95,9 @@ class Host : private Reporter {
   void record_departure(const GroupRank& rank) { transport_.record_departure(rank); }
   const Departures& departed_here() const { return transport_.departed_here(); }
   const Departures& departed_elsewhere() const { return transport_.departed_elsewhere(); }
-  void ask_whether_departed(const OperationId& id, HostId peer, Instant now) {
-    transport_.ask_whether_departed(id, peer, now);
+  void ask_whether_departed(const OperationId& id, HostId peer, Instant now,
+                            UserId user = kOperator) {
+    transport_.ask_whether_departed(id, peer, now, user);
   }
 
   // A host that is waiting for this one to submit an operation of the group.

@@ -250,14 +250,14 @@ Status Operation::receive_open(const Open& open, const Packet& packet, Instant n
   if (open.serial > receiver->serial()) receiver->heard_at = now;
   // Behind a backlog the last answer was only late, and loss reports would make the next later.
   receiver->receive_open(open, packet.attempt > 0 && !outbox_.is_backlogged(now), now);
-  outbox_.arrange_ack(*receiver, AckNeed::kNow, now);
+  outbox_.for_acks().arrange_ack(*receiver, AckNeed::kNow, now);
   return {};
 }
 
 void Operation::receive_data(Receiver& receiver, const Packet& packet, Instant now) {
   const uint64_t saved = saved_[receiver.index()];
   const uint64_t bytes = context_.counters.bytes_received;
-  outbox_.arrange_ack(receiver, receiver.receive_data(packet, now), now);
+  outbox_.for_acks().arrange_ack(receiver, receiver.receive_data(packet, now), now);
   if (context_.counters.bytes_received != bytes) {
     receiver.heard_at = now;
     progress_.advance(now);
@@ -270,9 +270,9 @@ void Operation::storage_advanced(Instant now) {
     const uint64_t saved = saved_[receiver.index()];
     receiver.review_saved();
     if (!started_) continue;
-    outbox_.arrange_ack(receiver, receiver.review_limit(), now);
+    outbox_.for_acks().arrange_ack(receiver, receiver.review_limit(), now);
     if (saved_[receiver.index()] == saved) continue;
-    outbox_.arrange_ack(receiver, AckNeed::kNow, now);
+    outbox_.for_acks().arrange_ack(receiver, AckNeed::kNow, now);
     incoming_advanced(receiver, now);
   }
 }
@@ -283,7 +283,7 @@ void Operation::incoming_advanced(Receiver& receiver, Instant now) {
     --receivers_left_;
     std::erase(gated_, &receiver);
   }
-  for (Receiver* gated : gated_) outbox_.arrange_ack(*gated, gated->review_limit(), now);
+  for (Receiver* gated : gated_) outbox_.for_acks().arrange_ack(*gated, gated->review_limit(), now);
 
   // A sender that now has data but no grant must start to worry about the grant being lost.
   deadline_ = std::min(deadline_, now + kRoundTripsUntilReview * context_.timing.round_trip);
@@ -513,7 +513,7 @@ void Operation::report_progress(Instant now, bool is_last) {
 
 void Operation::flush_acks(Instant now) {
   for (Receiver& receiver : receivers_) {
-    if (receiver.arranged != AckNeed::kNone) outbox_.push(receiver.make_ack(now));
+    if (receiver.arranged != AckNeed::kNone) outbox_.for_acks().push(receiver.make_ack(now));
   }
 }
 

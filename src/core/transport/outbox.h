@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+#include <functional>
 #include <map>
 #include <optional>
 #include <tuple>
@@ -14,13 +16,25 @@ namespace weft {
 // The transport's control packets, which leave before any data unless they fill the link. An
 // acknowledgement is queued as a stream id and written only as it leaves, so it is never stale and
 // never queued twice.
+//
+// Each tenant has an outbox of its own too, whose packets leave in that tenant's turns. But its
+// acknowledgements use the common one, since they open windows that all users share.
 class Outbox {
  public:
   Outbox(const StreamTable& streams, const Timing& timing) : streams_(streams), timing_(timing) {}
 
+  // A tenant's. It calls `ask_for_turns` whenever it ceases to be empty.
+  Outbox(Outbox& common, std::function<void()> ask_for_turns)
+      : streams_(common.streams_),
+        timing_(common.timing_),
+        common_(&common),
+        ask_for_turns_(std::move(ask_for_turns)) {}
+
+  Outbox& for_acks() { return common_ != nullptr ? *common_ : *this; }
+
   // Drops the packet if the queue is full. Everything that matters is sent again.
   void push(Packet packet) {
-    if (packets_.size() < kMostPackets) packets_.push({std::move(packet), std::nullopt});
+    if (packets_.size() < kMostPackets) append({std::move(packet), std::nullopt});
   }
 
   // The same, but it takes the place of a packet of its kind that still waits to tell the same host
@@ -32,7 +46,7 @@ class Outbox {
       packets_[found->second - packets_popped_].packet = std::move(packet);
     } else if (packets_.size() < kMostPackets) {
       positions_[topic] = packets_popped_ + packets_.size();
-      packets_.push({std::move(packet), topic});
+      append({std::move(packet), topic});
     }
   }
 
@@ -45,6 +59,15 @@ class Outbox {
   }
 
   bool empty() const { return acks_.empty() && packets_.empty(); }
+
+  size_t packets_waiting() const { return packets_.size(); }
+
+  // A tenant's outbox may get no further turn in which to find itself empty.
+  std::optional<Packet> pop_in_turn(Instant now) {
+    std::optional<Packet> packet = pop(now);
+    if (empty()) busy_since_ = kNever;
+    return packet;
+  }
 
   std::optional<Packet> pop(Instant now) {
     busy_since_ = empty() ? kNever : std::min(busy_since_, now);
@@ -78,10 +101,15 @@ class Outbox {
   }
 
   // Whether control packets have been waiting for the link for a whole round trip.
-  bool is_backlogged(Instant now) const { return busy_since_ <= now - timing_.round_trip; }
+  bool is_backlogged(Instant now) const {
+    return is_itself_backlogged(now) || (common_ != nullptr && common_->is_backlogged(now));
+  }
 
   // All that was queued before this time has left.
-  Instant sent_through(Instant now) const { return is_backlogged(now) ? sent_through_ : now; }
+  Instant sent_through(Instant now) const {
+    const Instant own = is_itself_backlogged(now) ? sent_through_ : now;
+    return common_ != nullptr ? std::min(own, common_->sent_through(now)) : own;
+  }
 
   Instant deadline() const { return delayed_.empty() ? kNever : delayed_.front().due_at; }
 
@@ -112,6 +140,13 @@ class Outbox {
     Instant due_at;
   };
 
+  bool is_itself_backlogged(Instant now) const { return busy_since_ <= now - timing_.round_trip; }
+
+  void append(Queued queued) {
+    if (packets_.empty() && ask_for_turns_) ask_for_turns_();
+    packets_.push(std::move(queued));
+  }
+
   std::optional<Packet> pop_packet() {
     if (packets_.empty()) return std::nullopt;
     Queued next = packets_.pop();
@@ -133,6 +168,8 @@ class Outbox {
 
   const StreamTable& streams_;
   const Timing& timing_;
+  Outbox* common_ = nullptr;
+  std::function<void()> ask_for_turns_;
   Instant busy_since_ = kNever;
   bool ack_was_last_ = false;
   Ring<Queued> packets_;

@@ -29,8 +29,10 @@ void Outcomes::record_success(GroupId group, Incarnation incarnation, uint64_t f
   if (succeeded.runs().size() > kMostRunsPerGroup) succeeded.drop_first_run();
 }
 
-void Outcomes::record_failure(GroupId group, const Error& error) {
-  touch(group).failure = error;
+void Outcomes::record_failure(GroupId group, const Error& error, UserId user) {
+  Group& failed = touch(group);
+  failed.failure = error;
+  failed.user = user;
 }
 
 void Outcomes::forget(GroupId group) {
@@ -47,6 +49,11 @@ std::optional<Incarnation> Outcomes::succeeded_for(const OperationId& id) const 
     if (sequences.contains(id.sequence)) return incarnation;
   }
   return std::nullopt;
+}
+
+UserId Outcomes::user_of_failed(GroupId group) const {
+  const auto found = groups_.find(group);
+  return found != groups_.end() ? found->second.user : kOperator;
 }
 
 const Error* Outcomes::failure_of(GroupId group) const {

@@ -16,17 +16,19 @@ class Outcomes {
  public:
   void record_success(GroupId group, Incarnation incarnation, uint64_t first_sequence,
                       uint64_t last_sequence);
-  void record_failure(GroupId group, const Error& error);
+  void record_failure(GroupId group, const Error& error, UserId user = kOperator);
   void forget(GroupId group);
 
   // The incarnation of the ranks for which it succeeded. The answer holds for no others.
   std::optional<Incarnation> succeeded_for(const OperationId& id) const;
   const Error* failure_of(GroupId group) const;
+  UserId user_of_failed(GroupId group) const;
 
  private:
   struct Group {
     std::map<Incarnation, SequenceSet> succeeded;
     std::optional<Error> failure;
+    UserId user = kOperator;  // Who pays for telling peers of the failure.
     uint64_t used_at = 0;
   };
 

@@ -101,7 +101,7 @@ struct Request {
   Storage* storage = nullptr;  // Must live until the completion has been taken.
   Duration timeout = 10s;      // Without progress, here or where it waits.
   Weight weight = kDefaultWeight;
-  UserId user = kOperator;  // A tenant's groups together weigh no more than kDefaultWeight.
+  UserId user = kOperator;  // Whose share of the link it uses: see Turns.
 
   // Which plan the schedule is a part of, for a call that has several.
   std::optional<Relief> relief;

@@ -10,6 +10,10 @@ namespace {
 // Each after four times as long as the one before.
 constexpr int kAnnouncements = 4;
 
+// A tenant with more control packets waiting than this announces nothing. Its peers learn by
+// asking.
+constexpr size_t kMostAheadOfAnnouncement = 4096;
+
 // Its answer is dated early by as long as it took to arrive, which must not include its wait here.
 void date_query(Packet& packet, Instant now) {
   std::optional<ProgressQuery> query = ProgressQuery::from(packet);
@@ -72,8 +76,9 @@ void Transport::admit(Request request, Instant now) {
   const auto earlier = superseded_.extract(id);
   // To change the plan is no progress, and must not put off the timeout.
   if (earlier) request.last_progress = earlier.mapped().last();
+  Outbox& outbox = outbox_of(request.user);
   auto& operation = operations_[id];
-  operation = std::make_unique<Operation>(context_, streams_, outbox_, warnings_[id.group],
+  operation = std::make_unique<Operation>(context_, streams_, outbox, warnings_[id.group],
                                           std::move(request), now);
   if (earlier) operation->progress() = earlier.mapped();  // With those who have asked about it.
   set_timer(*operation);
@@ -182,16 +187,19 @@ std::vector<Operation*> Transport::operations_of(GroupId group) const {
 }
 
 void Transport::abort(GroupId group, const std::vector<HostId>& hosts, const Error& error,
-                      Instant now) {
+                      Instant now, UserId user) {
   if (outcomes_.failure_of(group) != nullptr) return;
-  announcements_.push_back({Abort{group, error}.to_packet(), hosts, now});
+  if (user == kOperator) user = user_of(group);
+  if (user == kOperator || outbox_of(user).packets_waiting() <= kMostAheadOfAnnouncement) {
+    announcements_.push_back({Abort{group, error}.to_packet(), hosts, now, user});
+  }
   deadline_ = std::min(deadline_, now);
-  fail(group, error);
+  fail(group, error, user);
 }
 
-void Transport::fail(GroupId group, const Error& error) {
+void Transport::fail(GroupId group, const Error& error, UserId user) {
   if (outcomes_.failure_of(group) != nullptr) return;
-  outcomes_.record_failure(group, error);
+  outcomes_.record_failure(group, error, user);
   std::erase_if(superseded_, [group](const auto& each) { return each.first.group == group; });
   const LanePass pass = begin_pass();
   for (const Operation* operation : operations_of(group)) {
@@ -234,21 +242,37 @@ void Transport::storage_advanced(const OperationId& id, Instant now) {
   follow_up(*operation, now);
 }
 
-PathId Transport::send(Packet packet, HostId destination, std::optional<OperationId> subject) {
+// The operator, for a group that has no operation here and has not failed with one.
+UserId Transport::user_of(GroupId group) const {
+  if (tenants_outboxes_.empty()) return kOperator;
+  const auto first = operations_.lower_bound({group, 0});
+  const bool is_here = first != operations_.end() && first->first.group == group;
+  return is_here ? first->second->request().user : outcomes_.user_of_failed(group);
+}
+
+Outbox& Transport::outbox_of(UserId user) {
+  if (user == kOperator) return outbox_;
+  const auto ask_for_turns = [this, user] { turns_.enlist(user); };
+  return tenants_outboxes_.try_emplace(user, outbox_, ask_for_turns).first->second;
+}
+
+PathId Transport::send(Packet packet, HostId destination, std::optional<OperationId> subject,
+                       UserId user) {
   if (destination >= context_.settings.shape.hosts()) return kNoPath;
   context_.steering.paths().address_control(packet, destination);
   const PathId path = packet.path;
-  subject ? outbox_.push_latest(std::move(packet), *subject) : outbox_.push(std::move(packet));
+  Outbox& outbox = outbox_of(user == kOperator && subject ? user_of(subject->group) : user);
+  subject ? outbox.push_latest(std::move(packet), *subject) : outbox.push(std::move(packet));
   return path;
 }
 
 void Transport::send_message(HostId destination, std::span<const std::byte> body, bool is_repeat,
-                             std::optional<OperationId> subject, Instant now) {
+                             std::optional<OperationId> subject, UserId user, Instant now) {
   Packet packet;
   packet.kind = PacketKind::kMessage;
   packet.length = static_cast<uint16_t>(body.size());
   packet.payload = Payload::copy_of(body);
-  const PathId path = send(std::move(packet), destination, subject);
+  const PathId path = send(std::move(packet), destination, subject, user);
   if (is_repeat) context_.steering.report_unanswered(destination, path, now);
 }
 
@@ -265,7 +289,9 @@ void Transport::receive(const Packet& packet, Instant now, Instant arrived_at) {
     case PacketKind::kOpen:
       return receive_open(packet, now);
     case PacketKind::kAbort:
-      if (const auto abort = Abort::from(packet)) return fail(abort->group, abort->error);
+      if (const auto abort = Abort::from(packet)) {
+        return fail(abort->group, abort->error, user_of(abort->group));
+      }
       break;
     case PacketKind::kWarning:
       if (const auto warning = StallWarning::from(packet)) {
@@ -369,25 +395,40 @@ std::optional<Packet> Transport::transmit_data(Instant now) {
 
   packet.emplace();
   Instant paced_until = kNever;
-  const bool has_packet = turns_.offer([&](Operation& operation) {
+  const auto transmit = [&](Operation& operation) {
     if (!operation.transmit(*packet, now, paced_until)) return operation.why_it_declined(now);
     set_timer(operation);
     return packet->kind == PacketKind::kData ? Use::kSentData : Use::kMeasured;
-  });
+  };
+  std::optional<double> control;
+  const auto send_control = [&](UserId tenant) {
+    return control = transmit_control_of(tenant, *packet, now);
+  };
+  const bool has_packet = turns_.offer(transmit, std::ref(send_control));
   paced_until_ = has_packet ? kNever : paced_until;
-  if (has_packet) {
-    context_.steering.count_traffic(HostCableMeter::kSent, now);
-  } else {
+  if (!has_packet) {
     packet.reset();
+  } else if (!control) {
+    context_.steering.count_traffic(HostCableMeter::kSent, now);
   }
   return packet;
+}
+
+std::optional<double> Transport::transmit_control_of(UserId tenant, Packet& packet, Instant now) {
+  std::optional<Packet> control = outbox_of(tenant).pop_in_turn(now);
+  if (!control) return std::nullopt;
+  packet = std::move(*control);
+  if (packet.kind == PacketKind::kProgressQuery) date_query(packet, now);
+  // It has had a turn of the data's, and must not keep the common outbox waiting for another.
+  if (bytes_owed_to_data_ > 0) bytes_owed_to_data_ -= packet.link_bytes();
+  return std::min(1.0, packet.link_bytes() / static_cast<double>(context_.slot_bytes));
 }
 
 void Transport::announce(Instant now) {
   for (Announcement& announcement : announcements_) {
     if (now < announcement.due_at) continue;
     for (HostId host : announcement.hosts) {
-      if (host != context_.self) send(announcement.abort, host);
+      if (host != context_.self) send(announcement.abort, host, {}, announcement.user);
     }
     const int round_trips = 1 << (2 * ++announcement.times_sent);
     announcement.due_at = now + round_trips * context_.timing.round_trip;

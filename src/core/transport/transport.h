@@ -27,7 +27,9 @@ class Transport {
   void submit(Request request, Instant now);
   std::optional<Completion> take_completion() { return completions_.try_pop(); }
 
-  void abort(GroupId group, const std::vector<HostId>& hosts, const Error& error, Instant now);
+  // `user` need not be given for a group that has operations here.
+  void abort(GroupId group, const std::vector<HostId>& hosts, const Error& error, Instant now,
+             UserId user = kOperator);
 
   // Drops a group's operations and records, here only, so that their ids can be submitted afresh.
   void forget(GroupId group);
@@ -46,7 +48,7 @@ class Transport {
   const Departures& departed_here() const { return departed_here_; }
 
   // For a rank that waits with no operation. The peer answers as if it waited in this one.
-  void ask_whether_departed(const OperationId& id, HostId peer, Instant now);
+  void ask_whether_departed(const OperationId& id, HostId peer, Instant now, UserId user);
   const Departures& departed_elsewhere() const { return departed_elsewhere_; }
 
   // For the first of several lanes. The others must outlive it.
@@ -94,7 +96,7 @@ class Transport {
   // says that earlier ones have been lost, so the path that this takes is checked.
   // It replaces one about the same `subject` that has not left yet.
   void send_message(HostId destination, std::span<const std::byte> body, bool is_repeat,
-                    std::optional<OperationId> subject, Instant now);
+                    std::optional<OperationId> subject, UserId user, Instant now);
 
   // Everything that concerns a stream, an operation or a group.
   void receive(const Packet& packet, Instant now, Instant arrived_at);
@@ -119,6 +121,7 @@ class Transport {
     Packet abort;
     std::vector<HostId> hosts;
     Instant due_at;
+    UserId user = kOperator;
     int times_sent = 0;
   };
 
@@ -131,7 +134,11 @@ class Transport {
   void receive_ack(const Packet& packet, Instant now);
   void receive_open(const Packet& packet, Instant now);
   void answer(const Packet& open_packet, const Ack& ack, Instant now);
-  PathId send(Packet packet, HostId destination, std::optional<OperationId> subject = {});
+  PathId send(Packet packet, HostId destination, std::optional<OperationId> subject = {},
+              UserId user = kOperator);
+  UserId user_of(GroupId group) const;
+  Outbox& outbox_of(UserId user);
+  std::optional<double> transmit_control_of(UserId tenant, Packet& packet, Instant now);
 
   Status check(const Request& request) const;
   bool must_queue(const Request& request) const;
@@ -152,7 +159,7 @@ class Transport {
   void settle_dispute(const Request& request, const Open& open, const Packet& packet, Instant now);
   void supersede(Operation& operation, const Relief& greater);
   void remove(const Operation& operation);
-  void fail(GroupId group, const Error& error);
+  void fail(GroupId group, const Error& error, UserId user);
   void share_out_local_work(Instant now);
   void announce(Instant now);
   void warn(Operation& operation, const Warning& warning);
@@ -168,6 +175,7 @@ class Transport {
   Context context_;
   StreamTable streams_;
   Outbox outbox_;
+  std::map<UserId, Outbox> tenants_outboxes_;
   Outcomes outcomes_;
   SuccessLog success_log_;
   std::vector<std::pair<OperationId, Incarnation>> unshared_successes_;  // With the side lanes.

@@ -17,8 +17,8 @@ Error left_without_starting(int rank, HostId host, std::string_view description)
           host};
 }
 
-void Transport::ask_whether_departed(const OperationId& id, HostId peer, Instant now) {
-  if (is_ready()) send(ProgressQuery{id.group, id.sequence, now}.to_packet(), peer, id);
+void Transport::ask_whether_departed(const OperationId& id, HostId peer, Instant now, UserId user) {
+  if (is_ready()) send(ProgressQuery{id.group, id.sequence, now}.to_packet(), peer, id, user);
 }
 
 // For an operation that has neither succeeded here nor failed.

@@ -1,8 +1,11 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
+#include <functional>
 #include <list>
 #include <map>
+#include <memory>
 #include <optional>
 #include <unordered_map>
 
@@ -12,18 +15,25 @@
 namespace weft {
 
 // Shares the host's outgoing link by start-time fair queueing: among groups in proportion to their
-// weights, and evenly among the operations of one group. All files together count as one group, so
+// weights, and evenly among the operations of one group. All files of a user count as one group, so
 // that a checkpoint takes no more for having many.
 //
 // Groups alternate packet by packet. Were each to send its weight's worth in a row, one round could
 // outlast a timeout on a very slow link.
+//
+// A tenant counts as one group, of the default weight at most, or it could take the link by forming
+// many. Its control packets and its groups divide that one's turns among them.
 class Turns {
  public:
+  // Sends the tenant's next control packet, and returns what part of a full packet that was.
+  using SendControl = std::function<std::optional<double>(UserId tenant)>;
+
   void add(Operation& operation, const Request& request);
   void remove(const Operation& operation);
   bool empty() const { return classes_.empty(); }
 
-  // Puts an operation ahead of all groups until it has sent one packet.
+  // Puts an operation ahead of all groups until it has sent one packet. A tenant's is always ahead
+  // of that tenant's groups, but of the others only within the tenant's share.
   //
   // Turns share out the link, but not the windows. A group that uses its turns on one destination
   // may find another's window taken, each time it opens, by a group that waits for nothing else.
@@ -32,6 +42,9 @@ class Turns {
   // It may have something to send again.
   void wake(const Operation& operation);
 
+  // The tenant has control packets to send.
+  void enlist(UserId tenant) { class_of_tenant(tenant); }
+
   // Offers the link to operations until `transmit(operation)` takes it. Those that decline keep
   // their place in line. Otherwise one that always comes right after another to the same host would
   // always find their shared window just closed.
@@ -39,20 +52,17 @@ class Turns {
   // A scout or a reference does not use up a turn, as on a slow link the next may be long in
   // coming.
   template <typename Transmit>
-  bool offer(Transmit transmit) {
-    if (const std::optional<Line::Taker> taker = first_.offer(transmit)) {
-      if (taker->use != Use::kSentData) return true;
-      charge(class_of_.at(taker->operation));
-      first_.remove(*taker->operation);
-      return true;
+  bool offer(Transmit transmit, const SendControl& send_control) {
+    if (offer_out_of_turn(transmit)) return true;
+    for (const auto& [user, tenant] : tenants_) {
+      if (offer_early_to_tenant(tenant, transmit, send_control)) return true;
     }
-    for (auto each = classes_.begin(); each != classes_.end(); ++each) {
-      const std::optional<Line::Taker> taker = each->line.offer(transmit);
-      if (!taker) continue;
-      if (taker->use != Use::kSentData) return true;
-      each->line.send_to_back(*taker->operation);
-      charge(each);
-      return true;
+    for (auto next = classes_.begin(); next != classes_.end();) {
+      const auto each = next++;
+      if (each->groups != nullptr ? offer_to_tenant(each, transmit, send_control)
+                                  : offer_to_group(each, transmit).has_value()) {
+        return true;
+      }
     }
     return false;
   }
@@ -60,23 +70,99 @@ class Turns {
  private:
   struct Class {
     std::optional<GroupId> group;  // None for the files.
-    UserId user = kOperator;
     Weight weight = 0;
     uint64_t due = 0;  // The virtual time of its next packet.
     Line line;
+
+    // A tenant's class has these instead of a group, a weight and a line.
+    UserId tenant = kOperator;
+    std::unique_ptr<Turns> groups;
+    double control_sent = 0;   // Since its last data, in full packets.
+    uint64_t due_at_best = 0;  // What `due` would be if its groups had the default weight.
   };
   using Classes = std::list<Class>;
 
-  Classes::iterator find(const Request& request);
+  template <typename Transmit>
+  std::optional<Use> offer_out_of_turn(Transmit& transmit) {
+    const std::optional<Line::Taker> taker = first_.offer(transmit);
+    if (!taker) return std::nullopt;
+    if (taker->use == Use::kSentData) {
+      charge(class_of_.at(taker->operation));
+      first_.remove(*taker->operation);
+    }
+    return taker->use;
+  }
+
+  template <typename Transmit>
+  std::optional<Use> offer_to_group(Classes::iterator group, Transmit& transmit) {
+    const std::optional<Line::Taker> taker = group->line.offer(transmit);
+    if (!taker) return std::nullopt;
+    if (taker->use == Use::kSentData) {
+      group->line.send_to_back(*taker->operation);
+      charge(group);
+    }
+    return taker->use;
+  }
+
+  // However light its groups are, a tenant may use all of its share for what cannot wait.
+  template <typename Transmit>
+  bool offer_early_to_tenant(Classes::iterator tenant, Transmit& transmit,
+                             const SendControl& send_control) {
+    if (!has_share_left(*tenant)) return false;
+    if (tenant->control_sent < 1 && offer_to_control(tenant, send_control)) return true;
+    const std::optional<Use> use = tenant->groups->offer_out_of_turn(transmit);
+    if (use == Use::kSentData) {
+      tenant->control_sent = 0;
+      charge_share(tenant, 1);
+    }
+    return use.has_value();
+  }
+
+  // Its control packets go first, but if they fill its turns, its data gets half of the bytes.
+  template <typename Transmit>
+  bool offer_to_tenant(Classes::iterator tenant, Transmit& transmit,
+                       const SendControl& send_control) {
+    const uint64_t due = tenant->due;
+    const auto offer_control = [&] {
+      if (!offer_to_control(tenant, send_control)) return false;
+      virtual_time_ = std::max(virtual_time_, due);
+      return true;
+    };
+    if (tenant->control_sent < 1 && offer_control()) return true;
+    Turns& own = *tenant->groups;
+    std::optional<Use> use = own.offer_out_of_turn(transmit);
+    for (auto next = own.classes_.begin(); !use && next != own.classes_.end();) {
+      use = own.offer_to_group(next++, transmit);
+    }
+    if (use == Use::kSentData) {
+      tenant->control_sent = 0;
+      charge(tenant);
+    }
+    if (use || offer_control()) return true;
+    // Not before its turn has come, or it could leave to come back at the head of the line.
+    if (own.empty()) {
+      tenants_.erase(tenant->tenant);
+      classes_.erase(tenant);
+    }
+    return false;
+  }
+
+  bool offer_to_control(Classes::iterator tenant, const SendControl& send_control);
+  void add_to_group(Operation& operation, const Request& request);
+  Classes::iterator class_of_tenant(UserId tenant);
   void set_weight(Class& changed, Weight weight);
-  uint64_t time_per_packet(const Class& sender) const;
+  static uint64_t time_per_packet(const Class& sender);
+  bool has_share_left(const Class& tenant) const;
   void charge(Classes::iterator sender);
+  void charge_share(Classes::iterator tenant, double packets);
+  void put_off(Classes::iterator sender, uint64_t time);
 
   Line first_;
   std::unordered_map<const Operation*, Classes::iterator> class_of_;
-  std::map<UserId, Weight> tenant_weights_;  // Of all their groups together.
-  Classes classes_;                          // The next in line first.
-  uint64_t virtual_time_ = 0;                // Of the latest packet.
+  std::map<UserId, Classes::iterator> tenants_;
+  Classes classes_;            // The next in line first.
+  Weight total_weight_ = 0;    // Of the groups.
+  uint64_t virtual_time_ = 0;  // Of the latest packet.
 };
 
 }  // namespace weft

@@ -51,7 +51,8 @@ Result<LocalGroup*> GroupTable::join(const User& user, pid_t process, const Join
 
   Entry& entry = groups_[id];
   if (entry.group == nullptr) {
-    entry.group = std::make_unique<LocalGroup>(daemon_, own.planner, id, std::move(*roster));
+    entry.group =
+        std::make_unique<LocalGroup>(daemon_, own.planner, id, user.share_id(), std::move(*roster));
     entry.user = user.id();
   }
   entry.last_join = ++joins_;

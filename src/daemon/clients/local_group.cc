@@ -143,6 +143,7 @@ Result<Instant> LocalGroup::try_to_start(Operations::iterator entry, Instant now
   operation.note_progress(operation.has_run() ? progress_before(sequence) : LastProgress{now});
   Result<Request> request = operation.start({id_, sequence}, daemon_.settings);
   if (!request) return request.error();
+  request->user = share_;
   daemon_.host.submit(std::move(*request), now);
   return kNever;
 }
@@ -232,7 +233,7 @@ Status LocalGroup::check_a_sender_remains(int receiver, Instant now) {
 void LocalGroup::ask_after(int rank, int asker, Instant now) {
   const Collective send{.kind = CollectiveKind::kSend, .root = rank, .peer = asker};
   daemon_.host.ask_whether_departed({id_, sequence_of(send, most_operations(send) - 1)},
-                                    roster_->host_of(rank), now);
+                                    roster_->host_of(rank), now, share_);
 }
 
 Result<bool> LocalGroup::has_left(int rank, int asker, Instant now) {
@@ -324,7 +325,7 @@ void LocalGroup::fail(const Error& error, Instant now) {
   hear_of_failure(now);
   if (failure_) return;
   record_failure(error, now);
-  daemon_.host.abort(id_, roster_->hosts(), error, now);
+  daemon_.host.abort(id_, roster_->hosts(), error, now, share_);
 }
 
 // The transport reports a failure only to the operations that it has been given.

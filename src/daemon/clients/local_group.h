@@ -30,10 +30,11 @@ struct Daemon {
 // A group, as one host sees it: which of its ranks are here, and their unfinished operations.
 class LocalGroup {
  public:
-  LocalGroup(const Daemon& daemon, Planner& planner, GroupId id, Roster roster)
+  LocalGroup(const Daemon& daemon, Planner& planner, GroupId id, UserId share, Roster roster)
       : daemon_(daemon),
         planner_(planner),
         id_(id),
+        share_(share),
         roster_(std::make_shared<const Roster>(std::move(roster))) {}
 
   GroupId id() const { return id_; }
@@ -102,6 +103,7 @@ class LocalGroup {
   const Daemon& daemon_;
   Planner& planner_;
   GroupId id_;
+  UserId share_;                          // That its packets count against.
   std::shared_ptr<const Roster> roster_;  // Shared with the planner's thread.
   std::string job_;
   std::set<int> present_;

@@ -157,7 +157,6 @@ Result<Request> LocalOperation::start(OperationId id, const Settings& settings) 
   Result<Schedule>& schedule = *plan_->schedule;
   if (!schedule) return schedule.error();
 
-  Part& first = first_part();
   const Result<Workspace> workspace = open_workspace(*schedule);
   if (!workspace) return workspace.error();
   if (Status same = identify_ranks(workspace->deliveries); !same) return same.error();
@@ -172,7 +171,6 @@ Result<Request> LocalOperation::start(OperationId id, const Settings& settings) 
                  .storage = storage_.get(),
                  .timeout = timeout_,
                  .weight = weight_,
-                 .user = first.reply.account().user,
                  .relief = advise_relief_ ? std::optional(relief_) : std::nullopt,
                  .advise_relief = advise_relief_,
                  .participants = participants_.get(),

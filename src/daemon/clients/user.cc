@@ -32,7 +32,8 @@ constexpr Duration kLongestBurst = 10ms;
 
 }  // namespace
 
-Share::Share(UserId tenant) : budget(std::make_shared<Budget>(kTenantBudget)), closer(tenant) {}
+Share::Share(UserId tenant)
+    : id(tenant), budget(std::make_shared<Budget>(kTenantBudget)), closer(tenant) {}
 
 GroupId User::group_id(const GroupKey& key) const {
   if (is_tenant()) return salt_.hash(fmt::format("group {} {} {}", id_, key[0], key[1]));

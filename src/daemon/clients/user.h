@@ -20,6 +20,7 @@ struct Share {
   Share() = default;  // The operator's.
   explicit Share(UserId tenant);
 
+  UserId id = kOperator;  // One of the ids that have it, which stands for all.
   Seat seats = std::make_shared<char>();
   std::shared_ptr<Budget> budget;
   Closer closer;
@@ -34,6 +35,7 @@ class User {
       : id_(tenant), salt_(salt), share_(std::move(share)) {}
 
   UserId id() const { return id_; }
+  UserId share_id() const { return share_->id; }
   bool is_tenant() const { return id_ != kOperator; }
 
   // What the fabric calls this user's group or transfer. A tenant's are hashed with its user id,

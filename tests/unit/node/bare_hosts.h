@@ -107,6 +107,9 @@ class BareHosts : private Observer {
   // Until it restarts.
   void freeze(HostId id) { machines_[id].is_frozen = true; }
 
+  // Its first lane sends only this much in a tick. Other links have no limit.
+  void limit_link(HostId id, int bytes) { machines_[id].bytes_per_tick = bytes; }
+
   // With memory of its own, and no streams yet.
   Request request(OperationId id, std::vector<HostId> hosts, Duration timeout) {
     RankMemory& memory = memories_.emplace_back();
@@ -174,6 +177,8 @@ class BareHosts : private Observer {
     std::unique_ptr<Host> host;
     std::vector<SideLane*> lanes;
     bool is_frozen = false;
+    std::optional<int> bytes_per_tick;
+    int bytes_ahead = 0;  // Of that limit.
   };
 
   void deliver(const Packet& packet) {
@@ -192,6 +197,16 @@ class BareHosts : private Observer {
     in_flight_.push_back(std::move(packet));
   }
 
+  void transmit(Machine& machine) {
+    machine.bytes_ahead = std::max(0, machine.bytes_ahead - machine.bytes_per_tick.value_or(0));
+    while (!machine.bytes_per_tick || machine.bytes_ahead < *machine.bytes_per_tick) {
+      std::optional<Packet> packet = machine.host->transmit(now_);
+      if (!packet) return;
+      if (machine.bytes_per_tick) machine.bytes_ahead += packet->link_bytes();
+      put_on_wire(std::move(*packet));
+    }
+  }
+
   void serve(HostId id) {
     if (machines_[id].is_frozen) return;
     Host& served = host(id);
@@ -201,7 +216,7 @@ class BareHosts : private Observer {
       if (lane->has_news()) served.hear_from_lane(lane->number(), lane->take_news(), now_);
     }
     if (served.deadline() <= now_) served.expire(now_);
-    while (auto packet = served.transmit(now_)) put_on_wire(std::move(*packet));
+    transmit(machines_[id]);
     while (const auto completion = served.take_completion()) {
       endings_.insert_or_assign({id, completion->id}, Ending{completion->status, now_});
       if (!completion->status && first_error_.empty()) {

@@ -1,0 +1,20 @@
+# S10: a tenant took its host's link
+
+**How it showed.** The review of 9d21989 found two ways. Beside a tenant with 500 groups whose timeouts were short, or one that only formed and aborted groups, another user's
+all-reduce took many times as long, or timed out.
+
+**Cause.** A tenant's share was kept by scaling its groups' weights, which covered only data sent in turn. A starved operation went ahead of everybody, and so did the first packet of every new group.
+Control packets went before all data, from one queue for all users.
+
+**Fix.** In `Turns` a tenant is one class, inside which its groups and its files take turns. It has an outbox of its own, which is emptied in its turns. What cannot wait may still go early, but only while
+the tenant is within what a group of the default weight would get. A failed group remembers its user, who pays for the answers that tell of the failure. A tenant with 4,096 control packets waiting announces no
+abort, and its peers learn by asking. The operator's packets leave exactly as before.
+
+**Test.** `tests/unit/node/tenants_link_test.cc`. In both of the review's cases the other user's all-reduce now takes 0.10 s, as it does beside one busy group.
+
+**Cost.** A tenant with more queues than its share can serve within their timeouts now times out. Each user's files have weight 1, where all files together had. A tenant's control packets wait for their lane's turn.
+
+**A wrong guess.** At first a tenant's early packets were limited by the weight of its groups. Files, which have weight 1, could then have timed out beside a heavy job, far within their user's share.
+
+**Left, by reading.** Acknowledgements, answers to opens and offers, and news of a group that failed before it had an operation on the host still use the common outbox. Each answers a packet that was
+sent within the tenant's share on another host, so this is the crowding of a receiver from many hosts that the threat model names.
