@@ -11,7 +11,16 @@ privilege usually has many. A shared daemon also has 128 places in reserve, for 
 
 **Cost.** A shared daemon may have 384 clients. Containers of one user that each had a share now divide one.
 
-**Left.** By arithmetic, about 25 greedy users who are unrelated still take every tenant's place. Shares of the link, of transfers and of the disk are still for each id.
+**Left at first.** By arithmetic, about 25 greedy users who are unrelated still take every tenant's place. Shares of the link, of transfers and of the disk are still for each id.
 
-**A second reader** tried what is left. 40 unrelated users kept a newcomer out, where 12 did not, and one owner's ids took 95% of a disk, where one id got 48%:
-`many_users_keep_everyone_out.py` and `containers_ids_fill_the_disk.py` in `tests/open_bugs/`.
+**A second reader** tried what is left. 40 unrelated users kept a newcomer out, where 12 did not, and one owner's ids took 95% of a disk, where one id got 48%.
+
+**The second fix.** `SubordinateIds` names a share by its owner's first id. The disk's ledgers, the places for transfers at both ends, and the link's turns all go by that. The reserve of places is now as large as a process's addresses
+and descriptors allow, 1,280, and of the second half of all places a tenant gets only one. By arithmetic it takes about 800 unrelated users to keep a newcomer out.
+
+No number of places is enough for any number of users. To take a place from whoever has most would let a crowd end an honest job, which is worse than a refusal.
+
+**Tests.** `test_hundreds_of_greedy_users_leave_room_for_a_newcomer`, `test_the_ids_of_one_users_containers_have_one_share_of_the_disk` and `FileAdmission.TheIdsOfOneUsersContainersHaveOneShare`.
+The link's share by owner has no test of its own.
+
+**Cost.** A shared daemon may have 1,536 clients. A user's containers divide one share of the disk, so one that is now beyond it must remove files before it gets more.

@@ -18,5 +18,20 @@ a thread's time; this was not measured. There is a new folder, `transfers/held`,
 as into a container, so a job whose weights had been replaced by a later transfer read an empty file, with no error. By reading, so could an `open()` that raced with the replacement. No file is emptied now.
 Two kinds of file were never freed, and are now: one that an administrator had given to another owner, and one that was resumed in a copy of the state directory. Each of the three has a test.
 
-**Left.** A tenant that holds removed files by `O_PATH` or by mounts gets a new share each time, until only the reserve is free: `tests/open_bugs/removed_files_fill_the_disk.py`. No way was found for a daemon without privilege
-to see such a holder, and emptying an honest user's file is the worse fault.
+## Removed files that are held without being open
+
+**How it showed.** The second reader also found that a tenant who held removed files by `O_PATH` or by mounts got a new share each time, until only the reserve was free.
+
+**Fix.** `LiveInodes` counts a file until inotify says that its inode is gone. Nothing is emptied.
+
+The obvious way, to watch the file from the start, fails by the kernel's source: the end is reported when *any* name of an inode without links is let go of, and the daemon's own hard link is one. So the daemon keeps an `O_PATH`
+descriptor by the name that the tenant gets. It removes the link first, then sets the watch through that descriptor, and then closes it. Such pins take an eighth of the daemon's descriptors at most.
+Beyond its share of those, a tenant's smallest files lose their links early, and are only watched.
+
+**Test.** `test_a_removed_file_counts_while_it_is_held_without_being_open`, with few files and with more than can be pinned. An overflow of inotify's queue is handled but not tested.
+
+**Cost.** A descriptor or a watch for each file. A tenant's files since the daemon's start are limited to its share of `fs.inotify.max_user_watches`: 4,096 before Linux 5.11, and since then
+about 4,000 for each GiB of memory. A file that lost its link early, and was moved out of its folder, is forgotten at a restart.
+
+**Left.** Pins and watches end with the daemon, and a file without a name cannot be found again. So each restart can give a tenant one more share: `tests/open_bugs/restart_forgets_removed_files.py`.
+To count such files until the machine restarts would take the share of an honest user whose container had long ended.

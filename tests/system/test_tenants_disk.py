@@ -81,6 +81,38 @@ def test_a_file_counts_for_as_long_as_it_takes_up_the_disk(disk, hiding):
     wait_for(lambda: disk.takes(MALLORY, "file", DISK // 5), "room for Mallory")
 
 
+@pytest.mark.parametrize("descriptors, size, count", [(1024, DISK // 10, 4), (128, DISK // 64, 24)],
+                         ids=["few files", "more files than the daemon can pin"])
+def test_a_removed_file_counts_while_it_is_held_without_being_open(program, library, folder, descriptors, size, count):
+    """As by a mount."""
+    with contextlib.closing(SmallDisk(program, library, folder)) as disk:
+        disk.begin("prlimit", f"--nofile={descriptors}")
+        with contextlib.ExitStack() as held:
+            files = [disk.state / f"users/{MALLORY}/file{number}" for number in range(count)]
+            for file in files:
+                wait_for(lambda: disk.takes(MALLORY, file.name, size), "room for a file within the share")
+            places = [os.open(file, os.O_PATH) for file in files]
+            for file, place in zip(files, places):
+                held.callback(os.close, place)
+                file.unlink()
+            wait_for(lambda: not any(os.fstat(place).st_nlink for place in places), "the daemon to let go")
+            assert not disk.takes(MALLORY, "more", DISK // 5)
+            assert all(Path(f"/proc/self/fd/{place}").read_bytes() == bytes(size) for place in places)
+        wait_for(lambda: disk.takes(MALLORY, "more", DISK * 2 // 5), "room for Mallory")
+
+
+@pytest.mark.skipif(not Path("/etc/subuid").exists(), reason="there is no file to mount over")
+def test_the_ids_of_one_users_containers_have_one_share_of_the_disk(program, library, folder):
+    (folder / "subuid").write_text("mallory:300000:65536\nalice:200000:65536\nmallory:400000:10\n")
+    with contextlib.closing(SmallDisk(program, library, folder)) as disk:
+        disk.begin("sh", "-c", f'mount --bind {folder}/subuid /etc/subuid && exec "$@"', "sh")
+        assert disk.takes(300001, "file", DISK // 5) and disk.takes(300002, "file", DISK // 5)
+        assert not disk.takes(400003, "file", DISK // 5)
+        disk.restart_receiver()
+        assert not disk.takes(300004, "file", DISK // 5)
+        assert disk.takes(200000, "file", DISK // 5)
+
+
 def test_a_removed_file_is_whole_for_whoever_still_reads_it(disk):
     assert disk.takes(ALICE, "read", 1000) and disk.takes(ALICE, "unread", DISK // 4)
     with (disk.state / f"users/{ALICE}/read").open("rb") as file:

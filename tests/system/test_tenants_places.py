@@ -119,6 +119,15 @@ def test_a_dozen_greedy_users_leave_room_for_a_job(fabric, connect):
     assert all(places)
 
 
+@pytest.mark.skipif(resource.getrlimit(resource.RLIMIT_NOFILE)[1] < 8192, reason="a daemon then has fewer places")
+def test_hundreds_of_greedy_users_leave_room_for_a_newcomer(fabric, connect):
+    places = take_places(fabric, range(3000, 3008))
+    places += [connection_of(user, fabric) for user in range(3008, 3200) for _ in range(8)]
+    for user in [ALICE] + [0] * 8:
+        connect(user, 0)
+    assert all(places)
+
+
 @pytest.mark.skipif(not Path("/etc/subuid").exists(), reason="there is no file to mount over")
 def test_the_ids_of_one_users_containers_have_one_share(program, library, folder):
     (folder / "subuid").write_text("# A comment.\nalice:200000:65536\nmallory:300000:65536\n")

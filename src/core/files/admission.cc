@@ -56,13 +56,13 @@ bool Admission::drop_an_idle_one() {
 // A tenant that has its whole share gives up those of its own transfers that are over or stalled.
 // Otherwise one of its hosts, by dying, would keep the others out until its transfers timed out.
 bool Admission::find_share(const files::Offer& offer, Instant now) {
-  const UserId user = offer.user();
+  const UserId user = context_.share_of(offer.user());
   if (user == kOperator) return true;
   std::erase_if(next_count_for_, [now](const auto& entry) { return entry.second <= now; });
   if (next_count_for_.contains(user)) return false;
   if (has_share_left(user)) return true;
-  std::erase_if(files_, [user, before = stall_horizon(offer, now)](const auto& entry) {
-    return entry.second->user() == user && makes_way(*entry.second, before);
+  std::erase_if(files_, [&, before = stall_horizon(offer, now)](const auto& entry) {
+    return context_.share_of(entry.second->user()) == user && makes_way(*entry.second, before);
   });
   if (has_share_left(user)) return true;
   next_count_for_[user] = now + shortest_offer_gap(context_.settings);
@@ -77,7 +77,7 @@ bool Admission::has_share_left(UserId user) const {
   for (const auto& [key, file] : files_) {
     if (file->user() == kOperator) continue;
     ++of_tenants;
-    if (file->user() == user) ++own;
+    if (context_.share_of(file->user()) == user) ++own;
   }
   return is_within_share(user, own, places_ - std::min(places_, of_tenants));
 }

@@ -34,8 +34,10 @@ bool is_valid(const files::Offer& offer) {
 
 // Of a map of sends or of questions.
 template <typename Ends>
-bool has_room_for(UserId user, const Ends& ends) {
-  const auto is_own = [user](const auto& entry) { return entry.second->user() == user; };
+bool has_room_for(UserId user, const Ends& ends, const ShareOf& share_of) {
+  const auto is_own = [&, share = share_of(user)](const auto& entry) {
+    return share_of(entry.second->user()) == share;
+  };
   return is_within_share(
       user, user == kOperator ? 0 : std::ranges::count_if(ends, is_own),
       FileService::kMostTransfers - std::min(FileService::kMostTransfers, ends.size()));
@@ -215,10 +217,10 @@ Status FileService::check(const FileRequest& request) const {
     return Error{ErrorCode::kInvalid, "the timeout must be more than 0 and at most a year"};
   }
   const bool is_query = request.action != FileAction::kSend;
-  const bool has_room =
-      is_query
-          ? queries_.contains({request.id, request.action}) || has_room_for(request.user, queries_)
-          : outgoing_.contains(request.id) || has_room_for(request.user, outgoing_);
+  const bool has_room = is_query ? queries_.contains({request.id, request.action}) ||
+                                       has_room_for(request.user, queries_, context_.share_of)
+                                 : outgoing_.contains(request.id) ||
+                                       has_room_for(request.user, outgoing_, context_.share_of);
   if (!has_room) {
     return Error{
         ErrorCode::kUnavailable,

@@ -37,6 +37,8 @@ class FileService {
               Disk& disk, Instant now);
   ~FileService();
 
+  void set_shares(ShareOf share_of) { context_.share_of = std::move(share_of); }
+
   // Unless it is refused here, a request leads to a completion. If the transfer is under way
   // already, the request joins it, and they share one, unless a caller's own time runs out
   // first. So an application that lost touch simply sends again; and after a restart a completion

@@ -3,8 +3,11 @@
 #include <fcntl.h>
 #include <fmt/core.h>
 #include <spdlog/spdlog.h>
+#include <sys/resource.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
+
+#include <algorithm>
 
 #include "io/clock.h"
 
@@ -14,10 +17,15 @@ namespace {
 constexpr size_t kMostClients = 256;
 
 // Each greedy tenant halves what is left of those, so a shared daemon has more in reserve. They are
-// for a tenant's first clients, enough for one job, and the last of them for the operator.
-constexpr size_t kReservedClients = 128;
+// for a tenant's first clients, enough for one job, and the last of them for the operator. All of
+// them together take three quarters of a process's 128 TiB of addresses.
+constexpr size_t kMostReservedClients = 1280;
+constexpr size_t kLeastReservedClients = 128;
 constexpr size_t kFirstClients = 8;
 constexpr size_t kOperatorsClients = 16;
+
+// Two for each client, and as many again are left for files.
+constexpr size_t kDescriptorsPerPlace = 4;
 
 // A client that floods gets no more than this before the link, and the others, have their turn.
 constexpr int kMessagesPerTurn = 16;
@@ -28,11 +36,19 @@ constexpr size_t kMostDescriptorsWaiting = 16;
 constexpr size_t kMostDescriptorsStuck = 256;
 constexpr Duration kPause = 5ms;
 
+size_t count_shared_places() {
+  rlimit descriptors{};
+  getrlimit(RLIMIT_NOFILE, &descriptors);
+  return std::clamp<size_t>(descriptors.rlim_cur / kDescriptorsPerPlace,
+                            kMostClients + kLeastReservedClients,
+                            kMostClients + kMostReservedClients);
+}
+
 // In a process with threads, the kernel waits several milliseconds whenever its table of
 // descriptors has to grow. It never shrinks, so it is grown once, before any packet moves.
 void grow_descriptor_table(const Descriptor& any, bool is_shared) {
-  const Descriptor highest(
-      fcntl(any.get(), F_DUPFD_CLOEXEC, (is_shared ? 16 : 4) * kMostClients - 1));
+  const size_t places = is_shared ? count_shared_places() : kMostClients;
+  const Descriptor highest(fcntl(any.get(), F_DUPFD_CLOEXEC, kDescriptorsPerPlace * places - 1));
 }
 
 }  // namespace
@@ -69,7 +85,12 @@ ClientServer::ClientServer(EventLoop& loop, const Daemon& daemon, std::filesyste
       files_(loop, daemon_),
       expiry_(loop, [this] { expire(); }),
       buffer_(new char[kLongestMessage]) {
-  if (salt_) subordinate_ids_.emplace();
+  if (!salt_) return;
+  subordinate_ids_ = std::make_shared<SubordinateIds>();
+  daemon_.host.files().set_shares([ids = subordinate_ids_, &loop](UserId user) {
+    if (user != kOperator) ids->refresh(loop.now());
+    return ids->share_of(user);
+  });
 }
 
 ClientServer::~ClientServer() {
@@ -136,10 +157,10 @@ Result<User*> ClientServer::identify(int socket) {
 }
 
 std::shared_ptr<Share> ClientServer::share_of(UserId tenant) {
-  const std::string owner = subordinate_ids_->owner_of(tenant, loop_.now());
-  if (owner.empty()) return std::make_shared<Share>(tenant);
-  std::shared_ptr<Share>& share = container_shares_[owner];
-  if (share == nullptr) share = std::make_shared<Share>(tenant);
+  subordinate_ids_->refresh(loop_.now());
+  const UserId id = subordinate_ids_->share_of(tenant);
+  std::shared_ptr<Share>& share = shares_[id];
+  if (share == nullptr) share = std::make_shared<Share>(id);
   return share;
 }
 
@@ -148,9 +169,16 @@ Status ClientServer::check_room_for(const User& user) const {
     return is_within_share(user.id(), user.seats(), places - std::min(places, connections_.size()));
   };
   if (fits_in(kMostClients)) return {};
-  if (salt_ && user.seats() < (user.is_tenant() ? kFirstClients : kMostClients) &&
-      fits_in(kMostClients + kReservedClients - (user.is_tenant() ? kOperatorsClients : 0))) {
-    return {};
+  if (salt_) {
+    const size_t places = count_shared_places();
+    if (!user.is_tenant() && user.seats() < kMostClients && fits_in(places)) return {};
+    // Of half of the places a tenant gets only one, so that the most users find one.
+    const size_t for_jobs =
+        std::max(places / 2, kMostClients + kLeastReservedClients - kOperatorsClients);
+    if (user.is_tenant() && user.seats() < kFirstClients &&
+        fits_in(user.seats() == 0 ? places - kOperatorsClients : for_jobs)) {
+      return {};
+    }
   }
   return Error{ErrorCode::kUnavailable,
                user.is_tenant() ? fmt::format("user {} has {} clients already, which is its share",

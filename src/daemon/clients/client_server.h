@@ -7,8 +7,8 @@
 #include "daemon/clients/door.h"
 #include "daemon/clients/keeper.h"
 #include "daemon/clients/session.h"
-#include "daemon/clients/subordinate_ids.h"
 #include "io/event_loop.h"
+#include "io/subordinate_ids.h"
 
 namespace weft::clients {
 
@@ -69,8 +69,8 @@ class ClientServer {
   bool has_paused_ = false;
   std::optional<FabricKey> salt_;
   std::map<UserId, User> users_;
-  std::map<std::string, std::shared_ptr<Share>> container_shares_;  // By owner, as in /etc/subuid.
-  std::optional<SubordinateIds> subordinate_ids_;
+  std::map<UserId, std::shared_ptr<Share>> shares_;
+  std::shared_ptr<SubordinateIds> subordinate_ids_;  // The host's file service has it too.
   Door door_;
   Closer sockets_;  // For connections that are no tenant's.
   Reclaimer reclaimer_;

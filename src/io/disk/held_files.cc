@@ -42,15 +42,6 @@ bool is_in_use(const fs::path& link) {
   return fcntl(file.get(), F_SETLEASE, F_WRLCK) != 0 && errno == EAGAIN;
 }
 
-// Returns whether the link is gone. The file must never be emptied to free its blocks: a lease
-// overlooks a container into which it is mounted, and an open() that has only looked its name up.
-bool free_if_unused(const fs::path& link) {
-  if (is_in_use(link)) return false;
-  struct stat facts {};
-  if (lstat(link.c_str(), &facts) != 0) return errno == ENOENT;
-  return facts.st_nlink == 1 && unlink(link.c_str()) == 0;
-}
-
 std::string link_name(uint64_t inode, uint64_t size) {
   return fmt::format("{}-{}", size, inode);
 }
@@ -86,19 +77,29 @@ fs::path HeldFiles::link_of(UserId tenant, uint64_t inode, uint64_t size) const 
   return folder_ / std::to_string(tenant) / link_name(inode, size);
 }
 
-bool HeldFiles::has(UserId tenant, uint64_t inode, uint64_t size) const {
+bool HeldFiles::has(UserId tenant, uint64_t inode, uint64_t size) {
+  const std::lock_guard lock(freeing_);
+  if (inodes_.is_watched(inode)) return true;
   // In a copy of the state directory, the names no longer match the inodes.
   struct stat facts {};
   return lstat(link_of(tenant, inode, size).c_str(), &facts) == 0 && facts.st_ino == inode;
 }
 
-Status HeldFiles::add(UserId tenant, uint64_t inode, uint64_t size, const fs::path& file) {
+Status HeldFiles::add(UserId tenant, UserId share, uint64_t inode, uint64_t size,
+                      const fs::path& file) {
   const fs::path name = link_of(tenant, inode, size);
   std::error_code reported_below;
   fs::create_directories(name.parent_path(), reported_below);
   const std::lock_guard lock(freeing_);
+  if (!inodes_.has_room_for(share)) {
+    return Error{ErrorCode::kStorage,
+                 fmt::format("user {} has more files here than the daemon can keep count of; "
+                             "remove some, or raise fs.inotify.max_user_watches",
+                             tenant)};
+  }
   unlink(name.c_str());
   if (link(file.c_str(), name.c_str()) != 0) return disk_error("make a link to", file);
+  inodes_.pin({tenant, share, inode, size, file, name});
   start_sweeping();
   // A job often removes one checkpoint to make room for the next.
   has_new_file_ = true;
@@ -106,20 +107,53 @@ Status HeldFiles::add(UserId tenant, uint64_t inode, uint64_t size, const fs::pa
   return {};
 }
 
+void HeldFiles::resume(UserId tenant, UserId share, uint64_t inode, uint64_t size,
+                       const fs::path& file) {
+  const std::lock_guard lock(freeing_);
+  inodes_.pin({tenant, share, inode, size, file, link_of(tenant, inode, size)});
+}
+
+std::vector<UserId> HeldFiles::tenants() const {
+  std::vector<UserId> ids;
+  for_each_in(folder_, [&](const fs::path& links) {
+    ids.push_back(static_cast<UserId>(std::strtoul(links.filename().c_str(), nullptr, 10)));
+  });
+  return ids;
+}
+
+void HeldFiles::list_unlinked(UserId tenant, std::unordered_set<uint64_t>& inodes) {
+  const std::lock_guard lock(freeing_);
+  inodes_.list_watched(tenant, inodes);
+}
+
+uint64_t HeldFiles::count(UserId tenant) {
+  const uint64_t linked = sweep(folder_ / std::to_string(tenant));
+  const std::lock_guard lock(freeing_);
+  return linked + inodes_.bytes_watched(tenant);
+}
+
 uint64_t HeldFiles::sweep(const fs::path& links) {
   uint64_t bytes = 0;
   for_each_in(links, [&](const fs::path& link) {
+    // Even a look at a link would, if it ended after the removal, be taken for the file's end.
+    const std::lock_guard lock(freeing_);
     struct stat facts {};
     if (lstat(link.c_str(), &facts) != 0 || remove_if_superseded(link, facts.st_ino)) return;
-    if (facts.st_nlink == 1) {
-      const std::lock_guard lock(freeing_);
-      if (free_if_unused(link)) return;
-    }
+    if (facts.st_nlink == 1 && free_if_unused(link)) return;
     // A file that has been removed grows no further.
     const uint64_t size = facts.st_nlink > 1 ? size_named_by(link) : 0;
     bytes += std::max<uint64_t>(size, facts.st_blocks * 512) + kBytesBesideFile;
   });
   return bytes;
+}
+
+// Returns whether the link is gone. The file must never be emptied to free its blocks: a lease
+// overlooks a container into which it is mounted, and an open() that has only looked its name up.
+bool HeldFiles::free_if_unused(const fs::path& link) {
+  if (is_in_use(link)) return false;
+  struct stat facts {};
+  if (lstat(link.c_str(), &facts) != 0) return errno == ENOENT;
+  return facts.st_nlink == 1 && inodes_.unlink_and_watch(link, facts.st_ino);
 }
 
 // If the system has no thread to give, the next file makes another attempt.
@@ -142,6 +176,10 @@ void HeldFiles::sweep_until_stopped() {
     lock.unlock();
     const Clock::time_point start = Clock::now();
     for_each_in(folder_, [this](const fs::path& links) { sweep(links); });
+    {
+      const std::lock_guard freeing(freeing_);
+      inodes_.unpin_nameless();
+    }
     rested = std::max(rested, start - kMostRestSaved) +
              std::min(kRestAfterSweeping * (Clock::now() - start), kLongestRest);
     lock.lock();

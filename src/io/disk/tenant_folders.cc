@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include "io/clock.h"
 #include "io/disk/access_list.h"
 #include "io/disk/whole_io.h"
 
@@ -41,7 +42,7 @@ uint64_t bytes_missing(const struct stat& facts, uint64_t size) {
 }
 
 // What the tenant wrote itself, and the files that an older release saved without a second name.
-uint64_t bytes_not_held_in(const fs::path& folder) {
+uint64_t bytes_not_held_in(const fs::path& folder, const std::unordered_set<uint64_t>& held) {
   std::error_code error;
   uint64_t bytes = 0;
   fs::recursive_directory_iterator entry(folder, fs::directory_options::skip_permission_denied,
@@ -51,6 +52,7 @@ uint64_t bytes_not_held_in(const fs::path& folder) {
     struct stat facts {};
     if (lstat(entry->path().c_str(), &facts) != 0) continue;
     if (S_ISREG(facts.st_mode) && facts.st_nlink > 1 && facts.st_uid == geteuid()) continue;
+    if (held.contains(facts.st_ino)) continue;
     bytes += facts.st_blocks * 512 + kBytesBesideFile;
   }
   return bytes;
@@ -63,14 +65,19 @@ Status TenantFolders::assign(const std::string& file, UserId tenant, const std::
   struct stat facts {};
   if (lstat((state_ / file).c_str(), &facts) != 0) return disk_error("examine", file);
   const uint64_t missing = bytes_missing(facts, size);
-  Ledger& ledger = ledgers_[tenant];
+  const UserId share = share_of(tenant);
+  Ledger& ledger = ledgers_[share];
   // A file that is resumed has been admitted already, even if by an earlier daemon.
-  if (!held_.has(tenant, facts.st_ino, size)) {
+  if (held_.has(tenant, facts.st_ino, size)) {
+    held_.resume(tenant, share, facts.st_ino, size, state_ / file);
+  } else {
     ledger.arriving.erase(file);
-    if (Status room = admit(tenant, folder, size, missing); !room) return room;
-    if (Status added = held_.add(tenant, facts.st_ino, size, state_ / file); !added) return added;
+    if (Status room = admit(tenant, ledger, folder, size, missing); !room) return room;
+    if (Status added = held_.add(tenant, share, facts.st_ino, size, state_ / file); !added)
+      return added;
     ledger.held_bytes += size + kBytesBesideFile;
   }
+  ledger.tenants.insert(tenant);
   if (ledger.arriving.emplace(file, size).second) {
     ledger.promised_bytes += missing + kBytesBesideFile;
   }
@@ -80,19 +87,32 @@ Status TenantFolders::assign(const std::string& file, UserId tenant, const std::
                          fmt::format("u::rw-,u:{}:r--,g::---,m::r--,o::---", tenant));
 }
 
-Status TenantFolders::admit(UserId tenant, const std::string& folder, uint64_t size,
+UserId TenantFolders::share_of(UserId tenant) {
+  if (!subordinate_ids_) {
+    subordinate_ids_.emplace();
+    for (const UserId each : held_.tenants()) {
+      ledgers_[subordinate_ids_->share_of(each)].tenants.insert(each);
+    }
+  }
+  subordinate_ids_->refresh(clock_now());
+  const UserId share = subordinate_ids_->share_of(tenant);
+  // Its folder may be older than HeldFiles.
+  if (share == tenant) ledgers_[share].tenants.insert(tenant);
+  return share;
+}
+
+Status TenantFolders::admit(UserId tenant, Ledger& own, const std::string& folder, uint64_t size,
                             uint64_t missing) {
-  Ledger& own = ledgers_.at(tenant);
   const auto has_room = [&] {
     const uint64_t unused = unused_bytes();
     return missing <= unused &&
            is_within_share(tenant, own.held_bytes + own.other_bytes + (size - missing), unused,
                            missing + kBytesBesideFile);
   };
-  if (!own.is_counted || own.arriving.size() >= kUsualMostArriving) count(tenant, own, folder);
+  if (!own.is_counted || own.arriving.size() >= kUsualMostArriving) count(own, folder);
   if (has_room()) return {};
   // Others' figures matter too: their files may have arrived long ago, and have been removed since.
-  for (auto& [user, ledger] : ledgers_) count(user, ledger, user == tenant ? folder : "");
+  for (auto& [share, ledger] : ledgers_) count(ledger, &ledger == &own ? folder : "");
   if (has_room()) return {};
   if (own.held_bytes + own.other_bytes == 0) {
     return Error{ErrorCode::kStorage,
@@ -115,12 +135,14 @@ uint64_t TenantFolders::unused_bytes() const {
   return space.available - std::min<uint64_t>(space.available, taken);
 }
 
-void TenantFolders::count(UserId tenant, Ledger& ledger, const std::string& folder_to_walk) {
+void TenantFolders::count(Ledger& ledger, const std::string& folder_to_walk) {
   const Clock::time_point start = Clock::now();
   if (start < ledger.next_count) return;
   count_promises(ledger);
-  ledger.held_bytes = held_.count(tenant);
-  if (!folder_to_walk.empty()) walk_folder(ledger, folder_to_walk);
+  // Each further id has folders of its own, which stay when its files have gone.
+  ledger.held_bytes = (std::max<size_t>(ledger.tenants.size(), 1) - 1) * kBytesBesideFile;
+  for (const UserId tenant : ledger.tenants) ledger.held_bytes += held_.count(tenant);
+  if (!folder_to_walk.empty()) walk_folders(ledger, (state_ / folder_to_walk).parent_path());
   ledger.next_count = std::max(ledger.next_count, start - kMostRestSaved) +
                       kRestAfterCounting * (Clock::now() - start);
 }
@@ -136,7 +158,7 @@ void TenantFolders::count_promises(Ledger& ledger) const {
 }
 
 // A walk that takes long serves a later count.
-void TenantFolders::walk_folder(Ledger& ledger, const std::string& folder) const {
+void TenantFolders::walk_folders(Ledger& ledger, const fs::path& parent) {
   const auto take_result = [&](Clock::duration patience) {
     if (ledger.walk.valid() && ledger.walk.wait_for(patience) == std::future_status::ready) {
       ledger.other_bytes = ledger.walk.get();
@@ -147,8 +169,13 @@ void TenantFolders::walk_folder(Ledger& ledger, const std::string& folder) const
   if (ledger.walk.valid()) return;
   const auto bytes = std::make_shared<std::promise<uint64_t>>();
   ledger.walk = bytes->get_future();
-  ledger.walker.add([bytes, path = state_ / folder] {
-    bytes->set_value(bytes_not_held_in(path));
+  std::unordered_set<uint64_t> held;
+  for (const UserId tenant : ledger.tenants) held_.list_unlinked(tenant, held);
+  ledger.walker.add([bytes, parent, tenants = ledger.tenants, held = std::move(held)] {
+    uint64_t sum = 0;
+    for (const UserId tenant : tenants)
+      sum += bytes_not_held_in(parent / std::to_string(tenant), held);
+    bytes->set_value(sum);
     return true;
   });
   take_result(kLongestWaitForWalk);

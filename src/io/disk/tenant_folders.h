@@ -4,12 +4,15 @@
 #include <filesystem>
 #include <future>
 #include <map>
+#include <optional>
+#include <set>
 #include <string>
 
 #include "core/base/result.h"
 #include "core/base/users.h"
 #include "io/disk/held_files.h"
 #include "io/disk/thread_pool.h"
+#include "io/subordinate_ids.h"
 
 namespace weft {
 
@@ -29,8 +32,9 @@ class TenantFolders {
  private:
   using Clock = std::chrono::steady_clock;
 
-  // Between two counts its figures only rise, which errs on the safe side.
+  // Of one share. Between two counts its figures only rise, which errs on the safe side.
   struct Ledger {
+    std::set<UserId> tenants;  // More than one only for the ids of one user's containers.
     std::map<std::string, uint64_t> arriving;  // Whole sizes, by the file that they are bound for.
     uint64_t promised_bytes = 0;               // What those files have yet to take of the disk.
     uint64_t held_bytes = 0;                   // Of its HeldFiles, at their whole sizes.
@@ -43,14 +47,17 @@ class TenantFolders {
     std::future<uint64_t> walk;
   };
 
-  Status admit(UserId tenant, const std::string& folder, uint64_t size, uint64_t missing);
+  UserId share_of(UserId tenant);
+  Status admit(UserId tenant, Ledger& own, const std::string& folder, uint64_t size,
+               uint64_t missing);
   uint64_t unused_bytes() const;
-  void count(UserId tenant, Ledger& ledger, const std::string& folder_to_walk);
+  void count(Ledger& ledger, const std::string& folder_to_walk);
   void count_promises(Ledger& ledger) const;
-  void walk_folder(Ledger& ledger, const std::string& folder) const;
+  void walk_folders(Ledger& ledger, const std::filesystem::path& parent);
 
   std::filesystem::path state_;
   HeldFiles held_;
+  std::optional<SubordinateIds> subordinate_ids_;  // From the first file on.
   std::map<UserId, Ledger> ledgers_;
 };
 

@@ -107,6 +107,15 @@ TEST_F(FileAdmission, ATenantWaitsAtItsShareAndKeepsNoOtherWaiting) {
   EXPECT_EQ(most, kPlaces / 2);
 }
 
+TEST_F(FileAdmission, TheIdsOfOneUsersContainersHaveOneShare) {
+  host(kReceiver).files().set_shares([](UserId user) { return std::min(user, kAlice); });
+  send_as(kAlice + 1, kOther, kPlaces, kLarge);
+  send_as(kAlice + 2, kSender, kPlaces, kLarge);
+  run_until([&] { return places_taken() >= kPlaces / 2; });
+  run_for(200ms);
+  EXPECT_EQ(places_taken(), kPlaces / 2);
+}
+
 TEST_F(FileAdmission, ATenantsDeadSenderGivesUpItsShare) {
   send_as(kAlice, kOther, kPlaces / 2, kLarge);
   run_until([&] { return places_taken() == kPlaces / 2; });
