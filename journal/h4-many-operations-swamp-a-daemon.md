@@ -5,7 +5,7 @@
 **Cause.** Every waiting operation sent its own opens and queries, and every query, warning, timer and packet then walked all operations. With lanes, most of those walks took every lane's lock for each operation.
 
 **Fix.**
-- Only the first 16 operations of a queue are under way. The rest have no packets, timers or slices. One with a shorter timeout than its predecessor starts anyway, to watch that timeout.
+- Only the first 16 operations of a queue are under way. The rest have no packets, timers or slices. One with a shorter timeout than its predecessor started anyway, to watch that timeout (but see the last section).
 - Timers are kept in order, and only the queues that are due are looked at. Warnings are kept once for each group. A query looks at 32 operations at most for a culprit.
 - The line for the link passes over operations with nothing to send, and over all but four that wait for the same window. They keep their places.
 - Side lanes post their progress, so nobody stops them to look. A pass over timers, news or a client's messages stops each lane once. A report looks only at the six operations that it lists.
@@ -26,6 +26,16 @@ No deadlock was found. With one operation of a queue under way in place of 16, 3
 On processes, queues 120 deep came through restarts with one lane and three, with mixed timeouts, and with half the daemons of 0.2.0. A departure ended all 150 operations that were left in a queue within about a second.
 By reading, a pass takes the lanes' locks in ascending order, and nothing in one waits for a lane's thread.
 
-Two small things remain. A check that offered the link to all that the line had passed over found no data among them, but did find tail probes: that of a paced all-reduce waits for the operation's next packet or timer if the pace held it back.
-And a queue whose timeouts alternate between long and short has every short one under way. With 8 ranks of 1,024 such sends, another job ran 6 times slower than beside equal timeouts,
-and with 16 ranks 10 to 15 times; it did not fail. `tests/open_bugs/alternating_timeouts_swamp.py` shows the second.
+One small thing remains. A check that offered the link to all that the line had passed over found no data among them, but did find tail probes: that of a paced all-reduce waits for the operation's next packet or timer if the pace held it back.
+
+## Timeouts that are long and short by turns
+
+**How it showed.** The second reader found that such a queue had every short operation under way, since each was compared only with the one before it. So had a queue whose timeouts fall steadily, as they do
+towards a deadline. With 16 ranks of 1,024 such sends, another job ran 10 to 15 times slower.
+
+**Fix.** An operation asks after progress often enough for any request behind it whose timeout is at least three quarters of its own. Only a shorter one starts out of turn, so a tenfold range of timeouts adds
+eight at most. A queued request now has a timer, which sends nothing. If it runs out, the operation before it with the shortest timeout names the culprit. When that one ends, the queue is searched for the next.
+
+**Tests.** `ManyOperations.CostNoMoreWhateverTheirTimeoutsAre` fails without the fix. Three more check that no timeout is hidden or cut short.
+
+**Cost.** A timer for each queued request. The error of a request that times out while queued describes the operation before it. Where timeouts only ever rise, each end costs a pass over its queue.

@@ -370,6 +370,11 @@ Use Operation::why_it_declined(Instant now) {
   return Use::kIdle;
 }
 
+Duration Operation::misdating() const {
+  return std::min(std::ssize(request_.hosts) * context_.timing.round_trip / 2,
+                  scaled(timeout_, kMostMisdating));
+}
+
 Status Operation::watch_timeout(Instant now) {
   // On a choked link an acknowledgement may leave long after its data came, and a query never.
   if (now - progress_.idle_since() > timeout_ / 2) {
@@ -379,9 +384,7 @@ Status Operation::watch_timeout(Instant now) {
   absence_.note_timer(deadline_, now);
   absence_.count_from(progress_.idle_since(), now);
 
-  const Duration misdating = std::min(std::ssize(request_.hosts) * context_.timing.round_trip / 2,
-                                      scaled(timeout_, kMostMisdating));
-  const Instant stalled_at = progress_.idle_since() + misdating;
+  const Instant stalled_at = progress_.idle_since() + misdating();
   const Instant name_at = stalled_at + scaled(timeout_, kPatienceWithACulprit);
   const Instant give_up_at = stalled_at + timeout_;
   if (now >= name_at) {

@@ -49,6 +49,12 @@ class Operation {
   // An error if it has been without progress for too long.
   Status expire(Instant now);
 
+  // The error for a request behind it whose timeout has run out first.
+  Error give_up(Instant now) const { return explain_timeout(suspects(now), now); }
+
+  // By how much the news of progress that it has may be dated too early.
+  Duration misdating() const;
+
   // Copies and reductions on this host. A turn does only a part, and expire() is due while any is
   // left.
   bool has_local_work() const { return has_local_work_; }

@@ -65,7 +65,7 @@ void Transport::submit(Request request, Instant now) {
     return completions_.push({id, std::move(checked)});
   }
   if (!superseded_.contains(id) && must_queue(request)) {
-    queued_.emplace(id, std::move(request));
+    enqueue(std::move(request), now);
   } else {
     admit(std::move(request), now);
   }
@@ -150,10 +150,10 @@ void Transport::follow_up(Operation& operation, Instant now) {
   if (!request.is_file()) success_log_.append(id, request.own_incarnation());
   share_success(request);
   completions_.push({.id = id, .advanced_at = advanced_at});
+  const Duration timeout = request.timeout;
   remove(operation);
-  if (const auto queued = queued_.lower_bound(start_of_queue(id));
-      queued != queued_.end() && are_in_one_queue(queued->first, id)) {
-    ended_.push_back(id);
+  if (queued_.first_from(start_of_queue(id)) != nullptr) {
+    ended_.emplace_back(id, timeout);
     deadline_ = std::min(deadline_, now);
   }
 }
@@ -206,15 +206,12 @@ void Transport::fail(GroupId group, const Error& error, UserId user) {
     completions_.push({operation->request().id, error});
     remove(*operation);
   }
-  for (auto next = queued_.lower_bound({group, 0});
-       next != queued_.end() && next->first.group == group; next = queued_.erase(next)) {
-    completions_.push({next->first, error});
-  }
+  queued_.drop(group, [&](const OperationId& id) { completions_.push({id, error}); });
 }
 
 void Transport::forget(GroupId group) {
   for (const Operation* operation : operations_of(group)) remove(*operation);
-  queued_.erase(queued_.lower_bound({group, 0}), queued_.upper_bound({group, UINT64_MAX}));
+  queued_.drop(group, [](const OperationId&) {});
   outcomes_.forget(group);
 }
 

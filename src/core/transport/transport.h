@@ -11,6 +11,7 @@
 #include "core/transport/early_opens.h"
 #include "core/transport/operation.h"
 #include "core/transport/outcomes.h"
+#include "core/transport/queued_requests.h"
 #include "core/transport/success_log.h"
 #include "core/transport/turns.h"
 
@@ -125,6 +126,14 @@ class Transport {
     int times_sent = 0;
   };
 
+  // What is under way before some place in a queue.
+  struct Ahead {
+    int under_way = 0;
+    Operation* watcher = nullptr;  // The first of those with the shortest timeout.
+    Duration shortest_timeout{};
+    Instant idle_since = Instant::min();
+  };
+
   std::optional<Packet> next_packet(Instant now, Instant start);
   std::optional<Packet> transmit_progress(Instant now);
   std::optional<Packet> transmit_data(Instant now);
@@ -142,7 +151,12 @@ class Transport {
 
   Status check(const Request& request) const;
   bool must_queue(const Request& request) const;
+  Ahead ahead_of(const OperationId& id) const;
+  void enqueue(Request request, Instant now);
+  void admit_queued(const OperationId& id, Instant now);
   void dequeue(Instant now);
+  void find_watchers_behind(const OperationId& ended, Duration timeout, Instant now);
+  void expire_queued(Instant now);
   void admit(Request request, Instant now);
   void expire_queue(const OperationId& first, Instant now);
   void set_timer(Operation& operation);
@@ -185,8 +199,8 @@ class Transport {
   std::map<GroupId, Warnings> warnings_;  // While the group has operations.
   std::map<OperationId, std::unique_ptr<Operation>> operations_;
   std::set<std::pair<Instant, OperationId>> timers_;
-  std::map<OperationId, Request> queued_;  // Too far back in their queues to be operations yet.
-  std::vector<OperationId> ended_;         // And may have made room for some of those.
+  QueuedRequests queued_;
+  std::vector<std::pair<OperationId, Duration>> ended_;  // Ahead of those, with their timeouts.
   Turns turns_;                            // Those that have started and have something to send.
   std::vector<OperationId> waiting_;       // For is_ready() or a newer path set, oldest first.
 

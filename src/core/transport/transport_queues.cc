@@ -1,6 +1,7 @@
 // How the transport keeps the work for a packet or a timer from growing with the operations that
 // wait. Only the first few of each queue are under way. The rest are mere requests, which send
-// nothing, have no timer and no slices, and fail when those before them time out.
+// nothing and have no slices. They learn of progress, and of whom to name in a timeout, from those
+// before them.
 
 #include <algorithm>
 #include <iterator>
@@ -12,43 +13,100 @@ namespace {
 
 constexpr int kMostUnderWay = 16;  // In one queue.
 
+// An operation asks after progress as often as its own timeout needs. That will do for a request
+// behind it whose timeout is at least this share of its own, and any other has to start out of turn.
+// So each that does has a much shorter timeout than the last, and there can be only a few.
+constexpr double kShortestTimeoutWatched = 0.75;
+
+bool can_watch(Duration watchers_timeout, Duration timeout) {
+  return timeout >= scaled(watchers_timeout, kShortestTimeoutWatched);
+}
+
 }  // namespace
+
+Transport::Ahead Transport::ahead_of(const OperationId& id) const {
+  Ahead ahead;
+  for (auto next = operations_.lower_bound(start_of_queue(id));
+       next != operations_.end() && next->first < id; ++next) {
+    Operation& operation = *next->second;
+    ++ahead.under_way;
+    ahead.idle_since = std::max(ahead.idle_since, operation.progress().idle_since());
+    if (ahead.watcher == nullptr || operation.request().timeout < ahead.shortest_timeout) {
+      ahead.watcher = &operation;
+      ahead.shortest_timeout = operation.request().timeout;
+    }
+  }
+  return ahead;
+}
 
 // Every rank starts a queue's operations in order, so none needs a later one in order to end.
 bool Transport::must_queue(const Request& request) const {
-  const OperationId& id = request.id;
   if (request.is_on_side_lane || request.is_file()) return false;
-  const auto first = operations_.lower_bound(start_of_queue(id));
-  const auto end = operations_.lower_bound(id);
-  if (first == end) return false;
+  const Ahead ahead = ahead_of(request.id);
+  const bool is_full = ahead.under_way >= kMostUnderWay || queued_.has_any_before(request.id);
+  return is_full && ahead.watcher != nullptr && can_watch(ahead.shortest_timeout, request.timeout);
+}
 
-  const Request* previous = &std::prev(end)->second->request();
-  bool is_full = std::ranges::next(first, kMostUnderWay - 1, end) != end;
-  if (auto queued = queued_.lower_bound(id);
-      queued != queued_.begin() && are_in_one_queue((--queued)->first, id)) {
-    is_full = true;
-    if (queued->first > previous->id) previous = &queued->second;
-  }
-  // One with a shorter timeout has to watch it for itself.
-  return is_full && request.timeout >= previous->timeout;
+void Transport::enqueue(Request request, Instant now) {
+  if (!request.last_progress) request.last_progress = {now};
+  const Instant timer_at = now + request.timeout;
+  queued_.add(std::move(request), timer_at);
+  deadline_ = std::min(deadline_, timer_at);
+}
+
+// An earlier one has just ended, which is progress.
+void Transport::admit_queued(const OperationId& id, Instant now) {
+  Request request = queued_.take(id);
+  request.last_progress = {now};
+  if (request.keep_progress) request.keep_progress(now);
+  admit(std::move(request), now);
 }
 
 void Transport::dequeue(Instant now) {
-  const auto admit_if_due = [&](const OperationId& from) {
-    const auto next = queued_.lower_bound(from);
-    if (next == queued_.end() || !are_in_one_queue(next->first, from) || must_queue(next->second)) {
-      return false;
+  for (const auto& [ended, timeout] : std::exchange(ended_, {})) {
+    const Request* first = queued_.first_from(start_of_queue(ended));
+    for (; first != nullptr && !must_queue(*first);
+         first = queued_.first_from(start_of_queue(ended))) {
+      admit_queued(first->id, now);
     }
-    Request request = std::move(queued_.extract(next).mapped());
-    // An earlier one has just ended, which is progress.
-    request.last_progress = {now};
-    if (request.keep_progress) request.keep_progress(now);
-    admit(std::move(request), now);
-    return true;
-  };
-  for (const OperationId& ended : std::exchange(ended_, {})) {
-    while (admit_if_due(start_of_queue(ended))) continue;
-    admit_if_due(ended);
+    // Mostly another takes over all that the ended one has watched, and knows of its end.
+    const bool is_replaced =
+        first == nullptr || (first->id > ended && ahead_of(first->id).shortest_timeout <= timeout);
+    if (!is_replaced) find_watchers_behind(ended, timeout, now);
+  }
+}
+
+void Transport::find_watchers_behind(const OperationId& ended, Duration timeout, Instant now) {
+  for (Request* next = queued_.first_from(ended); next != nullptr;) {
+    const OperationId id = next->id;
+    next->last_progress = {now};
+    if (!must_queue(*next)) {
+      const bool watches_the_rest = next->timeout <= timeout;
+      admit_queued(id, now);
+      if (watches_the_rest) return;
+    }
+    if (id == end_of_queue(id)) return;
+    next = queued_.first_from({id.group, id.sequence + 1});
+  }
+}
+
+void Transport::expire_queued(Instant now) {
+  while (const Request* request = queued_.due(now)) {
+    const Ahead ahead = ahead_of(request->id);
+    // With nothing ahead, those before it are being planned anew, and will be back at once.
+    if (ahead.watcher == nullptr) {
+      queued_.set_timer(request->id, now + request->timeout);
+      continue;
+    }
+    const LastProgress& own = *request->last_progress;
+    const Instant idle_since = std::max({ahead.idle_since, own.at, own.restarted_at});
+    const Instant give_up_at = idle_since + ahead.watcher->misdating() + request->timeout;
+    if (now < give_up_at) {
+      queued_.set_timer(request->id, give_up_at);
+    } else {
+      const Request& watched = ahead.watcher->request();
+      abort(watched.id.group, watched.hosts, ahead.watcher->give_up(now), now);
+    }
   }
 }
 
@@ -91,8 +149,9 @@ void Transport::expire(Instant now) {
     queues.insert(start_of_queue(id));
   }
   for (const OperationId& first : queues) expire_queue(first, now);
+  expire_queued(now);
 
-  deadline_ = timers_.empty() ? kNever : timers_.begin()->first;
+  deadline_ = std::min(timers_.empty() ? kNever : timers_.begin()->first, queued_.deadline());
   if (!ended_.empty()) deadline_ = now;
   announce(now);
 }

@@ -67,6 +67,57 @@ TEST_P(ManyOperations, DoNotHideTheShorterTimeoutOfOneBehindThem) {
   EXPECT_NE(hosts_.ending(0, message(0, 100)), nullptr);
 }
 
+TEST_P(ManyOperations, CostNoMoreWhateverTheirTimeoutsAre) {
+  const auto cost_of = [&](auto timeout_of) {
+    BareHosts hosts({1, 1, 2}, lanes_);
+    for (uint64_t number = 0; number < kInFlight; ++number) {
+      hosts.send(0, 1, message(0, number), timeout_of(static_cast<int64_t>(number)), lanes_);
+    }
+    hosts.run_for(kTimeout * 3 / 4);
+    return hosts.packets_sent(PacketKind::kOpen) + hosts.packets_sent(PacketKind::kProgressQuery);
+  };
+  const auto steady = cost_of([](int64_t) { return kTimeout; });
+  EXPECT_LT(cost_of([](int64_t number) { return kTimeout * (2 - number % 2); }), 2 * steady);
+  EXPECT_LT(cost_of([](int64_t number) { return 2 * kTimeout - number * 1ms; }), 2 * steady);
+}
+
+TEST_P(ManyOperations, DoNotHideATimeoutThatIsOnlyALittleShorter) {
+  for_each_message(100, [&](OperationId id) { hosts_.send(0, 1, id, kTimeout * 5 / 4, lanes_); });
+  hosts_.send(0, 1, message(0, 100), kTimeout, lanes_);
+  hosts_.run_for(kTimeout - 100ms);
+  EXPECT_EQ(hosts_.ending(0, message(0, 100)), nullptr);
+  hosts_.run_for(200ms);
+  ASSERT_NE(hosts_.ending(0, message(0, 100)), nullptr);
+  EXPECT_THAT(hosts_.first_error(), testing::HasSubstr("host1 has not started it"));
+}
+
+// Message 0 has the only short timeout among those under way, and its end must not orphan the last.
+TEST_P(ManyOperations, KeepAShortTimeoutWhenTheOneThatWatchedItEnds) {
+  for (uint64_t number = 0; number <= 100; ++number) {
+    hosts_.send(0, 1, message(0, number), number % 100 == 0 ? kTimeout : 100 * kTimeout, lanes_);
+  }
+  hosts_.run_for(kTimeout / 2);
+  hosts_.receive(0, 1, message(0, 0), kTimeout, lanes_);
+  hosts_.run_for(kTimeout * 9 / 10);
+  EXPECT_EQ(hosts_.ending(0, message(0, 100)), nullptr);
+  hosts_.run_for(kTimeout / 2);
+  ASSERT_NE(hosts_.ending(0, message(0, 100)), nullptr);
+  EXPECT_THAT(hosts_.first_error(), testing::HasSubstr("host1 has not started it"));
+}
+
+TEST_P(ManyOperations, WithMixedTimeoutsOutlastThemWhileTheQueueAdvances) {
+  const auto timeout_of = [](uint64_t number) { return kTimeout * (number % 3 + 4) / 4; };
+  for (uint64_t number = 0; number < 40; ++number) {
+    hosts_.send(0, 1, message(0, number), timeout_of(number), lanes_);
+  }
+  for (uint64_t number = 0; number < 40; ++number) {
+    hosts_.run_for(kTimeout / 4);
+    hosts_.receive(0, 1, message(0, number), timeout_of(number), lanes_);
+  }
+  hosts_.run_for(kTimeout / 2);
+  EXPECT_TRUE(hosts_.has_succeeded(0, message(0, 39))) << hosts_.first_error();
+}
+
 // Each is in a queue of its own, so all are under way, and all wait for one window.
 TEST_P(ManyOperations, InManyQueuesAllGetTheirTurn) {
   constexpr uint64_t kQueues = 512;
