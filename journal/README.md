@@ -134,6 +134,7 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 | [T12](t12-a-storm-of-warnings.md) | A host forgot that it had warned, and warned again without end |
 | [H3](h3-a-restart-is-no-progress.md) | A restart or a change of plan counted as progress |
 | [N](n-a-restarted-daemon-blamed-itself.md) | A daemon that had restarted twice blamed itself for a peer's loss |
+| [F21](f21-known-soak-seeds.md) | Opens and challenges waited behind other packets, a full priority queue failed a sound link, and two errors named the wrong host |
 | [H4, H5](h4-many-operations-swamp-a-daemon.md) | Each packet, query and poll cost a look at every waiting operation, under every lane's lock |
 | [F20](f20-a-round-trip-that-only-rises.md) | Within one leaf the measured round trip only rose |
 

@@ -13,6 +13,7 @@ constexpr int kExcessToFail = 10;
 constexpr int kExcessForGray = 12;
 constexpr int kFarLeavesForGray = 4;
 constexpr int kLossesInABlackhole = 8;
+constexpr int kLossesBeyondAnOverflow = 4 * kLossesInABlackhole;
 
 // In this many probes a link that loses 1% all but surely loses some.
 constexpr int kLongRun = 700;
@@ -34,6 +35,11 @@ bool is_mild(const LossDetector& detector) {
       !detector.evidence(Loops::kUp).has_failed() && !detector.evidence(Loops::kDown).has_failed();
   return is_mild_each_way || (detector.loss() <= detector.break_even() &&
                               !detector.evidence(Loops::kCable).is_troubled());
+}
+
+// Where buffers are shallow, a host's own jitter is longer than any queue. The round trip has it.
+bool is_full_queue(Duration queueing, const Timing& timing) {
+  return queueing > std::max(timing.full_queue, timing.round_trip) / 2;
 }
 
 }  // namespace
@@ -86,10 +92,7 @@ bool CableMonitor::is_gray(Direction direction, Size size, Instant now) const {
   }
   const LossDetector& detector = detectors_[size];
   // Control packets can fill the priority queue too, and then much data is lost as well.
-  // Where buffers are shallow, a host's own jitter is longer than any queue. The round trip has it.
-  if (detector.queueing_at_loss() > std::max(timing_.full_queue, timing_.round_trip) / 2) {
-    return false;
-  }
+  if (is_full_queue(detector.queueing_at_loss(), timing_)) return false;
   // Data lost to or from many other leaves points to this link and not to theirs, so the more there
   // are, the fewer probes must be lost, down to a single one.
   const int enough = std::clamp<int>(map_.leaves() - 1, kFarLeavesForGray - 1, kFarLeavesForGray);
@@ -111,6 +114,12 @@ std::optional<LinkState> CableMonitor::find_loss(Direction direction, Instant no
     double loss = detector.loss();
     if (has_failed(direction, size, now)) {
       loss = evidence.lost_in_a_row() >= kLossesInABlackhole ? 1 : std::min(evidence.loss(), 0.99);
+      // Control packets can overflow the priority queue. A faulty link also loses some without a
+      // queue, or goes on losing all.
+      if (is_full_queue(detector.least_queueing_at_loss(), timing_) &&
+          evidence.lost_in_a_row() < kLossesBeyondAnOverflow) {
+        continue;
+      }
       state.condition = loss == 1 ? Condition::kBlackholed : Condition::kLossy;
     } else if (is_gray(direction, size, now)) {
       state.condition = Condition::kGray;

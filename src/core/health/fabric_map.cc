@@ -153,8 +153,10 @@ const Path* FabricMap::sound_path_to(LeafId leaf, std::span<const Path* const> o
 }
 
 void FabricMap::send(Packet packet, HostId to, const Path* path) {
-  // Until a host has its response it believes nothing else from us, so that goes first.
-  Ring<Packet>& queue = packet.kind == PacketKind::kResponse ? responses_ : outbox_;
+  // Until a challenge has its response, one host believes nothing of the other, so both go first.
+  const bool is_urgent =
+      packet.kind == PacketKind::kResponse || packet.kind == PacketKind::kChallenge;
+  Ring<Packet>& queue = is_urgent ? urgent_ : outbox_;
   if (queue.size() == kLongestOutbox || (path == nullptr && leaf_of(to) != own_leaf())) return;
   packet.protocol = paths_->protocol;
   packet.source = self();

@@ -87,8 +87,8 @@ class FabricMap {
   // Queues a message. It is dropped if the queue is full: all that matters is sent again.
   void send(Packet packet, HostId to, const Path* path);
   void send(Packet packet, HostId to) { send(std::move(packet), to, sound_path_to(leaf_of(to))); }
-  std::optional<Packet> transmit() { return (responses_.empty() ? outbox_ : responses_).try_pop(); }
-  bool has_backlog() const { return !outbox_.empty() || !responses_.empty(); }
+  std::optional<Packet> transmit() { return (urgent_.empty() ? outbox_ : urgent_).try_pop(); }
+  bool has_backlog() const { return !outbox_.empty() || !urgent_.empty(); }
 
   // The failed links that cut this host off from another, in words; empty if none does.
   std::string explain_cut(HostId far, bool own_cable_works) const;
@@ -106,7 +106,7 @@ class FabricMap {
   std::vector<Link> uplinks_;
   std::map<LeafId, PathId> only_ways_;
   Ring<Packet> outbox_;
-  Ring<Packet> responses_;
+  Ring<Packet> urgent_;
 };
 
 }  // namespace weft

@@ -83,6 +83,7 @@ void LossDetector::note_trip(const Probe& probe) {
   }
   if (evidence(Loops::kCable).lost_in_a_row() > 0) {
     trip_at_loss_ = std::max(trip_at_loss_, probe.trip);
+    least_trip_at_loss_ = std::min(least_trip_at_loss_.value_or(trip_at_loss_), trip_at_loss_);
   }
   latest_trip_ = probe.trip;
   quickest_ = std::min(quickest_, probe.trip);

@@ -3,6 +3,7 @@
 #include <array>
 #include <bit>
 #include <bitset>
+#include <optional>
 #include <set>
 
 #include "core/base/ring.h"
@@ -12,7 +13,7 @@
 namespace weft {
 
 // A stream of probes of one size round a cable's loops, and what their fates show. Probes travel in
-// the priority class, where data cannot crowd them out, so a lost one means a fault.
+// the priority class, where data cannot crowd them out, so a lost one all but surely means a fault.
 class LossDetector {
  public:
   using Direction = Loops::Kind;
@@ -82,6 +83,11 @@ class LossDetector {
   // By how much the probes on either side of the latest lost one were slower than the quickest.
   Duration queueing_at_loss() const { return trip_at_loss_ - std::min(quickest_, trip_at_loss_); }
 
+  // The least that this has been at any loss.
+  Duration least_queueing_at_loss() const {
+    return least_trip_at_loss_ ? *least_trip_at_loss_ - quickest_ : Duration();
+  }
+
   // Clean probes from before a fault began would make any loss look mild. So a run of probes starts
   // anew whenever lost data says that the loss is heavy.
   void start_run() { sent_before_run_ = sent_; }
@@ -136,6 +142,7 @@ class LossDetector {
   Duration quickest_ = Duration::max();
   Duration latest_trip_{};
   Duration trip_at_loss_{};
+  std::optional<Duration> least_trip_at_loss_;
   bool has_met_burst_ = false;
   bool has_outlived_outage_ = false;
 };

@@ -409,6 +409,7 @@ Status Operation::expire(Instant now) {
   if (is_roll_call) {
     roll_call_at_ = now;
     if (!request_.is_on_side_lane) ask_about_progress(now);
+    answer_opens_again(now);
     is_starved_ = std::ranges::any_of(senders_, &Sender::has_data_to_send);
   }
   if (now >= ask_again_at_) ask_again(now);
@@ -449,6 +450,25 @@ bool Operation::reopen_to(HostId peer, Instant now) {
     has_reopened = true;
   }
   return has_reopened;
+}
+
+// A sender that has missed the answer to its open asks again, but on a choked link that can take
+// longer than the timeout. This host's link may have room to spare.
+void Operation::answer_opens_again(Instant now) {
+  if (outbox_.is_backlogged(now)) return;
+  for (Receiver& receiver : receivers_) {
+    if (receiver.may_have_lost_answer() && receiver.heard_at < now - between_roll_calls()) {
+      outbox_.push_latest(receiver.make_ack(now), request_.id);
+    }
+  }
+}
+
+void Operation::hurry_opens(Instant now) {
+  if (!outbox_.is_backlogged(now) || now < progress_.here() + between_roll_calls()) return;
+  for (const auto& sender : senders_) {
+    if (!sender->has_started())
+      outbox_.hurry_open(sender->peer(), sender->stream_id(), request_.id);
+  }
 }
 
 void Operation::skip_waits() {
@@ -498,7 +518,9 @@ void Operation::ask_again(Instant now) {
   if (asked > 0) ask_again_at_ = now + between_queries();
 }
 
-void Operation::note_answer_from(HostId peer, Instant asked_at) {
+void Operation::note_answer_from(HostId peer, Instant asked_at, Instant now) {
+  const auto is_old = [&](const auto& answer) { return answer.second < now - timeout_ / 2; };
+  if (is_cut_off(now) && std::ranges::all_of(answered_at_, is_old)) back_in_touch_at_ = now;
   Instant& latest = answered_at_.try_emplace(peer, asked_at).first->second;
   latest = std::max(latest, asked_at);
   const auto open = unanswered_since_.find(peer);

@@ -95,7 +95,10 @@ class Operation {
   std::optional<Relief> find_better_plan(Instant now) const;
 
   bool awaits_bytes_from(HostId peer) const;
-  void note_answer_from(HostId peer, Instant asked_at);
+  void note_answer_from(HostId peer, Instant asked_at, Instant now);
+
+  // On a link that control packets fill, lets the opens that it has long waited for go first.
+  void hurry_opens(Instant now);
 
   // Its receivers are about to go, and must not take their last acknowledgements with them.
   void flush_acks(Instant now);
@@ -134,6 +137,7 @@ class Operation {
   void incoming_advanced(Receiver& receiver, Instant now);
   void ask_about_progress(Instant now);
   void ask_again(Instant now);
+  void answer_opens_again(Instant now);
   Duration between_roll_calls() const;
   Duration between_queries() const;
   void send(Packet packet, HostId peer, const OperationId& subject);
@@ -151,6 +155,8 @@ class Operation {
   std::string explain_cut(HostId peer) const;
   bool hears_no_peer(Instant now) const;
   bool is_cut_off(Instant now) const;
+  bool was_out_of_touch(const std::vector<Suspect>& suspects, Instant now) const;
+  bool is_named_by_others(HostId peer, Instant now) const;
   Error blame(HostId awaited, ErrorCode code, std::string message, Instant now) const;
   Error explain_why_unstarted(const std::string& stalled) const;
   Error explain_timeout(const std::vector<Suspect>& suspects, Instant now) const;
@@ -192,7 +198,8 @@ class Operation {
   Absence absence_;
   size_t peers_asked_ = 0;
   std::map<HostId, Instant> unanswered_since_;  // The first query that a peer has left open.
-  std::map<HostId, Instant> answered_at_;  // When the last query that it has answered was sent.
+  std::map<HostId, Instant> answered_at_;      // When the last query that it has answered was sent.
+  Instant back_in_touch_at_ = Instant::min();  // The first answer after it was cut off.
   Instant submitted_at_;
   Instant started_at_;
   Instant roll_call_at_;

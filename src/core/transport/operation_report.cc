@@ -208,15 +208,32 @@ bool Operation::is_silent_by_itself(const std::vector<Suspect>& suspects, Instan
   if (suspects.empty() || suspects.front().may_be_held_up || came_late(suspects.front(), now)) {
     return false;
   }
-  const HostId self = context_.self;
-  const HostId peer = suspects.front().host;
+  if (warnings_.is_named_by_another(context_.self, context_.self, now - timeout_ / 2)) return false;
+  return is_named_by_others(suspects.front().host, now) ||
+         std::ranges::any_of(answered_at_, [&](const auto& answer) {
+           return has_answered_mostly(answer.first, now);
+         });
+}
+
+bool Operation::is_named_by_others(HostId peer, Instant now) const {
   const Instant since = now - timeout_ / 2;
-  if (warnings_.is_named_by_another(self, self, since)) return false;
-  if (warnings_.is_named_by_another(self, peer, since) && !warnings_.is_waiting(peer, since)) {
+  return warnings_.is_named_by_another(context_.self, peer, since) &&
+         !warnings_.is_waiting(peer, since);
+}
+
+// Whether this host has had too little time in touch with the fabric to hold a silence against
+// anybody.
+bool Operation::was_out_of_touch(const std::vector<Suspect>& suspects, Instant now) const {
+  const Instant half_way = progress_.idle_since() + timeout_ / 2;
+  // A host that could start only late, and has heard nothing since, has had no time to miss its
+  // echo.
+  if (started_at_ > half_way && answered_at_.empty() &&
+      !warnings_.has_heard(progress_.idle_since())) {
     return true;
   }
-  return std::ranges::any_of(
-      answered_at_, [&](const auto& answer) { return has_answered_mostly(answer.first, now); });
+  return back_in_touch_at_ > now - timeout_ / 8 && !suspects.empty() &&
+         suspects.front().code == ErrorCode::kTimedOut &&
+         !is_named_by_others(suspects.front().host, now);
 }
 
 // Blames `awaited`, unless a warning says that another host holds it up.
@@ -290,10 +307,7 @@ Error Operation::explain_timeout(const std::vector<Suspect>& suspects, Instant n
   }
   const HostId peer = suspects.empty() ? peers.front() : suspects.front().host;
   const std::string cut = explain_cut(peer);
-  // A host that could start only late, and has heard nothing since, has had no time to miss its
-  // echo.
-  if (started_at_ > progress_.idle_since() + timeout_ / 2 && answered_at_.empty() &&
-      !warnings_.has_heard(progress_.idle_since()) && !has_testimony) {
+  if (was_out_of_touch(suspects, now) && !has_testimony) {
     return {
         ErrorCode::kTimedOut,
         fmt::format("{}: {} was out of touch with the fabric for most of that time; check its "

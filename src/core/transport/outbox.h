@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <set>
 #include <tuple>
 #include <utility>
 
@@ -48,6 +49,13 @@ class Outbox {
       positions_[topic] = packets_popped_ + packets_.size();
       append({std::move(packet), topic});
     }
+  }
+
+  // Lets that open, if it waits here, leave out of turn. Such opens get every other turn, since the
+  // packets that they overtake keep other hosts from timing out.
+  void hurry_open(HostId peer, uint64_t stream_id, const OperationId& subject) {
+    const auto found = positions_.find({PacketKind::kOpen, NodeId::host(peer), stream_id, subject});
+    if (found != positions_.end()) hurried_.insert(found->second);
   }
 
   void arrange_ack(Receiver& receiver, AckNeed need, Instant now) {
@@ -127,6 +135,7 @@ class Outbox {
   struct Queued {
     Packet packet;
     std::optional<Topic> topic;
+    bool has_left = false;  // Out of turn. Never true of the first.
   };
 
   // The end of the queue as it was at some time.
@@ -149,10 +158,15 @@ class Outbox {
 
   std::optional<Packet> pop_packet() {
     if (packets_.empty()) return std::nullopt;
-    Queued next = packets_.pop();
-    ++packets_popped_;
+    hurried_was_last_ = !hurried_was_last_ && !hurried_.empty();
+    const uint64_t position = hurried_was_last_ ? *hurried_.begin() : packets_popped_;
+    hurried_.erase(position);
+    Queued& next = packets_[position - packets_popped_];
     if (next.topic) positions_.erase(*next.topic);
-    return std::move(next.packet);
+    next.has_left = true;
+    Packet packet = std::move(next.packet);
+    for (; !packets_.empty() && packets_.front().has_left; ++packets_popped_) packets_.pop();
+    return packet;
   }
 
   // Most delayed acknowledgements go early, with a full batch. Forgetting them saves a wake-up.
@@ -177,6 +191,8 @@ class Outbox {
   Mark mark_;
   Instant sent_through_;
   std::map<Topic, uint64_t> positions_;  // Counted from the first packet ever queued.
+  std::set<uint64_t> hurried_;           // Positions too.
+  bool hurried_was_last_ = false;
   Ring<uint64_t> acks_;
   Ring<Delayed> delayed_;
 };

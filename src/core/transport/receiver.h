@@ -50,6 +50,9 @@ class Receiver {
   Instant news_sent_at() const { return news_sent_at_; }
   bool has_news() const { return has_news_; }
 
+  // Whether it has accepted an open, and nothing shows that the sender has had the answer.
+  bool may_have_lost_answer() const { return stream_id_ != 0 && !sender_knows_id_; }
+
   bool is_finished() const { return saved_[index_] == map_.slots() * context_.slot_bytes; }
   int index() const { return index_; }
   HostId peer() const { return request_.schedule.incoming[index_].peer; }

@@ -62,6 +62,7 @@ void Transport::submit(Request request, Instant now) {
   const OperationId id = request.id;
   if (Status checked = check(request); !checked) {
     superseded_.erase(id);
+    drop_unused_warnings(id.group);
     return completions_.push({id, std::move(checked)});
   }
   if (!superseded_.contains(id) && must_queue(request)) {
@@ -167,8 +168,16 @@ void Transport::remove(const Operation& operation) {
   if (!operation.has_started()) std::erase(waiting_, id);
   timers_.erase({operation.timer_at, id});
   operations_.erase(id);
-  const auto other = operations_.lower_bound({id.group, 0});
-  if (other == operations_.end() || other->first.group != id.group) warnings_.erase(id.group);
+  drop_unused_warnings(id.group);
+}
+
+// They outlast a change of plan, as the stall that they are about does.
+void Transport::drop_unused_warnings(GroupId group) {
+  const auto has_any = [group](const auto& operations) {
+    const auto first = operations.lower_bound({group, 0});
+    return first != operations.end() && first->first.group == group;
+  };
+  if (!has_any(operations_) && !has_any(superseded_)) warnings_.erase(group);
 }
 
 Operation* Transport::next_in_queue(const OperationId& id) const {
@@ -207,11 +216,13 @@ void Transport::fail(GroupId group, const Error& error, UserId user) {
     remove(*operation);
   }
   queued_.drop(group, [&](const OperationId& id) { completions_.push({id, error}); });
+  warnings_.erase(group);
 }
 
 void Transport::forget(GroupId group) {
   for (const Operation* operation : operations_of(group)) remove(*operation);
   queued_.drop(group, [](const OperationId&) {});
+  warnings_.erase(group);
   outcomes_.forget(group);
 }
 

@@ -174,6 +174,7 @@ class Transport {
   void supersede(Operation& operation, const Relief& greater);
   void remove(const Operation& operation);
   void fail(GroupId group, const Error& error, UserId user);
+  void drop_unused_warnings(GroupId group);
   void share_out_local_work(Instant now);
   void announce(Instant now);
   void warn(Operation& operation, const Warning& warning);
@@ -196,13 +197,13 @@ class Transport {
   Departures departed_here_;
   Departures departed_elsewhere_;
 
-  std::map<GroupId, Warnings> warnings_;  // While the group has operations.
+  std::map<GroupId, Warnings> warnings_;  // While the group has operations, or superseded ones.
   std::map<OperationId, std::unique_ptr<Operation>> operations_;
   std::set<std::pair<Instant, OperationId>> timers_;
   QueuedRequests queued_;
   std::vector<std::pair<OperationId, Duration>> ended_;  // Ahead of those, with their timeouts.
-  Turns turns_;                            // Those that have started and have something to send.
-  std::vector<OperationId> waiting_;       // For is_ready() or a newer path set, oldest first.
+  Turns turns_;                       // Those that have started and have something to send.
+  std::vector<OperationId> waiting_;  // For is_ready() or a newer path set, oldest first.
 
   std::map<OperationId, Progress> superseded_;  // Until they are submitted again.
 

@@ -14,8 +14,8 @@ namespace {
 constexpr int kMostUnderWay = 16;  // In one queue.
 
 // An operation asks after progress as often as its own timeout needs. That will do for a request
-// behind it whose timeout is at least this share of its own, and any other has to start out of turn.
-// So each that does has a much shorter timeout than the last, and there can be only a few.
+// behind it whose timeout is at least this share of its own, and any other has to start out of
+// turn. So each that does has a much shorter timeout than the last, and there can be only a few.
 constexpr double kShortestTimeoutWatched = 0.75;
 
 bool can_watch(Duration watchers_timeout, Duration timeout) {
@@ -158,6 +158,7 @@ void Transport::expire(Instant now) {
 
 // All of the queue, since progress is handed down it.
 void Transport::expire_queue(const OperationId& first, Instant now) {
+  bool is_first = true;  // Its progress counts for those behind it.
   for (auto next = operations_.lower_bound(first);
        next != operations_.end() && are_in_one_queue(next->first, first);) {
     const OperationId id = next->first;
@@ -167,6 +168,7 @@ void Transport::expire_queue(const OperationId& first, Instant now) {
     if (Operation* behind = next_in_queue(id)) behind->progress().follow(operation.progress());
     if (const auto warning = operation.warning_due(now)) warn(operation, *warning);
     feed_if_starved(operation);
+    if (std::exchange(is_first, false)) operation.hurry_opens(now);
     follow_up(operation, now);
     next = operations_.upper_bound(id);
   }

@@ -83,7 +83,7 @@ void Transport::receive_report(const ProgressReport& report, HostId peer, Instan
   const auto found = operations_.find({report.group, report.sequence});
   if (found == operations_.end()) return;
   Operation& operation = *found->second;
-  operation.note_answer_from(peer, std::min(report.asked_at, now));
+  operation.note_answer_from(peer, std::min(report.asked_at, now), now);
   if (!report.has_succeeded) {
     operation.progress().hear(std::min(report.advanced_at, now));
     operation.report_progress(now);

@@ -144,6 +144,36 @@ TEST_F(CableMonitorTest, ProbesLostAtAFullQueueDoNotMakeACableGray) {
   EXPECT_THAT(run_with_rare_reports(20), ElementsAre("leaf0>spine0 works"));  // Gray: still in use.
 }
 
+// The cable's priority queue stands full, and drops a third of the probes that cross it upwards.
+class OverflowingCableTest : public CableMonitorTest {
+ protected:
+  OverflowingCableTest() {
+    data_is_lost_on = kUp;
+    EXPECT_THAT(run(5), IsEmpty());
+    delay = [this](const Packet& probe) {
+      const Duration queue = std::max(timing.full_queue, timing.round_trip) * 2 / 3;
+      return timing.round_trip / 2 + (is_full && !is_control(probe) ? queue : 0s);
+    };
+    EXPECT_THAT(run(10), IsEmpty());
+    drops = [this](const Packet& probe) { return crosses(probe, kUp) && random.unit() < 0.3; };
+  }
+
+  Random random{1};
+  bool is_full = true;
+};
+
+TEST_F(OverflowingCableTest, FailsOnlyOnceItLosesProbesWithoutAQueue) {
+  EXPECT_THAT(run(300), IsEmpty());
+  is_full = false;
+  EXPECT_THAT(run(300), ElementsAre("leaf0>spine0 fails"));
+}
+
+TEST_F(OverflowingCableTest, FailsIfItGoesDark) {
+  EXPECT_THAT(run(100), IsEmpty());
+  drops = [](const Packet& probe) { return crosses(probe, kUp); };
+  EXPECT_THAT(run(100), ElementsAre("leaf0>spine0 fails"));
+}
+
 TEST_F(CableMonitorTest, AHealedDirectionComesBackThoughItsReverseAndMostDetoursAreDead) {
   label(kUp);
   label(kDown);

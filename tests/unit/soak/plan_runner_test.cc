@@ -130,6 +130,32 @@ TEST(Soak, KeepsEveryPromiseOnSeedsThatOnceTimedOutWithoutCause) {
   }
 }
 
+TEST(Soak, KeepsEveryPromiseOnSeedsWithChokedLinksOrFullPriorityQueues) {
+  const uint64_t seeds[] = {
+      900314795,  // A challenge waited behind notices, and the answer to an open was lost.
+      900617498,  // Opens waited behind other control packets.
+      960022530,  // A host that was just back in touch blamed a peer for one lost query.
+      900016124,  // Probes that were lost at a full priority queue failed a sound link.
+      930289372,  // An error named the wrong host,
+      940052530,  // and so did this one.
+  };
+  for (const uint64_t seed : seeds) {
+    const std::optional<Violation> violation = run_plan(draw_plan(seed)).violation;
+    EXPECT_FALSE(violation) << "weft soak --replay " << seed << ": " << violation->what;
+  }
+}
+
+TEST(Soak, KeepsEveryPromiseOnDisputesThatOnceMisplacedBlame) {
+  const uint64_t seeds[] = {
+      812022625,  // A change of plan made a mute host forget the warnings that it had heard.
+      812023162,  // A slow cable's priority queue overflowed, and the cable was called lossy.
+  };
+  for (const uint64_t seed : seeds) {
+    const std::optional<Violation> violation = run_plan(draw_disputed_plan(seed, 1)).violation;
+    EXPECT_FALSE(violation) << "weft soak --disputes --replay " << seed << ": " << violation->what;
+  }
+}
+
 TEST(Soak, KeepsTheNoteOfANameThroughAPowerCutThatKeepsTheRename) {
   for (const uint64_t seed : {900273910, 900860874}) {
     const std::optional<Violation> violation = run_plan(draw_plan(seed)).violation;

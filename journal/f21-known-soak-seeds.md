@@ -1,0 +1,41 @@
+# F21: soak seeds that were known to fail
+
+**How it showed.** The soak found these seeds, and the review of 9d21989 found that CI did not run them. Eleven of fourteen failed on 0.3.0. Times below are in round trips.
+
+## Mended
+
+| seed | cause | fix | test |
+|---|---|---|---|
+| 900617498, and [a second reader's](h4-many-operations-swamp-a-daemon.md) | On a choked link an open waited behind every older control packet. | The opens of a starved operation that is first in its queue get every other turn. | `ChokedLink.LetsTheOpenOf...` |
+| 900314795 | A restarted host's challenge waited behind its notices, and meanwhile it believed nothing of that peer. | Challenges go first, as responses did. | `ChokedLink.CarriesAChallenge...` |
+| 900314795, 900111578 | The answer to an open was lost, and the choked sender's next open was 20 to 40 round trips away. | At a roll call, a receiver answers again if its sender has not shown that it heard. | `ChokedLink.NeedNotCarry...` |
+| 960022530 | A host's leaf came back five round trips before the timeout. Some peers had answered by then, and it blamed one that had not. | A host that was cut off until the last eighth of its timeout names itself, unless others name that peer too. | `DarkLink.*` |
+| 812022625 | A change of plan erased the group's warnings. A mute host then took one new warning against a peer for proof. | Warnings outlast a change of plan. | the seed |
+| 812023162, 900016124 | Control packets overflowed a priority queue: of a slow cable, and of a leaf's only uplink while 14 hosts stalled. The lost probes failed the link. | While every loss has been beside a full queue, it takes 32 in a row to fail a link. | `OverflowingCableTest.*` |
+
+These seeds, but for 900111578, are in the unit tests, with 930289372 and 940052530, which already passed. 900314795 and 900617498 have little to spare: their cables keep 1.6% of their rate.
+
+**Cost.** One more acknowledgement at each roll call for a stream whose sender is silent before its first packet. A lossy link is not failed while its priority queue never empties. No format changes.
+
+**Wrong guess.** The rule about full queues first left blackholes out. 900016124 then lost twelve probes in a row to the overflow, and called the link blackholed.
+
+## Still open
+
+`tests/open_bugs/known_soak_seeds.py` runs these.
+
+**Several faults multiply on one cable.** A data packet of these seeds takes 390 B on the link, or 650 B in 169167, an open about 260 B, and a notice 140 B.
+
+| seed | share of the rate | bytes in a round trip | bytes before the timeout | what happens |
+|---|---|---|---|---|
+| 900111578 | 2.5% | 156 | 7,900 after a restart | Three groups share them. The send's one data packet takes a path that is dead and not yet labelled. |
+| 169167 | 0.63%, then 0.16% | 65, then 16 | 2,700 | Two groups share them, and 14 packets leave in all. |
+| 900364895 | 0.16% | 14.5 | 780 after a restart | A response, an open and one data packet would take over 800, and three peers wait. |
+
+So in the last no data packet can leave in time. That does not prove that no protocol could pass, since an acknowledgement of data is progress too. In the other two a host could pass if it knew
+which peer is about to give up, and sent nothing else. The mends above were tried on all three, and are not enough.
+
+**A peer's ranks make the call over a timeout late,** in 900885394 and 960000642. They keep two operations in flight, and those crawl over a slow cable, in other queues of the group. The error truly says that this host has sent
+nothing. But the checker allows no timeout in the first, and in the second only one that names a host that has lost power. To count progress in other queues would let a call that is never made
+be awaited for ever, so that was not done.
+
+**900965394** has one sound path, which is labelled lossy, and a dead one that is not yet labelled.

@@ -1,0 +1,75 @@
+// What a host does when its link carries only a few packets in a timeout, or none for most of one.
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "unit/health/gossip_network.h"
+#include "unit/node/bare_hosts.h"
+
+namespace weft {
+namespace {
+
+constexpr Duration kTimeout = 1s;
+constexpr OperationId kMessage{1, kFirstSendSequence};
+
+TEST(ChokedLink, LetsTheOpenOfAStarvedOperationOvertakeThoseThatOnlyWait) {
+  BareHosts hosts({1, 1, 2}, 1);
+  hosts.run_for(kTimeout);
+  hosts.limit_link(0, 6);  // About 35 opens in a timeout.
+  for (GroupId group = 2; group < 6; ++group) {
+    for (uint64_t number = 0; number < 16; ++number) {
+      hosts.send(0, 1, {group, kFirstSendSequence + number}, 100 * kTimeout);
+    }
+  }
+  hosts.send(0, 1, kMessage, kTimeout);
+  hosts.receive(0, 1, kMessage, kTimeout);
+  hosts.run_for(kTimeout);
+  EXPECT_TRUE(hosts.has_succeeded(0, kMessage)) << hosts.first_error();
+}
+
+TEST(ChokedLink, NeedNotCarryASecondOpenIfTheAnswerToTheFirstIsLost) {
+  BareHosts hosts({1, 1, 2}, 1);
+  hosts.run_for(kTimeout);
+  std::map<PacketKind, int> seen;
+  hosts.loses = [&](const Packet& packet) {
+    const bool is_first = seen[packet.kind]++ == 0;
+    return packet.kind == (is_first ? PacketKind::kAck : PacketKind::kOpen);
+  };
+  hosts.receive(0, 1, kMessage, kTimeout);
+  hosts.send(0, 1, kMessage, kTimeout);
+  hosts.run_for(kTimeout);
+  EXPECT_TRUE(hosts.has_succeeded(0, kMessage)) << hosts.first_error();
+}
+
+TEST(ChokedLink, CarriesAChallengeBeforeNotices) {
+  const Settings settings{.shape = {1, 1, 2}, .link_rate = Rate::from_bits_per_second(1e9)};
+  const Timing timing(settings);
+  GossipNetwork::Host host{timing, settings.shape, 0, 1};
+  while (host.map.transmit()) continue;
+  host.map.send({.kind = PacketKind::kNotice}, 1);
+  host.map.send({.kind = PacketKind::kChallenge}, 1);
+  EXPECT_EQ(host.map.transmit().value().kind, PacketKind::kChallenge);
+}
+
+// Host 0 waits for both others. Host 1 answers as soon as it can, and host 2 never.
+std::optional<HostId> culprit_after_an_outage_of(Duration outage) {
+  BareHosts hosts({1, 1, 3}, 1);
+  hosts.run_for(kTimeout);
+  Request request = hosts.request(kMessage, {0, 1, 2}, kTimeout);
+  request.schedule.incoming = {hosts.streams(1).front(), hosts.streams(2).front()};
+  hosts.host(0).submit(request, hosts.now());
+  hosts.receive(0, 1, kMessage, 100 * kTimeout);
+  hosts.loses = [](const Packet&) { return true; };
+  hosts.run_for(outage);
+  hosts.loses = nullptr;
+  hosts.run_for(kTimeout);
+  return hosts.ending(0, kMessage)->status.error().culprit;
+}
+
+TEST(DarkLink, IsBlamedIfItComesBackTooLateToHearFromEveryPeer) {
+  EXPECT_EQ(culprit_after_an_outage_of(kTimeout * 9 / 10), 0);
+  EXPECT_EQ(culprit_after_an_outage_of(kTimeout * 7 / 10), 2);
+}
+
+}  // namespace
+}  // namespace weft
