@@ -108,7 +108,8 @@ WEFT_API weft_status weft_group_create(weft_client* client, const weft_group_id*
                                        weft_group** group);
 
 /* Forms a group whose rank i is rank `ranks[i]` of `parent`. Only those ranks call this, each with
- * the same list. The two groups fail and are destroyed independently. */
+ * the same list. The two groups fail and are destroyed independently. A rank's nth subset of one
+ * list meets the others' nth. A call that fails does not count, so try it again before the next. */
 WEFT_API weft_status weft_group_subset(weft_group* parent, const int* ranks, int size,
                                        weft_group** group);
 

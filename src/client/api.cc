@@ -296,7 +296,6 @@ weft_status weft_group_subset(weft_group* parent, const int* ranks, int size, we
     }
     Membership& whole = *parent->membership;
     const std::span chosen(ranks, size);
-    std::vector<HostId> hosts;
     std::vector<bool> is_chosen(whole.hosts.size());
     for (const int rank : chosen) {
       if (rank < 0 || rank >= whole.roster.ranks() || is_chosen[rank]) {
@@ -304,15 +303,11 @@ weft_status weft_group_subset(weft_group* parent, const int* ranks, int size, we
                        whole.roster.ranks());
       }
       is_chosen[rank] = true;
-      hosts.push_back(whole.hosts[rank]);
     }
     if (!is_chosen[whole.rank]) {
       return invalid("rank {} is not in this subset, so need not form it", whole.rank);
     }
-    const int rank = std::find(chosen.begin(), chosen.end(), whole.rank) - chosen.begin();
-    const GroupKey key = client.key_of_subset(whole, chosen);
-    const Duration timeout = client.timeout_of(whole);
-    return adopt(*parent->owner, client.join(key, rank, std::move(hosts), timeout), group);
+    return adopt(*parent->owner, client.join_subset(whole, chosen), group);
   });
 }
 

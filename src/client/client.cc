@@ -3,11 +3,11 @@
 #include <fmt/core.h>
 #include <pthread.h>
 
+#include <algorithm>
 #include <thread>
 
 #include "client_protocol/group_key.h"
 #include "core/base/random.h"
-#include "core/base/ring.h"
 #include "core/collective/opening.h"
 #include "core/collective/rank_records.h"
 #include "io/clock.h"
@@ -22,7 +22,7 @@ constexpr size_t kMostDeparted = 256;
 struct UsedIds {
   std::mutex mutex;
   std::set<uint64_t> uses;
-  Ring<uint64_t> by_age;
+  std::deque<uint64_t> by_age;
 };
 
 // A child of fork() must inherit no lock from a thread that it does not have: neither this mutex,
@@ -34,15 +34,53 @@ UsedIds* const used_ids = [] {
   return made;
 }();
 
+// Runs on every way out of a scope, exceptions included, unless it has been cancelled.
+template <typename Action>
+class Undo {
+ public:
+  explicit Undo(Action action) : action_(std::move(action)) {}
+  Undo(const Undo&) = delete;
+  ~Undo() {
+    if (is_due_) action_();
+  }
+  void cancel() { is_due_ = false; }
+
+ private:
+  Action action_;
+  bool is_due_ = true;
+};
+
+uint64_t use_of(const GroupKey& key, int rank) {
+  return mix(mix(key[0], key[1]), rank);
+}
+
 bool is_first_use(const GroupKey& key, int rank) {
   constexpr size_t kMostUses = 1 << 16;
   auto& [mutex, uses, by_age] = *used_ids;
   const std::lock_guard lock(mutex);
-  const uint64_t use = mix(mix(key[0], key[1]), rank);
+  const uint64_t use = use_of(key, rank);
   if (!uses.insert(use).second) return false;
-  by_age.push(use);
-  if (by_age.size() > kMostUses) uses.erase(by_age.pop());
+  by_age.push_back(use);
+  if (by_age.size() > kMostUses) {
+    uses.erase(by_age.front());
+    by_age.pop_front();
+  }
   return true;
+}
+
+void forget_use(const GroupKey& key, int rank) {
+  auto& [mutex, uses, by_age] = *used_ids;
+  const std::lock_guard lock(mutex);
+  uses.erase(use_of(key, rank));
+  std::erase(by_age, use_of(key, rank));
+}
+
+GroupKey key_of_subset(const Membership& parent, uint64_t hash_of_ranks, uint64_t number) {
+  const uint64_t salt = mix(hash_of_ranks, number);
+  // Both halves go into each, so that a subset's key does not give its parent's away at a glance.
+  return with_round_trip(
+      {mix(mix(salt, parent.key[0]), parent.key[1]), mix(mix(~salt, parent.key[1]), parent.key[0])},
+      parent.roster.round_trip());
 }
 
 uint32_t to_milliseconds(Duration duration) {
@@ -107,6 +145,8 @@ Result<std::shared_ptr<Membership>> Client::join(const GroupKey& key, int rank,
                              "every group",
                              rank)};
   }
+  // A join that fails has started no operation, so no peer knows of it, and it may be tried again.
+  Undo give_id_back([&] { forget_use(key, rank); });
   auto membership = std::make_shared<Membership>(Membership{.key = key,
                                                             .rank = rank,
                                                             .hosts = std::move(hosts),
@@ -132,6 +172,8 @@ Result<std::shared_ptr<Membership>> Client::join(const GroupKey& key, int rank,
 
   wait(operation, kNever);
   const Status admitted = release(operation);
+  // The daemon calls an id invalid that it has seen before, and will forget that if it restarts.
+  if (admitted || admitted.error().code == ErrorCode::kInvalid) give_id_back.cancel();
   if (admitted) return membership;
   lock.lock();
   memberships_.erase(membership->number);
@@ -139,15 +181,31 @@ Result<std::shared_ptr<Membership>> Client::join(const GroupKey& key, int rank,
   return admitted.error();
 }
 
-GroupKey Client::key_of_subset(Membership& parent, std::span<const int> ranks) {
+// The ranks agree on a subset's key by counting, so only one that has been formed may count.
+Result<std::shared_ptr<Membership>> Client::join_subset(Membership& parent,
+                                                        std::span<const int> ranks) {
   uint64_t hash = ranks.size();
-  for (const int rank : ranks) hash = mix(hash, rank);
-  const std::lock_guard lock(mutex_);
-  const uint64_t salt = mix(hash, parent.subsets_formed[hash]++);
-  // Both halves go into each, so that a subset's key does not give its parent's away at a glance.
-  return with_round_trip(
-      {mix(mix(salt, parent.key[0]), parent.key[1]), mix(mix(~salt, parent.key[1]), parent.key[0])},
-      parent.roster.round_trip());
+  std::vector<HostId> hosts;
+  for (const int rank : ranks) {
+    hash = mix(hash, rank);
+    hosts.push_back(parent.hosts[rank]);
+  }
+  const auto rank = static_cast<int>(std::ranges::find(ranks, parent.rank) - ranks.begin());
+
+  std::unique_lock lock(mutex_);
+  std::set<uint64_t>& unused = parent.unused_subset_numbers[hash];
+  if (unused.empty()) unused.insert(0);
+  if (unused.size() == 1) unused.insert(*unused.begin() + 1);
+  auto number = unused.extract(unused.begin());
+  lock.unlock();
+  Undo give_number_back([&] {
+    lock.lock();
+    unused.insert(std::move(number));
+  });
+  auto subset =
+      join(key_of_subset(parent, hash, number.value()), rank, std::move(hosts), timeout_of(parent));
+  if (subset) give_number_back.cancel();
+  return subset;
 }
 
 void Client::set_weight(Membership& membership, Weight weight) {
@@ -396,6 +454,13 @@ Status Client::release(Operation& operation) {
   if (status) status = operation.loan.deliver_output(arena_);
   lock.lock();
   settle(operation);
+  // It has counted on every rank. If the group went on, a retry would meet the others' next call.
+  if (!status && operation.sequence && !operation.membership->failure) {
+    fail(*operation.membership,
+         {ErrorCode::kAborted,
+          fmt::format("rank {} on {} could not take a result: {}", operation.membership->rank,
+                      name_, status.error().message)});
+  }
   free_slot(operation);
   release_roll_calls();
   return status;

@@ -39,7 +39,8 @@ class Client {
 
   Result<std::shared_ptr<Membership>> join(const GroupKey& key, int rank, std::vector<HostId> hosts,
                                            Duration timeout);
-  GroupKey key_of_subset(Membership& parent, std::span<const int> ranks);
+  // `ranks` are distinct ranks of the parent, and include its own.
+  Result<std::shared_ptr<Membership>> join_subset(Membership& parent, std::span<const int> ranks);
   void set_weight(Membership& membership, Weight weight);
   Duration timeout_of(const Membership& membership);
   void set_timeout(Membership& membership, Duration timeout);

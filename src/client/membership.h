@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "client_protocol/protocol.h"
@@ -28,10 +29,11 @@ struct Membership {
   Duration timeout{};
   bool is_admitted = false;
   std::map<uint64_t, uint64_t> operations_started;  // By the first sequence of each space.
-  std::map<uint64_t, uint64_t> subsets_formed;      // By the hash of their ranks.
   Weight weight = kDefaultWeight;
   Successes succeeded;
   std::optional<Error> failure;
+  // By the hash of their ranks. The greatest stands for all that follow it.
+  std::map<uint64_t, std::set<uint64_t>> unused_subset_numbers;
 };
 
 }  // namespace weft::clients

@@ -76,10 +76,13 @@ uint64_t workspace_bytes(const Collective& collective, const Roster& roster, Buf
                        collective.kind == CollectiveKind::kReduceScatter ||
                        collective.kind == CollectiveKind::kRollCall;
   if (!reduces) return fixed;
-  // A tensor that takes only a round trip or two to send may be exchanged whole in each round.
+  // Recursive doubling exchanges the whole tensor in each round. Unless it is asked for by name, it
+  // is chosen only for one that takes a round trip or two to send.
   const auto measured = static_cast<uint64_t>(fabric.link_rate.bytes_in(roster.round_trip()));
   const uint64_t exchanged =
-      std::min(sizes.input_bytes, 2 * std::max(fabric.round_trip_bytes, measured));
+      collective.algorithm == Algorithm::kRecursiveDoubling
+          ? sizes.input_bytes
+          : std::min(sizes.input_bytes, 2 * std::max(fabric.round_trip_bytes, measured));
   const uint64_t rounds = std::bit_width(static_cast<unsigned>(roster.members()));
   return fixed + 3 * sizes.input_bytes + 2 * rounds * exchanged;
 }

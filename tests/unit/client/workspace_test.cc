@@ -26,8 +26,9 @@ void expect_all_covered(const Roster& roster, const Settings& settings) {
     for (const auto kind : {kReduceScatter, kAllGather, kBroadcast, kAllToAll, kBarrier}) {
       expect_covered({.kind = kind, .count = count}, roster, settings);
     }
-    for (const auto algorithm : {Algorithm::kAuto, Algorithm::kRing, Algorithm::kHalvingDoubling}) {
-      expect_covered({.algorithm = algorithm, .count = count}, roster, settings);
+    for (size_t algorithm = 0; algorithm < kAlgorithmNames.size(); ++algorithm) {
+      expect_covered({.algorithm = static_cast<Algorithm>(algorithm), .count = count}, roster,
+                     settings);
     }
   }
 }
