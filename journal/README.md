@@ -163,6 +163,7 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 | [h13-the-largest-part-goes-on](h13-the-largest-part-goes-on.md) | Under torchft all replicas try the same hosts, and those outside the largest part stay away. |
 | [h14-closing-at-any-moment](h14-closing-at-any-moment.md) | A group is destroyed by its last user, and nothing that a signal interrupts stays locked. |
 | [f12-timeouts-and-endings](f12-timeouts-and-endings.md) | A call's own timeout counts, a receive's runs from when it is asked for, and destroying a group lets its work end. |
+| [f23-a-clock-past-2116](f23-a-clock-past-2116.md) | A host whose clock was far ahead could talk to nobody. |
 | [f23-many-process-groups](f23-many-process-groups.md) | Process groups share connections beyond the eighth, and wait for a daemon that restarts. |
 
 **Files**

@@ -13,5 +13,9 @@ By hand, with a timeout of 2 s and a restart every 0.6 s: 12 MB arrived over 10 
 
 **Cost.** No format changed. Availability: over 1 Mb/s the same restarts now fail the send. Before, it saved nothing through 11 to 21 restarts in a row, and had 176 kB after 45.
 
-**Left.** The check is made only when a daemon starts, so the error can come up to a timeout later than a collective's. A daemon that always runs for longer than the timeout, but never long enough to hash the file, holds the send for ever.
-That was found by reading, and `tests/open_bugs/restarts_outrun_the_hashing.py` shows it. The soak has no slots, so its *nothing hangs* still judges files only from the end of the faults.
+**Left.** The check is made only when a daemon starts, so the error can come up to a timeout later than a collective's.
+The soak has no slots, so its *nothing hangs* still judges files only from the end of the faults.
+
+**The rest, in 0.3.1.** A second reader found that a daemon which always ran for longer than the timeout, but never long enough to hash the file, held the send for ever.
+Work that a restart undoes now counts under four daemons at most between one lasting headway and the next (`test_a_file_times_out_if_no_daemon_lives_to_hash_it`).
+So a send can fail if its daemon restarts six times during one hashing. Counting only a longer life than any before was rejected, since two restarts could then fail it.

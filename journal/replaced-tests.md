@@ -344,3 +344,9 @@ The mends changed no test that was there before them.
 | `completion.cc` compares the choices of every relieved plan | Stricter: it excuses only hosts that really choose differently. |
 | `nothing_hangs.cc` asks the simulated disk whether it worked | Stricter than taking the product's word. |
 | `waiting` in `test_departures.py`, and `locked_pipe()` | As strict. One passes on the sanitizer's settings, and the other waits for what it used to hope for. |
+
+## Tests changed in 0.3.1
+
+| change | why |
+|---|---|
+| `test_a_rotation_one_machine_at_a_time` removes the host's notes of retired keys before it restarts it | It expected a restarted host to take a retired key, which was W13. Its assertion, that the others shut such a host out, is the same. |

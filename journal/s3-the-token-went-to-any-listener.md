@@ -10,7 +10,9 @@ and is good once, for 30 s, in one run of one controller. An impostor gets one s
 
 **What it cost.** This release's `weft` cannot give orders to a controller of 0.2.0, since falling back to the token would be the hole again. The old command works with both.
 
-**What is left.** A script that sends the token itself is exposed as before. A user who can read neither the token nor the key can check no answer.
+**Since 0.3.1** a shared fabric refuses `Bearer`, so no script that works there sends the token (`test_a_shared_fabric_takes_no_order_that_bears_the_token`). Such scripts must call `weft drain --json`.
+
+**What is left.** A user who can read neither the token nor the key can check no answer.
 
 **A second reader** tried the old command against both releases' controllers and the new one against the new, which held. A listener without the token hid a dead host from `weft status`.
 Now `weft status`, `weft trace` and `weft key` ask the nodes unless the leader has proved itself, `weft status` names the listener, and its keys count as unknown (`test_an_impostor_is_named_and_not_believed`).

@@ -10,9 +10,7 @@
 **Tests.** `test_stale_copies.py`.
 
 **What it cost.** With half of the nodes down, a rotation needs `--ignore-silent` even to copy the file. The fingerprints are comments to TOML, because 0.2.0 refuses unknown keys.
-An `update` by 0.2.0 drops them, and such a file is checked by its number alone, as before.
-
-**What is left.** A node remembers retired keys only while it runs, so at a restart it takes whatever file was put in its directory (`tests/open_bugs/restart_takes_a_retired_key.py`). Saving them was not tried.
+An `update` by 0.2.0 drops them. Since 0.3.1 such a file is refused, and the error gives the line to add (`test_a_cabling_that_names_no_ancestor_is_refused`).
 
 **A second reader** let one rotation's copying wait while another ran to its end. The first then put the retired key back on every node, after the second had been confirmed.
 The leading controller now grants a turn to one copy of the directory at a time, which the command renews every second, and the file is checked again before each copying
@@ -23,3 +21,9 @@ Cablings that were updated and applied by either release in turn were all accept
 (`test_no_rotation_begins_without_a_turn`), so a key cannot be rotated without a controller of this release. A turn cannot stop copying by hand, or a copy that outlives its command,
 and a new leader can grant it twice within a second. So a running node also refuses a file with a key that it saw a rotation drop (`test_running_nodes_refuse_a_key_that_they_have_retired`).
 `test_a_rotation_one_machine_at_a_time` expected a running host to take the retired key. It now restarts that host, and checks as before that the others shut it out.
+
+**The rest, in 0.3.1.** The review of 9d21989 found this bug, and the third reader what was left of it: a node that restarted took a retired key that had been copied to it by hand.
+A node now notes each retired key durably in its own directory, before it shows the file that drops it, and refuses to start with one (`test_no_node_starts_with_a_retired_key`).
+Noting only what a node saw dropped was not enough for one that was down meanwhile. So a new key begins with 8 bytes that name its predecessor, which leaves 192 random bits where there were 256.
+The file's format is the same. A node also no longer starts if it cannot sync its key file, of which it used only to warn.
+A machine that was installed afresh, or was down for two whole rotations, cannot know that a key is retired. The others shut it out, and `weft status` names it.

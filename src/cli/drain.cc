@@ -29,7 +29,7 @@ void print(const json& outcome) {
     hosts.resize(std::min<size_t>(count, 8));
     fmt::print(
         "The request is saved, but {} of the nodes did not confirm it in time ({}{}).\n"
-        "They will get it when they next answer.{}\n",
+        "They should get it when they next answer; run this again to be sure.{}\n",
         count, fmt::join(hosts, " "), count > hosts.size() ? " ..." : "",
         drained ? " Until then they may still use " + target + "." : "");
   }

@@ -122,6 +122,7 @@ Result<json> rotate(const Cluster& cluster, const Options& options) {
     if (const Status kept = turn.renew(); !kept) return kept.error();
     FabricKey fresh;
     fill_with_entropy(fresh.bytes);
+    fresh.succeed(*keys->accepted[keys->sending]);
     has_drawn |= !keys->is_rotating();
     *keys = keys->rotated(fresh);
     if (const Status saved = cluster.write_keys(*keys); !saved) return saved.error();

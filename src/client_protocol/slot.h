@@ -54,7 +54,7 @@ class Slot {
   std::atomic<uint64_t> plans;
 
   // That of the host's ranks in the operation. Zero until it has started with this rank in it.
-  // For a request about a file, it says only whether some daemon has had that.
+  // For a request about a file, it counts the fresh starts since the last lasting headway.
   std::atomic<uint64_t> incarnation;
 
   // By the daemon alone, on its clock. `owner` tells this request from the slot's earlier ones,

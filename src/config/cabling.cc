@@ -128,7 +128,17 @@ void Cabling::succeed(const Cabling& before) {
 Status Cabling::check_descends_from(const Topology& in_force) const {
   const uint32_t number = in_force.version().number;
   const auto ancestor = ancestors.find(number);
-  if (ancestor == ancestors.end() || ancestor->second == fingerprint_of(in_force)) return {};
+  if (ancestor == ancestors.end()) {
+    // Either there is nothing to undo, or the numbers alone show that this version comes too late.
+    if (number == 0 || !topology.version().is_after(in_force.version())) return {};
+    return Error{ErrorCode::kRefused,
+                 fmt::format("this cabling.toml does not say which version {} it was updated from, "
+                             "as when release 0.2.0 wrote it. Update with this release from the "
+                             "cabling.toml that was applied last. Or, if you know that this one "
+                             "follows that, add the line `{}`",
+                             number, format_ancestor(number, fingerprint_of(in_force)))};
+  }
+  if (ancestor->second == fingerprint_of(in_force)) return {};
   return Error{ErrorCode::kRefused,
                fmt::format("this cabling.toml was updated from another version {} than the one in "
                            "force, and would undo what that changed. Update from the cabling.toml "

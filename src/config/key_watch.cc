@@ -4,13 +4,12 @@
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
-#include <algorithm>
 #include <atomic>
 #include <condition_variable>
 #include <map>
 #include <mutex>
-#include <set>
 
+#include "config/retired_keys.h"
 #include "io/descriptor.h"
 #include "io/thread.h"
 
@@ -44,36 +43,26 @@ Result<KeyRing> read_durable_keys(const std::filesystem::path& path, const KeyRi
   return again && *again == *found ? *found : held;
 }
 
-// The keys that rotations have dropped. A copy that comes late must not bring one back.
-class RetiredKeys {
- public:
-  // Only a rotation's last step retires a key. The right file may yet follow a wrong one.
-  void note_change(const KeyRing& before, const KeyRing& after) {
-    if (!before.is_rotating() || after.is_rotating() || before.rotated({}) != after) return;
-    for (const int number : before.numbers()) {
-      if (number != after.sending) digests_.insert(digest_of(*before.accepted[number]));
-    }
-  }
-
-  bool has_any_of(const KeyRing& keys) const {
-    return std::ranges::any_of(keys.numbers(), [&](int number) {
-      return digests_.contains(digest_of(*keys.accepted[number]));
-    });
-  }
-
- private:
-  static std::string digest_of(const FabricKey& key) { return key.derive("retired").to_text(); }
-
-  std::set<std::string> digests_;
-};
+// What a node does before it uses or shows the keys that it has found in its file.
+Status admit_keys(const std::filesystem::path& path, const RetiredKeys& retired,
+                  const KeyRing& held, const KeyRing& found) {
+  const Result<bool> is_stale = retired.has_any_of(found);
+  if (!is_stale) return is_stale.error();
+  if (!*is_stale) return retired.note_change(held, found);
+  return Error{ErrorCode::kRefused,
+               path.string() + " has a key that was retired. Copy the current file over it"};
+}
 
 }  // namespace
 
 // It has a thread of its own, since the file may be on a shared disk that hangs.
 class KeyWatch::Reader {
  public:
-  Reader(std::filesystem::path path, const KeyRing& first)
-      : keys(first), path_(std::move(path)), thread_(start_without_signals([this] { follow(); })) {}
+  Reader(std::filesystem::path path, const KeyRing& first, std::optional<RetiredKeys> retired)
+      : keys(first),
+        path_(std::move(path)),
+        retired_(std::move(retired)),
+        thread_(start_without_signals([this] { follow(); })) {}
 
   ~Reader() {
     {
@@ -91,9 +80,9 @@ class KeyWatch::Reader {
  private:
   Result<KeyRing> read_acceptable_keys() const {
     Result<KeyRing> found = read_durable_keys(path_, keys);
-    if (!found || !retired_.has_any_of(*found)) return found;
-    return Error{ErrorCode::kRefused,
-                 path_.string() + " has a key that was retired. Copy the current file over it"};
+    if (!found || *found == keys || !retired_) return found;
+    const Status admitted = admit_keys(path_, *retired_, keys, *found);
+    return admitted ? found : admitted.error();
   }
 
   void follow() {
@@ -107,7 +96,6 @@ class KeyWatch::Reader {
       }
       lock.lock();
       if (!found || *found == keys) continue;
-      retired_.note_change(keys, *found);
       keys = *found;
       ++changes;
       spdlog::info("event=keys_changed keys={}", keys.fingerprint());
@@ -115,13 +103,13 @@ class KeyWatch::Reader {
   }
 
   const std::filesystem::path path_;
-  RetiredKeys retired_;
+  const std::optional<RetiredKeys> retired_;  // A command has none.
   bool is_closing_ = false;
   std::condition_variable closing_;
   std::thread thread_;
 };
 
-Result<KeyWatch> KeyWatch::start(const Cluster& cluster) {
+Result<KeyWatch> KeyWatch::start(const Cluster& cluster, std::optional<NodeId> node) {
   static std::mutex mutex;
   static std::map<std::filesystem::path, std::weak_ptr<Reader>> readers;
   const std::scoped_lock lock(mutex);
@@ -130,10 +118,14 @@ Result<KeyWatch> KeyWatch::start(const Cluster& cluster) {
   if (!watch.reader_) {
     const Result<KeyRing> keys = cluster.read_keys();
     if (!keys) return keys.error();
-    if (const Status synced = sync_key_file(cluster.key_file()); !synced) {
-      spdlog::warn("event=keys_not_synced error={:?}", synced.error().message);
+    std::optional<RetiredKeys> retired;
+    if (node) {
+      retired.emplace(cluster.node_directory(*node));
+      Status status = sync_key_file(cluster.key_file());
+      if (status) status = admit_keys(cluster.key_file(), *retired, *keys, *keys);
+      if (!status) return status.error();
     }
-    watch.reader_ = std::make_shared<Reader>(cluster.key_file(), *keys);
+    watch.reader_ = std::make_shared<Reader>(cluster.key_file(), *keys, std::move(retired));
     readers[cluster.key_file()] = watch.reader_;
   }
   watch.refresh();

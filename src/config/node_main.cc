@@ -6,6 +6,7 @@
 #include <CLI/CLI.hpp>
 #include <csignal>
 
+#include "config/key_watch.h"
 #include "config/node_directory.h"
 #include "config/version.h"
 #include "io/descriptor.h"
@@ -62,7 +63,9 @@ Status run_as_node(const Cluster& cluster, NodeId self, NodeBody body) {
   const NodeLog log(self.name());
   spdlog::info("event=started pid={} address={}", getpid(),
                cluster.management_address(self).text());
-  return body(cluster, self);
+  if (self.is_switch()) return body(cluster, self);
+  const Result<KeyWatch> keys = KeyWatch::start(cluster, self);
+  return keys ? body(cluster, self) : keys.error();
 }
 
 int node_main(int argc, char** argv, const NodeProgram& program) {

@@ -26,7 +26,7 @@ Status run_controller(const Cluster& cluster, NodeId self) {
   if (!driver) return driver.error();
 
   OperatorApi api(**driver);
-  RequestChecker checker(*FabricKey::parse(*token), self);
+  RequestChecker checker(*FabricKey::parse(*token), self, !cluster.plan().is_shared);
   const http::Server server(loop, std::move(*listener), make_routes(api, checker));
   loop.run();
   return {};

@@ -140,19 +140,41 @@ std::map<std::string, json> ask_each_controller(const Cluster& cluster) {
   return summaries;
 }
 
+void name_unproven(const std::string& name, const json& summary, json& problems) {
+  if (!summary.contains("unproven")) return;
+  problems.push_back(
+      {{"kind", "unproven_controller"},
+       {"subject", name},
+       {"text", fmt::format("what listens at {} has not shown that it is {}. Check that it is, and "
+                            "has this machine's `token` file. If it is of an earlier release, "
+                            "upgrade it, or use that release's `weft`",
+                            summary.value("unproven", ""), name)}});
+}
+
+// Of two fingerprints. Nodes that are a step apart in a rotation always do.
+bool share_a_key(const std::string& one, const std::string& other) {
+  return one.find(other.substr(0, other.find('+'))) != std::string::npos;
+}
+
+// Such a standby would otherwise be noticed only once it had to take over.
+void name_unfit_standbys(const Cluster& cluster, const json& leader, json& problems) {
+  if (cluster.settings().controllers == 1 || !cluster.read_token()) return;
+  for (const auto& [name, summary] : ask_each_controller(cluster)) {
+    name_unproven(name, summary, problems);
+    if (share_a_key(leader.value("keys", ""), summary.value("keys", ""))) continue;
+    problems.push_back(
+        {{"kind", "idle_controller"},
+         {"subject", name},
+         {"text",
+          name + " could not take over: it holds another key. Copy the right `key` file to it"}});
+  }
+}
+
 // One that holds another key, or speaks another protocol, never serves, and would only seem down.
 void explain_idle_controllers(const Cluster& cluster, json& problems) {
   const Result<KeyRing> keys = cluster.read_keys();
   for (const auto& [name, summary] : ask_each_controller(cluster)) {
-    if (summary.contains("unproven")) {
-      problems.push_back(
-          {{"kind", "unproven_controller"},
-           {"subject", name},
-           {"text", fmt::format("what listens at {} has not shown that it is {}. Check that it is, "
-                                "and has this machine's `token` file. One of release 0.2.0 needs "
-                                "that release's `weft`",
-                                summary.value("unproven", ""), name)}});
-    }
+    name_unproven(name, summary, problems);
     std::string why = summary.value("store_error", "");
     if (keys && summary.value("keys", keys->fingerprint()) != keys->fingerprint()) {
       why = "it holds another key. Copy the right `key` file to it, or to this machine";
@@ -172,7 +194,11 @@ Result<json> fetch_status(const Cluster& cluster) {
   if (!status) return status;
   json& fabric = (*status)["fabric"];
   json& problems = (*status)["problems"];
-  if (!(*status)["controller"].value("serving", false)) explain_idle_controllers(cluster, problems);
+  if (const json& controller = (*status)["controller"]; controller.value("serving", false)) {
+    name_unfit_standbys(cluster, controller, problems);
+  } else {
+    explain_idle_controllers(cluster, problems);
+  }
   const auto is_mismatch = [](const json& problem) { return problem["kind"] == "mismatch"; };
   if (fabric["hosts_answering"] == 0 && fabric["switches_answering"] == 0 &&
       std::none_of(problems.begin(), problems.end(), is_mismatch)) {

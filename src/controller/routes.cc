@@ -91,8 +91,9 @@ http::Response answer(const http::Request& request, OperatorApi& api) {
   }
   http::Response response =
       refusal(401,
-              "changes need the operator's token. Send 'Authorization: Bearer TOKEN', with the "
-              "token from the fabric's directory");
+              "changes need the operator's token. Use `weft drain --json` and the like. Unless the "
+              "fabric is shared, you may instead send 'Authorization: Bearer TOKEN', with the "
+              "token from its directory");
   response.headers["www-authenticate"] = "Bearer";
   return response;
 }

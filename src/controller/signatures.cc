@@ -72,12 +72,15 @@ bool RequestSigner::accept_reply(const http::Request& request, const http::Respo
   return true;
 }
 
-RequestChecker::RequestChecker(const FabricKey& token, NodeId self)
-    : bearer_("Bearer " + token.to_text()), key_(signing_key(token, self)), run_(fresh_seed()) {}
+RequestChecker::RequestChecker(const FabricKey& token, NodeId self, bool takes_bearer)
+    : takes_bearer_(takes_bearer),
+      bearer_("Bearer " + token.to_text()),
+      key_(signing_key(token, self)),
+      run_(fresh_seed()) {}
 
 bool RequestChecker::admit(const http::Request& request, Instant now) {
   const std::string given = http::value_of(request.headers, "authorization");
-  if (are_equal(given, bearer_)) return true;
+  if (are_equal(given, bearer_)) return takes_bearer_;
   std::string scheme;
   std::string nonce;
   std::string challenge;

@@ -40,7 +40,9 @@ class RequestSigner {
 // The controller's end.
 class RequestChecker {
  public:
-  RequestChecker(const FabricKey& token, NodeId self);
+  // A script that sends the token itself gives it to whoever listens. Only if it never works does
+  // nobody keep one, so with tenants about, `takes_bearer` must be false.
+  RequestChecker(const FabricKey& token, NodeId self, bool takes_bearer);
 
   // Whether it is signed and new, or bears the token itself. For one thread only.
   bool admit(const http::Request& request, Instant now);
@@ -52,6 +54,7 @@ class RequestChecker {
   bool is_recent(const std::string& challenge, Instant now) const;
   bool use_up(const std::string& nonce);
 
+  const bool takes_bearer_;
   const std::string bearer_;
   const FabricKey key_;
   const uint64_t run_;

@@ -12,12 +12,12 @@ TIMEOUT = 2
 PATIENCE = 15 * TIMEOUT
 
 
-def failure_amid_restarts(fabric, host, request):
+def failure_amid_restarts(fabric, host, request, period=TIMEOUT / 4):
     deadline = time.monotonic() + PATIENCE
     while time.monotonic() < deadline:
         fabric.run("fault", "kill", f"host{host}", "--for", "20ms")
         try:
-            request.wait(TIMEOUT / 4)
+            request.wait(period)
         except Failure as failure:
             return failure
     raise AssertionError("it still waits")
@@ -45,6 +45,15 @@ def test_a_file_times_out_while_its_senders_daemon_keeps_restarting(make_fabric,
     fabric.run("fault", "pause", "host3")
     sending = client.send_file("step", 3, source, "name", float(TIMEOUT))
     assert failure_amid_restarts(fabric, 0, sending).status in (TIMED_OUT, UNAVAILABLE)
+
+
+def test_a_file_times_out_if_no_daemon_lives_to_hash_it(make_fabric, library, tmp_path):
+    """Each outlives the timeout, and reads only the start of this file of holes."""
+    fabric, source = make_fabric(), tmp_path / "source"
+    with source.open("wb") as file:
+        file.truncate(256 << 30)
+    sending = library.connect(fabric.socket(0)).send_file("step", 3, source, "name", TIMEOUT / 2)
+    assert failure_amid_restarts(fabric, 0, sending, period=TIMEOUT).status in (TIMED_OUT, UNAVAILABLE)
 
 
 class DyingDaemon:

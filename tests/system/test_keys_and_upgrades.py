@@ -127,7 +127,9 @@ def test_a_rotation_one_machine_at_a_time(machines):
     assert "bad_tag" not in status_of(fabric)["discards"]
 
     (machines.files("host3") / "key").write_text(old_key)
-    machines.start("host3")  # While it runs it refuses a key that it has retired.
+    for record in (fabric.directory / "host3").glob("retired-key-*"):  # As on a machine installed afresh.
+        record.unlink()
+    machines.start("host3")
     machines.wait_for_problem("mismatch", "host3", "holds another key")
 
 

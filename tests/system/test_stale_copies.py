@@ -89,6 +89,54 @@ def test_running_nodes_refuse_a_key_that_they_have_retired(switches):
              == NODES, "all to show the current key")
 
 
+def refusal_to_start(machines, node):
+    machines.start(node)
+    assert machines.processes[node].wait(PATIENCE) == 1
+    return machines.log(node).splitlines()[-1]
+
+
+def test_no_node_starts_with_a_retired_key(switches):
+    """One host is down during the rotation, and sees only the file that it ends with."""
+    machines, key = Machines(switches), switches.directory / "key"
+    machines.start_all()
+    retired = key.read_text()
+    machines.processes["host3"].kill()
+    copy = "; ".join(f"cp -p {key} {machines.files(node)}" for node in NODES)
+    switches.run("key", "rotate", "--ignore-silent", "--copy-with", copy, "--timeout", "100s")
+    machines.start("host3")
+    wait_for(lambda: switches.run("key", status=None).returncode == 0, "all to hold the new key")
+    for node in "controller", "host0", "host3":
+        machines.processes[node].kill()
+        machines.processes[node].wait(PATIENCE)
+        shutil.rmtree(switches.directory / node / "state")
+        (machines.files(node) / "key").write_text(retired)
+        assert "a key that was retired" in refusal_to_start(machines, node)
+        shutil.copy2(key, machines.files(node))
+        machines.start(node)
+    machines.wait_until_well()
+
+
+def test_a_key_that_names_no_predecessor_retires_it_all_the_same(switches):
+    """Release 0.2.0 draws such keys."""
+    machines = Machines(switches)
+    key, old, new, last_line = machines.files("host0") / "key", "0 " + "0" * 64, "1 " + "1" * 64, "switches " + "5" * 64
+    key.write_text(f"{new}\n{old}\n{last_line}\n")
+    machines.start("host0")
+    wait_for((switches.directory / "host0" / "socket").exists, "its start")
+    key.write_text(f"{new}\n{last_line}\n")
+    wait_for(lambda: "keys_changed" in machines.log("host0"), "the last step")
+    key.write_text(f"{old}\n{last_line}\n")
+    assert "a key that was retired" in refusal_to_start(machines, "host0")
+
+
+def test_no_node_starts_with_a_key_that_it_cannot_sync(switches, tmp_path, monkeypatch):
+    shim = tmp_path / "failing_sync.so"
+    subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", shim], check=True, text=True,
+                   input="#include <errno.h>\nint fsync(int file) { errno = EIO; return -1; }")
+    monkeypatch.setenv("LD_PRELOAD", str(shim))
+    assert "cannot sync" in refusal_to_start(Machines(switches), "host0")
+
+
 @pytest.mark.parametrize("unfinished_on", [["host1"], NODES], ids=["one_host", "everywhere"])
 def test_a_rotation_that_succeeds_has_a_new_key(switches, unfinished_on):
     machines, key = Machines(switches), switches.directory / "key"
@@ -142,6 +190,17 @@ def test_a_stale_cabling_is_refused_however_often_it_is_updated(hall):
     hall.update(CABLES)
     hall.apply()
     assert status_of(hall)["fabric"]["cabling_version"] == 4
+
+
+def test_a_cabling_that_names_no_ancestor_is_refused(hall):
+    """An update by release 0.2.0 drops them, and its number alone would let a stale file pass."""
+    hall.up("--cabling", hall.write_plan(CABLES), *SMALL_ROOM)
+    hall.update(without(CABLES, "spine-y"))
+    file = hall.directory / "cabling.toml"
+    bare, ancestor = file.read_text().split("# follows")
+    file.write_text(bare)
+    assert f"`# follows{ancestor.rstrip()}`" in hall.apply("--force", status=1).stderr
+    assert status_of(hall)["fabric"]["cabling_version"] == 1
 
 
 @pytest.mark.sanitized

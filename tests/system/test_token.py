@@ -114,6 +114,15 @@ def test_an_order_that_is_overheard_is_good_once_and_for_nothing_else(fabric, tm
     assert status_of(fabric)["drains"] == []
 
 
+def test_a_shared_fabric_takes_no_order_that_bears_the_token(make_fabric):
+    """So no script that works there can hand the token to a tenant who listens on the port."""
+    fabric = make_fabric("--shared")
+    bearer = {"Authorization": "Bearer " + (fabric.directory / "token").read_text().strip()}
+    assert send(address_of(fabric), "POST", "/api/drain", bearer, b'{"target": "spine0"}')[0] == 401
+    assert status_of(fabric)["drains"] == []
+    fabric.run("drain", "spine0")
+
+
 def test_strangers_have_the_hosts_asked_at_most_once_a_second(fabric):
     page, began = page_of(fabric), time.monotonic()
     for _ in range(3):

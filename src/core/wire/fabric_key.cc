@@ -46,4 +46,15 @@ uint64_t FabricKey::hash(std::string_view text) const {
   return word;
 }
 
+uint64_t FabricKey::predecessors_mark() const {
+  uint64_t word = 0;
+  std::memcpy(&word, bytes.data(), sizeof word);
+  return word;
+}
+
+void FabricKey::succeed(const FabricKey& predecessor) {
+  const uint64_t word = predecessor.mark();
+  std::memcpy(bytes.data(), &word, sizeof word);
+}
+
 }  // namespace weft

@@ -26,6 +26,12 @@ struct FabricKey {
   // 64 bits of the same, for naming things.
   uint64_t hash(std::string_view text) const;
 
+  // A key that replaces another begins with that one's mark, which leaves 24 bytes to chance. So
+  // even a node that was down during a rotation can tell which of the two is the older.
+  uint64_t mark() const { return hash("mark"); }
+  uint64_t predecessors_mark() const;
+  void succeed(const FabricKey& predecessor);
+
   bool operator==(const FabricKey&) const = default;
 };
 

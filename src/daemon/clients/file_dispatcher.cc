@@ -10,6 +10,10 @@
 namespace weft::clients {
 namespace {
 
+// Each daemon hashes a source from its start. That is progress, but only so many times. Otherwise
+// daemons that never live to finish it would hold the request for ever.
+constexpr uint64_t kMostFreshStarts = 4;
+
 uint64_t owner_of(TransferId id) {
   return mix(id, kFileSequence) | 1;
 }
@@ -24,7 +28,7 @@ bool survives_arrival(Slot& slot, const FileRequest& request, Instant now) {
   if (!kept) slot.file_bytes_saved = 0;
   if (kept && !kept->note_restart(now)) return now < kept->counted_from() + request.timeout;
   slot.set_last_progress(owner, kept.value_or(LastProgress{now}));
-  slot.incarnation = 1;
+  slot.incarnation = kept ? slot.incarnation + 1 : 1;
   return true;
 }
 
@@ -34,9 +38,10 @@ HeadwayWatcher watch_headway(const FileRequest& request, const Reply& reply, Ins
   return [memory = reply.account().memory, slot = &reply.slot(), owner = owner_of(request.id),
           proven_at = arrival + request.timeout](const Headway& headway, Instant now) {
     const uint64_t known = slot->file_bytes_saved;
-    if (slot->is_concluded() || !(headway.is_new || headway.bytes > known || now > proven_at)) {
-      return;
-    }
+    const bool is_lasting = headway.is_new || headway.bytes > known;
+    const bool is_working = now > proven_at && slot->incarnation <= kMostFreshStarts;
+    if (slot->is_concluded() || !(is_lasting || is_working)) return;
+    if (is_lasting) slot->incarnation = 1;
     slot->file_bytes_saved = std::max(known, headway.bytes);
     slot->set_last_progress(owner, {now});
   };

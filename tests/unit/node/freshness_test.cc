@@ -68,6 +68,19 @@ TEST_F(FreshnessTest, AWrongClockCostsOneRoundTripAndNoPacket) {
   }
 }
 
+TEST_F(FreshnessTest, AClockMayBeWrongByAnyAmount) {
+  for (int years = -80; years <= 230; ++years) {
+    start(0);
+    start(1, std::chrono::years(years));
+    now_ += 1ms;
+    EXPECT_TRUE(is_believed(from(1))) << years;
+    start(0, std::chrono::years(years));
+    start(1);
+    now_ += 1ms;
+    EXPECT_TRUE(is_believed(from(1))) << years;
+  }
+}
+
 TEST_F(FreshnessTest, WhatWasSentBeforeTheReceiverStartedIsStale) {
   for (const Date::duration error : {-1h, 0h, 1h}) {
     start(1, error);
