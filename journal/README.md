@@ -195,6 +195,15 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 | [s3-the-token-went-to-any-listener](s3-the-token-went-to-any-listener.md) | The commands handed the operator's token to whoever listened on the controller's port |
 | [h19-a-useless-leader](h19-a-useless-leader.md) | A leader that no host could hear kept the lease for ever |
 | [f22-init-misplaced-hosts](f22-init-misplaced-hosts.md) | `weft init` put hosts on the wrong machines when standbys had their own |
+| [n-a-backup-erased-a-drain](n-a-backup-erased-a-drain.md) | The drains of two histories are both kept. |
+| [n-a-copied-mark-of-a-new-fabric](n-a-copied-mark-of-a-new-fabric.md) | Commands remove `new-fabric` from their own copy of the directory. |
+| [n-a-member-that-never-ran](n-a-member-that-never-ran.md) | Members are not taken from a copy with an earlier cabling. |
+| [n-a-new-fabric-on-old-disks](n-a-new-fabric-on-old-disks.md) | A saved config names its fabric. |
+| [n-a-replaced-host-passed-for-its-successor](n-a-replaced-host-passed-for-its-successor.md) | A host says who it is, and the controller names one that is not who the cabling says. |
+| [n-a-drain-went-by-number](n-a-drain-went-by-number.md) | Drains follow their switches through a change of cabling. |
+| [n-two-leaders-after-a-key-by-hand](n-two-leaders-after-a-key-by-hand.md) | A controller follows the fabric to its new name in etcd. |
+| [n-orders-that-outlived-their-commands](n-orders-that-outlived-their-commands.md) | Orders have threads of their own, and stop waiting when nobody listens. |
+| [n-a-trace-without-telemetry](n-a-trace-without-telemetry.md) | A trace asks for telemetry if nobody is gathering it. |
 | [n-a-first-plan-cut-the-controller-off](n-a-first-plan-cut-the-controller-off.md) | A first cabling plan gave running hosts a port on which they did not listen |
 
 **Names, secrets and tenants**

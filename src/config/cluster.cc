@@ -218,6 +218,9 @@ Result<Cluster> Cluster::load(const fs::path& directory) {
   if (!cabling) return cabling.error();
   plan->cabling = std::move(*cabling);
   use_names(plan->cabling.topology.labels());
+  // Of the fabric's secrets, the salt alone is never replaced.
+  const Result<FabricKey> salt = read_secret(directory / "salt");
+  if (salt) plan->settings.fabric_id = salt->hash("fabric");
   return arrange(directory, std::move(*plan));
 }
 

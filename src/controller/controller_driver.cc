@@ -23,7 +23,8 @@ std::string former_etcd_prefix(const KeyRing& keys) {
                                                                           : "";
 }
 
-Result<std::unique_ptr<ControlStore>> open_store(const Cluster& cluster, NodeId self) {
+Result<std::unique_ptr<ControlStore>> open_store(const Cluster& cluster, NodeId self,
+                                                 const KeyRing& keys) {
   if (self == kReadOnlyController) {
     return std::unique_ptr<ControlStore>(std::make_unique<MemoryControlStore>());
   }
@@ -36,10 +37,8 @@ Result<std::unique_ptr<ControlStore>> open_store(const Cluster& cluster, NodeId 
     return open_sqlite_store(cluster.state_directory(self) / "controller.sqlite");
   }
   // Fabrics that share an etcd are kept apart by a name, which a rotation must not change.
-  const Result<KeyRing> keys = cluster.read_keys();
-  if (!keys) return keys.error();
-  return make_etcd_store(cluster.plan().etcd, etcd_prefix(keys->switch_secret),
-                         former_etcd_prefix(*keys), self);
+  return make_etcd_store(cluster.plan().etcd, etcd_prefix(keys.switch_secret),
+                         former_etcd_prefix(keys), self);
 }
 
 }  // namespace
@@ -62,20 +61,38 @@ Result<std::unique_ptr<ControllerDriver>> ControllerDriver::start(const Cluster&
   const Result<KeyWatch> keys = KeyWatch::start(cluster);
   if (!keys) return keys.error();
   made.keys_ = *keys;
-  auto store = open_store(cluster, self);
-  if (!store) return store.error();
-  made.store_ = std::move(*store);
-  if (self != kReadOnlyController) {
-    made.store_ = with_new_fabric_mark(std::move(made.store_), cluster.new_fabric_mark());
-  }
-
-  const Duration period = self == kReadOnlyController ? 0s : cluster.plan().telemetry_period;
-  const Settings& settings = cluster.settings();
-  made.controller_ = std::make_unique<Controller>(settings, cluster.topology(), self, fresh_seed(),
-                                                  *made.store_, period, clock_now());
+  if (const Status opened = made.open(); !opened) return opened.error();
   made.timer_.set(clock_now());
   made.thread_ = std::thread([&made] { made.loop_.run(); });
   return driver;
+}
+
+Status ControllerDriver::open() {
+  auto store = open_store(cluster_, self_, keys_.keys());
+  if (!store) return store.error();
+  const Settings& settings = cluster_.settings();
+  if (self_ != kReadOnlyController) {
+    // In etcd each fabric has a place of its own.
+    const uint64_t fabric_id = cluster_.plan().etcd.empty() ? settings.fabric_id : 0;
+    *store = with_new_fabric_mark(std::move(*store), cluster_.new_fabric_mark(), fabric_id);
+  }
+  const Duration period = self_ == kReadOnlyController ? 0s : cluster_.plan().telemetry_period;
+  controller_ = std::make_unique<Controller>(settings, cluster_.topology(), self_, fresh_seed(),
+                                             **store, period, clock_now());
+  store_ = std::move(*store);
+  secret_opened_with_ = keys_.keys().switch_secret;
+  return {};
+}
+
+// A key file that is replaced by hand can change the fabric's name in etcd. A controller that kept
+// to the former would lead there, beside one that has started since.
+void ControllerDriver::follow_keys() {
+  if (self_ == kReadOnlyController || cluster_.plan().etcd.empty()) return;
+  keys_.refresh();
+  if (keys_.keys().switch_secret == secret_opened_with_) return;
+  if (const Status opened = open(); !opened) {
+    spdlog::error("event=store_not_reopened error={:?}", opened.error().message);
+  }
 }
 
 ControllerDriver::~ControllerDriver() {
@@ -107,6 +124,7 @@ void ControllerDriver::receive(const ControlMessage& message) {
 
 void ControllerDriver::advance() {
   const std::scoped_lock lock(mutex_);
+  follow_keys();
   controller_->expire(clock_now());
   follow_addresses(clock_now());
   while (const std::optional<ControlMessage> message = controller_->take_control()) {

@@ -29,6 +29,8 @@ class ControllerDriver {
  private:
   ControllerDriver(const Cluster& cluster, NodeId self) : cluster_(cluster), self_(self) {}
 
+  Status open();
+  void follow_keys();
   void receive(const ControlMessage& message);
   void advance();
   void follow_names(Instant now);
@@ -47,6 +49,7 @@ class ControllerDriver {
   uint64_t names_followed_ = 0;  // Both are digests of plans.
   uint64_t addresses_followed_ = 0;
   KeyWatch keys_;
+  FabricKey secret_opened_with_;  // The store's name in etcd follows from it.
   std::string logged_state_;
   std::thread thread_;
 };

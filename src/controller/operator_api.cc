@@ -151,6 +151,11 @@ Result<json> OperatorApi::trace(const std::string& from, const std::string& to, 
   }
 
   if (asker == Asker::kStranger) strangers_traces_.wait_for_turn();
+  // The states of the links, the hosts' own cables among them, come only with telemetry.
+  if (!is_watching() && asker == Asker::kOperator) refresh();
+  if (!is_watching() && asker == Asker::kStranger) {
+    strangers_refreshes_.share([this] { refresh_for_status(); });
+  }
 
   // The question is put again if another operator's has taken its place.
   const NodeId host = NodeId::host(*source);
@@ -201,7 +206,7 @@ Result<json> OperatorApi::drain(const DrainRequest& request) {
   });
   if (!ordered) return ordered.error();
 
-  await_confirmation(version, request.timeout, view);
+  await_confirmation(version, request.timeout, request.is_abandoned, view);
   if (request.drained) let_queues_empty();
   return view;
 }
@@ -228,7 +233,7 @@ Result<json> OperatorApi::apply_cabling(const CablingRequest& request) {
     return status;
   });
   if (!ordered) return ordered.error();
-  await_confirmation(version, request.timeout, view);
+  await_confirmation(version, request.timeout, request.is_abandoned, view);
   let_queues_empty();
   return view;
 }
@@ -242,11 +247,14 @@ json OperatorApi::take_turn(const TurnRequest& request) {
   return {{"holder", turn_holder_}};
 }
 
-void OperatorApi::await_confirmation(uint64_t version, Duration timeout, json& view) {
+void OperatorApi::await_confirmation(uint64_t version, Duration timeout,
+                                     const IsAbandoned& is_abandoned, json& view) {
   view["unconfirmed"] = json::array();
-  view["confirmed"] = wait_until(timeout, [&](const LeaderTerm& term, Instant) {
+  view["confirmed"] = false;
+  wait_until(timeout, [&](const LeaderTerm& term, Instant) {
     view["unconfirmed"] = hosts_behind(term, version);
-    return view["unconfirmed"].empty();
+    view["confirmed"] = view["unconfirmed"].empty();
+    return view["unconfirmed"].empty() || (is_abandoned && is_abandoned());
   });
 }
 

@@ -20,17 +20,22 @@ struct TurnRequest {
   bool is_done = false;
 };
 
+// Says that nobody waits for the answer any more. It may be empty.
+using IsAbandoned = std::function<bool()>;
+
 struct DrainRequest {
   std::string target;
   bool drained = true;
   bool force = false;
   Duration timeout = 10s;
+  IsAbandoned is_abandoned;
 };
 
 struct CablingRequest {
   uint64_t digest = 0;  // Of the operator's cabling.toml, which the controller's must equal.
   bool force = false;
   Duration timeout = 10s;
+  IsAbandoned is_abandoned;
 };
 
 // Serves operators' requests, waiting for nodes to answer where it must. The HTTP routes are a thin
@@ -70,7 +75,8 @@ class OperatorApi {
   void refresh();
   void refresh_for_status();
   bool is_watching() const;
-  void await_confirmation(uint64_t version, Duration timeout, nlohmann::json& view);
+  void await_confirmation(uint64_t version, Duration timeout, const IsAbandoned& is_abandoned,
+                          nlohmann::json& view);
   void let_queues_empty() const;
 
   const Settings& settings() const { return driver_.cluster().settings(); }

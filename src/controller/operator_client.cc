@@ -70,7 +70,12 @@ std::optional<Contact> find_leader(const Cluster& cluster) {
     Contact contact(cluster, index);
     const Result<json> summary = contact.call({.path = kSummaryPath}, 2s);
     if (!summary || summary->value("serving", json()) != true) continue;
-    if (contact.is_proven()) return contact;
+    if (contact.is_proven()) {
+      // Machines are set up from an operator's copy, which must no longer call the fabric new.
+      std::error_code usually_gone;
+      std::filesystem::remove(cluster.new_fabric_mark(), usually_gone);
+      return contact;
+    }
     claimant = contact;
   }
   return claimant;

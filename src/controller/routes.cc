@@ -30,21 +30,22 @@ Duration timeout_in(const json& fields) {
   return from_seconds(std::clamp(fields.value("timeout_s", 10.0), 0.0, 600.0));
 }
 
-Result<json> order_cabling(OperatorApi& api, const std::string& body) {
+Result<json> order_cabling(OperatorApi& api, const http::Request& request) {
   CablingRequest order;
   try {
-    const json fields = json::parse(body);
-    order = {fields.at("digest").get<uint64_t>(), fields.value("force", false), timeout_in(fields)};
+    const json fields = json::parse(request.body);
+    order = {fields.at("digest").get<uint64_t>(), fields.value("force", false), timeout_in(fields),
+             request.is_abandoned};
   } catch (const json::exception&) {
     return Error{ErrorCode::kInvalid, "use `weft cabling apply`, which knows the file's digest"};
   }
   return api.apply_cabling(order);
 }
 
-Result<json> order_drain(OperatorApi& api, const std::string& body, bool drained) {
-  DrainRequest order{.drained = drained};
+Result<json> order_drain(OperatorApi& api, const http::Request& request, bool drained) {
+  DrainRequest order{.drained = drained, .is_abandoned = request.is_abandoned};
   try {
-    const json fields = json::parse(body);
+    const json fields = json::parse(request.body);
     order.target = fields.at("target").get<std::string>();
     order.force = fields.value("force", false);
     order.timeout = timeout_in(fields);
@@ -86,8 +87,8 @@ http::Response answer(const http::Request& request, OperatorApi& api) {
   }
   if (request.is_trusted) {
     if (request.path == "/api/rotation") return reply(order_turn(api, request.body));
-    if (request.path == "/api/cabling") return reply(order_cabling(api, request.body));
-    return reply(order_drain(api, request.body, request.path == "/api/drain"));
+    if (request.path == "/api/cabling") return reply(order_cabling(api, request));
+    return reply(order_drain(api, request, request.path == "/api/drain"));
   }
   http::Response response =
       refusal(401,
@@ -107,7 +108,10 @@ http::Response answer_or_refuse(const http::Request& request, OperatorApi& api) 
 }
 
 http::Lane choose_lane(const http::Request& request, RequestChecker& checker) {
-  if (checker.admit(request, clock_now())) return http::Lane::kTrusted;
+  if (checker.admit(request, clock_now())) {
+    const bool waits_for_hosts = request.method == "POST" && request.path != "/api/rotation";
+    return waits_for_hosts ? http::Lane::kOrders : http::Lane::kTrusted;
+  }
   const bool asks_nodes = request.path == "/api/trace" || request.query.contains("fresh");
   return asks_nodes ? http::Lane::kSlow : http::Lane::kQuick;
 }

@@ -1,13 +1,19 @@
 """The fabric outlives its controller, and the controller its disk."""
 import base64
+import contextlib
 import json
+import os
+import re
+import select
 import shutil
 import signal
+import socket
+import urllib.parse
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from fabrics import Fabric, wait_for
+from fabrics import PATIENCE, Fabric, wait_for
 from operating import (Job, free_address, page_of, path_states, request, status_of,
                        wait_for_status)
 
@@ -162,3 +168,74 @@ def test_transfers_go_on_without_etcd(etcd, make_fabric):
         etcd.send_signal(signal.SIGCONT)
         wait_for_leader(fabric, 1)
         job.advance()
+
+
+def test_a_key_that_is_replaced_by_hand_leaves_one_leader(etcd, make_fabric):
+    """The fabric's name in etcd follows from its first key."""
+    fabric = make_fabric("--controllers", 2, "--etcd", etcd.url)
+    names = {"controller", "controller1"}
+    (fabric.directory / "key").write_text("cd" * 32)
+    wait_for(lambda: all("keys_changed" in (fabric.directory / name / "log").read_text() for name in names), "the new key")
+
+    def states():
+        return [re.findall(r"state=(\w+)", (fabric.directory / name / "log").read_text().rpartition("event=started")[2])[-1:]
+                for name in sorted(names)]
+
+    wait_for(lambda: sorted(states()) == [["serving"], ["standby"]], "one leader")
+    standby = sorted(names)[states().index(["standby"])]
+    fabric.run("fault", "kill", standby, "--for", "20ms")
+    wait_for(lambda: (fabric.directory / standby / "log").read_text().count("event=started") == 2
+             and sorted(states()) == [["serving"], ["standby"]], "one leader again")
+
+
+def test_a_standby_with_another_key_is_named(etcd, make_fabric):
+    fabric = make_fabric("--controllers", 2, "--etcd", etcd.url)
+    standby = ({"controller", "controller1"} - {status_of(fabric)["controller"]["name"]}).pop()
+    fabric.run("fault", "kill", standby)
+    other = fabric.directory.with_name("other")
+    other.mkdir(0o700)
+    for name in "cluster.toml", "token":
+        shutil.copy2(fabric.directory / name, other)
+    (other / "key").touch(0o600)
+    (other / "key").write_text("cd" * 32)
+    with contextlib.closing(Fabric(fabric.program, other)) as elsewhere:
+        elsewhere.spawn(fabric.program.with_name("weft-controller"), standby, stderr=None)
+        wait_for_status(fabric, lambda status: any(problem["subject"] == standby and "another key" in problem["text"]
+                                                   for problem in status["problems"]), "its name")
+
+
+def test_orders_that_wait_for_a_dead_host_hold_up_nothing(make_fabric):
+    fabric = make_fabric()
+    fabric.run("fault", "kill", "host3")
+    address = urllib.parse.urlsplit(page_of(fabric))
+    body = b'{"target": "spine0", "force": true, "timeout_s": 600}'
+    token = (fabric.directory / "token").read_text().strip()
+
+    def order():
+        connection = socket.create_connection((address.hostname, address.port))
+        connection.sendall(f"POST /api/drain HTTP/1.1\r\nAuthorization: Bearer {token}\r\n"
+                           f"Content-Length: {len(body)}\r\n\r\n".encode() + body)
+        return connection
+
+    for _ in range(100):
+        order().close()
+    wait_for(lambda: "is saved" in fabric.run("undrain", "spine0", "--timeout", "0s", status=None).stdout, "room for an order")
+    with contextlib.ExitStack() as waiting:
+        for _ in range(20):
+            waiting.enter_context(order())
+        assert wait_for_status(fabric, lambda status: status["drains"], "the drain")["controller"]["state"] == "serving"
+        process = os.pidfd_open(int(re.findall(r"event=started pid=(\d+)", (fabric.directory / "controller/log").read_text())[-1]))
+        waiting.callback(os.close, process)
+        signal.pidfd_send_signal(process, signal.SIGTERM)
+        assert select.select([process], [], [], PATIENCE)[0], "it still runs"
+
+
+@pytest.mark.parametrize("has_controller", [False, True], ids=["controller_down", "telemetry_off"])
+def test_a_trace_shows_a_dead_host_cable_when_nobody_watches(make_fabric, has_controller):
+    fabric = make_fabric("--telemetry", "0s")
+    if not has_controller:
+        fabric.run("fault", "kill", "controller")
+    fabric.run("fault", "down", "host3-leaf1")
+    wait_for(lambda: "loses every packet" in fabric.run("trace", "host1", "host3", status=None).stdout, "the dead cable")
+    fabric.run("fault", "heal", "host3-leaf1")
+    wait_for(lambda: fabric.run("trace", "host1", "host3", status=None).returncode == 0, "its healing")

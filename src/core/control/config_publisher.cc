@@ -10,12 +10,32 @@
 #include "core/topology/planner.h"
 
 namespace weft {
+namespace {
 
-ConfigPublisher::ConfigPublisher(const Shape& shape, const Topology& planned, ControlStore& store,
-                                 ProtocolRange protocols)
-    : shape_(shape), store_(store), protocols_(protocols) {
+// The number that `there` gives to the switch which `here` calls `node`, or none.
+NodeId namesake_of(NodeId node, const Topology& here, const Topology& there) {
+  for (const NodeId other : node.is_spine() ? there.spines() : there.leaves()) {
+    if (there.label_of(other).key() == here.label_of(node).key()) return other;
+  }
+  return {};
+}
+
+// A new name under the number of one that has gone may be the same switch, renamed.
+NodeId same_switch(NodeId node, const Topology& before, const Topology& next) {
+  const NodeId namesake = namesake_of(node, before, next);
+  return namesake.is_none() && namesake_of(node, next, before).is_none() ? node : namesake;
+}
+
+}  // namespace
+
+ConfigPublisher::ConfigPublisher(const Settings& settings, const Topology& planned,
+                                 ControlStore& store)
+    : shape_(settings.shape),
+      fabric_id_(settings.fabric_id),
+      store_(store),
+      protocols_(settings.protocols) {
   draft_.may_lack_members = true;
-  draft_.members.resize(shape.hosts());
+  draft_.members.resize(shape_.hosts());
   use_topology(planned);
 }
 
@@ -56,21 +76,22 @@ bool ConfigPublisher::learn(const FabricConfig& copy, const std::string& plan) {
     first_complete_version_ = kUnpublished;
   }
   is_only_planned_ &= copy.cabling != draft_.cabling;
-  if (draft_.may_lack_members && !copy.may_lack_members) {
-    draft_.may_lack_members = false;
-    has_changes_ = true;
-  }
-  if (copy.members != draft_.members) {
-    for (size_t host = 0; host < copy.members.size(); ++host) {
-      if (copy.members[host]) admit(static_cast<HostId>(host));
-    }
-  }
+  const bool was_list_believed = !draft_.may_lack_members;
+  const bool has_other_members = learn_members(copy);
   if (copy.has_later_drains_than(draft_)) {
     draft_.drains = copy.drains;
     draft_.drains_version = copy.drains_version;
     draft_.drains_base = copy.drains_base;
     apply_drain_requests();
     has_changes_ = true;
+    first_complete_version_ = kUnpublished;
+  } else if (was_list_believed && has_other_members && !draft_.drains_base &&
+             !std::ranges::includes(draft_.drains, copy.drains)) {
+    // A copy with older drains cannot know more members, unless our drains were built on a record
+    // from before they joined. Either side's may then have been confirmed, so both are kept.
+    draft_.drains.insert(copy.drains.begin(), copy.drains.end());
+    apply_drain_requests();
+    drains_changed_ = true;
     first_complete_version_ = kUnpublished;
   }
   // The node that holds this copy would reject our version as old, or mistake it for its own. So
@@ -81,6 +102,22 @@ bool ConfigPublisher::learn(const FabricConfig& copy, const std::string& plan) {
     first_complete_version_ = kUnpublished;
   }
   return true;
+}
+
+// Returns whether it has any that the draft lacked.
+bool ConfigPublisher::learn_members(const FabricConfig& copy) {
+  // In an earlier cabling, a number may have been another host's.
+  if (draft_.cabling.is_after(copy.cabling)) return false;
+  if (draft_.may_lack_members && !copy.may_lack_members) {
+    draft_.may_lack_members = false;
+    has_changes_ = true;
+  }
+  if (copy.members == draft_.members) return false;
+  const std::vector<bool> before = draft_.members;
+  for (size_t host = 0; host < copy.members.size(); ++host) {
+    if (copy.members[host]) admit(static_cast<HostId>(host));
+  }
+  return draft_.members != before;
 }
 
 void ConfigPublisher::set_members_in_doubt(bool in_doubt) {
@@ -135,12 +172,24 @@ Status ConfigPublisher::publish() {
   draft_.version = needs_epoch_ ? (uint64_t{draft_.epoch() + 1} << 32) + 1 : draft_.version + 1;
   needs_epoch_ = false;
   if (drains_changed_) stamp_drains();
-  const Status saved = store_.save(write_record(draft_, plan_bytes_));
+  const Status saved = store_.save(write_record(draft_, plan_bytes_, fabric_id_));
   if (!saved) return saved;
   published_ = draft_;
   first_complete_version_ = std::min(first_complete_version_, published_.version);
   has_changes_ = drains_changed_ = is_only_planned_ = false;
   return {};
+}
+
+std::set<Drain> ConfigPublisher::drains_in(const Topology& next) const {
+  std::set<Drain> drains;
+  for (const auto [from, to] : draft_.drains) {
+    const Drain moved{same_switch(from, topology_, next),
+                      to.is_none() ? to : same_switch(to, topology_, next)};
+    if (to.is_none() ? next.contains(moved.from) : next.has_cable(moved.from, moved.to)) {
+      drains.insert(moved);
+    }
+  }
+  return drains;
 }
 
 Status ConfigPublisher::set_topology(const Topology& topology) {
@@ -150,9 +199,12 @@ Status ConfigPublisher::set_topology(const Topology& topology) {
   const std::set<Drain> drains_before = draft_.drains;
   const std::map<Drain, bool> requests_before = drain_requests_;
   // Or the next switch to be given one of these numbers would be drained from the start.
-  for (const auto [from, to] : drains_before) {
-    const bool is_gone = to.is_none() ? !topology.contains(from) : !topology.has_cable(from, to);
-    if (is_gone) drain_requests_[{from, to}] = false;
+  const std::set<Drain> drains_after = drains_in(topology);
+  for (const Drain& drain : drains_before) {
+    if (!drains_after.contains(drain)) drain_requests_[drain] = false;
+  }
+  for (const Drain& drain : drains_after) {
+    if (!drains_before.contains(drain)) drain_requests_[drain] = true;
   }
   apply_drain_requests();
   use_topology(topology);

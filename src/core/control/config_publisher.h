@@ -6,6 +6,7 @@
 #include "core/base/protocol.h"
 #include "core/control/fabric_config.h"
 #include "core/control/store.h"
+#include "core/settings/settings.h"
 #include "core/topology/path_plan.h"
 
 namespace weft {
@@ -17,8 +18,7 @@ class ConfigPublisher {
  public:
   // `planned` is what the controller's own files say. It may be out of date, or an operator may not
   // have applied it yet, so the cabling of any copy takes its place.
-  ConfigPublisher(const Shape& shape, const Topology& planned, ControlStore& store,
-                  ProtocolRange protocols);
+  ConfigPublisher(const Settings& settings, const Topology& planned, ControlStore& store);
 
   // Takes in a copy from the disk or from a node. The cabling and the drains that changed last win,
   // and all members that the cabling has are kept. It may come at any time: a node may have been
@@ -55,6 +55,10 @@ class ConfigPublisher {
   Status set_topology(const Topology& topology);
   Status set_drained(std::span<const Drain> drains, bool drained);
 
+  // What the drains become under that cabling: each stays with its switches, whatever their
+  // numbers.
+  std::set<Drain> drains_in(const Topology& next) const;
+
   // The draft's. The reference to the topology stays valid when that changes.
   const Topology& topology() const { return topology_; }
   const PathPlan& plan() const { return plan_; }
@@ -67,12 +71,14 @@ class ConfigPublisher {
   void use_plan(PathPlan plan, std::string bytes);
   void use_topology(const Topology& topology);
   bool yields_to(const FabricConfig& copy) const;
+  bool learn_members(const FabricConfig& copy);
   void apply_drain_requests();
   void stamp_drains();
 
   static constexpr uint64_t kUnpublished = UINT64_MAX;
 
   const Shape shape_;
+  const uint64_t fabric_id_;
   ControlStore& store_;
   const ProtocolRange protocols_;
   PathPlan plan_;

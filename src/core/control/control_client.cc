@@ -38,6 +38,8 @@ ControlClient::ControlClient(const Settings& settings, HostId self, uint64_t see
       timing_(settings),
       protocols_(settings.protocols),
       self_(NodeId::host(self)),
+      key_(settings.host_keys.empty() ? self : settings.host_keys[self]),
+      fabric_id_(settings.fabric_id),
       incarnation_(mix(seed, self_.bits()) | 1),
       started_(now),
       planned_(settings.planned_hosts),
@@ -51,6 +53,7 @@ ControlClient::ControlClient(const Settings& settings, HostId self, uint64_t see
 }
 
 void ControlClient::restore(std::string_view saved) {
+  if (is_foreign_record(saved, fabric_id_)) return;
   std::optional<SavedRecord> record = read_record(saved, shape_);
   if (!record || record->config.version <= config_.version) return;
   if (config_.version != 0 && would_undo(record->config)) return;
@@ -99,6 +102,7 @@ void ControlClient::answer(const pb::Poll& poll, NodeId controller, const Report
   pb::Answer& answer = *envelope.mutable_answer();
   answer.set_serial(poll.serial());
   answer.set_incarnation(incarnation_);
+  answer.set_host_key(key_);
   answer.set_version(config_.version);
   write_protocols(protocols_, *answer.mutable_protocols());
   answer.set_plan_digest(plan_.digest);
@@ -153,7 +157,10 @@ bool ControlClient::take_hello(const pb::Hello& hello, Instant now) {
 
 // A controller that has missed a change must learn it from us, and not undo it.
 bool ControlClient::would_undo(const FabricConfig& offered) const {
-  return config_.cabling.is_after(offered.cabling) || config_.has_later_drains_than(offered);
+  const bool forgets_us = offered.cabling == config_.cabling && !offered.may_lack_members &&
+                          config_.has_member(self_.index()) && !offered.has_member(self_.index());
+  return forgets_us || config_.cabling.is_after(offered.cabling) ||
+         config_.has_later_drains_than(offered);
 }
 
 void ControlClient::take_config(const pb::FabricConfig& offered) {
@@ -264,7 +271,7 @@ std::optional<PathSet> ControlClient::take_paths() {
 }
 
 std::string ControlClient::record() const {
-  return write_record(config_, plan_.bytes);
+  return write_record(config_, plan_.bytes, fabric_id_);
 }
 
 void ControlClient::send(const pb::Envelope& envelope, NodeId to) {

@@ -89,7 +89,9 @@ class ControlClient {
   const int controllers_;
   const ControlTiming timing_;
   const ProtocolRange protocols_;
-  const NodeId self_;
+  NodeId self_;
+  HostKey key_;
+  uint64_t fabric_id_;
   const uint64_t incarnation_;
   const Instant started_;
 

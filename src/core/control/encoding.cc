@@ -55,6 +55,15 @@ std::string checksum_of(std::string_view bytes) {
   return {reinterpret_cast<const char*>(&checksum), kChecksumBytes};
 }
 
+std::optional<pb::Record> parse_record(std::string_view bytes) {
+  if (bytes.size() < kChecksumBytes) return std::nullopt;
+  const std::string_view content = bytes.substr(kChecksumBytes);
+  if (bytes.substr(0, kChecksumBytes) != checksum_of(content)) return std::nullopt;
+  pb::Record record;
+  if (!record.ParseFromArray(content.data(), static_cast<int>(content.size()))) return std::nullopt;
+  return record;
+}
+
 }  // namespace
 
 ControlMessage wrap(const pb::Envelope& envelope, NodeId from, NodeId to) {
@@ -174,8 +183,9 @@ std::vector<pb::Envelope> plan_pages(const std::string& plan, const FabricConfig
   return pages;
 }
 
-std::string write_record(const FabricConfig& config, const std::string& plan) {
+std::string write_record(const FabricConfig& config, const std::string& plan, uint64_t fabric_id) {
   pb::Record record;
+  record.set_fabric_id(fabric_id);
   write_config(config, *record.mutable_config());
   record.set_plan(plan);
   const std::string content = record.SerializeAsString();
@@ -183,14 +193,16 @@ std::string write_record(const FabricConfig& config, const std::string& plan) {
 }
 
 std::optional<SavedRecord> read_record(std::string_view bytes, const Shape& shape) {
-  if (bytes.size() < kChecksumBytes) return std::nullopt;
-  const std::string_view content = bytes.substr(kChecksumBytes);
-  if (bytes.substr(0, kChecksumBytes) != checksum_of(content)) return std::nullopt;
-  pb::Record record;
-  if (!record.ParseFromArray(content.data(), static_cast<int>(content.size()))) return std::nullopt;
-  std::optional<FabricConfig> config = read_config(record.config(), shape);
+  const std::optional<pb::Record> record = parse_record(bytes);
+  if (!record) return std::nullopt;
+  std::optional<FabricConfig> config = read_config(record->config(), shape);
   if (!config) return std::nullopt;
-  return SavedRecord{std::move(*config), record.plan()};
+  return SavedRecord{std::move(*config), record->plan()};
+}
+
+bool is_foreign_record(std::string_view bytes, uint64_t fabric_id) {
+  const std::optional<pb::Record> record = fabric_id == 0 ? std::nullopt : parse_record(bytes);
+  return record && record->fabric_id() != 0 && record->fabric_id() != fabric_id;
 }
 
 }  // namespace weft

@@ -41,7 +41,10 @@ struct SavedRecord {
   FabricConfig config;
   std::string plan;
 };
-std::string write_record(const FabricConfig& config, const std::string& plan);
+std::string write_record(const FabricConfig& config, const std::string& plan, uint64_t fabric_id);
 std::optional<SavedRecord> read_record(std::string_view bytes, const Shape& shape);
+
+// Whether it is known to have been left on the disk by another fabric than this.
+bool is_foreign_record(std::string_view bytes, uint64_t fabric_id);
 
 }  // namespace weft

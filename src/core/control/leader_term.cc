@@ -53,7 +53,7 @@ LeaderTerm::LeaderTerm(const Settings& settings, const Topology& topology, NodeI
       is_new_fabric_(saved == ControlStore::kNewFabric),
       telemetry_period_(telemetry_period),
       began_(now),
-      publisher_(shape_, topology, store, settings.protocols),
+      publisher_(settings, topology, store),
       poller_(settings, self, seed, publisher_, now),
       switch_poller_(settings, self, seed),
       telemetry_(settings, publisher_.topology()),
@@ -252,7 +252,9 @@ Status LeaderTerm::set_topology(const Topology& next, bool force, Instant now) {
   if (next.hosts().empty()) return Error{ErrorCode::kInvalid, "a cabling must have a host"};
   Status status = force ? Status() : check_cabling_is_known();
   if (status && !force) status = check_hosts_remain(next, now);
-  if (status && !force) status = check_paths_remain(make_plan(next, shape_), {});
+  if (status && !force) {
+    status = check_paths_remain(make_plan(next, shape_), publisher_.drains_in(next));
+  }
   publisher_.set_heard_everyone(has_heard_everyone());
   if (status) status = publisher_.set_topology(next);
   if (!status) return status;
@@ -279,7 +281,9 @@ Status LeaderTerm::set_drained(std::span<const Drain> drains, bool drained, bool
                                Instant now) {
   if (Status serving = check_serving(); !serving) return serving;
   if (drained && !force) {
-    const Status safe = check_paths_remain(publisher_.plan(), drains);
+    std::set<Drain> all = config().drains;
+    all.insert(drains.begin(), drains.end());
+    const Status safe = check_paths_remain(publisher_.plan(), all);
     if (!safe) return safe;
   }
   publisher_.set_heard_everyone(has_heard_everyone());
@@ -296,16 +300,17 @@ Status LeaderTerm::set_drained(std::span<const Drain> drains, bool drained, bool
 
 // A change may take away neither the last healthy path between two leaves nor, where only lossy
 // paths are left, the last of those.
-Status LeaderTerm::check_paths_remain(const PathPlan& next, std::span<const Drain> drains) const {
+Status LeaderTerm::check_paths_remain(const PathPlan& next,
+                                      const std::set<Drain>& next_drains) const {
   for (const bool lossy_will_do : {false, true}) {
-    const std::vector<Link> drained = links_of(config().drains, shape_);
-    std::set<Link> before(drained.begin(), drained.end());
+    std::set<Link> before;
     for (const auto& [link, seen] : telemetry_.links()) {
       if (lossy_will_do ? carries_nothing(seen.state) : seen.state.failed()) before.insert(link);
     }
     for (const Link link : telemetry_.dark_links()) before.insert(link);
     std::set<Link> after = before;
-    for (const Link link : links_of({drains.begin(), drains.end()}, shape_)) after.insert(link);
+    for (const Link link : links_of(config().drains, shape_)) before.insert(link);
+    for (const Link link : links_of(next_drains, shape_)) after.insert(link);
     const auto cut = find_cut(publisher_.plan(), before, next, after);
     if (!cut) continue;
     return Error{ErrorCode::kRefused,

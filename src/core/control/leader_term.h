@@ -84,7 +84,7 @@ class LeaderTerm {
   void follow_topology(Instant now);
   Status check_serving() const;
   Status check_cabling_is_known() const;
-  Status check_paths_remain(const PathPlan& next, std::span<const Drain> drains) const;
+  Status check_paths_remain(const PathPlan& next, const std::set<Drain>& next_drains) const;
   Status check_hosts_remain(const Topology& next, Instant now) const;
 
   const Shape shape_;

@@ -24,6 +24,10 @@ std::string describe_mismatch(const LeaderTerm& term, NodeId host, Instant now) 
   if (state.liveness.is_silent(now)) {
     return state.liveness.is_mismatched(now) ? state.liveness.mismatch : "";
   }
+  if (term.poller().is_another_host(host)) {
+    return "is not what answers at its address: that daemon has another cabling.toml, in which the "
+           "number is another host's. Apply that file, or stop the daemon";
+  }
   if (state.liveness.has_answered && !term.poller().can_join(host)) {
     return fmt::format("is refused: it speaks {}, and the fabric {}. Install a release that can",
                        state.protocols.text(), term.poller().acceptable_protocols().text());

@@ -82,6 +82,7 @@ bool Poller::receive_answer(NodeId node, const pb::Answer& answer, Instant now) 
   state.version = answer.version();
   state.has_plan = answer.plan_digest() == publisher_.draft().plan_digest;
   state.protocols = read_protocols(answer.protocols());
+  state.key = answer.has_host_key() ? std::optional(answer.host_key()) : std::nullopt;
   if (state.heard && can_join(node)) publisher_.admit(node.index());
   choose_protocol();
   if (answer.has_telemetry()) state.wants_telemetry = false;
@@ -128,6 +129,11 @@ ProtocolRange Poller::acceptable_protocols() const {
   const ProtocolRange protocols = publisher_.protocols();
   const uint8_t chosen = publisher_.draft().protocol;
   return chosen == 0 ? protocols : ProtocolRange{chosen, chosen};
+}
+
+bool Poller::is_another_host(NodeId node) const {
+  const std::optional<HostKey>& key = state_of(node).key;
+  return key && *key != publisher_.topology().label_of(node).key();
 }
 
 // A fabric moves to a newer protocol only once every host of the plan, even one that has not joined

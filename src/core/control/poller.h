@@ -22,7 +22,8 @@ struct PollState {
   bool has_shown_config = false;  // In any incarnation, even if only that it has none.
   uint64_t version = 0;
   bool has_plan = false;
-  ProtocolRange protocols;  // That it speaks.
+  ProtocolRange protocols;     // That it speaks.
+  std::optional<HostKey> key;  // Who it says that it is. Release 0.3.0 does not say.
   Liveness liveness;
 
   bool owed_config = false;        // It has said hello, and will go on until it is sent one.
@@ -63,8 +64,11 @@ class Poller {
   // The fabric's version of the protocol, or any of this controller's until one has been chosen.
   ProtocolRange acceptable_protocols() const;
   bool can_join(NodeId node) const {
-    return state_of(node).protocols.overlaps(acceptable_protocols());
+    return state_of(node).protocols.overlaps(acceptable_protocols()) && !is_another_host(node);
   }
+
+  // Whether what answers has this number only in some other cabling.
+  bool is_another_host(NodeId node) const;
 
   // The publisher has published a new version.
   void distribute(Instant now);

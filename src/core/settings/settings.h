@@ -148,6 +148,7 @@ struct Settings {
 
   // This node's own, which need not be the others'. Hosts report them all.
   std::string release;
+  uint64_t fabric_id = 0;  // Tells its saved configs from an earlier fabric's. 0 if unknown.
   ProtocolRange protocols = spoken_protocols();
   WrittenSettings as_written;  // Empty if they come from no file.
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <string>
 
@@ -20,7 +21,10 @@ struct Request {
   Fields query;
   Fields headers;
   std::string body;
-  bool is_trusted = false;  // A server sets it, for a request in its trusted lane.
+  bool is_trusted = false;  // A server sets it, for a request in its trusted lanes.
+
+  // A server sets this too. It says that the client has hung up, or that the server is closing.
+  std::function<bool()> is_abandoned;
 };
 
 struct Response {

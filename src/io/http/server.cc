@@ -1,6 +1,7 @@
 #include "io/http/server.h"
 
 #include <fmt/core.h>
+#include <poll.h>
 
 #include <array>
 #include <boost/asio/post.hpp>
@@ -18,7 +19,7 @@ struct PoolSize {
 };
 
 // By lane. Quick answers are made under one lock, so more threads would only crowd out its owner.
-constexpr PoolSize kPoolSizes[] = {{1, 64}, {8, 32}, {16, 64}};
+constexpr PoolSize kPoolSizes[] = {{1, 64}, {8, 32}, {16, 64}, {48, 48}};
 
 // Without a limit, the kernel would hold megabytes for each peer that does not read.
 constexpr int kSendBufferBytes = 128 << 10;
@@ -82,7 +83,9 @@ Server::Server(EventLoop& loop, Descriptor listener, Handlers handlers, const Se
   for (const PoolSize size : kPoolSizes) pools_.push_back(std::make_unique<Pool>(size));
 }
 
-Server::~Server() = default;
+Server::~Server() {
+  is_closing_ = true;
+}
 
 void Server::accept() {
   Descriptor socket(accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
@@ -140,7 +143,11 @@ void Server::dispatch(Connection& connection, Request request) {
 
   // Nothing closes a connection in this phase, so it is still there when its answer is ready.
   connection.phase = Connection::Phase::kAnswering;
-  request.is_trusted = connection.is_trusted = lane == Lane::kTrusted;
+  request.is_trusted = connection.is_trusted = lane == Lane::kTrusted || lane == Lane::kOrders;
+  request.is_abandoned = [this, socket = connection.socket.get()] {
+    pollfd peer{socket, POLLRDHUP, 0};
+    return is_closing_ || poll(&peer, 1, 0) > 0;
+  };
   connection.watch.reset();
   connection.deadline.set(kNever);
   boost::asio::post(pool.threads, [this, &connection, &pool, request = std::move(request)] {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <map>
 #include <memory>
@@ -16,6 +17,7 @@ enum class Lane {
   kQuick,    // Anybody may ask, and the answer is at hand.
   kSlow,     // Anybody may ask, and the answer must be waited for.
   kTrusted,  // The request has shown a credential.
+  kOrders,   // Likewise, and its answer may take minutes.
 };
 
 struct ServerLimits {
@@ -40,7 +42,7 @@ class Server {
 
   Server(EventLoop& loop, Descriptor listener, Handlers handlers, const ServerLimits& limits = {});
 
-  // Waits for the handlers that are running. The loop must not run again afterwards.
+  // Abandons the requests, and waits for their handlers. The loop must not run again afterwards.
   ~Server();
 
  private:
@@ -64,6 +66,7 @@ class Server {
   Descriptor listener_;
   Watch listener_watch_;
   Timer listener_rest_;
+  std::atomic<bool> is_closing_ = false;
   uint64_t accepted_ = 0;
   size_t unsent_bytes_ = 0;
   std::map<uint64_t, std::unique_ptr<Connection>> connections_;  // The oldest comes first.
