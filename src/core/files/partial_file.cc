@@ -360,13 +360,24 @@ Status PartialFile::follow_placement(const Result<PlaceResult>& placement, Insta
 }
 
 Status PartialFile::verify(Instant now) {
-  const std::optional<Result<bool>> is_right = poll_digest(now);
-  if (!is_right) return {};
-  if (!is_right->ok()) return is_right->error();
-  if (!**is_right) return conclude(unless_verified_, now);
-  sync_ = context_.disk.sync(now);
-  stage_ = Stage::kRenaming;
-  return {};
+  if (hashing_) {
+    const std::optional<Result<bool>> is_right = poll_digest(now);
+    if (!is_right) return {};
+    if (!is_right->ok()) return is_right->error();
+    if (!**is_right) return conclude(unless_verified_, now);
+  }
+  if (!name_.acquire(hash_of_name(manifest().name()))) return {};
+  const auto adopt = [journal = journal_, incarnation = context_.cookie](Directory& directory) {
+    return adopt_equal_file(directory, journal.manifest().name(), journal.turn(), incarnation,
+                            journal.is_checked());
+  };
+  return take_step(now, adopt, [this](bool is_adopted, Instant then) {
+    name_.release();
+    if (!is_adopted) return conclude(unless_verified_, then);
+    sync_ = context_.disk.sync(then);
+    stage_ = Stage::kRenaming;
+    return Status();
+  });
 }
 
 Status PartialFile::await_rename(Instant now) {

@@ -77,6 +77,21 @@ Result<std::optional<TurnNote>> announce_turn(Directory& directory, const FileFa
   return std::optional(note);
 }
 
+Result<bool> adopt_equal_file(Directory& directory, const std::string& name,
+                              const files::Turn& turn, uint64_t incarnation, bool was_announced) {
+  const Result<std::optional<TurnNote>> noted = read_note(directory, hash_of_name(name));
+  if (!noted) return noted.error();
+  const std::optional<TurnNote>& note = *noted;
+  if (note && note->incarnation == turn.incarnation() && note->serial >= turn.serial()) return true;
+  if (!note || is_no_earlier(turn, *note, incarnation)) {
+    const Status written =
+        write_note(directory, hash_of_name(name), {turn.incarnation(), turn.serial()});
+    return written ? Result<bool>(true) : written.error();
+  }
+  // Unless the note's turn is known to be later, a send between the two might still take the name.
+  return note->incarnation == incarnation || was_announced;
+}
+
 Result<PlaceResult> place_file(Directory& directory, const std::string& from,
                                const FileFacts& checked, const std::string& name,
                                const TurnNote& announced) {

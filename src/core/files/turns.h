@@ -35,6 +35,12 @@ Result<std::optional<TurnNote>> announce_turn(Directory& directory, const FileFa
                                               const std::string& name, const files::Turn& turn,
                                               uint64_t incarnation);
 
+// For a send that may not take the name, but has found its very bytes there. Returns whether it may
+// count as saved, which it may not if an earlier send could still replace them. Needs the name's
+// lock, and a sync afterwards.
+Result<bool> adopt_equal_file(Directory& directory, const std::string& name,
+                              const files::Turn& turn, uint64_t incarnation, bool was_announced);
+
 enum class PlaceResult {
   kPlaced,      // The checked file has the name. That is not synced yet.
   kSuperseded,  // Nothing was renamed: the name belongs to a later file.

@@ -134,6 +134,40 @@ TEST_F(FileOrder, ItHoldsAfterTheLaterFileIsConsumedHoweverOftenTheReceiverResta
   }
 }
 
+TEST_F(FileOrder, ItHoldsForASendThatFindsItsBytesUnderTheName) {
+  for (const bool is_put_by_a_send : {true, false}) {
+    const TransferId first = request_.id += 3;
+    const FileRequest equal = another(first, 40 * kMegabyte);
+    const FileRequest earlier = another(first + 1, 40 * kMegabyte);
+    FileRequest later = equal;
+    later.id = first + 2;
+    const auto interrupt = [this](const FileRequest& request) {
+      EXPECT_TRUE(sender().send(request, now_));
+      run_for(1ms);
+      return lose_the_sender();
+    };
+    const auto resume = [this](const MemoryDisk::Snapshot& old) {
+      bring_back(kSender, old);
+      return finish().status;
+    };
+    const MemoryDisk::Snapshot with_equal = interrupt(equal);
+    const MemoryDisk::Snapshot with_earlier = interrupt(earlier);
+    if (is_put_by_a_send) restart(kReceiver);
+    const MemoryDisk::Snapshot with_later = interrupt(later);
+    restart(kReceiver);
+
+    ASSERT_TRUE(resume(with_equal));
+    if (!is_put_by_a_send) {
+      const Contents copy = *received();
+      disk(kReceiver).remove_from_outside(kReceivedName);
+      disk(kReceiver).create_from_outside(kReceivedName, copy);
+    }
+    const bool is_later_saved = resume(with_later).ok();
+    if (!is_put_by_a_send) disk(kReceiver).remove_from_outside(kReceivedName);
+    EXPECT_NE(resume(with_earlier).ok(), is_later_saved) << is_put_by_a_send;
+  }
+}
+
 // Each cut keeps or loses every unsynced change by chance, so some keep nothing but the rename.
 TEST_F(FileOrder, ItHoldsIfThePowerFailsAsTheLaterFileIsRenamed) {
   int renames_kept = 0;

@@ -25,6 +25,9 @@ class RecablingTest : public testing::Test {
  protected:
   void SetUp() override {
     network.topology = first;
+    const Topology all = cabling(1, {});
+    for (const NodeId host : all.hosts())
+      network.settings.host_keys.push_back(all.label_of(host).key());
     network.start_controller(store);
     network.start_nodes();
     network.run_for(20ms);
