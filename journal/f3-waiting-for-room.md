@@ -16,10 +16,10 @@ Between queues it could, if two hosts filled their budgets with different groups
 
 Nothing times out behind earlier work of its queue, since the transport already counts that as progress, on any host.
 
-**What is left.** If a tenant's first operations alone exceed its share, the next waits until one ends. Its peers on other hosts are not told that it waits behind work that advances,
+**What was left.** If a tenant's first operations alone exceed its share, the next waits until one ends. Its peers on other hosts are not told that it waits behind work that advances,
 and time out if that takes their whole timeout. So do hosts that have each started a different set of them.
 
-`tests/open_bugs/tenants_full_share_times_out.py` shows the timeout, behind 2,100 receives whose senders are late.
+That showed behind 2,100 receives whose senders were late. See the end for what has become of it.
 
 **Tests.** `test_api_many_in_flight.py`, for one group and for a budget that other groups hold. Two tests expected the refusal itself, in `test_hostile_clients.py` and `test_tenants.py`.
 They now count the operations that have started against the same bounds.
@@ -27,4 +27,16 @@ They now count the operations that have started against the same bounds.
 **The cost.** An operation that had to wait is planned twice. In a large group each plan is begun only when the one before has started, which can add 0.2 ms between them. Neither was measured.
 
 **A second reader** read the change and its tests, and found no new fault. A tenant's 4,200 groups on two hosts all finished a barrier that both hosts began in one order. In opposite orders
-most timed out, as said above: `tests/open_bugs/tenants_queues_wait_in_a_circle.py` shows it. Killing daemons while operations wait for room was not tried.
+most timed out, as said above. Killing daemons while operations wait for room was not tried.
+
+## A tenant's many queues
+
+**The fix.** The limit of 2,048 is meant for operations that only wait. So the first of a queue now starts beyond it once another host is known to have it too, by an open or a progress query.
+One that finds no room sends such a query to one peer each second, since it may be waiting for room on every host. No packet is new. Both of the second reader's cases now succeed.
+
+**Test.** `test_what_two_hosts_have_goes_on_while_a_users_share_only_waits`.
+
+**The cost.** A tenant with clients on two hosts can have 8,192 operations under way, the bound on its requests. What that costs the packet thread was not measured. Its schedules' memory is bounded as before.
+
+**What is left.** Schedules that fill the tenant's memory still make the next wait, and its peers time out. An operation within one host has no peer to call it, and waits:
+`tests/open_bugs/tenants_full_share_times_out.py`. `test_operations_that_only_wait_are_bounded_for_each_user` demands that wait.

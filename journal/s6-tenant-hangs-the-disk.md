@@ -15,3 +15,7 @@ fault. The disk thread also enters no mount inside a tenant's folder, and no lon
 serves. That was not tried.
 
 **A second reader** read the change and found no fault in it, but tried no mounts and no FUSE.
+
+**Tried since, and still open.** `tests/open_bugs/locked_folder_hangs_the_disk.py` shows it, with `userfaultfd` standing in for FUSE. It is worse than was thought: the daemon need not touch the tenant's folder.
+The tenant's own rename into its locked folder waits while it holds the lock that every rename between folders of that file system needs. So a thread for each tenant would not be enough.
+The daemon would also have to put files in place without such renames, or each tenant would need a file system of its own.

@@ -13,3 +13,10 @@
   turns away the library of 0.2.0; it fails where containers forbid that call; and a hole that the kernel meets while sending gives an error that every sending path must then survive.
 
 **A second reader** tried no fix, and added `tests/open_bugs/tenant_charges_memory_to_the_daemon.py`, which shows it.
+
+**A trial of the third way,** outside the daemon. A user without privilege can register a memfd with `userfaultfd`, but only for faults in user mode. Pages that their owner has allocated cause no fault, which took 0.14 s for 256 MiB.
+A hole can still be punched afterwards, and a send from it fails with `EFAULT`, which would lose the other users' packets in the same datagram.
+
+It was not built, for two reasons. The library of 0.3.0 lends untouched pages exactly as an attacker does, so a daemon that refuses them ends the jobs that run through its upgrade, and an allowance that is large enough for
+those is the same hole. And pages that the daemon has filled stay on its account after it drops the client, unless it punches them out, which would show an honest client zeros in place of its results.
+So it takes two releases: one whose library allocates what it lends, and a later one whose daemon fills no hole at all.

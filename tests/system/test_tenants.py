@@ -239,6 +239,26 @@ def test_operations_that_only_wait_are_bounded_for_each_user(fabric, connect, fo
     assert wait_for(lambda: clients[2].memory.outcome(1)) == SUCCEEDED
 
 
+@pytest.mark.parametrize("full_hosts", [[0], [0, 2]], ids=["one host is full", "both are"])
+def test_what_two_hosts_have_goes_on_while_a_users_share_only_waits(fabric, connect, full_hosts):
+    key = os.urandom(16)
+    ranks = [connect(MALLORY, host).join(key, rank, [0, 2]) for rank, host in enumerate([0, 2])]
+    wait_all([rank.barrier() for rank in ranks])
+    clients = [raw_client(fabric, host=host) for host in full_hosts for _ in range(3)]
+    for number, client in enumerate(clients):
+        for member in range(700):
+            client.socket.send(protocol.join(os.urandom(16), 0, [full_hosts[number // 3], 3], protocol.NO_SLOT, member))
+            client.socket.send(protocol.submit(1000, 2 + member, member, 0))
+    wait_for(lambda: sum(each.memory.has_started(2 + slot) for each in clients for slot in range(700))
+             == 2048 * len(full_hosts), "the share to be full")
+    check_sum(ranks)
+    for sender in 0, 1:
+        arrived = np.zeros(1, np.int64)
+        wait_all([ranks[sender].send(np.ones(1, np.int64), 1 - sender), ranks[1 - sender].receive(arrived, sender)])
+        assert arrived[0] == 1
+    assert all(each.memory.outcome(2 + slot) == protocol.PENDING for each in clients for slot in range(700))
+
+
 def test_one_user_gets_half_of_the_transfers(fabric, connect, folder):
     fabric.run("fault", "pause", "host3")
     source = file_of(MALLORY, folder, b"never arrives")

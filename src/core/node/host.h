@@ -108,6 +108,9 @@ class Host : private Reporter {
     return transport_.awaited_operations(group);
   }
 
+  // Whether another host has this operation too, and has said so before it was submitted here.
+  bool is_awaited(const OperationId& id) const { return transport_.is_awaited(id); }
+
   // Whether it has a path set and has caught up on the state of links. Requests wait until then.
   bool is_ready() const { return transport_.is_ready(); }
 

@@ -23,6 +23,17 @@ std::vector<Packet> EarlyOpens::take(const OperationId& id) {
   return packets;
 }
 
+void EarlyOpens::note_query(const OperationId& id) {
+  if (!asked_after_.insert(id).second) return;
+  queries_.push(id);
+  if (queries_.size() > kMost) asked_after_.erase(queries_.pop());
+}
+
+bool EarlyOpens::is_awaited(const OperationId& id) const {
+  const auto entry = entries_.lower_bound({id});
+  return (entry != entries_.end() && entry->first.id == id) || asked_after_.contains(id);
+}
+
 std::optional<HostId> EarlyOpens::caller_of(GroupId group) const {
   const auto entry = entries_.lower_bound({{group, 0}});
   if (entry == entries_.end() || entry->first.id.group != group) return std::nullopt;

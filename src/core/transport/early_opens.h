@@ -2,8 +2,10 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
+#include "core/base/ring.h"
 #include "core/transport/request.h"
 #include "core/wire/packet.h"
 
@@ -25,6 +27,12 @@ class EarlyOpens {
   // The sequences of the group's operations that other hosts are waiting for this one to submit.
   std::vector<uint64_t> awaited_operations(GroupId group) const;
 
+  // A host that has nothing to send in an operation opens nothing, but asks after it.
+  void note_query(const OperationId& id);
+
+  // Whether another host has opened or asked after this operation.
+  bool is_awaited(const OperationId& id) const;
+
  private:
   struct Origin {
     OperationId id;
@@ -41,6 +49,8 @@ class EarlyOpens {
   std::map<Origin, Entry> entries_;
   std::map<uint64_t, Origin> by_arrival_;
   uint64_t arrivals_ = 0;
+  std::set<OperationId> asked_after_;
+  Ring<OperationId> queries_;  // The same, the oldest first.
 };
 
 }  // namespace weft

@@ -42,6 +42,7 @@ class Transport {
   std::vector<uint64_t> awaited_operations(GroupId group) const {
     return early_opens_.awaited_operations(group);
   }
+  bool is_awaited(const OperationId& id) const { return early_opens_.is_awaited(id); }
   void storage_advanced(const OperationId& id, Instant now);
 
   // A rank of this host has gone. Whoever waits for it is told so when it next asks.

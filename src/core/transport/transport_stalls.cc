@@ -59,6 +59,7 @@ void Transport::receive_query(const ProgressQuery& query, HostId asker, Instant 
     return;
   }
   if (report_departure(asked, asker)) return;
+  if (!operations_.contains(asked)) early_opens_.note_query(asked);
   const LanePass pass = begin_pass();
   explain_stall(asked.group, asker, now);
   const auto first = operations_.lower_bound(start_of_queue(asked));

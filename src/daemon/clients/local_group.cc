@@ -13,6 +13,9 @@ namespace {
 // How often the first operation of a queue looks whether other queues have left it room.
 constexpr Duration kRoomCheckPeriod = 5ms;
 
+// How often it tells a peer that it waits.
+constexpr Duration kCallPeriod = 1s;
+
 // The transport knows only hosts. Adds which ranks live on the one that a timeout blames.
 Error name_ranks(Error error, const Roster& roster) {
   constexpr size_t kMostNamed = 16;
@@ -126,7 +129,7 @@ Result<Instant> LocalGroup::try_to_start(Operations::iterator entry, Instant now
   // Any other is tried again whenever one before it ends.
   const Instant look_for_room_at = now + (is_first ? kRoomCheckPeriod : kGatheringCheckPeriod);
   if (operation.plan() == nullptr) {
-    const Result<bool> may_plan = operation.take_room(is_first);
+    const Result<bool> may_plan = take_room(entry, is_first, now);
     if (!may_plan) return may_plan.error();
     if (!*may_plan) return look_for_room_at;
     const Result<Relief> relief = operation.settle_relief(advice_on(operation.collective()));
@@ -135,7 +138,7 @@ Result<Instant> LocalGroup::try_to_start(Operations::iterator entry, Instant now
                                       daemon_.settings, *relief, entry->second.finish));
   }
   if (!operation.plan()->is_ready) return now + kPlanCheckPeriod;
-  const Result<bool> fits = operation.take_room(is_first);
+  const Result<bool> fits = take_room(entry, is_first, now);
   if (!fits) return fits.error();
   if (!*fits) return look_for_room_at;
   if (awaits_opening(sequence)) return now + kGatheringCheckPeriod;
@@ -146,6 +149,34 @@ Result<Instant> LocalGroup::try_to_start(Operations::iterator entry, Instant now
   request->user = share_;
   daemon_.host.submit(std::move(*request), now);
   return kNever;
+}
+
+Result<bool> LocalGroup::take_room(Operations::iterator entry, bool is_first, Instant now) {
+  using Claim = LocalOperation::Claim;
+  const OperationId id{id_, entry->first};
+  LocalOperation& operation = *entry->second.operation;
+  if (!is_first) return operation.take_room(Claim::kBehind);
+  // The host remembers only so many calls, and planning takes a while.
+  entry->second.is_awaited = entry->second.is_awaited || daemon_.host.is_awaited(id);
+  Result<bool> fits =
+      operation.take_room(entry->second.is_awaited ? Claim::kAwaited : Claim::kFirst);
+  if (!fits || *fits || entry->second.is_awaited || now < entry->second.call_at) return fits;
+  // It may be waiting for room on every host. Then the first to hear from another starts it.
+  entry->second.call_at = now + kCallPeriod;
+  if (const HostId peer = peer_in(operation.collective()); peer != daemon_.self) {
+    daemon_.host.ask_whether_departed(id, peer, now, share_);
+  }
+  return false;
+}
+
+// This host, if no other takes part.
+HostId LocalGroup::peer_in(const Collective& collective) const {
+  if (collective.kind == CollectiveKind::kSend) {
+    const HostId sender = roster_->host_of(collective.root);
+    return sender != daemon_.self ? sender : roster_->host_of(collective.peer);
+  }
+  const int next = (roster_->member_at(daemon_.self) + 1) % roster_->members();
+  return roster_->host_of(roster_->ranks_of(next).front());
 }
 
 LastProgress LocalGroup::progress_before(uint64_t sequence) const {

@@ -83,12 +83,16 @@ class LocalGroup {
   struct Entry {
     std::unique_ptr<LocalOperation> operation;
     Finish finish = Finish::kAlone;
+    bool is_awaited = false;  // By another host, while it has no room here.
+    Instant call_at{};
   };
   using Operations = std::map<uint64_t, Entry>;
 
   LastProgress progress_before(uint64_t sequence) const;
   Instant start_from(uint64_t sequence, Instant now);
   Result<Instant> try_to_start(Operations::iterator entry, Instant now);
+  Result<bool> take_room(Operations::iterator entry, bool is_first, Instant now);
+  HostId peer_in(const Collective& collective) const;
   bool awaits_opening(uint64_t sequence) const;
   ReliefAdvice advice_on(const Collective& collective) const;
   Status check_nobody_left(const LocalOperation& operation) const;

@@ -194,20 +194,21 @@ Status LocalOperation::identify_ranks(std::span<uint64_t> deliveries) {
 
 // A host that put off the first operation of a queue could wait for ever: its peers may be putting
 // off the very ones that hold its room. So the operator's clients may overdraw for those. A tenant
-// may not, and has a reserve for them instead.
-bool LocalOperation::has_room(bool is_first) {
+// has a reserve for them instead. It may overdraw only their number, which its requests still
+// bound, and only for those that another host has too.
+bool LocalOperation::has_room(Claim claim) {
   const Account& account = first_part().reply.account();
   const Budget& budget = *account.budget;
-  if (!is_first) {
+  if (claim == Claim::kBehind) {
     return budget.planned_ranges - *ranges_ >= budget.reserved_ranges &&
            budget.operations > budget.reserved_operations;
   }
   // With nothing to wait for, it is refused instead.
   return account.user == kOperator || budget.schedules == 0 ||
-         (*ranges_ <= budget.planned_ranges && budget.operations > 0);
+         (*ranges_ <= budget.planned_ranges && (budget.operations > 0 || claim == Claim::kAwaited));
 }
 
-Result<bool> LocalOperation::take_room(bool is_first) {
+Result<bool> LocalOperation::take_room(Claim claim) {
   if (plan_ != nullptr) {
     const Result<Schedule>& schedule = *plan_->schedule;
     if (!schedule) return schedule.error();
@@ -215,7 +216,7 @@ Result<bool> LocalOperation::take_room(bool is_first) {
     ranges_ = ranges_in(*schedule);
   }
   if (!ranges_) return true;
-  if (!has_room(is_first)) {
+  if (!has_room(claim)) {
     plan_ = nullptr;
     return false;
   }

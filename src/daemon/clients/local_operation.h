@@ -73,8 +73,13 @@ class LocalOperation final : public Requesters {
   // Before it is planned, and again when the plan is ready. Charges its schedule to its client's
   // budget, if the size is known, and returns false if it must wait for room. It then drops the
   // plan and remembers only the size, since a schedule that waited would take the very memory that
-  // the budget bounds. `is_first` says that no earlier operation of its queue is unfinished.
-  Result<bool> take_room(bool is_first);
+  // the budget bounds.
+  enum class Claim {
+    kBehind,   // An earlier operation of its queue is unfinished.
+    kFirst,    // None is.
+    kAwaited,  // None is, and another host has it too.
+  };
+  Result<bool> take_room(Claim claim);
 
   // Once the ready plan has room. Resumes from whatever progress the workspace holds.
   Result<Request> start(OperationId id, const Settings& settings);
@@ -104,7 +109,7 @@ class LocalOperation final : public Requesters {
   };
 
   Error no_part_for(int rank) const;
-  bool has_room(bool is_first);
+  bool has_room(Claim claim);
   void refund();
   Part& first_part();
   PlanRecords plan_records();
