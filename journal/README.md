@@ -205,6 +205,7 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 | [n-orders-that-outlived-their-commands](n-orders-that-outlived-their-commands.md) | Orders have threads of their own, and stop waiting when nobody listens. |
 | [n-a-trace-without-telemetry](n-a-trace-without-telemetry.md) | A trace asks for telemetry if nobody is gathering it. |
 | [n-saved-by-equal-bytes](n-saved-by-equal-bytes.md) | A send that was saved by finding its bytes under the name kept no earlier send out. |
+| [n-an-update-that-was-not-applied](n-an-update-that-was-not-applied.md) | The launcher waits only for hosts that are in force, and restarts a host as itself. |
 | [n-a-first-plan-cut-the-controller-off](n-a-first-plan-cut-the-controller-off.md) | A first cabling plan gave running hosts a port on which they did not listen |
 
 **Names, secrets and tenants**

@@ -9,11 +9,12 @@ namespace {
 
 struct Options {
   std::string directory;
+  std::string cabling_directory;
   std::string name;
 };
 
 ExitStatus node(const Options& options) {
-  const Result<Cluster> cluster = Cluster::load(options.directory);
+  const Result<Cluster> cluster = Cluster::load(options.directory, options.cabling_directory);
   if (!cluster) return report(cluster.error());
   const std::optional<NodeId> self = NodeId::parse_numbered(options.name);
   if (!self || !cluster->contains(*self)) {
@@ -27,6 +28,7 @@ Action declare(CLI::App& command) {
   const auto options = std::make_shared<Options>();
   command.group("");  // Left out of the help: only a launcher runs it.
   declare_fabric_option(command, options->directory);
+  command.add_option("--cabling-in", options->cabling_directory, "Where its cabling.toml is");
   command.add_option("name", options->name, "Such as host5")->required();
   return [options] { return node(*options); };
 }

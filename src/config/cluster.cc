@@ -203,7 +203,13 @@ Status Cluster::save_cabling(const Cabling& cabling) const {
                               directory_ / kClusterFile);
 }
 
-Result<Cluster> Cluster::load(const fs::path& directory) {
+Status Cluster::copy_cabling_to(const fs::path& directory) const {
+  unlink((directory / kCablingFile).c_str());
+  if (!plan_.cabling.is_planned()) return {};
+  return write_private_file(directory / kCablingFile, format_cabling_file(plan_.cabling));
+}
+
+Result<Cluster> Cluster::load(const fs::path& directory, const fs::path& cabling_directory) {
   const fs::path path = directory / kClusterFile;
   const std::optional<std::string> text = read_file(path);
   if (!text) {
@@ -214,7 +220,8 @@ Result<Cluster> Cluster::load(const fs::path& directory) {
   }
   Result<ClusterPlan> plan = parse_cluster_file(*text, path.string());
   if (!plan) return plan.error();
-  Result<Cabling> cabling = read_cabling(directory, plan->settings.shape);
+  Result<Cabling> cabling =
+      read_cabling(cabling_directory.empty() ? directory : cabling_directory, plan->settings.shape);
   if (!cabling) return cabling.error();
   plan->cabling = std::move(*cabling);
   use_names(plan->cabling.topology.labels());

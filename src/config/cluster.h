@@ -99,13 +99,17 @@ class Cluster {
   static Result<Cluster> create(const std::filesystem::path& directory, const ClusterPlan& plan);
 
   // Also puts the cabling plan's names in use, throughout the process.
-  static Result<Cluster> load(const std::filesystem::path& directory);
+  static Result<Cluster> load(const std::filesystem::path& directory,
+                              const std::filesystem::path& cabling_directory = {});
 
   // What cabling.toml says now. If there is none, the result is not planned.
   Result<Cabling> read_cabling() const { return read_cabling(directory_, settings().shape); }
 
   // Replaces cabling.toml, if the rest of the fabric agrees with it. This object stays as it was.
   Status save_cabling(const Cabling& cabling) const;
+
+  // Puts the cabling that this was loaded with where a later load() can find it.
+  Status copy_cabling_to(const std::filesystem::path& directory) const;
 
   const std::filesystem::path& directory() const { return directory_; }
   const ClusterPlan& plan() const { return plan_; }

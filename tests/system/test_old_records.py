@@ -1,5 +1,7 @@
 """What a controller believes of records and files from other times: backups, earlier cablings, earlier fabrics."""
 import contextlib
+import os
+import re
 import shutil
 import signal
 
@@ -136,3 +138,17 @@ def test_an_operators_copy_stops_calling_the_fabric_new(hall):
         (original.directory / "new-fabric").touch(0o600)
         status_of(original)
         assert not (original.directory / "new-fabric").exists()
+
+
+def test_an_update_that_is_not_applied_stops_no_restart(hall):
+    hall.up("--cabling", hall.write_plan(cables(HOSTS)), *SMALL_ROOM)
+    log = hall.directory / "gpu-old" / "log"
+    hall.update(cables(replaced(HOSTS, "gpu-old", "gpu-new") | {"gpu-more": "leaf-b:swp2"}))
+    os.kill(int(re.findall(r"event=started pid=(\d+)", log.read_text())[-1]), signal.SIGKILL)
+    wait_for(lambda: log.read_text().count("event=started") == 2, "its restart")
+    wait_for(lambda: "saved on gpu-old" in hall.run("send", log.parent.with_name("cluster.toml"), "--from", "gpu-a", "--to", "gpu-old",
+                                                    status=None).stdout, "a file for it")
+    hall.run("down")
+    hall.up()
+    hall.apply("--force")
+    wait_in_sync(hall, 4)

@@ -64,6 +64,14 @@ class NicOpener {
   std::mutex meters_;
 };
 
+int hosts_missing_from(const PathSet& in_force, const Topology& planned) {
+  return static_cast<int>(std::ranges::count_if(planned.hosts(), [&](NodeId host) {
+    const auto label = in_force.labels.find(host);
+    const HostKey key = label == in_force.labels.end() ? host.index() : label->second.key();
+    return in_force.leaf_of[host.index()] == kNoLeaf || key != planned.label_of(host).key();
+  }));
+}
+
 }  // namespace
 
 // The same daemon as in `weftd`, given the testbed's devices.
@@ -88,6 +96,7 @@ Status run_host(const Cluster& cluster, NodeId self) {
   const Host& host = daemon.host();
 
   Instant deadline;
+  uint64_t version_seen = 0;
   do {
     std::unique_lock meters(nics.meters());
     node.update_faults();
@@ -95,6 +104,10 @@ Status run_host(const Cluster& cluster, NodeId self) {
     while (const auto message = node.take_control()) daemon.receive_control(*message);
     deadline = daemon.poll();
     meters.lock();
+    if (host.is_ready() && host.path_set().version != version_seen) {
+      version_seen = host.path_set().version;
+      node.note_hosts_unapplied(hosts_missing_from(host.path_set(), cluster.topology()));
+    }
     node.publish(host.is_ready() ? host.members() : 0, host.counters());
   } while (node.wait(deadline));
   return {};

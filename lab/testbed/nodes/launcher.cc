@@ -160,10 +160,19 @@ Status Launcher::start(NodeId node) {
   if (Status prepared = prepare_node_directory(cluster_, node); !prepared) return prepared;
   if (Status prepared = prepare_state_directory(cluster_, node); !prepared) return prepared;
 
-  Result<ChildProcess> process = ChildProcess::start(
-      {.arguments = {"node", node.numbered_name(), "--fabric", cluster_.directory().string()},
-       .log = cluster_.log_file(node),
-       .inherited = tables_->descriptor()});
+  std::vector<std::string> arguments = {"node", node.numbered_name(), "--fabric",
+                                        cluster_.directory().string()};
+  // An update may since have taken this host out of the file, or given its number to another.
+  const Result<Cabling> present = cluster_.read_cabling();
+  if (node.is_host() && present && present->is_planned() &&
+      !present->topology.has_same_node(cluster_.topology(), node)) {
+    const fs::path folder = cluster_.node_directory(node);
+    if (Status copied = cluster_.copy_cabling_to(folder); !copied) return copied;
+    arguments.insert(arguments.end(), {"--cabling-in", folder.string()});
+  }
+  Result<ChildProcess> process = ChildProcess::start({.arguments = std::move(arguments),
+                                                      .log = cluster_.log_file(node),
+                                                      .inherited = tables_->descriptor()});
   if (!process) return process.error();
   child.process = std::move(*process);
   return {};
@@ -174,11 +183,20 @@ bool Launcher::is_running(NodeId node) const {
 }
 
 std::vector<NodeId> Launcher::not_up(int hosts) const {
+  // Hosts that an update has added cannot join before an apply, which needs the fabric up.
+  int unapplied = 0;
+  for (const auto& [node, child] : children_) {
+    if (!child.process || !node.is_host()) continue;
+    const NodeStats& slot = tables_->stats(child.slot);
+    if (slot.members_known > 0) unapplied = std::max<int>(unapplied, slot.hosts_unapplied);
+  }
+  const int members = std::max(hosts - unapplied, 1);
   std::vector<NodeId> waiting;
   for (const auto& [node, child] : children_) {
     if (!child.process || node.is_controller()) continue;
     const NodeStats& slot = tables_->stats(child.slot);
-    if (slot.members_known < std::max(hosts, 1) || slot.links_failed > 0) waiting.push_back(node);
+    if (node.is_host() && slot.members_known == 0 && unapplied-- > 0) continue;
+    if (slot.members_known < members || slot.links_failed > 0) waiting.push_back(node);
   }
   return waiting;
 }

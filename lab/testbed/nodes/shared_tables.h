@@ -64,6 +64,7 @@ struct AckedOffset {
 struct NodeStats {
   std::atomic<uint64_t> version_applied;
   std::atomic<int> members_known;    // 0 until it is ready.
+  std::atomic<int> hosts_unapplied;  // Those of its cabling.toml that are not in force yet.
   std::atomic<size_t> links_failed;  // In its view.
   std::atomic<uint64_t> verdict_count;
   Measurements measured;

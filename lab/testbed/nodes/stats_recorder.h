@@ -19,6 +19,7 @@ class StatsRecorder final : public VerdictLogger {
   // `members` is how many hosts the node can reach; 0 until it is ready. The launcher asks for
   // fresh figures by changing the fault table, and waits until `fault_version` is its new version.
   void publish(int members, const TransportCounters& counters, uint64_t fault_version, Instant now);
+  void note_hosts_unapplied(int count) { stats_.hosts_unapplied = count; }
 
   // When the node's view of a link last changed.
   Instant last_link_change() const { return last_link_change_; }
