@@ -19,6 +19,13 @@ These seeds, but for 900111578, are in the unit tests, with 930289372 and 940052
 
 **Wrong guess.** The rule about full queues first left blackholes out. 900016124 then lost twelve probes in a row to the overflow, and called the link blackholed.
 
+## Fresh seeds
+
+Of 32,000 seeds from 1,700,000,000, over all draws, three failed, and all three do on 0.3.0. Each error named the wrong host. Two are mended, and are tests:
+
+- In 1700000573 a restarted host could start only just before its timeout. It had heard a warning meanwhile, so it did not count as out of touch, and blamed the slowest peer to answer. It now does count.
+- In 1700000152, with three lanes, a mute host blamed a peer that had been paused. It waited two round trips for its echo, and the pause seems to have lengthened those. If a peer names it too, it now waits an eighth of the timeout.
+
 ## Still open
 
 `tests/open_bugs/known_soak_seeds.py` runs these.
@@ -39,3 +46,5 @@ nothing. But the checker allows no timeout in the first, and in the second only 
 be awaited for ever, so that was not done.
 
 **900965394** has one sound path, which is labelled lossy, and a dead one that is not yet labelled.
+
+**1700008949** blames a daemon that is restarted twice, although its peer has lost power. The timeout runs out during the second restart, and what the daemon had learnt of the peer is lost with it. No mend was tried.

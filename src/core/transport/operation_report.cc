@@ -192,7 +192,10 @@ bool Operation::hears_no_peer(Instant now) const {
 
 // To a deaf host every peer seems silent, and the whole group would believe it.
 bool Operation::is_cut_off(Instant now) const {
-  const Duration patience = std::max(2 * context_.timing.round_trip, timeout_ / 8);
+  // A peer's pause can make the round trip seem long. One that misses this host too settles it.
+  const bool is_missed =
+      warnings_.is_named_by_another(context_.self, context_.self, now - timeout_ / 2);
+  const Duration patience = std::max(is_missed ? 0s : 2 * context_.timing.round_trip, timeout_ / 8);
   // On a link that control packets fill, an echo is overdue only once its warning has left.
   const Instant said_by = outbox_.sent_through(now) - patience;
   return hears_no_peer(now) && warnings_.is_unechoed(progress_.idle_since(), said_by);
@@ -231,7 +234,10 @@ bool Operation::was_out_of_touch(const std::vector<Suspect>& suspects, Instant n
       !warnings_.has_heard(progress_.idle_since())) {
     return true;
   }
-  return back_in_touch_at_ > now - timeout_ / 8 && !suspects.empty() &&
+  const bool has_waited_to_start = started_ && started_at_ - submitted_at_ > timeout_ / 2;
+  const Instant in_touch_since =
+      has_waited_to_start ? std::max(started_at_, back_in_touch_at_) : back_in_touch_at_;
+  return in_touch_since > now - timeout_ / 8 && !suspects.empty() &&
          suspects.front().code == ErrorCode::kTimedOut &&
          !is_named_by_others(suspects.front().host, now);
 }

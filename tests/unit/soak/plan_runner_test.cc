@@ -145,6 +145,16 @@ TEST(Soak, KeepsEveryPromiseOnSeedsWithChokedLinksOrFullPriorityQueues) {
   }
 }
 
+TEST(Soak, NamesAHostThatCouldStartOnlyJustBeforeItsTimeout) {
+  const std::optional<Violation> violation = run_plan(draw_plan(1700000573)).violation;
+  EXPECT_FALSE(violation) << violation->what;
+}
+
+TEST(Soak, NamesAMuteHostWhosePeerHasBeenPaused) {
+  const std::optional<Violation> violation = run_plan(draw_plan(1700000152, 3)).violation;
+  EXPECT_FALSE(violation) << violation->what;
+}
+
 TEST(Soak, KeepsEveryPromiseOnDisputesThatOnceMisplacedBlame) {
   const uint64_t seeds[] = {
       812022625,  // A change of plan made a mute host forget the warnings that it had heard.
