@@ -72,6 +72,10 @@ class Host : private Reporter {
 
   // Applications. Every request leads to exactly one completion.
   void submit(Request request, Instant now);
+  void watch_for_call(const OperationId& call, Duration timeout, const LastProgress& last,
+                      Instant now) {
+    transport_.watch_for_call(call, timeout, last, now);
+  }
   std::optional<Completion> take_completion();
 
   // Durable transfers, which have completions of their own.

@@ -58,7 +58,8 @@ Operation::Operation(Context& context, StreamTable& streams, Outbox& outbox, War
       absence_(request_.timeout),
       submitted_at_(now),
       roll_call_at_(now),
-      timeout_(scaled(request_.timeout, 1 - kTimeoutSpread * context.random.unit())),
+      own_timeout_(scaled(request_.timeout, 1 - kTimeoutSpread * context.random.unit())),
+      timeout_(own_timeout_),
       deadline_(std::max(now, progress_.idle_since() + timeout_)) {
   // One that is resumed asks soon what it has missed, for its peers have been waiting meanwhile.
   roll_call_at_ = std::clamp(now - between_roll_calls() + between_queries(),
@@ -373,6 +374,15 @@ Use Operation::why_it_declined(Instant now) {
 Duration Operation::misdating() const {
   return std::min(std::ssize(request_.hosts) * context_.timing.round_trip / 2,
                   scaled(timeout_, kMostMisdating));
+}
+
+bool Operation::watch_for_call_behind(Duration timeout, const LastProgress& last, Instant now) {
+  if (timeout < own_timeout_) progress_.hear(last);
+  timeout = std::min(timeout, own_timeout_);
+  if (std::exchange(timeout_, timeout) == timeout) return false;
+  absence_ = Absence(timeout);
+  deadline_ = std::min(deadline_, now);
+  return true;
 }
 
 Status Operation::watch_timeout(Instant now) {

@@ -49,6 +49,10 @@ class Operation {
   // An error if it has been without progress for too long.
   Status expire(Instant now);
 
+  // Keeps to `timeout` in place of its own, if that is shorter, for a call that waits behind it and
+  // last got anywhere at `last`. Returns whether that changes anything.
+  bool watch_for_call_behind(Duration timeout, const LastProgress& last, Instant now);
+
   // The error for a request behind it whose timeout has run out first.
   Error give_up(Instant now) const { return explain_timeout(suspects(now), now); }
 
@@ -204,7 +208,8 @@ class Operation {
   Instant started_at_;
   Instant roll_call_at_;
   Instant ask_again_at_ = kNever;
-  Duration timeout_;
+  Duration own_timeout_;
+  Duration timeout_;  // Shorter while it watches for a call behind it.
   Instant deadline_;
 };
 

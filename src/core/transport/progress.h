@@ -33,6 +33,11 @@ class Progress {
   void advance(Instant now) { here_ = now; }
   void hear(Instant at) { anywhere_ = std::max(anywhere_, at); }
 
+  void hear(const LastProgress& last) {
+    hear(last.at);
+    restarted_at_ = std::max(restarted_at_, last.restarted_at);
+  }
+
   // For the operation that is queued behind `earlier`.
   void follow(const Progress& earlier) {
     here_ = std::max(here_, earlier.here_);

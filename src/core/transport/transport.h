@@ -26,6 +26,12 @@ class Transport {
 
   // Every request leads to exactly one completion, unless its group is forgotten first.
   void submit(Request request, Instant now);
+
+  // For a call that cannot be submitted yet, and waits behind operations with longer timeouts. Only
+  // they can tell whether anything advances, so they fail the group when its timeout has run out.
+  // This replaces what was last said of the queue, so Duration::max() ends it.
+  void watch_for_call(const OperationId& call, Duration timeout, const LastProgress& last,
+                      Instant now);
   std::optional<Completion> take_completion() { return completions_.try_pop(); }
 
   // `user` need not be given for a group that has operations here.

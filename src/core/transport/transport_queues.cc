@@ -110,6 +110,20 @@ void Transport::expire_queued(Instant now) {
   }
 }
 
+// The last one before the call watches, since progress is handed down the queue.
+void Transport::watch_for_call(const OperationId& call, Duration timeout, const LastProgress& last,
+                               Instant now) {
+  const auto end = operations_.upper_bound(end_of_queue(call));
+  for (auto each = operations_.lower_bound(start_of_queue(call)); each != end; ++each) {
+    const auto next = std::next(each);
+    const bool watches = each->first < call && (next == end || call < next->first);
+    Operation& operation = *each->second;
+    if (operation.watch_for_call_behind(watches ? timeout : Duration::max(), last, now)) {
+      set_timer(operation);
+    }
+  }
+}
+
 void Transport::set_timer(Operation& operation) {
   const Instant at = operation.deadline();
   deadline_ = std::min(deadline_, at);

@@ -77,15 +77,19 @@ Instant LocalGroup::add(const Submit& submit, Finish finish, Part part, Instant 
     return kNever;
   }
 
+  const Duration timeout = std::chrono::milliseconds(submit.timeout_ms);
+  if (!first_timeout_) first_timeout_ = timeout;
+  has_mixed_timeouts_ |= timeout != *first_timeout_;
+
   Entry& entry = operations_[sequence];
   if (entry.operation == nullptr) {
     entry.operation = std::make_unique<LocalOperation>(submit.collective, *roster_, daemon_.self,
-                                                       std::chrono::milliseconds(submit.timeout_ms),
-                                                       static_cast<Weight>(submit.weight));
+                                                       timeout, static_cast<Weight>(submit.weight));
     entry.finish = finish;
   }
   Status status = entry.operation->add(std::move(part), submit.collective);
   if (status) {
+    entry.operation->limit_timeout(timeout);
     entry.operation->note_arrival({id_, sequence}, progress_before(sequence), now);
     status = entry.operation->check_restarts(now);
   }
@@ -94,8 +98,44 @@ Instant LocalGroup::add(const Submit& submit, Finish finish, Part part, Instant 
     fail(status.error(), now);
     return kNever;
   }
-  if (entry.operation->is_gathered()) return start_from(sequence, now);
-  return now + std::min(patience_with_ranks(entry.operation->timeout()), kGatheringCheckPeriod);
+  const Instant look_at =
+      now + std::min(patience_with_ranks(entry.operation->timeout()), kGatheringCheckPeriod);
+  const Instant again = entry.operation->is_gathered() ? start_from(sequence, now) : look_at;
+  watch_waiting_calls(sequence, now);
+  return again;
+}
+
+// A call that is not running has no timer in the transport. So the shortest timeout of those in the
+// queue of `sequence` is handed to the operations that run before it.
+void LocalGroup::watch_waiting_calls(uint64_t sequence, Instant now) {
+  if (!has_mixed_timeouts_) return;
+  OperationId call{id_, sequence};
+  Duration shortest = Duration::max();
+  LastProgress so_far;
+  LastProgress last;
+  for (auto entry = operations_.lower_bound(start_of_queue(call).sequence);
+       entry != operations_.end() && queue_of(entry->first) == queue_of(sequence); ++entry) {
+    const LocalOperation& operation = *entry->second.operation;
+    so_far.follow(operation.last_progress());
+    if (operation.is_running() || operation.timeout() >= shortest) continue;
+    call.sequence = entry->first;
+    shortest = operation.timeout();
+    last = so_far;
+  }
+  daemon_.host.watch_for_call(call, shortest, last, now);
+}
+
+// For the first of a queue, while it lacks a rank. The calls behind it wait for that rank too.
+Instant LocalGroup::gathering_deadline(Operations::const_iterator first) const {
+  Instant deadline = kNever;
+  LastProgress so_far;
+  for (auto entry = first;
+       entry != operations_.end() && queue_of(entry->first) == queue_of(first->first); ++entry) {
+    const LocalOperation& operation = *entry->second.operation;
+    so_far.follow(operation.last_progress());
+    deadline = std::min(deadline, so_far.counted_from() + patience_with_ranks(operation.timeout()));
+  }
+  return deadline;
 }
 
 // Starts as many as it can of the queue's operations from `sequence` on. Returns when to try again.
@@ -298,7 +338,9 @@ Instant LocalGroup::complete(const Completion& completion, Instant now) {
     record_failure(name_ranks(completion.status.error(), *roster_), now);
     conclude(entry, *failure_, now);
   }
-  return start_from(sequence, now);
+  const Instant again = start_from(sequence, now);
+  watch_waiting_calls(sequence, now);
+  return again;
 }
 
 void LocalGroup::recall(const Recall& recall, Instant now) {
@@ -312,6 +354,7 @@ void LocalGroup::recall(const Recall& recall, Instant now) {
   }
   // If that leaves a plan to wait for, the next regular check finds it.
   start_from(recall.first_sequence, now);
+  watch_waiting_calls(recall.first_sequence, now);
 }
 
 Result<int> LocalGroup::next_sender_to(int rank, Instant now) {
@@ -392,6 +435,7 @@ Instant LocalGroup::expire(Instant now) {
     // A rank that is busy with an earlier operation is not late for this one.
     const bool is_first = std::exchange(previous_queue, queue_of(sequence)) != queue_of(sequence);
     LocalOperation& operation = *entry.operation;
+    if (is_first) watch_waiting_calls(sequence, now);
     if (operation.is_running()) continue;
     if (operation.is_gathered()) {
       const Result<Instant> again = try_to_start(each, now);
@@ -400,18 +444,19 @@ Instant LocalGroup::expire(Instant now) {
         return kNever;
       }
       next = std::min(next, *again);
+      if (operation.is_running()) watch_waiting_calls(sequence, now);
       continue;
     }
     const Duration patience = patience_with_ranks(operation.timeout());
-    const Instant deadline = (is_first ? operation.last_progress().counted_from() : now) + patience;
+    const Instant deadline = is_first ? gathering_deadline(each) : now + patience;
     if (is_first && deadline <= now) {
-      fail(
-          {ErrorCode::kTimedOut,
-           fmt::format("rank {} on {} did not start \"{}\" within {:.3g} s of the others there: it "
-                       "is stuck, dead, or was never started",
-                       fmt::join(operation.missing_ranks(), ", "), daemon_.name(),
-                       operation.description(), to_seconds(patience))},
-          now);
+      fail({ErrorCode::kTimedOut,
+            fmt::format(
+                "rank {} on {} did not start \"{}\" within {:.3g} s of the others there: it "
+                "is stuck, dead, or was never started",
+                fmt::join(operation.missing_ranks(), ", "), daemon_.name(), operation.description(),
+                to_seconds(deadline - operation.last_progress().counted_from()))},
+           now);
       return kNever;
     }
     next = std::min({next, deadline, now + kGatheringCheckPeriod});

@@ -94,6 +94,8 @@ class LocalGroup {
   Result<bool> take_room(Operations::iterator entry, bool is_first, Instant now);
   HostId peer_in(const Collective& collective) const;
   bool awaits_opening(uint64_t sequence) const;
+  void watch_waiting_calls(uint64_t sequence, Instant now);
+  Instant gathering_deadline(Operations::const_iterator first) const;
   ReliefAdvice advice_on(const Collective& collective) const;
   Status check_nobody_left(const LocalOperation& operation) const;
   Status check_nobody_waits_elsewhere() const;
@@ -118,6 +120,8 @@ class LocalGroup {
   Instant ask_after_it_at_{};
   int questions_left_ = 0;  // That has_left() may send until they are renewed.
   Instant questions_renewed_at_{};
+  std::optional<Duration> first_timeout_;
+  bool has_mixed_timeouts_ = false;  // Otherwise the first of a queue always times out first.
   std::optional<Error> failure_;
 };
 

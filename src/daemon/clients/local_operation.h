@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <memory>
 #include <optional>
 #include <span>
@@ -93,7 +94,8 @@ class LocalOperation final : public Requesters {
   void conclude(const Status& status);
 
   const std::string& description() const { return description_; }
-  Duration timeout() const { return timeout_; }
+  Duration timeout() const { return timeout_; }  // The shortest of its parts'.
+  void limit_timeout(Duration timeout) { timeout_ = std::min(timeout_, timeout); }
 
  private:
   struct Role {
