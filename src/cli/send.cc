@@ -3,8 +3,10 @@
 #include <weft/weft.h>
 
 #include <filesystem>
+#include <future>
 #include <memory>
 #include <string>
+#include <thread>
 
 #include "cli/command.h"
 #include "cli/fabric_option.h"
@@ -18,7 +20,7 @@ namespace weft::cli {
 namespace {
 
 using clients::status_of;
-using Client = std::unique_ptr<weft_client, decltype(&weft_disconnect)>;
+using Client = std::shared_ptr<weft_client>;
 
 struct SendOptions {
   std::string fabric;
@@ -34,7 +36,7 @@ struct SendOptions {
 
 // The options, parsed and checked.
 struct Transfer {
-  Client client{nullptr, weft_disconnect};
+  Client client;
   HostId to = 0;
   std::string receiver;  // Its name.
   std::string identity;
@@ -84,12 +86,21 @@ Result<Transfer> prepare(const SendOptions& options) {
       route->folder};
 }
 
-Result<weft_file_outcome> ask(const Transfer& transfer, double timeout_seconds) {
+Result<weft_file_outcome> ask(const Transfer& transfer) {
   weft_file_outcome outcome{};
   const weft_status status = weft_ask_file(transfer.client.get(), transfer.identity.c_str(),
-                                           transfer.to, timeout_seconds, &outcome);
+                                           transfer.to, transfer.timeout_seconds, &outcome);
   if (status != WEFT_OK) return status_of(status).error();
   return outcome;
+}
+
+// A question may not have a shorter timeout than the transfer: if a frozen daemon lets one request
+// time out, all of the client's fail. So it can take long, and the command must not wait for it.
+std::future<Result<weft_file_outcome>> ask_in_background(const Transfer& transfer) {
+  std::packaged_task question([transfer] { return ask(transfer); });
+  auto answer = question.get_future();
+  std::thread(std::move(question)).detach();
+  return answer;
 }
 
 std::string describe(const weft_file_outcome& outcome) {
@@ -100,7 +111,7 @@ std::string describe(const weft_file_outcome& outcome) {
 }
 
 ExitStatus report_outcome(const Transfer& transfer) {
-  const Result<weft_file_outcome> outcome = ask(transfer, transfer.timeout_seconds);
+  const Result<weft_file_outcome> outcome = ask(transfer);
   if (!outcome) return report(outcome.error());
   if (outcome->state == WEFT_FILE_UNKNOWN) {
     fmt::print("unknown: {} has no record of it\n", transfer.receiver);
@@ -133,9 +144,12 @@ weft_status wait_showing_progress(const Transfer& transfer, weft_request* reques
   const double period = is_terminal ? 0.2 : 1;
   const char* const fresh_line = is_terminal ? "\r\033[K" : "";
   uint64_t saved_before = 0;
+  std::future<Result<weft_file_outcome>> answer;
   weft_status status = WEFT_PENDING;
   while ((status = weft_wait(request, period)) == WEFT_PENDING) {
-    const Result<weft_file_outcome> outcome = ask(transfer, period);
+    if (!answer.valid()) answer = ask_in_background(transfer);
+    if (answer.wait_for(from_seconds(period)) != std::future_status::ready) continue;
+    const Result<weft_file_outcome> outcome = answer.get();
     if (!outcome) continue;  // The transfer's own timeout decides whether that matters.
     if (outcome->bytes_saved < saved_before) {
       fmt::print(stderr, "{}{} has lost bytes that it once held; sending them again\n", fresh_line,

@@ -5,6 +5,7 @@ import resource
 import shutil
 import signal
 import threading
+import time
 
 import pytest
 
@@ -62,6 +63,15 @@ def test_a_receiver_that_lost_its_disk_is_sent_everything_again(fabric, source):
     fabric.run("fault", "kill", "host3", "--disk", "empty", "--for", "200ms")
     assert sending.wait(PATIENCE) == 0, sending.stderr.read()
     assert fabric.received(3, "weights").read_bytes() == source.read_bytes()
+
+
+def test_a_pause_of_the_senders_daemon_costs_only_time(fabric, source):
+    daemon = fabric.pid("host0")
+    sending = start_sending(fabric, source)
+    os.kill(daemon, signal.SIGSTOP)
+    time.sleep(3)  # The command asks after its progress every second.
+    os.kill(daemon, signal.SIGCONT)
+    assert sending.wait(PATIENCE) == 0, sending.stderr.read()
 
 
 def test_a_retry_never_delivers_twice(fabric, source):
