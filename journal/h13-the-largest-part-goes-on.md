@@ -17,3 +17,12 @@ So the largest part is now counted in replicas and not in hosts, and the test pa
 so a replica ends its step and withdraws its state before the others have copied it. They wait 60 s for it, and if they are half of the job, as at its start, the rest die of the lighthouse's timeout.
 One answer that is a second late on a busy machine is enough, now that all replicas give up together. Why that run's groups were not formed is unknown.
 After a failed roll call the replicas now wait for one another through the store, for one timeout at most. `test_a_job_starts_while_a_replica_is_cut_off` shows it.
+
+**A tester of the clients** parted two of three replicas by two failed links, while both reached the third. Nobody stayed away, and nobody took a step: a replica counted as present if it reached any host of the largest part.
+A part is now a set of hosts that all reach one another. A replica that misses any host of the largest stays away until it reaches one that it missed. `test_one_of_two_replicas_that_are_parted_stays_away` shows it.
+The cost: if the host that it missed then dies, it stays away for the full ten minutes.
+
+## Still open
+
+The roll call's questions are small packets. A host whose cable drops only large ones answers them all, stays in every quorum, and fails every step.
+A daemon answers nothing large by itself but a file, which would be left on its disk. Nor are two hosts tried against each other if neither is among the eight.

@@ -50,7 +50,8 @@ typedef struct weft_client weft_client;
  * does. */
 WEFT_API weft_status weft_connect(const char* socket_path, weft_client** client);
 
-/* Destroys the client's groups, requests and buffers too. NULL is allowed. */
+/* Destroys the client's groups, requests and buffers too. NULL is allowed. Sends of files go on: if
+ * the daemon is down or frozen, this waits until it can be given them, or until they time out. */
 WEFT_API void weft_disconnect(weft_client* client);
 
 /* Names the job that this process belongs to, for `weft status`, the page and the metrics. Until

@@ -1,19 +1,19 @@
 """The connection to a host's daemon."""
 
-import atexit
+import contextlib
 import ctypes
 import dataclasses
 import math
 import os
-import sys
 import weakref
 from typing import Callable, Literal, Sequence, get_args
 
 import numpy
 from numpy.typing import DTypeLike
 
+from . import _endings
 from ._arrays import Array, Memory
-from ._errors import InvalidError
+from ._errors import Error, InvalidError
 from ._group import Group
 from ._library import GROUP_ID_BYTES, RawFileOutcome, call, create, library, number, numbers, text
 from ._request import Request, check_process
@@ -58,9 +58,10 @@ class Client:
         self._process = os.getpid()
         self._groups: set[Group] = set()
         self._file_transfers: set[Request] = set()
+        self._longest_file_timeout = 0.0
         #: The number of the daemon's host: 5 for host5.
         self.host: int = library().weft_host(connection)
-        atexit.register(self._close_at_exit)
+        _endings.register(self._close_at_exit)
 
     def name_job(self, name: str) -> None:
         """Names this process's job for operators, in place of $WEFT_JOB."""
@@ -127,6 +128,7 @@ class Client:
             text(os.fsencode(os.path.basename(path) if name is None else name)),
             float(timeout),
         )
+        self._longest_file_timeout = max(self._longest_file_timeout, float(timeout))
         return Request(handle, lambda: None, connection, self._file_transfers)
 
     def ask_file(self, identity: str, to_host: int, *, timeout: float = 10) -> FileOutcome:
@@ -148,12 +150,29 @@ class Client:
         return FileOutcome(state, outcome.bytes_saved, outcome.bytes_in_all)
 
     def close(self) -> None:
-        """Closes the client's groups. Its arrays stay valid, and its file transfers go on."""
+        """Closes the client's groups. Its arrays stay valid, and its file transfers go on.
+
+        If the daemon is down or frozen, this waits until it has them, or until they time out.
+        """
+        connection = self._connection
         self._connection = None  # First, so that a group which is being joined sees it.
         for group in list(self._groups):
             group.close()
+        if connection is not None and self._file_transfers and os.getpid() == self._process:
+            self._hand_over_files(connection)
         self._file_transfers.clear()
-        atexit.unregister(self._close_at_exit)
+        _endings.unregister(self._close_at_exit)
+
+    def _hand_over_files(self, connection: _Connection) -> None:
+        """Disconnecting does it too, but never comes while the script keeps a request or an array."""
+        if all(transfer.done() for transfer in list(self._file_transfers)):
+            return
+        # The daemon reads in order, and needs no other to answer a join.
+        group_id = ctypes.create_string_buffer(GROUP_ID_BYTES)
+        with contextlib.suppress(Error):
+            call("weft_draw_group_id", connection, group_id)
+            arguments = group_id.raw, 0, 1, numbers([self.host]), self._longest_file_timeout
+            library().weft_group_destroy(create("weft_group_create", connection, *arguments))
 
     def __enter__(self) -> "Client":
         return self
@@ -167,8 +186,7 @@ class Client:
     def _close_at_exit(self) -> None:
         # Otherwise a script that simply ends would count as a dead rank.
         if os.getpid() == self._process:
-            is_interactive = hasattr(sys, "ps1")
-            self.__exit__(None, None if is_interactive else getattr(sys, "last_value", None), None)
+            self.__exit__(None, _endings.uncaught_error(), None)
 
     def _check_process(self) -> None:
         check_process(self._process)

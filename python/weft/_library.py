@@ -12,6 +12,7 @@ from ._errors import BY_STATUS, OK, Error, InvalidError
 
 GROUP_ID_BYTES = 16
 MOST_REQUESTS = 1024
+SHARED_BYTES = 64 << 30
 
 
 class RawFileOutcome(ctypes.Structure):

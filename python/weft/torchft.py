@@ -3,8 +3,8 @@
     manager = torchft.Manager(pg=weft.torchft.ProcessGroupWeft(timeout), ...)
 """
 
-import collections
 import contextlib
+import itertools
 import secrets
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -114,10 +114,10 @@ class ProcessGroupWeft(ProcessGroupWrapper):
         reached = own and sorted(_reach(set(tried) - set(own)) | (set(tried) & set(own)))
         reaches = _gather(roll_call, "reached", rank, world_size, reached, self._timeout)
         core = _find_core(hosts, reaches)
-        absent = [other for other, reach in enumerate(reaches) if core.isdisjoint(reach)]
+        absent = [other for other, reach in enumerate(reaches) if not core or core - set(reach)]
         # Of two hosts that do not reach each other, there is no telling which is cut off.
         if rank in absent and not (own and len(tried) == 2):
-            self._unreachable = sorted(core or set(tried) - set(own)) or None
+            self._unreachable = sorted(core - set(reached) or set(tried) - set(own)) or None
         if absent:
             named = ", ".join(map(str, absent))
             raise UnavailableError(f"replica {named} of this quorum is cut off")
@@ -154,14 +154,21 @@ def _spread(hosts: Sequence[int]) -> list[int]:
 def _find_core(hosts: Sequence[Sequence[int]], reaches: Sequence[Sequence[int]]) -> set[int]:
     """The hosts tried in the part with most replicas. Empty if hosts are several and all alone.
 
-    The lighthouse forms no quorum of half of the replicas or fewer, so no other part could go on.
+    In a part every host reaches every other, since a group needs each pair. The lighthouse forms no
+    quorum of half of the replicas or fewer, so no other part could go on.
     """
-    replicas_reaching = collections.Counter(host for reach in reaches for host in reach)
+    answered = sorted({host for reach in reaches for host in reach})
     are_all_alone = all(set(reach) <= set(own) for own, reach in zip(hosts, reaches))
-    if are_all_alone and len(replicas_reaching) != 1:
+    if are_all_alone and len(answered) != 1:
         return set()
-    center = max(sorted(replicas_reaching), key=replicas_reaching.__getitem__)
-    return {host for own, reach in zip(hosts, reaches) if center in own for host in reach}
+    pairs = {(host, to) for own, reach in zip(hosts, reaches) for host in own for to in reach}
+    parts: list[set[int]] = []
+    for size in range(len(answered), 0, -1):
+        for part in map(set, itertools.combinations(answered, size)):
+            is_new = not any(part <= larger for larger in parts)
+            if is_new and pairs.issuperset(itertools.product(part, part)):
+                parts.append(part)
+    return max(parts, key=lambda part: sum(map(part.issubset, reaches)), default=set())
 
 
 def _reach(hosts: Collection[int]) -> set[int]:

@@ -105,6 +105,7 @@ class Client {
   void reintroduce();
   void watch_silence(Instant now);
   void give_up(const Error& error);
+  void await_delivery_of_files(std::unique_lock<std::mutex>& lock);
   void drain_backlog();
 
   std::mutex mutex_;

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <array>
+#include <thread>
 
 #include "client/client.h"
 #include "io/clock.h"
@@ -15,6 +16,7 @@ namespace {
 
 constexpr Duration kLongestGreeting = 10s;
 constexpr Duration kLongestParting = 2s;
+constexpr Duration kPartingGlance = 5ms;
 constexpr Duration kFirstRetryDelay = 1ms;
 constexpr Duration kLongestRetryDelay = 50ms;
 
@@ -57,6 +59,7 @@ Client::~Client() {
   for (Operation* operation : unfinished()) {
     if (operation->sequence) slot_of(*operation).take_back();
   }
+  await_delivery_of_files(lock);
   is_stopping_ = true;
   wake_keeper();
   lock.unlock();
@@ -84,6 +87,21 @@ Status Client::meet_daemon() {
   return Error{ErrorCode::kUnavailable,
                fmt::format("the daemon at {} has not answered for {:g} s: is it paused?",
                            link_.path().string(), to_seconds(kLongestGreeting))};
+}
+
+// A send goes on without us only once its order is in the daemon's socket. If the daemon stays down
+// or frozen, the watchdog ends each send at its timeout.
+void Client::await_delivery_of_files(std::unique_lock<std::mutex>& lock) {
+  const auto sends_file = [](const Operation* operation) {
+    const std::shared_ptr<const Descriptor>& source = operation->message.attachment;
+    return operation->membership == nullptr && source != nullptr && source->is_open();
+  };
+  while ((!link_.is_up() || link_.has_backlog()) && !broken_ &&
+         std::ranges::any_of(unfinished(), sends_file)) {
+    lock.unlock();
+    std::this_thread::sleep_for(kPartingGlance);
+    lock.lock();
+  }
 }
 
 // The daemon takes a rank for dead unless its Leave message is delivered.

@@ -4,7 +4,7 @@ import textwrap
 
 import pytest
 
-from fabrics import PATIENCE
+from fabrics import PATIENCE, wait_for
 
 
 def run(fabric, script, *arguments):
@@ -60,3 +60,15 @@ def test_a_signal_comes_at_any_moment(fabric, handler):
             closing.join()
             assert request.done(None)
     """, handler)
+
+
+def test_a_script_ends_with_a_file_that_its_daemon_has_not_heard_of(fabric, program, tmp_path):
+    (source := tmp_path / "source").write_bytes(b"x")
+    run(fabric, """
+        import subprocess, sys, weft
+
+        client = weft.connect()
+        subprocess.run([sys.argv[1], "fault", "kill", "host0", "--for", "2s"], check=True)
+        kept = client.send_file("last", 2, sys.argv[2], timeout=600)
+    """, program, source)
+    wait_for(fabric.received(2, "source").exists, "the file")

@@ -4,7 +4,7 @@ from pathlib import Path
 import pytest
 
 from fabrics import wait_for
-from jobs import Job
+from jobs import Job, free_port
 
 CASES = Path(__file__).parent / "ranks/cases.py"
 
@@ -29,6 +29,10 @@ def succeed(job):
     ("all_buckets_in_flight", [0, 2]),
     ("every_way_of_asking", [0, 2]),
     ("more_than_fit_in_flight", [0, 2]),
+    ("more_tags_than_fit_in_flight", [0, 2]),
+    ("one_kind_of_call_takes_all_it_can", [0, 2]),
+    ("more_than_fit_in_memory", [0, 2]),
+    ("memory_that_never_comes_free", [0, 2]),
     ("refused_calls_do_nothing", [0, 2]),
     ("different_collectives", [0, 2]),
     ("different_types", [0, 2]),
@@ -36,6 +40,7 @@ def succeed(job):
     ("what_gloo_takes", [0, 2]),
     ("nothing_keeps_a_tensor", [0, 2]),
     ("timeouts_of_one_call", [0, 2]),
+    ("every_step_has_the_timeout_of_its_call", [0]),
     ("many_groups", [0, 0]),
     ("last_work_before_destroying", [0, 2]),
     ("last_work_before_exiting", [0, 2]),
@@ -57,6 +62,15 @@ def test_a_rank_that_exits_with_stuck_work_holds_nobody(fabric, tmp_path):
     job = start(fabric, tmp_path, "exit_with_stuck_work", [0, 2])
     wait_for(lambda: all(process.poll() is not None for process in job.processes), "the ranks to end")
     assert [process.returncode for process in job.processes] == [3, 0], job.output(0) + job.output(1)
+
+
+@pytest.mark.parametrize("method, ending",
+                         [("fork", "returns"), ("fork", "raises"), ("forkserver", "returns")])
+def test_a_forked_rank_that_ends_has_not_died(fabric, tmp_path, method, ending):
+    job = Job(fabric, tmp_path / "job")
+    job.start(0, CASES.with_name("forked.py"), method, ending, *map(fabric.socket, range(3)),
+              MASTER_ADDR="127.0.0.1", MASTER_PORT=str(free_port()))
+    succeed(job)
 
 
 def test_a_group_is_formed_while_a_daemon_restarts(fabric, tmp_path):

@@ -45,6 +45,19 @@ def test_the_largest_part_of_the_job_goes_on(fabric, tmp_path, hosts, links, sur
     replicas.wait_for_steps(0, among=len(hosts), since=time.time())
 
 
+def test_one_of_two_replicas_that_are_parted_stays_away(make_fabric, tmp_path):
+    """Both still reach the third."""
+    fabric = make_fabric(leaves=3)
+    replicas = Replicas(fabric, tmp_path / "job", hosts=[0, 2, 4])
+    replicas.wait_for_steps(1, among=3)
+    for link in "leaf0-spine0", "leaf2-spine1":
+        fabric.run("fault", "down", link)
+    replicas.wait_for_steps(1, among=2, since=time.time())
+
+    fabric.run("fault", "heal")
+    replicas.wait_for_steps(1, among=3, since=time.time())
+
+
 def test_a_job_starts_while_a_replica_is_cut_off(fabric, tmp_path):
     """Its first groups cannot be formed, just when all but one replica must copy the weights."""
     fabric.run("fault", "down", "host3-leaf1")

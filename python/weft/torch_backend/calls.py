@@ -1,12 +1,15 @@
 """Operations that are checked first and started later, once the client has room for them."""
 
 import collections
+import enum
 import threading
 import time
 from typing import Callable, Iterable
 
-from .. import AbortedError, Error, Group, InvalidError, Request
-from .._library import MOST_REQUESTS
+import numpy
+
+from .. import AbortedError, Error, Group, InvalidError, Request, UnavailableError
+from .._library import MOST_REQUESTS, SHARED_BYTES
 
 # A daemon gives up on a late rank after nine tenths of a group's timeout, so that the error which
 # names the rank comes first. PyTorch's users expect to be given all of theirs.
@@ -15,29 +18,59 @@ SHARE_OF_TIMEOUT_GRANTED = 0.9
 # The rest of a client's requests are for joining, for questions, and for groups' opening barriers.
 _MOST_IN_FLIGHT = MOST_REQUESTS - 64
 
-# Beyond this, only a queue with nothing in flight may start a call. Otherwise one queue could take
+# A send may keep its request until the peer's receive starts, and so the other way round. If one kind
+# of call could take all requests on both ranks, nothing would end.
+_KEPT_FOR_EACH_KIND = 16
+_MOST_IN_FLIGHT_FOR_ANY_KIND = _MOST_IN_FLIGHT - 2 * _KEPT_FOR_EACH_KIND
+
+# Beyond these, only a queue with nothing in flight may start a call. Otherwise one queue could take
 # all the room while its peers wait for a call in another.
 _MOST_IN_FLIGHT_FOR_BUSY_QUEUES = MOST_REQUESTS // 2
+_MOST_BYTES_FOR_BUSY_QUEUES = SHARED_BYTES // 2
+
+# Only the library knows whether a call fits in the gaps that others have left. While calls need less
+# than this in all, they leave a gap, and a refusal has another cause.
+_BYTES_THAT_ALWAYS_FIT = SHARED_BYTES // 4
+_RETRY_SECONDS = 0.05
+
+# All requests together take a sixteenth of the memory with calls that are smaller.
+_FEWEST_BYTES_COUNTED = SHARED_BYTES // MOST_REQUESTS // 16
+
+# A reduction's workspace, in sizes of its input.
+_WORKSPACES = {"weft_allreduce": 3, "weft_reduce_scatter": 3}
+
+
+class Kind(enum.Enum):
+    COLLECTIVE = enum.auto()  # And the messages that are steps of one.
+    SEND = enum.auto()
+    RECEIVE = enum.auto()
+
+
+_KINDS_OF_MESSAGES = {"weft_send": Kind.SEND, "weft_receive": Kind.RECEIVE}
 
 
 class Queue:
     """Calls that must start in order: a group's collectives, or its messages to or from one peer."""
 
-    def __init__(self, peer: int | None) -> None:
+    def __init__(self, peer: int | None, kind: Kind) -> None:
         self.peer = peer
+        self.kind = kind
         self.waiting: collections.deque[Call] = collections.deque()
         self.in_flight: set[Call] = set()
         self.failure: Error | None = None
 
 
 class Room:
-    """Shares out one client's requests."""
+    """Shares out one client's requests and memory."""
 
     def __init__(self) -> None:
         self._lock = threading.RLock()
         self._is_starting = False
         self._in_flight: set[Call] = set()
+        self._in_flight_by_kind: dict[Kind, set[Call]] = {kind: set() for kind in Kind}
+        self._large_in_flight: set[Call] = set()
         self._queues_waiting: dict[Queue, None] = {}  # In the order in which they began to wait.
+        self._last_release = 0.0
 
     def start(self, calls: Iterable["Call"]) -> None:
         with self._lock:
@@ -60,26 +93,62 @@ class Room:
                 self._is_starting = False
 
     def release(self, call: "Call") -> None:
-        self._in_flight.discard(call)
-        call.queue.in_flight.discard(call)
+        if call in self._in_flight:
+            self._last_release = time.monotonic()
+        for calls in self._sets_for(call):
+            calls.discard(call)
+
+    def _sets_for(self, call: "Call") -> list[set["Call"]]:
+        sets = [self._in_flight, self._in_flight_by_kind[call.queue.kind], call.queue.in_flight]
+        return [*sets, self._large_in_flight] if call.bytes else sets
 
     def _start_from(self, queue: Queue) -> None:
         while queue.waiting and self._has_room_for(queue):
             call = queue.waiting[0]
-            self._in_flight.add(call)
-            queue.in_flight.add(call)
-            call.begin()
+            may_wait = self._may_wait_for_memory(call)
+            for calls in self._sets_for(call):
+                calls.add(call)
+            if not call.begin(may_wait):
+                for calls in self._sets_for(call):
+                    calls.discard(call)
+                self._release_what_has_ended()
+                return
             queue.waiting.popleft()
         if not queue.waiting:
             del self._queues_waiting[queue]
 
     def _has_room_for(self, queue: Queue) -> bool:
-        if queue.waiting[0].channel.is_closed:
+        call = queue.waiting[0]
+        if call.channel.is_closed:
             return True  # It will only fail.
+        if call.refusals and time.monotonic() < call.refusals[-1] + _RETRY_SECONDS:
+            return False
         if not queue.in_flight:
-            return len(self._in_flight) < _MOST_IN_FLIGHT
+            return (
+                len(self._in_flight) < _MOST_IN_FLIGHT_FOR_ANY_KIND
+                or len(self._in_flight_by_kind[queue.kind]) < _KEPT_FOR_EACH_KIND
+            )
         # No more than it leaves for the others.
-        return len(queue.in_flight) < _MOST_IN_FLIGHT_FOR_BUSY_QUEUES - len(self._in_flight)
+        if len(queue.in_flight) >= _MOST_IN_FLIGHT_FOR_BUSY_QUEUES - len(self._in_flight):
+            return False
+        return not call.bytes or self._bytes_with(call) <= _MOST_BYTES_FOR_BUSY_QUEUES
+
+    def _bytes_with(self, call: "Call") -> int:
+        return call.bytes + sum(each.bytes for each in list(self._large_in_flight))
+
+    def _may_wait_for_memory(self, call: "Call") -> bool:
+        """While others hold some, until none of them has ended for as long as its timeout."""
+        if not self._in_flight or self._bytes_with(call) <= _BYTES_THAT_ALWAYS_FIT:
+            return False
+        if not call.refusals:
+            return True
+        return time.monotonic() < max(call.refusals[0], self._last_release) + call.timeout
+
+    def _release_what_has_ended(self) -> None:
+        """Their work may be in line behind the very call that needs their memory."""
+        for call in list(self._large_in_flight):
+            if call.has_ended():
+                self.release(call)
 
 
 class Channel:
@@ -100,6 +169,8 @@ class Channel:
         self.rank, self.size = group.rank, group.size
         self.timeout = timeout
         self.is_closed = False
+        #: Whether its messages are the script's own, and not the steps of collectives.
+        self.has_inbox = False
         #: Why the group is aborted, if this process knows a better reason than the abort gives.
         self.cause: Error | None = None
         self._queues: dict[tuple[str, int] | None, Queue] = {}
@@ -122,9 +193,19 @@ class Channel:
         rank = arguments[-1] if function in ("weft_send", "weft_receive", "weft_broadcast") else 0
         if not 0 <= rank < self.size:
             raise InvalidError(f"there is no rank {rank} in a group of {self.size}")
-        key = (function, rank) if function in ("weft_send", "weft_receive") else None
-        queue = self._queues.get(key) or self._queues.setdefault(key, Queue(key and rank))
-        return Call(self, queue, lambda: self.group._start(function, finish, *arguments))
+        key = (function, rank) if function in _KINDS_OF_MESSAGES else None
+        kind = _KINDS_OF_MESSAGES[function] if key and self.has_inbox else Kind.COLLECTIVE
+        queue = self._queues.get(key) or self._queues.setdefault(key, Queue(key and rank, kind))
+        call = Call(self, queue, lambda: self.group._start(function, finish, *arguments))
+        call.bytes = _bytes_counted_for(function, arguments)
+        return call
+
+
+def _bytes_counted_for(function: str, arguments: tuple) -> int:
+    """About how much shared memory a call takes, or 0 if that is too little to matter."""
+    sizes = [each.nbytes for each in arguments if isinstance(each, numpy.ndarray)]
+    total = sum(sizes) + _WORKSPACES.get(function, 0) * sum(sizes[:1])
+    return total if total >= _FEWEST_BYTES_COUNTED else 0
 
 
 class Call:
@@ -134,6 +215,9 @@ class Call:
         self.channel = channel
         self.queue = queue
         self.timeout = channel.timeout
+        self.bytes = 0
+        #: When it was first and last refused memory.
+        self.refusals: tuple[float, ...] = ()
         self._make_request = make_request
         self._outcome: Request | Error | None = None
 
@@ -141,16 +225,19 @@ class Call:
         self.channel.room.start([self])
         return self
 
-    def begin(self) -> None:
-        """Only for the room, which lets one thread in at a time."""
+    def begin(self, may_wait: bool) -> bool:
+        """Only for the room, which lets one thread in at a time. False if it waits for memory."""
         if self._outcome is not None:
-            return
+            return True
         group = self.channel.group
         try:
             group.set_timeout(self.timeout / SHARE_OF_TIMEOUT_GRANTED)
             self._outcome = self._make_request()
             group.set_timeout(self.channel.timeout / SHARE_OF_TIMEOUT_GRANTED)
         except BaseException as error:
+            if may_wait and isinstance(error, UnavailableError) and self._outcome is None:
+                self.refusals = (*self.refusals[:1], time.monotonic())
+                return False
             # The other ranks have started theirs, which would meet this rank's next call instead.
             is_failure = isinstance(error, Error) and not isinstance(error, InvalidError)
             failure = error if is_failure else AbortedError(f"it could not be started: {error!r}")
@@ -158,6 +245,10 @@ class Call:
             group.abort(f"it could not start an operation: {error!r}")
             if not isinstance(error, Exception):
                 raise
+        return True
+
+    def has_ended(self) -> bool:
+        return isinstance(self._outcome, Request) and self._outcome.done()
 
     def done(self, seconds: float = 0) -> bool:
         self.channel.room.start_what_fits()

@@ -3,6 +3,7 @@
 import contextlib
 import hashlib
 import threading
+from typing import Callable
 
 from torch.distributed import Store
 
@@ -10,12 +11,17 @@ from .. import AbortedError, Error, PeerLostError
 from .._library import GROUP_ID_BYTES
 from . import connections
 from .calls import SHARE_OF_TIMEOUT_GRANTED, Channel
+from .connections import Connection
 from .inbox import Inbox
 from .rendezvous import meet
 from .watcher import Watcher
 
 # The end of an id may hold the measured round trip, by which small all-reduces are planned.
 _BYTES_INHERITED = 4
+
+# A peer may wait for any tag first, so the first send to each peer with each tag must be able to
+# start, and so must the first receive. Beyond this many such routes, tags take another connection.
+_MOST_ROUTES_ON_A_CONNECTION = 448
 
 
 def derived_id(group_id: bytes, purpose: str) -> bytes:
@@ -27,14 +33,21 @@ def derived_id(group_id: bytes, purpose: str) -> bytes:
 class Channels:
     """Weft matches operations by their order alone, so each independent order has its own group."""
 
-    def __init__(self, store: Store, rank: int, size: int, timeout: float) -> None:
+    def __init__(
+        self, store: Store, rank: int, size: int, timeout: float, on_connecting: Callable[[], None]
+    ) -> None:
+        """`on_connecting` is called whenever it has taken a further connection."""
         self.timeout = timeout
+        self._on_connecting = on_connecting
         self._rank = rank
         self._lock = threading.RLock()
         self._joined: list[Channel] = []
         self._watcher: Watcher | None = None
         self._connection = connections.acquire(timeout)
         self._unreleased = [self._connection]
+        self._further_connections: list[Connection] = []
+        self._connection_for_tags = self._connection
+        self._tags_on_it = 1
         try:
             self._id, self._hosts = meet(self._connection.client, store, rank, size, timeout)
             #: For collectives, and for messages with tag 0.
@@ -47,9 +60,9 @@ class Channels:
             raise
         self._inboxes = {0: Inbox(self.main, self._watcher.attend_to)}
 
-    def join_late(self, purpose: str, timeout: float) -> Channel:
+    def join_late(self, purpose: str, timeout: float, on: Connection | None = None) -> Channel:
         """A further group of all ranks, which some may never join. It waits for none of them."""
-        channel = self._join(purpose, timeout)
+        channel = self._join(purpose, timeout, on)
         try:
             self.steps.group.find_sender()
         except PeerLostError as loss:
@@ -62,7 +75,9 @@ class Channels:
     def inbox(self, tag: int) -> Inbox:
         with self._lock:
             if tag not in self._inboxes:
-                channel = self.join_late(f"tag {tag}", self.timeout)
+                self._make_room_for_a_tag()
+                channel = self.join_late(f"tag {tag}", self.timeout, self._connection_for_tags)
+                self._tags_on_it += 1
                 self._inboxes[tag] = Inbox(channel, self._watcher.attend_to)
             return self._inboxes[tag]
 
@@ -91,17 +106,36 @@ class Channels:
         # The latest first, so that whoever hears that this rank has gone has heard it of them all.
         for channel in self._joined[::-1]:
             self.leave(channel)
+        self._release_further_connections()
         connection.release()
 
-    def _join(self, purpose: str, timeout: float) -> Channel:
+    def _make_room_for_a_tag(self) -> None:
+        routes = (self._tags_on_it + 1) * len(self._hosts)
+        if routes <= _MOST_ROUTES_ON_A_CONNECTION or not self._unreleased:
+            return
+        connection = connections.acquire(self.timeout, self._connection.socket)
+        self._further_connections.append(connection)
+        self._connection_for_tags, self._tags_on_it = connection, 0
         if self._unreleased:
-            group = self._connection.client.join(
+            self._on_connecting()
+        else:  # It was closed meanwhile.
+            self._release_further_connections()
+
+    def _release_further_connections(self) -> None:
+        with contextlib.suppress(IndexError):
+            while True:
+                self._further_connections.pop().release()
+
+    def _join(self, purpose: str, timeout: float, on: Connection | None = None) -> Channel:
+        connection = on or self._connection
+        if self._unreleased:
+            group = connection.client.join(
                 derived_id(self._id, purpose),
                 self._rank,
                 self._hosts,
                 timeout=timeout / SHARE_OF_TIMEOUT_GRANTED,
             )
-            channel = Channel(group, self._connection.room, timeout)
+            channel = Channel(group, connection.room, timeout)
             self._joined.append(channel)
             if self._unreleased:
                 return channel

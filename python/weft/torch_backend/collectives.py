@@ -1,6 +1,5 @@
 """PyTorch's collectives, in terms of Weft's. The method names are PyTorch's."""
 
-import atexit
 import itertools
 import math
 import os
@@ -15,7 +14,7 @@ import torch
 import torch.distributed as dist
 from torch import Tensor
 
-from .. import AbortedError, InvalidError
+from .. import AbortedError, InvalidError, _endings
 from .._arrays import Array
 from .callbacks import take_turn
 from .calls import Call, Channel
@@ -55,12 +54,12 @@ class Collectives:
     def __init__(self, store: dist.Store, rank: int, size: int, timeout: timedelta) -> None:
         make_failures_visible()
         note_script()
-        self._channels = Channels(store, rank, size, timeout.total_seconds())
+        self._channels = Channels(store, rank, size, timeout.total_seconds(), self._end_first_at_exit)
         self._main = self._channels.main
         self._finisher = Finisher()
         self._monitored_barriers = itertools.count()
         self._process = os.getpid()
-        atexit.register(self._end_at_exit)  # After the client's own, so that it runs first.
+        self._end_first_at_exit()
 
     # ---- Reductions
 
@@ -203,6 +202,7 @@ class Collectives:
 
         if len(set(output_splits)) == len(set(input_splits)) == 1:
             evenly = self._channels.steps.alltoall(view_of(input), view_of(output))
+            evenly.timeout = self._timeout_of(opts)  # The channel's is still an earlier work's.
             steps = exchange_with_all(self._channels.steps, call, evenly, prepare_messages)
         else:
             in_messages = prepare_messages()
@@ -270,10 +270,15 @@ class Collectives:
         is_well = error is None or (isinstance(error, SystemExit) and not error.code)
         self._end(lets_work_end=is_well and not is_in_a_signal_handler())
 
+    def _end_first_at_exit(self) -> None:
+        """The latest handler runs first, and those of its clients would abort its last work."""
+        _endings.unregister(self._end_at_exit)
+        _endings.register(self._end_at_exit)
+
     def _end_at_exit(self) -> None:
         if os.getpid() != self._process:
             return
-        error = None if hasattr(sys, "ps1") else getattr(sys, "last_value", None)
+        error = _endings.uncaught_error()
         if isinstance(error, Exception):
             self._channels.abort(f"it raised {error!r}")
         self._end(lets_work_end=error is None, deadline=deadline_for_last_work())
@@ -289,7 +294,7 @@ class Collectives:
             self._finisher.stop()
         if may_wait:
             self._finisher.join(_LONGEST_WAIT_FOR_LAST_CALLBACKS_SECONDS)
-            atexit.unregister(self._end_at_exit)
+            _endings.unregister(self._end_at_exit)
         else:
             self._keep_flight_recorder()
 

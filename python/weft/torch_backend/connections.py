@@ -23,7 +23,8 @@ _connections: dict[tuple[int, str], list["Connection"]] = {}
 
 
 class Connection:
-    def __init__(self, client: Client, listed_in: list["Connection"]) -> None:
+    def __init__(self, client: Client, socket: str, listed_in: list["Connection"]) -> None:
+        self.socket = socket
         self.client = client
         self.room = Room()
         self.users = 1
@@ -43,9 +44,9 @@ class Connection:
                 self._listed_in.remove(self)
 
 
-def acquire(timeout: float) -> Connection:
+def acquire(timeout: float, socket: str | None = None) -> Connection:
     """Waits for a daemon that is restarting, as operations do."""
-    socket = os.environ.get("WEFT_SOCKET") or "/run/weft/socket"
+    socket = socket or os.path.abspath(os.environ.get("WEFT_SOCKET") or "/run/weft/socket")
     key = os.getpid(), socket
     if key not in _connections:
         timeout = min(timeout, _FIRST_PATIENCE_SECONDS) if os.path.exists(socket) else 0
@@ -55,7 +56,7 @@ def acquire(timeout: float) -> Connection:
         if len(listed) >= _MOST_CONNECTIONS and (shared := _share(listed, timeout)):
             return shared
         try:
-            client = connect()
+            client = connect(socket)
         except UnavailableError:  # The daemon is down, or has no room for another client.
             if shared := _share(listed, timeout):
                 return shared
@@ -65,7 +66,7 @@ def acquire(timeout: float) -> Connection:
             continue
         with _lock:
             listed = _connections.setdefault(key, [])
-            listed.append(Connection(client, listed))
+            listed.append(Connection(client, socket, listed))
             return listed[-1]
 
 

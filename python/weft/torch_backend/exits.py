@@ -16,6 +16,8 @@ import time
 import traceback
 from types import FrameType
 
+from .._endings import has_child_returned
+
 _LONGEST_WAIT_AFTER_SYS_EXIT_SECONDS = 10
 
 _outermost_frames: set[FrameType] = set()
@@ -35,7 +37,7 @@ def note_script() -> None:
 @functools.cache
 def deadline_for_last_work() -> float:
     """Only in an exit handler. All groups share it, since they end one after another."""
-    if all(map(_has_returned, _outermost_frames)):
+    if has_child_returned() or all(map(_has_returned, _outermost_frames)):
         return math.inf
     return time.monotonic() + _LONGEST_WAIT_AFTER_SYS_EXIT_SECONDS
 

@@ -24,6 +24,7 @@ class Inbox:
 
     def __init__(self, channel: Channel, attend_to: Callable[["Inbox"], None]) -> None:
         self.channel = channel
+        channel.has_inbox = True
         self._attend_to = attend_to
         self._unmatched: list[Receive] = []
         self._started: collections.Counter[int] = collections.Counter()  # By sender.

@@ -175,6 +175,87 @@ def more_than_fit_in_flight():
     assert received.equal(torch.arange(count))
 
 
+def more_tags_than_fit_in_flight():
+    """All sends come first, and the last of them is received first."""
+    tags = range(1, 1101)
+    for tag in tags:
+        dist.isend(torch.tensor([tag]), 1 - RANK, tag=tag)
+    dist.barrier()
+    received = {tag: torch.tensor([0]) for tag in tags}
+    dist.recv(received[tags[-1]], 1 - RANK, tag=tags[-1])
+    for work in [dist.irecv(received[tag], 1 - RANK, tag=tag) for tag in tags[:-1]]:
+        work.wait()
+    assert all(tensor.item() == tag for tag, tensor in received.items())
+    dist.barrier()
+
+    # The end of the script waits for a message on a further connection, too.
+    if RANK == 0:
+        dist.isend(torch.ones(1), 1, tag=tags[-1])
+        return tell("ending")
+    hear("ending")
+    time.sleep(0.5)
+    dist.recv(torch.ones(1), 0, tag=tags[-1])
+
+
+def one_kind_of_call_takes_all_it_can():
+    """The daemon takes no further client, so all tags share one connection."""
+    others = []
+    with pytest.raises(weft.UnavailableError):
+        while True:
+            others.append(weft.connect())
+    tags = range(1000)
+    received = torch.zeros(len(tags), 1, dtype=torch.int64)
+
+    def send_all():
+        return [dist.isend(torch.tensor([tag]), 1 - RANK, tag=tag) for tag in tags]
+
+    def receive_all():
+        works = [dist.irecv(received[tag], 1 - RANK, tag=tag) for tag in tags]
+        for work in works:
+            work.is_completed()  # Which starts it.
+        return works
+
+    for first, second in (send_all, receive_all), (receive_all, send_all):
+        received.zero_()
+        works = first()
+        dist.all_to_all(parts(), parts())
+        for work in works + second():
+            work.wait()
+        assert received.flatten().equal(torch.arange(len(tags)))
+
+
+def more_than_fit_in_memory():
+    """No page is touched: each is ended by a call of another size, which only a started one meets."""
+    huge, tags = torch.empty(1 << 28), range(1, 71)
+    if RANK == 0:
+        hear("started")
+        works = [dist.broadcast(ones(), 0, async_op=True)]
+        works += [dist.isend(ones(), 1, tag=tag) for tag in tags]
+    else:
+        works = [dist.broadcast(huge, 0, async_op=True) for _ in tags]
+        works += [dist.irecv(huge, 0, tag=tag) for tag in tags]
+        assert not any([work.is_completed() for work in works])
+        tell("started")
+    for work in works:
+        with pytest.raises(weft.MismatchError):
+            work.wait()
+    tell(f"ended {RANK}")
+    hear(f"ended {1 - RANK}")
+
+
+def memory_that_never_comes_free():
+    group, huge = group_with(LONG), torch.empty(1 << 28)
+    if RANK == 0:
+        for tag in range(1, 64):
+            dist.irecv(huge, 1, group, tag).is_completed()
+        options = dist.BroadcastOptions()
+        options.rootRank, options.timeout = 1, SHORT
+        with pytest.raises(weft.UnavailableError, match="no room"):
+            group.broadcast([huge], options).wait()
+        group.abort()
+    dist.barrier()
+
+
 def refused_calls_do_nothing():
     world, good, short = dist.group.WORLD, ones(), torch.ones(1)
     for bad_call in [
@@ -299,6 +380,17 @@ def timeouts_of_one_call():
         with pytest.raises(weft.TimedOutError, match="not every rank came"):
             dist.new_group(timeout=SHORT)
     dist.barrier()
+
+
+def every_step_has_the_timeout_of_its_call():
+    given, set_timeout = [], weft.Group.set_timeout
+    weft.Group.set_timeout = lambda group, seconds: (given.append(seconds), set_timeout(group, seconds))
+    group, options = group_with(LONG), dist.AllToAllOptions()
+    options.timeout = LONG / 10
+    group.alltoall_base(ones(), ones(), [], [], options).wait()
+    given.clear()
+    dist.all_to_all_single(ones(), ones(), group=group)
+    assert min(given) >= LONG.total_seconds()
 
 
 # ---- Groups, and their ends
