@@ -38,6 +38,12 @@ class DiskStep {
     return status;
   }
 
+  // The task may still run, but nothing hears how it ends.
+  void drop() {
+    poll_ = nullptr;
+    deadline_ = kNever;
+  }
+
   bool is_pending() const { return deadline_ != kNever; }
   Instant deadline() const { return deadline_; }
   Instant last_progress(Instant now) const {

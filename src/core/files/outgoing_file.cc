@@ -83,12 +83,14 @@ std::unique_ptr<OutgoingFile> OutgoingFile::resume(FileContext& context, Transfe
 }
 
 bool OutgoingFile::join(const FileRequest& request, Instant now) {
-  const bool is_same =
-      request.receiver == journal_.receiver() && request.source == journal_.source() &&
-      full_name_of(request.user, request.name) == journal_.manifest().name() &&
-      (request.source_version == 0 || request.source_version == journal_.source_version());
+  // A file keeps its version, but not its path, when a folder above it is renamed.
+  const bool is_same_source = request.source_version != 0
+                                  ? request.source_version == journal_.source_version()
+                                  : request.source == journal_.source();
+  const bool is_same = is_same_source && request.receiver == journal_.receiver() &&
+                       full_name_of(request.user, request.name) == journal_.manifest().name();
   if (!is_same || !exchange_.join(request)) return false;
-  if (!opened_) opened_ = request.opened;
+  take_source(request, now);
   callers_.add(request.caller, request.timeout, now, request.note_headway);
   follow_callers();
   receivers_work_.forget_attempts();
@@ -98,6 +100,20 @@ bool OutgoingFile::join(const FileRequest& request, Instant now) {
     were_given_up_.emplace(request.caller, request.was_given_up);
   }
   return true;
+}
+
+void OutgoingFile::take_source(const FileRequest& request, Instant now) {
+  if (request.source != journal_.source()) {
+    journal_.set_source(request.source);
+    if (journal_.has_turn()) record_.store(journal_.SerializeAsString());
+  }
+  if (opened_ || !request.opened) return;
+  opened_ = request.opened;
+  // An open by path may fail or hang, which must not end a send that no longer needs the path.
+  if (!source_ && source_step_.is_pending()) {
+    source_step_.drop();
+    open_source(now);
+  }
 }
 
 void OutgoingFile::abandon(const Status& cancellation, Instant now) {

@@ -65,6 +65,7 @@ class OutgoingFile final : private Storage {
 
   Status step(Instant now);
   void finish(Status status, Instant now);
+  void take_source(const FileRequest& request, Instant now);
   void open_source(Instant now);
   void hash(Instant now);
   void note_digest(Digest digest);

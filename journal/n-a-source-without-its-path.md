@@ -1,0 +1,14 @@
+# A source without its path
+
+**How it showed.** A tester of the core restarted a sender's daemon while the application still waited. If the source's folder had been renamed, the send ended with `WEFT_MISMATCH`.
+If the source had no path that the daemon could open, as with a memfd, about one send in ten ended with `WEFT_STORAGE` over 40 restarts.
+
+**The cause.** The library hands the new daemon the descriptor, yet the resumed transfer still relied on the journal's path. It refused a request with another path,
+and an open by path that was under way when the descriptor arrived ended the transfer for all callers.
+
+**The fix.** A request that has the journal's version of the source (inode, size and time of change) joins under any path, and the journal takes that path.
+When the descriptor arrives, an open by path is dropped, so it can neither fail nor hang the send.
+
+**The tests** are in `tests/unit/node/file_source_test.cc`. Three of the four fail without the fix, and the other shows that another file is still refused.
+
+**The cost.** One more write of the journal when the path has changed. Renaming the file itself changes its time of change, and still fails the send, with or without a restart.

@@ -1,0 +1,61 @@
+// An application that still waits hands its source to a restarted daemon again, so its send does
+// not depend on the path in the journal.
+
+#include "unit/node/file_transfer.h"
+
+namespace weft {
+namespace {
+
+class FileSource : public FileTransfer {
+ protected:
+  // Leaves a journal with a path at which there is no file.
+  FileSource() {
+    disk(kSender).put_source("/source", contents_ = Contents::patterned(40 * kMegabyte, 1));
+    request_.opened = std::move(*disk(kSender).open_source("/source"));
+    request_.source_version = request_.opened->facts()->version;
+    request_.source = "/gone";
+    EXPECT_TRUE(sender().send(request_, now_));
+    run_until_saved(kMegabyte);
+    kill(kSender);
+  }
+
+  void restart_until_it_opens_by_path() {
+    disk(kSender).hang_sources(now_ + 10ms);
+    start(kSender);
+    run_for(5ms);
+    ASSERT_EQ(sender().progress(request_.id)->phase, FilePhase::kSending);
+  }
+};
+
+TEST_F(FileSource, MayHaveMovedWithItsFolder) {
+  start(kSender);
+  request_.source = "/source";
+  ASSERT_TRUE(sender().send(request_, now_));
+  expect_delivery();
+}
+
+TEST_F(FileSource, IsFoundWhereItHasMovedOnceItsApplicationHasGone) {
+  restart_until_it_opens_by_path();
+  request_.source = "/source";
+  ASSERT_TRUE(sender().send(request_, now_));
+  run_until_saved(acknowledged_ + kMegabyte);
+  restart(kSender);
+  expect_delivery();
+}
+
+TEST_F(FileSource, NeedsNoPathIfItsApplicationComesBackDuringTheOpen) {
+  restart_until_it_opens_by_path();
+  ASSERT_TRUE(sender().send(request_, now_));
+  expect_delivery();
+}
+
+TEST_F(FileSource, IsNotReplacedByAnotherFile) {
+  restart_until_it_opens_by_path();
+  disk(kSender).put_source("/other", Contents::patterned(40 * kMegabyte, 2));
+  request_.opened = std::move(*disk(kSender).open_source("/other"));
+  request_.source_version = request_.opened->facts()->version;
+  EXPECT_EQ(sender().send(request_, now_).error().code, ErrorCode::kMismatch);
+}
+
+}  // namespace
+}  // namespace weft
