@@ -93,6 +93,8 @@ class Host : private Reporter {
   // The same for ranks that have exited: reads the last daemon's log, and goes on with it.
   void keep_successes_in(SuccessLog log) { transport_.keep_successes_in(log); }
 
+  // For a group that has ranks here, which must not be forgotten however many others there are.
+  void keep_outcomes(GroupId group, bool is_kept) { transport_.keep_outcomes(group, is_kept); }
   const Outcomes& outcomes() const { return transport_.outcomes(); }
 
   // Ranks that have gone, and the question whether one has. See Transport.

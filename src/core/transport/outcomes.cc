@@ -10,12 +10,22 @@ constexpr size_t kMostIncarnationsPerGroup = 2048;  // Twice the ranks that a ho
 }  // namespace
 
 Outcomes::Group& Outcomes::touch(GroupId id) {
-  if (groups_.size() == kMostGroups && !groups_.contains(id)) forget(by_use_.begin()->second);
   Group& group = groups_[id];
   by_use_.erase(group.used_at);
+  if (kept_.contains(id)) return group;
+  if (by_use_.size() == kMostGroups) forget(by_use_.begin()->second);
   group.used_at = ++uses_;
   by_use_[group.used_at] = id;
   return group;
+}
+
+void Outcomes::keep(GroupId group, bool is_kept) {
+  if (is_kept) {
+    kept_.insert(group);
+  } else {
+    kept_.erase(group);
+  }
+  if (groups_.contains(group)) touch(group);
 }
 
 void Outcomes::record_success(GroupId group, Incarnation incarnation, uint64_t first,

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <set>
 
 #include "core/base/sequence_set.h"
 #include "core/transport/request.h"
@@ -18,6 +19,9 @@ class Outcomes {
                       uint64_t last_sequence);
   void record_failure(GroupId group, const Error& error, UserId user = kOperator);
   void forget(GroupId group);
+
+  // A group that is kept takes up no room, and no other pushes it out. The caller bounds them.
+  void keep(GroupId group, bool is_kept);
 
   // The incarnation of the ranks for which it succeeded. The answer holds for no others.
   std::optional<Incarnation> succeeded_for(const OperationId& id) const;
@@ -35,7 +39,8 @@ class Outcomes {
   Group& touch(GroupId id);
 
   std::map<GroupId, Group> groups_;
-  std::map<uint64_t, GroupId> by_use_;
+  std::map<uint64_t, GroupId> by_use_;  // Those that are not kept.
+  std::set<GroupId> kept_;
   uint64_t uses_ = 0;
 };
 

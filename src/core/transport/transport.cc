@@ -236,6 +236,13 @@ void Transport::recall_completed(GroupId group, Incarnation incarnation, uint64_
   });
 }
 
+void Transport::keep_outcomes(GroupId group, bool is_kept) {
+  outcomes_.keep(group, is_kept);
+  if (context_.side_lanes == nullptr) return;
+  context_.side_lanes->for_each(
+      Instant::min(), [&](int, Transport& lane, Instant) { lane.keep_outcomes(group, is_kept); });
+}
+
 void Transport::keep_successes_in(SuccessLog log) {
   success_log_ = log;
   log.for_each([&](const OperationId& id, Incarnation incarnation) {

@@ -43,6 +43,7 @@ class Transport {
   void recall_completed(GroupId group, Incarnation incarnation, uint64_t first_sequence,
                         uint64_t last_sequence);
   void keep_successes_in(SuccessLog log);
+  void keep_outcomes(GroupId group, bool is_kept);
   const Outcomes& outcomes() const { return outcomes_; }
   std::optional<HostId> caller_of(GroupId group) const { return early_opens_.caller_of(group); }
   std::vector<uint64_t> awaited_operations(GroupId group) const {

@@ -42,7 +42,7 @@ Result<LocalGroup*> GroupTable::join(const User& user, pid_t process, const Join
   const GroupId id = user.group_id(join.key);
   UserState& own = users_[user.id()];
   if (const auto known = groups_.find(id); known == groups_.end()) {
-    forget_idle_groups(user.id());
+    forget_idle_groups(own);
   } else if (known->second.user != user.id() ||
              known->second.group->roster().hash() != roster->hash()) {
     return other_roster(daemon_);
@@ -54,9 +54,10 @@ Result<LocalGroup*> GroupTable::join(const User& user, pid_t process, const Join
     entry.group =
         std::make_unique<LocalGroup>(daemon_, own.planner, id, user.share_id(), std::move(*roster));
     entry.user = user.id();
+    daemon_.host.keep_outcomes(id, true);
   }
-  entry.last_join = ++joins_;
   if (!entry.group->admit(static_cast<int>(join.rank))) return already_used(join.rank, daemon_);
+  own.vacant.erase(std::exchange(entry.last_join, ++joins_));
   ledger_.note_present({id, static_cast<int>(join.rank)}, process);
   return entry.group.get();
 }
@@ -64,11 +65,13 @@ Result<LocalGroup*> GroupTable::join(const User& user, pid_t process, const Join
 void GroupTable::leave(LocalGroup& group, int rank, Instant now) {
   record_departure({group.id(), rank});
   group.leave(rank, now);
+  note_if_vacant(group);
 }
 
 void GroupTable::lose(LocalGroup& group, int rank, Instant now) {
   record_departure({group.id(), rank});
   group.lose(rank, now);
+  note_if_vacant(group);
 }
 
 void GroupTable::miss(const GroupRank& rank, Instant now) {
@@ -95,20 +98,36 @@ Status GroupTable::record_use(UserState& own, GroupId id, const Roster& roster, 
   return {};
 }
 
-void GroupTable::forget_idle_groups(UserId user) {
-  std::vector<std::pair<uint64_t, GroupId>> idle;
-  for (const auto& [id, entry] : groups_) {
-    if (entry.user == user && entry.group->is_idle()) idle.emplace_back(entry.last_join, id);
+void GroupTable::note_if_vacant(const LocalGroup& group) {
+  if (group.has_ranks()) return;
+  const Entry& entry = groups_.at(group.id());
+  users_[entry.user].vacant.emplace(entry.last_join, group.id());
+}
+
+void GroupTable::forget_idle_groups(UserState& own) {
+  size_t idle = 0;
+  for (auto each = own.vacant.begin(); each != own.vacant.end();) {
+    const GroupId id = each->second;
+    if (groups_.at(id).group->has_operations() || ++idle <= kMostIdleGroups) {
+      ++each;
+      continue;
+    }
+    each = own.vacant.erase(each);
+    groups_.erase(id);
+    busy_.erase(id);
+    daemon_.host.keep_outcomes(id, false);
   }
-  if (idle.size() <= kMostIdleGroups) return;
-  std::sort(idle.begin(), idle.end());
-  idle.resize(idle.size() - kMostIdleGroups);
-  for (const auto& [last_join, id] : idle) groups_.erase(id);
 }
 
 std::optional<HostId> GroupTable::caller_of(const User& user, const GroupKey& key) const {
   const GroupId id = user.group_id(key);
   return groups_.contains(id) ? daemon_.self : daemon_.host.caller_of(id);
+}
+
+Instant GroupTable::add(LocalGroup& group, const Submit& submit, Finish finish, Part part,
+                        Instant now) {
+  busy_.insert(group.id());
+  return group.add(submit, finish, std::move(part), now);
 }
 
 void GroupTable::recall(const User& user, const Recall& recall, Instant now) {
@@ -128,13 +147,17 @@ Instant GroupTable::complete(const Completion& completion, Instant now) {
 Instant GroupTable::expire(Instant now) {
   for (const GroupRank& rank : ledger_.take_gone(now)) miss(rank, now);
   Instant next = ledger_.deadline();
-  for (const auto& [id, entry] : groups_) next = std::min(next, entry.group->expire(now));
+  for (auto id = busy_.begin(); id != busy_.end();) {
+    LocalGroup& group = *groups_.at(*id).group;
+    next = std::min(next, group.expire(now));
+    id = group.has_operations() ? std::next(id) : busy_.erase(id);
+  }
   return next;
 }
 
 std::vector<Gathering> GroupTable::gatherings(Instant now) const {
   std::vector<Gathering> gatherings;
-  for (const auto& [id, entry] : groups_) entry.group->list_gatherings(gatherings, now);
+  for (const GroupId id : busy_) groups_.at(id).group->list_gatherings(gatherings, now);
   return gatherings;
 }
 

@@ -29,6 +29,8 @@ class GroupTable : public RankDirectory {
 
   std::optional<HostId> caller_of(const User& user, const GroupKey& key) const;
 
+  // Like complete(), this returns when expire() is next due.
+  Instant add(LocalGroup& group, const Submit& submit, Finish finish, Part part, Instant now);
   void recall(const User& user, const Recall& recall, Instant now);
   Instant complete(const Completion& completion, Instant now);
 
@@ -57,15 +59,18 @@ class GroupTable : public RankDirectory {
     Planner planner;
     std::map<GroupId, Use> uses;
     Ring<GroupId> uses_by_age;
+    std::map<uint64_t, GroupId, std::greater<>> vacant;  // With no rank present, by last join.
   };
 
   Status record_use(UserState& own, GroupId id, const Roster& roster, const Join& join);
-  void forget_idle_groups(UserId user);
+  void note_if_vacant(const LocalGroup& group);
+  void forget_idle_groups(UserState& own);
   void record_departure(const GroupRank& rank);
 
   const Daemon& daemon_;
   std::map<UserId, UserState> users_;
-  std::map<GroupId, Entry> groups_;
+  std::map<GroupId, Entry> groups_;  // Up to a million, so nothing may walk them all.
+  std::set<GroupId> busy_;           // All that have operations, and some that had.
   uint64_t joins_ = 0;
   RankLedger ledger_;
 };

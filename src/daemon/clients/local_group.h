@@ -74,7 +74,8 @@ class LocalGroup {
   // others waiting too long. Returns when to ask next.
   Instant expire(Instant now);
 
-  bool is_idle() const { return present_.empty() && operations_.empty(); }
+  bool has_ranks() const { return !present_.empty(); }
+  bool has_operations() const { return !operations_.empty(); }
 
   // Operations that have not reached the transport yet, for an operator.
   void list_gatherings(std::vector<Gathering>& gatherings, Instant now) const;

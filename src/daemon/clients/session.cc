@@ -202,8 +202,8 @@ bool Session::submit(std::string_view message, Instant now) {
             .incarnation = submit->incarnation,
             .peers = {reinterpret_cast<uint64_t*>(peers->data()), words}};
   const Finish finish = take<Finish>(message).value_or(Finish::kAlone);
-  services_.next_expiry =
-      std::min(services_.next_expiry, group->add(*submit, finish, std::move(part), now));
+  const Instant due = services_.groups.add(*group, *submit, finish, std::move(part), now);
+  services_.next_expiry = std::min(services_.next_expiry, due);
   return true;
 }
 
