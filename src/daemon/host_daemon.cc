@@ -10,8 +10,9 @@
 namespace weft {
 namespace {
 
-// Peers ask about an operation within a few round trips of its end, so only the last matter.
-constexpr size_t kSuccessesLogged = 4096;
+// About one for each queue of operations, and as many as the groups that a host remembers once
+// their ranks have gone. Changing it moves the log's tails, so runs shrink to their first operation.
+constexpr size_t kRunsLogged = 8192;
 
 // Without the file a peer may time out after a restart. That is no reason not to start.
 std::span<uint64_t> map_notes(const std::filesystem::path& path, size_t count) {
@@ -56,7 +57,7 @@ Result<std::unique_ptr<HostDaemon>> HostDaemon::start(EventLoop& loop, const Clu
 
   const std::filesystem::path directory = cluster.node_directory(NodeId::host(self));
   host.keep_successes_in(
-      {map_notes(directory / "successes", SuccessLog::words_for(kSuccessesLogged)), self});
+      {map_notes(directory / "successes", SuccessLog::words_for(kRunsLogged)), self});
 
   std::optional<FabricKey> salt;
   if (cluster.plan().is_shared) {

@@ -148,7 +148,9 @@ def test_a_finished_stream_is_remembered_by_its_sender(make_fabric, library):
     assert all((output.reshape(3, -1).T == [1, 2, 3]).all() for output in outputs)
 
 
-def test_a_sender_that_missed_the_end_is_answered_after_the_receiver_has_gone(make_fabric, library):
+@pytest.mark.parametrize("hundreds_of_other_operations", [0, 100])
+def test_a_sender_that_missed_the_end_is_answered_after_the_receiver_has_gone(
+        make_fabric, library, hundreds_of_other_operations):
     fabric = make_fabric("--link-rate", "10Mbps")
     _, (sender, receiver) = form(library, fabric, [0, 1], timeout=15)
     target = receiver.client.share(np.zeros(4096 * 6, np.uint8))
@@ -162,5 +164,8 @@ def test_a_sender_that_missed_the_end_is_answered_after_the_receiver_has_gone(ma
     wait_for(target.any, "the first packet")
     fabric.run("fault", "blackhole", "host1>leaf0")
     assert receiving.wait() == OK
+    neighbour, = library.form(fabric, [1])
+    for _ in range(hundreds_of_other_operations):
+        wait_all([neighbour.barrier() for _ in range(100)])
     crash(fabric, library, 1, [receiver], wipes=False)
     assert sending.wait() == OK

@@ -91,7 +91,7 @@ class Host : private Reporter {
                         uint64_t last_sequence);
 
   // The same for ranks that have exited: reads the last daemon's log, and goes on with it.
-  void keep_successes_in(SuccessLog log) { transport_.keep_successes_in(log); }
+  void keep_successes_in(SuccessLog log) { transport_.keep_successes_in(std::move(log)); }
 
   // For a group that has ranks here, which must not be forgotten however many others there are.
   void keep_outcomes(GroupId group, bool is_kept) { transport_.keep_outcomes(group, is_kept); }

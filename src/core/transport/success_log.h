@@ -1,59 +1,80 @@
 #pragma once
 
+#include <compare>
 #include <cstdint>
+#include <map>
+#include <optional>
+#include <set>
 #include <span>
+#include <vector>
 
-#include "core/base/random.h"
 #include "core/transport/request.h"
 
 namespace weft {
 
-// The latest operations that succeeded here, in a ring of memory that outlives the daemon.
+// The operations that succeeded here, in memory that outlives the daemon.
 //
 // A peer that missed the last acknowledgement asks again. If the ranks have exited by then, and the
 // daemon has restarted, nothing else knows the answer. An entry never becomes false, so an old or
-// an empty log is safe: it can only leave that peer to time out.
+// an empty log is safe: it can only leave that peer with an error.
+//
+// An entry is a run of consecutive operations, so a queue needs only one however busy it is. When
+// the log is full, the run that has not grown for longest is forgotten.
 //
 // An entry answers for one host's number, so a host that has moved finds its log empty.
 class SuccessLog {
  public:
-  static constexpr size_t words_for(size_t entries) { return 1 + entries * kEntryWords; }
+  struct Run {
+    GroupId group = 0;
+    Incarnation incarnation = 0;
+    uint64_t first = 0;
+    uint64_t last = 0;
+  };
+
+  static constexpr size_t words_for(size_t entries) {
+    return 1 + entries * (kHeadWords + kTailWords);
+  }
 
   SuccessLog() = default;
-  SuccessLog(std::span<uint64_t> words, HostId self) : words_(words), self_(self) {}
+  SuccessLog(std::span<uint64_t> words, HostId self);
 
-  void append(const OperationId& id, Incarnation incarnation) {
-    if (capacity() == 0) return;
-    const std::span<uint64_t> words = entry(appended()++);
-    words[0] = id.group;
-    words[1] = id.sequence;
-    words[2] = incarnation;
-    words[3] = checksum(words);
-  }
+  void append(const OperationId& id, Incarnation incarnation);
 
-  // Calls `visit(id, incarnation)`, the oldest first. Leaves out an entry that a crash has torn.
-  template <typename Visit>
-  void for_each(Visit visit) const {
-    for (size_t age = 0; age < capacity(); ++age) {
-      const std::span<uint64_t> words = entry(appended() + age);
-      if (words[3] == checksum(words)) visit(OperationId{words[0], words[1]}, words[2]);
-    }
-  }
+  // The oldest first. Leaves out what a crash has torn.
+  std::vector<Run> runs() const;
 
  private:
-  static constexpr size_t kEntryWords = 4;
+  // After a count of appends come all heads, then all tails. A head names a run's first operation:
+  // group, sequence, incarnation and checksum. That is all that release 0.3.0 reads and writes.
+  // A tail says how far the run extends, and when it last grew.
+  static constexpr size_t kHeadWords = 4;
+  static constexpr size_t kTailWords = 2;
 
-  uint64_t checksum(std::span<const uint64_t> entry) const {
-    return mix(mix(entry[0], entry[1]), mix(entry[2], self_)) | 1;
-  }
-  size_t capacity() const { return words_.empty() ? 0 : (words_.size() - 1) / kEntryWords; }
-  uint64_t& appended() const { return words_[0]; }
-  std::span<uint64_t> entry(uint64_t number) const {
-    return words_.subspan(1 + number % capacity() * kEntryWords, kEntryWords);
-  }
+  struct Start {
+    GroupId group = 0;
+    Incarnation incarnation = 0;
+    uint64_t sequence = 0;
+
+    auto operator<=>(const Start&) const = default;
+  };
+
+  std::optional<Run> read(size_t place) const;
+  size_t begin_run(const Start& start);
+  bool extend(size_t place, uint64_t last);
+  void mark_as_latest(size_t place);
+  void release(size_t place);
+
+  uint64_t checksum(std::span<const uint64_t> head) const;
+  size_t capacity() const;
+  std::span<uint64_t> head(size_t place) const;
+  uint64_t& extent(size_t place) const;
+  uint64_t& grown_at(size_t place) const;
 
   std::span<uint64_t> words_;
   HostId self_ = 0;
+  std::map<Start, size_t> places_;
+  std::set<std::pair<uint64_t, size_t>> by_age_;
+  std::vector<size_t> free_;
 };
 
 }  // namespace weft

@@ -244,10 +244,10 @@ void Transport::keep_outcomes(GroupId group, bool is_kept) {
 }
 
 void Transport::keep_successes_in(SuccessLog log) {
-  success_log_ = log;
-  log.for_each([&](const OperationId& id, Incarnation incarnation) {
-    recall_completed(id.group, incarnation, id.sequence, id.sequence);
-  });
+  success_log_ = std::move(log);
+  for (const SuccessLog::Run& run : success_log_.runs()) {
+    recall_completed(run.group, run.incarnation, run.first, run.last);
+  }
 }
 
 void Transport::storage_advanced(const OperationId& id, Instant now) {

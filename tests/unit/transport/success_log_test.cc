@@ -2,7 +2,11 @@
 
 #include <gmock/gmock.h>
 
+#include <algorithm>
 #include <array>
+#include <numeric>
+
+#include "core/base/random.h"
 
 namespace weft {
 namespace {
@@ -11,9 +15,9 @@ using testing::ElementsAre;
 
 std::vector<uint64_t> sequences_in(std::span<uint64_t> words, HostId self = 0) {
   std::vector<uint64_t> sequences;
-  SuccessLog(words, self).for_each([&](OperationId id, Incarnation) {
-    sequences.push_back(id.sequence);
-  });
+  for (const SuccessLog::Run& run : SuccessLog(words, self).runs()) {
+    for (uint64_t each = run.first; each <= run.last; ++each) sequences.push_back(each);
+  }
   return sequences;
 }
 
@@ -21,19 +25,61 @@ TEST(SuccessLog, KeepsTheLatestAcrossRestarts) {
   std::array<uint64_t, SuccessLog::words_for(3)> words{};
   EXPECT_THAT(sequences_in(words), ElementsAre());
   for (uint64_t sequence = 0; sequence < 5; ++sequence) {
-    SuccessLog(words, 0).append({7, sequence}, 9);
+    SuccessLog(words, 0).append({/*group=*/sequence, sequence}, 9);
   }
   EXPECT_THAT(sequences_in(words), ElementsAre(2, 3, 4));
 }
 
 TEST(SuccessLog, NeverReportsADamagedEntry) {
   std::array<uint64_t, SuccessLog::words_for(1)> words{};
-  SuccessLog(words, 0).append({7, 1}, 9);
-  for (size_t word = 1; word < words.size(); ++word) {
+  for (const uint64_t sequence : {1, 2}) SuccessLog(words, 0).append({7, sequence}, 9);
+  const auto after_damage_to = [words](size_t word) {
     auto damaged = words;
     damaged[word] ^= 4;
-    EXPECT_THAT(sequences_in(damaged), ElementsAre());
+    return sequences_in(damaged);
+  };
+  for (size_t word = 1; word <= 4; ++word) EXPECT_THAT(after_damage_to(word), ElementsAre());
+  EXPECT_THAT(after_damage_to(5), ElementsAre(1));     // The run's extent.
+  EXPECT_THAT(after_damage_to(6), ElementsAre(1, 2));  // Its age.
+}
+
+TEST(SuccessLog, ABusyGroupPushesOutNoOther) {
+  std::array<uint64_t, SuccessLog::words_for(4)> words{};
+  SuccessLog log(words, 0);
+  log.append({7, 5000}, 9);
+  for (uint64_t base = 0; base < 1000; base += 4) {
+    for (const uint64_t offset : {3, 1, 0, 2}) log.append({8, base + offset}, 9);
   }
+  std::vector<uint64_t> expected(1001, 5000);
+  std::iota(expected.begin() + 1, expected.end(), 0);
+  EXPECT_EQ(sequences_in(words), expected);
+}
+
+TEST(SuccessLog, ForgetsTheRunThatHasNotGrownForLongest) {
+  std::array<uint64_t, SuccessLog::words_for(2)> words{};
+  for (const OperationId id : {OperationId{7, 1}, {8, 10}, {7, 2}, {6, 20}}) {
+    SuccessLog(words, 0).append(id, 9);
+  }
+  EXPECT_THAT(sequences_in(words), ElementsAre(1, 2, 20));
+}
+
+TEST(SuccessLog, ARunSpansNoGapNoOtherGroupAndNoOtherRanks) {
+  std::array<uint64_t, SuccessLog::words_for(4)> words{};
+  SuccessLog log(words, 0);
+  log.append({7, 1}, 9);
+  log.append({7, 3}, 9);
+  log.append({7, 4}, 10);
+  log.append({8, 5}, 10);
+  EXPECT_EQ(log.runs().size(), 4);
+  EXPECT_THAT(sequences_in(words), ElementsAre(1, 3, 4, 5));
+}
+
+TEST(SuccessLog, TakesAnEntryOfTheLastReleaseForOneOperation) {
+  std::array<uint64_t, SuccessLog::words_for(1)> words{};
+  for (const uint64_t sequence : {1, 2}) SuccessLog(words, 0).append({7, sequence}, 9);
+  const std::array<uint64_t, 4> entry{8, 30, 9, mix(mix(8, 30), mix(9, 0)) | 1};
+  std::ranges::copy(entry, words.begin() + 1);
+  EXPECT_THAT(sequences_in(words), ElementsAre(30));
 }
 
 TEST(SuccessLog, AHostThatHasMovedDoesNotAnswerForItsNewNumbersLastOwner) {
