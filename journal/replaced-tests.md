@@ -350,3 +350,11 @@ The mends changed no test that was there before them.
 | change | why |
 |---|---|
 | `test_a_rotation_one_machine_at_a_time` removes the host's notes of retired keys before it restarts it | It expected a restarted host to take a retired key, which was W13. Its assertion, that the others shut such a host out, is the same. |
+## The log of successes holds runs
+
+[An entry is now a run of operations](n-a-busy-job-pushes-out-a-success.md), and two tests in `success_log_test.cc` knew the old entry.
+
+| change | why |
+|---|---|
+| `KeepsTheLatestAcrossRestarts` gives each operation its own group | It expected one group's operations to push each other out, which was the bug. Its assertion is the same. |
+| `NeverReportsADamagedEntry` has an expectation for each new word | Damage to any of the four old words still loses the entry. Damage to the length leaves the first operation, and damage to the age changes nothing. |

@@ -11,7 +11,8 @@ namespace weft {
 namespace {
 
 // About one for each queue of operations, and as many as the groups that a host remembers once
-// their ranks have gone. Changing it moves the log's tails, so runs shrink to their first operation.
+// their ranks have gone. Changing it moves the log's tails, so runs shrink to their first
+// operation.
 constexpr size_t kRunsLogged = 8192;
 
 // Without the file a peer may time out after a restart. That is no reason not to start.
