@@ -12,6 +12,13 @@
 Ranks of one job need the same release of the package. An error quotes the other rank's roll call, and not the name of its call.
 
 **A second reader** tried types that Weft moves as bytes: an all-gather of -1 as `float8_e5m2` gave -1.5 in `float8_e4m3fn`, and broadcasts and all-to-alls did likewise.
-Now every collective of a type that Weft lacks has a roll call for it (`different_types`), which costs one or two small operations and was not timed. A coalesced call announces which such types it has, but not their places,
-and `dist.broadcast` views 8-bit floats as `uint8` before any backend sees them.
-Messages, and NumPy's calls, still compare such types by size alone: a roll call would be a message itself, which a receive from any rank could take, so the type belongs in the protocol. `tests/open_bugs/message_of_another_type.py` shows it.
+A roll call for each such type mended that, but not messages, NumPy's calls, or the places of types in a coalesced call. A message can have no roll call: that would be a message itself, which a receive from any rank could take.
+
+**So the type is now in the protocol.** `weft_name_type` gives a type that is handled as one of Weft's and has a name. The name follows a `Submit`, and the daemon puts it into the operation's description, which
+all ranks already compare. Python names every type that Weft lacks, from the array's own `dtype`, so no call can forget to. The roll calls for types are gone. A name of more than 48 characters ends in a 64-bit hash of the whole.
+A sibling was mended with it: one rank's input and output could be of two types that NumPy lacks, since both were shown to it as raw bytes.
+
+**Tests.** `different_types` and `different_types_in_messages_and_lists` in `test_torch_cases.py`, and `test_types_of_one_size_are_told_apart` in `test_numpy.py`.
+
+**The cost.** One more call of the library for each operation on such a type, which was not timed. An array of int8 no longer meets `WEFT_BYTES`. A daemon of 0.2.0 would ignore the name, so the library refuses it such an operation.
+`dist.broadcast` views 8-bit floats as `uint8` before any backend sees them, and a script may do the same on purpose, so Weft is there asked for bytes, and moves them.

@@ -173,8 +173,15 @@ typedef enum weft_type {
   WEFT_FLOAT16 = 3,
   WEFT_INT32 = 4,
   WEFT_INT64 = 5,
-  WEFT_BYTES = 6 /* Reduced as unsigned 8-bit integers. */
+  WEFT_BYTES = 6,             /* Reduced as unsigned 8-bit integers. */
+  WEFT_TYPES_END = 0x7fffffff /* No type. Those of weft_name_type lie below it. */
 } weft_type;
+
+/* For data of a type that is not listed, such as "int8". Gives a type that is counted, moved and
+ * reduced as `base`, but that agrees only with one of the same base and name, so that ranks which
+ * differ get WEFT_MISMATCH. It holds for this client's groups. Asking again gives the same. */
+WEFT_API weft_status weft_name_type(weft_client* client, weft_type base, const char* name,
+                                    weft_type* type);
 
 typedef enum weft_reduction {
   WEFT_SUM = 0,

@@ -1,9 +1,10 @@
 """Turns NumPy arrays into what the C API takes."""
 
-from typing import Any
+import functools
+from typing import Any, NamedTuple
 
 import numpy
-from numpy.typing import NDArray
+from numpy.typing import DTypeLike, NDArray
 
 from ._errors import InvalidError
 
@@ -11,6 +12,8 @@ Array = NDArray[Any]
 
 #: NumPy has no bfloat16: view the bits as this. That of the ml_dtypes package works too.
 bfloat16 = numpy.dtype([("bfloat16", numpy.uint16)])
+
+_STANDS_FOR = "weft stands for"
 
 _BFLOAT16 = 2
 _BYTES = 6
@@ -23,6 +26,30 @@ _TYPES = {
     numpy.dtype(numpy.int64): 5,
     numpy.dtype(numpy.uint8): _BYTES,
 }
+
+
+class NamedType(NamedTuple):
+    """A type that Weft lacks. It is handled as `base`, and ranks compare its name."""
+
+    base: int
+    name: str
+
+
+def standing_for(name: str, dtype: DTypeLike) -> numpy.dtype:
+    """One of Weft's types, for an array that holds values of another in order to reduce them."""
+    return numpy.dtype(numpy.dtype(dtype), metadata={_STANDS_FOR: name})
+
+
+@functools.lru_cache(maxsize=256)
+def _name_of(dtype: numpy.dtype) -> str:
+    """Equal for equal types, which str() is not for records."""
+    if dtype.subdtype is not None:
+        return f"{_name_of(dtype.base)}{list(dtype.shape)}"
+    if dtype.names is None or dtype.fields is None:
+        return str(dtype)
+    fields = [(name, *dtype.fields[name][:2]) for name in dtype.names]
+    listed = ", ".join(f"{name!r}: {_name_of(kind)} at {offset}" for name, kind, offset in fields)
+    return f"{{{listed}}} of {dtype.itemsize}"
 
 
 class Memory:
@@ -62,7 +89,9 @@ def as_input(array: Array) -> Array:
     return numpy.asarray(_checked(array), order="C")
 
 
-def elements_of(array: Array, *, parts: int = 1, reduced: bool = False) -> tuple[int, int]:
+def elements_of(
+    array: Array, *, parts: int = 1, reduced: bool = False
+) -> tuple[int, int | NamedType]:
     """The count in one of `parts`, and the type. What is only moved may be of any type."""
     if array.size % parts != 0:
         raise InvalidError(f"{array.size} elements cannot be split evenly among {parts} ranks")
@@ -70,13 +99,14 @@ def elements_of(array: Array, *, parts: int = 1, reduced: bool = False) -> tuple
     if code is None and array.dtype.name == "bfloat16":
         code = _BFLOAT16
     if code is not None:
-        return array.size // parts, code
+        name = (array.dtype.metadata or {}).get(_STANDS_FOR)
+        return array.size // parts, code if name is None else NamedType(code, name)
     if reduced:
         raise InvalidError(
             f"{array.dtype} cannot be reduced; convert it to float32, float64, bfloat16, float16, "
             "int32, int64 or uint8"
         )
-    return array.nbytes // parts, _BYTES
+    return array.nbytes // parts, NamedType(_BYTES, _name_of(array.dtype))
 
 
 class Output:

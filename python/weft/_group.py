@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING, Callable, Iterator, Literal, Sequence, get_arg
 
 import numpy
 
-from ._arrays import Array, Output, address_of, as_input, elements_of
+from ._arrays import Array, NamedType, Output, address_of, as_input, elements_of
 from ._errors import OK, PENDING, InvalidError
 from ._library import MOST_REQUESTS, call, create, last_error, library, number, numbers
 from ._request import Request, Result
@@ -220,12 +220,20 @@ class Group:
         self._client._groups.discard(self)
 
     def _start(
-        self, function: str, finish: Callable[[], Result], *arguments: Array | int
+        self, function: str, finish: Callable[[], Result], *arguments: Array | NamedType | int
     ) -> Request[Result]:
-        raw = [address_of(item) if isinstance(item, numpy.ndarray) else item for item in arguments]
         with self._in_use() as handle:
+            raw = [self._raw(argument) for argument in arguments]
             if len(self._unfinished) >= MOST_REQUESTS:
                 for request in list(self._unfinished):  # Some may have been dropped unwaited.
                     request.done()
             started = create(function, handle, *raw)
             return Request(started, finish, (self, self._connection, arguments), self._unfinished)
+
+    def _raw(self, argument: Array | NamedType | int) -> int:
+        if isinstance(argument, NamedType):
+            code = c_int()
+            name = argument.name.encode(errors="backslashreplace")
+            call("weft_name_type", self._connection, argument.base, name, byref(code))
+            return code.value
+        return address_of(argument) if isinstance(argument, numpy.ndarray) else argument

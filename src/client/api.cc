@@ -110,8 +110,11 @@ Status hand_over(Client& client, const Result<Operation*>& operation, weft_reque
   return client.release(**operation);
 }
 
-weft_status start(weft_group* group, const Client::Call& call, weft_request** request) {
+weft_status start(weft_group* group, Client::Call call, weft_type type, weft_request** request) {
   return with_client(client_of(group), [&](Client& client) {
+    const NamedType* const named = type >= NamedTypes::kFirst ? client.find_type(type) : nullptr;
+    call.collective.element = named != nullptr ? named->element : narrow<Element>(type);
+    if (named != nullptr) call.type_name = named->name;
     return hand_over(client, client.start(group->membership, call), request);
   });
 }
@@ -128,16 +131,12 @@ weft_status find(Client* owner, int* found, Search search) {
   return status == WEFT_OK && *found < 0 ? WEFT_PENDING : status;
 }
 
-Collective collective_of(CollectiveKind kind, size_t count, weft_type type,
-                         weft_reduction reduction = WEFT_SUM) {
-  return {.kind = kind,
-          .element = narrow<Element>(type),
-          .reduction = narrow<Reduction>(reduction),
-          .count = count};
+Collective collective_of(CollectiveKind kind, size_t count, weft_reduction reduction = WEFT_SUM) {
+  return {.kind = kind, .reduction = narrow<Reduction>(reduction), .count = count};
 }
 
-Collective send_of(size_t count, weft_type type, int from_rank, int to_rank) {
-  Collective collective = collective_of(CollectiveKind::kSend, count, type);
+Collective send_of(size_t count, int from_rank, int to_rank) {
+  Collective collective = collective_of(CollectiveKind::kSend, count);
   collective.root = from_rank;
   collective.peer = to_rank;
   return collective;
@@ -412,53 +411,67 @@ weft_status weft_test(weft_request* request) {
   return weft_wait(request, 0);
 }
 
+weft_status weft_name_type(weft_client* owner, weft_type base, const char* name, weft_type* type) {
+  return with_client(client_of(owner), [&](Client& client) -> Status {
+    if (size_of(narrow<Element>(base)) == 0 || name == nullptr || *name == '\0' ||
+        type == nullptr) {
+      return invalid("weft_name_type needs a listed type, a name, and somewhere to put the type");
+    }
+    const Result<int> number = client.name_type(narrow<Element>(base), name);
+    if (!number) return number.error();
+    *type = static_cast<weft_type>(*number);
+    return {};
+  });
+}
+
 weft_status weft_allreduce(weft_group* group, const void* input, void* output, size_t count,
                            weft_type type, weft_reduction reduction, weft_algorithm algorithm,
                            weft_request** request) {
-  Collective collective = collective_of(CollectiveKind::kAllReduce, count, type, reduction);
+  Collective collective = collective_of(CollectiveKind::kAllReduce, count, reduction);
   collective.algorithm = narrow<Algorithm>(algorithm);
-  return start(group, {collective, input, output}, request);
+  return start(group, {collective, input, output}, type, request);
 }
 
 weft_status weft_reduce_scatter(weft_group* group, const void* input, void* output, size_t count,
                                 weft_type type, weft_reduction reduction, weft_request** request) {
-  const auto collective = collective_of(CollectiveKind::kReduceScatter, count, type, reduction);
-  return start(group, {collective, input, output}, request);
+  const auto collective = collective_of(CollectiveKind::kReduceScatter, count, reduction);
+  return start(group, {collective, input, output}, type, request);
 }
 
 weft_status weft_allgather(weft_group* group, const void* input, void* output, size_t count,
                            weft_type type, weft_request** request) {
-  const Collective collective = collective_of(CollectiveKind::kAllGather, count, type);
-  return start(group, {collective, input, output}, request);
+  const Collective collective = collective_of(CollectiveKind::kAllGather, count);
+  return start(group, {collective, input, output}, type, request);
 }
 
 weft_status weft_broadcast(weft_group* group, void* buffer, size_t count, weft_type type, int root,
                            weft_request** request) {
-  Collective collective = collective_of(CollectiveKind::kBroadcast, count, type);
+  Collective collective = collective_of(CollectiveKind::kBroadcast, count);
   collective.root = root;
   const bool is_root = root == weft_group_rank(group);
-  return start(group, {collective, buffer, is_root ? nullptr : buffer}, request);
+  return start(group, {collective, buffer, is_root ? nullptr : buffer}, type, request);
 }
 
 weft_status weft_alltoall(weft_group* group, const void* input, void* output, size_t count,
                           weft_type type, weft_request** request) {
-  const Collective collective = collective_of(CollectiveKind::kAllToAll, count, type);
-  return start(group, {collective, input, output}, request);
+  const Collective collective = collective_of(CollectiveKind::kAllToAll, count);
+  return start(group, {collective, input, output}, type, request);
 }
 
 weft_status weft_barrier(weft_group* group, weft_request** request) {
-  return start(group, {Collective{.kind = CollectiveKind::kBarrier}}, request);
+  return start(group, {Collective{.kind = CollectiveKind::kBarrier}}, WEFT_FLOAT32, request);
 }
 
 weft_status weft_send(weft_group* group, const void* input, size_t count, weft_type type,
                       int to_rank, weft_request** request) {
-  return start(group, {send_of(count, type, weft_group_rank(group), to_rank), input}, request);
+  return start(group, {send_of(count, weft_group_rank(group), to_rank), input}, type, request);
 }
 
 weft_status weft_receive(weft_group* group, void* output, size_t count, weft_type type,
                          int from_rank, weft_request** request) {
-  const Collective collective = send_of(count, type, from_rank, weft_group_rank(group));
-  return start(group, {.collective = collective, .output = output, .receives = true}, request);
+  const Collective collective = send_of(count, from_rank, weft_group_rank(group));
+  return start(group, {.collective = collective, .output = output, .receives = true}, type,
+               request);
 }
 
 weft_status weft_find_sender(weft_group* group, int* from_rank) {

@@ -129,6 +129,16 @@ Status Client::free(void* buffer) {
   return arena_.free(buffer);
 }
 
+Result<int> Client::name_type(Element element, std::string_view name) {
+  const std::lock_guard lock(mutex_);
+  return types_.number_of(element, name);
+}
+
+const NamedType* Client::find_type(int number) {
+  const std::lock_guard lock(mutex_);
+  return types_.find(number);
+}
+
 Result<std::shared_ptr<Membership>> Client::join(const GroupKey& key, int rank,
                                                  std::vector<HostId> hosts, Duration timeout) {
   Result<Roster> roster = Roster::make(hosts, shape(), round_trip_in(key));
@@ -304,10 +314,6 @@ Status Client::open_group(const std::shared_ptr<Membership>& membership, const C
                        membership->operations_started[kOpeningSequence])) {
     return {};
   }
-  if (!daemon_takes_roll_calls_) {
-    fail(*membership, daemon_is_too_old());
-    return *membership->failure;
-  }
   // If the call itself were then refused, the roll call would wait alone and fail the group.
   if (const Status room = check_room_for(2); !room) return room;
   const Roster& roster = membership->roster;
@@ -327,7 +333,8 @@ Status Client::open_group(const std::shared_ptr<Membership>& membership, const C
 Error Client::daemon_is_too_old() const {
   return {ErrorCode::kUnavailable,
           fmt::format("the daemon of {} is older than this library, and cannot begin its "
-                      "collectives: upgrade that daemon, or use the library that came with it",
+                      "collectives or tell its types apart: upgrade that daemon, or use the "
+                      "library that came with it",
                       name_)};
 }
 
@@ -347,6 +354,11 @@ Result<Operation*> Client::submit(const std::shared_ptr<Membership>& membership,
   const Collective& collective = call.collective;
   // A rank's sends to itself and its receives from itself are counted apart.
   uint64_t& started = membership->operations_started[sequence_of(collective, call.receives)];
+  const bool needs_current_daemon =
+      collective.kind == CollectiveKind::kRollCall || !call.type_name.empty();
+  if (status && needs_current_daemon && !daemon_takes_roll_calls_) {
+    fail(*membership, daemon_is_too_old());
+  }
   if (status && membership->failure) status = *membership->failure;
   if (status && started == most_operations(collective)) {
     status = Error{ErrorCode::kInvalid, "these two ranks have made 2^31 sends: form a new group"};
@@ -371,8 +383,10 @@ Result<Operation*> Client::submit(const std::shared_ptr<Membership>& membership,
                        .weight = membership->weight};
   operation.membership = membership;
   operation.sequence = sequence_of(collective, message.number);
+  operation.needs_current_daemon = needs_current_daemon;
   operation.loan = loan;
-  launch(operation, {encode(message, encode(finish_after_opening(*operation.sequence)))});
+  const Finish finish = finish_after_opening(*operation.sequence);
+  launch(operation, {encode(message, encode(finish, call.type_name))});
   return &operation;
 }
 

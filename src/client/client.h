@@ -8,6 +8,7 @@
 #include <span>
 #include <thread>
 
+#include "client/named_types.h"
 #include "client/operation.h"
 
 namespace weft::clients {
@@ -37,6 +38,9 @@ class Client {
   Result<void*> allocate(uint64_t bytes);
   Status free(void* buffer);
 
+  Result<int> name_type(Element element, std::string_view name);
+  const NamedType* find_type(int number);  // Null if it has named none so.
+
   Result<std::shared_ptr<Membership>> join(const GroupKey& key, int rank, std::vector<HostId> hosts,
                                            Duration timeout);
   // `ranks` are distinct ranks of the parent, and include its own.
@@ -52,6 +56,7 @@ class Client {
     const void* input = nullptr;
     void* output = nullptr;
     bool receives = false;  // For kSend.
+    std::string_view type_name;
   };
   Result<Operation*> start(const std::shared_ptr<Membership>& membership, const Call& call);
   Result<Operation*> order_file(FileOrder order, std::string_view name, Descriptor source);
@@ -118,6 +123,7 @@ class Client {
   int fork_depth_ = DaemonLink::fork_depth();
   std::optional<Error> broken_;
   std::string job_;
+  NamedTypes types_;
 
   std::deque<Operation> operations_;  // By slot. Never shrinks, so a stale request can be told.
   std::vector<uint32_t> free_slots_;

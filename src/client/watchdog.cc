@@ -168,13 +168,13 @@ void Client::tend_link(Instant now) {
 }
 
 // After each welcome, before the daemon is given any operation. One that does not know the roll
-// call would drop this client for it, again and again.
+// call would drop this client for it, again and again, and it would ignore the name of a type.
 void Client::note_daemons_release() {
   daemon_takes_roll_calls_ = std::exchange(arena_.table().takes_roll_calls, 0) != 0;
   if (daemon_takes_roll_calls_) return;
-  for (const Operation* roll_call : roll_calls_) {
-    if (slot_of(*roll_call).is_concluded() || slot_of(*roll_call).is_claimed()) continue;
-    Membership& membership = *roll_call->membership;
+  for (const Operation* operation : unfinished()) {
+    if (!operation->needs_current_daemon || slot_of(*operation).is_claimed()) continue;
+    Membership& membership = *operation->membership;
     if (!membership.failure) membership.failure = daemon_is_too_old();
     fail_unfinished(membership, *membership.failure);
   }

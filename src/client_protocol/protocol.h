@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <cstring>
@@ -24,6 +25,7 @@ inline constexpr uint32_t kProtocolVersion = 3;
 inline constexpr int kMostRanks = 1 << kRankBits;
 inline constexpr size_t kLongestMessage = kMostRanks * sizeof(HostId) + 256;
 inline constexpr size_t kLongestJobName = 64;
+inline constexpr size_t kLongestTypeName = 48;  // It must fit in an operation's description.
 inline constexpr uint32_t kNoSlot = 0xffffffff;
 
 // Where the daemon can be found when systemd runs it: see deploy/weft.service.
@@ -111,7 +113,8 @@ struct Recall {
 };
 
 // One rank's part in an operation. Sent again, unchanged, to a restarted daemon.
-// Tail: its Finish. The library of 0.2.0 sends none, and its peers' daemons may know only kAlone.
+// Tail: its Finish, and then its type's name, if that has one. The library of 0.2.0 sends neither,
+// and its peers' daemons may know only kAlone.
 struct Submit {
   MessageKind kind = MessageKind::kSubmit;
   uint32_t slot = 0;
@@ -183,6 +186,14 @@ struct FindHost {
   MessageKind kind = MessageKind::kFindHost;
   uint32_t slot = 0;
 };
+
+constexpr bool is_printable(char letter) {
+  return letter >= ' ' && letter <= '~';
+}
+
+constexpr bool is_type_name(std::string_view name) {
+  return name.size() <= kLongestTypeName && std::ranges::all_of(name, is_printable);
+}
 
 constexpr uint64_t most_operations(const Collective& collective) {
   return collective.kind == CollectiveKind::kSend ? uint64_t{1} << kSendNumberBits

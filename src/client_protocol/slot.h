@@ -102,7 +102,7 @@ struct SlotTable {
   std::array<Slot, kSlots> slots;
   std::array<char, 64> host_name;  // For messages. The daemon writes it before its welcome.
   Duration round_trip;             // Likewise. For the ids that the client draws: see group_key.h.
-  uint64_t takes_roll_calls;       // Likewise, as 1. A daemon of 0.2.0 leaves it alone.
+  uint64_t takes_roll_calls;       // Likewise, as 1, if it knows them and named types.
 };
 
 // A client shares one sparse file of this size. Only the pages that it uses take memory.

@@ -233,3 +233,31 @@ def test_a_sender_is_found_whichever_lanes_its_message_takes(make_fabric):
             assert receiver.receive(np.zeros(size, np.uint8), 1).wait().all()
             send.wait()
             assert receiver.find_sender() is None
+
+
+LONG_RECORD = [(f"field {number}", "i1") for number in range(20)]
+
+
+@pytest.mark.parametrize("other", [1, 2], ids=["on another host", "on the same"])
+@pytest.mark.parametrize("types", [
+    ("int8", "uint8"), ("bool", "int8"), ("<i2", ">i2"), ("M8[s]", "M8[ms]"), ("complex64", "uint64"),
+    ([("é", "i1")], [("è", "i1")]), (LONG_RECORD + [("last", "i1")], LONG_RECORD + [("last", "u1")]),
+], ids=["sign", "bool", "byte order", "unit", "complex", "field's name", "last of many fields"])
+def test_types_of_one_size_are_told_apart(clients, other, types):
+    for start in [
+        lambda group, array: group.receive(array, 0) if group.rank else group.send(array, 1),
+        lambda group, array: group.broadcast(array, 0),
+        lambda group, array: group.allgather(array),
+        lambda group, array: group.alltoall(array),
+    ]:
+        pair = form([clients[0], clients[other]])
+        on_all(pair, lambda group: start(group, np.zeros(2, types[0])))
+        for request in [start(group, np.zeros(2, types[group.rank])) for group in pair]:
+            with pytest.raises(weft.MismatchError):
+                request.wait()
+
+
+def test_equal_records_agree_however_they_were_made(groups):
+    aligned = np.dtype("u1, i4", align=True)
+    spelled = np.dtype({"names": ["f0", "f1"], "formats": ["u1", "i4"], "offsets": [0, 4]})
+    on_all(groups, lambda group: group.allgather(np.zeros(3, aligned if group.rank else spelled)))

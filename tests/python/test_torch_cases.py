@@ -36,6 +36,8 @@ def succeed(job):
     ("refused_calls_do_nothing", [0, 2]),
     ("different_collectives", [0, 2]),
     ("different_types", [0, 2]),
+    ("different_types_in_messages_and_lists", [0, 2]),
+    ("different_types_in_messages_and_lists", [0, 0]),
     ("all_to_all_with_any_splits", [0, 2, 0]),
     ("what_gloo_takes", [0, 2]),
     ("nothing_keeps_a_tensor", [0, 2]),

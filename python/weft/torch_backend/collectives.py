@@ -22,17 +22,17 @@ from .channels import Channels
 from .exits import deadline_for_last_work, is_in_a_signal_handler, note_script
 from .finisher import Finisher
 from .monitored import monitored_barrier
-from .roll_calls import roll_call, roll_calls_for_types
+from .roll_calls import roll_call
 from .steps import exchange, exchange_with_all, outline_of, sum_sparse
 from .tensors import (
     check_sizes,
     fill,
     only,
     operand_of,
+    reducible,
     reduction_of,
     view_of,
     views_of_parts,
-    widened,
 )
 from .work import Work, make_failures_visible
 
@@ -83,14 +83,17 @@ class Collectives:
     def allreduce_coalesced(self, tensors: Sequence[Tensor], opts=None) -> Work:
         op = reduction_of(opts)
         arrays = [operand_of(tensor, op) for tensor in tensors]
-        sums = [self._main.allreduce(widened(array), op=op) for array in arrays]
+        sums = [
+            self._main.allreduce(reducible(array, tensor.dtype), op=op)
+            for array, tensor in zip(arrays, tensors)
+        ]
         return self._start("all_reduce", opts, tensors, sums, tensors, _filler(arrays, sums))
 
     def reduce(self, tensors: Sequence[Tensor], opts) -> Work:
         op, root = reduction_of(opts), self._root_of(opts)
         array = operand_of(only(tensors), op)
-        operand = widened(array) if root == self.rank() else widened(array).copy()
-        total = self._main.allreduce(operand, op=op)
+        operand = reducible(array, only(tensors).dtype)
+        total = self._main.allreduce(operand if root == self.rank() else operand.copy(), op=op)
         calls = [roll_call(self._main, "reduce", root), total]
         finish = _filler([array], [total]) if root == self.rank() else None
         return self._start("reduce", opts, tensors, calls, tensors, finish)
@@ -114,8 +117,8 @@ class Collectives:
         op = reduction_of(opts)
         arrays = [operand_of(output, op) for output in outputs]
         sums = [
-            self._main.reduce_scatter(widened(whole), widened(array), op=op)
-            for array, whole in zip(arrays, wholes)
+            self._main.reduce_scatter(reducible(whole, dtype), reducible(array, dtype), op=op)
+            for array, whole, dtype in zip(arrays, wholes, (each.dtype for each in outputs))
         ]
         return self._start("reduce_scatter", opts, inputs, sums, outputs, _filler(arrays, sums))
 
@@ -326,9 +329,6 @@ class Collectives:
         steps: Iterator[Call] | None = None,
     ) -> Work:
         """`calls` are in the main channel. If there are `steps`, they must yield those too."""
-        for_types = roll_calls_for_types(self._main, inputs or outputs)
-        calls = [*for_types, *calls]
-        steps = None if steps is None else itertools.chain(for_types, steps)
         timeout = self._timeout_of(opts)
         for call in calls:
             call.timeout = timeout

@@ -7,7 +7,7 @@ import torch
 from torch.distributed import ReduceOp
 
 from .. import InvalidError, Reduction, bfloat16
-from .._arrays import Array, Memory
+from .._arrays import Array, Memory, standing_for
 
 _DTYPES = {
     torch.float32: numpy.float32,
@@ -46,7 +46,8 @@ def view_of(tensor: torch.Tensor) -> Array:
         raise InvalidError("call resolve_conj() and resolve_neg() on the tensor first")
 
     size = tensor.element_size()
-    dtype = _DTYPES.get(tensor.dtype, f"V{size}")
+    # A record of one field keeps the name of a type that NumPy lacks, so that ranks compare it.
+    dtype = _DTYPES.get(tensor.dtype, [(str(tensor.dtype), f"V{size}")])
     shape = tuple(tensor.shape)
     if tensor.numel() == 0:
         return numpy.empty(shape, dtype)
@@ -97,10 +98,14 @@ def reduction_of(options) -> Reduction:
     raise InvalidError("the weft backend reduces only with SUM, AVG, PRODUCT, MIN and MAX")
 
 
-def widened(array: Array) -> Array:
-    """The fabric reduces no narrow integers. Narrowing the result again gives the same answer."""
-    is_narrow = array.dtype in (numpy.bool_, numpy.int8, numpy.int16)
-    return array.astype(numpy.int32) if is_narrow else array
+def reducible(array: Array, dtype: torch.dtype) -> Array:
+    """The operand of a tensor of this type, in a form that Weft reduces and that keeps its name.
+
+    Narrow integers are widened. Narrowing the result again gives the same answer.
+    """
+    if array.dtype in (numpy.bool_, numpy.int8, numpy.int16):
+        return array.astype(standing_for(str(dtype), numpy.int32))
+    return array.view(standing_for(str(dtype), array.dtype)) if dtype.is_complex else array
 
 
 def fill(array: Array, values: Array) -> None:

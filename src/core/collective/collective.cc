@@ -269,13 +269,15 @@ Status validate(const Collective& collective, const Roster& roster) {
   return validate_size(collective, roster);
 }
 
-std::string describe(const Collective& collective, const Roster& roster) {
+std::string describe(const Collective& collective, const Roster& roster,
+                     std::string_view type_name) {
   const KindTraits& traits = traits_of(collective);
   std::string words(traits.name);
   if (traits.reduces) words += fmt::format(" {}", name_of(collective.reduction));
   if (traits.input != Share::kNothing && collective.kind != CollectiveKind::kRollCall) {
     words += fmt::format(" of {} {}", collective.count, name_of(collective.element));
   }
+  if (!type_name.empty()) words += fmt::format(" holding {}", type_name);
   if (traits.has_root()) {
     const bool root_sends = traits.input == Share::kOneAtRoot;
     words += fmt::format(" {} rank {}", root_sends ? "from" : "to", collective.root);

@@ -64,7 +64,9 @@ struct Collective {
 Status validate(const Collective& collective, const Roster& roster);
 
 // For Request::description: equal exactly when two ranks ask for the same thing of the same roster.
-std::string describe(const Collective& collective, const Roster& roster);
+// `type_name` says what the elements stand for, if the application has told.
+std::string describe(const Collective& collective, const Roster& roster,
+                     std::string_view type_name = {});
 
 struct BufferSizes {
   uint64_t input_bytes = 0;

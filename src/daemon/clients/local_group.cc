@@ -87,7 +87,7 @@ Instant LocalGroup::add(const Submit& submit, Finish finish, Part part, Instant 
                                                        timeout, static_cast<Weight>(submit.weight));
     entry.finish = finish;
   }
-  Status status = entry.operation->add(std::move(part), submit.collective);
+  Status status = entry.operation->add(std::move(part));
   if (status) {
     entry.operation->limit_timeout(timeout);
     entry.operation->note_arrival({id_, sequence}, progress_before(sequence), now);

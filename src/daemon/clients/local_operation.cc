@@ -30,12 +30,7 @@ Error rank_lost(int rank, HostId host) {
 
 LocalOperation::LocalOperation(const Collective& collective, const Roster& roster, HostId self,
                                Duration timeout, Weight weight)
-    : collective_(collective),
-      roster_(roster),
-      self_(self),
-      timeout_(timeout),
-      weight_(weight),
-      description_(describe(collective, roster)) {
+    : collective_(collective), roster_(roster), self_(self), timeout_(timeout), weight_(weight) {
   if (collective.kind == CollectiveKind::kSend) {
     if (roster.host_of(collective.root) == self) missing_.push_back({collective.root, false});
     if (roster.host_of(collective.peer) == self) missing_.push_back({collective.peer, true});
@@ -48,7 +43,7 @@ LocalOperation::~LocalOperation() {
   refund();
 }
 
-Status LocalOperation::add(Part part, const Collective& collective) {
+Status LocalOperation::add(Part part) {
   const Role role{part.rank, part.receives};
   if (is_running()) {
     // Other lanes' threads are reading the parts, so this one cannot join them.
@@ -56,16 +51,15 @@ Status LocalOperation::add(Part part, const Collective& collective) {
     part.reply.slot().conclude(error);
     return error;
   }
+  const std::string description = std::exchange(part.description, {});
+  if (parts_.empty()) description_ = description;
   parts_.push_back(std::move(part));
-  if (parts_.size() > 1) {
-    const std::string description = describe(collective, roster_);
-    if (description != description_) {
-      return Error{ErrorCode::kMismatch,
-                   fmt::format("on {}, rank {} asked for \"{}\" but rank {} for \"{}\": all ranks "
-                               "must start the same operations in the same order",
-                               NodeId::host(self_).name(), parts_.front().rank, description_,
-                               role.rank, description)};
-    }
+  if (description != description_) {
+    return Error{ErrorCode::kMismatch,
+                 fmt::format("on {}, rank {} asked for \"{}\" but rank {} for \"{}\": all ranks "
+                             "must start the same operations in the same order",
+                             NodeId::host(self_).name(), parts_.front().rank, description_,
+                             role.rank, description)};
   }
   if (std::erase(missing_, role) == 0) return no_part_for(role.rank);
   return {};

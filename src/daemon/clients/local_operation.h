@@ -21,6 +21,7 @@ struct Part {
   Reply reply;
   int rank = 0;
   bool receives = false;
+  std::string description;
   RankMemory buffers;
   std::span<std::byte> workspace;
   Incarnation incarnation = 0;
@@ -39,7 +40,7 @@ class LocalOperation final : public Requesters {
   ~LocalOperation() override;
 
   // Keeps the part even if it does not fit, so that it hears of the failure with the others.
-  Status add(Part part, const Collective& collective);
+  Status add(Part part);
 
   // For the part just added. A rank's call is progress, but not its repetition to a new daemon.
   void note_arrival(const OperationId& id, const LastProgress& of_earlier, Instant now);

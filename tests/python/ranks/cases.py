@@ -315,6 +315,43 @@ def different_types():
             dist.destroy_process_group(group)
 
 
+def different_types_in_messages_and_lists():
+    def differ(call, *arguments):
+        group = dist.new_group()
+        call(group, arguments[0]).wait()
+        dist.barrier()
+        with pytest.raises(weft.MismatchError):
+            call(group, arguments[RANK]).wait()
+        dist.barrier()
+        dist.destroy_process_group(group)
+
+    def message(sender):
+        return lambda group, dtype: (dist.irecv(ones(dtype), sender, group) if RANK
+                                     else dist.isend(ones(dtype), 1, group))
+
+    def summed(group, types):
+        return group.allreduce_coalesced([ones(dtype) for dtype in types])
+
+    def gathered(group, types):
+        inputs = [ones(dtype) for dtype in types]
+        return group.allgather_into_tensor_coalesced([each.repeat(SIZE) for each in inputs], inputs)
+
+    def scattered(group, types):
+        outputs = [ones(dtype) for dtype in types]
+        return group.reduce_scatter_tensor_coalesced(outputs, [each.repeat(SIZE) for each in outputs])
+
+    for types in [(torch.int8, torch.uint8), (torch.float8_e5m2, torch.float8_e4m3fn),
+                  (torch.int16, torch.uint16)]:
+        differ(message(0), *types)
+        differ(message(None), *types)
+    for call, other in (summed, torch.int32), (scattered, torch.int32), (gathered, torch.uint8):
+        differ(call, [torch.int8, other], [other, torch.int8])
+    differ(lambda group, tensor: dist.reduce(tensor.clone(), 0, group=group, async_op=True),
+           ones(torch.complex64), ones().repeat(2))
+    with pytest.raises(weft.InvalidError):
+        dist.all_gather_into_tensor(ones(torch.float8_e4m3fn).repeat(SIZE), ones(torch.float8_e5m2))
+
+
 def all_to_all_with_any_splits():
     """Rank 0's parts are equal, so it need not give splits, whether or not those of the others are."""
     for extra in 0, 3:
