@@ -87,6 +87,12 @@ uint32_t to_milliseconds(Duration duration) {
   return static_cast<uint32_t>(std::chrono::ceil<std::chrono::milliseconds>(duration).count());
 }
 
+Knowledge knowledge_for(const Client::Call& call) {
+  if (!call.type_name.empty()) return Knowledge::kNamedTypes;
+  const bool is_roll_call = call.collective.kind == CollectiveKind::kRollCall;
+  return is_roll_call ? Knowledge::kRollCalls : Knowledge::kBasic;
+}
+
 Result<BufferSizes> check(const Client::Call& call, const Membership& membership) {
   const Collective& collective = call.collective;
   if (Status valid = validate(collective, membership.roster); !valid) return valid.error();
@@ -354,11 +360,7 @@ Result<Operation*> Client::submit(const std::shared_ptr<Membership>& membership,
   const Collective& collective = call.collective;
   // A rank's sends to itself and its receives from itself are counted apart.
   uint64_t& started = membership->operations_started[sequence_of(collective, call.receives)];
-  const bool needs_current_daemon =
-      collective.kind == CollectiveKind::kRollCall || !call.type_name.empty();
-  if (status && needs_current_daemon && !daemon_takes_roll_calls_) {
-    fail(*membership, daemon_is_too_old());
-  }
+  if (status && knowledge_for(call) > daemons_knowledge_) fail(*membership, daemon_is_too_old());
   if (status && membership->failure) status = *membership->failure;
   if (status && started == most_operations(collective)) {
     status = Error{ErrorCode::kInvalid, "these two ranks have made 2^31 sends: form a new group"};
@@ -383,7 +385,7 @@ Result<Operation*> Client::submit(const std::shared_ptr<Membership>& membership,
                        .weight = membership->weight};
   operation.membership = membership;
   operation.sequence = sequence_of(collective, message.number);
-  operation.needs_current_daemon = needs_current_daemon;
+  operation.needed = knowledge_for(call);
   operation.loan = loan;
   const Finish finish = finish_after_opening(*operation.sequence);
   launch(operation, {encode(message, encode(finish, call.type_name))});

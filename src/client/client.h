@@ -118,7 +118,7 @@ class Client {
   DaemonLink link_;
   Welcome welcome_;
   Duration round_trip_{};
-  bool daemon_takes_roll_calls_ = false;
+  Knowledge daemons_knowledge_ = Knowledge::kBasic;
   std::string name_;
   int fork_depth_ = DaemonLink::fork_depth();
   std::optional<Error> broken_;

@@ -60,7 +60,7 @@ struct Operation {
 
   std::shared_ptr<Membership> membership;  // None for a file or a question.
   std::optional<uint64_t> sequence;        // None for a join.
-  bool needs_current_daemon = false;       // One of 0.2.0 would refuse it, or misread it.
+  Knowledge needed = Knowledge::kBasic;    // A daemon with less would refuse it, or misread it.
   Loan loan;
 
   std::optional<Error> taken_back;  // Why the library, and not the daemon, has ended it.

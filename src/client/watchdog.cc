@@ -168,12 +168,12 @@ void Client::tend_link(Instant now) {
 }
 
 // After each welcome, before the daemon is given any operation. One that does not know the roll
-// call would drop this client for it, again and again, and it would ignore the name of a type.
+// call would drop this client for it, again and again. One that knows no named types would ignore
+// the name.
 void Client::note_daemons_release() {
-  daemon_takes_roll_calls_ = std::exchange(arena_.table().takes_roll_calls, 0) != 0;
-  if (daemon_takes_roll_calls_) return;
+  daemons_knowledge_ = std::exchange(arena_.table().knowledge, Knowledge::kBasic);
   for (const Operation* operation : unfinished()) {
-    if (!operation->needs_current_daemon || slot_of(*operation).is_claimed()) continue;
+    if (operation->needed <= daemons_knowledge_ || slot_of(*operation).is_claimed()) continue;
     Membership& membership = *operation->membership;
     if (!membership.failure) membership.failure = daemon_is_too_old();
     fail_unfinished(membership, *membership.failure);

@@ -96,13 +96,16 @@ class Slot {
 
 inline constexpr uint32_t kSlots = 1024;
 
+// What a daemon knows of the protocol. Each value includes those before it.
+enum class Knowledge : uint64_t { kBasic, kRollCalls, kNamedTypes };
+
 // The start of a client's shared memory. All zeros at first.
 struct SlotTable {
   std::atomic<uint64_t> heartbeat;
   std::array<Slot, kSlots> slots;
   std::array<char, 64> host_name;  // For messages. The daemon writes it before its welcome.
   Duration round_trip;             // Likewise. For the ids that the client draws: see group_key.h.
-  uint64_t takes_roll_calls;       // Likewise, as 1, if it knows them and named types.
+  Knowledge knowledge;             // Likewise. A daemon of 0.2.0 leaves it alone.
 };
 
 // A client shares one sparse file of this size. Only the pages that it uses take memory.

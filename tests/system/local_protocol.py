@@ -43,9 +43,9 @@ class Memory:
     def mark_succeeded(self, slot):
         self.conclude(slot, CLAIMED)
 
-    def take_roll_calls(self):
+    def set_knowledge(self, knowledge):
         """What a daemon writes before its welcome, after the slots, its name and a round trip."""
-        struct.pack_into("Q", self.bytes, self._slot(1024) + 64 + 8, 1)
+        struct.pack_into("Q", self.bytes, self._slot(1024) + 64 + 8, knowledge)
 
 
 def make_memory(size=MEMORY_BYTES, seals=fcntl.F_SEAL_SHRINK):

@@ -1,19 +1,21 @@
-"""The library and the daemon each meet the other's release 0.2.0, which these tests play."""
+"""The library and the daemon each meet the other's older releases, which these tests play."""
 import os
 import socket
 import struct
 from concurrent.futures import ThreadPoolExecutor
+from ctypes import byref, c_int
 
 import pytest
 
 import local_protocol as protocol
-from c_api import UNAVAILABLE, failure_of
+from c_api import BYTES, UNAVAILABLE, failure_of
 from fabrics import PATIENCE
 from local_protocol import INPUT, OUTPUT, SUCCEEDED, RawClient
 
 pytestmark = pytest.mark.sanitized
 
 BARRIER, GATHER = 5, 8
+ROLL_CALLS, NAMED_TYPES = 1, 2  # What a daemon knows.
 
 
 def test_the_older_librarys_first_collective_is_planned_as_its_peers_daemons_may_plan_it(fabric):
@@ -33,18 +35,18 @@ def test_the_older_librarys_first_collective_is_planned_as_its_peers_daemons_may
 
 
 @pytest.mark.parametrize("was_newer", [False, True], ids=["from the start", "after a restart"])
-def test_an_older_daemon_is_named_with_the_remedy(library, tmp_path, was_newer):
+@pytest.mark.parametrize("needed", [ROLL_CALLS, NAMED_TYPES], ids=["roll call", "named type"])
+def test_an_older_daemon_is_named_with_the_remedy(library, tmp_path, needed, was_newer):
     listener = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET)
     listener.bind(str(tmp_path / "s"))
     listener.listen()
     listener.settimeout(PATIENCE)
 
-    def greet(takes_roll_calls):
+    def greet(is_new_enough):
         connection = listener.accept()[0]
         connection.settimeout(PATIENCE)
         memory = protocol.Memory(socket.recv_fds(connection, 64, 1)[1][0])
-        if takes_roll_calls:
-            memory.take_roll_calls()
+        memory.set_knowledge(needed if is_new_enough else needed - 1)
         connection.send(struct.pack("IiiiiddQ", protocol.WELCOME, 0, 1, 1, 2, 1e9, 128, 0))
         return connection, memory
 
@@ -56,18 +58,22 @@ def test_an_older_daemon_is_named_with_the_remedy(library, tmp_path, was_newer):
     def play_rank():
         client = library.connect(tmp_path / "s")
         rank = client.join(client.draw_id(), 0, [0, 1])
-        return failure_of(lambda: rank.barrier().wait())
+        if needed == ROLL_CALLS:
+            return failure_of(lambda: rank.barrier().wait())
+        named = c_int()
+        library.call("name_type", client.handle, BYTES, b"int8", byref(named))
+        return failure_of(lambda: rank.start("send", b"x", 1, named.value, 1).wait())
 
     with ThreadPoolExecutor(1) as pool:
         outcome = pool.submit(play_rank)
-        connection, memory = greet(takes_roll_calls=was_newer)
+        connection, memory = greet(is_new_enough=was_newer)
         memory.conclude(struct.unpack_from("II", next_of(connection, protocol.JOIN))[1])
         connection.close()  # Which wakes the rank.
-        connection, memory = greet(takes_roll_calls=was_newer)
+        connection, memory = greet(is_new_enough=was_newer)
         if was_newer:
             next_of(connection, protocol.SUBMIT)
             connection.close()
-            connection, memory = greet(takes_roll_calls=False)
+            connection, memory = greet(is_new_enough=False)
         # It is given nothing that it cannot read, and is told why, for the sake of the other ranks.
         assert b"upgrade that daemon" in next_of(connection, protocol.ABORT, protocol.SUBMIT)
         failure = outcome.result(PATIENCE)

@@ -102,7 +102,7 @@ bool Session::greet(const Received& received) {
   auto& host_name = account_->memory->table().host_name;
   services_.daemon.name().copy(host_name.data(), host_name.size());
   account_->memory->table().round_trip = services_.daemon.host.round_trip_for_new_group();
-  account_->memory->table().takes_roll_calls = 1;
+  account_->memory->table().knowledge = Knowledge::kNamedTypes;
   const Welcome welcome = make_welcome(services_.daemon.self, services_.daemon.settings);
   return send_message(socket(), encode(welcome)) == Transfer::kDone;
 }
