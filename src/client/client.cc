@@ -277,7 +277,8 @@ void Client::depart(Membership& membership) {
   }
   send({encode(Leave{.member = membership.number})});
   departed_.emplace_back(FormerMember{membership.key, membership.rank}, membership.succeeded);
-  if (departed_.size() > kMostDeparted) departed_.pop_front();
+  // While the daemon is down none is dropped, since no daemon has heard of the latest.
+  while (link_.is_up() && departed_.size() > kMostDeparted) departed_.pop_front();
   const auto kept_alive = memberships_.extract(membership.number);
   release_if_unused(membership);
 }

@@ -1,5 +1,6 @@
 #include "client/daemon_link.h"
 
+#include <fcntl.h>
 #include <fmt/core.h>
 #include <pthread.h>
 
@@ -66,9 +67,34 @@ Status DaemonLink::open() {
   daemon_user_ = *user;
   socket_ = std::move(*socket);
   open_sockets().numbers.insert(socket_.get());
+  show_presence();
   // If this fails, read() finds out why.
-  send_message(socket_.get(), encode(Hello{}), memory_->get());
+  send_message(socket_.get(), encode(Hello{}, encode(presence_)), memory_->get());
   return {};
+}
+
+// If this fails, a daemon has only the process to go by. The lock is kept for as long as the file
+// is the same, since the daemon may test it at any moment.
+void DaemonLink::show_presence() {
+  std::error_code error;
+  const std::filesystem::path socket = std::filesystem::canonical(path_, error);
+  if (error) return;
+  Descriptor file(::open((socket.parent_path() / kPresenceFile).c_str(),
+                         O_RDONLY | O_CLOEXEC | O_NOFOLLOW | O_NONBLOCK | O_NOCTTY));
+  if (!file.is_open() || identity_of(file) == presence_.file) return;
+  const std::optional<Presence> presence = lock_a_byte(file);
+  if (!presence) return;
+  open_sockets().numbers.erase(presence_file_.get());
+  open_sockets().numbers.insert(file.get());
+  presence_file_ = std::move(file);
+  presence_ = *presence;
+}
+
+void DaemonLink::close_for_good() {
+  close();
+  const std::lock_guard lock(open_sockets().mutex);
+  open_sockets().numbers.erase(presence_file_.get());
+  presence_file_ = {};
 }
 
 void DaemonLink::close() {

@@ -9,6 +9,7 @@
 #include <optional>
 #include <string>
 
+#include "client_protocol/presence.h"
 #include "client_protocol/protocol.h"
 #include "io/descriptor.h"
 
@@ -25,13 +26,14 @@ class DaemonLink {
   DaemonLink(std::filesystem::path path, std::shared_ptr<const Descriptor> memory)
       : path_(std::move(path)), memory_(std::move(memory)) {}
   DaemonLink(const DaemonLink&) = delete;
-  ~DaemonLink() { close(); }
+  ~DaemonLink() { close_for_good(); }
 
   const std::filesystem::path& path() const { return path_; }
 
   // Connects and says hello. The link is up once read() has returned the daemon's welcome.
   Status open();
   void close();
+  void close_for_good();  // Any later daemon then knows that this client will not come back.
   // The daemon knows a client by the user that connects, and keeps each user's work apart.
   bool is_same_user() const { return geteuid() == own_user_; }
   bool is_open() const { return socket_.is_open(); }
@@ -53,9 +55,13 @@ class DaemonLink {
   static int fork_depth();
 
  private:
+  void show_presence();
+
   std::filesystem::path path_;
   std::shared_ptr<const Descriptor> memory_;
   Descriptor socket_;
+  Descriptor presence_file_;
+  Presence presence_;
   std::optional<uid_t> daemon_user_;
   const uid_t own_user_ = geteuid();
   bool is_up_ = false;

@@ -262,7 +262,7 @@ void Client::give_up(const Error& error) {
   }
   arena_.withdraw();
   for (const Operation* operation : taken_back) operation->loan.detach_output(arena_);
-  link_.close();
+  link_.close_for_good();
   // The daemon may be frozen between storing an outcome and waking its waiter.
   for (const Operation& operation : operations_) slot_of(operation).wake();
 }

@@ -61,7 +61,7 @@ struct Extent {
   uint64_t bytes = 0;
 };
 
-// Comes first, with the descriptor of the client's memory.
+// Comes first, with the descriptor of the client's memory. Tail: its Presence, if it has one.
 struct Hello {
   MessageKind kind = MessageKind::kHello;
   uint32_t version = kProtocolVersion;

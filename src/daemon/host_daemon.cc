@@ -22,6 +22,12 @@ std::span<uint64_t> map_notes(const std::filesystem::path& path, size_t count) {
   return words ? *words : std::span<uint64_t>();
 }
 
+std::unique_ptr<clients::PresenceWatch> watch_presences(const std::filesystem::path& directory) {
+  auto watch = clients::PresenceWatch::open(directory);
+  if (!watch) spdlog::warn("event=no_restart_notes error=\"{}\"", watch.error().message);
+  return watch ? std::move(*watch) : nullptr;
+}
+
 void log_if_refused(const Host& host) {
   if (host.admissibility()) return;
   spdlog::error("event=refused error=\"{}\"", host.admissibility().error().message);
@@ -69,12 +75,13 @@ Result<std::unique_ptr<HostDaemon>> HostDaemon::start(EventLoop& loop, const Clu
     }
     salt = *secret;
   }
+  auto presences = watch_presences(directory);  // Before any client can connect.
   auto server = clients::ClientServer::start(loop, {host, cluster.settings(), self},
                                              cluster.client_socket(self), salt);
   if (!server) return server.error();
   daemon->clients_ = std::move(*server);
   daemon->clients_->keep_ranks_in(
-      {map_notes(directory / "ranks", clients::RankLedger::words_for(Departures::kMost)), self,
+      {map_notes(directory / "ranks", clients::RankLedger::words_for(Departures::kMost)), std::move(presences), self,
        loop.refresh_now()});
   host.set_rank_directory(&daemon->clients_->groups());
 

@@ -95,6 +95,45 @@ def test_a_wait_for_any_sender_ends_when_all_have_left(fabric, library):
     assert failure.status == PEER_LOST and "rank 1 on host0" in str(failure)
 
 
+def test_a_rank_that_disconnects_while_its_daemon_is_down_is_named(fabric, library):
+    """Its process lives on, and so does a child that it has forked."""
+    stayer, leaver = library.form(fabric, HOSTS[:2], TIMEOUT)
+    if (child := os.fork()) == 0:
+        time.sleep(PATIENCE + SOON)
+        os._exit(0)
+    try:
+        stop_daemon(fabric, 1)
+        leaver.client.close()
+        fabric.run("fault", "heal")
+        assert is_named(stayer.receive(word(), 1), 1)
+    finally:
+        os.kill(child, signal.SIGKILL)
+        os.waitpid(child, 0)
+
+
+def test_a_rank_that_gave_up_on_a_frozen_daemon_is_named_by_the_next(fabric, library):
+    stayer, leaver = library.form(fabric, HOSTS[:2], TIMEOUT)
+    frozen = fabric.pid("host1")
+    other = leaver.client.join(leaver.client.draw_id(), 0, [1])
+    library.call("group_set_timeout", other.handle, 1.0)
+    os.kill(frozen, signal.SIGSTOP)
+    wait_for(lambda: ") T " in Path(f"/proc/{frozen}/stat").read_text())
+    assert "frozen" in str(failure_of(other.barrier().wait))
+    stop_daemon(fabric, 1)
+    fabric.run("fault", "heal")
+    assert is_named(stayer.receive(word(), 1), 1)
+
+
+def test_a_client_may_leave_any_number_of_groups_while_its_daemon_is_down(fabric, library):
+    stayer, leaver = library.form(fabric, HOSTS[:2], TIMEOUT)
+    others = [leaver.client.join(os.urandom(16), 0, [1]) for _ in range(300)]
+    stop_daemon(fabric, 1)
+    for each in [leaver, *others]:
+        each.leave()
+    fabric.run("fault", "heal")
+    assert is_named(stayer.receive(word(), 1), 1)
+
+
 @pytest.mark.parametrize("when", ["before the restart", "while its daemon is down"])
 def test_a_restarted_daemon_knows_who_has_left(fabric, library, when):
     stayer, leaver = library.form(fabric, HOSTS[:2], TIMEOUT)
@@ -142,10 +181,13 @@ def test_a_rank_that_dies_while_a_daemon_is_down_is_named(fabric, waiting, down)
     assert is_named(receiving, 1)
 
 
-def test_a_rank_that_is_stopped_through_a_restart_is_not_taken_for_dead(fabric, waiting):
+@pytest.mark.parametrize("loses_locks", [False, True], ids=["as it was", "with a new presence file"])
+def test_a_rank_that_is_stopped_through_a_restart_is_not_taken_for_dead(fabric, waiting, loses_locks):
     receiving, other = waiting
     other.send_signal(signal.SIGSTOP)
     stop_daemon(fabric, 1)
+    if loses_locks:
+        Path(fabric.socket(1)).with_name("presence").unlink()
     fabric.run("fault", "heal")
     wait_for(lambda: fabric.pid("host1"))
     assert receiving.wait(3) == PENDING
@@ -174,3 +216,17 @@ def test_a_daemon_that_returns_in_a_container_takes_no_rank_for_dead(fabric, wai
         assert receiving.wait(SOON) == OK
     finally:
         container.kill()  # unshare ignores SIGTERM.
+
+
+def test_a_daemon_that_returns_in_a_container_names_a_rank_that_died(fabric, waiting, program):
+    if subprocess.run([*IN_A_PID_NAMESPACE, "true"], capture_output=True).returncode != 0:
+        pytest.skip("PID namespaces cannot be made here")
+    receiving, other = waiting
+    fabric.run("down")
+    fabric.launcher.wait(PATIENCE)
+    other.kill()
+    container = fabric.spawn(*IN_A_PID_NAMESPACE, program, "start", stderr=None)
+    try:
+        assert is_named(receiving, 1)
+    finally:
+        container.kill()

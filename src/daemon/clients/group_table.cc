@@ -29,7 +29,7 @@ Error other_roster(const Daemon& daemon) {
 
 }  // namespace
 
-Result<LocalGroup*> GroupTable::join(const User& user, pid_t process, const Join& join,
+Result<LocalGroup*> GroupTable::join(const User& user, const Owner& owner, const Join& join,
                                      std::span<const HostId> hosts) {
   Result<Roster> roster = Roster::make(hosts, daemon_.settings.shape, round_trip_in(join.key));
   if (!roster) return roster.error();
@@ -58,7 +58,7 @@ Result<LocalGroup*> GroupTable::join(const User& user, pid_t process, const Join
   }
   if (!entry.group->admit(static_cast<int>(join.rank))) return already_used(join.rank, daemon_);
   own.vacant.erase(std::exchange(entry.last_join, ++joins_));
-  ledger_.note_present({id, static_cast<int>(join.rank)}, process);
+  ledger_.note_present({id, static_cast<int>(join.rank)}, owner);
   return entry.group.get();
 }
 

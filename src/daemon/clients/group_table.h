@@ -20,7 +20,7 @@ class GroupTable : public RankDirectory {
   void keep_ranks_in(RankLedger ledger) { ledger_ = std::move(ledger); }
 
   // The group stays for as long as the rank is present.
-  Result<LocalGroup*> join(const User& user, pid_t process, const Join& join,
+  Result<LocalGroup*> join(const User& user, const Owner& owner, const Join& join,
                            std::span<const HostId> hosts);
   void leave(LocalGroup& group, int rank, Instant now);
   void lose(LocalGroup& group, int rank, Instant now);

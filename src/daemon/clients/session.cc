@@ -99,6 +99,7 @@ bool Session::greet(const Received& received) {
   }
   account_ = std::make_shared<Account>(Account{services_.reclaimer.adopt(std::move(*mapped), seat_),
                                                user_.id(), user_.budget_for_client()});
+  owner_ = {process_of_peer(socket()), take<Presence>(message).value_or(Presence{})};
   auto& host_name = account_->memory->table().host_name;
   services_.daemon.name().copy(host_name.data(), host_name.size());
   account_->memory->table().round_trip = services_.daemon.host.round_trip_for_new_group();
@@ -142,7 +143,7 @@ Status Session::admit(const Join& join, std::span<const HostId> hosts) {
                  fmt::format("this {} is in too many groups: destroy those that it no longer uses",
                              user_.is_tenant() ? "user" : "client")};
   }
-  Result<LocalGroup*> group = services_.groups.join(user_, process_of_peer(socket()), join, hosts);
+  Result<LocalGroup*> group = services_.groups.join(user_, owner_, join, hosts);
   if (!group) return group.error();
   (*group)->name_job(job_);
   members_[join.member] = {*group, static_cast<int>(join.rank)};

@@ -62,6 +62,7 @@ class Session {
   Seat seat_;
   Services services_;
   std::shared_ptr<Account> account_;  // None before the greeting.
+  Owner owner_;
   std::map<MemberNumber, Member> members_;
   std::string job_;
 };

@@ -1,0 +1,35 @@
+#include "daemon/clients/presence_watch.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+namespace weft::clients {
+
+Result<std::unique_ptr<PresenceWatch>> PresenceWatch::open(const std::filesystem::path& directory) {
+  constexpr mode_t kReadableByAll = 0644;  // Who can reach it is up to the folder.
+  const std::filesystem::path path = directory / kPresenceFile;
+  Descriptor file(::open(path.c_str(), O_RDONLY | O_CREAT | O_CLOEXEC | O_NOFOLLOW, 0600));
+  if (!file.is_open() || fchmod(file.get(), kReadableByAll) != 0) {
+    return system_error("cannot open " + path.string());
+  }
+  return std::unique_ptr<PresenceWatch>(new PresenceWatch(std::move(file)));
+}
+
+std::set<uint64_t> PresenceWatch::test(std::set<uint64_t> bytes) {
+  std::set<uint64_t> unlocked;
+  if (unlocked_.valid()) {
+    if (unlocked_.wait_for(std::chrono::seconds(0)) != std::future_status::ready) return {};
+    unlocked = unlocked_.get();
+  }
+  if (bytes.empty()) return unlocked;
+  const auto answer = std::make_shared<std::promise<std::set<uint64_t>>>();
+  unlocked_ = answer->get_future();
+  tester_.add([this, answer, bytes = std::move(bytes)]() mutable {
+    std::erase_if(bytes, [this](uint64_t byte) { return !is_unlocked(file_, byte); });
+    answer->set_value(std::move(bytes));
+    return true;
+  });
+  return unlocked;
+}
+
+}  // namespace weft::clients

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <filesystem>
+#include <future>
+#include <memory>
+#include <set>
+
+#include "client_protocol/presence.h"
+#include "io/worker.h"
+
+namespace weft::clients {
+
+// The daemon's side of the presence file. It tests locks on a thread of its own, since a tenant can
+// make that slow by taking very many.
+class PresenceWatch {
+ public:
+  // Makes the file if it is missing. It must outlive the daemon, as the clients' locks do.
+  static Result<std::unique_ptr<PresenceWatch>> open(const std::filesystem::path& directory);
+
+  uint64_t identity() const { return identity_; }
+
+  // Begins to test these bytes, unless the last test is still going on. Returns those that the last
+  // one found unlocked. No client locks its byte a second time, so that stays true.
+  std::set<uint64_t> test(std::set<uint64_t> bytes);
+
+ private:
+  explicit PresenceWatch(Descriptor file) : file_(std::move(file)), identity_(identity_of(file_)) {}
+
+  Descriptor file_;
+  uint64_t identity_;
+  std::future<std::set<uint64_t>> unlocked_;
+  Worker tester_{true};
+};
+
+}  // namespace weft::clients
