@@ -11,11 +11,15 @@
 
 **What failed.** The first form kept each sender's last receive, and so its tensor, alive. `nothing_keeps_a_tensor` guards that.
 
-**The cost.** A receive that nobody waits for starts up to 2 ms late, and the daemon is asked that often meanwhile. A send's timeout still runs from its posting, where Gloo's runs from `wait()`:
-a daemon cannot lengthen the timeout of an operation that has begun. Unfinished messages get only ten seconds at the end, or two ranks with unreceived sends would wait for each other.
+**The cost.** A receive that nobody waits for starts up to 2 ms late, and the daemon is asked that often meanwhile. Unfinished messages get only ten seconds at the end, or two ranks with unreceived sends would wait for each other.
 
 **A second reader** tried `sys.exit(1)` with a collective that would never end. The exit handler waited for it, and so held the process and its peers: Python hides `SystemExit` from exit handlers.
 The script's outermost frame does show whether it returned. If it did not, all groups together now get ten seconds (`test_a_rank_that_exits_with_stuck_work_holds_nobody`, and `last_collective_long_before_the_root` against overcorrection).
 That limit also meets `sys.exit(0)`. Wrapping `sys.exit` would not tell them apart, since `sys.exit(main())` looks the name up before any group exists.
 Ctrl-C held nobody, but a signal handler that destroyed the group waited for such a collective too. It no longer does, if it is a plain function or method (`destroyed_by_a_signal_handler`).
-The send's timeout is left, with `tests/open_bugs/early_isend_times_out.py`. A deadline kept in Python could not see progress, and so would end large sends that are going well.
+
+**A send's timeout** still ran from its posting, where Gloo's runs from `wait()`, as the second reader showed. A deadline kept in Python could not see progress, and so would end large sends that are going well.
+A very long timeout at the start would slow the transport's own retries, which are fractions of it. So `weft_hold_timeout` sets a word in the request's slot, where it outlives the daemon,
+and the transport waits afresh whenever it finds that set. No peer is told of this as progress, or a receiver would wait for as long as the sender did. The backend holds every send until the script asks.
+The tests are `sends_long_before_their_receives` and `tests/system/test_held_timeouts.py`.
+A send now times out later by up to an eighth of its timeout, and at most a second. Timeouts under a second are not held, since an operation that asks its peer so often must not last for ever.

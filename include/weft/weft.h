@@ -164,6 +164,12 @@ WEFT_API weft_status weft_wait(weft_request* request, double seconds);
 /* weft_wait for no time. */
 WEFT_API weft_status weft_test(weft_request* request);
 
+/* For a send or a receive that is started long before it is needed. It goes on as ever, but its
+ * timeout stands still, as does that of those queued behind it. Once it is let go, the timeout
+ * runs from the beginning, within a second. A timeout of less than a second is never held, nor is
+ * that for a daemon which is down or frozen. */
+WEFT_API weft_status weft_hold_timeout(weft_request* request, int is_held);
+
 /* ---- Collectives --------------------------------------------------------------------------- */
 
 typedef enum weft_type {

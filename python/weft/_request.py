@@ -67,6 +67,11 @@ class Request(Generic[Result]):
                 break
         return self._ended
 
+    def _hold_timeout(self, is_held: bool) -> None:
+        with self._lock:
+            if not self._status:
+                library().weft_hold_timeout(self._handle[0], is_held)
+
     # A signal handler can run, and raise, after any call. So a call whose result must not be lost is
     # made by map() inside a list's extend(), which run no Python until the result is stored.
 

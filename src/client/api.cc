@@ -411,6 +411,20 @@ weft_status weft_test(weft_request* request) {
   return weft_wait(request, 0);
 }
 
+weft_status weft_hold_timeout(weft_request* request, int is_held) {
+  const Operation* const operation = reinterpret_cast<Operation*>(request);
+  return with_client(
+      operation != nullptr ? operation->client : nullptr, [&](Client& client) -> Status {
+        if (!operation->is_active) return invalid("this request has already been released");
+        if (operation->sequence.value_or(0) < kFirstSendSequence) {
+          return invalid("only the timeout of a send or a receive can be held");
+        }
+        Slot& slot = client.slot_of(*operation);
+        is_held != 0 ? slot.hold_timeout() : slot.let_timeout_run();
+        return {};
+      });
+}
+
 weft_status weft_name_type(weft_client* owner, weft_type base, const char* name, weft_type* type) {
   return with_client(client_of(owner), [&](Client& client) -> Status {
     if (size_of(narrow<Element>(base)) == 0 || name == nullptr || *name == '\0' ||

@@ -17,7 +17,18 @@ void Slot::clear() {
   incarnation = 0;
   progress_owner_ = 0;
   receiver_key_ = 0;
+  hold_ = 0;
   state_ = kPending;
+}
+
+void Slot::let_timeout_run() {
+  uint32_t held = kHeld;
+  hold_.compare_exchange_strong(held, kHoldEnded);
+}
+
+bool Slot::take_end_of_hold() {
+  uint32_t ended = kHoldEnded;
+  return hold_ == kHoldEnded && hold_.compare_exchange_strong(ended, 0);
 }
 
 std::optional<uint64_t> Slot::receiver_key() const {

@@ -62,6 +62,15 @@ class Slot {
   std::optional<LastProgress> last_progress(uint64_t owner, Instant now) const;
   void set_last_progress(uint64_t owner, const LastProgress& last);
 
+  // By the library. While a message's timeout is held it does not run, and once it is let go it
+  // runs from the beginning. A daemon of 0.3.0 ignores this.
+  void hold_timeout() { hold_ = kHeld; }
+  void let_timeout_run();
+
+  // By the daemon. take_end_of_hold() is true once after each hold.
+  bool is_timeout_held() const { return hold_ == kHeld; }
+  bool take_end_of_hold();
+
   // The answers to questions.
   int32_t found;  // A host for FindCaller and FindHost, a rank for FindSender, or -1.
   enum class FileState : uint32_t { kUnknown, kPartial, kSaved, kCancelled };
@@ -81,11 +90,16 @@ class Slot {
   static constexpr uint32_t kClaimed = 0x100;
   static constexpr uint32_t kTakenBack = 0x101;
 
+  // No text reads as these. A daemon of 0.3.0 may have left the end of a long message in `hold_`.
+  static constexpr uint32_t kHeld = 1;
+  static constexpr uint32_t kHoldEnded = 2;
+
   static bool is_final(uint32_t state) { return state != kPending && state != kClaimed; }
   bool change(uint32_t from, uint32_t to) { return state_.compare_exchange_strong(from, to); }
 
   std::atomic<uint32_t> state_;    // A futex.
-  std::array<char, 948> message_;  // Only the daemon writes it, since it may do so before it loses.
+  std::array<char, 944> message_;  // Only the daemon writes it, since it may do so before it loses.
+  std::atomic<uint32_t> hold_;
 
   std::atomic<uint64_t> progress_owner_;
   std::atomic<Instant> advanced_at_;

@@ -41,6 +41,8 @@ def succeed(job):
     ("all_to_all_with_any_splits", [0, 2, 0]),
     ("what_gloo_takes", [0, 2]),
     ("nothing_keeps_a_tensor", [0, 2]),
+    ("sends_long_before_their_receives", [0, 2]),
+    ("sends_long_before_their_receives", [0, 0]),
     ("timeouts_of_one_call", [0, 2]),
     ("every_step_has_the_timeout_of_its_call", [0]),
     ("many_groups", [0, 0]),

@@ -58,6 +58,10 @@ class Queue:
         self.waiting: collections.deque[Call] = collections.deque()
         self.in_flight: set[Call] = set()
         self.failure: Error | None = None
+        # Of the sends whose timeouts are held. To ask for one is to ask for all before it.
+        self.posted = 0
+        self.asked_for = 0
+        self.held_until = 0.0  # Even so, if the script will wait for longer than their timeout.
 
 
 class Room:
@@ -92,6 +96,10 @@ class Room:
             finally:
                 self._is_starting = False
 
+    @property
+    def is_full(self) -> bool:
+        return len(self._in_flight) >= _MOST_IN_FLIGHT_FOR_ANY_KIND
+
     def release(self, call: "Call") -> None:
         if call in self._in_flight:
             self._last_release = time.monotonic()
@@ -125,7 +133,7 @@ class Room:
             return False
         if not queue.in_flight:
             return (
-                len(self._in_flight) < _MOST_IN_FLIGHT_FOR_ANY_KIND
+                not self.is_full
                 or len(self._in_flight_by_kind[queue.kind]) < _KEPT_FOR_EACH_KIND
             )
         # No more than it leaves for the others.
@@ -220,6 +228,19 @@ class Call:
         self.refusals: tuple[float, ...] = ()
         self._make_request = make_request
         self._outcome: Request | Error | None = None
+        self._place: int | None = None  # In its queue, while its timeout is held.
+
+    def hold_timeout(self) -> None:
+        """For a send that has not been started. Its timeout then runs only from ask()."""
+        self.queue.posted += 1
+        self._place = self.queue.posted
+
+    def ask(self, seconds: float) -> None:
+        """The script would like the outcome, and is ready to wait at least this long."""
+        place, queue = self._place, self.queue
+        if place is not None and (place > queue.asked_for or seconds > self.timeout):
+            queue.held_until = time.monotonic() + seconds - self.timeout
+            queue.asked_for = max(queue.asked_for, place)
 
     def start(self) -> "Call":
         self.channel.room.start([self])
@@ -233,6 +254,8 @@ class Call:
         try:
             group.set_timeout(self.timeout / SHARE_OF_TIMEOUT_GRANTED)
             self._outcome = self._make_request()
+            if self._place is not None:
+                self._outcome._hold_timeout(True)
             group.set_timeout(self.channel.timeout / SHARE_OF_TIMEOUT_GRANTED)
         except BaseException as error:
             if may_wait and isinstance(error, UnavailableError) and self._outcome is None:
@@ -256,6 +279,9 @@ class Call:
             time.sleep(seconds)
             return False
         if isinstance(self._outcome, Request) and not self._outcome.done(seconds):
+            if self._is_hold_over():
+                self._outcome._hold_timeout(False)
+                self._place = None
             return False
         self.channel.room.release(self)
         return True
@@ -274,3 +300,11 @@ class Call:
             if self.queue.peer is None:
                 self.queue.failure = error
             raise self.channel.explain(error) from None
+
+    def _is_hold_over(self) -> bool:
+        if self._place is None:
+            return False
+        # What waits for room has no timeout but those of the calls that take it up.
+        return self.channel.room.is_full or (
+            self._place <= self.queue.asked_for and time.monotonic() >= self.queue.held_until
+        )

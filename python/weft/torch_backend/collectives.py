@@ -246,7 +246,9 @@ class Collectives:
     def send(self, tensors: Sequence[Tensor], peer: int, tag: int = 0) -> Work:
         channel = self._channels.inbox(tag).channel
         call = channel.send(view_of(only(tensors)), peer)
+        call.hold_timeout()
         work = Work("send", tensors, [call], tensors, channel.timeout, line=call.queue)
+        work.send = call
         return self._hand_over(work, channel, [call])
 
     def recv(self, tensors: Sequence[Tensor], peer: int | None, tag: int = 0) -> Work:

@@ -48,6 +48,7 @@ class Work(dist.Work):
         self.line = line
         self.is_message = line is not None
         self.receive: Receive | None = None
+        self.send: Call | None = None
         #: Whether the script's last wait for it was interrupted, or ran out.
         self.is_abandoned = False
         self.ended = Latch()
@@ -137,8 +138,8 @@ class Work(dist.Work):
         return True
 
     def _ask(self, seconds: float) -> None:
-        if self.receive is not None:
-            self.receive.ask(seconds)
+        if (message := self.receive or self.send) is not None:
+            message.ask(seconds)
 
     def _next_call(self) -> Call | Receive | None:
         if self._awaited is None:

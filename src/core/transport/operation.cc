@@ -386,6 +386,9 @@ bool Operation::watch_for_call_behind(Duration timeout, const LastProgress& last
 }
 
 Status Operation::watch_timeout(Instant now) {
+  if (request_.requesters != nullptr && request_.requesters->puts_off_timeout(now)) {
+    progress_.wait_afresh(now);
+  }
   // On a choked link an acknowledgement may leave long after its data came, and a query never.
   if (now - progress_.idle_since() > timeout_ / 2) {
     for (const Receiver& receiver : receivers_) progress_.hear(receiver.news_sent_at());

@@ -38,6 +38,9 @@ class Progress {
     restarted_at_ = std::max(restarted_at_, last.restarted_at);
   }
 
+  // As after a restart: this host waits afresh, and no peer is told of any progress.
+  void wait_afresh(Instant now) { restarted_at_ = now; }
+
   // For the operation that is queued behind `earlier`.
   void follow(const Progress& earlier) {
     here_ = std::max(here_, earlier.here_);

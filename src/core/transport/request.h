@@ -82,6 +82,9 @@ class Requesters {
 
   // Makes success final, so that none can give up any more. An error if one was first.
   virtual Status claim_success() = 0;
+
+  // Whether the timeout is to begin again now, because they have held it since the last question.
+  virtual bool puts_off_timeout(Instant) { return false; }
 };
 
 // The relief that this host would choose now, if that part of the plan in force were still to do.

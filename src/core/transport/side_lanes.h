@@ -73,6 +73,10 @@ class JointClaim final : public Requesters {
     return claimed;
   }
 
+  bool puts_off_timeout(Instant now) override {
+    return requesters_ != nullptr && requesters_->puts_off_timeout(now);
+  }
+
   bool is_won() const { return is_won_; }
 
  private:

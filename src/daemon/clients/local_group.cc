@@ -447,6 +447,7 @@ Instant LocalGroup::expire(Instant now) {
       if (operation.is_running()) watch_waiting_calls(sequence, now);
       continue;
     }
+    if (operation.puts_off_timeout(now)) operation.note_progress({now});
     const Duration patience = patience_with_ranks(operation.timeout());
     const Instant deadline = is_first ? gathering_deadline(each) : now + patience;
     if (is_first && deadline <= now) {

@@ -12,6 +12,10 @@ namespace {
 
 constexpr size_t kCacheLine = 64;
 
+// A stalled operation asks after its peer several times in each timeout. With a short one that
+// never ran out, it would fill the control class.
+constexpr Duration kShortestTimeoutToHold = 1s;
+
 int64_t ranges_in(const Schedule& schedule) {
   int64_t ranges = 0;
   for (const Stream& stream : schedule.incoming) ranges += std::ssize(stream.ranges);
@@ -69,7 +73,11 @@ void LocalOperation::note_arrival(const OperationId& id, const LastProgress& of_
                                   Instant now) {
   owner_ = mix(id.group, id.sequence) | 1;
   std::optional<LastProgress> kept = parts_.back().reply.slot().last_progress(owner_, now);
-  if (kept) has_restarted_again_ |= !kept->note_restart(now);
+  if (kept && puts_off_timeout(now)) {
+    kept->restarted_at = now;
+  } else if (kept) {
+    has_restarted_again_ |= !kept->note_restart(now);
+  }
   last_progress_.follow(of_earlier);
   note_progress(kept.value_or(LastProgress{now}));
 }
@@ -77,6 +85,26 @@ void LocalOperation::note_arrival(const OperationId& id, const LastProgress& of_
 void LocalOperation::note_progress(const LastProgress& progress) {
   last_progress_.follow(progress);
   for (const Part& part : parts_) part.reply.slot().set_last_progress(owner_, last_progress_);
+}
+
+bool LocalOperation::may_be_held() const {
+  return collective_.kind == CollectiveKind::kSend && timeout_ >= kShortestTimeoutToHold;
+}
+
+// The end of a hold counts as the rank's call, so that the next daemon counts from there too.
+bool LocalOperation::puts_off_timeout(Instant now) {
+  if (!may_be_held()) return false;
+  bool is_held = true;
+  for (const Part& part : parts_) {
+    Slot& slot = part.reply.slot();
+    if (slot.is_timeout_held()) continue;
+    is_held = false;
+    if (slot.take_end_of_hold()) {
+      note_progress({now});
+      return true;
+    }
+  }
+  return is_held;
 }
 
 bool LocalOperation::has_run() const {

@@ -92,6 +92,7 @@ class LocalOperation final : public Requesters {
 
   Status check_waiting() const override;
   Status claim_success() override;
+  bool puts_off_timeout(Instant now) override;
   void conclude(const Status& status);
 
   const std::string& description() const { return description_; }
@@ -113,6 +114,7 @@ class LocalOperation final : public Requesters {
 
   Error no_part_for(int rank) const;
   bool has_room(Claim claim);
+  bool may_be_held() const;
   void refund();
   Part& first_part();
   PlanRecords plan_records();

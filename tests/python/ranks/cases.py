@@ -430,6 +430,37 @@ def every_step_has_the_timeout_of_its_call():
     assert min(given) >= LONG.total_seconds()
 
 
+def sends_long_before_their_receives():
+    def be_late():
+        time.sleep(2 * SHORT.total_seconds())
+
+    # More than are under way at a time, and one that the script waits for with a timeout of its own.
+    group, sends = group_with(SHORT), 20
+    if RANK == 0:
+        works = [dist.isend(torch.full([1], number), 1, group) for number in range(sends)]
+        be_late()
+        dist.barrier()
+        works[-1].wait(LONG)
+    else:
+        dist.barrier()
+        be_late()
+        group.set_timeout(LONG)
+        for number in range(sends):
+            dist.recv(tensor := torch.full([1], -1), 0, group)
+            assert tensor.item() == number
+
+    # Once the script waits, even for a later one, a send has the whole timeout and no more.
+    group = group_with(SHORT)
+    if RANK == 0:
+        works = [dist.isend(ones(), 1, group) for _ in range(2)]
+        time.sleep(SHORT.total_seconds() / 2)
+        asked_at = time.monotonic()
+        with pytest.raises(weft.TimedOutError, match="rank 1"):
+            works[-1].wait()
+        assert time.monotonic() - asked_at > 0.95 * SHORT.total_seconds()
+    dist.barrier()
+
+
 # ---- Groups, and their ends
 
 
