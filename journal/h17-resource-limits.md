@@ -9,8 +9,17 @@ and can refuse; giving up then only moves it into place. Refusing every client u
 
 **Tests.** The first two of `tests/system/test_client_limits.py`. `vm.overcommit_memory = 2` takes the same path, and was not tried.
 
-**What remains.** A process that first sets `ulimit -d` after it has allocated, to less than its buffers, and then meets a frozen daemon, is still aborted.
-
 **The cost.** One `getrlimit` for each allocation, and for each input that is copied. Under those limits buffers now count against them.
 
-**A second reader** read the mend and ran its tests, and found no new fault. `tests/open_bugs/late_data_limit_aborts.py` shows what remains.
+**A second reader** read the mend and ran its tests, and showed that a process which first sets `ulimit -d` after it has allocated, to less than its buffers, was still aborted by a frozen daemon.
+
+**Its cause** was not the call that we suspected. The kernel grants a private mapping that replaces another, even beyond the limit, and then refuses every later one. So the library had also left the process without memory.
+
+**Its mend.** The private mapping is asked for beside the old one. If it is refused, the buffer stays shared, and only what the unfinished operations use of it moves to shared memory that the daemon does not have.
+Inputs are copied, and outputs replaced. The pages at their ends hold other bytes, which other threads may be writing, so those become private.
+If not even a page is granted it is copied too, and bytes that changed meanwhile are carried over. A thread that writes beside an operation's buffer in those microseconds could read its old value once.
+To reserve every buffer at once, limit or none, would have made the later limit refuse the application's own memory.
+
+**A sibling.** The watchdog's thread took its heap at its first tick, and ended the process if the limit came before that. It now takes it in `weft_connect`.
+
+**The test** is `test_so_they_do_if_the_limit_comes_after_them`. The cost is a copy of the inputs in flight, on that path only. A late `ulimit -v` below the client's 64 GiB, under which the process can map nothing at all, was not tried.

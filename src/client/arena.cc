@@ -7,8 +7,11 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
+#include <atomic>
 #include <bit>
 #include <fstream>
+#include <set>
 
 #include "core/base/rounding.h"
 
@@ -75,6 +78,25 @@ Status copy_all(Copy copy, int file, Extent extent, Pointer* bytes, const char* 
   return {};
 }
 
+uint64_t page_bytes() {
+  return static_cast<uint64_t>(sysconf(_SC_PAGESIZE));
+}
+
+Extent whole_pages_in(Extent extent) {
+  const uint64_t first = round_up(extent.offset, page_bytes());
+  const uint64_t end = (extent.offset + extent.bytes) / page_bytes() * page_bytes();
+  return {first, end > first ? end - first : 0};
+}
+
+// Other threads see the old pages or the new, and never a gap.
+void move_pages(void* from, uint64_t bytes, void* to) {
+  WEFT_CHECK(mremap(from, bytes, bytes, MREMAP_MAYMOVE | MREMAP_FIXED, to) == to);
+}
+
+void* map_zeros(void* address, uint64_t bytes, int flags) {
+  return mmap(address, bytes, PROT_READ | PROT_WRITE, flags | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+}
+
 }  // namespace
 
 Result<Arena> Arena::create() {
@@ -102,8 +124,8 @@ Result<void*> Arena::allocate(uint64_t bytes) {
   Result<Blocks::iterator> block = reserve(round_up(bytes, kPageBytes));
   if (!block) return block.error();
   auto& [offset, contents] = **block;
-  // withdraw() has no way to fail, so whatever could be refused to it is taken now.
-  if (never_overcommits_ || limit_on(RLIMIT_DATA) != RLIM_INFINITY) {
+  // What withdraw() would like, and might be refused, is taken now.
+  if (is_rationed()) {
     contents.reserve = map_privately(offset, contents.reserved);
     if (contents.reserve == nullptr) {
       release(*block);
@@ -115,6 +137,10 @@ Result<void*> Arena::allocate(uint64_t bytes) {
   }
   contents.allocated = bytes;
   return static_cast<void*>(memory_->base() + offset);
+}
+
+bool Arena::is_rationed() const {
+  return never_overcommits_ || limit_on(RLIMIT_DATA) != RLIM_INFINITY;
 }
 
 Arena::PrivateView Arena::map_privately(uint64_t offset, uint64_t bytes) const {
@@ -257,37 +283,90 @@ void Arena::copy_within(Extent from, Extent to) const {
   std::memcpy(memory_->base() + to.offset, memory_->base() + from.offset, from.bytes);
 }
 
-// A private mapping of the same file keeps every address and byte, and copies a page when it is
-// next written.
-void Arena::withdraw() {
+// A block that the process may not have as private memory stays shared. Only what operations use
+// of it is then moved, to shared memory that the daemon does not have.
+void Arena::withdraw(const InUse& in_use) {
   withdrawn_ = true;
   for (auto& [offset, block] : blocks_) {
-    if (block.pins == 0) continue;
-    void* const address = memory_->base() + offset;
-    const uint64_t bytes = block.reserved;
-    void* const view =
-        block.reserve != nullptr
-            ? mremap(block.reserve.release(), bytes, bytes, MREMAP_MAYMOVE | MREMAP_FIXED, address)
-            : mmap(address, bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_FIXED | MAP_NORESERVE,
-                   descriptor(), offset);
-    WEFT_CHECK(view == address);
+    if (block.pins > 0) block.is_shared = !make_private(offset, block);
   }
+  std::set<uint64_t> pages_at_ends;
+  for (const std::vector<Extent>* extents : {&in_use.inputs, &in_use.outputs}) {
+    for (const Extent extent : *extents) {
+      if (!is_shared(extent)) continue;
+      pages_at_ends.insert(extent.offset / page_bytes());
+      pages_at_ends.insert((extent.offset + extent.bytes - 1) / page_bytes());
+    }
+  }
+  for (const uint64_t page : pages_at_ends) withdraw_page({page * page_bytes(), page_bytes()});
+  std::set<std::pair<uint64_t, uint64_t>> copied;
+  for (const Extent input : in_use.inputs) {
+    const Extent pages = whole_pages_in(input);
+    if (is_shared(input) && pages.bytes > 0 && copied.emplace(pages.offset, pages.bytes).second) {
+      replace_with_copy(pages);
+    }
+  }
+  for (const Extent output : in_use.outputs) detach(output);
+}
+
+// A private mapping of the same file keeps every address and byte, and copies a page when it is
+// next written. Made in place, it would be granted even if it left the process no memory at all.
+bool Arena::make_private(uint64_t offset, Block& block) const {
+  void* const address = memory_->base() + offset;
+  if (block.reserve == nullptr && !is_rationed()) {
+    return mmap(address, block.reserved, PROT_READ | PROT_WRITE,
+                MAP_PRIVATE | MAP_FIXED | MAP_NORESERVE, descriptor(), offset) == address;
+  }
+  if (block.reserve == nullptr) block.reserve = map_privately(offset, block.reserved);
+  if (block.reserve == nullptr) return false;
+  move_pages(block.reserve.release(), block.reserved, address);
+  return true;
+}
+
+bool Arena::is_shared(Extent extent) const {
+  return std::prev(blocks_.upper_bound(extent.offset))->second.is_shared;
+}
+
+// The application may be writing to the rest of the page. So a copy is the last resort, and what
+// was written while it was being made is carried over.
+void Arena::withdraw_page(Extent page) const {
+  std::byte* const address = memory_->base() + page.offset;
+  if (PrivateView view = map_privately(page.offset, page.bytes)) {
+    return move_pages(view.release(), page.bytes, address);
+  }
+  std::array<std::byte, kPageBytes> before;
+  std::array<std::byte, kPageBytes> after;
+  void* const copy = map_zeros(nullptr, page.bytes, MAP_SHARED);
+  WEFT_CHECK(copy != MAP_FAILED && copy_out(page, before.data()).ok());
+  std::memcpy(copy, before.data(), page.bytes);
+  move_pages(copy, page.bytes, address);
+  WEFT_CHECK(copy_out(page, after.data()).ok());
+  for (uint64_t at = 0; at < page.bytes; ++at) {
+    if (before[at] == after[at]) continue;
+    std::atomic_ref(address[at]).compare_exchange_strong(before[at], after[at]);
+  }
+}
+
+// Nobody may be writing to them.
+void Arena::replace_with_copy(Extent pages) const {
+  void* const copy = map_zeros(nullptr, pages.bytes, MAP_SHARED);
+  WEFT_CHECK(copy != MAP_FAILED && copy_out(pages, copy).ok());
+  move_pages(copy, pages.bytes, memory_->base() + pages.offset);
 }
 
 // A private page follows the file until it is first written. The pages at the ends hold other bytes
 // too, so a write makes copies of them. Those between are replaced, which takes no time or memory.
-void Arena::detach(Extent output) {
-  const uint64_t end = output.offset + output.bytes;
-  for (const uint64_t offset : {output.offset, end - 1}) {
+void Arena::detach(Extent output) const {
+  for (const uint64_t offset : {output.offset, output.offset + output.bytes - 1}) {
     *static_cast<volatile std::byte*>(memory_->base() + offset) = std::byte{0};
   }
-  const auto page = static_cast<uint64_t>(sysconf(_SC_PAGESIZE));
-  const uint64_t first_whole = round_up(output.offset, page);
-  const uint64_t last_whole = end / page * page;
-  if (first_whole >= last_whole) return;
-  void* const address = memory_->base() + first_whole;
-  WEFT_CHECK(mmap(address, last_whole - first_whole, PROT_READ | PROT_WRITE,
-                  MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED | MAP_NORESERVE, -1, 0) == address);
+  const Extent pages = whole_pages_in(output);
+  if (pages.bytes == 0) return;
+  void* const address = memory_->base() + pages.offset;
+  if (!is_shared(output) && map_zeros(address, pages.bytes, MAP_PRIVATE | MAP_FIXED) == address) {
+    return;
+  }
+  WEFT_CHECK(map_zeros(address, pages.bytes, MAP_SHARED | MAP_FIXED) == address);
 }
 
 }  // namespace weft::clients

@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <vector>
 
 #include "client_protocol/client_memory.h"
 #include "io/descriptor.h"
@@ -44,13 +45,15 @@ class Arena {
   // Faster, for when both ends are known to be good.
   void copy_within(Extent from, Extent to) const;
 
-  // From now on the daemon sees nothing that the application writes. For when it has stopped
-  // answering in mid-operation: were it to wake, it would send whatever the inputs then held.
-  void withdraw();
-
-  // After withdraw(), the converse: the application sees nothing that the daemon writes to this
-  // output, whose bytes may be lost.
-  void detach(Extent output);
+  // For when the daemon has stopped answering in mid-operation: were it to wake, it would send
+  // whatever the inputs then held. From now on it sees nothing that the application writes to these
+  // parts of its buffers, and the application sees nothing that it writes to the outputs, whose
+  // bytes may be lost.
+  struct InUse {
+    std::vector<Extent> inputs;
+    std::vector<Extent> outputs;
+  };
+  void withdraw(const InUse& in_use);
 
  private:
   // A private mapping of part of the file. Until it is written to, it shows what the file holds.
@@ -65,6 +68,7 @@ class Arena {
     uint64_t allocated = 0;  // What the application asked for. Zero if the block is ours.
     int pins = 0;
     PrivateView reserve;  // For withdraw(), where private memory is rationed.
+    bool is_shared = true;
   };
   using Blocks = std::map<uint64_t, Block>;
 
@@ -73,6 +77,12 @@ class Arena {
   Result<Blocks::iterator> reserve(uint64_t bytes);
   std::optional<uint64_t> find_gap(uint64_t from, uint64_t bytes) const;
   PrivateView map_privately(uint64_t offset, uint64_t bytes) const;
+  bool is_rationed() const;
+  bool make_private(uint64_t offset, Block& block) const;
+  bool is_shared(Extent extent) const;
+  void withdraw_page(Extent page) const;
+  void replace_with_copy(Extent pages) const;
+  void detach(Extent output) const;
   void release(Blocks::iterator block);
   void trim_spares(uint64_t most_bytes);
 

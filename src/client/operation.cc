@@ -52,8 +52,9 @@ void Loan::return_to(Arena& arena) {
   *this = {};
 }
 
-void Loan::detach_output(Arena& arena) const {
-  if (output_.pinned && !output_.is_borrowed) arena.detach(*output_.pinned);
+void Loan::add_buffers_to(Arena::InUse& in_use) const {
+  if (input_.pinned) in_use.inputs.push_back(*input_.pinned);
+  if (output_.pinned && !output_.is_borrowed) in_use.outputs.push_back(*output_.pinned);
 }
 
 Status Loan::stage_input(const Arena& arena) const {

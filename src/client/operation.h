@@ -21,8 +21,8 @@ class Loan {
                  uint64_t workspace_bytes);
   void return_to(Arena& arena);
 
-  // For an operation that is taken back from a daemon which may yet wake and write its output.
-  void detach_output(Arena& arena) const;
+  // For an operation that is taken back from a daemon which may yet wake and use them.
+  void add_buffers_to(Arena::InUse& in_use) const;
 
   // The copies, which need no lock.
   Status stage_input(const Arena& arena) const;

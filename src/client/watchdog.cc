@@ -5,6 +5,8 @@
 
 #include <algorithm>
 #include <array>
+#include <cstdlib>
+#include <future>
 #include <thread>
 
 #include "client/client.h"
@@ -28,6 +30,14 @@ void await(std::span<pollfd> descriptors, Duration at_most) {
   ppoll(descriptors.data(), descriptors.size(), &timeout, nullptr);
 }
 
+// The allocator gives a thread its heap at its first request. The watchdog's could otherwise come
+// when the process may have no more memory, and it has no caller to whom it could report that.
+void take_heap_for_this_thread() {
+  constexpr size_t kBytes = 64 << 10;
+  void* volatile block = std::malloc(kBytes);
+  std::free(block);
+}
+
 const char* remedy(const DaemonLink& silent) {
   if (silent.is_up()) return "wake or restart it, and connect again";
   if (!silent.is_same_user()) return "this process has changed its user, so it must connect again";
@@ -43,7 +53,13 @@ Result<std::unique_ptr<Client>> Client::connect(const std::filesystem::path& soc
   std::unique_ptr<Client> client(new Client(std::move(*arena), std::filesystem::absolute(socket)));
   if (!client->doorbell_.is_open()) return system_error("cannot make an eventfd");
   if (Status met = client->meet_daemon(); !met) return met.error();
-  client->watchdog_ = start_without_signals([self = client.get()] { self->run_watchdog(); });
+  const auto has_heap = std::make_shared<std::promise<void>>();
+  client->watchdog_ = start_without_signals([self = client.get(), has_heap] {
+    take_heap_for_this_thread();
+    has_heap->set_value();
+    self->run_watchdog();
+  });
+  has_heap->get_future().wait();
   return client;
 }
 
@@ -256,12 +272,11 @@ void Client::watch_silence(Instant now) {
 // was still shared, and it can win nothing afterwards.
 void Client::give_up(const Error& error) {
   broken_ = error;
-  std::vector<Operation*> taken_back;
+  Arena::InUse in_use;
   for (Operation* operation : unfinished()) {
-    if (take_back(*operation, error)) taken_back.push_back(operation);
+    if (take_back(*operation, error)) operation->loan.add_buffers_to(in_use);
   }
-  arena_.withdraw();
-  for (const Operation* operation : taken_back) operation->loan.detach_output(arena_);
+  arena_.withdraw(in_use);
   link_.close_for_good();
   // The daemon may be frozen between storing an outcome and waking its waiter.
   for (const Operation& operation : operations_) slot_of(operation).wake();

@@ -32,8 +32,8 @@ def application(fabric, program, monkeypatch):
     def run(code):
         process = fabric.spawn(sys.executable, "-c", PREAMBLE + code, program.with_name("libweft.so"),
                                fabric.pid("host0"), host=0, cwd=Path(__file__).parent)
-        output = process.communicate(timeout=PATIENCE)[0]
-        assert process.returncode == 0, output
+        output, errors = process.communicate(timeout=PATIENCE)
+        assert process.returncode == 0, output + errors
         return output.splitlines()
 
     return run
@@ -73,6 +73,41 @@ print(all(ctypes.string_at(buffer.value + 200_000, 2) == b"\\7\\7" for buffer in
     finally:
         os.kill(fabric.pid("host0"), signal.SIGCONT)
     assert "ulimit -d" in refusal and "frozen" in freeze and kept == "True"
+
+
+@pytest.mark.parametrize("data_limit", [1 << 30, 1 << 20], ids=["below its buffers", "below its heap"])
+def test_so_they_do_if_the_limit_comes_after_them(fabric, application, data_limit):
+    """The library's file of shared memory is what the daemon sees, and can write."""
+    try:
+        lines = application(f"""
+import ctypes, glob
+client = library.connect(socket)
+rank = client.join(client.draw_id(), 0, [0, 1], 1)
+address = library.make("alloc", client.handle, 2 << 30).value
+buffer = np.frombuffer((ctypes.c_byte * 60_000).from_address(address), np.uint8)
+buffer[:] = 7
+source, target = buffer[100:20_100], buffer[20_200:40_200]
+[file] = [int(os.path.basename(path)) for path in glob.glob("/proc/self/fd/*")
+          if "memfd:weft" in os.path.realpath(path)]
+base = min(int(line.split("-")[0], 16) for line in open("/proc/self/maps") if "memfd:weft" in line)
+os.kill(int(sys.argv[2]), signal.SIGSTOP)
+while ") T " not in open(f"/proc/{{sys.argv[2]}}/stat").read():
+    pass
+requests = [rank.send(source, 1), rank.send(source[5:], 1), rank.receive(target, 1)]
+resource.setrlimit(resource.RLIMIT_DATA, ({data_limit}, -1))
+status = library.raw.weft_wait(requests[2].handle, -1.0)
+if {data_limit} > 1 << 20:
+    bytearray(100 << 20)
+resource.setrlimit(resource.RLIMIT_DATA, (-1, -1))
+print(status, (buffer[:20_200] == 7).all() and (buffer[40_200:] == 7).all())
+source[:], target[:] = 8, 9
+print(os.pread(file, 60_000, address - base) == b"\\7" * 60_000)
+os.pwrite(file, bytes(20_000), target.ctypes.data - base)
+print((target == 9).all())
+""")
+    finally:
+        os.kill(fabric.pid("host0"), signal.SIGCONT)
+    assert lines == [f"{UNAVAILABLE} True", "True", "True"]
 
 
 def test_a_child_forms_groups_whatever_its_parents_threads_were_doing(fabric, program, tmp_path):

@@ -59,7 +59,7 @@ TEST_F(ArenaTest, AfterWithdrawalInputsStayAsTheDaemonKnewThem) {
   char* buffer = allocate(2);
   buffer[0] = buffer[1] = 1;
   const Extent extent = **arena_.pin(buffer, 2);
-  arena_.withdraw();
+  arena_.withdraw({.inputs = {extent}});
   buffer[0] = 2;
   EXPECT_EQ(buffer[1], 1);
   arena_.unpin(extent);
