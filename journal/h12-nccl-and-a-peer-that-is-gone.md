@@ -17,9 +17,6 @@ A message now finishes only after the connection's greeting, since closing in be
 
 **Tests.** `tests/system/test_departures.py` for 3 and 4, and `tests/system/test_nccl_plugin.py` for the rest.
 
-**What remains.** A rank's peers still wait out their timeout if its process lies in a PID namespace that the daemon cannot see into, or if it closes its whole client
-while the daemon is down and then lives on. If the machine is lost, so is the ledger.
-
 **The cost.** A connection takes one more group, and a client holds 52 connections and not 58. Each `listen`, `connect`, look of `accept` and close starts a thread. The ledger is 192 KiB.
 
 **A second reader** broke it in three ways, each now mended, with a test that failed before.
@@ -31,3 +28,14 @@ while the daemon is down and then lives on. If the machine is lost, so is the le
 
 553 connections that each closed straight after one message, under 10% loss and restarts, had no error. Under ThreadSanitizer the plugin's tests pass, with reports only where
 glibc frees the thread-local storage of a detached thread, under a lock that the sanitizer cannot see.
+
+**A process is not a client.** The second reader also showed that peers still waited out their timeout for a rank that closed its client while the daemon was down and lived on, or that died in a PID namespace
+which the daemon cannot see. Each client now locks a byte of an empty file beside the socket, and names it in its hello (`src/client_protocol/presence.h`). The ledger notes the byte, and the next daemon tests it.
+The client opens the file itself: a descriptor sent to a tenant that never reads would count against the daemon's user. Two siblings were mended with it: a client that had given up on a frozen daemon,
+and one that left more than 256 groups while its daemon was down. Each has a test in `test_departures.py`. It costs a descriptor for each client, and the ledger is 320 KiB.
+
+**A departure was forgotten** after 8,192 others, of any user: 341 process groups of PyTorch with eight ranks on the host. It is now kept for as long as the group's id, which is for 65,536 groups of the same user, at 48 bytes a rank.
+
+**What remains** is that bound, and the ledger's 8,192 across a restart (`tests/open_bugs/departure_goes_unheard.py`). A host with bounded memory cannot tell a rank that it has forgotten from one that has yet to join.
+It could drop a record safely once all the group's other ranks have gone, or have been told. But either takes a packet for every pair of hosts at the end of every group, and neither reaches a rank that has yet to join.
+A client that cannot open the file is still known only by its process.

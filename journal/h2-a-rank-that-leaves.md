@@ -23,5 +23,5 @@ and asked nobody else. It fails as soon as any host waits for the departed one.
 A daemon of 0.2.0 drops such a report, and times out as it did before. The records take up to about 1 MB.
 
 **A second reader** tried for a false report: 244 groups of six ranks on four hosts, each rank leaving the moment that it had finished, under 10% loss, 92 of them among 57 kills of daemons,
-on one lane and on two. None failed. 4,000 idle receives took 3% of a core. Still open: the record of departures is shared by all users, and if 8,192 others
-leave a host before a rank is asked after, its peers wait for their timeout (`tests/open_bugs/departure_goes_unheard.py`).
+on one lane and on two. None failed. 4,000 idle receives took 3% of a core. The record of departures is bounded:
+[H12](h12-nccl-and-a-peer-that-is-gone.md) says how.

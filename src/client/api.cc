@@ -413,16 +413,17 @@ weft_status weft_test(weft_request* request) {
 
 weft_status weft_hold_timeout(weft_request* request, int is_held) {
   const Operation* const operation = reinterpret_cast<Operation*>(request);
-  return with_client(
-      operation != nullptr ? operation->client : nullptr, [&](Client& client) -> Status {
-        if (!operation->is_active) return invalid("this request has already been released");
-        if (operation->sequence.value_or(0) < kFirstSendSequence) {
-          return invalid("only the timeout of a send or a receive can be held");
-        }
-        Slot& slot = client.slot_of(*operation);
-        is_held != 0 ? slot.hold_timeout() : slot.let_timeout_run();
-        return {};
-      });
+  return with_client(operation != nullptr ? operation->client : nullptr,
+                     [&](Client& client) -> Status {
+                       if (!operation->is_active)
+                         return invalid("this request has already been released");
+                       if (operation->sequence.value_or(0) < kFirstSendSequence) {
+                         return invalid("only the timeout of a send or a receive can be held");
+                       }
+                       Slot& slot = client.slot_of(*operation);
+                       is_held != 0 ? slot.hold_timeout() : slot.let_timeout_run();
+                       return {};
+                     });
 }
 
 weft_status weft_name_type(weft_client* owner, weft_type base, const char* name, weft_type* type) {

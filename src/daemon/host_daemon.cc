@@ -81,8 +81,8 @@ Result<std::unique_ptr<HostDaemon>> HostDaemon::start(EventLoop& loop, const Clu
   if (!server) return server.error();
   daemon->clients_ = std::move(*server);
   daemon->clients_->keep_ranks_in(
-      {map_notes(directory / "ranks", clients::RankLedger::words_for(Departures::kMost)), std::move(presences), self,
-       loop.refresh_now()});
+      {map_notes(directory / "ranks", clients::RankLedger::words_for(Departures::kMost)),
+       std::move(presences), self, loop.refresh_now()});
   host.set_rank_directory(&daemon->clients_->groups());
 
   const LaneNicOpener& open_nic = daemon->devices_.open_lane_nic;

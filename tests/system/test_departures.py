@@ -95,6 +95,14 @@ def test_a_wait_for_any_sender_ends_when_all_have_left(fabric, library):
     assert failure.status == PEER_LOST and "rank 1 on host0" in str(failure)
 
 
+def test_a_rank_is_named_though_thousands_have_left_since(fabric, library):
+    stayer, leaver = library.form(fabric, HOSTS[:2], TIMEOUT)
+    leaver.leave()
+    for _ in range(9000):
+        leaver.client.join(os.urandom(16), 0, [1]).leave()
+    assert is_named(stayer.receive(word(), 1), 1)
+
+
 def test_a_rank_that_disconnects_while_its_daemon_is_down_is_named(fabric, library):
     """Its process lives on, and so does a child that it has forked."""
     stayer, leaver = library.form(fabric, HOSTS[:2], TIMEOUT)

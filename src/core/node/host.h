@@ -98,7 +98,7 @@ class Host : private Reporter {
   const Outcomes& outcomes() const { return transport_.outcomes(); }
 
   // Ranks that have gone, and the question whether one has. See Transport.
-  void record_departure(const GroupRank& rank) { transport_.record_departure(rank); }
+  Departures& departed_here() { return transport_.departed_here(); }
   const Departures& departed_here() const { return transport_.departed_here(); }
   const Departures& departed_elsewhere() const { return transport_.departed_elsewhere(); }
   void ask_whether_departed(const OperationId& id, HostId peer, Instant now,

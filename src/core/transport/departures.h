@@ -1,6 +1,7 @@
 #pragma once
 
 #include <compare>
+#include <limits>
 #include <optional>
 #include <set>
 
@@ -16,19 +17,29 @@ struct GroupRank {
   auto operator<=>(const GroupRank&) const = default;
 };
 
-// Ranks that have left their groups, or died, and so will start nothing more. When it is full the
-// oldest is forgotten, which leaves whoever waits for that rank to time out.
+// Ranks that have left their groups, or died, and so will start nothing more. It has the latest,
+// and those that it has been told to keep. Whoever waits for a rank that it has forgotten times
+// out.
 class Departures {
  public:
   static constexpr size_t kMost = 8192;
 
   void record(const GroupRank& departed) {
-    if (!ranks_.insert(departed).second) return;
+    if (!latest_.insert(departed).second) return;
     by_age_.push(departed);
-    if (by_age_.size() > kMost) ranks_.erase(by_age_.pop());
+    if (by_age_.size() > kMost) latest_.erase(by_age_.pop());
   }
 
-  bool contains(const GroupRank& rank) const { return ranks_.contains(rank); }
+  // The caller bounds these.
+  void keep(const GroupRank& departed) { kept_.insert(departed); }
+  void stop_keeping(GroupId group) {
+    kept_.erase(kept_.lower_bound({group, 0}),
+                kept_.upper_bound({group, std::numeric_limits<int>::max()}));
+  }
+
+  bool contains(const GroupRank& rank) const {
+    return latest_.contains(rank) || kept_.contains(rank);
+  }
 
   // One of them that has a part in this operation.
   std::optional<int> find_needed_by(const OperationId& id) const {
@@ -38,14 +49,17 @@ class Departures {
       }
       return std::nullopt;
     }
-    const auto first = ranks_.lower_bound({id.group, 0});
-    if (first == ranks_.end() || first->group != id.group) return std::nullopt;
-    return first->rank;
+    for (const std::set<GroupRank>* ranks : {&latest_, &kept_}) {
+      const auto first = ranks->lower_bound({id.group, 0});
+      if (first != ranks->end() && first->group == id.group) return first->rank;
+    }
+    return std::nullopt;
   }
 
  private:
-  std::set<GroupRank> ranks_;
+  std::set<GroupRank> latest_;
   Ring<GroupRank> by_age_;
+  std::set<GroupRank> kept_;
 };
 
 }  // namespace weft

@@ -53,7 +53,7 @@ class Transport {
   void storage_advanced(const OperationId& id, Instant now);
 
   // A rank of this host has gone. Whoever waits for it is told so when it next asks.
-  void record_departure(const GroupRank& rank) { departed_here_.record(rank); }
+  Departures& departed_here() { return departed_here_; }
   const Departures& departed_here() const { return departed_here_; }
 
   // For a rank that waits with no operation. The peer answers as if it waited in this one.

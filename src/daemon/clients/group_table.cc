@@ -84,11 +84,23 @@ void GroupTable::miss(const GroupRank& rank, Instant now) {
 
 void GroupTable::record_departure(const GroupRank& rank) {
   ledger_.note_gone(rank);
-  daemon_.host.record_departure(rank);
+  daemon_.host.departed_here().record(rank);
+  // It is kept for as long as the id is, so that no user pushes out another's.
+  const auto entry = groups_.find(rank.group);
+  if (entry == groups_.end()) return;
+  const std::map<GroupId, Use>& uses = users_[entry->second.user].uses;
+  if (const auto use = uses.find(rank.group);
+      use != uses.end() && use->second.ranks.contains(rank.rank)) {
+    daemon_.host.departed_here().keep(rank);
+  }
 }
 
 Status GroupTable::record_use(UserState& own, GroupId id, const Roster& roster, const Join& join) {
-  if (own.uses.size() >= kMostUses) own.uses.erase(own.uses_by_age.pop());
+  if (own.uses.size() >= kMostUses) {
+    const GroupId oldest = own.uses_by_age.pop();
+    own.uses.erase(oldest);
+    daemon_.host.departed_here().stop_keeping(oldest);
+  }
   const auto [use, is_new] = own.uses.try_emplace(id, Use{roster.hash()});
   if (is_new) own.uses_by_age.push(id);
   if (use->second.roster_hash != roster.hash()) return other_roster(daemon_);

@@ -29,7 +29,8 @@ class RankLedger {
   static constexpr size_t words_for(size_t entries) { return entries * (kEntryWords + kLockWords); }
 
   RankLedger() = default;
-  RankLedger(std::span<uint64_t> words, std::unique_ptr<PresenceWatch> presences, HostId self, Instant now);
+  RankLedger(std::span<uint64_t> words, std::unique_ptr<PresenceWatch> presences, HostId self,
+             Instant now);
 
   void note_present(const GroupRank& rank, const Owner& owner);
   void note_gone(const GroupRank& rank);
