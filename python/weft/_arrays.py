@@ -99,7 +99,7 @@ def elements_of(
     if code is None and array.dtype.name == "bfloat16":
         code = _BFLOAT16
     if code is not None:
-        name = (array.dtype.metadata or {}).get(_STANDS_FOR)
+        name = array.dtype.metadata.get(_STANDS_FOR) if array.dtype.metadata else None
         return array.size // parts, code if name is None else NamedType(code, name)
     if reduced:
         raise InvalidError(
