@@ -1,6 +1,6 @@
 """Promised: "Under steady load with up to 4 failed links ... no link stays above 100% for more than 2 ms."
 
-scenarios/run-timing.toml, on real processes, misses that in about half of its runs. A run counts only if its steps are within 1.3,
+scenarios/run-timing.toml, on real processes, misses that in about a third of its runs. A run counts only if its steps are within 1.3,
 since a machine that is too small or too busy for it would miss both."""
 import os
 import sys

@@ -182,7 +182,7 @@ void HostCableMeter::start_spread_meter(Instant now) {
   is_control_ = false;
   spread_.emplace(probes_to_spread(), settings_.slot_bytes(), settings_.packet_time(), known_share_,
                   now);
-  deadline_ = now;
+  pause(timing_.probe_train, known_share_, now);
 }
 
 std::optional<double> HostCableMeter::end_spread_train(Instant now) {
@@ -190,11 +190,7 @@ std::optional<double> HostCableMeter::end_spread_train(Instant now) {
   if (share) {
     return *share == 1 || *share == known_share_ ? weigh(*share, now) : convict(*share, now);
   }
-  if (spread_->is_control()) {
-    pause(probes_to_spread(), known_share_, now);
-  } else {
-    deadline_ = now;
-  }
+  pause(spread_->is_control() ? probes_to_spread() : timing_.probe_train, known_share_, now);
   return std::nullopt;
 }
 

@@ -17,7 +17,7 @@ struct Loop {
 };
 
 // Returns the share of its rate at which the meter holds the cable to run after much traffic.
-double share_found(const Loop& loop) {
+double share_found(const Loop& loop, std::vector<int>* trains_at = nullptr) {
   const Settings settings{.shape = {2, 2, 1}, .link_rate = Rate::from_bits_per_second(400e9)};
   const Timing timing(settings);
   Observer observer;
@@ -39,6 +39,9 @@ double share_found(const Loop& loop) {
     meter.note_link_free(now);
     std::vector<Packet> unnoticed;
     while (const std::optional<Packet> probe = meter.transmit(now)) {
+      if (trains_at != nullptr && (trains_at->empty() || trains_at->back() != packet)) {
+        trains_at->push_back(packet);
+      }
       now += scaled(timing.packet, loop.per_packet) +
              scaled(settings.link_rate.time_for(probe->link_bytes()), loop.per_full);
       unnoticed.push_back(*probe);
@@ -59,6 +62,16 @@ TEST(HostCableMeter, DoesNotTakeASlowProcessorForASlowCable) {
   EXPECT_EQ(share_found({.per_packet = 2, .data_gap = 3}), 1);
   EXPECT_EQ(share_found({.per_full = 2, .data_gap = 6, .batch = 2}), 1);
   EXPECT_EQ(share_found({.per_full = 2, .batch = 2, .is_processor_busy = true}), 1);
+}
+
+// They return on top of data, and together would overload the last hop.
+TEST(HostCableMeter, LeavesRoomForDataBetweenTheTrainsOfATestBySpread) {
+  std::vector<int> trains_at;
+  share_found({.per_full = 2, .batch = 2}, &trains_at);
+  ASSERT_GT(trains_at.size(), 3);
+  for (size_t next = 1; next < trains_at.size(); ++next) {
+    EXPECT_GE(trains_at[next] - trains_at[next - 1], 8) << next;
+  }
 }
 
 }  // namespace
