@@ -150,6 +150,7 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 | [h16-a-child-of-fork](h16-a-child-of-fork.md) | Every global lock has a fork handler, registered as the library is loaded. |
 | [h17-resource-limits](h17-resource-limits.md) | What a frozen daemon would make the library need is taken when a buffer is allocated. |
 | [f10-addresses-fragment](f10-addresses-fragment.md) | Addresses are handed out in turn only within the first 4 GiB. |
+| [n-a-failed-group-that-came-back](n-a-failed-group-that-came-back.md) | Only a failed operation carried a group's failure over a restart of the daemon. |
 | [n-a-question-that-failed-the-send](n-a-question-that-failed-the-send.md) | `weft send` asked after its progress with a timeout of 1 s, which a pause of the daemon turned into a failure. |
 | [n-a-short-timeout-behind-a-long-one](n-a-short-timeout-behind-a-long-one.md) | A host's operation had the timeout of its first rank, and a call that was not running had none. |
 | [n-no-room-for-recursive-doubling](n-no-room-for-recursive-doubling.md) | The library lent too little for a large tensor, and the group failed. |

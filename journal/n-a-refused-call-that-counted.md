@@ -7,7 +7,8 @@ That rank's first subset was then the others' second. Two all-reduces of differe
 
 **Fix.** A subset counts once it is formed, and a join that fails gives its id back. That is safe even if a daemon admitted it and died before it answered, because peers learn of a rank only from its operations.
 
-**A sibling**, found by reading every place that counts: a call that waits, with an output that is not mapped, returned `WEFT_INVALID` after the operation had succeeded.
+**Two siblings** were found by reading every place that counts. An operation took its number before its message was allocated, so one that ran out of memory there skipped a number. It now counts once it is sent.
+And a call that waits, with an output that is not mapped, returned `WEFT_INVALID` after the operation had succeeded.
 The group went on, so the retry was summed with the others' next call. That error now aborts the group, as the guide always said of errors from `weft_wait`.
 
 **Tests.** `tests/system/test_api_retries.py`. **Cost.** None, and no format changed.

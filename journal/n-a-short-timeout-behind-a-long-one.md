@@ -12,3 +12,5 @@ The daemon could not judge that by itself: it is told of progress only once in 1
 **Tests.** `tests/system/test_api_timeouts.py`. **Cost.** In a group that has used different timeouts, each call and each end walks its queue. No format changed.
 
 **Left.** The first of a queue has no timeout while it waits for its plan or for room in its user's share, as before, and nor have the calls behind it.
+
+A message whose timeout is held (`weft_hold_timeout`) shortens nobody's. The first version of this fix did not know of holds.

@@ -23,6 +23,7 @@ class Arena {
   int descriptor() const { return file_->get(); }
   const std::shared_ptr<const Descriptor>& file() const { return file_; }
   SlotTable& table() const { return memory_->table(); }
+  const FailureNotes& failure_notes() const { return memory_->failure_notes(); }
 
   // The application's buffers.
   Result<void*> allocate(uint64_t bytes);

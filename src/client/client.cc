@@ -374,7 +374,7 @@ Result<Operation*> Client::submit(const std::shared_ptr<Membership>& membership,
   Operation& operation = **taken;
   const Submit message{.slot = operation.slot,
                        .member = membership->number,
-                       .number = started++,
+                       .number = started,
                        .timeout_ms = to_milliseconds(membership->timeout),
                        .receives = call.receives,
                        .collective = collective,
@@ -389,7 +389,14 @@ Result<Operation*> Client::submit(const std::shared_ptr<Membership>& membership,
   operation.needed = knowledge_for(call);
   operation.loan = loan;
   const Finish finish = finish_after_opening(*operation.sequence);
-  launch(operation, {encode(message, encode(finish, call.type_name))});
+  // Even for want of memory no number may be skipped: a retry would meet the others' next call.
+  try {
+    launch(operation, {encode(message, encode(finish, call.type_name))});
+  } catch (...) {
+    free_slot(operation);
+    throw;
+  }
+  ++started;
   return &operation;
 }
 

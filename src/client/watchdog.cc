@@ -209,6 +209,10 @@ void Client::reintroduce() {
       succeeded_unheard.push_back(&operation);
     }
   }
+  for (const auto& [number, error] : arena_.failure_notes().read()) {
+    const auto member = memberships_.find(number);
+    if (member != memberships_.end() && !member->second->failure) member->second->failure = error;
+  }
   const auto recall = [this](const GroupKey& key, const Successes& succeeded) {
     for (const auto& [incarnation, sequences] : succeeded) {
       for (const auto& [first, last] : sequences.runs()) {

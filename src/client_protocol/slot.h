@@ -120,6 +120,8 @@ struct SlotTable {
   std::array<char, 64> host_name;  // For messages. The daemon writes it before its welcome.
   Duration round_trip;             // Likewise. For the ids that the client draws: see group_key.h.
   Knowledge knowledge;             // Likewise. A daemon of 0.2.0 leaves it alone.
+  // By the library, as 1. Those up to 0.3.0 may keep buffers where the FailureNotes would be.
+  std::atomic<uint64_t> wants_failure_notes;
 };
 
 // A client shares one sparse file of this size. Only the pages that it uses take memory.

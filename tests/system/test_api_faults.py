@@ -1,4 +1,5 @@
 """Daemons and ranks die, and applications get the right answer or an error that names who."""
+import ctypes
 import os
 import random
 import re
@@ -234,6 +235,23 @@ def test_a_failed_group_stays_failed_after_a_restart(fabric, library):
     first.abort("for good")
     restart(fabric, 0, "--disk", "empty")
     assert "for good" in str(failure_of(lambda: second.barrier().wait()))
+
+
+@pytest.mark.parametrize("last_host", [0, 1])
+def test_a_failure_that_no_operation_has_reported_outlasts_a_restart(fabric, library, last_host):
+    first, second, last = library.form(fabric, [0, 0, last_host])
+    wait_all([each.barrier() for each in (first, second, last)])
+    last.abort("for good")
+    last.client.close()
+
+    def has_failed():
+        return library.raw.weft_find_sender(first.handle, ctypes.byref(ctypes.c_int())) > PENDING
+
+    wait_for(has_failed, "the news")
+    first.client.close()  # The only rank that has been told.
+    restart(fabric, 0, "--disk", "empty")
+    failure = failure_of(lambda: wait_all([second.send(np.ones(4), 1), second.receive(np.ones(4), 1)]))
+    assert "for good" in str(failure)
 
 
 @pytest.mark.parametrize("fault", [None, ("kill", "host0"), ("blackhole", "leaf0>host0")])

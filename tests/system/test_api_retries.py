@@ -1,14 +1,17 @@
 """A call that fails and is made again meets the call that the other ranks made, or none."""
+import ctypes
+import itertools
+import subprocess
+import sys
 from contextlib import contextmanager
+from pathlib import Path
 
 import numpy as np
 import pytest
 
-from c_api import (ABORTED, AUTO, INT32, INVALID, LONG, MISMATCH, SUM, UNAVAILABLE, check_sum,
-                   failure_of, wait_all)
-from fabrics import wait_for
-
-pytestmark = pytest.mark.sanitized
+from c_api import (ABORTED, AUTO, INT32, INVALID, LONG, MISMATCH, SUM, UNAVAILABLE, Failure, Library,
+                   check_sum, failure_of, wait_all)
+from fabrics import PATIENCE, wait_for
 
 HOSTS = [0, 2]
 
@@ -43,6 +46,7 @@ def too_many_groups(fabric, ranks):
 OBSTACLES = pytest.mark.parametrize("obstacle", [no_free_request, no_daemon, too_many_groups])
 
 
+@pytest.mark.sanitized
 @OBSTACLES
 def test_a_subset_that_was_refused_does_not_count(fabric, library, obstacle):
     ranks = library.form(fabric, HOSTS)
@@ -76,6 +80,7 @@ def test_a_join_with_a_wrong_list_of_hosts_can_be_corrected(fabric, library):
     check_sum([first, clients[1].join(group_id, 1, [0, 0])])
 
 
+@pytest.mark.sanitized
 def test_a_call_whose_result_cannot_be_delivered_ends_the_group(fabric, library):
     first, second = library.form(fabric, HOSTS)
     ones, thousands = np.full(4, 1, np.int32), np.full(4, 1000, np.int32)
@@ -88,3 +93,41 @@ def test_a_call_whose_result_cannot_be_delivered_ends_the_group(fabric, library)
     assert call_and_wait(4096).status == INVALID
     assert call_and_wait(ones.copy()).status == ABORTED
     assert "could not take a result" in str(failure_of(requests[1].wait))
+
+
+def test_a_call_that_ran_out_of_memory_does_not_count(fabric, program, tmp_path):
+    shim = tmp_path / "failing_new.so"
+    subprocess.run(["c++", "-shared", "-fPIC", Path(__file__).with_name("failing_new.cc"), "-o", shim],
+                   check=True)
+    child = fabric.spawn(sys.executable, __file__, program.with_name("libweft.so"), fabric.socket(0),
+                         env=fabric.environment() | {"LD_PRELOAD": str(shim)})
+    _, errors = child.communicate(timeout=PATIENCE)
+    assert child.returncode == 0, errors
+
+
+def fail_each_allocation_in_turn(library, socket):
+    fail_allocation = ctypes.CDLL(None).fail_allocation
+    for nth in itertools.count(1):
+        clients = [library.connect(socket) for _ in range(2)]
+        group_id = clients[0].draw_id()
+        first, second = (client.join(group_id, rank, [0, 0]) for rank, client in enumerate(clients))
+        ones, thousands = np.full(4, 1, np.int32), np.full(4, 1000, np.int32)
+        requests = [second.allreduce(array, array.copy()) for array in (ones, thousands)]
+        total = np.zeros(4, np.int32)
+        fail_allocation(nth)
+        try:
+            request = first.allreduce(ones, total)
+        except Failure:
+            request = first.allreduce(ones, total)
+        has_outrun_the_call = fail_allocation(0) > 0
+        request.wait()
+        assert (total == 2).all(), f"allocation {nth}: {total}"
+        wait_all([first.allreduce(thousands, thousands.copy()), *requests])
+        library.close()
+        if has_outrun_the_call:
+            assert nth > 1, "no allocation has failed"
+            return
+
+
+if __name__ == "__main__":
+    fail_each_allocation_in_turn(Library(sys.argv[1]), sys.argv[2])

@@ -60,3 +60,13 @@ def test_progress_in_the_patient_call_counts(make_fabric, library):
     requests.append(ranks[0].barrier())
     requests.pop(1).wait()
     wait_all(requests + [rank.barrier() for rank in ranks[1:]])
+
+
+def test_a_held_timeout_does_not_run_behind_a_patient_message(fabric, library):
+    sender, receiver = form(library, fabric, [0, 0])
+    requests = [sender.send(np.ones(4), 1)]
+    set_timeout(sender, 1)
+    requests.append(sender.send(np.ones(4), 1))
+    library.call("hold_timeout", requests[1].handle, 1)
+    assert requests[1].wait(2) == PENDING
+    wait_all(requests + [receiver.receive(np.ones(4), 0) for _ in requests])

@@ -72,6 +72,9 @@ class Host : private Reporter {
 
   // Applications. Every request leads to exactly one completion.
   void submit(Request request, Instant now);
+  void on_failure(std::function<void(GroupId)> listener) {
+    transport_.on_failure(std::move(listener));
+  }
   void watch_for_call(const OperationId& call, Duration timeout, const LastProgress& last,
                       Instant now) {
     transport_.watch_for_call(call, timeout, last, now);

@@ -209,6 +209,7 @@ void Transport::abort(GroupId group, const std::vector<HostId>& hosts, const Err
 void Transport::fail(GroupId group, const Error& error, UserId user) {
   if (outcomes_.failure_of(group) != nullptr) return;
   outcomes_.record_failure(group, error, user);
+  if (on_failure_) on_failure_(group);
   std::erase_if(superseded_, [group](const auto& each) { return each.first.group == group; });
   const LanePass pass = begin_pass();
   for (const Operation* operation : operations_of(group)) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
@@ -59,6 +60,9 @@ class Transport {
   // For a rank that waits with no operation. The peer answers as if it waited in this one.
   void ask_whether_departed(const OperationId& id, HostId peer, Instant now, UserId user);
   const Departures& departed_elsewhere() const { return departed_elsewhere_; }
+
+  // Told of each group that fails, also of one that has no operation here. It must not call back.
+  void on_failure(std::function<void(GroupId)> listener) { on_failure_ = std::move(listener); }
 
   // For the first of several lanes. The others must outlive it.
   void set_side_lanes(SideLanes& lanes) { context_.side_lanes = &lanes; }
@@ -208,6 +212,7 @@ class Transport {
   std::map<GroupId, Warnings> warnings_;  // While the group has operations, or superseded ones.
   std::map<OperationId, std::unique_ptr<Operation>> operations_;
   std::set<std::pair<Instant, OperationId>> timers_;
+  std::function<void(GroupId)> on_failure_;
   QueuedRequests queued_;
   std::vector<std::pair<OperationId, Duration>> ended_;  // Ahead of those, with their timeouts.
   Turns turns_;                       // Those that have started and have something to send.

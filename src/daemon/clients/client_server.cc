@@ -109,6 +109,7 @@ void ClientServer::deliver_completions(Instant now) {
       expiry_.set(next_expiry_);
     }
   }
+  groups_.hear_of_failures(now);
   files_.hand_out_completions();
 }
 

@@ -29,6 +29,14 @@ Error other_roster(const Daemon& daemon) {
 
 }  // namespace
 
+GroupTable::GroupTable(const Daemon& daemon) : daemon_(daemon) {
+  daemon_.host.on_failure([this](GroupId group) { newly_failed_.push_back(group); });
+}
+
+GroupTable::~GroupTable() {
+  daemon_.host.on_failure(nullptr);
+}
+
 Result<LocalGroup*> GroupTable::join(const User& user, const Owner& owner, const Join& join,
                                      std::span<const HostId> hosts) {
   Result<Roster> roster = Roster::make(hosts, daemon_.settings.shape, round_trip_in(join.key));
@@ -154,6 +162,13 @@ void GroupTable::recall(const User& user, const Recall& recall, Instant now) {
 Instant GroupTable::complete(const Completion& completion, Instant now) {
   const auto entry = groups_.find(completion.id.group);
   return entry != groups_.end() ? entry->second.group->complete(completion, now) : kNever;
+}
+
+void GroupTable::hear_of_failures(Instant now) {
+  for (const GroupId id : std::exchange(newly_failed_, {})) {
+    const auto entry = groups_.find(id);
+    if (entry != groups_.end()) entry->second.group->hear_of_failure(now);
+  }
 }
 
 Instant GroupTable::expire(Instant now) {

@@ -15,7 +15,9 @@ namespace weft::clients {
 // The groups that have ranks on this host, and the memory of those that had.
 class GroupTable : public RankDirectory {
  public:
-  explicit GroupTable(const Daemon& daemon) : daemon_(daemon) {}
+  explicit GroupTable(const Daemon& daemon);
+  GroupTable(const GroupTable&) = delete;
+  ~GroupTable();
 
   void keep_ranks_in(RankLedger ledger) { ledger_ = std::move(ledger); }
 
@@ -33,6 +35,9 @@ class GroupTable : public RankDirectory {
   Instant add(LocalGroup& group, const Submit& submit, Finish finish, Part part, Instant now);
   void recall(const User& user, const Recall& recall, Instant now);
   Instant complete(const Completion& completion, Instant now);
+
+  // For groups that have no operation in the transport, and so get no completion.
+  void hear_of_failures(Instant now);
 
   // Returns when to call it next.
   Instant expire(Instant now);
@@ -71,6 +76,7 @@ class GroupTable : public RankDirectory {
   std::map<UserId, UserState> users_;
   std::map<GroupId, Entry> groups_;  // Up to a million, so nothing may walk them all.
   std::set<GroupId> busy_;           // All that have operations, and some that had.
+  std::vector<GroupId> newly_failed_;
   uint64_t joins_ = 0;
   RankLedger ledger_;
 };

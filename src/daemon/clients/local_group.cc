@@ -37,6 +37,7 @@ bool LocalGroup::admit(int rank) {
 
 void LocalGroup::leave(int rank, Instant now) {
   present_.erase(rank);
+  failure_listeners_.erase(rank);
   departed_.insert(rank);
   miss(rank, now);
 }
@@ -57,6 +58,7 @@ void LocalGroup::miss(int rank, Instant now) {
 
 void LocalGroup::lose(int rank, Instant now) {
   present_.erase(rank);
+  failure_listeners_.erase(rank);
   departed_.insert(rank);
   fail(rank_lost(rank, daemon_.self), now);
 }
@@ -115,9 +117,10 @@ void LocalGroup::watch_waiting_calls(uint64_t sequence, Instant now) {
   LastProgress last;
   for (auto entry = operations_.lower_bound(start_of_queue(call).sequence);
        entry != operations_.end() && queue_of(entry->first) == queue_of(sequence); ++entry) {
-    const LocalOperation& operation = *entry->second.operation;
+    LocalOperation& operation = *entry->second.operation;
+    const bool counts = !operation.is_running() && !operation.puts_off_timeout(now);
     so_far.follow(operation.last_progress());
-    if (operation.is_running() || operation.timeout() >= shortest) continue;
+    if (!counts || operation.timeout() >= shortest) continue;
     call.sequence = entry->first;
     shortest = operation.timeout();
     last = so_far;
@@ -126,12 +129,13 @@ void LocalGroup::watch_waiting_calls(uint64_t sequence, Instant now) {
 }
 
 // For the first of a queue, while it lacks a rank. The calls behind it wait for that rank too.
-Instant LocalGroup::gathering_deadline(Operations::const_iterator first) const {
+Instant LocalGroup::gathering_deadline(Operations::iterator first, Instant now) {
   Instant deadline = kNever;
   LastProgress so_far;
   for (auto entry = first;
        entry != operations_.end() && queue_of(entry->first) == queue_of(first->first); ++entry) {
-    const LocalOperation& operation = *entry->second.operation;
+    LocalOperation& operation = *entry->second.operation;
+    if (entry != first && !operation.is_running() && operation.puts_off_timeout(now)) continue;
     so_far.follow(operation.last_progress());
     deadline = std::min(deadline, so_far.counted_from() + patience_with_ranks(operation.timeout()));
   }
@@ -410,6 +414,12 @@ void LocalGroup::hear_of_failure(Instant now) {
   }
 }
 
+void LocalGroup::tell_of_failure(int rank, FailureListener listener, Instant now) {
+  hear_of_failure(now);
+  if (failure_) return listener(*failure_);
+  failure_listeners_[rank] = std::move(listener);
+}
+
 void LocalGroup::record_failure(const Error& error, Instant now) {
   if (failure_) return;
   failure_ = error;
@@ -420,6 +430,7 @@ void LocalGroup::record_failure(const Error& error, Instant now) {
     failure_->message = fmt::format("\"{}\" could not begin, since the group's ranks never met: {}",
                                     first->second.operation->description(), error.message);
   }
+  for (const auto& [rank, listener] : std::exchange(failure_listeners_, {})) listener(*failure_);
   for (auto entry = operations_.begin(); entry != operations_.end();) {
     const bool is_running = entry->second.operation->is_running();
     entry = is_running ? std::next(entry) : conclude(entry, *failure_, now);
@@ -449,7 +460,7 @@ Instant LocalGroup::expire(Instant now) {
     }
     if (operation.puts_off_timeout(now)) operation.note_progress({now});
     const Duration patience = patience_with_ranks(operation.timeout());
-    const Instant deadline = is_first ? gathering_deadline(each) : now + patience;
+    const Instant deadline = is_first ? gathering_deadline(each, now) : now + patience;
     if (is_first && deadline <= now) {
       fail({ErrorCode::kTimedOut,
             fmt::format(

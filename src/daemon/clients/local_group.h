@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <optional>
 #include <set>
@@ -70,6 +71,13 @@ class LocalGroup {
   // Tells every host. Operations that are running end when the transport has let go of them.
   void fail(const Error& error, Instant now);
 
+  // Takes over a failure that the transport has recorded, if any.
+  void hear_of_failure(Instant now);
+
+  // While `rank` is here, `listener` is told of the group's failure, before any operation is.
+  using FailureListener = std::function<void(const Error&)>;
+  void tell_of_failure(int rank, FailureListener listener, Instant now);
+
   // Starts operations whose turn has come, and fails the group if a local rank has kept the
   // others waiting too long. Returns when to ask next.
   Instant expire(Instant now);
@@ -96,7 +104,7 @@ class LocalGroup {
   HostId peer_in(const Collective& collective) const;
   bool awaits_opening(uint64_t sequence) const;
   void watch_waiting_calls(uint64_t sequence, Instant now);
-  Instant gathering_deadline(Operations::const_iterator first) const;
+  Instant gathering_deadline(Operations::iterator first, Instant now);
   ReliefAdvice advice_on(const Collective& collective) const;
   Status check_nobody_left(const LocalOperation& operation) const;
   Status check_nobody_waits_elsewhere() const;
@@ -105,7 +113,6 @@ class LocalGroup {
   void ask_after(int rank, int asker, Instant now);
   Operations::iterator conclude(Operations::iterator entry, const Status& status, Instant now);
   void record_failure(const Error& error, Instant now);
-  void hear_of_failure(Instant now);
 
   const Daemon& daemon_;
   Planner& planner_;
@@ -114,6 +121,7 @@ class LocalGroup {
   std::shared_ptr<const Roster> roster_;  // Shared with the planner's thread.
   std::string job_;
   std::set<int> present_;
+  std::map<int, FailureListener> failure_listeners_;  // By rank.
   std::set<int> departed_;
   Operations operations_;
   std::map<int, int> last_sender_;     // By receiver.

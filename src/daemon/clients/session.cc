@@ -43,7 +43,7 @@ bool Session::handle(Received& received, Instant now) {
     case MessageKind::kNameJob:
       return name_job(front);
     case MessageKind::kJoin:
-      return join(message);
+      return join(message, now);
     case MessageKind::kRecall:
       return recall(message, now);
     case MessageKind::kSubmit:
@@ -76,6 +76,7 @@ void Session::close(Instant now) {
 }
 
 void Session::refund(const Member& member) {
+  if (member.failure_note) spare_notes_.push_back(*member.failure_note);
   ++account_->budget->members;
   account_->budget->roster_ranks += member.group->roster().ranks();
 }
@@ -119,7 +120,7 @@ bool Session::name_job(std::string_view name) {
   return true;
 }
 
-bool Session::join(std::string_view message) {
+bool Session::join(std::string_view message, Instant now) {
   const std::optional<Join> join = take<Join>(message);
   std::vector<HostId> hosts(message.size() / sizeof(HostId));
   if (!join || members_.contains(join->member) || hosts.empty() || hosts.size() > kMostRanks) {
@@ -128,15 +129,15 @@ bool Session::join(std::string_view message) {
   std::memcpy(hosts.data(), message.data(), hosts.size() * sizeof(HostId));
   if (join->slot == kNoSlot) {
     // If this is refused, the rank hears of it with its next operation.
-    static_cast<void>(admit(*join, hosts));
+    static_cast<void>(admit(*join, hosts, now));
     return true;
   }
   const std::optional<Reply> reply = Reply::open(account_, join->slot);
-  if (reply) reply->slot().conclude(admit(*join, hosts));
+  if (reply) reply->slot().conclude(admit(*join, hosts, now));
   return reply.has_value();
 }
 
-Status Session::admit(const Join& join, std::span<const HostId> hosts) {
+Status Session::admit(const Join& join, std::span<const HostId> hosts, Instant now) {
   Budget& budget = *account_->budget;
   if (budget.members == 0 || budget.roster_ranks < std::ssize(hosts)) {
     return Error{ErrorCode::kUnavailable,
@@ -149,7 +150,18 @@ Status Session::admit(const Join& join, std::span<const HostId> hosts) {
   members_[join.member] = {*group, static_cast<int>(join.rank)};
   --budget.members;
   budget.roster_ranks -= std::ssize(hosts);
+  (*group)->tell_of_failure(
+      static_cast<int>(join.rank),
+      [this, number = join.member](const Error& error) { note_failure(number, error); }, now);
   return {};
+}
+
+void Session::note_failure(MemberNumber number, const Error& error) {
+  if (account_->memory->table().wants_failure_notes == 0) return;
+  if (spare_notes_.empty()) spare_notes_.push_back(notes_made_++);
+  members_.at(number).failure_note = spare_notes_.back();
+  account_->memory->failure_notes().write(spare_notes_.back(), number, error);
+  spare_notes_.pop_back();
 }
 
 bool Session::recall(std::string_view message, Instant now) {
@@ -180,7 +192,8 @@ bool Session::submit(std::string_view message, Instant now) {
     reply->slot().conclude(unknown_rank(services_.daemon));
     return true;
   }
-  const auto [group, rank] = member->second;
+  LocalGroup* const group = member->second.group;
+  const int rank = member->second.rank;
   if (!validate(submit->collective, group->roster()) ||
       submit->number >= most_operations(submit->collective)) {
     return false;
@@ -255,7 +268,8 @@ bool Session::find_sender(std::string_view message, Instant now) {
     reply->slot().conclude(unknown_rank(services_.daemon));
     return true;
   }
-  const auto [group, rank] = member->second;
+  LocalGroup* const group = member->second.group;
+  const int rank = member->second.rank;
   Result<int> answer = -1;
   if (const std::optional<AskAfter> other = take<AskAfter>(message)) {
     if (other->rank < 0 || other->rank >= group->roster().ranks()) return false;

@@ -2,7 +2,9 @@
 
 #include <map>
 #include <memory>
+#include <optional>
 #include <string_view>
+#include <vector>
 
 #include "daemon/clients/file_dispatcher.h"
 #include "daemon/clients/group_table.h"
@@ -40,11 +42,12 @@ class Session {
   struct Member {
     LocalGroup* group = nullptr;
     int rank = 0;
+    std::optional<uint32_t> failure_note;  // Its place, once the group has failed.
   };
 
   bool greet(const Received& received);
   bool name_job(std::string_view name);
-  bool join(std::string_view message);
+  bool join(std::string_view message, Instant now);
   bool recall(std::string_view message, Instant now);
   bool submit(std::string_view message, Instant now);
   bool abort(std::string_view message, Instant now);
@@ -54,7 +57,8 @@ class Session {
   bool find_host(std::string_view message);
   bool order_file(Received& received, Instant now);
 
-  Status admit(const Join& join, std::span<const HostId> hosts);
+  Status admit(const Join& join, std::span<const HostId> hosts, Instant now);
+  void note_failure(MemberNumber number, const Error& error);
   void refund(const Member& member);
 
   Descriptor socket_;
@@ -64,6 +68,8 @@ class Session {
   std::shared_ptr<Account> account_;  // None before the greeting.
   Owner owner_;
   std::map<MemberNumber, Member> members_;
+  uint32_t notes_made_ = 0;
+  std::vector<uint32_t> spare_notes_;  // Places whose members have left.
   std::string job_;
 };
 

@@ -28,6 +28,8 @@ constexpr Budget kTenantBudget{.members = 8192,
                                .reserved_operations = kSlots / 2,
                                .reserved_ranges = 1 << 21};
 
+static_assert(std::max(kClientBudget.members, kTenantBudget.members) <= FailureNotes::kPlaces);
+
 constexpr Duration kLongestBurst = 10ms;
 
 }  // namespace
