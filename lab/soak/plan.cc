@@ -219,6 +219,10 @@ std::string describe(const Plan& plan) {
                       trips(plan.scenario.delays.link_delay_spread),
                       trips(plan.scenario.delays.host_jitter));
   text += fmt::format("Wall clocks wrong by up to {}\n", trips(plan.wall_clock_error));
+  if (plan.survivor) {
+    text += fmt::format("Policy {}; spine{} survives{}\n", settings.policy, plan.survivor->spine,
+                        plan.survivor->is_drained ? ", and is drained" : "");
+  }
   text += "Fault phase:\n";
   for (const Session& session : plan.fault_phase) text += describe(session, plan);
   text += "Recovery phase:\n";

@@ -58,6 +58,12 @@ struct Recabling {
   Topology topology;
 };
 
+// The one spine that is sure to work in the end, while all others may be broken in any way.
+struct Survivor {
+  SpineId spine = 0;
+  bool is_drained = false;
+};
+
 // All that one seed stands for. Its times are on the scenario's clock.
 //
 // First comes the fault phase, in which work runs under faults. Once every task has ended and all
@@ -84,6 +90,7 @@ struct Plan {
 
   // A spine that no fault harms, nor any of its links.
   std::optional<SpineId> spared_spine;
+  std::optional<Survivor> survivor;
 
   const Shape& shape() const { return scenario.settings.shape; }
   const Session& session_of(GroupId group) const;
@@ -108,6 +115,9 @@ Plan draw_plan_with_mixed_settings(uint64_t seed, int lanes = 1);
 // A seed's usual plan, on disks that are sound but so slow that a few calls outlast a short
 // timeout.
 Plan draw_plan_with_slow_disks(uint64_t seed);
+
+// Lasting faults on many links at once, of kinds that mislead probes, with one spine left.
+Plan draw_plan_with_one_survivor(uint64_t seed, int lanes = 1);
 
 // A seed's faults and work, with applications and operators that behave.
 Plan draw_well_behaved_plan(uint64_t seed, int lanes = 1);

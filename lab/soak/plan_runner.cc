@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 
+#include "core/control/leader_term.h"
 #include "lab/sim/simulation.h"
 #include "lab/soak/extra_fault_injector.h"
 #include "lab/soak/files/script_runner.h"
@@ -32,7 +33,10 @@ class PlanRunner final : private sim::Watcher {
          {check_right_answers, check_participation, check_files, check_resumption, check_patience,
           check_completion, check_nothing_hangs, check_reaction, check_blame, check_detection,
           check_healing, check_epochs, check_freshness, check_shared_names}) {
-      checkers_.push_back(make(state_));
+      // Nearly every detour of a probe may be broken, so verdicts can be late, or wrong.
+      const bool is_of_verdicts =
+          make == check_blame || make == check_detection || make == check_healing;
+      if (!plan.survivor || !is_of_verdicts) checkers_.push_back(make(state_));
     }
     watchers_.add(*this);
     watchers_.add(injector_);
@@ -44,6 +48,7 @@ class PlanRunner final : private sim::Watcher {
     if (const Result<Record> up = simulation_.run(); !up) {
       return {.violation = Violation{"starting", up.error().message}};
     }
+    if (plan_.survivor && plan_.survivor->is_drained) drain(plan_.survivor->spine);
     play(plan_.fault_phase, state_.origin);
     // Some nodes run a little behind the fabric's clock.
     run_until([this] { return state_.now() > plan_.faults_end + plan_.round_trip; });
@@ -69,6 +74,15 @@ class PlanRunner final : private sim::Watcher {
  private:
   void fabric_up(Instant origin) override { state_.origin = origin; }
   void replanned(HostId, const OperationId&, Instant) override { ++outcome_.changes_of_plan; }
+
+  void drain(SpineId spine) {
+    const Instant now = state_.fabric.now();
+    state_.fabric.controller().at(now, [this, spine, now] {
+      const Drain drain{NodeId::spine(spine), {}};
+      LeaderTerm* term = state_.fabric.controller().machine()->term(now);
+      WEFT_CHECK(term->set_drained({&drain, 1}, /*drained=*/true, /*force=*/true, now));
+    });
+  }
 
   // Returns when every host has come to the end of each session, or to its first failure there.
   void play(const std::vector<Session>& sessions, Instant origin) {

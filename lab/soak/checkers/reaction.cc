@@ -147,6 +147,8 @@ class Reaction final : public Checker {
   bool knows_a_healthy_path(Link own_cable, NodeId far_leaf) {
     std::map<Link, bool>& has_failed = views_[own_cable.from];
     for (int index = 0; index < state_.plan.shape().spines; ++index) {
+      // Any other may be broken without a label, and a failed link that delivers is better then.
+      if (state_.plan.survivor && state_.plan.survivor->spine != index) continue;
       const NodeId spine = NodeId::spine(index);
       const Link up{own_cable.to, spine};
       const Link down{spine, far_leaf};
