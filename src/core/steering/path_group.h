@@ -24,16 +24,31 @@ class PathGroup {
   // In the controller's order of preference.
   void set_paths(std::span<const Path> paths);
   bool contains(PathId path) const { return path < states_.size() && states_[path].exists; }
+  std::span<const PathId> ids() const { return order_; }
   const Path& path(PathId path) const { return states_[path].path; }
 
   // Reads the state of each path's links again.
   void review(const LinkTable& links, std::span<const Link> drained);
   bool is_slow(PathId path) const { return states_[path].condition == Condition::kSlow; }
+  bool is_lossy(PathId path) const {
+    return contains(path) && states_[path].condition == Condition::kLossy;
+  }
   bool is_failed(PathId path) const { return is_failure(states_[path].condition); }
 
   // A path check has shown that these paths deliver. That outranks their labels while no sound path
   // does, and until their own label changes or another path comes back.
   void prove(uint32_t check, std::span<const PathId> paths);
+
+  // Only these paths have been seen to deliver data. The others are set aside, whatever their
+  // labels, until they deliver too, their own label improves or one of these fails.
+  void keep_to(std::span<const PathId> paths);
+  void take_back(PathId path);
+
+  // Asked before each data packet. Now and then it gives a path to try with a full-size scout: one
+  // that is set aside although it has not failed.
+  std::optional<PathId> take_retry() {
+    return has_set_aside_ ? take_turn_of_retries() : std::nullopt;
+  }
 
   // False only when the path set has no path.
   bool is_reachable() const { return !in_use_.empty(); }
@@ -95,15 +110,17 @@ class PathGroup {
     bool passed = false;  // The latest path check.
     bool passed_before = false;
     bool suspended = false;
+    bool set_aside = false;
     Instant suspended_at;
     Instant scout_at = kNever;
   };
 
   // Only paths of the best tier that there is are used. So nothing ever takes away the last path.
-  enum class Tier : uint8_t { kGood, kSuspended, kDrained, kProven, kTooSlow, kLossy, kBlackholed };
+  enum class Tier : uint8_t { kGood, kSuspended, kDrained, kProven, kTooSlow, kLossy, kBlackholed, kSetAside };
   Tier tier_of(PathId path) const;
 
   std::optional<PathId> scout_suspended_path(Instant now);
+  std::optional<PathId> take_turn_of_retries();
   PathStatus status_of(PathId path) const;
   void remove_drift();
   void select();
@@ -123,11 +140,13 @@ class PathGroup {
   double fair_share_ = 1;
   uint32_t selection_ = 0;
   uint32_t last_check_ = 0;
+  bool has_set_aside_ = false;
   Instant next_scout_at_ = kNever;
 
   uint32_t control_turn_;
   uint32_t reference_turn_;
   uint32_t spare_turn_ = 0;
+  uint32_t retry_turn_ = 0;
 };
 
 }  // namespace weft

@@ -437,6 +437,9 @@ Status Operation::expire(Instant now) {
     const auto due_at = [&] { return std::max(sender->open_due_at(), repeat_at); };
     if (is_roll_call || now >= due_at()) {
       outbox_.push_latest(sender->make_open(outbox_.is_backlogged(now), now), request_.id);
+      if (!outbox_.is_backlogged(now)) {
+        for (Packet& packet : sender->take_packets_for_stall(now)) outbox_.push(std::move(packet));
+      }
     }
     deadline_ = std::min(deadline_, due_at());
   }

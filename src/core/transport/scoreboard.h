@@ -49,6 +49,16 @@ class Scoreboard {
   // A packet in flight that no other has followed on its path. Each is returned once.
   std::optional<Sent> take_last_on_a_path();
 
+  // Only while some slot that was sent has not arrived.
+  Sent first_missing() const {
+    size_t index = 0;
+    while (entries_[index].state == State::kArrived) ++index;
+    return {first_ + index, entries_[index].path, entries_[index].attempt};
+  }
+  bool has_arrived(uint64_t slot) const {
+    return slot < first_ || (holds(slot) && entries_[slot - first_].state == State::kArrived);
+  }
+
   // Whether the packet of this receipt had been declared lost. To be asked before apply().
   bool had_given_up(const Receipt& receipt) const {
     if (!holds(receipt.slot)) return false;

@@ -2,11 +2,13 @@
 
 #include <optional>
 #include <span>
+#include <vector>
 
 #include "core/base/hash.h"
 #include "core/transport/ack_watch.h"
 #include "core/transport/context.h"
 #include "core/transport/crawl_watch.h"
+#include "core/transport/path_search.h"
 #include "core/transport/scoreboard.h"
 #include "core/transport/stream_map.h"
 
@@ -42,6 +44,9 @@ class Sender {
 
   // `is_backlogged` says that control packets have long been waiting for this host's link.
   Packet make_open(bool is_backlogged, Instant now);
+
+  // What should go with an open, outside the windows, if no data has arrived for long.
+  std::vector<Packet> take_packets_for_stall(Instant now);
 
   // When make_open() is due again, or kNever if there is nothing to ask about.
   Instant open_due_at();
@@ -109,6 +114,17 @@ class Sender {
   void charge_windows(int packets);
   void release_windows() { charge_windows(0); }
 
+  // In sender_stalls.cc.
+  bool has_data_outstanding() const { return scoreboard_.next_new() > scoreboard_.arrived(); }
+  Duration part_of_timeout(int parts) const;
+  void note_arrivals(uint64_t slots, Instant now);
+  void note_answer(const Ack& ack, Instant now);
+  std::optional<Packet> take_urgent_copy(Instant now);
+  bool start_round_of_search(Instant now);
+  Packet make_search_scout(PathId path, PathSearch::Size size, Instant now) const;
+  void learn_search_scout(const Receipt& receipt);
+  Duration longest_between_opens() const;
+
   Context& context_;
   const Request& request_;
   const Stream& stream_;
@@ -129,6 +145,16 @@ class Sender {
     uint32_t selection = 0;  // PathGroup::selection() when it began.
   };
   Run run_;
+
+  // The time for which data has been outstanding, and none has arrived by the data class.
+  struct Stall {
+    Instant since;
+    bool was_answered = false;  // Since the last open.
+    Instant copied_at = Instant::min();
+    std::optional<uint64_t> copied_slot;  // Of the latest urgent copy, until it has arrived.
+    std::optional<PathSearch> search;
+  };
+  Stall stall_;
 
   uint64_t stream_id_;
   uint64_t receiver_id_ = 0;
