@@ -15,7 +15,8 @@ bool ShapedLink::harms(const InjectedFault& injected, const Packet& packet, Inst
     case FaultKind::kFlap:
       return injected.is_dark(start);
     case FaultKind::kBlackhole:
-      return packet.size() > injected.fault.over;
+      return packet.size() > injected.fault.over &&
+             !(injected.fault.data_only && packet.is_urgent());
     case FaultKind::kLoss:
     case FaultKind::kCorrupt:
     case FaultKind::kDuplicate:

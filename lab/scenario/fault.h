@@ -53,6 +53,7 @@ struct Fault {
   DiskFate disk = DiskFate::kKept;
   bool application = false;  // kKill: a power cut, which also kills the ranks.
   int64_t over = 0;          // kBlackhole: IPv6 packets of up to this many bytes get through.
+  bool data_only = false;    // kBlackhole: the priority class gets through.
   bool by_size = false;      // kLoss, kCorrupt: `share` is a full packet's chance.
   Duration burst{};          // kLoss: if not zero, drops everything for this long at a time.
 

@@ -131,7 +131,10 @@ void read_link_fault(TableReader& table, const Shape& shape, Fault& fault) {
   if (fault.kind == FaultKind::kBackground && fault.share < 1e-6) {
     table.fail("share", "there would be no traffic; write a larger share, or remove the fault");
   }
-  if (fault.kind == FaultKind::kBlackhole) table.parsed("over", fault.over, parse_size);
+  if (fault.kind == FaultKind::kBlackhole) {
+    table.parsed("over", fault.over, parse_size);
+    table.boolean("data_only", fault.data_only);
+  }
   if (fault.kind == FaultKind::kLoss || fault.kind == FaultKind::kCorrupt) {
     table.boolean("by_size", fault.by_size);
   }

@@ -9,7 +9,7 @@
 namespace weft::soak {
 namespace {
 
-enum class Harm : uint8_t { kBlackhole, kWrongMtu, kCrawl, kDelay, kLoss, kFlap };
+enum class Harm : uint8_t { kBlackhole, kWrongMtu, kStuckDataQueue, kCrawl, kDelay, kLoss, kFlap };
 
 // Wide fabrics take long to simulate, so they are rare.
 void draw_fabric_with_a_choice(Plan& plan, Random& random) {
@@ -33,6 +33,7 @@ std::vector<Harm> draw_harms(Random& random) {
                            std::array{kDelay, kDelay}, std::array{kLoss, kFlap}}) {
     if (random.chance(0.5)) harms.insert(harms.end(), more.begin(), more.end());
   }
+  if (random.chance(0.25)) harms.insert(harms.end(), 2, kStuckDataQueue);
   if (random.chance(0.5)) return {harms[random.below(harms.size())]};
   return harms;
 }
@@ -44,6 +45,9 @@ Fault draw_lasting_fault(const Plan& plan, Random& random, Harm harm) {
       break;
     case Harm::kWrongMtu:
       fault.over = between(random, 100, kHeaderBytes - 1 + plan.scenario.settings.slot_bytes());
+      break;
+    case Harm::kStuckDataQueue:
+      fault.data_only = true;
       break;
     case Harm::kCrawl:
       fault.kind = FaultKind::kDegrade;

@@ -15,6 +15,7 @@ namespace {
 
 std::string kind_of(const Fault& fault) {
   std::string kind(name_of(fault.kind));
+  if (fault.data_only) return kind + " of the data class";
   if (fault.over > 0) return kind + " of large packets";
   if (fault.by_size) return kind + " by size";
   if (fault.burst > 0s) return kind + " in bursts";

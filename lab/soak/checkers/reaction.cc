@@ -144,16 +144,24 @@ class Reaction final : public Checker {
     });
   }
 
+  // Probes may never convict such a link, but no full data packet will cross it again. A transfer
+  // can then complete only by another path, even if that is labelled failed.
+  bool is_blackholed_for_good(Link link) const {
+    return std::ranges::any_of(state_.plan.scenario.faults, [&](const Fault& fault) {
+      return fault.kind == FaultKind::kBlackhole && fault.until == kForever &&
+             fault.at <= state_.now() && std::ranges::count(fault.links, link) > 0;
+    });
+  }
+
   bool knows_a_healthy_path(Link own_cable, NodeId far_leaf) {
     std::map<Link, bool>& has_failed = views_[own_cable.from];
     for (int index = 0; index < state_.plan.shape().spines; ++index) {
-      // Any other may be broken without a label, and a failed link that delivers is better then.
-      if (state_.plan.survivor && state_.plan.survivor->spine != index) continue;
       const NodeId spine = NodeId::spine(index);
       const Link up{own_cable.to, spine};
       const Link down{spine, far_leaf};
       if (has_failed[up] || has_failed[down]) continue;
       if (has_lacked(up) || has_lacked(down)) continue;
+      if (is_blackholed_for_good(up) || is_blackholed_for_good(down)) continue;
       if (!failures_.contains(up) && !failures_.contains(down)) return true;
     }
     return false;

@@ -16,6 +16,7 @@ constexpr int kUsualMostSegments = 65535;
 bool is_for_kernel(const Fault& fault) {
   using enum FaultKind;
   if (fault.kind == kLoss) return !fault.by_size && fault.burst == 0s;
+  if (fault.data_only) return false;
   return fault.kind == kDown || fault.kind == kFlap || fault.kind == kBlackhole ||
          fault.kind == kDegrade || fault.kind == kKill;
 }
@@ -40,8 +41,8 @@ Status check_fault_suits(const Fault& fault, SwitchKind switches, bool is_shaped
   if (switches != SwitchKind::kKernel) return {};
   if (!is_for_kernel(fault)) {
     return refuse(
-        "kernel switches take only down, flap, blackhole, degrade, kill, and loss without by_size "
-        "or burst");
+        "kernel switches take only down, flap, blackhole without data_only, degrade, kill, and "
+        "loss without by_size or burst");
   }
   if (fault.kind == FaultKind::kDegrade && !is_shaped) return refuse("unshaped links have no rate");
   return {};

@@ -27,6 +27,7 @@ FaultEntry FaultEntry::of(const Fault& fault, Instant origin) {
                    .period = fault.period,
                    .delay = fault.delay,
                    .over = fault.over,
+                   .data_only = fault.data_only,
                    .by_size = fault.by_size,
                    .burst = fault.burst};
   WEFT_CHECK(fault.links.size() <= entry.links.size());
@@ -44,6 +45,7 @@ Fault FaultEntry::to_fault() const {
           .period = period,
           .delay = delay,
           .over = over,
+          .data_only = data_only,
           .by_size = by_size,
           .burst = burst};
 }

@@ -31,6 +31,7 @@ struct FaultEntry {
   Duration period{};
   Duration delay{};
   int64_t over = 0;
+  bool data_only = false;
   bool by_size = false;
   Duration burst{};
 };
