@@ -33,7 +33,8 @@ Prober::Prober(const Settings& settings, const Timing& timing, const FabricMap& 
       map_(map),
       links_(links),
       random_(random),
-      returns_(settings, timing) {}
+      returns_(settings, timing),
+      last_path_(settings, timing, map, links) {}
 
 CableMonitor& Prober::monitor_of(Link up, Instant now) {
   return monitors_.try_emplace(up, settings_, timing_, map_, links_, random_, up, now)
@@ -109,6 +110,7 @@ void Prober::schedule_probation(Link up, Instant now) {
 
 void Prober::probe_returned(const Packet& probe, Instant arrived_at, Instant now) {
   returns_.probe_returned(probe, arrived_at);
+  last_path_.probe_returned(probe, arrived_at);
   for (auto& [up, monitor] : monitors_) monitor.probe_returned(probe, arrived_at, now);
 }
 
@@ -140,7 +142,7 @@ Prober::Monitors::iterator Prober::choose(Instant now) {
     const double as_if_all = next->second.in_flight() * static_cast<double>(monitors_.size());
     if (std::min(in_flight, as_if_all) >= timing_.probe_window) continue;
     last_rate_ = next->second.rate(now);
-    if (now >= may_send_at(last_rate_)) return next;
+    if (now >= may_send_at(last_rate_) && now >= last_path_.quiet_until(next->first)) return next;
   }
   return monitors_.end();
 }
@@ -157,6 +159,7 @@ std::optional<Packet> Prober::transmit(Instant now) {
   const bool was_mid_train = chosen->second.is_mid_train();
   Packet probe = chosen->second.next_probe(now);
   probe.sent_at = Timestamp::of(now);
+  last_path_.probe_sent(probe, chosen->first);
   if (probe.segments == SegmentList{{NodeId::leaf(map_.own_leaf()), map_.self()}}) {
     returns_.note_own_loop(probe);
   }
@@ -211,9 +214,8 @@ Instant Prober::deadline(Instant now) const {
   Instant deadline = kNever;
   for (const auto& [up, monitor] : monitors_) {
     deadline = std::min(deadline, monitor.deadline(now));
-    if (const Instant at = may_send_at(monitor.rate(now)); at > now) {
-      deadline = std::min(deadline, at);
-    }
+    const Instant at = std::max(may_send_at(monitor.rate(now)), last_path_.quiet_until(up));
+    if (at > now) deadline = std::min(deadline, at);
   }
   for (const auto& [up, at] : next_probation_) deadline = std::min(deadline, at);
   return deadline;

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "core/health/cable_monitor.h"
+#include "core/health/last_path_guard.h"
 #include "core/health/return_meter.h"
 
 namespace weft {
@@ -66,6 +67,7 @@ class Prober {
   LinkTable& links_;
   Random& random_;
   ReturnMeter returns_;
+  LastPathGuard last_path_;
 
   // Each by the cable's upward direction.
   Monitors monitors_;

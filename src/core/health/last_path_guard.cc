@@ -1,0 +1,73 @@
+#include "core/health/last_path_guard.h"
+
+#include <algorithm>
+
+namespace weft {
+namespace {
+
+// The budget gives one host's probes at most a quarter of the nominal rate.
+constexpr int kLeastSlowdown = 4;
+
+// A probe that seems to take longer than this many times its nominal time has met a stall.
+constexpr int kMostSlowdown = 128;
+
+constexpr int kRisesInAQueue = 2;
+
+// The probes of all hosts on a leaf take one part in so many of the crawling link's time.
+constexpr int kCost = 4;
+
+// A cable whose probes have been free to go for this many times Timing::probe_patience, and have
+// not been overdue, no longer crawls.
+constexpr int kPatiencesOfMemory = 8;
+
+constexpr size_t kMostSeries = 64;
+
+}  // namespace
+
+void LastPathGuard::probe_sent(const Packet& probe, Link up) {
+  const std::pair series(probe.stream_id, up);
+  if (up.touches_host() || std::ranges::find(series_, series) != series_.end()) return;
+  series_.push_front(series);
+  if (series_.size() > kMostSeries) series_.pop_back();
+}
+
+void LastPathGuard::probe_returned(const Packet& probe, Instant arrived_at) {
+  const Duration away = Timestamp::of(arrived_at).since(probe.sent_at);
+  if (settings_.rate_is_nominal || away <= timing_.probe_return) return;
+  const auto series =
+      std::ranges::find(series_, probe.stream_id, &std::pair<uint64_t, Link>::first);
+  if (series == series_.end() || !is_short_of_paths()) return;
+
+  Cable& cable = cables_[series->second];
+  const Duration memory = kPatiencesOfMemory * timing_.probe_patience;
+  if (arrived_at - memory > std::max(cable.arrived_at, cable.quiet_until)) cable = {.away = away};
+  const Duration nominal = settings_.link_rate.time_for(probe.link_bytes());
+  const Duration gap = arrived_at - std::exchange(cable.arrived_at, arrived_at);
+  const Duration rise = away - std::exchange(cable.away, away);
+  if (cable.rises < kRisesInAQueue) {
+    cable.rises = std::min(gap, rise) >= kLeastSlowdown * nominal ? cable.rises + 1 : 0;
+    return;
+  }
+  const Duration took = std::min({away, gap, kMostSlowdown * nominal});
+  const auto others_parts = kCost * std::ssize(map_.hosts_on(map_.own_leaf())) - 1;
+  cable.quiet_until = std::max(cable.quiet_until, arrived_at) + others_parts * took;
+}
+
+// Whether at most one path that has not failed leads to some leaf, or from it.
+bool LastPathGuard::is_short_of_paths() const {
+  for (size_t leaf = 0; leaf < map_.leaves(); ++leaf) {
+    const std::span<const Path> paths = map_.paths_to(static_cast<LeafId>(leaf));
+    int outwards = 0;
+    int inwards = 0;
+    for (const Path& path : paths) {
+      outwards += !links_.has_failed(path);
+      inwards += std::ranges::none_of(
+          path.links(), [this](Link link) { return links_.has_failed(link.reversed()); });
+      if (std::min(outwards, inwards) > 1) break;
+    }
+    if (!paths.empty() && std::min(outwards, inwards) <= 1) return true;
+  }
+  return false;
+}
+
+}  // namespace weft

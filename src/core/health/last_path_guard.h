@@ -1,0 +1,54 @@
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "core/health/fabric_map.h"
+#include "core/settings/settings.h"
+#include "core/settings/timing.h"
+
+namespace weft {
+
+// Keeps probes from filling a crawling link that data has no way round. They pass the data there,
+// and every host of a leaf sends its own, so each must take far less than its usual budget.
+//
+// The sign is a cable's probes coming back overdue and ever later, as they do from a growing queue
+// and not from a link that merely delays them. Only that cable's probes are held.
+class LastPathGuard {
+ public:
+  LastPathGuard(const Settings& settings, const Timing& timing, const FabricMap& map,
+                const LinkTable& links)
+      : settings_(settings), timing_(timing), map_(map), links_(links) {}
+
+  // `up` is the cable that the probe tests.
+  void probe_sent(const Packet& probe, Link up);
+  void probe_returned(const Packet& probe, Instant arrived_at);
+
+  // No probe of this cable should leave before then.
+  Instant quiet_until(Link up) const {
+    const auto found = cables_.find(up);
+    return found != cables_.end() ? found->second.quiet_until : Instant::min();
+  }
+
+ private:
+  // What the overdue probes of one cable have shown.
+  struct Cable {
+    Instant arrived_at;  // Of the latest.
+    Duration away{};
+    int rises = 0;  // In a row, until there are enough.
+    Instant quiet_until = Instant::min();
+  };
+
+  bool is_short_of_paths() const;
+
+  const Settings& settings_;
+  const Timing& timing_;
+  const FabricMap& map_;
+  const LinkTable& links_;
+
+  // The latest series of probes, by stream id. A monitor forgets its own when a probe is overdue.
+  std::deque<std::pair<uint64_t, Link>> series_;
+  std::map<Link, Cable> cables_;
+};
+
+}  // namespace weft
