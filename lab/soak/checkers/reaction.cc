@@ -49,7 +49,7 @@ class Reaction final : public Checker {
       if (has_lacked(used)) continue;  // Hosts forget what they knew of such a link.
       const bool was_told = views_[link.from][used];
       if (!was_told && !should_know(link.from, used, now)) continue;
-      if (!knows_a_healthy_path(link, far_leaf)) continue;
+      if (!knows_a_healthy_path(link, far_leaf, used)) continue;
       report_violation(
           "{} sent data over {}, which {}", link.from.name(), used.name(),
           was_told ? "it knows to have failed" : "was found to have failed long before");
@@ -144,16 +144,25 @@ class Reaction final : public Checker {
     });
   }
 
-  // Probes may never convict such a link, but no full data packet will cross it again. A transfer
-  // can then complete only by another path, even if that is labelled failed.
-  bool is_blackholed_for_good(Link link) const {
-    return std::ranges::any_of(state_.plan.scenario.faults, [&](const Fault& fault) {
-      return fault.kind == FaultKind::kBlackhole && fault.until == kForever &&
-             fault.at <= state_.now() && std::ranges::count(fault.links, link) > 0;
-    });
+  bool has_lasting_fault(Link link, std::optional<FaultKind> kind = {}) const {
+    for (const Fault& fault : state_.plan.scenario.faults) {
+      if (fault.until == kForever && fault.at <= state_.now() &&
+          fault.kind == kind.value_or(fault.kind) && std::ranges::count(fault.links, link) > 0) {
+        return true;
+      }
+    }
+    return false;
   }
 
-  bool knows_a_healthy_path(Link own_cable, NodeId far_leaf) {
+  // Whether a link that probes have not convicted is nevertheless no way round `used`. No full data
+  // packet will cross it again, or it is broken for good while `used` is the survivor's and sound.
+  bool is_no_way_round(Link link, Link used) const {
+    if (has_lasting_fault(link, FaultKind::kBlackhole)) return true;
+    return state_.plan.survivor && state_.now() > state_.plan.faults_end &&
+           !has_lasting_fault(used) && has_lasting_fault(link);
+  }
+
+  bool knows_a_healthy_path(Link own_cable, NodeId far_leaf, Link used) {
     std::map<Link, bool>& has_failed = views_[own_cable.from];
     for (int index = 0; index < state_.plan.shape().spines; ++index) {
       const NodeId spine = NodeId::spine(index);
@@ -161,7 +170,7 @@ class Reaction final : public Checker {
       const Link down{spine, far_leaf};
       if (has_failed[up] || has_failed[down]) continue;
       if (has_lacked(up) || has_lacked(down)) continue;
-      if (is_blackholed_for_good(up) || is_blackholed_for_good(down)) continue;
+      if (is_no_way_round(up, used) || is_no_way_round(down, used)) continue;
       if (!failures_.contains(up) && !failures_.contains(down)) return true;
     }
     return false;

@@ -120,6 +120,27 @@ void find_unwell_links(const TelemetryStore& telemetry, const std::map<NodeId, I
   }
 }
 
+// Probes travel in the priority class, so they cannot find a link whose data queue is stuck. Hosts
+// know only the path.
+void find_silent_paths(const LeaderTerm& term, Instant now, std::vector<Problem>& problems) {
+  std::set<std::string> named;
+  for (const NodeId host : term.poller().hosts()) {
+    if (term.liveness(host).is_silent(now)) continue;
+    for (const auto& path : term.telemetry().node(host).telemetry.silent_paths()) {
+      std::vector<std::string> switches;
+      for (const uint32_t bits : path.switches()) {
+        switches.push_back(NodeId::from_bits(static_cast<uint16_t>(bits)).name());
+      }
+      const std::string name = fmt::format("{}", fmt::join(switches, ">"));
+      if (!named.insert(name).second) continue;
+      problems.push_back({ProblemKind::kFailedLink, name,
+                          fmt::format("a link of {} passes probes but no data, seen by {}: check "
+                                      "the data queues and MTUs of its ports",
+                                      name, host.name())});
+    }
+  }
+}
+
 // A port's own timing gives its exact speed, so it takes the place of the hosts' estimate.
 void find_slow_links(const TelemetryStore& telemetry, std::vector<Problem>& problems) {
   for (const Link link : telemetry.measured_links()) {
@@ -285,6 +306,7 @@ std::vector<Problem> diagnose(const LeaderTerm& term, Instant now) {
   find_mismatches(term, now, problems);
   find_silent_nodes(term, switches, now, problems);
   find_unwell_links(telemetry, switches, problems);
+  find_silent_paths(term, now, problems);
   find_slow_links(telemetry, problems);
   find_slow_host_cables(telemetry, problems);
   // Beside a slow cable, hosts do not finish together, and an early finisher would seem late.

@@ -14,6 +14,10 @@ constexpr size_t kMostLossyLinks = 96;
 constexpr size_t kMostLinkStates = 256;
 constexpr size_t kMostAwaitedHosts = 8;
 constexpr size_t kMostRanks = 16;
+constexpr int kMostSilentPaths = 16;
+
+// Only traffic shows whether a path is still silent.
+constexpr Duration kSilenceIsNewsFor = 60s;
 
 void report_backlog(const BacklogMeter& backlog, pb::Telemetry::Port& out) {
   out.set_backlog_bytes(backlog.bytes);
@@ -71,6 +75,24 @@ void report_losses(const PathTable& table, pb::Telemetry& telemetry) {
     pb::Telemetry::LinkLoss& out = *telemetry.add_losses();
     out.set_link(link.bits());
     out.set_packets(packets);
+  }
+}
+
+// Probes get `patience` to name the link itself.
+void report_silent_paths(const PathTable& table, Duration patience, Instant now,
+                         pb::Telemetry& telemetry) {
+  const std::vector<std::vector<Path>>& to_leaf = table.path_set().to_leaf;
+  for (size_t leaf = 0; leaf < to_leaf.size(); ++leaf) {
+    for (const PathReport& path : table.report(static_cast<LeafId>(leaf))) {
+      if (!path.silence || now - path.silence->first_seen < patience ||
+          now - path.silence->last_seen > kSilenceIsNewsFor) {
+        continue;
+      }
+      if (telemetry.silent_paths_size() == kMostSilentPaths) return;
+      pb::Telemetry::SilentPath& out = *telemetry.add_silent_paths();
+      const Path& route = path_of(path, to_leaf[leaf]);
+      for (size_t hop = 0; hop < route.length(); ++hop) out.add_switches(route.switches[hop].bits());
+    }
   }
 }
 
@@ -137,6 +159,9 @@ void Host::report(pb::Telemetry& telemetry, Instant now) const {
   telemetry.set_keys(key_fingerprint_);
   report_discards(count_discards_(), stale_packets(), *telemetry.mutable_discards());
   if (counters().lost_packets > 0) report_losses(steering_.paths(), telemetry);
+  if (counters().retransmitted_packets > 0) {
+    report_silent_paths(steering_.paths(), timing_.idle_check, now, telemetry);
+  }
   report_links(steering_.links(), own_leaf, now, telemetry);
   log_.report(telemetry, now);
   traffic_.report(telemetry);

@@ -9,6 +9,8 @@ namespace {
 constexpr int kSignsPerPathCheck = 4;
 constexpr int kMostDoublings = 3;
 
+constexpr size_t kMostSteps = 1024;
+
 }  // namespace
 
 void PathChecker::report_trouble(HostId peer, Instant now) {
@@ -41,9 +43,24 @@ const Path* PathChecker::only_way(const PathCheck& check, const PathGroup& group
   return &group.path(check.heard[check.id % check.heard.size()]);
 }
 
+// A copy that has crawled or been held back would get an answer of its own, which names no path
+// but that one. The peer's control packets would then keep to the worst path of all.
+bool PathChecker::is_late(const PathCheck& check, HostId peer, size_t paths, Instant now) {
+  const auto [first, is_new] = first_copies_.try_emplace({peer, check.id, check.step}, now);
+  const Duration sending = static_cast<int>(paths) * timing_.packet;
+  if (!is_new) return now - first->second > timing_.probe_return + sending;
+  steps_.push_back(first->first);
+  if (steps_.size() > kMostSteps) {
+    first_copies_.erase(steps_.front());
+    steps_.pop_front();
+  }
+  return false;
+}
+
 const Path* PathChecker::receive(const PathCheck& check, HostId peer, PathId path, Instant now) {
   PathGroup* group = paths_.to_host(peer);
   if (group == nullptr || !group->contains(path)) return nullptr;
+  if (is_late(check, peer, group->ids().size(), now)) return nullptr;
   if (check.step > 0) paths_.prove(peer, check.id, check.heard);
   if (check.step + 1 == PathCheck::kSteps) return only_way(check, *group);
 

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <deque>
 #include <map>
+#include <tuple>
 #include <vector>
 
 #include "core/health/fabric_map.h"
@@ -38,6 +40,7 @@ class PathChecker {
   };
 
   void send(PathCheck check, HostId peer);
+  bool is_late(const PathCheck& check, HostId peer, size_t paths, Instant now);
   const Path* only_way(const PathCheck& check, const PathGroup& group);
 
   const Settings& settings_;
@@ -54,6 +57,11 @@ class PathChecker {
   std::map<HostId, Trouble> troubles_;
   std::map<std::pair<HostId, uint8_t>, Answer> answers_;  // By peer and step.
   uint32_t last_result_ = 0;
+
+  // When the first copy arrived of each of the latest steps, by peer, check and step.
+  using Step = std::tuple<HostId, uint32_t, uint8_t>;
+  std::map<Step, Instant> first_copies_;
+  std::deque<Step> steps_;  // The oldest first.
 };
 
 }  // namespace weft

@@ -30,6 +30,7 @@ class PathGroup {
   // Reads the state of each path's links again.
   void review(const LinkTable& links, std::span<const Link> drained);
   bool is_slow(PathId path) const { return states_[path].condition == Condition::kSlow; }
+  bool is_suspended(PathId path) const { return states_[path].suspended; }
   bool is_lossy(PathId path) const {
     return contains(path) && states_[path].condition == Condition::kLossy;
   }
@@ -49,6 +50,9 @@ class PathGroup {
   std::optional<PathId> take_retry() {
     return has_set_aside_ ? take_turn_of_retries() : std::nullopt;
   }
+
+  // Scouts keep vanishing on this path. It is reported so until one arrives or it is labelled.
+  void note_silence(PathId path, Instant now);
 
   // False only when the path set has no path.
   bool is_reachable() const { return !in_use_.empty(); }
@@ -111,6 +115,7 @@ class PathGroup {
     bool passed_before = false;
     bool suspended = false;
     bool set_aside = false;
+    std::optional<Silence> silence;
     Instant suspended_at;
     Instant scout_at = kNever;
   };

@@ -438,7 +438,7 @@ Status Operation::expire(Instant now) {
     if (is_roll_call || now >= due_at()) {
       outbox_.push_latest(sender->make_open(outbox_.is_backlogged(now), now), request_.id);
       if (!outbox_.is_backlogged(now)) {
-        for (Packet& packet : sender->take_packets_for_stall(now)) outbox_.push(std::move(packet));
+        for (Packet& scout : sender->take_round_of_search(now)) outbox_.push(std::move(scout));
       }
     }
     deadline_ = std::min(deadline_, due_at());

@@ -14,17 +14,19 @@ constexpr int kLeadOfAFailedPath = 3;
 
 }  // namespace
 
-std::vector<PathId> PathSearch::best_paths(const PathGroup& paths) const {
+std::vector<PathId> PathSearch::best_paths(const PathGroup& paths, bool may_take_failed) const {
   int most_sound = 0;
   int most_failed = 0;
   for (const auto& [path, count] : crossings_) {
+    if (!paths.contains(path)) continue;
     int& most = paths.is_failed(path) ? most_failed : most_sound;
     most = std::max(most, count);
   }
-  const bool takes_failed = most_failed >= kLeadOfAFailedPath * (most_sound + 1);
+  const bool takes_failed = may_take_failed && most_failed >= kLeadOfAFailedPath * (most_sound + 1);
   const int most = takes_failed ? most_failed : most_sound;
   std::vector<PathId> best;
   for (const auto& [path, count] : crossings_) {
+    if (!paths.contains(path)) continue;
     if (most >= kFewestCrossings && 2 * count > most && paths.is_failed(path) == takes_failed) {
       best.push_back(path);
     }

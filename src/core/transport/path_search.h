@@ -22,7 +22,7 @@ class PathSearch {
   void scout_arrived(PathId path, Size size) { crossings_[path] += size == kFull; }
 
   // Those that data should keep to, or none while that is in doubt.
-  std::vector<PathId> best_paths(const PathGroup& paths) const;
+  std::vector<PathId> best_paths(const PathGroup& paths, bool may_take_failed) const;
 
  private:
   // Of full-size scouts, for each path that any scout has crossed.

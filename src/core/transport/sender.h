@@ -10,6 +10,7 @@
 #include "core/transport/crawl_watch.h"
 #include "core/transport/path_search.h"
 #include "core/transport/scoreboard.h"
+#include "core/transport/scout_watch.h"
 #include "core/transport/stream_map.h"
 
 namespace weft {
@@ -45,8 +46,8 @@ class Sender {
   // `is_backlogged` says that control packets have long been waiting for this host's link.
   Packet make_open(bool is_backlogged, Instant now);
 
-  // What should go with an open, outside the windows, if no data has arrived for long.
-  std::vector<Packet> take_packets_for_stall(Instant now);
+  // Scouts to go with an open, outside the windows, if no data has arrived for long.
+  std::vector<Packet> take_round_of_search(Instant now);
 
   // When make_open() is due again, or kNever if there is nothing to ask about.
   Instant open_due_at();
@@ -117,12 +118,12 @@ class Sender {
   // In sender_stalls.cc.
   bool has_data_outstanding() const { return scoreboard_.next_new() > scoreboard_.arrived(); }
   Duration part_of_timeout(int parts) const;
-  void note_arrivals(uint64_t slots, Instant now);
-  void note_answer(const Ack& ack, Instant now);
-  std::optional<Packet> take_urgent_copy(Instant now);
-  bool start_round_of_search(Instant now);
+  void watch_for_stall(const Ack& ack, uint64_t slots, Instant now);
+  bool is_urgent_copy_due(Instant now) const;
+  bool take_urgent_copy(Packet& packet, Instant now);
   Packet make_search_scout(PathId path, PathSearch::Size size, Instant now) const;
-  void learn_search_scout(const Receipt& receipt);
+  void learn_search_scout(const Receipt& receipt, Instant now);
+  void note_lost_opens(const Ack& ack, Instant now);
   Duration longest_between_opens() const;
 
   Context& context_;
@@ -134,6 +135,7 @@ class Sender {
   Scoreboard scoreboard_;
   AckWatch ack_watch_;
   CrawlWatch crawl_;
+  ScoutWatch scout_watch_;
   PathGroup* paths_;
   Destination& destination_;
   int charged_ = 0;  // Of the packets in flight, those that count against the windows.
@@ -149,7 +151,10 @@ class Sender {
   // The time for which data has been outstanding, and none has arrived by the data class.
   struct Stall {
     Instant since;
-    bool was_answered = false;  // Since the last open.
+    uint32_t answered_serial = 0;
+    int answers = 0;
+    bool is_confirmed = false;  // By an answer since the last round of the search.
+    bool owes_copy = false;
     Instant copied_at = Instant::min();
     std::optional<uint64_t> copied_slot;  // Of the latest urgent copy, until it has arrived.
     std::optional<PathSearch> search;

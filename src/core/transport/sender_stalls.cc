@@ -8,9 +8,16 @@
 namespace weft {
 namespace {
 
+// The first answer after a pause at either end may pass the data that it would tell of.
+constexpr int kAnswersInAStall = 2;
+
 // A search for paths begins after this part of the timeout, and has at most so many rounds in one.
 constexpr int kPatiencesPerTimeout = 8;
 constexpr int kRoundsPerTimeout = 32;
+
+// In Timing::probe_return. A fault that probes can find is labelled by then, and a short one is
+// over. Until then no search may put data on a path that is labelled failed.
+constexpr int kTimeForVerdicts = 64;
 
 constexpr int kUrgentCopiesPerTimeout = 4;
 
@@ -29,65 +36,76 @@ Duration Sender::part_of_timeout(int parts) const {
   return std::min(request_.timeout, longest) / parts;
 }
 
-std::vector<Packet> Sender::take_packets_for_stall(Instant now) {
-  std::vector<Packet> packets;
-  if (!has_data_outstanding() || unknown_there_ || has_no_path() ||
-      !std::exchange(stall_.was_answered, false)) {
-    return packets;
+// `slots` are those that this acknowledgement is the first to tell of.
+void Sender::watch_for_stall(const Ack& ack, uint64_t slots, Instant now) {
+  // The arrival of an urgent copy says nothing of the data class, and so does not end a stall.
+  const bool has_copy = stall_.copied_slot && scoreboard_.has_arrived(*stall_.copied_slot);
+  if (has_copy) stall_.copied_slot.reset();
+  if (slots > (has_copy ? 1 : 0)) {
+    stall_ = {.since = now, .answered_serial = serial_};
+    if (const auto silent = scout_watch_.take_silent_path(context_.timing, now)) {
+      paths_->note_silence(*silent, now);
+    }
+  } else if (ack.serial > stall_.answered_serial && has_data_outstanding()) {
+    stall_.answered_serial = ack.serial;
+    stall_.is_confirmed = ++stall_.answers >= kAnswersInAStall;
+    stall_.owes_copy = stall_.is_confirmed && is_urgent_copy_due(now);
   }
-  if (std::optional<Packet> copy = take_urgent_copy(now)) packets.push_back(std::move(*copy));
-  if (!start_round_of_search(now)) return packets;
-  for (const PathId path : paths_->ids()) {
-    packets.push_back(make_search_scout(path, stall_.search->size_for(path), now));
-  }
-  return packets;
 }
 
 // A crawling link's queue can hold more than a timeout's worth of packets that are no progress,
-// such as those of a daemon's earlier life, and probes can keep it from moving at all. So one slot
-// now and then goes by the priority class. The scoreboard is not told, or it would hold all that
-// the copy passes to be lost.
-std::optional<Packet> Sender::take_urgent_copy(Instant now) {
-  if (now - std::max(stall_.since, stall_.copied_at) < request_.timeout / kUrgentCopiesPerTimeout ||
-      now - stall_.since > kSlowestCrawl * context_.timing.full_queue) {
-    return std::nullopt;
-  }
+// such as those of a daemon's earlier life. So one slot now and then goes by the priority class.
+bool Sender::is_urgent_copy_due(Instant now) const {
+  return now - std::max(stall_.since, stall_.copied_at) >=
+             request_.timeout / kUrgentCopiesPerTimeout &&
+         now - stall_.since <= kSlowestCrawl * context_.timing.full_queue;
+}
+
+// The scoreboard is not told, or it would hold all that the copy passes to be lost.
+bool Sender::take_urgent_copy(Packet& packet, Instant now) {
+  if (!has_data_outstanding()) return stall_.owes_copy = false;
   const Scoreboard::Sent missing = scoreboard_.first_missing();
   const Piece piece = map_.piece(missing.slot);
-  if (!request_.storage->prepare_read(piece.range, piece.at, piece.length)) return std::nullopt;
+  if (!request_.storage->prepare_read(piece.range, piece.at, piece.length)) return false;
+  stall_.owes_copy = false;
   stall_.copied_at = now;
   stall_.copied_slot = missing.slot;
 
-  Packet packet{.traffic_class = kPriorityDscp << 2,
-                .attempt = static_cast<uint8_t>((missing.attempt + 2) % Receipt::kLastAttempt + 1),
-                .wants_ack = true,
-                .length = static_cast<uint16_t>(piece.length),
-                .sent_at = Timestamp::of(now),
-                .stream_id = receiver_id_,
-                .offset = missing.slot * context_.slot_bytes,
-                .payload = request_.storage->read(piece.range, piece.at, piece.length)};
-  // The outbox may hold it for longer than the operation holds its buffer.
-  if (!request_.storage->has_stand_ins()) packet = packet.with_own_payload();
+  packet.traffic_class = kPriorityDscp << 2;
+  // Its receipt must not pass for that of the slot's latest packet, or of its next few.
+  packet.attempt = static_cast<uint8_t>((missing.attempt + 3) % Receipt::kLastAttempt + 1);
+  packet.wants_ack = true;
+  packet.stream_id = receiver_id_;
+  packet.sent_at = Timestamp::of(context_.start);
+  packet.offset = missing.slot * context_.slot_bytes;
+  packet.length = static_cast<uint16_t>(piece.length);
+  packet.payload = request_.storage->read(piece.range, piece.at, piece.length);
   const PathId path = paths_ != nullptr ? paths_->choose_for_reference() : kNoPath;
   context_.steering.paths().address(packet, peer(), path);
   ++context_.counters.data_packets;
   ++context_.counters.retransmitted_packets;
   context_.counters.bytes_sent += piece.length;
-  return packet;
+  return true;
 }
 
-bool Sender::start_round_of_search(Instant now) {
+std::vector<Packet> Sender::take_round_of_search(Instant now) {
   // Of the streams to one host, the one that has begun to search goes on alone.
   const Duration patience = part_of_timeout(kPatiencesPerTimeout);
   const Duration pause = stall_.search ? part_of_timeout(kRoundsPerTimeout) : patience;
-  if (paths_ == nullptr || paths_->ids().size() < 2 ||
+  if (!stall_.is_confirmed || !has_data_outstanding() || unknown_there_ || paths_ == nullptr ||
+      paths_->ids().size() < 2 ||
       now - stall_.since < std::max(patience, context_.timing.probe_patience) ||
       now - pause < destination_.searched_at) {
-    return false;
+    return {};
   }
+  stall_.is_confirmed = false;  // A receiver that has gone silent is for path checks.
   destination_.searched_at = now;
   if (!stall_.search) stall_.search.emplace();
-  return true;
+  std::vector<Packet> scouts;
+  for (const PathId path : paths_->ids()) {
+    scouts.push_back(make_search_scout(path, stall_.search->size_for(path), now));
+  }
+  return scouts;
 }
 
 Packet Sender::make_search_scout(PathId path, PathSearch::Size size, Instant now) const {
@@ -100,7 +118,7 @@ Packet Sender::make_search_scout(PathId path, PathSearch::Size size, Instant now
   return scout;
 }
 
-void Sender::learn_search_scout(const Receipt& receipt) {
+void Sender::learn_search_scout(const Receipt& receipt, Instant now) {
   if (paths_ == nullptr) return;
   const auto size = receipt.attempt == PathSearch::kFull ? PathSearch::kFull : PathSearch::kSmall;
   if (!stall_.search) {
@@ -108,20 +126,13 @@ void Sender::learn_search_scout(const Receipt& receipt) {
     return;
   }
   stall_.search->scout_arrived(receipt.path, size);
-  const std::vector<PathId> best = stall_.search->best_paths(*paths_);
+  const bool may_take_failed = now - stall_.since > kTimeForVerdicts * context_.timing.probe_return;
+  const std::vector<PathId> best = stall_.search->best_paths(*paths_, may_take_failed);
   if (!best.empty()) paths_->keep_to(best);
 }
 
-// The arrival of an urgent copy says nothing of the data class, and so does not end a stall.
-void Sender::note_arrivals(uint64_t slots, Instant now) {
-  const bool has_copy = stall_.copied_slot && scoreboard_.has_arrived(*stall_.copied_slot);
-  if (has_copy) stall_.copied_slot.reset();
-  if (slots > (has_copy ? 1 : 0)) stall_ = {.since = now};
-}
-
-void Sender::note_answer(const Ack& ack, Instant now) {
-  stall_.was_answered = true;
-  // Neither a queue nor a crawling link lets an open be answered at once after others were not.
+// Neither a queue nor a crawling link lets an open be answered at once after others were not.
+void Sender::note_lost_opens(const Ack& ack, Instant now) {
   if (unanswered_opens_ > 1 && ack.serial == serial_ &&
       now - open_sent_at_ < context_.timing.probe_return) {
     destination_.lost_open_at = now;
@@ -129,13 +140,12 @@ void Sender::note_answer(const Ack& ack, Instant now) {
 }
 
 Duration Sender::longest_between_opens() const {
+  if (unanswered_opens_ == 0) return Duration::max();
   const bool is_lossy = open_sent_at_ - request_.timeout < destination_.lost_open_at ||
                         (paths_ != nullptr && paths_->is_lossy(open_path_));
   const Instant since = has_data_outstanding() ? stall_.since : asking_since_;
   const bool is_overdue = open_sent_at_ - since > part_of_timeout(kPatiencesPerTimeout);
-  return is_lossy && is_overdue && unanswered_opens_ > 0
-             ? part_of_timeout(kOpensPerTimeoutUnderLoss)
-             : Duration::max();
+  return is_lossy && is_overdue ? part_of_timeout(kOpensPerTimeoutUnderLoss) : Duration::max();
 }
 
 }  // namespace weft

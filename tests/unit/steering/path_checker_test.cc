@@ -53,6 +53,13 @@ TEST_F(CheckedHost, AnswersBrieflyWhileItHasASoundPath) {
   EXPECT_LT(length, 100);
 }
 
+// Its answer would name only the path that had held it back.
+TEST_F(CheckedHost, DoesNotAnswerACopyThatComesLongAfterTheFirst) {
+  answer({.id = 1});
+  path_checker_.receive({.id = 1}, 1, 1, Instant() + 10 * timing_.probe_return);
+  EXPECT_EQ(path_checker_.deadline(), kNever);
+}
+
 TEST_F(CheckedHost, TellsItsOtherLanesOfAnAnswerOnceByHoweverManyPathsItComes) {
   int changes = 0;
   paths_.lead([&](const PathTable::Change&) { ++changes; });

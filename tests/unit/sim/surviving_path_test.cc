@@ -1,0 +1,79 @@
+// "Any transfer with a surviving path completes", where labels, probes or dead packets would keep
+// data from that path.
+
+#include "unit/sim/simulate.h"
+
+namespace weft::sim {
+namespace {
+
+void expect_completion(int seeds, const std::string& scenario) {
+  for (int seed = 1; seed <= seeds; ++seed) {
+    SCOPED_TRACE(seed);
+    expect_every_step_ok(simulate(fmt::format("seed = {}\n", seed) + scenario));
+  }
+}
+
+// The crawling link keeps probes from clearing spine1>leaf1, and from convicting spine0>leaf1.
+TEST(SurvivingPath, IsUsedThoughLabelledFailedIfTheOtherHasAWrongMtu) {
+  expect_completion(3, R"(
+    fabric = {leaves = 4, spines = 2, hosts_per_leaf = 2, link_rate = '40Mbps', link_delay = '1ms'}
+    job = [{kind = 'allreduce', algorithm = 'ring', hosts = '0,2', size = '256KiB', steps = 100, timeout = '10s'}]
+    fault = [{kind = 'blackhole', link = 'spine1>leaf1', at = '300ms', until = '1800ms'},
+             {kind = 'blackhole', link = 'spine0>leaf1', over = '1500B', at = '300ms'},
+             {kind = 'degrade', link = 'leaf1>spine1', share = 0.01, at = '300ms'}])");
+}
+
+TEST(SurvivingPath, IsUsedThoughLabelledFailedIfTheOtherDropsTheDataClass) {
+  expect_completion(3, R"(
+    fabric = {leaves = 2, spines = 2, hosts_per_leaf = 1, link_rate = '10Gbps'}
+    job = [{kind = 'allreduce', size = '256KiB', steps = 40, timeout = '100ms'}]
+    fault = [{kind = 'loss', link = 'leaf0>spine1', share = 0.1},
+             {kind = 'blackhole', link = 'leaf0>spine0', data_only = true, at = '5ms'}])");
+}
+
+TEST(SurvivingPath, IsFoundAmongManyThatDieAtOnce) {
+  constexpr int kSpines = 130;
+  std::string scenario = fmt::format(R"(
+    fabric = {{leaves = 2, spines = {}, hosts_per_leaf = 1, link_rate = '10Gbps'}}
+    job = [{{kind = 'allreduce', size = '64KiB', steps = 5, timeout = '50ms'}}])",
+                                     kSpines);
+  for (int spine = 0; spine < kSpines; ++spine) {
+    if (spine == 74) continue;
+    scenario += fmt::format("\n[[fault]]\nkind = 'blackhole'\nlink = 'leaf{}-spine{}'\nat = '100us'",
+                            spine % 2, spine);
+  }
+  expect_completion(4, scenario);
+}
+
+TEST(SurvivingPath, MayLoseMostPackets) {
+  expect_completion(20, R"(
+    fabric = {leaves = 2, spines = 2, hosts_per_leaf = 2, link_rate = '100Gbps'}
+    job = [{kind = 'allreduce', size = '256KiB', steps = 20, timeout = '20ms'}]
+    fault = [{kind = 'blackhole', link = 'leaf0-spine0'},
+             {kind = 'loss', link = 'leaf0-spine1', share = 0.6}])");
+}
+
+// At the link's rate a step needs 1.3 s. Six hosts probe it.
+TEST(SurvivingPath, IsNotFilledByTheProbesOfManyHostsIfItCrawls) {
+  for (int seed = 1; seed <= 5; ++seed) {
+    const ScenarioResult result = simulate(fmt::format("seed = {}", seed) + R"(
+      fabric = {leaves = 3, spines = 2, hosts_per_leaf = 3, link_rate = '40Mbps', link_delay = '200us'}
+      job = [{kind = 'allreduce', hosts = '0,3', size = '128KiB', steps = 6, timeout = '10s'}]
+      fault = [{kind = 'degrade', link = 'spine0>leaf1', share = 0.02, at = '50ms'},
+               {kind = 'blackhole', link = 'leaf0>spine1', at = '60ms'}])");
+    expect_every_step_ok(result);
+    EXPECT_LT(result["jobs"][0]["steps"].back()["seconds"], 4 * 1.3);
+  }
+}
+
+// The leaf holds a window of packets from each lane of the daemon's earlier life.
+TEST(SurvivingPath, CarriesNewDataPastThatOfASenderThatRestarted) {
+  expect_completion(3, R"(
+    fabric = {leaves = 2, spines = 4, hosts_per_leaf = 2, link_rate = '20Mbps', link_delay = '1ms', lanes = 3}
+    job = [{kind = 'permutation', hosts = '0,2', size = '400KB', timeout = '1500ms'}]
+    fault = [{kind = 'degrade', link = 'leaf1>host2', share = 0.05},
+             {kind = 'kill', node = 'host0', at = '500ms', until = '700ms'}])");
+}
+
+}  // namespace
+}  // namespace weft::sim
