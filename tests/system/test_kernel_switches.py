@@ -99,6 +99,19 @@ def test_a_job_outlasts_a_flapping_cable_to_a_host_and_a_killed_daemon(program, 
 
 
 @needs_root
+@pytest.mark.parametrize("is_other_drained", [False, True])
+def test_a_stuck_data_queue_is_avoided_and_named(make_fabric, is_other_drained):
+    """Probes pass such a link, since they travel in the priority class."""
+    fabric = make_fabric("--switches", "kernel", hosts_per_leaf=1)
+    if is_other_drained:
+        fabric.run("drain", "spine1")
+    namespace_of(fabric, "leaf0").run("tc qdisc replace dev spine0 parent 1:3 bfifo limit 1")
+    with Job(fabric, [0, 1], count=1 << 20):
+        wait_for_status(fabric, lambda status: ("failed_link", "leaf0>spine0>leaf1") in [
+            (problem["kind"], problem["subject"]) for problem in status["problems"]], "the path")
+
+
+@needs_root
 def test_status_names_a_dead_spine_though_no_switch_answers(make_fabric):
     fabric = make_fabric("--switches", "kernel", spines=3)
     assert "4 of 4 hosts answer; switches are not polled" in fabric.run("status", status=None).stdout

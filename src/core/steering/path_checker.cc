@@ -11,6 +11,11 @@ constexpr int kMostDoublings = 3;
 
 constexpr size_t kMostSteps = 1024;
 
+// Trouble that outlasts so many checks may come from a path that passes them, but drops opens and
+// acknowledgements, which are longer. Later checks are therefore padded beyond those.
+constexpr int kChecksBeforePadding = 3;
+constexpr int kControlPayloadBytes = 256;
+
 }  // namespace
 
 void PathChecker::report_trouble(HostId peer, Instant now) {
@@ -31,7 +36,10 @@ void PathChecker::send(PathCheck check, HostId peer) {
   const bool is_for_data =
       check.step + 1 < PathCheck::kSteps &&
       std::ranges::all_of(paths, [this](const Path& path) { return links_.has_failed(path); });
-  check.length = static_cast<uint16_t>(is_for_data ? settings_.slot_bytes() : 0);
+  const bool is_persistent =
+      check.step + 1 < PathCheck::kSteps && series_[peer].checks > kChecksBeforePadding;
+  const int for_control = is_persistent ? std::min(kControlPayloadBytes, settings_.slot_bytes()) : 0;
+  check.length = static_cast<uint16_t>(is_for_data ? settings_.slot_bytes() : for_control);
   const Packet packet = check.to_packet();
   for (const Path& path : paths) map_.send(packet, peer, &path);
 }
@@ -43,12 +51,20 @@ const Path* PathChecker::only_way(const PathCheck& check, const PathGroup& group
   return &group.path(check.heard[check.id % check.heard.size()]);
 }
 
+// A sender that hears nothing asks at least once in Timing::idle_check, and each time is a sign.
+void PathChecker::count_check(HostId peer, Instant now) {
+  Series& series = series_[peer];
+  const bool goes_on = now - series.last_at < 2 * kSignsPerPathCheck * timing_.idle_check;
+  series = {goes_on ? std::min(series.checks, kChecksBeforePadding) + 1 : 1, now};
+}
+
 // A copy that has crawled or been held back would get an answer of its own, which names no path
 // but that one. The peer's control packets would then keep to the worst path of all.
 bool PathChecker::is_late(const PathCheck& check, HostId peer, size_t paths, Instant now) {
   const auto [first, is_new] = first_copies_.try_emplace({peer, check.id, check.step}, now);
   const Duration sending = static_cast<int>(paths) * timing_.packet;
   if (!is_new) return now - first->second > timing_.probe_return + sending;
+  if (check.step + 1 < PathCheck::kSteps) count_check(peer, now);
   steps_.push_back(first->first);
   if (steps_.size() > kMostSteps) {
     first_copies_.erase(steps_.front());

@@ -40,6 +40,7 @@ class PathChecker {
   };
 
   void send(PathCheck check, HostId peer);
+  void count_check(HostId peer, Instant now);
   bool is_late(const PathCheck& check, HostId peer, size_t paths, Instant now);
   const Path* only_way(const PathCheck& check, const PathGroup& group);
 
@@ -57,6 +58,13 @@ class PathChecker {
   std::map<HostId, Trouble> troubles_;
   std::map<std::pair<HostId, uint8_t>, Answer> answers_;  // By peer and step.
   uint32_t last_result_ = 0;
+
+  // The checks in a row in which a peer has been heard.
+  struct Series {
+    int checks = 0;
+    Instant last_at;
+  };
+  std::map<HostId, Series> series_;
 
   // When the first copy arrived of each of the latest steps, by peer, check and step.
   using Step = std::tuple<HostId, uint32_t, uint8_t>;

@@ -53,6 +53,12 @@ TEST_F(CheckedHost, AnswersBrieflyWhileItHasASoundPath) {
   EXPECT_LT(length, 100);
 }
 
+// A path may pass the shortest packets and drop acknowledgements.
+TEST_F(CheckedHost, AnswersAtGreaterLengthIfChecksKeepComing) {
+  for (uint32_t id = 1; id <= 3; ++id) EXPECT_LT(answer({.id = id}), 100);
+  EXPECT_GT(answer({.id = 4}), 200);
+}
+
 // Its answer would name only the path that had held it back.
 TEST_F(CheckedHost, DoesNotAnswerACopyThatComesLongAfterTheFirst) {
   answer({.id = 1});
