@@ -31,8 +31,8 @@ class PathGroup {
   void review(const LinkTable& links, std::span<const Link> drained);
   bool is_slow(PathId path) const { return states_[path].condition == Condition::kSlow; }
   bool is_suspended(PathId path) const { return states_[path].suspended; }
-  bool is_lossy(PathId path) const {
-    return contains(path) && states_[path].condition == Condition::kLossy;
+  bool loses_packets(PathId path) const {
+    return contains(path) && states_[path].condition >= Condition::kLossy;
   }
   bool is_failed(PathId path) const { return is_failure(states_[path].condition); }
 
