@@ -140,13 +140,13 @@ void Sender::note_lost_opens(const Ack& ack, Instant now) {
 }
 
 Duration Sender::longest_between_opens() const {
-  if (unanswered_opens_ == 0) return Duration::max();
+  if (unanswered_opens_ == 0 && !has_data_outstanding()) return Duration::max();
+  const Instant since = has_data_outstanding() ? stall_.since : asking_since_;
+  if (open_sent_at_ - since <= part_of_timeout(kPatiencesPerTimeout)) return Duration::max();
   // A path that loses most packets is often labelled blackholed.
   const bool is_lossy = open_sent_at_ - request_.timeout < destination_.lost_open_at ||
                         (paths_ != nullptr && paths_->loses_packets(open_path_));
-  const Instant since = has_data_outstanding() ? stall_.since : asking_since_;
-  const bool is_overdue = open_sent_at_ - since > part_of_timeout(kPatiencesPerTimeout);
-  return is_lossy && is_overdue ? part_of_timeout(kOpensPerTimeoutUnderLoss) : Duration::max();
+  return is_lossy ? part_of_timeout(kOpensPerTimeoutUnderLoss) : Duration::max();
 }
 
 }  // namespace weft
