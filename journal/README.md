@@ -244,6 +244,10 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 | [Trains that shapers pass whole](t16-trains-that-shapers-pass-whole.md) | On kernel switches a cable that crawled both ways was not found |
 | [A crawling link readmitted](t5-a-crawling-link-readmitted.md) | A link that still crawled passed its probation |
 | [Drift taken for length](t3-drift-taken-for-length.md) | Clock drift kept a repaired link unused |
+| [A restart behind a crawling cable](f15-restart-behind-a-crawling-cable.md) | Dead packets held new ones up for a whole timeout |
+| [A clean path unused](f17-a-clean-path-unused.md) | Data kept to an unlabelled path that carried none of it |
+| [A stuck data queue](f18-a-stuck-data-queue.md) | A link that dropped only the data class was never found |
+| [One spine among many](f19-one-spine-among-many.md) | The one path that worked was found, or asked, too seldom |
 | [Probes fill the last path](f16-probes-fill-the-last-path.md) | Probes filled a last path that crawled, and data got none of it |
 | [A woken host missed the news](t13-a-woken-host-missed-the-news.md) | A daemon that was frozen sent data on a link that had failed meanwhile |
 | [Sound links and hosts blamed](t14-sound-links-and-hosts-blamed.md) | A host that had been busy stayed marked slow. Open: unshaped links are marked lossy |

@@ -12,5 +12,17 @@
 
 **A second reader** read the change and found no fault. A second failure during the pause was not tried.
 
-**What is left.** At `5d305c8`, on a busy machine, the outside check's `crawling_last_path` still ran out its timeout of 10 s once. Four more runs of that seed passed. The cause was not traced,
-so the bug stays open: `tests/open_bugs/crawling_last_path_times_out.py`.
+## The second mend
+
+**How it showed.** At `5d305c8` the outside check's `crawling_last_path` still ran out its timeout of 10 s now and then. Simulated with three hosts a leaf, it did on 25 of 40 seeds.
+
+**The cause.** Probes still took nine tenths of the link. Each host allowed itself a quarter, and six were probing. And any probe that came back on time, round another loop, ended the run that `ReturnMeter` looks for.
+
+**The fix.** `LastPathGuard` keeps an account for each cable, which only overdue probes touch, and shares the quarter among the leaf's hosts. It acts only while some leaf has at most one path left.
+None of the 40 seeds fails, and a step that needs 1.3 s mostly takes 2 to 4.
+
+**The test** is `SurvivingPath.IsNotFilledByTheProbesOfManyHostsIfItCrawls`.
+
+**The cost.** Verdicts come later on a cable whose probes cross that link. On one seed the other spine's blackhole was named after 6.9 s.
+
+**What failed.** [Urgent copies](f15-restart-behind-a-crawling-cable.md) alone left 10 of the 40 failing, and the rest took up to 80 s a step.

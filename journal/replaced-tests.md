@@ -358,3 +358,11 @@ The mends changed no test that was there before them.
 |---|---|
 | `KeepsTheLatestAcrossRestarts` gives each operation its own group | It expected one group's operations to push each other out, which was the bug. Its assertion is the same. |
 | `NeverReportsADamagedEntry` has an expectation for each new word | Damage to any of the four old words still loses the entry. Damage to the length leaves the first operation, and damage to the age changes nothing. |
+## The soak's *reaction*, and the path search
+
+Not yet read by anybody but its author.
+
+| change | why |
+|---|---|
+| An unlabelled path is no way round a failed link if a blackhole on it has begun and never ends. | No full data packet can cross it, so *completion* demands the very thing that *reaction* forbade ([F17](f17-a-clean-path-unused.md)). A passing blackhole, and any other fault, excuses nothing. |
+| With `--survivor` only: nor is a path with any lasting fault, if the labelled link has none and all passing faults are over. | The label is then stale, and the link is the one sound way. |

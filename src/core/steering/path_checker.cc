@@ -38,7 +38,8 @@ void PathChecker::send(PathCheck check, HostId peer) {
       std::ranges::all_of(paths, [this](const Path& path) { return links_.has_failed(path); });
   const bool is_persistent =
       check.step + 1 < PathCheck::kSteps && series_[peer].checks > kChecksBeforePadding;
-  const int for_control = is_persistent ? std::min(kControlPayloadBytes, settings_.slot_bytes()) : 0;
+  const int for_control =
+      is_persistent ? std::min(kControlPayloadBytes, settings_.slot_bytes()) : 0;
   check.length = static_cast<uint16_t>(is_for_data ? settings_.slot_bytes() : for_control);
   const Packet packet = check.to_packet();
   for (const Path& path : paths) map_.send(packet, peer, &path);

@@ -121,7 +121,16 @@ class PathGroup {
   };
 
   // Only paths of the best tier that there is are used. So nothing ever takes away the last path.
-  enum class Tier : uint8_t { kGood, kSuspended, kDrained, kProven, kTooSlow, kLossy, kBlackholed, kSetAside };
+  enum class Tier : uint8_t {
+    kGood,
+    kSuspended,
+    kDrained,
+    kProven,
+    kTooSlow,
+    kLossy,
+    kBlackholed,
+    kSetAside
+  };
   Tier tier_of(PathId path) const;
 
   std::optional<PathId> scout_suspended_path(Instant now);

@@ -39,8 +39,8 @@ TEST(SurvivingPath, IsFoundAmongManyThatDieAtOnce) {
                                      kSpines);
   for (int spine = 0; spine < kSpines; ++spine) {
     if (spine == 74) continue;
-    scenario += fmt::format("\n[[fault]]\nkind = 'blackhole'\nlink = 'leaf{}-spine{}'\nat = '100us'",
-                            spine % 2, spine);
+    scenario += fmt::format(
+        "\n[[fault]]\nkind = 'blackhole'\nlink = 'leaf{}-spine{}'\nat = '100us'", spine % 2, spine);
   }
   expect_completion(4, scenario);
 }
