@@ -121,6 +121,7 @@ class Sender {
   void watch_for_stall(const Ack& ack, uint64_t slots, Instant now);
   bool is_urgent_copy_due(Instant now) const;
   bool take_urgent_copy(Packet& packet, Instant now);
+  Instant search_due_at() const;
   Packet make_search_scout(PathId path, PathSearch::Size size, Instant now) const;
   void learn_search_scout(const Receipt& receipt, Instant now);
   void note_lost_opens(const Ack& ack, Instant now);

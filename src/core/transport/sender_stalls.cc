@@ -88,6 +88,15 @@ bool Sender::take_urgent_copy(Packet& packet, Instant now) {
   return true;
 }
 
+// A search goes with opens. A sender whose repeats wait for a window has no other cause to send
+// one, and a crawling path can close the window for most of a timeout.
+Instant Sender::search_due_at() const {
+  if (!has_data_outstanding() || paths_ == nullptr) return kNever;
+  const Duration least = context_.timing.probe_patience;
+  return std::max(stall_.since + std::max(part_of_timeout(kPatiencesPerTimeout), least),
+                  open_sent_at_ + std::max(part_of_timeout(kRoundsPerTimeout), least));
+}
+
 std::vector<Packet> Sender::take_round_of_search(Instant now) {
   // Of the streams to one host, the one that has begun to search goes on alone.
   const Duration patience = part_of_timeout(kPatiencesPerTimeout);
