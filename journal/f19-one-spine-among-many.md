@@ -8,7 +8,7 @@
 | Data tried dead paths one at a time. | The [path search](f17-a-clean-path-unused.md) tries all at once. | `SurvivingPath.IsFoundAmongManyThatDieAtOnce` |
 | A late copy of a path check got an answer of its own, which proved only the crawling path. | Such copies are ignored. | `CheckedHost.DoesNotAnswerACopyThatComesLongAfterTheFirst` |
 | A path passed path checks and dropped acknowledgements, which are longer. The new soak found this. | Checks that keep recurring are padded. | `CheckedHost.AnswersAtGreaterLengthIfChecksKeepComing` |
-| A sender whose repeats waited for the window asked too seldom to search. The new soak found this. | It asks for the sake of the search. | `Soak.SearchesForAPathWhileRepeatsWaitForTheWindow` |
+| Delays that were measured on a crawling path put off the opens, and the search. The new soak found this. | The search keeps its own time. | `Soak.SearchesForAPathInTimeThoughMeasuredDelaysAreLong` |
 | Opens and repeats backed off to about ten tries of data in a timeout. | A stalled sender whose opens get lost asks up to 256 times. | `SurvivingPath.MayLoseMostPackets` |
 
 At a loss of 60% each way, 108 of 200 seeds timed out, and now none does. A loss that is heavy enough will still outlast any timeout.

@@ -15,9 +15,13 @@ constexpr int kAnswersInAStall = 2;
 constexpr int kPatiencesPerTimeout = 8;
 constexpr int kRoundsPerTimeout = 32;
 
-// In Timing::probe_return. A fault that probes can find is labelled by then, and a short one is
+// Round trips here are the configured ones, since a crawling path lengthens those that are
+// measured.
+constexpr int kRoundTripsOfPatience = 10;
+
+// A fault that probes can find is labelled by then, and a short one is
 // over. Until then no search may put data on a path that is labelled failed.
-constexpr int kTimeForVerdicts = 64;
+constexpr int kRoundTripsForVerdicts = 192;
 
 constexpr int kUrgentCopiesPerTimeout = 4;
 
@@ -88,11 +92,12 @@ bool Sender::take_urgent_copy(Packet& packet, Instant now) {
   return true;
 }
 
-// A search goes with opens. A sender whose repeats wait for a window has no other cause to send
-// one, and a crawling path can close the window for most of a timeout.
+// A search goes with opens. A crawling path makes those rare, by the long delays that are measured
+// on it, and a sender whose repeats wait for a window has no other cause to send one.
 Instant Sender::search_due_at() const {
-  if (!has_data_outstanding() || paths_ == nullptr) return kNever;
-  const Duration least = context_.timing.probe_patience;
+  if (!has_data_outstanding() || paths_ == nullptr || unanswered_opens_ > 0 || unknown_there_)
+    return kNever;
+  const Duration least = kRoundTripsOfPatience * context_.timing.configured_round_trip();
   return std::max(stall_.since + std::max(part_of_timeout(kPatiencesPerTimeout), least),
                   open_sent_at_ + std::max(part_of_timeout(kRoundsPerTimeout), least));
 }
@@ -103,7 +108,8 @@ std::vector<Packet> Sender::take_round_of_search(Instant now) {
   const Duration pause = stall_.search ? part_of_timeout(kRoundsPerTimeout) : patience;
   if (!stall_.is_confirmed || !has_data_outstanding() || unknown_there_ || paths_ == nullptr ||
       paths_->ids().size() < 2 ||
-      now - stall_.since < std::max(patience, context_.timing.probe_patience) ||
+      now - stall_.since <
+          std::max(patience, kRoundTripsOfPatience * context_.timing.configured_round_trip()) ||
       now - pause < destination_.searched_at) {
     return {};
   }
@@ -135,7 +141,8 @@ void Sender::learn_search_scout(const Receipt& receipt, Instant now) {
     return;
   }
   stall_.search->scout_arrived(receipt.path, size);
-  const bool may_take_failed = now - stall_.since > kTimeForVerdicts * context_.timing.probe_return;
+  const bool may_take_failed =
+      now - stall_.since > kRoundTripsForVerdicts * context_.timing.configured_round_trip();
   const std::vector<PathId> best = stall_.search->best_paths(*paths_, may_take_failed);
   if (!best.empty()) paths_->keep_to(best);
 }

@@ -5,8 +5,8 @@
 namespace weft::soak {
 namespace {
 
-// The one sound spine is drained, and the others crawl. Their delays close the sender's window.
-TEST(Soak, SearchesForAPathWhileRepeatsWaitForTheWindow) {
+// The one sound spine is drained, and the others crawl.
+TEST(Soak, SearchesForAPathInTimeThoughMeasuredDelaysAreLong) {
   const std::optional<Violation> violation = run_plan(draw_plan_with_one_survivor(1183)).violation;
   EXPECT_FALSE(violation) << violation->what;
 }
