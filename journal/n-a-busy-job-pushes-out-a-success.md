@@ -12,3 +12,6 @@ A run's length shares one word with its checksum, so a daemon that dies while it
 
 **The cost.** The file `successes` grows from 128 to 384 KiB, and a success costs a few look-ups in place of four stores. A daemon of 0.3.0 reads the first operation of each of the first 4,096 runs, and this release reads all that 0.3.0 wrote.
 The log is still bounded: 8,192 other queues that succeed on the host before the peer asks push a run out.
+
+**A second tester** killed three daemons 124 times under loss, and started each time at random this release or 0.3.0 on the same files. All 390,000 calls, in 2,400 groups whose ranks left at once, gave the right result.
+A message that followed a long run, and whose peer had not called, never succeeded. Nor did anything fail in 120 kills of this release alone, on two lanes.

@@ -12,3 +12,8 @@ When the descriptor arrives, an open by path is dropped, so it can neither fail 
 **The tests** are in `tests/unit/node/file_source_test.cc`. Three of the four fail without the fix, and the other shows that another file is still refused.
 
 **The cost.** One more write of the journal when the path has changed. Renaming the file itself changes its time of change, and still fails the send, with or without a restart.
+
+**A second tester** found that this fix could give a wrong answer. A version is unique only within a file system, and two fresh tmpfs gave two files the same inode, size and time of change.
+Sent under one identity, the second joined the first and was called saved, where 0.3.0 refused it. The journal now notes the device, and a request must have either that or the path, since a device's number can change
+when the machine restarts (`IsNotReplacedByAFileOfTheSameVersionInAnotherFileSystem`). A send that 0.3.0 began therefore still needs its path.
+Twenty sends, from memfds and from folders that were renamed every 150 ms, came through 120 kills of three daemons.

@@ -366,3 +366,5 @@ Not yet read by anybody but its author.
 |---|---|
 | An unlabelled path is no way round a failed link if a blackhole on it has begun and never ends. | No full data packet can cross it, so *completion* demands the very thing that *reaction* forbade ([F17](f17-a-clean-path-unused.md)). A passing blackhole, and any other fault, excuses nothing. |
 | With `--survivor` only: nor is a path with any lasting fault, if the labelled link has none and all passing faults are over. | The label is then stale, and the link is the one sound way. |
+
+A second tester found both due and as strict. The first still overflows the log across restarts, and `ABusyGroupPushesOutNoOther` covers one group. The second still damages every word of an entry, and never allows an operation that did not succeed.

@@ -68,6 +68,9 @@ struct FileRequest {
 
   CallerId caller = kNoCaller;
   HeadwayWatcher note_headway;  // Called only while `caller` waits.
+
+  // The file system of the source. Another may hold a file of the same version.
+  uint64_t source_device = 0;
 };
 
 enum class FilePhase : uint8_t {

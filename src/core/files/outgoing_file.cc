@@ -27,9 +27,21 @@ files::SenderJournal journal_of(const FileRequest& request) {
   journal.set_receiver(request.receiver);
   journal.set_source(request.source);
   journal.set_source_version(request.source_version);
+  journal.set_source_device(request.source_device);
   journal.set_timeout_ticks(request.timeout.count());
   journal.mutable_manifest()->set_name(full_name_of(request.user, request.name));
   return journal;
+}
+
+// A file loses its path when a folder above it is renamed, and may lose its device's number when
+// the machine restarts. One of them must remain, since versions are unique only within a file
+// system.
+bool has_source_of(const files::SenderJournal& journal, const FileRequest& request) {
+  const bool has_path = request.source == journal.source();
+  if (request.source_version == 0) return has_path;
+  const bool has_device =
+      journal.has_source_device() && request.source_device == journal.source_device();
+  return request.source_version == journal.source_version() && (has_path || has_device);
 }
 
 // A journal with a turn and no key is from a release in which keys were numbers.
@@ -83,11 +95,8 @@ std::unique_ptr<OutgoingFile> OutgoingFile::resume(FileContext& context, Transfe
 }
 
 bool OutgoingFile::join(const FileRequest& request, Instant now) {
-  // A file keeps its version, but not its path, when a folder above it is renamed.
-  const bool is_same_source = request.source_version != 0
-                                  ? request.source_version == journal_.source_version()
-                                  : request.source == journal_.source();
-  const bool is_same = is_same_source && request.receiver == journal_.receiver() &&
+  const bool is_same = has_source_of(journal_, request) &&
+                       request.receiver == journal_.receiver() &&
                        full_name_of(request.user, request.name) == journal_.manifest().name();
   if (!is_same || !exchange_.join(request)) return false;
   take_source(request, now);
@@ -103,8 +112,9 @@ bool OutgoingFile::join(const FileRequest& request, Instant now) {
 }
 
 void OutgoingFile::take_source(const FileRequest& request, Instant now) {
-  if (request.source != journal_.source()) {
+  if (request.source != journal_.source() || request.source_device != journal_.source_device()) {
     journal_.set_source(request.source);
+    journal_.set_source_device(request.source_device);
     if (journal_.has_turn()) record_.store(journal_.SerializeAsString());
   }
   if (opened_ || !request.opened) return;

@@ -50,7 +50,7 @@ class QueuedRequests {
   Instant deadline() const { return timers_.empty() ? kNever : timers_.begin()->first; }
 
   // One whose timer has run out. Null if there is none.
-  const Request* due(Instant now) const {
+  Request* due(Instant now) {
     return deadline() <= now ? &entries_.at(timers_.begin()->second).request : nullptr;
   }
 

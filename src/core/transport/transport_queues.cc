@@ -22,6 +22,14 @@ bool can_watch(Duration watchers_timeout, Duration timeout) {
   return timeout >= scaled(watchers_timeout, kShortestTimeoutWatched);
 }
 
+// Nobody is told when a hold ends, so a request has to look. Not one whose watcher times out first.
+Instant next_look_at_hold(const Request& request, Duration watchers_timeout, Instant now) {
+  constexpr Duration kBetweenLooks = 1s;
+  const bool matters = request.id.sequence >= kFirstSendSequence && request.requesters != nullptr &&
+                       request.timeout < watchers_timeout;
+  return matters ? now + kBetweenLooks : kNever;
+}
+
 }  // namespace
 
 Transport::Ahead Transport::ahead_of(const OperationId& id) const {
@@ -49,7 +57,9 @@ bool Transport::must_queue(const Request& request) const {
 
 void Transport::enqueue(Request request, Instant now) {
   if (!request.last_progress) request.last_progress = {now};
-  const Instant timer_at = now + request.timeout;
+  const Instant timer_at =
+      std::min(now + request.timeout,
+               next_look_at_hold(request, ahead_of(request.id).shortest_timeout, now));
   queued_.add(std::move(request), timer_at);
   deadline_ = std::min(deadline_, timer_at);
 }
@@ -91,18 +101,22 @@ void Transport::find_watchers_behind(const OperationId& ended, Duration timeout,
 }
 
 void Transport::expire_queued(Instant now) {
-  while (const Request* request = queued_.due(now)) {
+  while (Request* request = queued_.due(now)) {
     const Ahead ahead = ahead_of(request->id);
     // With nothing ahead, those before it are being planned anew, and will be back at once.
     if (ahead.watcher == nullptr) {
       queued_.set_timer(request->id, now + request->timeout);
       continue;
     }
-    const LastProgress& own = *request->last_progress;
+    LastProgress& own = *request->last_progress;
+    if (request->requesters != nullptr && request->requesters->puts_off_timeout(now)) {
+      own.restarted_at = now;
+    }
     const Instant idle_since = std::max({ahead.idle_since, own.at, own.restarted_at});
     const Instant give_up_at = idle_since + ahead.watcher->misdating() + request->timeout;
     if (now < give_up_at) {
-      queued_.set_timer(request->id, give_up_at);
+      const Instant look_at = next_look_at_hold(*request, ahead.shortest_timeout, now);
+      queued_.set_timer(request->id, std::min(give_up_at, look_at));
     } else {
       const Request& watched = ahead.watcher->request();
       abort(watched.id.group, watched.hosts, ahead.watcher->give_up(now), now);

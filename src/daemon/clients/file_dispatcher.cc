@@ -130,6 +130,7 @@ bool FileDispatcher::settle(Unproven& order, Instant now) {
     order.request.action = FileAction::kSend;
     order.request.source = (*proven)->path;
     order.request.source_version = (*proven)->version;
+    order.request.source_device = (*proven)->device;
     order.request.opened = (*proven)->file;
     submit(order.request, std::move(order.reply), order.is_awaited, now);
   } else if (proven) {

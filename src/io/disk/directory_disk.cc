@@ -460,8 +460,11 @@ Result<ProvenSource> prove_source(const SharedDescriptor& file) {
   }
   const Result<FileFacts> facts = facts_of(descriptor, path);
   if (!facts) return facts.error();
+  struct stat place {};
+  if (::fstat(descriptor, &place) != 0) return disk_error("examine", path);
   ::posix_fadvise(descriptor, 0, 0, POSIX_FADV_SEQUENTIAL);
-  return ProvenSource{path, facts->version, std::make_shared<RealFile>(nullptr, file, path)};
+  return ProvenSource{path, facts->version, place.st_dev,
+                      std::make_shared<RealFile>(nullptr, file, path)};
 }
 
 }  // namespace weft

@@ -57,5 +57,21 @@ TEST_F(FileSource, IsNotReplacedByAnotherFile) {
   EXPECT_EQ(sender().send(request_, now_).error().code, ErrorCode::kMismatch);
 }
 
+TEST_F(FileSource, IsNotReplacedByAFileOfTheSameVersionInAnotherFileSystem) {
+  restart_until_it_opens_by_path();
+  request_.source = "/other";
+  ++request_.source_device;
+  const Status joined = sender().send(request_, now_);
+  ASSERT_FALSE(joined);
+  EXPECT_EQ(joined.error().code, ErrorCode::kMismatch);
+}
+
+TEST_F(FileSource, MayBeOnADeviceThatHasANewNumber) {
+  restart_until_it_opens_by_path();
+  ++request_.source_device;
+  ASSERT_TRUE(sender().send(request_, now_));
+  expect_delivery();
+}
+
 }  // namespace
 }  // namespace weft

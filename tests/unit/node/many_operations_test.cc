@@ -91,6 +91,37 @@ TEST_P(ManyOperations, DoNotHideATimeoutThatIsOnlyALittleShorter) {
   EXPECT_THAT(hosts_.first_error(), testing::HasSubstr("host1 has not started it"));
 }
 
+// Holds a timeout until it is let go.
+class Holder final : public Requesters {
+ public:
+  Status check_waiting() const override { return {}; }
+  Status claim_success() override { return {}; }
+  bool puts_off_timeout(Instant) override { return std::exchange(was_held_, is_held); }
+
+  bool is_held = true;
+
+ private:
+  bool was_held_ = true;
+};
+
+TEST_P(ManyOperations, LetOneBehindThemHoldItsTimeout) {
+  constexpr Duration kHeld = 8s;
+  for (const Duration hold : {100ms + 0s, 9s + 0ms}) {
+    Holder holder;
+    BareHosts hosts({1, 1, 2}, lanes_);
+    for (uint64_t number = 0; number < 20; ++number)
+      hosts.send(0, 1, message(0, number), 10s, lanes_);
+    Request held = hosts.request(message(0, 20), {0, 1}, kHeld);
+    held.schedule.outgoing = hosts.streams(1, lanes_);
+    held.requesters = &holder;
+    hosts.host(0).submit(held, hosts.now());
+    hosts.run_for(hold);
+    holder.is_held = false;
+    hosts.run_for(9500ms - hold);
+    EXPECT_EQ(hosts.ending(0, held.id) != nullptr, hold + kHeld < 9500ms);
+  }
+}
+
 // Message 0 has the only short timeout among those under way, and its end must not orphan the last.
 TEST_P(ManyOperations, KeepAShortTimeoutWhenTheOneThatWatchedItEnds) {
   for (uint64_t number = 0; number <= 100; ++number) {
