@@ -23,3 +23,13 @@ A very long timeout at the start would slow the transport's own retries, which a
 and the transport waits afresh whenever it finds that set. No peer is told of this as progress, or a receiver would wait for as long as the sender did. The backend holds every send until the script asks.
 The tests are `sends_long_before_their_receives` and `tests/system/test_held_timeouts.py`.
 A send now times out later by up to an eighth of its timeout, and at most a second. Timeouts under a second are not held, since an operation that asks its peer so often must not last for ever.
+
+**A second tester** found four ways in which a hold made a wait endless. Each is mended.
+
+- Only the first send of a queue was ever let go. So a wait lasted as long as the timeout of an earlier send, and for ever if another thread's send had overtaken it (3 of 60 tries with four threads).
+  Places are now given in the order in which the daemon gets the sends, and a question ends the holds of all up to its own.
+- The patience of one `wait(timeout)` was the queue's, and passed to a later send that had been polled. It is now that send's alone. The test of these three is `sends_time_out_however_they_are_asked`.
+- When held sends filled a tenant's share, a barrier within the host waited for ever, since only their timeouts end a wait for room.
+  Their holds now lapse while a call that is not held waits so (`test_held_sends_that_fill_a_users_share_leave_no_call_waiting_for_ever`).
+
+Batches, futures, 700 sends in one queue and loops of short waits all timed out when they should.

@@ -39,3 +39,5 @@ and one that left more than 256 groups while its daemon was down. Each has a tes
 **What remains** is that bound, and the ledger's 8,192 across a restart (`tests/open_bugs/departure_goes_unheard.py`). A host with bounded memory cannot tell a rank that it has forgotten from one that has yet to join.
 It could drop a record safely once all the group's other ranks have gone, or have been told. But either takes a packet for every pair of hosts at the end of every group, and neither reaches a rank that has yet to join.
 A client that cannot open the file is still known only by its process.
+
+**A second tester** tried for a false departure: 556 groups of ranks with both libraries, among 64 restarts that drew a daemon of 0.3.0 or 0.3.1, with a rank stopped through each and `presence` removed in a quarter. None failed.

@@ -23,3 +23,6 @@ To reserve every buffer at once, limit or none, would have made the later limit 
 **A sibling.** The watchdog's thread took its heap at its first tick, and ended the process if the limit came before that. It now takes it in `weft_connect`.
 
 **The test** is `test_so_they_do_if_the_limit_comes_after_them`. The cost is a copy of the inputs in flight, on that path only. A late `ulimit -v` below the client's 64 GiB, under which the process can map nothing at all, was not tried.
+
+**A second tester** froze the daemon under up to 900 sends and receives of mixed sizes in one buffer, with shared end pages and overlapping inputs, under no limit, 1 GiB and 1 MiB. No byte outside the outputs changed,
+and neither side saw what the other then wrote. No thread wrote during the withdrawal, so the window above was not tried.

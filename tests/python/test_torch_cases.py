@@ -43,6 +43,7 @@ def succeed(job):
     ("nothing_keeps_a_tensor", [0, 2]),
     ("sends_long_before_their_receives", [0, 2]),
     ("sends_long_before_their_receives", [0, 0]),
+    ("sends_time_out_however_they_are_asked", [0, 2]),
     ("timeouts_of_one_call", [0, 2]),
     ("every_step_has_the_timeout_of_its_call", [0]),
     ("many_groups", [0, 0]),

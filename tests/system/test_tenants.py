@@ -21,7 +21,7 @@ import pytest
 import local_protocol as protocol
 from c_api import (FILE_CANCELLED, FILE_SAVED, FILE_UNKNOWN, INVALID, OK, PENDING, Failure, check_sum,
                    failure_of, wait_all)
-from fabrics import Fabric, wait_for
+from fabrics import PATIENCE, Fabric, wait_for
 from local_protocol import INPUT, OUTPUT, SUCCEEDED, RawClient
 
 ALICE, MALLORY = 2001, 2002
@@ -257,6 +257,18 @@ def test_what_two_hosts_have_goes_on_while_a_users_share_only_waits(fabric, conn
         wait_all([ranks[sender].send(np.ones(1, np.int64), 1 - sender), ranks[1 - sender].receive(arrived, sender)])
         assert arrived[0] == 1
     assert all(each.memory.outcome(2 + slot) == protocol.PENDING for each in clients for slot in range(700))
+
+
+def test_held_sends_that_fill_a_users_share_leave_no_call_waiting_for_ever(fabric, connect, library):
+    clients = [connect(MALLORY, 0) for _ in range(3)]
+    key = os.urandom(16)
+    ranks = [connect(MALLORY, 0).join(key, rank, [0, 0]) for rank in range(2)]
+    groups = [clients[number % 3].join(os.urandom(16), 0, [0, 3]) for number in range(2100)]
+    for group in groups:
+        library.call("group_set_timeout", group.handle, 3.0)
+        library.call("hold_timeout", group.send(np.ones(1), 1).handle, 1)
+    time.sleep(1)  # For the daemon to start them. If it has not, the barrier simply finds room.
+    assert [request.wait(PATIENCE) for request in [rank.barrier() for rank in ranks]] == [OK, OK]
 
 
 def test_one_user_gets_half_of_the_transfers(fabric, connect, folder):

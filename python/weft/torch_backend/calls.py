@@ -61,7 +61,8 @@ class Queue:
         # Of the sends whose timeouts are held. To ask for one is to ask for all before it.
         self.posted = 0
         self.asked_for = 0
-        self.held_until = 0.0  # Even so, if the script will wait for longer than their timeout.
+        #: By place, when to act on a question: later if the script waits longer than the timeout.
+        self.questions: dict[int, float] = {}
 
 
 class Room:
@@ -83,6 +84,7 @@ class Room:
             for call in calls:
                 self._queues_waiting[call.queue] = None
                 call.queue.waiting.append(call)
+                call.take_place()
             self.start_what_fits()
 
     def start_what_fits(self) -> None:
@@ -99,6 +101,12 @@ class Room:
     @property
     def is_full(self) -> bool:
         return len(self._in_flight) >= _MOST_IN_FLIGHT_FOR_ANY_KIND
+
+    def end_holds(self, queue: Queue, last_place: int) -> None:
+        with self._lock:
+            queue.asked_for = max(queue.asked_for, last_place)
+            for call in list(queue.in_flight):
+                call.end_hold_if_asked_for()
 
     def release(self, call: "Call") -> None:
         if call in self._in_flight:
@@ -228,19 +236,30 @@ class Call:
         self.refusals: tuple[float, ...] = ()
         self._make_request = make_request
         self._outcome: Request | Error | None = None
-        self._place: int | None = None  # In its queue, while its timeout is held.
+        self._is_held = False
+        self._place = 0  # In its queue, if its timeout is held.
 
     def hold_timeout(self) -> None:
         """For a send that has not been started. Its timeout then runs only from ask()."""
-        self.queue.posted += 1
-        self._place = self.queue.posted
+        self._is_held = True
+
+    def take_place(self) -> None:
+        """Only for the room, so that the sends of several threads are in the daemon's order."""
+        if self._is_held:
+            self.queue.posted += 1
+            self._place = self.queue.posted
 
     def ask(self, seconds: float) -> None:
         """The script would like the outcome, and is ready to wait at least this long."""
-        place, queue = self._place, self.queue
-        if place is not None and (place > queue.asked_for or seconds > self.timeout):
-            queue.held_until = time.monotonic() + seconds - self.timeout
-            queue.asked_for = max(queue.asked_for, place)
+        questions = self.queue.questions
+        if self._is_held and (self._place not in questions or seconds > self.timeout):
+            questions[self._place] = time.monotonic() + seconds - self.timeout
+
+    def end_hold_if_asked_for(self) -> None:
+        if self._is_held and self._place <= self.queue.asked_for:
+            self._is_held = False
+            if isinstance(self._outcome, Request):
+                self._outcome._hold_timeout(False)
 
     def start(self) -> "Call":
         self.channel.room.start([self])
@@ -254,7 +273,7 @@ class Call:
         try:
             group.set_timeout(self.timeout / SHARE_OF_TIMEOUT_GRANTED)
             self._outcome = self._make_request()
-            if self._place is not None:
+            if self._is_held and self._place > self.queue.asked_for:
                 self._outcome._hold_timeout(True)
             group.set_timeout(self.channel.timeout / SHARE_OF_TIMEOUT_GRANTED)
         except BaseException as error:
@@ -275,14 +294,15 @@ class Call:
 
     def done(self, seconds: float = 0) -> bool:
         self.channel.room.start_what_fits()
+        if self._place:
+            self._act_on_questions()
         if self._outcome is None:
             time.sleep(seconds)
             return False
         if isinstance(self._outcome, Request) and not self._outcome.done(seconds):
-            if self._is_hold_over():
-                self._outcome._hold_timeout(False)
-                self._place = None
             return False
+        self._is_held = False
+        self.queue.questions.pop(self._place, None)
         self.channel.room.release(self)
         return True
 
@@ -301,10 +321,14 @@ class Call:
                 self.queue.failure = error
             raise self.channel.explain(error) from None
 
-    def _is_hold_over(self) -> bool:
-        if self._place is None:
-            return False
+    def _act_on_questions(self) -> None:
+        """For the whole queue, since only the first of its calls is ever looked at."""
+        queue, now = self.queue, time.monotonic()
+        due = [place for place, at in queue.questions.copy().items() if at <= now]
+        for place in due:
+            queue.questions.pop(place, None)
         # What waits for room has no timeout but those of the calls that take it up.
-        return self.channel.room.is_full or (
-            self._place <= self.queue.asked_for and time.monotonic() >= self.queue.held_until
-        )
+        if self._is_held and self.channel.room.is_full:
+            due.append(self._place)
+        if due:
+            self.channel.room.end_holds(queue, max(due))

@@ -44,6 +44,7 @@ LocalOperation::LocalOperation(const Collective& collective, const Roster& roste
 }
 
 LocalOperation::~LocalOperation() {
+  set_blocked(false);
   refund();
 }
 
@@ -87,7 +88,9 @@ void LocalOperation::note_progress(const LastProgress& progress) {
   for (const Part& part : parts_) part.reply.slot().set_last_progress(owner_, last_progress_);
 }
 
+// Not while it has room that another waits for, since only its timeout ends that wait.
 bool LocalOperation::may_be_held() const {
+  if (charged_ != nullptr && charged_->blocked > 0) return false;
   return collective_.kind == CollectiveKind::kSend && timeout_ >= kShortestTimeoutToHold;
 }
 
@@ -238,7 +241,11 @@ Result<bool> LocalOperation::take_room(Claim claim) {
     ranges_ = ranges_in(*schedule);
   }
   if (!ranges_) return true;
-  if (!has_room(claim)) {
+  const bool fits = has_room(claim);
+  const auto is_held = [](const Part& part) { return part.reply.slot().is_timeout_held(); };
+  set_blocked(!fits && claim != Claim::kBehind &&
+              !(may_be_held() && std::ranges::all_of(parts_, is_held)));
+  if (!fits) {
     plan_ = nullptr;
     return false;
   }
@@ -254,6 +261,12 @@ Result<bool> LocalOperation::take_room(Claim claim) {
   --charged_->operations;
   ++charged_->schedules;
   return true;
+}
+
+void LocalOperation::set_blocked(bool is_blocked) {
+  if (blocked_by_ != nullptr) --blocked_by_->blocked;
+  blocked_by_ = is_blocked ? first_part().reply.account().budget.get() : nullptr;
+  if (blocked_by_ != nullptr) ++blocked_by_->blocked;
 }
 
 void LocalOperation::refund() {

@@ -115,6 +115,7 @@ class LocalOperation final : public Requesters {
   Error no_part_for(int rank) const;
   bool has_room(Claim claim);
   bool may_be_held() const;
+  void set_blocked(bool is_blocked);
   void refund();
   Part& first_part();
   PlanRecords plan_records();
@@ -141,6 +142,7 @@ class LocalOperation final : public Requesters {
   std::unique_ptr<MemoryStorage> storage_;
   std::unique_ptr<Participants> participants_;
   Budget* charged_ = nullptr;      // Kept alive by one of the parts.
+  Budget* blocked_by_ = nullptr;   // Likewise.
   std::optional<int64_t> ranges_;  // In its schedule, once it has had one.
 };
 

@@ -461,6 +461,48 @@ def sends_long_before_their_receives():
     dist.barrier()
 
 
+def sends_time_out_however_they_are_asked():
+    def times_out(work):
+        with pytest.raises(weft.TimedOutError, match="rank 1"):
+            work.wait()
+
+    # The patience of a wait that is over does not pass to the next.
+    group = group_with(SHORT)
+    if RANK == 0:
+        first, second = [dist.isend(ones(), 1, group) for _ in range(2)]
+        tell("posted")
+        first.wait(LONG)
+        second.is_completed()
+        first.wait(LONG)
+        times_out(second)
+    else:
+        hear("posted")
+        group.set_timeout(LONG)
+        dist.recv(ones(), 0, group)
+
+    # Nor does that of an earlier send.
+    group = group_with(LONG)
+    if RANK == 0:
+        dist.isend(ones(), 1, group)
+        group.set_timeout(SHORT)
+        times_out(dist.isend(ones(), 1, group))
+
+    # Another thread's send overtakes this one on its way to the daemon, and nobody asks for that.
+    group = group_with(SHORT)
+    if RANK == 0:
+        def overtake(frame, event, _):
+            if event == "call" and frame.f_code.co_name == "_hand_over":
+                sys.setprofile(None)
+                (thread := threading.Thread(target=dist.isend, args=(ones(), 1, group))).start()
+                thread.join()
+
+        sys.setprofile(overtake)
+        work = dist.isend(ones(), 1, group)
+        assert sys.getprofile() is None
+        times_out(work)
+    dist.barrier()
+
+
 # ---- Groups, and their ends
 
 
