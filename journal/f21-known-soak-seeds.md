@@ -48,3 +48,6 @@ be awaited for ever, so that was not done.
 **900965394** has one sound path, which is labelled lossy, and a dead one that is not yet labelled.
 
 **1700008949** blames a daemon that is restarted twice, although its peer has lost power. The timeout runs out during the second restart, and what the daemon had learnt of the peer is lost with it. No mend was tried.
+
+**A second tester** made one of three hosts deaf, mute, paused, dead and late, on processes, and the errors blamed the same host as in 0.3.0. But if its cable drops only large packets, and the host that gives up first
+does not wait for it directly, both releases name the sound host in between (`tests/open_bugs/wrong_mtu_blames_a_bystander.py`). That one knows of the failed cable. It seems to warn nobody because its peer still answers queries. No mend was tried.

@@ -42,4 +42,4 @@ eight at most. A queued request now has a timer, which sends nothing. If it runs
 
 **A second tester** found that a queued request's timer ignored `weft_hold_timeout`: a held send of 4 s behind twenty others of 5 s failed its group after 4 s. It now asks, and a send whose timeout is shorter than
 that of all under way before it does so once a second, to see the hold end (`LetOneBehindThemHoldItsTimeout`). Queues 120 deep with five timeouts came through 244 kills, on two lanes and beside daemons of 0.3.0.
-Under six faults a queued request timed out on time, and blamed the same host as in 0.3.0. In one, a cable that drops only large packets, both releases named a peer that was only waiting. That was not traced.
+Under six faults a queued request timed out on time, and blamed the same host as in 0.3.0. In one, a cable that drops only large packets, both releases named a peer that was only waiting. That is [still open](f21-known-soak-seeds.md#still-open).
