@@ -51,3 +51,6 @@ be awaited for ever, so that was not done.
 
 **A second tester** made one of three hosts deaf, mute, paused, dead and late, on processes, and the errors blamed the same host as in 0.3.0. But if its cable drops only large packets, and the host that gives up first
 does not wait for it directly, both releases name the sound host in between (`tests/open_bugs/wrong_mtu_blames_a_bystander.py`). That one knows of the failed cable. It seems to warn nobody because its peer still answers queries. No mend was tried.
+**Seed 38184,** which the soak's tier met after these mends: a deaf host accused its peer, which believed it because it had once answered an open, though it knew that the accuser's cable was blackholed.
+Such a host is no longer believed (`Soak.BelievesNoAccusationByAHostWhoseCableHasFailed`). Only the host that an error names changes.
+The first guess, that the peer believed it for want of an echo, was wrong.

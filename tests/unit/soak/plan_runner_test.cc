@@ -150,6 +150,11 @@ TEST(Soak, NamesAHostThatCouldStartOnlyJustBeforeItsTimeout) {
   EXPECT_FALSE(violation) << violation->what;
 }
 
+TEST(Soak, BelievesNoAccusationByAHostWhoseCableHasFailed) {
+  const std::optional<Violation> violation = run_plan(draw_plan(38184)).violation;
+  EXPECT_FALSE(violation) << violation->what;
+}
+
 TEST(Soak, NamesAMuteHostWhosePeerHasBeenPaused) {
   const std::optional<Violation> violation = run_plan(draw_plan(1700000152, 3)).violation;
   EXPECT_FALSE(violation) << violation->what;
