@@ -14,3 +14,5 @@ At first they lay behind the slots, which moved every buffer and failed a test t
 A daemon writes notes only for a library that asks for them, so any mixture with 0.3.0 behaves as 0.3.0 did.
 
 **Left.** A host that never got the news cannot keep it. Its ranks hear when they next need another host.
+
+A second tester failed every other of 600 groups, left some, and restarted both daemons three times. The failed ones stayed so, and no sound one failed.

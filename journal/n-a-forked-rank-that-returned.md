@@ -8,3 +8,5 @@
 So it starts a thread that waits for them and then leaves. An exception that ended the child is quoted to the other ranks.
 
 **Test.** `test_a_forked_rank_that_ends_has_not_died`. **Cost.** None.
+
+**A second tester** forked the ranks inside an `except` clause, as a retry does. A rank that returned then aborted its group, quoting its parent's exception. Only one that has reached multiprocessing's own frame now counts, and the test has such a case.

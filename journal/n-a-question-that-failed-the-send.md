@@ -7,3 +7,5 @@
 **Fix.** The question has the transfer's timeout, and is asked on a thread that the command does not wait for. A second client would have done too, but it takes one of a tenant's places, and connecting to a frozen daemon takes 10 s to fail.
 
 **Test.** `test_a_pause_of_the_senders_daemon_costs_only_time`. **Cost.** None.
+
+A second tester paused either daemon and killed the sender's. The send outlasted faults shorter than its timeout, and failed in time under longer pauses.

@@ -12,3 +12,6 @@ And a call that waits, with an output that is not mapped, returned `WEFT_INVALID
 The group went on, so the retry was summed with the others' next call. That error now aborts the group, as the guide always said of errors from `weft_wait`.
 
 **Tests.** `tests/system/test_api_retries.py`. **Cost.** None, and no format changed.
+
+**A second tester** had a join fail for a frozen daemon. That woke, admitted the rank and found it dead, so the retry was refused. A daemon now skips a join that its client has taken back (`test_a_join_that_a_frozen_daemon_reads_too_late_leaves_its_id_unused`).
+One that freezes in the very moment of admitting still refuses the retry, with `WEFT_INVALID`.

@@ -14,3 +14,5 @@ The daemon could not judge that by itself: it is told of progress only once in 1
 **Left.** The first of a queue has no timeout while it waits for its plan or for room in its user's share, as before, and nor have the calls behind it.
 
 A message whose timeout is held (`weft_hold_timeout`) shortens nobody's. The first version of this fix did not know of holds.
+
+A second tester put calls with 1.5 s behind longer collectives and sends that advanced, with and without a restart. None timed out.

@@ -11,6 +11,9 @@ So a group spreads its tags over the process's eight connections, 448 routes (ta
 
 **Cost.** A group with many tags takes connections that later groups would have had to themselves. One kind of call has 928 requests in place of 960. No format changed.
 
+**A second tester** found that taking a further connection moved the group's exit handler ahead of the script's own, whose last barrier then failed. The handler now keeps its place, and the backend's clients have none, since their groups close them (`last_work_in_an_exit_handler`).
+Thousands of messages over 400 tags, posted in any order while daemons were killed and paused, all met the right receives.
+
 ## Still open
 
 H21. If over 928 sends (or receives that the script has asked about) wait on one connection, each in its own queue, the rest start only as those end. A script that cannot go on without one of the rest times out.

@@ -375,3 +375,6 @@ A second tester found both due and as strict. The first still overflows the log 
 | `test_an_older_daemon_is_named_with_the_remedy` also plays a daemon of 0.3.0 | Stricter. Its two old cases remain, with the same words in the shared memory and the same assertions. |
 | `AfterWithdrawalInputsStayAsTheDaemonKnewThem` passes its input to `withdraw` | As strict, and due: the function takes what is in use. Its assertions are the same. |
 | `departure_goes_unheard.py` forms 65,536 groups and not 8,192, and no longer disconnects a client | Due. Both old cases are mended, and are ordinary tests in `test_departures.py`, one with 9,000 groups. The old control is there too. The script does not show the other half of its row, a restart after 8,192 more ranks. |
+## `Workspace.CoversEveryPlan`
+
+Read by a second tester: it goes through all seven algorithms in place of three, with the same assertions. It is stricter, and was due.

@@ -51,7 +51,7 @@ typedef struct weft_client weft_client;
 WEFT_API weft_status weft_connect(const char* socket_path, weft_client** client);
 
 /* Destroys the client's groups, requests and buffers too. NULL is allowed. Sends of files go on: if
- * the daemon is down or frozen, this waits until it can be given them, or until they time out. */
+ * the daemon is down or frozen, this first waits as weft_flush_files does, with no limit. */
 WEFT_API void weft_disconnect(weft_client* client);
 
 /* Names the job that this process belongs to, for `weft status`, the page and the metrics. Until
@@ -259,8 +259,13 @@ WEFT_API weft_status weft_find_sender(weft_group* group, int* from_rank);
 /* ---- Files --------------------------------------------------------------------------------- */
 
 /* Sends the file at `path` to `to_host`, where it appears as `name` in the directory for received
- * files. Succeeds only once it is there whole, checked and synced. The daemons carry on if this
- * process ends, and once the receiver has answered, across their own restarts.
+ * files. Succeeds only once it is there whole, checked and synced.
+ *
+ * The daemons carry on if this process ends after its daemon has been given the send. One that is
+ * down, frozen or far behind may not have been when this returns: see weft_flush_files. Once the
+ * receiver has answered, they also carry on across their own restarts. Before then, a restart of
+ * this host's daemon loses the send unless this client is still connected. The daemon may also
+ * refuse it, as when the host is sending 1,024 files already, and only the request tells of that.
  *
  * Of sends to one name, the one that reaches the receiver last wins. An earlier one, such as one
  * that failed and is resumed, never appears after it, and ends with WEFT_ABORTED instead. If the
@@ -272,6 +277,11 @@ WEFT_API weft_status weft_find_sender(weft_group* group, int* from_rank);
 WEFT_API weft_status weft_send_file(weft_client* client, const char* identity, int to_host,
                                     const char* path, const char* name, double timeout_seconds,
                                     weft_request** request);
+
+/* Sleeps until each of the client's sends of files has ended or been given to the daemon, or
+ * returns WEFT_PENDING after `seconds`. Even with WEFT_FOREVER, their timeouts apply. It does not
+ * tell how they end. For a process that will end without weft_disconnect, which does this too. */
+WEFT_API weft_status weft_flush_files(weft_client* client, double seconds);
 
 typedef enum weft_file_state {
   WEFT_FILE_UNKNOWN = 0, /* The receiver has no record of it. */

@@ -1,6 +1,5 @@
 """The connection to a host's daemon."""
 
-import contextlib
 import ctypes
 import dataclasses
 import math
@@ -13,10 +12,10 @@ from numpy.typing import DTypeLike
 
 from . import _endings
 from ._arrays import Array, Memory
-from ._errors import Error, InvalidError
+from ._errors import PENDING, InvalidError
 from ._group import Group
 from ._library import GROUP_ID_BYTES, RawFileOutcome, call, create, library, number, numbers, text
-from ._request import Request, check_process
+from ._request import LONGEST_CALL_SECONDS, Request, check_process
 
 FileState = Literal["unknown", "partial", "saved", "cancelled"]
 
@@ -58,7 +57,6 @@ class Client:
         self._process = os.getpid()
         self._groups: set[Group] = set()
         self._file_transfers: set[Request] = set()
-        self._longest_file_timeout = 0.0
         #: The number of the daemon's host: 5 for host5.
         self.host: int = library().weft_host(connection)
         _endings.register(self._close_at_exit)
@@ -128,7 +126,6 @@ class Client:
             text(os.fsencode(os.path.basename(path) if name is None else name)),
             float(timeout),
         )
-        self._longest_file_timeout = max(self._longest_file_timeout, float(timeout))
         return Request(handle, lambda: None, connection, self._file_transfers)
 
     def ask_file(self, identity: str, to_host: int, *, timeout: float = 10) -> FileOutcome:
@@ -159,20 +156,11 @@ class Client:
         for group in list(self._groups):
             group.close()
         if connection is not None and self._file_transfers and os.getpid() == self._process:
-            self._hand_over_files(connection)
+            # Disconnecting does this too, but never comes while the script keeps a request or array.
+            while library().weft_flush_files(connection, LONGEST_CALL_SECONDS) == PENDING:
+                pass
         self._file_transfers.clear()
         _endings.unregister(self._close_at_exit)
-
-    def _hand_over_files(self, connection: _Connection) -> None:
-        """Disconnecting does it too, but never comes while the script keeps a request or an array."""
-        if all(transfer.done() for transfer in list(self._file_transfers)):
-            return
-        # The daemon reads in order, and needs no other to answer a join.
-        group_id = ctypes.create_string_buffer(GROUP_ID_BYTES)
-        with contextlib.suppress(Error):
-            call("weft_draw_group_id", connection, group_id)
-            arguments = group_id.raw, 0, 1, numbers([self.host]), self._longest_file_timeout
-            library().weft_group_destroy(create("weft_group_create", connection, *arguments))
 
     def __enter__(self) -> "Client":
         return self

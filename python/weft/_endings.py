@@ -5,6 +5,7 @@ that package's finalizers, and then waits for its threads.
 """
 
 import atexit
+import multiprocessing.process
 import os
 import sys
 import threading
@@ -51,8 +52,15 @@ def has_child_returned() -> bool:
 
 def _end_child() -> None:
     if os.getpid() in _handlers.values():
-        _child_endings[os.getpid()] = sys.exc_info()[1]
+        _child_endings[os.getpid()] = _raised_by_child()
         threading.Thread(target=_run_handlers, name="weft exit", daemon=False).start()
+
+
+def _raised_by_child() -> BaseException | None:
+    """A child that was forked in an except clause is still handling its parent's error."""
+    _, error, trace = sys.exc_info()
+    is_own = trace is not None and trace.tb_frame.f_globals is vars(multiprocessing.process)
+    return error if is_own else None
 
 
 def _run_handlers() -> None:

@@ -56,6 +56,7 @@ _SIGNATURES: dict[str, list] = {
     "weft_receive": [c_int, _HANDLE, _ARRAY, *_ELEMENTS, c_int, _OUT],
     "weft_find_sender": [c_int, _HANDLE, _OUT],
     "weft_send_file": [c_int, _HANDLE, c_char_p, c_int, c_char_p, c_char_p, c_double, _OUT],
+    "weft_flush_files": [c_int, _HANDLE, c_double],
     "weft_cancel_file": [c_int, _HANDLE, c_char_p, c_int, c_double, _OUT],
     "weft_ask_file": [c_int, _HANDLE, c_char_p, c_int, c_double, _OUT],
 }

@@ -13,7 +13,7 @@ from ._library import last_error, library
 Result = TypeVar("Result")
 
 # Python runs signal handlers only between calls, so Ctrl-C must not wait on a long one.
-_LONGEST_CALL_SECONDS = 0.1
+LONGEST_CALL_SECONDS = 0.1
 
 
 def check_process(owner: int) -> None:
@@ -61,7 +61,7 @@ class Request(Generic[Result]):
         check_process(self._process)
         deadline = math.inf if timeout is None else time.monotonic() + timeout
         while not self._ended:
-            seconds = min(max(0, deadline - time.monotonic()), _LONGEST_CALL_SECONDS)
+            seconds = min(max(0, deadline - time.monotonic()), LONGEST_CALL_SECONDS)
             self._advance_unless_busy(seconds)
             if time.monotonic() >= deadline:
                 break

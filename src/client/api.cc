@@ -46,6 +46,11 @@ static_assert(static_cast<int>(Slot::FileState::kSaved) == WEFT_FILE_SAVED);
 
 constexpr double kDefaultTimeoutSeconds = 10;
 constexpr double kLongestSeconds = 40 * 24 * 3600;  // In milliseconds, it fits 32 bits.
+
+Instant deadline_after(double seconds) {
+  const bool is_bounded = seconds >= 0 && seconds < kLongestSeconds;
+  return is_bounded ? clock_now() + from_seconds(seconds) : kNever;
+}
 constexpr size_t kLongestIdentity = 128;
 
 thread_local std::string last_error;
@@ -399,9 +404,7 @@ weft_status weft_wait(weft_request* request, double seconds) {
   const weft_status status = with_client(
       operation != nullptr ? operation->client : nullptr, [&](Client& client) -> Status {
         if (!operation->is_active) return invalid("this request has already been released");
-        const bool is_bounded = seconds >= 0 && seconds < kLongestSeconds;
-        has_ended =
-            client.wait(*operation, is_bounded ? clock_now() + from_seconds(seconds) : kNever);
+        has_ended = client.wait(*operation, deadline_after(seconds));
         return has_ended ? client.release(*operation) : Status();
       });
   return has_ended ? status : WEFT_PENDING;
@@ -509,6 +512,15 @@ weft_status weft_send_file(weft_client* owner, const char* identity, int to_host
     }
     return hand_over(client, client.order_file(*order, name, std::move(source)), request);
   });
+}
+
+weft_status weft_flush_files(weft_client* owner, double seconds) {
+  bool is_done = true;
+  const weft_status status = with_client(client_of(owner), [&](Client& client) {
+    is_done = client.await_delivery_of_files(deadline_after(seconds));
+    return Status();
+  });
+  return is_done ? status : WEFT_PENDING;
 }
 
 weft_status weft_ask_file(weft_client* owner, const char* identity, int to_host,

@@ -61,6 +61,9 @@ class Client {
   Result<Operation*> start(const std::shared_ptr<Membership>& membership, const Call& call);
   Result<Operation*> order_file(FileOrder order, std::string_view name, Descriptor source);
 
+  // Returns whether every send of a file has ended, or is in the daemon's socket.
+  bool await_delivery_of_files(Instant deadline);
+
   // These wait for the daemon's answer: a host or a rank, or -1 if there is none yet.
   Result<int> find_caller(const GroupKey& key, Duration timeout);
   Result<int> find_host(std::string_view name, Duration timeout);
@@ -110,7 +113,6 @@ class Client {
   void reintroduce();
   void watch_silence(Instant now);
   void give_up(const Error& error);
-  void await_delivery_of_files(std::unique_lock<std::mutex>& lock);
   void drain_backlog();
 
   std::mutex mutex_;

@@ -75,7 +75,9 @@ Client::~Client() {
   for (Operation* operation : unfinished()) {
     if (operation->sequence) slot_of(*operation).take_back();
   }
-  await_delivery_of_files(lock);
+  lock.unlock();
+  await_delivery_of_files(kNever);
+  lock.lock();
   is_stopping_ = true;
   wake_keeper();
   lock.unlock();
@@ -107,17 +109,20 @@ Status Client::meet_daemon() {
 
 // A send goes on without us only once its order is in the daemon's socket. If the daemon stays down
 // or frozen, the watchdog ends each send at its timeout.
-void Client::await_delivery_of_files(std::unique_lock<std::mutex>& lock) {
+bool Client::await_delivery_of_files(Instant deadline) {
   const auto sends_file = [](const Operation* operation) {
     const std::shared_ptr<const Descriptor>& source = operation->message.attachment;
     return operation->membership == nullptr && source != nullptr && source->is_open();
   };
+  std::unique_lock lock(mutex_);
   while ((!link_.is_up() || link_.has_backlog()) && !broken_ &&
          std::ranges::any_of(unfinished(), sends_file)) {
+    if (clock_now() >= deadline) return false;
     lock.unlock();
     std::this_thread::sleep_for(kPartingGlance);
     lock.lock();
   }
+  return true;
 }
 
 // The daemon takes a rank for dead unless its Leave message is delivered.

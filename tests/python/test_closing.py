@@ -72,3 +72,48 @@ def test_a_script_ends_with_a_file_that_its_daemon_has_not_heard_of(fabric, prog
         kept = client.send_file("last", 2, sys.argv[2], timeout=600)
     """, program, source)
     wait_for(fabric.received(2, "source").exists, "the file")
+
+
+def test_a_script_ends_with_as_many_files_as_it_may_have_requests(fabric, program, tmp_path):
+    (source := tmp_path / "source").write_bytes(b"x")
+    run(fabric, """
+        import resource, subprocess, sys, weft
+
+        _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
+        resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+        client = weft.connect()
+        subprocess.run([sys.argv[1], "fault", "kill", "host0"], check=True)
+        kept = [client.send_file(str(index), 2, sys.argv[2], str(index), timeout=600)
+                for index in range(1024)]
+        subprocess.Popen(["sh", "-c", 'sleep 1; "$0" fault heal', sys.argv[1]])
+    """, program, source)
+    wait_for(fabric.received(2, "0").exists, "the first file")
+
+
+def test_closing_waits_only_for_the_timeouts_of_unfinished_files(fabric, program, tmp_path):
+    (source := tmp_path / "source").write_bytes(b"x")
+    run(fabric, """
+        import subprocess, sys, weft
+
+        client = weft.connect()
+        client.send_file("first", 2, sys.argv[2], timeout=3600).wait()
+        subprocess.run([sys.argv[1], "fault", "kill", "host0"], check=True)
+        kept = client.send_file("last", 2, sys.argv[2], timeout=1)
+    """, program, source)
+    fabric.run("fault", "heal")
+
+
+def test_a_signal_ends_the_wait_for_a_daemon_that_is_down(fabric, program, tmp_path):
+    (source := tmp_path / "source").write_bytes(b"x")
+    run(fabric, """
+        import os, signal, subprocess, sys, weft
+
+        client = weft.connect()
+        subprocess.run([sys.argv[1], "fault", "kill", "host0"], check=True)
+        kept = client.send_file("last", 2, sys.argv[2], timeout=3600)
+        signal.signal(signal.SIGALRM, lambda *_: os._exit(0))
+        signal.alarm(1)
+        client.close()
+        sys.exit("it did not wait")
+    """, program, source)
+    fabric.run("fault", "heal")

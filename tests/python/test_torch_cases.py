@@ -49,6 +49,7 @@ def succeed(job):
     ("many_groups", [0, 0]),
     ("last_work_before_destroying", [0, 2]),
     ("last_work_before_exiting", [0, 2]),
+    ("last_work_in_an_exit_handler", [0, 2]),
     ("last_work_before_sys_exit", [0, 2]),
     ("last_collective_long_before_the_root", [0, 2]),
     ("destroyed_on_the_way_out_of_an_error", [0, 2]),
@@ -69,8 +70,9 @@ def test_a_rank_that_exits_with_stuck_work_holds_nobody(fabric, tmp_path):
     assert [process.returncode for process in job.processes] == [3, 0], job.output(0) + job.output(1)
 
 
-@pytest.mark.parametrize("method, ending",
-                         [("fork", "returns"), ("fork", "raises"), ("forkserver", "returns")])
+@pytest.mark.parametrize("method, ending", [
+    ("fork", "returns"), ("fork", "raises"), ("fork", "returns in a retry"), ("forkserver", "returns"),
+])
 def test_a_forked_rank_that_ends_has_not_died(fabric, tmp_path, method, ending):
     job = Job(fabric, tmp_path / "job")
     job.start(0, CASES.with_name("forked.py"), method, ending, *map(fabric.socket, range(3)),

@@ -72,6 +72,16 @@ def test_a_join_that_was_refused_leaves_its_id_unused(fabric, library, obstacle)
     check_sum([rank.client.join(group_id, rank.rank, HOSTS) for rank in ranks])
 
 
+def test_a_join_that_a_frozen_daemon_reads_too_late_leaves_its_id_unused(fabric, library):
+    first, other = (library.connect(fabric.socket(host)) for host in HOSTS)
+    group_id = first.draw_id()
+    fabric.run("fault", "pause", "host0")
+    assert failure_of(lambda: first.join(group_id, 0, HOSTS, 0.2)).status == UNAVAILABLE
+    fabric.run("fault", "heal")
+    again = library.connect(fabric.socket(0))
+    check_sum([again.join(group_id, 0, HOSTS), other.join(group_id, 1, HOSTS)])
+
+
 def test_a_join_with_a_wrong_list_of_hosts_can_be_corrected(fabric, library):
     clients = [library.connect(fabric.socket(0)) for _ in range(2)]
     group_id = clients[0].draw_id()

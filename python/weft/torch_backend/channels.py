@@ -3,7 +3,6 @@
 import contextlib
 import hashlib
 import threading
-from typing import Callable
 
 from torch.distributed import Store
 
@@ -33,12 +32,8 @@ def derived_id(group_id: bytes, purpose: str) -> bytes:
 class Channels:
     """Weft matches operations by their order alone, so each independent order has its own group."""
 
-    def __init__(
-        self, store: Store, rank: int, size: int, timeout: float, on_connecting: Callable[[], None]
-    ) -> None:
-        """`on_connecting` is called whenever it has taken a further connection."""
+    def __init__(self, store: Store, rank: int, size: int, timeout: float) -> None:
         self.timeout = timeout
-        self._on_connecting = on_connecting
         self._rank = rank
         self._lock = threading.RLock()
         self._joined: list[Channel] = []
@@ -116,9 +111,7 @@ class Channels:
         connection = connections.acquire(self.timeout, self._connection.socket)
         self._further_connections.append(connection)
         self._connection_for_tags, self._tags_on_it = connection, 0
-        if self._unreleased:
-            self._on_connecting()
-        else:  # It was closed meanwhile.
+        if not self._unreleased:  # It was closed meanwhile.
             self._release_further_connections()
 
     def _release_further_connections(self) -> None:

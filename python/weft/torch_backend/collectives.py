@@ -54,12 +54,12 @@ class Collectives:
     def __init__(self, store: dist.Store, rank: int, size: int, timeout: timedelta) -> None:
         make_failures_visible()
         note_script()
-        self._channels = Channels(store, rank, size, timeout.total_seconds(), self._end_first_at_exit)
+        self._channels = Channels(store, rank, size, timeout.total_seconds())
         self._main = self._channels.main
         self._finisher = Finisher()
         self._monitored_barriers = itertools.count()
         self._process = os.getpid()
-        self._end_first_at_exit()
+        _endings.register(self._end_at_exit)
 
     # ---- Reductions
 
@@ -274,11 +274,6 @@ class Collectives:
         error = sys.exc_info()[1]
         is_well = error is None or (isinstance(error, SystemExit) and not error.code)
         self._end(lets_work_end=is_well and not is_in_a_signal_handler())
-
-    def _end_first_at_exit(self) -> None:
-        """The latest handler runs first, and those of its clients would abort its last work."""
-        _endings.unregister(self._end_at_exit)
-        _endings.register(self._end_at_exit)
 
     def _end_at_exit(self) -> None:
         if os.getpid() != self._process:

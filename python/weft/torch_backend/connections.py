@@ -4,7 +4,7 @@ import os
 import threading
 import time
 
-from .. import Client, UnavailableError, connect
+from .. import Client, UnavailableError, _endings, connect
 from .calls import Room
 
 # A daemon serves 256 clients, for all ranks of its host. A group with a connection of its own has
@@ -29,6 +29,8 @@ class Connection:
         self.room = Room()
         self.users = 1
         self._listed_in = listed_in
+        # Its groups release it at exit. The client's own handler could come before one of theirs.
+        _endings.unregister(client._close_at_exit)
 
     def release(self) -> None:
         with _lock:

@@ -133,7 +133,8 @@ bool Session::join(std::string_view message, Instant now) {
     return true;
   }
   const std::optional<Reply> reply = Reply::open(account_, join->slot);
-  if (reply) reply->slot().conclude(admit(*join, hosts, now));
+  // A client that has given up on a frozen daemon has been told that its id is still unused.
+  if (reply && !reply->slot().is_concluded()) reply->slot().conclude(admit(*join, hosts, now));
   return reply.has_value();
 }
 

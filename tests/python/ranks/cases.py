@@ -2,6 +2,7 @@
 
 Ranks wait for one another, and for the test, through files in the folder that the second names.
 """
+import atexit
 import faulthandler
 import gc
 import os
@@ -552,6 +553,19 @@ def last_work_before_exiting():
 
 def last_work_before_sys_exit():
     last_work(sys.exit)
+
+
+def last_work_in_an_exit_handler():
+    """The handler runs before the group's own, even if that takes a further connection later."""
+    def meet():
+        try:
+            dist.barrier()
+        except weft.Error:
+            os._exit(1)  # An exit handler's error would not change the status.
+
+    atexit.register(meet)
+    for tag in range(1, 230):
+        dist.send(ones(), 0, tag=tag) if RANK else dist.recv(ones(), 1, tag=tag)
 
 
 def last_collective_long_before_the_root():

@@ -43,7 +43,7 @@ def run(rank, formed, gone):
         dist.send(total, 1) if rank == 0 else dist.recv(total, 0)
 
 
-if __name__ == "__main__":
+def main():
     context = multiprocessing.get_context(METHOD)
     formed, gone = context.Barrier(3), context.Event()
     ranks = [context.Process(target=run, args=(rank, formed, gone)) for rank in range(3)]
@@ -53,3 +53,12 @@ if __name__ == "__main__":
         rank.join()
         gone.set()
     assert [rank.exitcode for rank in ranks] == [0, 0, int(ENDING == "raises")]
+
+
+if __name__ == "__main__" and ENDING == "returns in a retry":
+    try:
+        raise LookupError("the parent's, which a forked child is still handling when it ends")
+    except LookupError:
+        main()
+elif __name__ == "__main__":
+    main()
