@@ -252,6 +252,7 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 | [A woken host missed the news](t13-a-woken-host-missed-the-news.md) | A daemon that was frozen sent data on a link that had failed meanwhile |
 | [Sound links and hosts blamed](t14-sound-links-and-hosts-blamed.md) | A host that had been busy stayed marked slow. Open: unshaped links are marked lossy |
 | [Mild loss both ways](t15-mild-loss-both-ways.md) | A cable that lost 0.5% each way was neither named nor failed |
+| [Verdicts among many faults](t18-verdicts-among-many-faults.md) | Open: a blackhole can go without a verdict, and the sound direction be blamed |
 | [The contenders of a leaf](t1-contenders-of-a-leaf.md) | An all-to-all overloaded the links that a leaf had left |
 | [Gray for a full queue](n-gray-for-a-full-queue.md) | Probes that a full priority queue dropped got a sound cable marked gray |
 | [The ninth detour](n-the-ninth-detour.md) | A sound direction was called blackholed, because its only sound detour was never tried |

@@ -45,6 +45,14 @@ which peer is about to give up, and sent nothing else. The mends above were trie
 nothing. But the checker allows no timeout in the first, and in the second only one that names a host that has lost power. To count progress in other queues would let a call that is never made
 be awaited for ever, so that was not done.
 
+A second reader judged these two by the promises, and left the checker as it is.
+
+- **In 900885394 the system keeps its word, and the checker lacks a cause.** host3 begins a receive at 61.6 and gives up at 129.6. host4's rank has not called the send by then, and the error names host4.
+  [The API](../docs/api.md) says that a timeout must cover a rank's lateness, and that each pair's sends are a queue of their own. But the rank is late because its earlier calls were slow, through a dead leaf and then a slow cable.
+  To excuse every late rank would also excuse those that Weft itself holds up needlessly, and no replacement that is as strict was found.
+- **In 960000642 the checker is right.** A timeout is fair, but host0 lost its ranks' memory at 71.8, and has been answering again since 82. At 210.4 the error names host6, which is only slow, and tells the user to check its ranks.
+  A lost host must be named. Its loss also keeps the all-reduce, one of each rank's two calls in flight, from ever ending.
+
 **900965394** has one sound path, which is labelled lossy, and a dead one that is not yet labelled.
 
 **1700008949** blames a daemon that is restarted twice, although its peer has lost power. The timeout runs out during the second restart, and what the daemon had learnt of the peer is lost with it. No mend was tried.

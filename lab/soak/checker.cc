@@ -18,6 +18,13 @@ bool slows(const Fault& fault, Link link) {
   return fault.kind == FaultKind::kDegrade && std::ranges::count(fault.links, link) > 0;
 }
 
+bool holds_back(const Plan& plan, const Fault& fault, Link link) {
+  constexpr int kRoundTripsBorne = 10;
+  return plan.survivor && fault.kind == FaultKind::kReorder &&
+         fault.delay > kRoundTripsBorne * plan.round_trip &&
+         std::ranges::count(fault.links, link) > 0;
+}
+
 double least_rate(const Plan& plan, Link link, Duration from, Duration until) {
   // Faults compound only while they overlap, so the least rate is met as one of them begins.
   double least = 1;

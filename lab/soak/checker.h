@@ -37,6 +37,10 @@ bool loses_packets(const Fault& fault);
 bool harms(const Fault& fault, Link link);
 bool slows(const Fault& fault, Link link);
 
+// Whether it delays packets for so long that probes may take them for lost. Only plans with a
+// survivor draw such faults on purpose, so no other plan has this excuse.
+bool holds_back(const Plan& plan, const Fault& fault, Link link);
+
 // The share of its rate that a link has if all that slows it between these times does so at once.
 // At kTooSlow or less it may be taken out of use.
 double least_rate(const Plan& plan, Link link, Duration from, Duration until);

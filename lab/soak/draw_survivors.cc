@@ -113,8 +113,9 @@ void add_restart(Plan& plan, Random& random) {
 
 }  // namespace
 
-Plan draw_plan_with_one_survivor(uint64_t seed, int lanes) {
+Plan draw_plan_with_one_survivor(uint64_t seed, int lanes, bool exact_verdicts) {
   Plan plan;
+  plan.asks_for_exact_verdicts = exact_verdicts;
   plan.scenario.seed = seed;
   set_lanes(plan, lanes);
   Random random(mix(seed, 41));

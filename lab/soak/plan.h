@@ -92,6 +92,9 @@ struct Plan {
   std::optional<SpineId> spared_spine;
   std::optional<Survivor> survivor;
 
+  // Otherwise a verdict need only name a faulty cable, and a blackhole may go without one.
+  bool asks_for_exact_verdicts = true;
+
   const Shape& shape() const { return scenario.settings.shape; }
   const Session& session_of(GroupId group) const;
   bool has_lacked(Link link, Duration time) const;  // Whether any recabling up to then does.
@@ -117,7 +120,8 @@ Plan draw_plan_with_mixed_settings(uint64_t seed, int lanes = 1);
 Plan draw_plan_with_slow_disks(uint64_t seed);
 
 // Lasting faults on many links at once, of kinds that mislead probes, with one spine left.
-Plan draw_plan_with_one_survivor(uint64_t seed, int lanes = 1);
+// Exact verdicts are not yet kept to in such plans: see T18 in the README's known issues.
+Plan draw_plan_with_one_survivor(uint64_t seed, int lanes = 1, bool exact_verdicts = false);
 
 // A seed's faults and work, with applications and operators that behave.
 Plan draw_well_behaved_plan(uint64_t seed, int lanes = 1);

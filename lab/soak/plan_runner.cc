@@ -33,10 +33,8 @@ class PlanRunner final : private sim::Watcher {
          {check_right_answers, check_participation, check_files, check_resumption, check_patience,
           check_completion, check_nothing_hangs, check_reaction, check_blame, check_detection,
           check_healing, check_epochs, check_freshness, check_shared_names}) {
-      // Nearly every detour of a probe may be broken, so verdicts can be late, or wrong.
-      const bool is_of_verdicts =
-          make == check_blame || make == check_detection || make == check_healing;
-      if (!plan.survivor || !is_of_verdicts) checkers_.push_back(make(state_));
+      if (make == check_detection && !plan.asks_for_exact_verdicts) continue;
+      checkers_.push_back(make(state_));
     }
     watchers_.add(*this);
     watchers_.add(injector_);

@@ -32,11 +32,12 @@ struct SoakOptions {
   bool mixed = false;
   bool slow_disks = false;
   bool survivor = false;
+  bool exact_verdicts = false;
 
   soak::Plan draw(uint64_t seed) const {
     if (mixed) return soak::draw_plan_with_mixed_settings(seed, lanes);
     if (slow_disks) return soak::draw_plan_with_slow_disks(seed);
-    if (survivor) return soak::draw_plan_with_one_survivor(seed, lanes);
+    if (survivor) return soak::draw_plan_with_one_survivor(seed, lanes, exact_verdicts);
     if (small) return soak::draw_plan_with_small_costs(seed);
     if (repeats) return soak::draw_repetitive_plan(seed);
     return disputes ? soak::draw_disputed_plan(seed, lanes) : soak::draw_plan(seed, lanes);
@@ -153,6 +154,10 @@ Action declare(CLI::App& command) {
   command.add_flag("--slow-disks", options->slow_disks, "Draw disks that are sound but very slow");
   command.add_flag("--survivor", options->survivor,
                    "Draw lasting faults on the links of all spines but one");
+  command
+      .add_flag("--exact-verdicts", options->exact_verdicts,
+                "Ask that every blackhole is found, and in the right direction")
+      ->needs("--survivor");
   command.add_option("--lanes", options->lanes, "How many lanes each host has")
       ->check(CLI::Range(1, kMostLanes))
       ->capture_default_str();

@@ -32,6 +32,12 @@ class Blame final : public Checker {
       return has_crawled(link, time) ||
              (state.condition != Condition::kTooSlow && was_harmed(link, time));
     };
+    if (!state_.plan.asks_for_exact_verdicts) {
+      const auto is_faulty = [&](Link link) {
+        return has_crawled(link, time) || was_harmed(link, time);
+      };
+      return is_faulty(state.link) || is_faulty(state.link.reversed());
+    }
     return is_guilty(state.link) ||
            (is_guilty(state.link.reversed()) && !can_tell_directions(prober, state, time));
   }
@@ -40,7 +46,8 @@ class Blame final : public Checker {
     return fault.at <= time && fault.until >= time - kMemory * state_.plan.round_trip;
   }
 
-  static bool explains(const Fault& fault, Link link, Condition name) {
+  bool explains(const Fault& fault, Link link, Condition name) const {
+    if (holds_back(state_.plan, fault, link)) return true;
     return name == Condition::kGray ? harms(fault, link) : slows(fault, link);
   }
 
@@ -50,7 +57,7 @@ class Blame final : public Checker {
 
   bool was_harmed(Link link, Duration time) const {
     return std::ranges::any_of(state_.plan.scenario.faults, [&](const Fault& fault) {
-      return is_recent(fault, time) && harms(fault, link);
+      return is_recent(fault, time) && (harms(fault, link) || holds_back(state_.plan, fault, link));
     });
   }
 

@@ -32,7 +32,8 @@ class Detection final : public Checker {
     const Path path{Link::up(link.to.index(), packet.path),
                     Link::down(packet.path, shape.leaf_of(packet.destination.index()))};
     const auto swallows = [&](const Fault& fault) {
-      return fault.kind == FaultKind::kBlackhole && fault.until == kForever &&
+      // Probes pass a stuck data queue, so it gets no verdict: its path is named instead.
+      return fault.kind == FaultKind::kBlackhole && !fault.data_only && fault.until == kForever &&
              packet.size() > fault.over && (harms(fault, path.first) || harms(fault, path.second));
     };
     if (is_failed_[path.first] || is_failed_[path.second]) return true;

@@ -30,8 +30,11 @@ class Healing final : public Checker {
   static constexpr int kMostRelapses = 2;
 
   bool is_sound(Link link) const {
-    return std::ranges::none_of(state_.plan.scenario.faults, [link](const Fault& fault) {
-      return fault.until == kForever && (harms(fault, link) || harms(fault, link.reversed()));
+    return std::ranges::none_of(state_.plan.scenario.faults, [&](const Fault& fault) {
+      const auto spoils = [&](Link each) {
+        return harms(fault, each) || holds_back(state_.plan, fault, each);
+      };
+      return fault.until == kForever && (spoils(link) || spoils(link.reversed()));
     });
   }
 

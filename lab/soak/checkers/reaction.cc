@@ -144,22 +144,30 @@ class Reaction final : public Checker {
     });
   }
 
-  bool has_lasting_fault(Link link, std::optional<FaultKind> kind = {}) const {
-    for (const Fault& fault : state_.plan.scenario.faults) {
-      if (fault.until == kForever && fault.at <= state_.now() &&
-          fault.kind == kind.value_or(fault.kind) && std::ranges::count(fault.links, link) > 0) {
-        return true;
-      }
-    }
-    return false;
+  // A short delay leaves a link fit for data.
+  bool is_broken_for_good(Link link) const {
+    return std::ranges::any_of(state_.plan.scenario.faults, [&](const Fault& fault) {
+      return fault.until == kForever &&
+             (harms(fault, link) || slows(fault, link) || holds_back(state_.plan, fault, link));
+    });
+  }
+
+  bool is_blackholed_for_good(Link link) const {
+    return std::ranges::any_of(state_.plan.scenario.faults, [&](const Fault& fault) {
+      return fault.kind == FaultKind::kBlackhole && fault.until == kForever &&
+             fault.at <= state_.now() && harms(fault, link);
+    });
   }
 
   // Whether a link that probes have not convicted is nevertheless no way round `used`. No full data
   // packet will cross it again, or it is broken for good while `used` is the survivor's and sound.
   bool is_no_way_round(Link link, Link used) const {
-    if (has_lasting_fault(link, FaultKind::kBlackhole)) return true;
-    return state_.plan.survivor && state_.now() > state_.plan.faults_end &&
-           !has_lasting_fault(used) && has_lasting_fault(link);
+    const Plan& plan = state_.plan;
+    if (!plan.survivor) return false;
+    if (is_blackholed_for_good(link)) return true;
+    if (state_.now() <= plan.faults_end) return false;
+    const NodeId survivor = NodeId::spine(plan.survivor->spine);
+    return (used.from == survivor || used.to == survivor) && is_broken_for_good(link);
   }
 
   bool knows_a_healthy_path(Link own_cable, NodeId far_leaf, Link used) {
