@@ -12,3 +12,7 @@
 
 **What cannot be mended.** The second drain is still confirmed without the silent hosts, since nothing that answers can tell them from hosts that have never joined. Waiting for most of the plan was considered.
 It only moves the limit, and in a hall that is less than half built no order would be confirmed after a restart of the controller.
+
+**A second tester** found two ways in which one of the drains is still erased, as in 0.3.0 (W20, `tests/open_bugs/backups_erase_a_drain.py`). If a cabling is applied before the hosts wake, their copies give no members, and so no sign of another history.
+If the lost history has the higher epoch and the controller restarts once more, their drains replace its own. Merging in either case was considered and not built: the first looks like a host that returns to the plan with its old disk,
+and the second like a controller that was restored alone, so confirmed undrains would be undone by a single fault. A config would have to name its history.

@@ -9,3 +9,6 @@
 **Test.** `test_an_old_copy_makes_no_member_of_a_numbers_next_host`.
 
 **The cost.** After a lost disk, the list stays in doubt until a host shows a copy with the latest cabling.
+
+**A second tester** found that this doubt could last for ever, since a cabling that is applied in doubt has no copy that is free of it. No order was then confirmed while a planned host had not started.
+A copy with an earlier cabling now counts if it ends the doubt (`test_an_apply_leaves_the_members_in_no_lasting_doubt`). Only then can a number's next host still become a member too soon.

@@ -10,3 +10,6 @@ A tester of the operator's tools found both in 0.3.0.
 **Test.** `test_an_update_that_is_not_applied_stops_no_restart`.
 
 **The cost.** None. It concerns only `weft up` and `weft start`.
+
+**A second tester** restarted the fabric under six other kinds of update, which held. But a replaced host came back as itself even after the update had been applied.
+Hosts now tell the launcher which hosts are in force, and it takes the file if that agrees (`test_a_host_restarts_as_its_successor_once_that_is_applied`).

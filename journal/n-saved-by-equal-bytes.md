@@ -11,3 +11,6 @@ Otherwise it is refused, as it would be with other bytes. Writing its turn regar
 **Test.** `FileOrder.ItHoldsForASendThatFindsItsBytesUnderTheName`, with the bytes put there by a send and by another program.
 
 **The cost.** One more job on the disk for such a send, and a refusal where the order cannot be proved. No format changed.
+
+**A second tester** found the lock taken too late. While the later send hashed bytes that another program had put under the name, they were moved away, the earlier send took the name, and both were called saved.
+The lock is now held from before the file is opened (`ItHoldsIfEqualBytesAreConsumedWhileTheLaterSendHashesThem`), so other sends to that name wait for the hashing.

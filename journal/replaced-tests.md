@@ -350,6 +350,11 @@ The mends changed no test that was there before them.
 | change | why |
 |---|---|
 | `test_a_rotation_one_machine_at_a_time` removes the host's notes of retired keys before it restarts it | It expected a restarted host to take a retired key, which was W13. Its assertion, that the others shut such a host out, is the same. |
+| `RecablingTest` gives its hosts their keys | A host now says who it is, and these would have passed for other hosts. |
+
+A second tester read both. Each was due and is as strict: no assertion or limit changed, `test_no_node_starts_with_a_retired_key` covers the case that the first gave up,
+and the second sets the keys as a real daemon's files do.
+
 ## The log of successes holds runs
 
 [An entry is now a run of operations](n-a-busy-job-pushes-out-a-success.md), and two tests in `success_log_test.cc` knew the old entry.

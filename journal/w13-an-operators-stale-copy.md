@@ -27,3 +27,6 @@ A node now notes each retired key durably in its own directory, before it shows 
 Noting only what a node saw dropped was not enough for one that was down meanwhile. So a new key begins with 8 bytes that name its predecessor, which leaves 192 random bits where there were 256.
 The file's format is the same. A node also no longer starts if it cannot sync its key file, of which it used only to warn.
 A machine that was installed afresh, or was down for two whole rotations, cannot know that a key is retired. The others shut it out, and `weft status` names it.
+
+**A second tester** rotated keys ten times among nodes and commands of 0.3.0 and 0.3.1, which held. But a host that could not write its note refused the last step, so it went on accepting the old key, and then would not start.
+It now warns, and keeps the note in memory (`test_a_host_whose_disk_fails_still_drops_the_old_key`). Such a host may take the retired key at a restart, and the others shut it out.

@@ -44,13 +44,17 @@ Result<KeyRing> read_durable_keys(const std::filesystem::path& path, const KeyRi
 }
 
 // What a node does before it uses or shows the keys that it has found in its file.
-Status admit_keys(const std::filesystem::path& path, const RetiredKeys& retired,
-                  const KeyRing& held, const KeyRing& found) {
-  const Result<bool> is_stale = retired.has_any_of(found);
-  if (!is_stale) return is_stale.error();
-  if (!*is_stale) return retired.note_change(held, found);
-  return Error{ErrorCode::kRefused,
-               path.string() + " has a key that was retired. Copy the current file over it"};
+Status admit_keys(const std::filesystem::path& path, RetiredKeys& retired, const KeyRing& held,
+                  const KeyRing& found) {
+  if (retired.has_any_of(found)) {
+    return Error{ErrorCode::kRefused,
+                 path.string() + " has a key that was retired. Copy the current file over it"};
+  }
+  // To refuse the file for a failing disk would keep the retired key in use.
+  if (const Status noted = retired.note_change(held, found); !noted) {
+    spdlog::warn("event=retired_key_not_noted error={:?}", noted.error().message);
+  }
+  return {};
 }
 
 }  // namespace
@@ -78,7 +82,7 @@ class KeyWatch::Reader {
   std::atomic<uint64_t> changes = 1;
 
  private:
-  Result<KeyRing> read_acceptable_keys() const {
+  Result<KeyRing> read_acceptable_keys() {
     Result<KeyRing> found = read_durable_keys(path_, keys);
     if (!found || *found == keys || !retired_) return found;
     const Status admitted = admit_keys(path_, *retired_, keys, *found);
@@ -103,7 +107,7 @@ class KeyWatch::Reader {
   }
 
   const std::filesystem::path path_;
-  const std::optional<RetiredKeys> retired_;  // A command has none.
+  std::optional<RetiredKeys> retired_;  // A command has none.
   bool is_closing_ = false;
   std::condition_variable closing_;
   std::thread thread_;
@@ -120,7 +124,9 @@ Result<KeyWatch> KeyWatch::start(const Cluster& cluster, std::optional<NodeId> n
     if (!keys) return keys.error();
     std::optional<RetiredKeys> retired;
     if (node) {
-      retired.emplace(cluster.node_directory(*node));
+      Result<RetiredKeys> loaded = RetiredKeys::load(cluster.node_directory(*node));
+      if (!loaded) return loaded.error();
+      retired = std::move(*loaded);
       Status status = sync_key_file(cluster.key_file());
       if (status) status = admit_keys(cluster.key_file(), *retired, *keys, *keys);
       if (!status) return status.error();

@@ -4,7 +4,7 @@
 #include <fmt/core.h>
 #include <unistd.h>
 
-#include <set>
+#include <algorithm>
 
 #include "io/descriptor.h"
 
@@ -29,21 +29,32 @@ std::set<uint64_t> marks_retired_by(const KeyRing& before, const KeyRing& after)
 
 }  // namespace
 
-Result<bool> RetiredKeys::has_any_of(const KeyRing& keys) const {
-  for (const int number : keys.numbers()) {
-    if (access(file_of(keys.accepted[number]->mark()).c_str(), F_OK) == 0) return true;
-    if (errno != ENOENT) {
-      return system_error("cannot examine " + directory_.string(), ErrorCode::kStorage);
-    }
+Result<RetiredKeys> RetiredKeys::load(std::filesystem::path directory) {
+  RetiredKeys retired;
+  retired.directory_ = std::move(directory);
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(retired.directory_, error), end;
+       !error && entry != end; entry.increment(error)) {
+    retired.files_.insert(entry->path());
   }
-  return false;
+  if (!error) return retired;
+  return system_error("cannot examine " + retired.directory_.string(), ErrorCode::kStorage,
+                      error.value());
 }
 
-Status RetiredKeys::note_change(const KeyRing& before, const KeyRing& after) const {
+bool RetiredKeys::has_any_of(const KeyRing& keys) const {
+  return std::ranges::any_of(keys.numbers(), [&](int number) {
+    return files_.contains(file_of(keys.accepted[number]->mark()));
+  });
+}
+
+Status RetiredKeys::note_change(const KeyRing& before, const KeyRing& after) {
+  Status status;
   for (const uint64_t mark : marks_retired_by(before, after)) {
-    if (Status added = add(mark); !added) return added;
+    files_.insert(file_of(mark));
+    if (Status added = add(mark); !added) status = added;
   }
-  return {};
+  return status;
 }
 
 std::filesystem::path RetiredKeys::file_of(uint64_t mark) const {

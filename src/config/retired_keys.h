@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <set>
 
 #include "core/base/result.h"
 #include "core/wire/key_ring.h"
@@ -11,19 +12,20 @@ namespace weft {
 // one back. Each is an empty file in the node's directory, named by the key's mark.
 class RetiredKeys {
  public:
-  explicit RetiredKeys(std::filesystem::path directory) : directory_(std::move(directory)) {}
+  static Result<RetiredKeys> load(std::filesystem::path directory);
 
-  Result<bool> has_any_of(const KeyRing& keys) const;
+  bool has_any_of(const KeyRing& keys) const;
 
   // Notes, durably, what a node learns by going from one ring to the next. At its start, the two
-  // are the same.
-  Status note_change(const KeyRing& before, const KeyRing& after) const;
+  // are the same. If the disk fails, this object remembers it all the same.
+  Status note_change(const KeyRing& before, const KeyRing& after);
 
  private:
   std::filesystem::path file_of(uint64_t mark) const;
   Status add(uint64_t mark) const;
 
   std::filesystem::path directory_;
+  std::set<std::filesystem::path> files_;
 };
 
 }  // namespace weft

@@ -152,3 +152,31 @@ def test_an_update_that_is_not_applied_stops_no_restart(hall):
     hall.up()
     hall.apply("--force")
     wait_in_sync(hall, 4)
+
+
+def test_a_host_restarts_as_its_successor_once_that_is_applied(hall):
+    hall.up("--cabling", hall.write_plan(cables(HOSTS)), *SMALL_ROOM)
+    process = int(re.findall(r"event=started pid=(\d+)", (hall.directory / "gpu-old" / "log").read_text())[-1])
+    hall.update(cables(replaced(HOSTS, "gpu-old", "gpu-new")), {"gpu-new": f"number={hall.numbers('gpu-old')[0]}"})
+    hall.apply("--force")
+    hall.run("send", hall.directory / "cluster.toml", "--from", "gpu-a", "--to", "gpu-b", "--timeout", "100s")
+    os.kill(process, signal.SIGKILL)
+    wait_in_sync(hall, 3)
+
+
+def test_an_apply_leaves_the_members_in_no_lasting_doubt(hall):
+    """While they are in doubt, an order waits even for hosts that have never run."""
+    nodes = bring_up(hall, "gpu-a", "gpu-b")
+    hall.run("drain", "spine-x", "--timeout", "100s")
+    nodes["gpu-b"].send_signal(signal.SIGSTOP)
+    for name in "controller", "gpu-a":
+        stop(nodes[name])
+        shutil.rmtree(hall.directory / name / "state")
+    start(hall, "weftd", "gpu-a")
+    start(hall, "weft-controller")
+    wait_in_sync(hall, 1)
+    hall.update(cables(HOSTS | {"gpu-more": "leaf-b:swp2"}))
+    assert "is saved" in hall.run("cabling", "apply", "--force", "--timeout", "0s", status=1).stdout
+    nodes["gpu-b"].send_signal(signal.SIGCONT)
+    wait_in_sync(hall, 2)
+    hall.run("drain", "spine-y", "--timeout", "100s")

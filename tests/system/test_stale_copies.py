@@ -137,6 +137,32 @@ def test_no_node_starts_with_a_key_that_it_cannot_sync(switches, tmp_path, monke
     assert "cannot sync" in refusal_to_start(Machines(switches), "host0")
 
 
+def test_a_host_whose_disk_fails_still_drops_the_old_key(switches, tmp_path, monkeypatch):
+    """Its key file is on another disk."""
+    shim = tmp_path / "failing_disk.so"
+    subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", shim], check=True, text=True, input="""
+        #include <errno.h>
+        #include <stdio.h>
+        #include <string.h>
+        #include <unistd.h>
+        int fsync(int file) {
+          char link[64], path[4096] = "";
+          sprintf(link, "/proc/self/fd/%d", file);
+          if (readlink(link, path, sizeof path - 1) < 0 || !strstr(path, "/host1")) return 0;
+          errno = EIO;
+          return -1;
+        }""")
+    machines, key = Machines(switches), switches.directory / "key"
+    machines.start_all(but="host1")
+    with monkeypatch.context() as patch:
+        patch.setenv("LD_PRELOAD", str(shim))
+        machines.start("host1")
+    machines.wait_for(lambda status: status["controller"]["hosts_in_sync"] == 4)
+    copy = "; ".join(f"cp -p {key} {machines.files(node)}" for node in NODES)
+    switches.run("key", "rotate", "--copy-with", copy, "--timeout", "100s")
+    assert "retired_key_not_noted" in machines.log("host1")
+
+
 @pytest.mark.parametrize("unfinished_on", [["host1"], NODES], ids=["one_host", "everywhere"])
 def test_a_rotation_that_succeeds_has_a_new_key(switches, unfinished_on):
     machines, key = Machines(switches), switches.directory / "key"

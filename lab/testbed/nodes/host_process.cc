@@ -106,7 +106,8 @@ Status run_host(const Cluster& cluster, NodeId self) {
     meters.lock();
     if (host.is_ready() && host.path_set().version != version_seen) {
       version_seen = host.path_set().version;
-      node.note_hosts_unapplied(hosts_missing_from(host.path_set(), cluster.topology()));
+      node.note_hosts(digest_of_hosts(host.path_set().labels),
+                      hosts_missing_from(host.path_set(), cluster.topology()));
     }
     node.publish(host.is_ready() ? host.members() : 0, host.counters());
   } while (node.wait(deadline));

@@ -165,7 +165,8 @@ Status Launcher::start(NodeId node) {
   // An update may since have taken this host out of the file, or given its number to another.
   const Result<Cabling> present = cluster_.read_cabling();
   if (node.is_host() && present && present->is_planned() &&
-      !present->topology.has_same_node(cluster_.topology(), node)) {
+      !present->topology.has_same_node(cluster_.topology(), node) &&
+      !(present->topology.contains(node) && are_hosts_in_force(present->topology))) {
     const fs::path folder = cluster_.node_directory(node);
     if (Status copied = cluster_.copy_cabling_to(folder); !copied) return copied;
     arguments.insert(arguments.end(), {"--cabling-in", folder.string()});
@@ -176,6 +177,13 @@ Status Launcher::start(NodeId node) {
   if (!process) return process.error();
   child.process = std::move(*process);
   return {};
+}
+
+bool Launcher::are_hosts_in_force(const Topology& topology) const {
+  const uint64_t digest = digest_of_hosts(topology.labels());
+  return std::ranges::any_of(children_, [&](const auto& entry) {
+    return tables_->stats(entry.second.slot).hosts_in_force == digest;
+  });
 }
 
 bool Launcher::is_running(NodeId node) const {

@@ -110,6 +110,7 @@ class Launcher {
   Launcher(const Cluster& cluster, int machine);
 
   Status build_kernel_switches();
+  bool are_hosts_in_force(const Topology& topology) const;
   void reap(Child& child);
   void take_verdicts(Child& child);
   void notify_nodes();

@@ -6,6 +6,8 @@
 #include <memory>
 #include <span>
 
+#include "core/base/random.h"
+#include "core/topology/labels.h"
 #include "io/descriptor.h"
 #include "lab/network/load_history.h"
 #include "lab/testbed/nodes/launcher.h"
@@ -61,12 +63,22 @@ struct AckedOffset {
   uint64_t offset;
 };
 
+// Tells which host has each number.
+inline uint64_t digest_of_hosts(const Labels& labels) {
+  uint64_t digest = 0;
+  for (const auto& [node, label] : labels) {
+    if (node.is_host()) digest += mix(node.index(), label.key());
+  }
+  return digest;
+}
+
 // Written by one node alone, while it lives. Pages that are never touched cost nothing.
 struct NodeStats {
   std::atomic<uint64_t> version_applied;
-  std::atomic<int> members_known;    // 0 until it is ready.
-  std::atomic<int> hosts_unapplied;  // Those of its cabling.toml that are not in force yet.
-  std::atomic<size_t> links_failed;  // In its view.
+  std::atomic<int> members_known;        // 0 until it is ready.
+  std::atomic<int> hosts_unapplied;      // Those of its cabling.toml that are not in force yet.
+  std::atomic<uint64_t> hosts_in_force;  // By digest_of_hosts().
+  std::atomic<size_t> links_failed;      // In its view.
   std::atomic<uint64_t> verdict_count;
   Measurements measured;
   std::array<AckedOffset, 4096> acked_offsets;

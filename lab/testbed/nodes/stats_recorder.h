@@ -19,7 +19,10 @@ class StatsRecorder final : public VerdictLogger {
   // `members` is how many hosts the node can reach; 0 until it is ready. The launcher asks for
   // fresh figures by changing the fault table, and waits until `fault_version` is its new version.
   void publish(int members, const TransportCounters& counters, uint64_t fault_version, Instant now);
-  void note_hosts_unapplied(int count) { stats_.hosts_unapplied = count; }
+  void note_hosts(uint64_t in_force, int unapplied) {
+    stats_.hosts_in_force = in_force;
+    stats_.hosts_unapplied = unapplied;
+  }
 
   // When the node's view of a link last changed.
   Instant last_link_change() const { return last_link_change_; }

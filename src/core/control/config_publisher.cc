@@ -106,9 +106,11 @@ bool ConfigPublisher::learn(const FabricConfig& copy, const std::string& plan) {
 
 // Returns whether it has any that the draft lacked.
 bool ConfigPublisher::learn_members(const FabricConfig& copy) {
-  // In an earlier cabling, a number may have been another host's.
-  if (draft_.cabling.is_after(copy.cabling)) return false;
-  if (draft_.may_lack_members && !copy.may_lack_members) {
+  // In an earlier cabling, a number may have been another host's. But a cabling that was applied in
+  // doubt has no copy that could end it, and until then every host counts as a member anyway.
+  const bool ends_doubt = draft_.may_lack_members && !copy.may_lack_members;
+  if (draft_.cabling.is_after(copy.cabling) && !ends_doubt) return false;
+  if (ends_doubt) {
     draft_.may_lack_members = false;
     has_changes_ = true;
   }

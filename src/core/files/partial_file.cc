@@ -182,16 +182,10 @@ Status PartialFile::recover_checked_file(Instant now) {
 // The file that has the name may be this very one, put there by an incarnation that left no record
 // of it.
 Status PartialFile::look_under_name(Outcome otherwise, Instant now) {
-  const auto open = [manifest = manifest()](Directory& directory) {
-    return open_under_name(directory, manifest);
-  };
-  return take_step(now, open, [this, otherwise](const std::shared_ptr<File>& file, Instant then) {
-    if (!file) return conclude(otherwise, then);
-    hashing_ = file->digest(then);
-    unless_verified_ = otherwise;
-    stage_ = Stage::kVerifying;
-    return Status();
-  });
+  hashing_.reset();
+  unless_verified_ = otherwise;
+  stage_ = Stage::kVerifying;
+  return verify(now);
 }
 
 Status PartialFile::open_or_start_over(Instant now) {
@@ -359,14 +353,24 @@ Status PartialFile::follow_placement(const Result<PlaceResult>& placement, Insta
   return {};
 }
 
+// The name is held from before the file is opened, or an earlier send could take it meanwhile.
 Status PartialFile::verify(Instant now) {
-  if (hashing_) {
-    const std::optional<Result<bool>> is_right = poll_digest(now);
-    if (!is_right) return {};
-    if (!is_right->ok()) return is_right->error();
-    if (!**is_right) return conclude(unless_verified_, now);
-  }
   if (!name_.acquire(hash_of_name(manifest().name()))) return {};
+  if (!hashing_) {
+    const auto open = [manifest = manifest()](Directory& directory) {
+      return open_under_name(directory, manifest);
+    };
+    const Outcome otherwise = unless_verified_;
+    return take_step(now, open, [this, otherwise](const std::shared_ptr<File>& file, Instant then) {
+      if (!file) return conclude(otherwise, then);
+      hashing_ = file->digest(then);
+      return Status();
+    });
+  }
+  const std::optional<Result<bool>> is_right = poll_digest(now);
+  if (!is_right) return {};
+  if (!is_right->ok()) return is_right->error();
+  if (!**is_right) return conclude(unless_verified_, now);
   const auto adopt = [journal = journal_, incarnation = context_.cookie](Directory& directory) {
     return adopt_equal_file(directory, journal.manifest().name(), journal.turn(), incarnation,
                             journal.is_checked());
@@ -399,6 +403,7 @@ Status PartialFile::unseal(Status failure, Instant now) {
 }
 
 Status PartialFile::conclude(Outcome outcome, Instant now) {
+  name_.release();
   sync_.reset();
   hashing_.reset();
   buffer_.reset();

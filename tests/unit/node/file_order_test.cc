@@ -168,6 +168,28 @@ TEST_F(FileOrder, ItHoldsForASendThatFindsItsBytesUnderTheName) {
   }
 }
 
+TEST_F(FileOrder, ItHoldsIfEqualBytesAreConsumedWhileTheLaterSendHashesThem) {
+  const auto interrupt = [this](TransferId id, uint64_t size) {
+    acknowledged_ = 0;
+    EXPECT_TRUE(sender().send(another(id, size), now_));
+    run_until_saved(1);
+    return lose_the_sender();
+  };
+  const MemoryDisk::Snapshot with_earlier = interrupt(1, 40 * kMegabyte);
+  const MemoryDisk::Snapshot with_later = interrupt(2, 800 * kMegabyte);
+  restart(kReceiver);
+  disk(kReceiver).create_from_outside(kReceivedName, Contents::patterned(800 * kMegabyte, 2));
+  bring_back(kSender, with_later);
+  run_for(10ms);  // A quarter of the hashing.
+  disk(kReceiver).remove_from_outside(kReceivedName);
+
+  bring_back(kSender, with_earlier);
+  EXPECT_FALSE(finish().status);
+  bring_back(kSender, with_later);
+  EXPECT_TRUE(finish().status);
+  EXPECT_FALSE(has_appeared());
+}
+
 // Each cut keeps or loses every unsynced change by chance, so some keep nothing but the rename.
 TEST_F(FileOrder, ItHoldsIfThePowerFailsAsTheLaterFileIsRenamed) {
   int renames_kept = 0;
