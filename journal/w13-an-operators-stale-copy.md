@@ -30,3 +30,4 @@ A machine that was installed afresh, or was down for two whole rotations, cannot
 
 **A second tester** rotated keys ten times among nodes and commands of 0.3.0 and 0.3.1, which held. But a host that could not write its note refused the last step, so it went on accepting the old key, and then would not start.
 It now warns, and keeps the note in memory (`test_a_host_whose_disk_fails_still_drops_the_old_key`). Such a host may take the retired key at a restart, and the others shut it out.
+On busy cores `test_a_rotation_one_machine_at_a_time` once found two problems for the host that it shuts out, and only `slow_host` can stand beside a mismatch. `weft status` no longer calls such a host slow for its past (`test_a_host_that_is_shut_out_is_no_longer_called_slow`).

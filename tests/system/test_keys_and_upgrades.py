@@ -177,6 +177,17 @@ def test_a_host_that_speaks_another_protocol_is_refused(machines, library):
     machines.wait_until_well(protocol=4)
 
 
+def test_a_host_that_is_shut_out_is_no_longer_called_slow(machines):
+    machines.start_all()
+    job = Job(machines.fabric, list(HOSTS), count=1024)
+    job.lateness = {3: 0.3}
+    with job:
+        machines.wait_for(lambda status: any(problem["subject"] == "host3" for problem in status["problems"]))
+    (machines.files("host3") / "key").write_text("ab" * 32)
+    machines.start("host3")
+    machines.wait_for_problem("mismatch", "host3", "holds another key")
+
+
 def test_a_host_with_a_wrong_key_is_named_and_joins_once_it_has_the_right_one(machines):
     (machines.files("host2") / "key").write_text("ab" * 32)
     machines.start_all(but="host2")

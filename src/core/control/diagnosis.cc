@@ -199,6 +199,17 @@ void find_latecomers(const TelemetryStore& telemetry, Instant now, std::vector<P
   }
 }
 
+// Such a host is in no operation, so whatever made it seem slow is past.
+void acquit_hosts_that_are_shut_out(const LeaderTerm& term, Instant now,
+                                    std::vector<Problem>& problems) {
+  for (const NodeId host : term.poller().hosts()) {
+    if (!term.liveness(host).is_silent(now) || !term.liveness(host).is_mismatched(now)) continue;
+    std::erase_if(problems, [&](const Problem& problem) {
+      return problem.kind == ProblemKind::kSlowHost && problem.subject == host.name();
+    });
+  }
+}
+
 // One operation, as all the hosts that are in it have reported it.
 struct Gathered {
   OpenOperation operation;
@@ -313,6 +324,7 @@ std::vector<Problem> diagnose(const LeaderTerm& term, Instant now) {
   if (std::ranges::count(problems, ProblemKind::kSlowHost, &Problem::kind) == 0) {
     find_latecomers(telemetry, now, problems);
   }
+  acquit_hosts_that_are_shut_out(term, now, problems);
   std::ranges::stable_sort(problems, {}, &Problem::kind);
   return problems;
 }
