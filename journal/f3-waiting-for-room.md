@@ -40,3 +40,6 @@ One that finds no room sends such a query to one peer each second, since it may 
 
 **What is left.** Schedules that fill the tenant's memory still make the next wait, and its peers time out. An operation within one host has no peer to call it, and waits:
 `tests/open_bugs/tenants_full_share_times_out.py`. `test_operations_that_only_wait_are_bounded_for_each_user` demands that wait.
+
+**A second tester** had three hosts start the operations of a tenant's 3,600 groups in different random orders: also while each daemon was killed, and with one host of 0.3.0. All succeeded.
+Beside 7,200 operations that waited for a third host, the packet thread was saturated and another user's all-reduce took 3 to 12 times as long. With 0.3.0 it took 3 to 8 times as long, or timed out.

@@ -18,3 +18,6 @@ abort, and its peers learn by asking. The operator's packets leave exactly as be
 
 **Left, by reading.** Acknowledgements, answers to opens and offers, and news of a group that failed before it had an operation on the host still use the common outbox. Each answers a packet that was
 sent within the tenant's share on another host, so this is the crowding of a receiver from many hosts that the threat model names.
+
+**A second tester** ran three tenants' all-reduces and aborts, and two tenants' files, while daemons were killed and paused: with lanes on threads, on links of 5 Mbps, and beside hosts of 0.3.0. Nothing failed.
+A tenant with 500 files of short timeouts to a paused host took less than half of the link. The cost showed too: beside a job of weight 256, 500 small files took 12 s, where they had taken 4 s.

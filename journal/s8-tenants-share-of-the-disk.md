@@ -26,12 +26,20 @@ Two kinds of file were never freed, and are now: one that an administrator had g
 
 The obvious way, to watch the file from the start, fails by the kernel's source: the end is reported when *any* name of an inode without links is let go of, and the daemon's own hard link is one. So the daemon keeps an `O_PATH`
 descriptor by the name that the tenant gets. It removes the link first, then sets the watch through that descriptor, and then closes it. Such pins take an eighth of the daemon's descriptors at most.
-Beyond its share of those, a tenant's smallest files lose their links early, and are only watched.
+Beyond its share of those, a tenant's new files lose their links at once, and are only watched. Half of that share is kept for large files.
 
-**Test.** `test_a_removed_file_counts_while_it_is_held_without_being_open`, with few files and with more than can be pinned. An overflow of inotify's queue is handled but not tested.
+**Test.** `test_a_removed_file_counts_while_it_is_held_without_being_open`, with few files and with more than can be pinned. An overflow of inotify's queue has no test.
 
 **Cost.** A descriptor or a watch for each file. A tenant's files since the daemon's start are limited to its share of `fs.inotify.max_user_watches`: 4,096 before Linux 5.11, and since then
-about 4,000 for each GiB of memory. A file that lost its link early, and was moved out of its folder, is forgotten at a restart.
+about 4,000 for each GiB of memory. A file that lost its link early, and was moved out of its folder, is forgotten at a restart. One that is still arriving then must be admitted again.
+
+**A second tester** found two bugs that this fix had brought. Each has a test in `test_tenants_disk.py`.
+
+- At first the link that went early was that of the tenant's smallest *saved* file. That moved the file's ctime, so a tenant that was sending it on was told that it had changed. Now only the arriving file loses its link.
+- After a restart, files without links are counted by the walk of their folder. With 42,400 of them that outlasted the daemon's wait, and nobody took its result, so the tenant got a second share. Now the next file does.
+  Files that are offered during the walk still pass.
+
+What held: an overflow of inotify's queue, a limit of 400 watches, and 700 replacements of one file under that limit.
 
 **Left.** Pins and watches end with the daemon, and a file without a name cannot be found again. So each restart can give a tenant one more share: `tests/open_bugs/restart_forgets_removed_files.py`.
 To count such files until the machine restarts would take the share of an honest user whose container had long ended.

@@ -1,5 +1,6 @@
 """Tenants share a receiver's disk, which here is small."""
 import contextlib
+import itertools
 import os
 import shutil
 from pathlib import Path
@@ -99,6 +100,37 @@ def test_a_removed_file_counts_while_it_is_held_without_being_open(program, libr
             assert not disk.takes(MALLORY, "more", DISK // 5)
             assert all(Path(f"/proc/self/fd/{place}").read_bytes() == bytes(size) for place in places)
         wait_for(lambda: disk.takes(MALLORY, "more", DISK * 2 // 5), "room for Mallory")
+
+
+def test_a_received_file_does_not_change_when_more_arrive_than_the_daemon_can_pin(program, library, folder):
+    """Whoever sends it on takes any change of its ctime for a change of its bytes."""
+    with contextlib.closing(SmallDisk(program, library, folder)) as disk:
+        disk.begin("prlimit", "--nofile=128")
+        assert disk.takes(ALICE, "smallest", 1000)
+        file = disk.state / f"users/{ALICE}/smallest"
+        before = file.stat().st_ctime_ns
+        assert all(disk.takes(ALICE, f"file{number}", 2000) for number in range(16))
+        assert file.stat().st_ctime_ns == before
+
+
+def test_a_large_file_that_was_moved_counts_after_a_restart_however_many_came_before(program, library, folder):
+    with contextlib.closing(SmallDisk(program, library, folder)) as disk:
+        disk.begin("prlimit", "--nofile=128")
+        assert all(disk.takes(MALLORY, f"file{number}", 1) for number in range(16))
+        assert disk.takes(MALLORY, "large", DISK * 2 // 5)
+        (disk.state / f"users/{MALLORY}/large").rename(disk.state / "hidden")
+        disk.restart_receiver()
+        assert not disk.takes(MALLORY, "more", DISK // 5)
+
+
+def test_a_folder_that_takes_long_to_walk_counts_once_it_is_walked(disk):
+    assert disk.takes(MALLORY, "file", 1)
+    for number in range(60_000):
+        os.mknod(f"{disk.state}/users/{MALLORY}/{number}")
+    disk.restart_receiver()
+    tries = itertools.count()
+    wait_for(lambda: not disk.takes(MALLORY, f"file{next(tries)}", 1), "a refusal")
+    assert next(tries) < 250  # A whole share holds over 300.
 
 
 @pytest.mark.skipif(not Path("/etc/subuid").exists(), reason="there is no file to mount over")

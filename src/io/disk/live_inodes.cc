@@ -5,6 +5,7 @@
 #include <sys/inotify.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
+#include <sys/statvfs.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -52,26 +53,24 @@ void LiveInodes::pin(File file) {
   if (!inotify_.is_open() || !place.is_open()) return;
 
   Share& share = shares_[file.share];
-  const bool has_descriptor = is_within_share(file.share, share.pinned.size(),
-                                              most_pins_ - std::min(most_pins_, pinned_.size()));
+  const bool keeps_pin = may_stay_pinned(file, place);
   ++share.files;
-  const auto rank = share.pinned.emplace(file.size, inode);
-  pinned_.emplace(inode, Pinned{std::move(file), std::move(place), rank});
-  if (has_descriptor) return;
-  const uint64_t cheapest = cheapest_to_unpin(share);
-  unlink(pinned_.at(cheapest).file.second_name.c_str());
-  watch(cheapest);
+  ++share.pins;
+  if (!keeps_pin) unlink(file.second_name.c_str());
+  pinned_.emplace(inode, Pinned{std::move(file), std::move(place)});
+  if (!keeps_pin) watch(inode);
 }
 
 // Without its second name, a later daemon counts a file only if it is in its tenant's folder, and
-// does not know that one which is still arriving had been admitted.
-uint64_t LiveInodes::cheapest_to_unpin(const Share& share) const {
-  constexpr int kMostLooks = 32;
-  auto next = share.pinned.begin();
-  for (int looks = 0; looks < kMostLooks && next != share.pinned.end(); ++looks, ++next) {
-    if (access(pinned_.at(next->second).file.first_name.c_str(), F_OK) != 0) return next->second;
-  }
-  return share.pinned.begin()->second;
+// does not know that one which is still arriving had been admitted. So half of a share's pins are
+// kept for files so large that no more of them fit in a share of the disk.
+bool LiveInodes::may_stay_pinned(const File& file, const Descriptor& place) const {
+  struct statvfs disk {};
+  fstatvfs(place.get(), &disk);
+  const bool is_large = file.size / 2 >= disk.f_blocks * disk.f_frsize / (most_pins_ + 1);
+  const size_t own = shares_.at(file.share).pins;
+  return is_within_share(file.share, is_large ? own : 3 * own,
+                         most_pins_ - std::min(most_pins_, pinned_.size()));
 }
 
 bool LiveInodes::unlink_and_watch(const fs::path& second_name, uint64_t inode) {
@@ -91,9 +90,9 @@ void LiveInodes::unpin_nameless() {
 // If the pin was the last reference, closing it frees the file, and the watch reports that at once.
 void LiveInodes::watch(uint64_t inode) {
   const auto entry = pinned_.extract(inode);
-  const auto& [file, place, rank] = entry.mapped();
+  const auto& [file, place] = entry.mapped();
   Share& share = shares_.at(file.share);
-  share.pinned.erase(rank);
+  --share.pins;
   struct stat facts {};
   const int number = inotify_add_watch(
       inotify_.get(), fmt::format("/proc/self/fd/{}", place.get()).c_str(), IN_DELETE_SELF);

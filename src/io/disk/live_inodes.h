@@ -37,7 +37,8 @@ class LiveInodes {
   // Each file will need one of the watches that the system allows this user.
   bool has_room_for(UserId share);
 
-  // If that takes too many descriptors, a small file of that share is watched instead.
+  // If that takes too many descriptors, it loses its second name and is watched instead. That must
+  // not happen once it has arrived: its ctime would move, and a reader would take it for changed.
   void pin(File file);
 
   // Removes a second name, and watches its file if that was pinned. Returns whether it is gone.
@@ -52,16 +53,13 @@ class LiveInodes {
   void list_watched(UserId tenant, std::unordered_set<uint64_t>& inodes);
 
  private:
-  using BySize = std::multimap<uint64_t, uint64_t>;  // To inodes.
-
   struct Share {
     size_t files = 0;
-    BySize pinned;
+    size_t pins = 0;
   };
   struct Pinned {
     File file;
     Descriptor place;
-    BySize::iterator rank;
   };
   struct Watched {
     UserId tenant = kOperator;
@@ -70,7 +68,7 @@ class LiveInodes {
   };
   using Watches = std::map<int, Watched>;
 
-  uint64_t cheapest_to_unpin(const Share& share) const;
+  bool may_stay_pinned(const File& file, const Descriptor& place) const;
   void watch(uint64_t inode);
   void read_events();
   void forget_lost_watches();

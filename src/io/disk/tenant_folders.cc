@@ -109,6 +109,7 @@ Status TenantFolders::admit(UserId tenant, Ledger& own, const std::string& folde
            is_within_share(tenant, own.held_bytes + own.other_bytes + (size - missing), unused,
                            missing + kBytesBesideFile);
   };
+  own.take_walk({});
   if (!own.is_counted || own.arriving.size() >= kUsualMostArriving) count(own, folder);
   if (has_room()) return {};
   // Others' figures matter too: their files may have arrived long ago, and have been removed since.
@@ -157,15 +158,10 @@ void TenantFolders::count_promises(Ledger& ledger) const {
   });
 }
 
-// A walk that takes long serves a later count.
+// A walk that takes long serves a later file.
 void TenantFolders::walk_folders(Ledger& ledger, const fs::path& parent) {
-  const auto take_result = [&](Clock::duration patience) {
-    if (ledger.walk.valid() && ledger.walk.wait_for(patience) == std::future_status::ready) {
-      ledger.other_bytes = ledger.walk.get();
-    }
-  };
   ledger.is_counted = true;
-  take_result({});
+  ledger.take_walk({});
   if (ledger.walk.valid()) return;
   const auto bytes = std::make_shared<std::promise<uint64_t>>();
   ledger.walk = bytes->get_future();
@@ -178,7 +174,13 @@ void TenantFolders::walk_folders(Ledger& ledger, const fs::path& parent) {
     bytes->set_value(sum);
     return true;
   });
-  take_result(kLongestWaitForWalk);
+  ledger.take_walk(kLongestWaitForWalk);
+}
+
+void TenantFolders::Ledger::take_walk(Clock::duration patience) {
+  if (walk.valid() && walk.wait_for(patience) == std::future_status::ready) {
+    other_bytes = walk.get();
+  }
 }
 
 }  // namespace weft

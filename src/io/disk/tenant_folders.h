@@ -45,6 +45,7 @@ class TenantFolders {
     // The tenant decides what is in its folder, so that is walked by a thread of the tenant's.
     ThreadPool walker{1};
     std::future<uint64_t> walk;
+    void take_walk(Clock::duration patience);
   };
 
   UserId share_of(UserId tenant);
