@@ -388,6 +388,6 @@ A second reader, who had written none of this, ran the old and the new checkers 
 | *reaction*: a lasting blackhole is no way round, in every mode | **Looser without cause, and undone** outside `--survivor`. The old checker passes seeds 1 to 16,000, 2,000 with three lanes, and 800 of each other mode. |
 | the same, with `--survivor` | Due. The old checker fails 14 of 1,000 seeds. In 13 every unlabelled path is blackholed for good, so it forbade what "any surviving path is enough" demands. The reader tried allowing only the survivor's links instead, which was wrong: in seed 489 the survivor is labelled blackholed, and a link that is labelled too slow rightly carries the data. It is still a little wide, since a wrong MTU also excuses packets that would fit. |
 | *reaction*: any lasting fault, against a stale label | Due, for the fourteenth: in seed 296 the unlabelled paths flap, lose 99% or crawl at 0.1%. **Tightened:** any delay, however short, made a path no way round. It must now exceed ten round trips. |
-| `--survivor` skipped *healing* | **Turned on.** All 87 of its objections in 1,000 seeds were to cables that still delay packets. A delay of over ten round trips, which [the promises](../docs/promises.md) allow to be blamed, now counts as a fault in this mode alone. |
+| `--survivor` skipped *healing* | **Turned on.** All 87 of its objections in 1,000 seeds were to cables that still delay packets. A delay of over ten round trips, which [the promises](../docs/promises.md) allow to be blamed, now counts as a fault in this mode alone. Seed 1296 then shows [a bug](t18-verdicts-among-many-faults.md). |
 | `--survivor` skipped *just blame* | **Turned on,** with the same rule for delays, but only for the cable. The direction is sometimes wrong, which is [a bug](t18-verdicts-among-many-faults.md), and no mistake of the checker's. |
 | `--survivor` skipped *detection* | Still off, because it shows the same open bug in 3% of the seeds. The checker is right, but for a stuck data queue, whose path is named [instead](f18-a-stuck-data-queue.md) and which no other mode draws. `--exact-verdicts` asks for both in full. |

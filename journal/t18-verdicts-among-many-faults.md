@@ -9,4 +9,10 @@
 
 All their transfers completed, and no cable was blamed that had no fault in either direction.
 
+Of seeds 1,001 to 2,500 at `a429a1d`, three fail even without `--exact-verdicts`. The checkers were left as they are.
+
+- In 1296 a link that has healed is still called blackholed 3,000 round trips later. Its leaf's other uplinks are all broken.
+- In 2159 a link is called blackholed 398 round trips after its cable's only fault, which was in the other direction, has ended.
+- In 1231 a link is called blackholed that delays packets by just under the ten round trips that should be borne.
+
 **The test** is `tests/open_bugs/verdicts_among_many_faults.py`. Once it passes, `--exact-verdicts` should become the rule, and the flag go.

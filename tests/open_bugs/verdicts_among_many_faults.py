@@ -1,4 +1,4 @@
-"""Promised: hosts find a link that blackholes, and name it with its direction.
+"""Promised: hosts find a link that blackholes, and name it with its direction; a healed link comes back.
 
 Simulated: soak seeds with lasting faults on all spines but one. The control asks only that the cables which are blamed are faulty.
 See journal/t18-verdicts-among-many-faults.md."""
@@ -18,5 +18,6 @@ def is_kept(seed, *options):
 
 
 SEEDS = [217, 351, 736, 324, 402, 742]
+SOUND_CABLES = [1231, 1296, 2159]  # These fail the control too.
 require(all(is_kept(seed) for seed in SEEDS), "the control failed")
-sys.exit(sum(not is_kept(seed, "--exact-verdicts") for seed in SEEDS) > 0)
+sys.exit(sum(not is_kept(seed, "--exact-verdicts") for seed in SEEDS + SOUND_CABLES) > 0)
