@@ -17,7 +17,7 @@ and can refuse; giving up then only moves it into place. Refusing every client u
 
 **Its mend.** The private mapping is asked for beside the old one. If it is refused, the buffer stays shared, and only what the unfinished operations use of it moves to shared memory that the daemon does not have.
 Inputs are copied, and outputs replaced. The pages at their ends hold other bytes, which other threads may be writing, so those become private.
-If not even a page is granted it is copied too, and bytes that changed meanwhile are carried over. A thread that writes beside an operation's buffer in those microseconds could read its old value once.
+If not even a page is granted it is copied too, provided that the operations use all that the application has of it.
 To reserve every buffer at once, limit or none, would have made the later limit refuse the application's own memory.
 
 **A sibling.** The watchdog's thread took its heap at its first tick, and ended the process if the limit came before that. It now takes it in `weft_connect`.
@@ -26,3 +26,9 @@ To reserve every buffer at once, limit or none, would have made the later limit 
 
 **A second tester** froze the daemon under up to 900 sends and receives of mixed sizes in one buffer, with shared end pages and overlapping inputs, under no limit, 1 GiB and 1 MiB. No byte outside the outputs changed,
 and neither side saw what the other then wrote. No thread wrote during the withdrawal, so the window above was not tried.
+
+**A third tester** showed that the mend had brought a worse bug. At first it copied any page that was refused, and then carried over the bytes that had changed. A thread that counted beside the inputs lost counts in every run, and was told nothing
+(`test_no_write_beside_a_withdrawn_input_is_lost`). No merge can mend that, since the thread goes on from the old value.
+
+**Still open.** So a process that is refused such a page is aborted, as in 0.3.0, but with advice (`tests/open_bugs/late_data_limit_aborts.py`). To protect the page during the copy would kill the writer, and to leave it shared would let a woken daemon send wrong bytes.
+A mend could map the end pages privately when an operation starts, which costs system calls on the fast path. It was not tried.

@@ -7,9 +7,9 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <array>
-#include <atomic>
 #include <bit>
+#include <cstdio>
+#include <cstdlib>
 #include <fstream>
 #include <set>
 
@@ -86,6 +86,19 @@ Extent whole_pages_in(Extent extent) {
   const uint64_t first = round_up(extent.offset, page_bytes());
   const uint64_t end = (extent.offset + extent.bytes) / page_bytes() * page_bytes();
   return {first, end > first ? end - first : 0};
+}
+
+bool is_all_in_use(uint64_t from, uint64_t end, const Arena::InUse& in_use) {
+  while (from < end) {
+    const uint64_t before = from;
+    for (const std::vector<Extent>* extents : {&in_use.inputs, &in_use.outputs}) {
+      for (const Extent extent : *extents) {
+        if (extent.offset <= from) from = std::max(from, extent.offset + extent.bytes);
+      }
+    }
+    if (from == before) return false;
+  }
+  return true;
 }
 
 // Other threads see the old pages or the new, and never a gap.
@@ -300,7 +313,9 @@ void Arena::withdraw(const InUse& in_use) {
       pages_at_ends.insert((extent.offset + extent.bytes - 1) / page_bytes());
     }
   }
-  for (const uint64_t page : pages_at_ends) withdraw_page({page * page_bytes(), page_bytes()});
+  for (const uint64_t page : pages_at_ends) {
+    withdraw_page({page * page_bytes(), page_bytes()}, in_use);
+  }
   std::set<std::pair<uint64_t, uint64_t>> copied;
   for (const Extent input : in_use.inputs) {
     const Extent pages = whole_pages_in(input);
@@ -329,24 +344,20 @@ bool Arena::is_shared(Extent extent) const {
   return std::prev(blocks_.upper_bound(extent.offset))->second.is_shared;
 }
 
-// The application may be writing to the rest of the page. So a copy is the last resort, and what
-// was written while it was being made is carried over.
-void Arena::withdraw_page(Extent page) const {
-  std::byte* const address = memory_->base() + page.offset;
+// A copy would lose what other threads write meanwhile, and a page that stayed shared would let a
+// woken daemon send or write wrong bytes. So if they may write to it, no safe way is left.
+void Arena::withdraw_page(Extent page, const InUse& in_use) const {
   if (PrivateView view = map_privately(page.offset, page.bytes)) {
-    return move_pages(view.release(), page.bytes, address);
+    return move_pages(view.release(), page.bytes, memory_->base() + page.offset);
   }
-  std::array<std::byte, kPageBytes> before;
-  std::array<std::byte, kPageBytes> after;
-  void* const copy = map_zeros(nullptr, page.bytes, MAP_SHARED);
-  WEFT_CHECK(copy != MAP_FAILED && copy_out(page, before.data()).ok());
-  std::memcpy(copy, before.data(), page.bytes);
-  move_pages(copy, page.bytes, address);
-  WEFT_CHECK(copy_out(page, after.data()).ok());
-  for (uint64_t at = 0; at < page.bytes; ++at) {
-    if (before[at] == after[at]) continue;
-    std::atomic_ref(address[at]).compare_exchange_strong(before[at], after[at]);
+  const auto& [start, block] = *std::prev(blocks_.upper_bound(page.offset));
+  const uint64_t end = std::min(page.offset + page.bytes, start + block.allocated);
+  if (!is_all_in_use(page.offset, end, in_use)) {
+    std::fputs("weft: no memory to take buffers back from a frozen daemon: raise ulimit -d\n",
+               stderr);
+    std::abort();
   }
+  replace_with_copy(page);
 }
 
 // Nobody may be writing to them.

@@ -81,7 +81,7 @@ class Arena {
   bool is_rationed() const;
   bool make_private(uint64_t offset, Block& block) const;
   bool is_shared(Extent extent) const;
-  void withdraw_page(Extent page) const;
+  void withdraw_page(Extent page, const InUse& in_use) const;
   void replace_with_copy(Extent pages) const;
   void detach(Extent output) const;
   void release(Blocks::iterator block);

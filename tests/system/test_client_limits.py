@@ -29,10 +29,12 @@ def application(fabric, program, monkeypatch):
     """Runs Python code on host0, and returns the lines that it printed."""
     monkeypatch.setenv("OPENBLAS_NUM_THREADS", "1")  # Each thread's buffer counts as data.
 
-    def run(code):
+    def run(code, may_abort=False):
         process = fabric.spawn(sys.executable, "-c", PREAMBLE + code, program.with_name("libweft.so"),
                                fabric.pid("host0"), host=0, cwd=Path(__file__).parent)
         output, errors = process.communicate(timeout=PATIENCE)
+        if may_abort and process.returncode == -signal.SIGABRT and "ulimit -d" in errors:
+            return None
         assert process.returncode == 0, output + errors
         return output.splitlines()
 
@@ -75,18 +77,21 @@ print(all(ctypes.string_at(buffer.value + 200_000, 2) == b"\\7\\7" for buffer in
     assert "ulimit -d" in refusal and "frozen" in freeze and kept == "True"
 
 
-@pytest.mark.parametrize("data_limit", [1 << 30, 1 << 20], ids=["below its buffers", "below its heap"])
-def test_so_they_do_if_the_limit_comes_after_them(fabric, application, data_limit):
+@pytest.mark.parametrize("data_limit, size, source, target", [
+    (1 << 30, 2 << 30, slice(100, 20_100), slice(20_200, 40_200)),
+    (1 << 20, 60_000, slice(0, 20_200), slice(20_200, 60_000)),
+], ids=["below its buffers", "below its heap"])
+def test_so_they_do_if_the_limit_comes_after_them(fabric, application, data_limit, size, source, target):
     """The library's file of shared memory is what the daemon sees, and can write."""
     try:
         lines = application(f"""
 import ctypes, glob
 client = library.connect(socket)
 rank = client.join(client.draw_id(), 0, [0, 1], 1)
-address = library.make("alloc", client.handle, 2 << 30).value
+address = library.make("alloc", client.handle, {size}).value
 buffer = np.frombuffer((ctypes.c_byte * 60_000).from_address(address), np.uint8)
 buffer[:] = 7
-source, target = buffer[100:20_100], buffer[20_200:40_200]
+source, target = buffer[{source}], buffer[{target}]
 [file] = [int(os.path.basename(path)) for path in glob.glob("/proc/self/fd/*")
           if "memfd:weft" in os.path.realpath(path)]
 base = min(int(line.split("-")[0], 16) for line in open("/proc/self/maps") if "memfd:weft" in line)
@@ -99,15 +104,53 @@ status = library.raw.weft_wait(requests[2].handle, -1.0)
 if {data_limit} > 1 << 20:
     bytearray(100 << 20)
 resource.setrlimit(resource.RLIMIT_DATA, (-1, -1))
-print(status, (buffer[:20_200] == 7).all() and (buffer[40_200:] == 7).all())
+print(status, (buffer[:20_200] == 7).all() and (buffer[{target.stop}:] == 7).all())
 source[:], target[:] = 8, 9
 print(os.pread(file, 60_000, address - base) == b"\\7" * 60_000)
-os.pwrite(file, bytes(20_000), target.ctypes.data - base)
+os.pwrite(file, bytes(len(target)), target.ctypes.data - base)
 print((target == 9).all())
 """)
     finally:
         os.kill(fabric.pid("host0"), signal.SIGCONT)
     assert lines == [f"{UNAVAILABLE} True", "True", "True"]
+
+
+@pytest.mark.parametrize("data_limit", [1 << 30, 1 << 20], ids=["below its buffers", "below its heap"])
+def test_no_write_beside_a_withdrawn_input_is_lost(fabric, application, data_limit):
+    """A thread counts in the pages of the inputs. Only a process that is refused even those may be aborted."""
+    try:
+        lines = application(f"""
+import ctypes, threading
+limit(resource.RLIMIT_CORE, 0)
+client = library.connect(socket)
+rank = client.join(client.draw_id(), 0, [0, 1], {PATIENCE})
+address = library.make("alloc", client.handle, 2 << 30).value
+pages = np.frombuffer((ctypes.c_byte * (400 * 4096)).from_address(address), np.int64).reshape(400, -1)
+counters, rounds, is_over = pages[:, -1], 0, False
+def count():
+    global rounds
+    while not is_over:
+        np.add(counters, 1, out=counters)
+        rounds += 1
+os.kill(int(sys.argv[2]), signal.SIGSTOP)
+while ") T " not in open(f"/proc/{{sys.argv[2]}}/stat").read():
+    pass
+requests = [rank.send(page[:8], 1) for page in pages]
+(thread := threading.Thread(target=count, daemon=True)).start()
+while rounds == 0:
+    pass
+library.call("group_set_timeout", rank.handle, 1.0)
+last = rank.receive(pages[0, 8:16], 1)
+resource.setrlimit(resource.RLIMIT_DATA, ({data_limit}, -1))
+status = library.raw.weft_wait(last.handle, -1.0)
+resource.setrlimit(resource.RLIMIT_DATA, (-1, -1))
+is_over = True
+thread.join()
+print(status, (counters != rounds).sum())
+""", may_abort=data_limit == 1 << 20)
+    finally:
+        os.kill(fabric.pid("host0"), signal.SIGCONT)
+    assert lines in (None, [f"{UNAVAILABLE} 0"])
 
 
 def test_a_child_forms_groups_whatever_its_parents_threads_were_doing(fabric, program, tmp_path):
