@@ -26,3 +26,6 @@ None of the 40 seeds fails, and a step that needs 1.3 s mostly takes 2 to 4.
 **The cost.** Verdicts come later on a cable whose probes cross that link. On one seed the other spine's blackhole was named after 6.9 s.
 
 **What failed.** [Urgent copies](f15-restart-behind-a-crawling-cable.md) alone left 10 of the 40 failing, and the rest took up to 80 s a step.
+
+**The soak then found** that the guard held the probes of any crawling cable once some leaf had a last path, even by another cable. In seed 3486 with three lanes, a link that crawled and dropped large packets
+so got no verdict. Only a cable that some leaf has no way round is now guarded (`Soak.HoldsBackNoProbesOfACrawlingCableThatIsOnNoLastPath`).

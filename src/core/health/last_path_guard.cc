@@ -36,7 +36,7 @@ void LastPathGuard::probe_returned(const Packet& probe, Instant arrived_at) {
   if (settings_.rate_is_nominal || away <= timing_.probe_return) return;
   const auto series =
       std::ranges::find(series_, probe.stream_id, &std::pair<uint64_t, Link>::first);
-  if (series == series_.end() || !is_short_of_paths()) return;
+  if (series == series_.end() || !has_no_way_round(series->second)) return;
 
   Cable& cable = cables_[series->second];
   const Duration memory = kPatiencesOfMemory * timing_.probe_patience;
@@ -53,19 +53,21 @@ void LastPathGuard::probe_returned(const Packet& probe, Instant arrived_at) {
   cable.quiet_until = std::max(cable.quiet_until, arrived_at) + others_parts * took;
 }
 
-// Whether at most one path that has not failed leads to some leaf, or from it.
-bool LastPathGuard::is_short_of_paths() const {
+// Whether every path by another cable has failed, to some leaf or from it. Otherwise data can leave
+// this cable, and probes that were held would only put off the verdict that makes it.
+bool LastPathGuard::has_no_way_round(Link up) const {
   for (size_t leaf = 0; leaf < map_.leaves(); ++leaf) {
     const std::span<const Path> paths = map_.paths_to(static_cast<LeafId>(leaf));
     int outwards = 0;
     int inwards = 0;
     for (const Path& path : paths) {
+      if (path.links().front() == up) continue;
       outwards += !links_.has_failed(path);
       inwards += std::ranges::none_of(
           path.links(), [this](Link link) { return links_.has_failed(link.reversed()); });
-      if (std::min(outwards, inwards) > 1) break;
+      if (std::min(outwards, inwards) > 0) break;
     }
-    if (!paths.empty() && std::min(outwards, inwards) <= 1) return true;
+    if (!paths.empty() && std::min(outwards, inwards) == 0) return true;
   }
   return false;
 }

@@ -39,7 +39,7 @@ class LastPathGuard {
     Instant quiet_until = Instant::min();
   };
 
-  bool is_short_of_paths() const;
+  bool has_no_way_round(Link up) const;
 
   const Settings& settings_;
   const Timing& timing_;

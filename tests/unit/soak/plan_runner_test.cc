@@ -155,6 +155,11 @@ TEST(Soak, BelievesNoAccusationByAHostWhoseCableHasFailed) {
   EXPECT_FALSE(violation) << violation->what;
 }
 
+TEST(Soak, HoldsBackNoProbesOfACrawlingCableThatIsOnNoLastPath) {
+  const std::optional<Violation> violation = run_plan(draw_plan(3486, 3)).violation;
+  EXPECT_FALSE(violation) << violation->what;
+}
+
 TEST(Soak, NamesAMuteHostWhosePeerHasBeenPaused) {
   const std::optional<Violation> violation = run_plan(draw_plan(1700000152, 3)).violation;
   EXPECT_FALSE(violation) << violation->what;
