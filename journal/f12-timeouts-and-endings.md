@@ -33,3 +33,5 @@ A send now times out later by up to an eighth of its timeout, and at most a seco
   Their holds now lapse while a call that is not held waits so (`test_held_sends_that_fill_a_users_share_leave_no_call_waiting_for_ever`).
 
 Batches, futures, 700 sends in one queue and loops of short waits all timed out when they should.
+
+**A third tester** held sends behind 3 and 40 others with shorter, equal and longer timeouts, within a host and between two, with and without a restart. None ended while held, and each timed out in time once it and those before it were let go.

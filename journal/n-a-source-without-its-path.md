@@ -17,3 +17,5 @@ When the descriptor arrives, an open by path is dropped, so it can neither fail 
 Sent under one identity, the second joined the first and was called saved, where 0.3.0 refused it. The journal now notes the device, and a request must have either that or the path, since a device's number can change
 when the machine restarts (`IsNotReplacedByAFileOfTheSameVersionInAnotherFileSystem`). A send that 0.3.0 began therefore still needs its path.
 Twenty sends, from memfds and from folders that were renamed every 150 ms, came through 120 kills of three daemons.
+
+**A third tester** changed the sender's daemon between this release and 0.3.0 twice in each of twelve sends, from files and memfds. All were saved, but for two whose folder was renamed before 0.3.0 took over, which refused them as it always has.
