@@ -12,3 +12,5 @@ It stops after 128 buffers' time, or a last path that drops all data would creep
 **The cost.** At most four more packets in a timeout for each stalled stream. The old packets must still drain: the message takes 11 s, against 5 without the restart.
 
 **What failed.** The copy first waited among the control packets, with its path chosen. A host that woke from a freeze could then have sent it on a link that had failed meanwhile.
+
+**A second tester** ran the original script on processes after these mends. All four restarts completed, in about 12 s against 5 s without one.

@@ -29,3 +29,16 @@ None of the 40 seeds fails, and a step that needs 1.3 s mostly takes 2 to 4.
 
 **The soak then found** that the guard held the probes of any crawling cable once some leaf had a last path, even by another cable. In seed 3486 with three lanes, a link that crawled and dropped large packets
 so got no verdict. Only a cable that some leaf has no way round is now guarded (`Soak.HoldsBackNoProbesOfACrawlingCableThatIsOnNoLastPath`).
+
+## Still open
+
+**A second tester** ran the original case five times on processes, and it passed. So did two crawling paths beside a blackhole, and a drain of the other spine.
+But if the other path drops only large packets, a sum with a timeout of 4 s mostly fails (`tests/open_bugs/crawling_last_path_beside_a_wrong_mtu.py`), and narrowing the guard made that worse:
+
+| timeouts | 0.3.0 | before the guard was narrowed | since |
+|---|---|---|---|
+| on processes, on shared cores | 8 of 8 | 5 of 11 | 11 of 12 |
+| simulated, of 30 seeds | 30 | 4 | 16 |
+| the same, if the other path drops only the data class | | 0 | 2 |
+
+The likely cause, by reading: until probes convict the other path it counts as a way round, so the crawling cable's probes are not held. No mend was tried.

@@ -14,3 +14,5 @@ The outside check found it.
 **The soak's *reaction* had to change.** It took any unlabelled path for a way round a failed link, so in such a case it and *completion* could not both pass. See [the replaced tests](replaced-tests.md).
 To keep data off failed links otherwise, the search takes one only after probes have had time for a verdict, and only if it delivers far better than any other.
 So a timeout of under 200 round trips can still run out first, as in [seed 900965394](f21-known-soak-seeds.md#still-open).
+
+**A second tester** ran the original script on processes after these mends. All seven tries completed, in 5 to 7 s.

@@ -381,7 +381,10 @@ A second tester found both due and as strict. The first still overflows the log 
 ## `Workspace.CoversEveryPlan`
 
 Read by a second tester: it goes through all seven algorithms in place of three, with the same assertions. It is stricter, and was due.
-A second reader, who had written none of this, ran the old and the new checkers side by side at `d1374c0`. What was tightened is the reader's own, and has had no further reader.
+A second reader, who had written none of this, ran the old and the new checkers side by side at `d1374c0`. What was tightened is the reader's own.
+
+A third read the four checkers against those of 0.3.0, and found that **every older mode is checked exactly as strictly as before.** Each new excuse needs a plan's `survivor`, a fault's `data_only`,
+or `asks_for_exact_verdicts` turned off, and in the soak only `draw_survivors.cc` sets any of them. `--survivor` itself is checked less strictly than the others, as the table says.
 
 | change | verdict |
 |---|---|

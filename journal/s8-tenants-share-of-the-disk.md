@@ -37,7 +37,7 @@ about 4,000 for each GiB of memory. A file that lost its link early, and was mov
 
 - At first the link that went early was that of the tenant's smallest *saved* file. That moved the file's ctime, so a tenant that was sending it on was told that it had changed. Now only the arriving file loses its link.
 - After a restart, files without links are counted by the walk of their folder. With 42,400 of them that outlasted the daemon's wait, and nobody took its result, so the tenant got a second share. Now the next file does.
-  Files that are offered during the walk still pass.
+  Files that are offered during the walk still pass: `tests/open_bugs/files_pass_during_a_walk.py`.
 
 What held: an overflow of inotify's queue, a limit of 400 watches, and 700 replacements of one file under that limit.
 
