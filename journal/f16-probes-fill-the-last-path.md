@@ -41,4 +41,7 @@ But if the other path drops only large packets, a sum with a timeout of 4 s most
 | simulated, of 30 seeds | 30 | 4 | 16 |
 | the same, if the other path drops only the data class | | 0 | 2 |
 
-The likely cause, by reading: until probes convict the other path it counts as a way round, so the crawling cable's probes are not held. No mend was tried.
+The likely cause, by reading: until probes convict the other path it counts as a way round, so the crawling cable's probes are not held.
+
+Two mends failed. To guard also a cable whose own path has failed, while only one other is left, brings the 16 seeds back to 4, but seed 3486 breaks *detection* again.
+To do so only if that path is labelled too slow keeps seed 3486, but leaves 15.
