@@ -54,3 +54,9 @@ outstanding. The receiver's bitmap is now a quarter of a payload, up to 8,184 sl
 everywhere, because an acknowledgement carries it, and must fit an MTU of 1,500 where data does.
 
     tools/worlds.py build/weft 0 384
+
+## An attempt at T6 that was not kept
+
+Senders that fall out of step use each other's pauses. So we had each keep to 0.85 of its packets that were not queued, from 900 us after it last saw no queue until it saw none again.
+The overload of `tests/open_bugs/standing_queue_overloads.py` fell from 2.1 to 5.2 ms to 1.2 to 1.4, for a step of 1.11 in place of 1.07. With an earlier start, world 212 had 0.8 ms.
+But together with [the attempt at T7](shallow-buffers.md), three tests of slow host cables missed their limits by up to 2%. We suspect holds for the queue before such a cable.

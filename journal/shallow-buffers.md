@@ -37,3 +37,13 @@ Two more things went wrong on the way.
 The price is that a weight recovers more slowly after the foreign traffic ends, in proportion to the buffer, and that the worst of these
 steps went from 1.10 to 1.11. `--set drop_weight=0` and `--set resting_queue=1000` turn the two halves off, and the test
 `ForeignTrafficBeforeAShallowBufferOverloadsNoLinkForLong` shows each to be needed.
+
+## An attempt at T7 that was not kept
+
+Of 55 drawn fabrics (buffers of 64 to 512 KiB, foreign traffic of 85 to 97% on one or two cables), 18 have an overload over 2 ms. Drops are ignored while all queues are long,
+which under an all-to-all is nearly always. And where they are heeded, weights come to rest where all paths drop equally many packets, and not equal parts of theirs.
+
+We compared each path's drop rate with the others', cut the weight of one that stood out by the part of its packets that was dropped, and rested it for 3 ms if it overflowed with a small share.
+Halving-doubling's overload fell from 3.4 to 5.4 ms to about 1, and the all-to-all's from 3.3 to 4.4 ms to 1.0 to 2.6. But `sim-faint-loss` went from 1.26 to 1.31, and to 1.95 with the hold
+that [queues-that-creep](queues-that-creep.md) describes. That was not traced. Worse were: suspending a path at any nearly full queue (11 of 30 fabrics still missed, with steps of up to 1.75),
+a cut of 1 for every drop that stands out (a chance drop empties a busy path, whose load overflows the next), and drop rates as a term in the share.
