@@ -16,3 +16,6 @@ To keep data off failed links otherwise, the search takes one only after probes 
 So a timeout of under 200 round trips can still run out first, as in [seed 900965394](f21-known-soak-seeds.md#still-open).
 
 **A second tester** ran the original script on processes after these mends. All seven tries completed, in 5 to 7 s.
+**A second tester** found that a job of small messages stayed on the failed link long after the other path was repaired. Each message overtook the full-size scout ahead of it, and ended the stream before that arrived.
+A stream's last few packets now wait four packets' time behind such a scout (`SurvivingPath.IsLeftAgainIfItHasFailedAndTheOtherIsRepaired`).
+Paused or restarted hosts and short outages got no path named, and a lossy or crawling host cable put no data on a failed link.

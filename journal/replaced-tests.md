@@ -363,7 +363,11 @@ and the second sets the keys as a real daemon's files do.
 |---|---|
 | `KeepsTheLatestAcrossRestarts` gives each operation its own group | It expected one group's operations to push each other out, which was the bug. Its assertion is the same. |
 | `NeverReportsADamagedEntry` has an expectation for each new word | Damage to any of the four old words still loses the entry. Damage to the length leaves the first operation, and damage to the age changes nothing. |
+
 ## The soak's *reaction*, and the path search
+
+A second tester read both changes and found them due. Every blackhole that the soak draws drops full data packets, and while any unlabelled path has no lasting fault the check is as strict as before.
+The first is wider than the search needs: it excuses any failed link, and from the blackhole's start, so it does not guard the wait of 192 round trips.
 
 | change | why |
 |---|---|

@@ -171,6 +171,7 @@ class Sender {
   bool finished_ = false;
   bool has_only_a_ticket_ = false;  // The receiver has yet to confirm it.
   bool has_just_scouted_ = false;
+  Instant held_until_ = Instant::min();  // For a full-size scout to get ahead.
   bool wants_tail_probes_ = false;
   bool unknown_there_ = false;
   bool is_disputed_ = false;  // It is unknown there only because the receiver runs another plan.

@@ -31,6 +31,19 @@ TEST(SurvivingPath, IsUsedThoughLabelledFailedIfTheOtherDropsTheDataClass) {
              {kind = 'blackhole', link = 'leaf0>spine0', data_only = true, at = '5ms'}])");
 }
 
+// Only small messages follow the repair, and they must not outrun the scouts that would find it.
+TEST(SurvivingPath, IsLeftAgainIfItHasFailedAndTheOtherIsRepaired) {
+  const ScenarioResult result = simulate(R"(
+    fabric = {leaves = 2, spines = 2, hosts_per_leaf = 1, link_rate = '10Gbps'}
+    job = [{kind = 'allreduce', size = '256KiB', steps = 40, timeout = '100ms'},
+           {kind = 'allreduce', size = '64B', steps = 1000, gap = '100us', start = '100ms'}]
+    fault = [{kind = 'loss', link = 'leaf0>spine1', share = 0.05},
+             {kind = 'blackhole', link = 'leaf0>spine0', data_only = true, at = '5ms', until = '90ms'}])");
+  expect_every_step_ok(result);
+  EXPECT_GT(result["faults"][0]["last_packet_s"].get<double>(), 0.015);
+  EXPECT_LT(result["faults"][0]["last_packet_s"].get<double>(), 0.105);
+}
+
 TEST(SurvivingPath, IsFoundAmongManyThatDieAtOnce) {
   constexpr int kSpines = 130;
   std::string scenario = fmt::format(R"(
