@@ -13,6 +13,9 @@ set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1")
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -ffp-contract=off
                     -fno-semantic-interposition)
 
+# Sanitizers find bad accesses and races that pass unseen otherwise. Off, since they slow the programs,
+# by how much was not measured. `./dev sanitize` turns them on; do so after changing threads or
+# lifetimes. See journal/a-daemon-that-falls-behind.md for what one found.
 set(WEFT_SANITIZE "" CACHE STRING "Sanitizers to build with, such as address,undefined")
 if(WEFT_SANITIZE)
   set(CMAKE_CXX_FLAGS_RELEASE "-O1 -g1")

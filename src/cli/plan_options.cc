@@ -90,7 +90,12 @@ void PlanOptions::declare(CLI::App& command) {
   group.add_option("--stall-allowance", stall_allowance_,
                    "For how long a virtual switch may stall (default: 0s for external switches)");
   group.add_option("--mtu", network_.mtu, "The MTU between the machines (default: ask the kernel)");
+  // Without shapers a transfer goes as fast as the processors allow; the gain was not measured.
+  // Off, since with no rate to go by no link can be called slow. Use it to time the code itself, as
+  // in journal/cheap-packets.md.
   group.add_flag("!--unshaped", network_.shaped, "Let links run as fast as the machine can");
+  // These two gain no speed, so they are off. Use them to rule out a kernel's or an adapter's
+  // offloads as the cause of a fault. journal/ticks.md has what bundles and offloads save.
   group.add_flag("!--no-offload", network_.offload, "Do without GSO and GRO");
   group.add_flag("!--no-bundling", network_.bundling, "Put one packet in each datagram");
 }

@@ -12,7 +12,12 @@ namespace weft::cli {
 struct SimOptions {
   ScenarioOptions scenario;
   int threads = 0;
+
+  // Also checks the arithmetic and the codec, which checking without bytes never runs. What it
+  // costs in time was not measured. Off, since the full-size step has 6 TB of tensors. Turn it on
+  // for a small scenario after a change to either. See journal/checking-without-payloads.md.
   bool real_payloads = false;
+
   std::string until;
   std::string fabric;  // If not empty, the nodes take their settings from this directory.
   std::vector<std::string> settings;

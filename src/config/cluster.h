@@ -45,7 +45,12 @@ struct NetworkOptions {
   int run_length = 0;     // Packets that a native NIC sends as one. 0 goes by its thread's load.
   int mtu = 0;            // Of the network between the machines. 0 asks the kernel.
   Duration tick = 400us;  // How often a busy node wakes, if links are shaped.
-  Duration max_lag{};     // How long a switch waits for a late process. Zero for not at all.
+
+  // How long a switch waits for a late process, whose packets would otherwise come as a burst. With
+  // it run-timing's longest overloads were 0.9 to 1.8 ms; none is recorded with no waiting at all,
+  // so the gain itself was not measured. Off, since it made rings that are bound by latency 20 to
+  // 22% slower. The planner sets it on fast links, which have bursts. See journal/one-watermark.md.
+  Duration max_lag{};
 };
 
 // What a cluster file says: a fabric's settings, and which nodes run on which machines.
@@ -59,13 +64,21 @@ struct ClusterPlan {
   // From cabling.toml. A Cluster fills in the full grid if there is no such file.
   Cabling cabling;
 
-  std::vector<std::string> etcd;  // Endpoints. If there are none, the controller uses SQLite.
+  // Endpoints. With them a standby can take over once a lease of 2 s ends; what that gains was not
+  // measured. Off, since etcd is one more service to run, jobs go on without a controller, and one
+  // controller can use SQLite. Name them if drains and the metrics must outlive its machine. See
+  // journal/h19-a-useless-leader.md and journal/w16-a-late-save-in-etcd.md.
+  std::vector<std::string> etcd;
+
   Duration telemetry_period = 1s;
 
   // Where the nodes keep their state, logs and sockets. Empty means the fabric's directory.
   std::filesystem::path state_root;
 
-  // Whether daemons serve every user of their machine, and not only their own and root.
+  // Whether daemons serve every user of their machine, and not only their own and root. Jobs can
+  // then run as users who cannot read the key, each with its own names, files and share. Neither
+  // that gain nor its cost was measured. Off, since it opens the socket to everybody. Turn it on
+  // where jobs do not run as the fabric's user. See journal/tenants.md.
   bool is_shared = false;
 
   // Whether hosts put their packets straight on an interface, and not in a tunnel to a process.

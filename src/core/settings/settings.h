@@ -74,7 +74,9 @@ struct Tuning {
   double greedy_paths = 1;       // How many of the least loaded paths it uses.
   double report_period = 8;      // Round trips between the load reports that it goes by.
 
-  // For experiments only: round trips by which the paths' feedback is held back.
+  // Round trips by which the paths' feedback is held back. Off, since it gains nothing: 8 took a
+  // permutation over slow links from 1.09 of its ideal to 1.14 (docs/findings.md). Set it only to
+  // learn how much margin the gains have. See journal/rival-policies.md.
   double feedback_age = 0;
 
   Status set(std::string_view name, double value);
@@ -87,7 +89,7 @@ using WrittenSettings = std::map<std::string, std::string>;
 struct Settings {
   Shape shape;
   Rate link_rate;
-  bool rate_is_nominal = false;    // Links are not held to it, so none can be called slow.
+  bool rate_is_nominal = false;    // Links are not held to it: see --unshaped in plan_options.cc.
   int payload_bytes = 4096;        // The most data in one packet.
   int64_t buffer_bytes = 1 << 20;  // The most that a switch holds for one outgoing link.
   int paths_in_use = 0;            // For each destination. 0 means all of them.
@@ -115,24 +117,36 @@ struct Settings {
 
   // The same while nodes are quiet, if that is less: one that wakes only once a tick when it is
   // busy wakes at once for a small operation. It decides which algorithm those use. 0 means
-  // hop_delay.
+  // hop_delay. Its gain was not measured alone. Off, since hardware has no ticks; the planner sets
+  // it for hosts that have them, on shaped kernel switches. See journal/ticks.md for the ticks.
   Duration quiet_hop_delay = 0s;
 
-  // Whether `auto` goes by a measured round trip where that is far from what these two imply.
+  // Whether `auto` goes by a measured round trip where that is far from what these two imply. In
+  // simulation that saved up to 37% of a small all-reduce when the guess was ten times too long.
+  // Off, since the lab's delays are known, and a sum's bits then stay the same from one group to
+  // the next. Turn it on where hop_delay is a guess, as `weft init` does for external switches. See
+  // journal/small-tensors.md.
   bool auto_measures = false;
 
   // The processor time that a data packet and its acknowledgement take. A small all-reduce then
   // chooses its algorithm by packets as well as by rounds and bytes. 0 means by those two alone.
+  // On 64 hosts that shared 32 cores, its choices took 8 B from 3.8 ms to 3.1, and 16 KiB from 9.1
+  // to 5.4. Off, since no cost has been measured on real adapters. Set it where processors are the
+  // limit, as the planner does for shaped kernel switches. See journal/small-tensors.md.
   Duration packet_cost = 0s;
 
-  // If all hosts take that time from one machine's cores: how many it has. Otherwise 0.
+  // If all hosts take that time from one machine's cores: how many it has. Off, since real hosts
+  // share none; the planner sets it for kernel switches. Its gain was measured only together with
+  // packet_cost. See journal/small-tensors.md.
   int shared_cores = 0;
 
   // One way across the management network, at the usual worst.
   Duration control_delay = 500us;
 
   // For how long a sound switch may be kept from forwarding. Shorter silences are never blamed on a
-  // link. Zero for hardware; a tenth of a second or more for switches that are processes.
+  // link; how many false verdicts that spares was not measured. Off, since hardware does not stall,
+  // and 100 ms put a blackhole's verdict off from 0.1 to 0.3 ms to 105 to 141. Give a tenth of a
+  // second or more to switches that are processes or virtual. See journal/settings-that-ship.md.
   Duration stall_allowance = 0s;
 
   // For how long a process may take to answer on the management network. No packet waits for this.
