@@ -418,8 +418,9 @@ weft_status weft_hold_timeout(weft_request* request, int is_held) {
   const Operation* const operation = reinterpret_cast<Operation*>(request);
   return with_client(operation != nullptr ? operation->client : nullptr,
                      [&](Client& client) -> Status {
-                       if (!operation->is_active)
+                       if (!operation->is_active) {
                          return invalid("this request has already been released");
+                       }
                        if (operation->sequence.value_or(0) < kFirstSendSequence) {
                          return invalid("only the timeout of a send or a receive can be held");
                        }

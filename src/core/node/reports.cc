@@ -91,8 +91,9 @@ void report_silent_paths(const PathTable& table, Duration patience, Instant now,
       if (telemetry.silent_paths_size() == kMostSilentPaths) return;
       pb::Telemetry::SilentPath& out = *telemetry.add_silent_paths();
       const Path& route = path_of(path, to_leaf[leaf]);
-      for (size_t hop = 0; hop < route.length(); ++hop)
+      for (size_t hop = 0; hop < route.length(); ++hop) {
         out.add_switches(route.switches[hop].bits());
+      }
     }
   }
 }

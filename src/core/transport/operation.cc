@@ -482,8 +482,9 @@ void Operation::answer_opens_again(Instant now) {
 void Operation::hurry_opens(Instant now) {
   if (!outbox_.is_backlogged(now) || now < progress_.here() + between_roll_calls()) return;
   for (const auto& sender : senders_) {
-    if (!sender->has_started())
+    if (!sender->has_started()) {
       outbox_.hurry_open(sender->peer(), sender->stream_id(), request_.id);
+    }
   }
 }
 

@@ -95,8 +95,9 @@ bool Sender::take_urgent_copy(Packet& packet, Instant now) {
 // A search goes with opens. A crawling path makes those rare, by the long delays that are measured
 // on it, and a sender whose repeats wait for a window has no other cause to send one.
 Instant Sender::search_due_at() const {
-  if (!has_data_outstanding() || paths_ == nullptr || unanswered_opens_ > 0 || unknown_there_)
+  if (!has_data_outstanding() || paths_ == nullptr || unanswered_opens_ > 0 || unknown_there_) {
     return kNever;
+  }
   const Duration least = kRoundTripsOfPatience * context_.timing.configured_round_trip();
   return std::max(stall_.since + std::max(part_of_timeout(kPatiencesPerTimeout), least),
                   open_sent_at_ + std::max(part_of_timeout(kRoundsPerTimeout), least));

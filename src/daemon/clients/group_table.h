@@ -17,7 +17,7 @@ class GroupTable : public RankDirectory {
  public:
   explicit GroupTable(const Daemon& daemon);
   GroupTable(const GroupTable&) = delete;
-  ~GroupTable();
+  ~GroupTable() override;
 
   void keep_ranks_in(RankLedger ledger) { ledger_ = std::move(ledger); }
 
