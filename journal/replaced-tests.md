@@ -364,6 +364,8 @@ and the second sets the keys as a real daemon's files do.
 | `KeepsTheLatestAcrossRestarts` gives each operation its own group | It expected one group's operations to push each other out, which was the bug. Its assertion is the same. |
 | `NeverReportsADamagedEntry` has an expectation for each new word | Damage to any of the four old words still loses the entry. Damage to the length leaves the first operation, and damage to the age changes nothing. |
 
+A second tester found both due and as strict. The first still overflows the log across restarts, and `ABusyGroupPushesOutNoOther` covers one group. The second still damages every word of an entry, and never allows an operation that did not succeed.
+
 ## The soak's *reaction*, and the path search
 
 A second tester read both changes and found them due. Every blackhole that the soak draws drops full data packets, and while any unlabelled path has no lasting fault the check is as strict as before.
@@ -374,7 +376,6 @@ The first is wider than the search needs: it excuses any failed link, and from t
 | An unlabelled path is no way round a failed link if a blackhole on it has begun and never ends. | No full data packet can cross it, so *completion* demands the very thing that *reaction* forbade ([F17](f17-a-clean-path-unused.md)). A passing blackhole, and any other fault, excuses nothing. |
 | With `--survivor` only: nor is a path with any lasting fault, if the labelled link has none and all passing faults are over. | The label is then stale, and the link is the one sound way. |
 
-A second tester found both due and as strict. The first still overflows the log across restarts, and `ABusyGroupPushesOutNoOther` covers one group. The second still damages every word of an entry, and never allows an operation that did not succeed.
 ## Named types, departures and withdrawal, read by a second tester
 
 | change | verdict |
@@ -382,6 +383,7 @@ A second tester found both due and as strict. The first still overflows the log 
 | `test_an_older_daemon_is_named_with_the_remedy` also plays a daemon of 0.3.0 | Stricter. Its two old cases remain, with the same words in the shared memory and the same assertions. |
 | `AfterWithdrawalInputsStayAsTheDaemonKnewThem` passes its input to `withdraw` | As strict, and due: the function takes what is in use. Its assertions are the same. |
 | `departure_goes_unheard.py` forms 65,536 groups and not 8,192, and no longer disconnects a client | Due. Both old cases are mended, and are ordinary tests in `test_departures.py`, one with 9,000 groups. The old control is there too. The script does not show the other half of its row, a restart after 8,192 more ranks. |
+
 ## `Workspace.CoversEveryPlan`
 
 Read by a second tester: it goes through all seven algorithms in place of three, with the same assertions. It is stricter, and was due.

@@ -146,8 +146,9 @@ void LiveInodes::forget_lost_watches() {
   std::unordered_set<int> remaining;
   std::ifstream list(fmt::format("/proc/self/fdinfo/{}", inotify_.get()));
   for (std::string line; std::getline(list, line);) {
-    if (line.starts_with(kPrefix))
+    if (line.starts_with(kPrefix)) {
       remaining.insert(std::strtol(&line[kPrefix.size()], nullptr, 16));
+    }
   }
   for (auto next = watches_.begin(); next != watches_.end();) {
     next = remaining.contains(next->first) ? std::next(next) : forget(next);

@@ -73,8 +73,9 @@ Status TenantFolders::assign(const std::string& file, UserId tenant, const std::
   } else {
     ledger.arriving.erase(file);
     if (Status room = admit(tenant, ledger, folder, size, missing); !room) return room;
-    if (Status added = held_.add(tenant, share, facts.st_ino, size, state_ / file); !added)
+    if (Status added = held_.add(tenant, share, facts.st_ino, size, state_ / file); !added) {
       return added;
+    }
     ledger.held_bytes += size + kBytesBesideFile;
   }
   ledger.tenants.insert(tenant);
@@ -169,8 +170,9 @@ void TenantFolders::walk_folders(Ledger& ledger, const fs::path& parent) {
   for (const UserId tenant : ledger.tenants) held_.list_unlinked(tenant, held);
   ledger.walker.add([bytes, parent, tenants = ledger.tenants, held = std::move(held)] {
     uint64_t sum = 0;
-    for (const UserId tenant : tenants)
+    for (const UserId tenant : tenants) {
       sum += bytes_not_held_in(parent / std::to_string(tenant), held);
+    }
     bytes->set_value(sum);
     return true;
   });
