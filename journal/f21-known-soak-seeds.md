@@ -63,6 +63,6 @@ does not wait for it directly, both releases name the sound host in between (`te
 Such a host is no longer believed (`Soak.BelievesNoAccusationByAHostWhoseCableHasFailed`). Only the host that an error names changes.
 The first guess, that the peer believed it for want of an echo, was wrong.
 
-**A second tester** tried that on processes. A deaf host, a mute one and one with a wrong MTU are named as in 0.3.0. But a cable that loses 10% counts as cut off too, though it carries everything in the end.
-So if host0 skips a send that host1 waits for, and host1's cable is lossy, the error now names host1, where 0.3.0 named host0. Doubting only a host that is *blackholed* may mend that, and was not tried.
-Both releases also name the lossy host if host0's cable drops all large packets. `tests/open_bugs/lossy_cable_takes_the_blame.py` shows the two.
+**A second tester** tried that on processes. A deaf host, a mute one and one with a wrong MTU are named as in 0.3.0. But a cable that loses 10% counted as cut off too, though it carries everything in the end.
+So if host0 skipped a send that host1 waited for, and host1's cable was lossy, the error named host1, where 0.3.0 named host0. Now only a host whose cable is *blackholed* is doubted (`test_a_host_with_a_lossy_cable_is_believed`).
+Both releases still name the lossy host if host0's cable drops all large packets, as `tests/open_bugs/lossy_cable_takes_the_blame.py` shows.

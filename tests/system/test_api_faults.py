@@ -301,6 +301,22 @@ def test_a_deaf_host_does_not_blame_its_peers(fabric, library, peer_has_flapped)
     assert is_held_out(fabric, "host2", "leaf1") == peer_has_flapped
 
 
+def test_a_host_with_a_lossy_cable_is_believed(fabric, library):
+    first, second = library.form(fabric, [0, 2])
+    fabric.run("fault", "loss", "leaf1>host2", "--share", 0.1)
+    tensor = np.ones(400_000, np.int32)
+
+    def is_marked():
+        wait_all([first.send(tensor, 1), second.receive(np.empty_like(tensor), 0)])
+        return is_held_out(fabric, "host2", "leaf1")
+
+    wait_for(is_marked, "a verdict")
+    library.call("group_set_timeout", first.handle, 2.4)
+    library.call("group_set_timeout", second.handle, 3.0)
+    second.receive(tensor, 0)  # Rank 0 skips this send.
+    assert "(host0 has rank 0)" in str(failure_of(first.barrier().wait))
+
+
 def test_a_link_that_is_held_out_but_works_is_not_blamed(fabric, library):
     hold_out_the_link_of(fabric, "host0", "leaf0")
     sender, _ = library.form(fabric, [0, 2], timeout=3.0)

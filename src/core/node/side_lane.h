@@ -74,6 +74,7 @@ class SideLane final : private LaneSteering, private Observer {
   // The first lane starts this one's slices when the host is ready, and explains their failures.
   bool has_caught_up() const override { return false; }
   std::string explain_cut(HostId, bool) const override { return {}; }
+  bool is_held_to_be_deaf(HostId) const override { return false; }
 
   void report_loss(HostId destination, PathId path, Instant) override {
     news_.troubles.push_back({&LaneSteering::report_loss, destination, path});

@@ -17,6 +17,7 @@ class LaneSteering {
   virtual double own_cable_share() const = 0;  // Of its nominal rate.
   virtual bool has_caught_up() const = 0;
   virtual std::string explain_cut(HostId peer, bool own_cable_works) const = 0;
+  virtual bool is_held_to_be_deaf(HostId peer) const = 0;  // Its cable is blackholed.
 
   // A data packet has vanished on this path, and congestion does not explain it.
   virtual void report_loss(HostId destination, PathId path, Instant now) = 0;

@@ -41,6 +41,10 @@ class Steering final : public LaneSteering {
   std::string explain_cut(HostId peer, bool own_cable_works) const override {
     return map_.explain_cut(peer, own_cable_works);
   }
+  bool is_held_to_be_deaf(HostId peer) const override {
+    return map_.knows(peer) &&
+           links_.condition_of(map_.cable_of(peer).reversed()) == Condition::kBlackholed;
+  }
 
   void report_loss(HostId destination, PathId path, Instant now) override;
   void report_lost_ack(HostId from, PathId path, Instant now) override;

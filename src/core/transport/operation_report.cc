@@ -257,10 +257,10 @@ Error Operation::blame(HostId awaited, ErrorCode code, std::string message, Inst
   if (!is_waiting_too(awaited, now)) {
     // A peer that has not come this far, and waits for this host, knows more than this host does.
     // But a deaf one names everybody, so it must hear opens, unless this host's link is unproven.
-    // One that is known to be cut off may have heard them before that.
+    // One that is known to be deaf may have heard them before that.
     const bool is_credible =
         (answers_opens(awaited) || !warnings_.has_echo(progress_.idle_since())) &&
-        context_.steering.explain_cut(awaited, /*own_cable_works=*/true).empty();
+        !context_.steering.is_held_to_be_deaf(awaited);
     if (cause == nullptr && is_credible) cause = warnings_.accusation(awaited, self, since);
     // A host that has only just come back in touch knows nothing against the peer.
     if (cause == nullptr) cause = warnings_.accusation(self, self, since);
