@@ -1,6 +1,6 @@
 # T9: `run-timing` overloads a link for over 2 ms (open)
 
-**How it shows.** On a quiet machine of 32 cores, about half of the runs of `9d21989` overload a link for 2.3 to 3.6 ms. At `8f8b5cc` it was 1 run of 20.
+**How it shows.** On a quiet machine of 32 cores, about half of the runs of `9d21989` overload a link for 2.3 to 3.6 ms. At `8f8b5cc` it was 1 run of 20. The review of 9d21989 found it.
 Runs of the commits between pointed at `8a7478b`, which made the weights' leak follow the buffer, and let a drop lower a path's weight.
 
 **What we tried.** Five settings in turn, 12 runs of each, at `9d21989`, each run with a seed of its own:

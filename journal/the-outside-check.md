@@ -33,6 +33,11 @@ link lossy (P56). Two more runs of that seed did not show it, nor two at `9d2198
 **A third run,** on seed 283758 at `5d305c8`, came after all the mends. 79 promises held, P2, P26 and P68 now among them, and `storm_shipped` passed. Five broke:
 P4 (`wrong_labels`, `crawl_restart`, `crawling_last_path`), P13 (`missed_news`, by one packet), P24 (`crawl_restart`), P56 (`unshaped`) and P71 (`first_plan`, as above).
 
+**A fourth run,** on seed 60601 with 0.3.0, shared its cores with another load. 78 promises held. P4, P13, P24 and P71 broke as before. So did P5, with a step of 1.42, and P11, with a share of 41%.
+Without that load those two parts gave 1.20 and 33 to 38%, so starved cores are the likely cause, but that is not proved.
+
+**A fifth,** on seed 60602, came after nearly all the mends of 0.3.1. 82 held. P13 (`missed_news`, T13) and P71 (`first_plan`, T14) broke.
+
 ## Checking the check
 
 - Each new episode was run on `9d21989`. Those aimed at a bug of that commit broke a promise there, with two exceptions. `herding` saw a share of 34%, under
