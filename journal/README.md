@@ -238,6 +238,7 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 
 | | |
 |---|---|
+| [t4-the-second-direction](t4-the-second-direction.md) | Open: keeping data off a direction that is in doubt idled sound links, and was undone. |
 | [t9-overload-on-processes](t9-overload-on-processes.md) | Open: the commit that was suspected is innocent, and no one gain explains it. |
 | [Stamps before the sort](t2-stamps-before-the-sort.md) | The native NIC sorted a batch after stamping it, so a sender herded onto one spine |
 | [An interface with a new index](f14-interface-with-a-new-index.md) | A daemon never used an interface again that came back with another index |

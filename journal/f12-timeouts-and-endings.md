@@ -35,3 +35,5 @@ A send now times out later by up to an eighth of its timeout, and at most a seco
 Batches, futures, 700 sends in one queue and loops of short waits all timed out when they should.
 
 **A third tester** held sends behind 3 and 40 others with shorter, equal and longer timeouts, within a host and between two, with and without a restart. None ended while held, and each timed out in time once it and those before it were let go.
+
+Another tester tried to make a brief wait for room time out a send that had been held for long, and could not: a send under way looks at its hold at least once a second, and those queued behind it count from there.

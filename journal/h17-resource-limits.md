@@ -32,3 +32,6 @@ and neither side saw what the other then wrote. No thread wrote during the withd
 
 **Still open.** So a process that is refused such a page is aborted, as in 0.3.0, but with advice (`tests/open_bugs/late_data_limit_aborts.py`). To protect the page during the copy would kill the writer, and to leave it shared would let a woken daemon send wrong bytes.
 A mend could map the end pages privately when an operation starts, which costs system calls on the fast path. It was not tried.
+
+**A fourth tester** counted beside 300 inputs and outputs, with 0 to 50,000 pages left under the limit. Up to 400 the process was aborted with advice, and from 620 on it lost no count.
+An all-gather in place is aborted even on a whole buffer, since only its input counts as in use.

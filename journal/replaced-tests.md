@@ -403,7 +403,12 @@ or `asks_for_exact_verdicts` turned off, and in the soak only `draw_survivors.cc
 
 ## A page that cannot be withdrawn safely
 
-Not yet read by anybody but its author.
+A second reader found that **the old case was not wrong, and the new one is not as strict.** The old one asked for no abort, which is right, and not for any particular copy.
+The narrowing is acceptable only as the record of a bug that is open again, an abort in place of lost writes. In the new case no byte lies beside the buffers, so that assertion is empty.
+The script checked only the status. It now has the old case's buffers and all its assertions, and passes on the library of before the change. When it passes again, the old case should return.
+
+`test_no_write_beside_a_withdrawn_input_is_lost` fails on that library, with 236 counters wrong. Its thread runs before the limit is set, and the wait for the process is bounded. It passed in all of 32 runs, 24 of them three at a time on one core.
+Its second case always ends in the abort, so only the first compares counts.
 
 | change | why |
 |---|---|
