@@ -18,3 +18,4 @@ Thousands of messages over 400 tags, posted in any order while daemons were kill
 
 H21. If over 928 sends (or receives that the script has asked about) wait on one connection, each in its own queue, the rest start only as those end. A script that cannot go on without one of the rest times out.
 That takes over 928 peers, some 7,000 routes, or a daemon that has no room for another client. A started send cannot be withdrawn to give another its turn, so a fix needs sends that are announced without a request.
+Its script first had 1,000 tags, which showed the bug once and later did not, for a reason that was not traced. With 3,000 it does.

@@ -1,4 +1,4 @@
-"""Two ranks each isend 1,000 tensors with a tag for each, and first receive the last. On one connection that send never starts.
+"""Two ranks each isend 3,000 tensors with a tag for each, and first receive the last. On one connection that send never starts.
 
 The daemons are filled with clients, so that the tags get no further connection; 1,000 peers would do the same. The control leaves them room."""
 import torchjob
@@ -13,8 +13,8 @@ def exchanges(rank, daemon):
         while daemon == "full": others.append(weft.connect())
     except weft.UnavailableError: pass
     try:
-        for tag in range(1000): dist.isend(torch.ones(1), 1 - rank, tag=tag)
-        dist.recv(torch.ones(1), 1 - rank, tag=999); dist.barrier(); torchjob.say("ended well")
+        for tag in range(3000): dist.isend(torch.ones(1), 1 - rank, tag=tag)
+        dist.recv(torch.ones(1), 1 - rank, tag=2999); dist.barrier(); torchjob.say("ended well")
     except RuntimeError as error:
         torchjob.say("ended with", error)
 
