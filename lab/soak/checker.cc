@@ -25,6 +25,23 @@ bool holds_back(const Plan& plan, const Fault& fault, Link link) {
          std::ranges::count(fault.links, link) > 0;
 }
 
+bool has_detour(const Shape& shape, Link link, const std::function<bool(Link)>& is_sound) {
+  if (link.touches_host()) return false;
+  const bool is_up = link.to.is_spine();
+  const Link up = is_up ? link : link.reversed();
+  const auto passes = [&](Link crossed) { return is_sound(is_up ? crossed : crossed.reversed()); };
+  for (int leaf = 0; leaf < shape.leaves; ++leaf) {
+    for (int spine = 0; spine < shape.spines; ++spine) {
+      if (leaf == up.from.index() || spine == up.to.index()) continue;
+      if (passes(Link::down(up.to.index(), leaf)) && passes(Link::up(leaf, spine)) &&
+          passes(Link::down(spine, up.from.index()))) {
+        return true;
+      }
+    }
+  }
+  return false;
+}
+
 double least_rate(const Plan& plan, Link link, Duration from, Duration until) {
   // Faults compound only while they overlap, so the least rate is met as one of them begins.
   double least = 1;

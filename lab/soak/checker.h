@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -26,10 +27,17 @@ struct RunState {
   Partitions partitions{plan, fabric};
   Instant origin = kNever;  // Of the plan's times. Not known until the fabric is up.
   bool is_recovery_phase = false;
+  Duration recovery_began = kForever;
   std::optional<Violation> violation;  // The first.
 
   Duration now() const { return fabric.now() - origin; }
   double in_round_trips(Instant time) const { return ratio(time - origin, plan.round_trip); }
+
+  // Whether any host's cabling may have lacked the link at some moment from then until now. The
+  // recovery phase begins only when all have the last cabling, which lacks nothing.
+  bool has_lacked(Link link, Duration since) const {
+    return since < recovery_began && plan.has_lacked(link, now());
+  }
 };
 
 // Whether a fault makes packets vanish, rather than slowing, repeating or reordering them.
@@ -40,6 +48,10 @@ bool slows(const Fault& fault, Link link);
 // Whether it delays packets for so long that probes may take them for lost. Only plans with a
 // survivor draw such faults on purpose, so no other plan has this excuse.
 bool holds_back(const Plan& plan, const Fault& fault, Link link);
+
+// Whether some loop crosses this direction of a cable between switches, and comes home by another
+// leaf and another spine, over links that are all sound.
+bool has_detour(const Shape& shape, Link link, const std::function<bool(Link)>& is_sound);
 
 // The share of its rate that a link has if all that slows it between these times does so at once.
 // At kTooSlow or less it may be taken out of use.

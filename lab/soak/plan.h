@@ -92,7 +92,8 @@ struct Plan {
   std::optional<SpineId> spared_spine;
   std::optional<Survivor> survivor;
 
-  // Otherwise a verdict need only name a faulty cable, and a blackhole may go without one.
+  // Otherwise a verdict need only name a faulty cable, a blackhole may go without one, and a link
+  // may stay out of use while its reverse is faulty.
   bool asks_for_exact_verdicts = true;
 
   const Shape& shape() const { return scenario.settings.shape; }
@@ -122,6 +123,9 @@ Plan draw_plan_with_slow_disks(uint64_t seed);
 // Lasting faults on many links at once, of kinds that mislead probes, with one spine left.
 // Exact verdicts are not yet kept to in such plans: see T18 in the README's known issues.
 Plan draw_plan_with_one_survivor(uint64_t seed, int lanes = 1, bool exact_verdicts = false);
+
+// A seed's usual plan, with a link that loses 2% for good, and enough data afterwards to meet that.
+Plan draw_plan_with_a_lossy_link(uint64_t seed);
 
 // A seed's faults and work, with applications and operators that behave.
 Plan draw_well_behaved_plan(uint64_t seed, int lanes = 1);

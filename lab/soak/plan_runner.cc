@@ -54,6 +54,7 @@ class PlanRunner final : private sim::Watcher {
       state_.violation = {"catching up", "the controller never had all hosts in step"};
     }
     state_.is_recovery_phase = true;
+    state_.recovery_began = state_.now();
     play(plan_.recovery_phase, state_.fabric.now());
     for (const auto& checker : checkers_) {
       if (run_patiently_until([&checker] { return !checker->awaited(); })) continue;

@@ -33,11 +33,13 @@ struct SoakOptions {
   bool slow_disks = false;
   bool survivor = false;
   bool exact_verdicts = false;
+  bool lossy = false;
 
   soak::Plan draw(uint64_t seed) const {
     if (mixed) return soak::draw_plan_with_mixed_settings(seed, lanes);
     if (slow_disks) return soak::draw_plan_with_slow_disks(seed);
     if (survivor) return soak::draw_plan_with_one_survivor(seed, lanes, exact_verdicts);
+    if (lossy) return soak::draw_plan_with_a_lossy_link(seed);
     if (small) return soak::draw_plan_with_small_costs(seed);
     if (repeats) return soak::draw_repetitive_plan(seed);
     return disputes ? soak::draw_disputed_plan(seed, lanes) : soak::draw_plan(seed, lanes);
@@ -158,6 +160,7 @@ Action declare(CLI::App& command) {
       .add_flag("--exact-verdicts", options->exact_verdicts,
                 "Ask that every blackhole is found, and in the right direction")
       ->needs("--survivor");
+  command.add_flag("--lossy", options->lossy, "Draw a link that loses 2% of a long message");
   command.add_option("--lanes", options->lanes, "How many lanes each host has")
       ->check(CLI::Range(1, kMostLanes))
       ->capture_default_str();

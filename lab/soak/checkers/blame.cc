@@ -65,25 +65,13 @@ class Blame final : public Checker {
   // another spine. Faults on links that no such loop crosses are no excuse.
   bool can_tell_directions(NodeId prober, const LinkState& state, Duration time) const {
     if (state.link.touches_host()) return false;
-    const Shape& shape = state_.plan.shape();
-    const bool is_up = state.link.to.is_spine();
-    const Link up = is_up ? state.link : state.link.reversed();
     const auto is_sound = [&](Link link) {
-      const Link crossed = is_up ? link : link.reversed();
-      return !state_.plan.has_lacked(crossed, time) && !was_harmed(crossed, time) &&
-             !has_crawled(crossed, time);
+      return !state_.has_lacked(link, time - kMemory * state_.plan.round_trip) &&
+             !was_harmed(link, time) && !has_crawled(link, time);
     };
-    const Link own{prober, up.from};
+    const Link own{prober, state.link.to.is_spine() ? state.link.from : state.link.to};
     if (prober.is_host() && !(is_sound(own) && is_sound(own.reversed()))) return false;
-    int sound = 0;
-    for (int leaf = 0; leaf < shape.leaves; ++leaf) {
-      for (int spine = 0; spine < shape.spines; ++spine) {
-        if (leaf == up.from.index() || spine == up.to.index()) continue;
-        sound += is_sound(Link::down(up.to.index(), leaf)) && is_sound(Link::up(leaf, spine)) &&
-                 is_sound(Link::down(spine, up.from.index()));
-      }
-    }
-    return sound > 0;
+    return has_detour(state_.plan.shape(), state.link, is_sound);
   }
 };
 

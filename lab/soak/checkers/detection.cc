@@ -10,7 +10,8 @@ namespace {
 
 // A path that is held to be healthy, but swallows the recovery phase's data and always will, ends
 // up with one of its links declared failed. The checker of blame sees to it that it is the right
-// one.
+// one. So does a link between switches that will always lose 2% or more, once it has lost some
+// data.
 class Detection final : public Checker {
  public:
   explicit Detection(RunState& state) : Checker("detection", state) {}
@@ -18,16 +19,17 @@ class Detection final : public Checker {
   void link_judged(NodeId, const LinkState& state, Instant) override {
     is_failed_[state.link] = state.failed();
     if (!state.failed()) return;
+    losses_.erase(state.link);
     std::erase_if(deadly_, [&state](const Path& path) {
       return path.first == state.link || path.second == state.link;
     });
   }
 
-  bool packet_sent(Link link, const Packet& packet, const Passage&, Instant) override {
-    if (!state_.is_recovery_phase || !link.from.is_host() || !packet.carries_application_bytes() ||
-        packet.path == kNoPath) {
-      return true;
-    }
+  bool packet_sent(Link link, const Packet& packet, const Passage& passage, Instant) override {
+    if (!state_.is_recovery_phase || !packet.carries_application_bytes()) return true;
+    const bool is_lost = passage.copies == 0 || passage.flipped_bit;
+    if (is_lost && loses_steadily(link) && !is_explained(link, packet)) ++losses_[link];
+    if (!link.from.is_host() || packet.path == kNoPath) return true;
     const Shape& shape = state_.plan.shape();
     const Path path{Link::up(link.to.index(), packet.path),
                     Link::down(packet.path, shape.leaf_of(packet.destination.index()))};
@@ -42,6 +44,11 @@ class Detection final : public Checker {
   }
 
   std::optional<std::string> awaited() override {
+    for (const auto& [link, losses] : losses_) {
+      if (losses < kLossesToFind) continue;
+      return fmt::format("{} has lost {} packets of data, and is held to be healthy", link.name(),
+                         losses);
+    }
     if (deadly_.empty()) return std::nullopt;
     return fmt::format("the path {}, {} swallows data, and is held to be healthy",
                        deadly_.begin()->first.name(), deadly_.begin()->second.name());
@@ -50,7 +57,30 @@ class Detection final : public Checker {
  private:
   using Path = std::pair<Link, Link>;
 
+  static constexpr double kPromisedLoss = 0.02;
+  static constexpr int kLossesToFind = 20;
+
+  bool loses_steadily(Link link) const {
+    if (link.touches_host()) return false;
+    return std::ranges::any_of(state_.plan.scenario.faults, [link](const Fault& fault) {
+      return (fault.kind == FaultKind::kLoss || fault.kind == FaultKind::kCorrupt) &&
+             fault.until == kForever && fault.share >= kPromisedLoss && fault.burst == 0s &&
+             harms(fault, link);
+    });
+  }
+
+  // Hosts report no loss on a path that they know to be faulty, and they cannot avoid their cables.
+  bool is_explained(Link link, const Packet& packet) {
+    const Shape& shape = state_.plan.shape();
+    const NodeId near_leaf = NodeId::leaf(shape.leaf_of(packet.source.index()));
+    const NodeId far_leaf = NodeId::leaf(shape.leaf_of(packet.destination.index()));
+    const NodeId spine = link.to.is_spine() ? link.to : link.from;
+    return is_failed_[{packet.source, near_leaf}] || is_failed_[{near_leaf, spine}] ||
+           is_failed_[{spine, far_leaf}] || is_failed_[{far_leaf, packet.destination}];
+  }
+
   std::set<Path> deadly_;
+  std::map<Link, int> losses_;  // Of data, on paths that were held to be sound.
   std::map<Link, bool> is_failed_;
 };
 

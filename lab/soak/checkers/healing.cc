@@ -5,7 +5,7 @@
 namespace weft::soak {
 namespace {
 
-// A cable that is sound again comes back by itself, in every host's view. One that has relapsed
+// A link that is sound again comes back by itself, in every host's view. One that has relapsed
 // often is held out for longer than a run lasts.
 class Healing final : public Checker {
  public:
@@ -15,7 +15,7 @@ class Healing final : public Checker {
     for (int host = 0; host < state_.plan.shape().hosts(); ++host) {
       const std::vector<LinkState> states = state_.fabric.host(host).machine()->link_states();
       for (const LinkState& state : states) {
-        if (!state.failed() || !is_sound(state.link) || still_crawls(state) ||
+        if (!state.failed() || !can_be_cleared(state.link) || still_crawls(state) ||
             is_held_out(state.link, states)) {
           continue;
         }
@@ -31,10 +31,18 @@ class Healing final : public Checker {
 
   bool is_sound(Link link) const {
     return std::ranges::none_of(state_.plan.scenario.faults, [&](const Fault& fault) {
-      const auto spoils = [&](Link each) {
-        return harms(fault, each) || holds_back(state_.plan, fault, each);
-      };
-      return fault.until == kForever && (spoils(link) || spoils(link.reversed()));
+      return fault.until == kForever &&
+             (harms(fault, link) || holds_back(state_.plan, fault, link));
+    });
+  }
+
+  // That takes a sound loop through it: back by the same cable, or by another leaf and spine.
+  bool can_be_cleared(Link link) const {
+    if (!is_sound(link)) return false;
+    if (is_sound(link.reversed())) return true;
+    if (!state_.plan.asks_for_exact_verdicts) return false;
+    return has_detour(state_.plan.shape(), link, [this](Link crossed) {
+      return is_sound(crossed) && least_rate(state_.plan, crossed, kForever, kForever) > kTooSlow;
     });
   }
 

@@ -1,5 +1,6 @@
 #include <algorithm>
 #include <map>
+#include <utility>
 #include <vector>
 
 #include "lab/soak/checker.h"
@@ -41,15 +42,16 @@ class Reaction final : public Checker {
   }
 
   bool packet_sent(Link link, const Packet& packet, const Passage&, Instant now) override {
+    if (state_.is_recovery_phase && !std::exchange(is_cabling_settled_, true)) read_views_afresh();
     if (!link.from.is_host() || !packet.carries_application_bytes()) return true;
     const NodeId spine = packet.segments.nodes[1];
     if (!spine.is_spine() || failures_.empty()) return true;
     const NodeId far_leaf = packet.segments.nodes[2];
     for (const Link used : {Link{link.to, spine}, Link{spine, far_leaf}}) {
-      if (has_lacked(used)) continue;  // Hosts forget what they knew of such a link.
+      if (has_lacked(used, now)) continue;
       const bool was_told = views_[link.from][used];
       if (!was_told && !should_know(link.from, used, now)) continue;
-      if (!knows_a_healthy_path(link, far_leaf, used)) continue;
+      if (!knows_a_healthy_path(link, far_leaf, used, now)) continue;
       report_violation(
           "{} sent data over {}, which {}", link.from.name(), used.name(),
           was_told ? "it knows to have failed" : "was found to have failed long before");
@@ -100,7 +102,9 @@ class Reaction final : public Checker {
     }
     const Instant since = std::max(failure.judged_at, now - kRoundTripsPromised * plan.round_trip);
     // News passes neither to nor from a host that the cabling lacks.
-    const auto is_always_cabled = [&](NodeId end) { return !has_lacked({end, leaf_of(end)}); };
+    const auto is_always_cabled = [&](NodeId end) {
+      return !has_lacked({end, leaf_of(end)}, since);
+    };
     return is_always_cabled(host) && is_always_cabled(failure.prober) &&
            !was_troubled(leaf_of(host), since, now) &&
            !was_troubled(leaf_of(failure.prober), since, now);
@@ -118,7 +122,26 @@ class Reaction final : public Checker {
     });
   }
 
-  bool has_lacked(Link link) const { return state_.plan.has_lacked(link, state_.now()); }
+  bool has_lacked(Link link, Instant since) const {
+    return state_.has_lacked(link, since - state_.origin);
+  }
+
+  // A host forgets, without a word, what it knew of a link that its cabling lacks. So of links that
+  // have come back, only what hosts still hold counts, and the verdicts from now on.
+  void read_views_afresh() {
+    const auto was_away = [this](const auto& entry) {
+      return state_.plan.has_lacked(entry.first, state_.now());
+    };
+    std::erase_if(failures_, was_away);
+    for (auto& [host, view] : views_) {
+      std::erase_if(view, was_away);
+      const auto* machine = state_.fabric.host(host.index()).machine();
+      if (machine == nullptr) continue;
+      for (const LinkState& state : machine->link_states()) {
+        view.try_emplace(state.link, state.failed());
+      }
+    }
+  }
 
   NodeId leaf_of(NodeId host) const {
     return NodeId::leaf(state_.plan.shape().leaf_of(host.index()));
@@ -170,14 +193,14 @@ class Reaction final : public Checker {
     return (used.from == survivor || used.to == survivor) && is_broken_for_good(link);
   }
 
-  bool knows_a_healthy_path(Link own_cable, NodeId far_leaf, Link used) {
+  bool knows_a_healthy_path(Link own_cable, NodeId far_leaf, Link used, Instant now) {
     std::map<Link, bool>& has_failed = views_[own_cable.from];
     for (int index = 0; index < state_.plan.shape().spines; ++index) {
       const NodeId spine = NodeId::spine(index);
       const Link up{own_cable.to, spine};
       const Link down{spine, far_leaf};
       if (has_failed[up] || has_failed[down]) continue;
-      if (has_lacked(up) || has_lacked(down)) continue;
+      if (has_lacked(up, now) || has_lacked(down, now)) continue;
       if (is_no_way_round(up, used) || is_no_way_round(down, used)) continue;
       if (!failures_.contains(up) && !failures_.contains(down)) return true;
     }
@@ -188,6 +211,7 @@ class Reaction final : public Checker {
   std::map<Link, Failure> failures_;
   std::map<NodeId, Start> starts_;  // The latest of each host.
   std::vector<NodeId> dead_;
+  bool is_cabling_settled_ = false;
 };
 
 }  // namespace
