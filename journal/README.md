@@ -232,7 +232,7 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 | [s10-a-tenant-takes-the-link](s10-a-tenant-takes-the-link.md) | Packets out of turn and control packets were on nobody's account. |
 | [s11-many-user-ids](s11-many-user-ids.md) | One user's many ids have one share, and newcomers have a reserve. |
 | [s12-forged-lines-of-status](s12-forged-lines-of-status.md) | A tenant's words become one line without control characters. |
-| [s9-memory-charged-to-the-daemon](s9-memory-charged-to-the-daemon.md) | Open: why a check for holes would not be enough. |
+| [s9-memory-charged-to-the-daemon](s9-memory-charged-to-the-daemon.md) | A check for holes would not be enough, so the daemon counts those that it fills. |
 
 **Health and steering**
 

@@ -1,10 +1,10 @@
-# S9, first half: a tenant has memory charged to the daemon (open)
+# S9, first half: a tenant has memory charged to the daemon
 
 **How it shows.** A tenant gives the daemon buffers that it has never touched. The daemon touches their pages first, so they count against its control group, and not against the job's.
 
 **Cause.** The kernel charges a page of shared memory to whoever first touches it.
 
-**Not mended.** These ways were considered. None was built, and what follows is reasoning, not measurement.
+**At first not mended.** These ways were considered. The fix is [at the end](#the-fix).
 
 - Have the library touch the pages first. That corrects the account of an honest job, but a tenant need not use the library. It would also commit a reduction's whole workspace, three times its input.
 - Have the daemon refuse extents with holes, as well. The tenant can punch holes after the check, and the seal that forbids that would keep a restarted daemon from mapping the memory.
@@ -20,3 +20,24 @@ A hole can still be punched afterwards, and a send from it fails with `EFAULT`, 
 It was not built, for two reasons. The library of 0.3.0 lends untouched pages exactly as an attacker does, so a daemon that refuses them ends the jobs that run through its upgrade, and an allowance that is large enough for
 those is the same hole. And pages that the daemon has filled stay on its account after it drops the client, unless it punches them out, which would show an honest client zeros in place of its results.
 So it takes two releases: one whose library allocates what it lends, and a later one whose daemon fills no hole at all.
+
+## The fix
+
+The review of 9d21989 found the bug. Both objections above are met by making the allowance a share, like all else that tenants can take, and by counting it for as long as the memory exists.
+
+- A tenant's library allocates what it lends, so an honest job is charged for all of it, and needs none of the share.
+- `HoleFiller` registers each tenant's memory with `userfaultfd`, fills every hole that the daemon touches, and counts it. So an older library goes on working: on a machine of 128 GiB, up to 4 GiB.
+  What it frees is found by `mincore` and counts no more, unless the machine has anything in swap.
+- A client that passes the share has its groups failed, and its user can connect no other. Nothing is punched out: inotify tells when the memfd is gone, and the share then comes back.
+- A send that meets a hole fails with `EFAULT`. Both kinds of socket then copy the payloads in user mode, which fills it, and send again.
+
+**Tests.** `test_tenants_memory.py`: two of its tests fail with the daemon of 0.3.1, and one with its library. `hole_filler_test.cc` has the `EFAULT` of the tunnel's socket; that of the SRv6 socket has no test.
+The script that showed the bug now passes.
+
+**Cost.** A tenant's reduction takes its whole scratch, three times its input: an all-reduce of 256 MB between two buffers of that size took 1,283 MB in place of 512, and 0.5 s more the first time. Each of its clients takes 1 MB for slots.
+An older library's job fails if it needs more than the share. A shared daemon has one more thread. One word was added to the client's memory, `must_allocate_loans`, which 0.3.1 ignores.
+
+**A wrong guess.** `fallocate` was tried first in the library. That charges the right job, but leaves the clearing of the pages to the daemon's packet thread. It remains for kernels before 5.14.
+
+**Left.** The count ends with the daemon, so each restart gives a tenant one more share: `tests/open_bugs/restart_forgets_filled_holes.py`. Where `userfaultfd` is forbidden nothing is counted.
+The daemon's page tables for a client's memory, 128 MiB at most, are not counted.

@@ -281,6 +281,41 @@ void Arena::release(Blocks::iterator block) {
   blocks_.erase(block);
 }
 
+// The first way also clears the pages, which the daemon would otherwise have to. It needs
+// Linux 5.14.
+bool Arena::populate(Extent pages) const {
+  return madvise(memory_->base() + pages.offset, pages.bytes, MADV_POPULATE_WRITE) == 0 ||
+         fallocate(descriptor(), FALLOC_FL_KEEP_SIZE, static_cast<off_t>(pages.offset),
+                   static_cast<off_t>(pages.bytes)) == 0;
+}
+
+Status Arena::commit(Extent extent) {
+  // Older kernels undo the whole call if a signal interrupts it.
+  constexpr uint64_t kMostPagesAtOnce = 16;
+  if (extent.bytes == 0 || withdrawn_ || table().must_allocate_loans == 0) return {};
+  auto& [start, block] = *std::prev(blocks_.upper_bound(extent.offset));
+  block.is_committed.resize(block.reserved / kPageBytes);
+  const auto pages = block.is_committed.begin();
+  const auto end =
+      pages + static_cast<ptrdiff_t>(round_up(extent.offset + extent.bytes - start, kPageBytes) /
+                                     kPageBytes);
+  auto page = pages + static_cast<ptrdiff_t>((extent.offset - start) / kPageBytes);
+  while ((page = std::find(page, end, false)) != end) {
+    const uint64_t count = std::min<uint64_t>(end - page, kMostPagesAtOnce);
+    if (populate({start + (page - pages) * kPageBytes, count * kPageBytes})) {
+      std::fill_n(page, count, true);
+    } else if (errno != EINTR) {
+      return system_error(fmt::format("cannot allocate {} bytes of shared memory", extent.bytes));
+    }
+  }
+  return {};
+}
+
+Status Arena::commit_tables(size_t members) {
+  const Status slots = commit({0, kTableBytes});
+  return slots ? commit({kFailureNotesOffset, FailureNotes::bytes_for(members)}) : slots;
+}
+
 Status Arena::copy_in(Extent to, const void* from) const {
   if (Status allowed = check_file_size_limit(); !allowed) return allowed;
   return copy_all(pwrite, descriptor(), to, static_cast<const std::byte*>(from), "input");

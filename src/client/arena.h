@@ -39,6 +39,11 @@ class Arena {
   void give_back(Extent extent);
   void clear(Extent extent) const;
 
+  // Before the daemon is told of them. A page counts against whoever touches it first, and a tenant
+  // has only a share of what counts against the daemon. For the operator these do nothing.
+  Status commit(Extent extent);
+  Status commit_tables(size_t members);
+
   // Through the kernel, which turns a bad pointer into an error.
   Status copy_in(Extent to, const void* from) const;
   Status copy_out(Extent from, void* to) const;
@@ -70,6 +75,7 @@ class Arena {
     int pins = 0;
     PrivateView reserve;  // For withdraw(), where private memory is rationed.
     bool is_shared = true;
+    std::vector<bool> is_committed;  // For each of its pages, once any has been.
   };
   using Blocks = std::map<uint64_t, Block>;
 
@@ -78,6 +84,7 @@ class Arena {
   Result<Blocks::iterator> reserve(uint64_t bytes);
   std::optional<uint64_t> find_gap(uint64_t from, uint64_t bytes) const;
   PrivateView map_privately(uint64_t offset, uint64_t bytes) const;
+  bool populate(Extent pages) const;
   bool is_rationed() const;
   bool make_private(uint64_t offset, Block& block) const;
   bool is_shared(Extent extent) const;

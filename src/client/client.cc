@@ -529,6 +529,7 @@ Status Client::check_room_for(size_t requests) const {
 Result<Operation*> Client::take_slot(Duration timeout) {
   if (broken_) return *broken_;
   if (const Status room = check_room_for(1); !room) return room.error();
+  if (const Status made = arena_.commit_tables(memberships_.size() + 1); !made) return made.error();
   if (free_slots_.empty()) {
     free_slots_.push_back(static_cast<uint32_t>(operations_.size()));
     operations_.push_back({this, free_slots_.back()});

@@ -40,6 +40,9 @@ Status Loan::arrange(Arena& arena, const void* input, void* output, BufferSizes 
   Status status = input_.place(arena, input, sizes.input_bytes, false);
   if (status) status = output_.place(arena, output, sizes.output_bytes, in_place);
   if (status) status = workspace_.place(arena, nullptr, workspace_bytes, true);
+  for (const Piece* piece : {&input_, &output_, &workspace_}) {
+    if (status) status = arena.commit(piece->extent);
+  }
   return status;
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <atomic>
 #include <cstdint>
@@ -26,6 +27,11 @@ class FailureNotes {
 
   // By the daemon, which chooses the place.
   void write(uint32_t place, MemberNumber member, const Error& error);
+
+  // How far the daemon may write for a client that has never had more members than this.
+  static constexpr uint64_t bytes_for(size_t members) {
+    return (std::min<size_t>(members, kPlaces) + 1) * sizeof(Note);
+  }
 
   // By the library, while no daemon knows its members.
   std::vector<Failure> read() const;

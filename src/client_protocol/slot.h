@@ -122,6 +122,8 @@ struct SlotTable {
   Knowledge knowledge;             // Likewise. A daemon of 0.2.0 leaves it alone.
   // By the library, as 1. Those up to 0.3.0 may keep buffers where the FailureNotes would be.
   std::atomic<uint64_t> wants_failure_notes;
+  // By the daemon, as 1, before its welcome to a tenant: see HoleFiller. 0.3.1 knows nothing of it.
+  std::atomic<uint64_t> must_allocate_loans;
 };
 
 // A client shares one sparse file of this size. Only the pages that it uses take memory.

@@ -91,6 +91,12 @@ ClientServer::ClientServer(EventLoop& loop, const Daemon& daemon, std::filesyste
     if (user != kOperator) ids->refresh(loop.now());
     return ids->share_of(user);
   });
+  if (auto holes = HoleFiller::start(loop, [this] { stop_overdrawn_clients(); })) {
+    holes_ = std::move(*holes);
+  } else {
+    spdlog::warn("tenants can have any amount of memory charged to this daemon: {}",
+                 holes.error().message);
+  }
 }
 
 ClientServer::~ClientServer() {
@@ -139,7 +145,7 @@ void ClientServer::accept_client() {
   if ((*user)->is_tenant()) connection.kept = Kept((*user)->id(), socket, Kept::Kind::kOwnSocket);
   connection.session = std::make_unique<Session>(
       std::move(socket), **user,
-      Session::Services{daemon_, groups_, files_, reclaimer_, next_expiry_});
+      Session::Services{daemon_, groups_, files_, reclaimer_, next_expiry_, holes_.get()});
   watch(connection);
 }
 
@@ -267,6 +273,12 @@ void ClientServer::hang_up(Descriptor socket, const User* user, Kept kept, Seat 
   shutdown(socket.get(), SHUT_RDWR);
   if (user == nullptr || !user->is_tenant()) return sockets_.close(std::move(socket));
   user->closer().close(std::move(socket), std::move(kept), std::move(seat));
+}
+
+void ClientServer::stop_overdrawn_clients() {
+  const LanePass pass = daemon_.host.begin_pass();
+  for (auto& [socket, connection] : connections_)
+    connection.session->stop_if_overdrawn(loop_.now());
 }
 
 void ClientServer::expire() {

@@ -57,6 +57,7 @@ class ClientServer {
   void drop(Session& session);
   void hang_up(Descriptor socket, const User* user, Kept kept = {}, Seat seat = {});
   void expire();
+  void stop_overdrawn_clients();
 
   EventLoop& loop_;
   Daemon daemon_;
@@ -72,7 +73,8 @@ class ClientServer {
   std::map<UserId, std::shared_ptr<Share>> shares_;
   std::shared_ptr<SubordinateIds> subordinate_ids_;  // The host's file service has it too.
   Door door_;
-  Closer sockets_;  // For connections that are no tenant's.
+  Closer sockets_;                     // For connections that are no tenant's.
+  std::unique_ptr<HoleFiller> holes_;  // Null if no tenant is served, or the system forbids it.
   Reclaimer reclaimer_;
   GroupTable groups_;
   FileDispatcher files_;

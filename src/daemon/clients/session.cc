@@ -81,6 +81,24 @@ void Session::refund(const Member& member) {
   account_->budget->roster_ranks += member.group->roster().ranks();
 }
 
+void Session::stop_if_overdrawn(Instant now) {
+  if (!is_overdrawn()) return;
+  for (const auto& [number, member] : members_) {
+    member.group->fail(HoleFiller::overdraft(user_.id()), now);
+  }
+}
+
+Result<std::shared_ptr<ClientMemory>> Session::map_memory(const Received& received) {
+  if (received.lost_attachment) return out_of_descriptors(services_.daemon);
+  Result<std::shared_ptr<ClientMemory>> mapped = ClientMemory::map(received.attachment.get());
+  if (!mapped || !user_.is_tenant() || services_.holes == nullptr) return mapped;
+  const Result<HoleFiller::Adopted> adopted =
+      services_.holes->adopt(std::move(*mapped), received.attachment.get(), user_.share_id());
+  if (!adopted) return adopted.error();
+  standing_ = adopted->standing;
+  return adopted->memory;
+}
+
 bool Session::greet(const Received& received) {
   std::string_view message = received.message;
   const std::optional<Hello> hello = take<Hello>(message);
@@ -91,9 +109,7 @@ bool Session::greet(const Received& received) {
                                     kProtocolVersion, hello->version));
     return false;
   }
-  Result<std::shared_ptr<ClientMemory>> mapped = received.lost_attachment
-                                                     ? out_of_descriptors(services_.daemon)
-                                                     : ClientMemory::map(received.attachment.get());
+  Result<std::shared_ptr<ClientMemory>> mapped = map_memory(received);
   if (!mapped) {
     turn_away(socket(), mapped.error().message);
     return false;
@@ -105,6 +121,7 @@ bool Session::greet(const Received& received) {
   services_.daemon.name().copy(host_name.data(), host_name.size());
   account_->memory->table().round_trip = services_.daemon.host.round_trip_for_new_group();
   account_->memory->table().knowledge = Knowledge::kNamedTypes;
+  account_->memory->table().must_allocate_loans = user_.is_tenant() ? 1 : 0;
   const Welcome welcome = make_welcome(services_.daemon.self, services_.daemon.settings);
   return send_message(socket(), encode(welcome)) == Transfer::kDone;
 }
@@ -139,6 +156,7 @@ bool Session::join(std::string_view message, Instant now) {
 }
 
 Status Session::admit(const Join& join, std::span<const HostId> hosts, Instant now) {
+  if (is_overdrawn()) return HoleFiller::overdraft(user_.id());
   Budget& budget = *account_->budget;
   if (budget.members == 0 || budget.roster_ranks < std::ssize(hosts)) {
     return Error{ErrorCode::kUnavailable,

@@ -8,6 +8,7 @@
 
 #include "daemon/clients/file_dispatcher.h"
 #include "daemon/clients/group_table.h"
+#include "daemon/clients/hole_filler.h"
 #include "daemon/clients/reclaimer.h"
 #include "io/local_socket.h"
 
@@ -22,6 +23,7 @@ class Session {
     FileDispatcher& files;
     Reclaimer& reclaimer;
     Instant& next_expiry;  // Brought forward for each operation that may have to wait for ranks.
+    HoleFiller* holes = nullptr;  // For tenants' memory.
   };
 
   Session(Descriptor socket, User& user, const Services& services)
@@ -37,6 +39,10 @@ class Session {
 
   // The client has gone. Fails every group that it had not left.
   void close(Instant now);
+
+  // Fails the client's groups, if the holes in its memory have passed its user's share. It stays
+  // connected: the library takes a lost connection to mean that nobody writes to its buffers.
+  void stop_if_overdrawn(Instant now);
 
  private:
   struct Member {
@@ -57,6 +63,8 @@ class Session {
   bool find_host(std::string_view message);
   bool order_file(Received& received, Instant now);
 
+  Result<std::shared_ptr<ClientMemory>> map_memory(const Received& received);
+  bool is_overdrawn() const { return standing_ != nullptr && standing_->is_overdrawn; }
   Status admit(const Join& join, std::span<const HostId> hosts, Instant now);
   void note_failure(MemberNumber number, const Error& error);
   void refund(const Member& member);
@@ -65,7 +73,8 @@ class Session {
   User& user_;
   Seat seat_;
   Services services_;
-  std::shared_ptr<Account> account_;  // None before the greeting.
+  std::shared_ptr<Account> account_;                      // None before the greeting.
+  std::shared_ptr<const HoleFiller::Standing> standing_;  // Only a tenant's has one.
   Owner owner_;
   std::map<MemberNumber, Member> members_;
   uint32_t notes_made_ = 0;

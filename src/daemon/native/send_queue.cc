@@ -98,9 +98,14 @@ int SendQueue::flush(const Descriptor& socket) {
   int refusal = 0;
   size_t done = 0;
   bool tries_singly = false;
+  bool has_met_hole = false;
   for (std::span rest = lay_out(); !rest.empty();) {
     const int sent = sendmmsg(socket.get(), rest.data(), rest.size(), 0);
     if (sent < 0 && errno == EAGAIN) break;
+    // A tenant has punched a hole in its memory, which only a copy in user mode gets filled. Other
+    // users' packets may be in the same message.
+    has_met_hole = sent < 0 && errno == EFAULT && std::ranges::any_of(entries_, &Entry::borrows);
+    if (has_met_hole) break;
     // Before Linux 6.11, GSO needs an interface that computes checksums.
     tries_singly = sent < 0 && errno == EIO && packets_in(rest.front()) > 1;
     if (tries_singly) break;
@@ -117,10 +122,9 @@ int SendQueue::flush(const Descriptor& socket) {
 
   // A borrowed payload is an application's memory, which may be gone by the next call.
   for (Entry& entry : entries_) {
-    if (entry.length == 0 || !entry.body.is_borrowed()) continue;
-    entry.body = Payload::copy_of({entry.body.data(), entry.length});
+    if (entry.borrows()) entry.body = Payload::copy_of({entry.body.data(), entry.length});
   }
-  return refusal;
+  return has_met_hole ? flush(socket) : refusal;
 }
 
 }  // namespace weft

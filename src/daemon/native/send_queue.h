@@ -44,6 +44,7 @@ class SendQueue {
     bool goes_alone;
 
     size_t size() const { return header.size() + length; }
+    bool borrows() const { return length > 0 && body.is_borrowed(); }
     bool goes_with(const Entry& other) const {
       return segments == other.segments && traffic_class == other.traffic_class && !goes_alone &&
              !other.goes_alone;

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <vector>
 
 #include "daemon/udp/datagram.h"
 #include "io/udp_socket.h"
@@ -110,6 +111,18 @@ size_t frames_that_fit(std::span<const Frame> frames, size_t longest) {
   return count;
 }
 
+bool borrows(const Frame& frame) {
+  return frame.body_size > 0 && frame.body.is_borrowed();
+}
+
+std::vector<Frame> with_own_bodies(std::span<const Frame> frames) {
+  std::vector<Frame> copies(frames.begin(), frames.end());
+  for (Frame& frame : copies) {
+    if (borrows(frame)) frame.body = Payload::copy_of({frame.body.data(), frame.body_size});
+  }
+  return copies;
+}
+
 // The MTU of the route to `remote`, as far as the kernel knows. 0 if there is no route.
 int mtu_towards(const Address& remote) {
   const Descriptor socket(::socket(remote.family(), SOCK_DGRAM | SOCK_CLOEXEC, 0));
@@ -190,6 +203,11 @@ size_t LinkSocket::send_batch(std::span<const Frame> frames, Instant now) {
   // This error is about an earlier datagram, sent while the neighbour was not running.
   if (sent < 0 && errno == ECONNREFUSED) sent = send_all();
   if (sent < 0 && errno == EAGAIN) return 0;
+  // A tenant has punched a hole in its memory, which only a copy in user mode gets filled. Other
+  // users' packets may be in the same message.
+  if (sent < 0 && errno == EFAULT && std::ranges::any_of(frames, borrows)) {
+    return send_batch(with_own_bodies(frames), now);
+  }
   if (sent < 0 && messages.front().msg_hdr.msg_control != nullptr &&
       (errno == EIO || errno == EINVAL || errno == EMSGSIZE)) {
     spdlog::warn("event=offload_refused errno={}", errno);

@@ -1,0 +1,290 @@
+#include "daemon/clients/hole_filler.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <linux/userfaultfd.h>
+#include <poll.h>
+#include <sys/eventfd.h>
+#include <sys/inotify.h>
+#include <sys/ioctl.h>
+#include <sys/mman.h>
+#include <sys/resource.h>
+#include <sys/syscall.h>
+#include <sys/sysinfo.h>
+
+#include <algorithm>
+#include <array>
+#include <fstream>
+#include <map>
+#include <mutex>
+#include <set>
+
+#include "io/thread.h"
+
+namespace weft::clients {
+namespace {
+
+// Holes are filled and counted in pieces of this size, which take about 0.1 ms.
+constexpr uint64_t kPieceBytes = 256 << 10;
+
+// Counted once for each memory that has had a hole filled. It bounds the watches of inotify that a
+// tenant can make the daemon keep.
+constexpr uint64_t kBytesBesidePieces = 4 << 20;
+
+// With each piece that is filled, so many earlier ones are checked for having been punched out.
+constexpr int kPiecesChecked = 4;
+
+uint64_t page_bytes() {
+  return static_cast<uint64_t>(sysconf(_SC_PAGESIZE));
+}
+
+uint64_t limit_of_control_group() {
+  uint64_t least = UINT64_MAX;
+  std::ifstream groups("/proc/self/cgroup");
+  for (std::string line; std::getline(groups, line);) {
+    if (!line.starts_with("0::")) continue;
+    for (std::string group = line.substr(3) + "/"; !group.empty();) {
+      group.resize(group.rfind('/'));
+      uint64_t limit = 0;
+      if (std::ifstream("/sys/fs/cgroup" + group + "/memory.max") >> limit) {
+        least = std::min(least, limit);
+      }
+    }
+  }
+  return least;
+}
+
+// The kernel does not enforce `ulimit -m`, which leaves it to say how large the daemon may grow.
+uint64_t most_resident_bytes() {
+  constexpr int kPartOfMachine = 8;
+  rlimit limit{};
+  if (getrlimit(RLIMIT_RSS, &limit) == 0 && limit.rlim_cur != RLIM_INFINITY) return limit.rlim_cur;
+  return static_cast<uint64_t>(sysconf(_SC_PHYS_PAGES)) * page_bytes() / kPartOfMachine;
+}
+
+// mincore() takes a page that has been swapped out for a hole.
+bool is_surely_hole(uint64_t piece_address) {
+  constexpr size_t kSmallestPage = 4096;
+  std::array<unsigned char, kPieceBytes / kSmallestPage> pages{};
+  struct sysinfo system {};
+  return mincore(reinterpret_cast<void*>(piece_address), kPieceBytes, pages.data()) == 0 &&
+         std::ranges::none_of(pages, [](unsigned char page) { return (page & 1) != 0; }) &&
+         sysinfo(&system) == 0 && system.freeswap == system.totalswap;
+}
+
+// Without privilege, only faults in user mode can be had. A system call that meets a hole then
+// fails with EFAULT. Before Linux 5.11 there is no such flag, and usually no need of it.
+Descriptor open_faults() {
+  for (const int mode : {UFFD_USER_MODE_ONLY, 0}) {
+    Descriptor faults(static_cast<int>(syscall(SYS_userfaultfd, O_CLOEXEC | O_NONBLOCK | mode)));
+    uffdio_api api{.api = UFFD_API};
+    if (faults.is_open() && ioctl(faults.get(), UFFDIO_API, &api) == 0) return faults;
+  }
+  return {};
+}
+
+}  // namespace
+
+// What has been filled for whom. Any thread may call it, but none that is about to touch a hole.
+class HoleFiller::Ledger {
+ public:
+  // One file, which several clients may have lent.
+  struct File : Standing {
+    UserId share = kOperator;
+    int watch = -1;  // Without one its end goes unseen, and it counts for good.
+    int mappings = 0;
+    uint64_t bytes = 0;
+    std::set<uint64_t> pieces;  // By their offsets.
+    uint64_t last_checked = 0;
+  };
+
+  int ends() const { return inotify_.get(); }
+
+  // Null while the share is overdrawn.
+  std::shared_ptr<File> add_mapping(uint64_t base, int descriptor, UserId share) {
+    const std::lock_guard lock(mutex_);
+    forget_ended_files();
+    if (shares_[share].overdrawn_files > 0) return nullptr;
+    most_bytes_ = std::min(most_resident_bytes(), limit_of_group_) / 2;
+    const int watch = inotify_add_watch(
+        inotify_.get(), fmt::format("/proc/self/fd/{}", descriptor).c_str(), IN_DELETE_SELF);
+    std::shared_ptr<File> file = watched_.contains(watch) ? watched_[watch] : nullptr;
+    if (file != nullptr && file->is_overdrawn) return nullptr;
+    if (file == nullptr) {
+      file = std::make_shared<File>();
+      file->share = share;
+      file->watch = watch;
+      if (watch >= 0) watched_[watch] = file;
+    }
+    ++file->mappings;
+    // Memory is unmapped before remove_mapping() hears of it, and its addresses may be these.
+    mappings_.erase(mappings_.upper_bound(base - std::min(base, kClientMemoryBytes)),
+                    mappings_.lower_bound(base + kClientMemoryBytes));
+    return mappings_[base] = file;
+  }
+
+  void remove_mapping(File& file) {
+    const std::lock_guard lock(mutex_);
+    if (--file.mappings > 0) return;
+    // Not by its address, which the same file may since have been given again.
+    std::erase_if(mappings_, [&](const auto& entry) { return entry.second.get() == &file; });
+    if (file.bytes == 0 && watched_.erase(file.watch) > 0) {
+      inotify_rm_watch(inotify_.get(), file.watch);
+    }
+  }
+
+  struct Charge {
+    uint64_t end_of_piece = 0;
+    bool overdraws = false;
+  };
+  Charge charge(uint64_t address) {
+    const std::lock_guard lock(mutex_);
+    const auto next = mappings_.upper_bound(address);
+    if (next == mappings_.begin()) return {address + page_bytes()};
+    const uint64_t base = std::prev(next)->first;
+    File& file = *std::prev(next)->second;
+    const uint64_t piece = (address - base) / kPieceBytes * kPieceBytes;
+    const uint64_t end = base + piece + kPieceBytes;
+    if (file.pieces.contains(piece)) return {end};
+    forget_some_punched(file, base);
+    file.pieces.insert(piece);
+    return {end, !take(file, kPieceBytes + (file.bytes == 0 ? kBytesBesidePieces : 0))};
+  }
+
+  void note_ends() {
+    const std::lock_guard lock(mutex_);
+    forget_ended_files();
+  }
+
+ private:
+  struct Share {
+    uint64_t bytes = 0;
+    int overdrawn_files = 0;
+  };
+
+  // Returns false if the file has only now become overdrawn.
+  bool take(File& file, uint64_t bytes) {
+    Share& share = shares_[file.share];
+    const bool fits = is_within_share(file.share, share.bytes,
+                                      most_bytes_ - std::min(most_bytes_, bytes_), bytes);
+    file.bytes += bytes;
+    share.bytes += bytes;
+    bytes_ += bytes;
+    if (fits || file.is_overdrawn.exchange(true)) return true;
+    ++share.overdrawn_files;
+    return false;
+  }
+
+  void give_back(File& file, uint64_t bytes) {
+    file.bytes -= bytes;
+    shares_[file.share].bytes -= bytes;
+    bytes_ -= bytes;
+  }
+
+  // An older library punches out the buffers that it frees, and goes on to other addresses.
+  void forget_some_punched(File& file, uint64_t base) {
+    for (int count = 0; count < kPiecesChecked && !file.pieces.empty(); ++count) {
+      auto piece = file.pieces.upper_bound(file.last_checked);
+      if (piece == file.pieces.end()) piece = file.pieces.begin();
+      file.last_checked = *piece;
+      if (!is_surely_hole(base + *piece)) continue;
+      file.pieces.erase(piece);
+      give_back(file, kPieceBytes);
+    }
+  }
+
+  // Any event ends its watch, and none carries a name.
+  void forget_ended_files() {
+    for (inotify_event event{}; read(inotify_.get(), &event, sizeof event) > 0;) {
+      const auto ended = watched_.extract(event.wd);
+      if (!ended) continue;
+      File& file = *ended.mapped();
+      give_back(file, file.bytes);
+      if (file.is_overdrawn) --shares_[file.share].overdrawn_files;
+    }
+  }
+
+  const Descriptor inotify_{inotify_init1(IN_NONBLOCK | IN_CLOEXEC)};
+  const uint64_t limit_of_group_ = limit_of_control_group();
+  std::mutex mutex_;
+  uint64_t most_bytes_ = 0;  // For all tenants together.
+  uint64_t bytes_ = 0;
+  std::map<UserId, Share> shares_;
+  std::map<uint64_t, std::shared_ptr<File>> mappings_;  // By their first addresses.
+  std::map<int, std::shared_ptr<File>> watched_;
+};
+
+Result<std::unique_ptr<HoleFiller>> HoleFiller::start(EventLoop& loop,
+                                                      std::function<void()> on_overdraft) {
+  Descriptor faults = open_faults();
+  if (!faults.is_open()) return system_error("cannot use userfaultfd");
+  return std::unique_ptr<HoleFiller>(
+      new HoleFiller(loop, std::move(faults), std::move(on_overdraft)));
+}
+
+HoleFiller::HoleFiller(EventLoop& loop, Descriptor faults, std::function<void()> on_overdraft)
+    : faults_(std::move(faults)),
+      stop_(eventfd(0, EFD_CLOEXEC)),
+      alarm_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
+      alarm_watch_(loop, alarm_.get(),
+                   [this, on_overdraft = std::move(on_overdraft)](uint32_t) {
+                     eventfd_t rings = 0;
+                     eventfd_read(alarm_.get(), &rings);
+                     on_overdraft();
+                   }),
+      ledger_(std::make_shared<Ledger>()),
+      thread_(start_without_signals([this] { run(); })) {}
+
+// Closing `faults_` leaves holes to the kernel again, and wakes whoever waits for one.
+HoleFiller::~HoleFiller() {
+  eventfd_write(stop_.get(), 1);
+  thread_.join();
+}
+
+Error HoleFiller::overdraft(UserId user) {
+  return {ErrorCode::kUnavailable,
+          fmt::format("user {} has lent the daemon more memory that it had not allocated than its "
+                      "share allows: end the process that did, and use the library that came with "
+                      "this daemon",
+                      user)};
+}
+
+Result<HoleFiller::Adopted> HoleFiller::adopt(std::shared_ptr<ClientMemory> memory, int descriptor,
+                                              UserId share) {
+  ClientMemory* const address = memory.get();
+  const auto base = reinterpret_cast<uint64_t>(memory->base());
+  uffdio_register range{.range = {base, kClientMemoryBytes}, .mode = UFFDIO_REGISTER_MODE_MISSING};
+  if (ioctl(faults_.get(), UFFDIO_REGISTER, &range) != 0) {
+    return system_error("cannot watch for holes in the client's memory");
+  }
+  const std::shared_ptr<Ledger::File> file = ledger_->add_mapping(base, descriptor, share);
+  if (file == nullptr) return overdraft(share);
+  auto release = [ledger = ledger_, file, owner = std::move(memory)](ClientMemory*) {
+    ledger->remove_mapping(*file);
+  };
+  return Adopted{{address, std::move(release)}, file};
+}
+
+void HoleFiller::run() {
+  std::array<pollfd, 3> awaited{
+      {{stop_.get(), POLLIN, 0}, {ledger_->ends(), POLLIN, 0}, {faults_.get(), POLLIN, 0}}};
+  while (awaited[0].revents == 0) {
+    if (poll(awaited.data(), awaited.size(), -1) < 0) continue;
+    if (awaited[1].revents != 0) ledger_->note_ends();
+    uffd_msg message{};
+    if (read(faults_.get(), &message, sizeof message) > 0) fill(message.arg.pagefault.address);
+  }
+}
+
+// The kernel stops at the first page that is no hole, so nothing is ever overwritten.
+void HoleFiller::fill(uint64_t address) {
+  const uint64_t page = address / page_bytes() * page_bytes();
+  const Ledger::Charge charge = ledger_->charge(page);
+  if (charge.overdraws) eventfd_write(alarm_.get(), 1);
+  uffdio_zeropage zeros{.range = {page, charge.end_of_piece - page}};
+  if (ioctl(faults_.get(), UFFDIO_ZEROPAGE, &zeros) == 0) return;
+  uffdio_range waiting{page, page_bytes()};
+  ioctl(faults_.get(), UFFDIO_WAKE, &waiting);
+}
+
+}  // namespace weft::clients

@@ -1,0 +1,100 @@
+"""The kernel charges a page of shared memory to whoever touches it first. A tenant tries to make that the daemon.
+
+A raw client lends pages that it has not allocated, as the libraries up to 0.3.1 do.
+"""
+import ctypes
+import os
+import re
+import resource
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+import local_protocol as protocol
+from c_api import OK
+from fabrics import wait_for
+from local_protocol import SUCCEEDED
+from test_tenants import ALICE, MALLORY, check_alice_is_served, connect, fabric, folder, pytestmark, raw_client  # Fixtures, and marks.
+
+MB = 1 << 20
+SHARE = 32 * MB
+FIRST = 16 * MB  # Beyond all that local_protocol uses.
+PUNCH_HOLE, KEEP_SIZE = 2, 1
+
+
+@pytest.fixture(autouse=True)
+def small_share(fabric):
+    """Tenants get half of this limit, and one of them half of that."""
+    resource.prlimit(fabric.pid("host0"), resource.RLIMIT_RSS, (4 * SHARE, 4 * SHARE))
+
+
+class Lender:
+    def __init__(self, fabric, user=MALLORY):
+        self.client, self.count = raw_client(fabric, user), 0
+        assert self.client.request(protocol.join(os.urandom(16), 0, [0]), 0) == SUCCEEDED
+
+    def copy(self, offset, size):
+        """Has the daemon touch `size` bytes, by an all-reduce of one rank."""
+        self.count += 1
+        extents = (offset, size // 2, offset + size // 2, size // 2, protocol.WORKSPACE, 4 * MB)
+        return self.client.request(protocol.submit(size // 8, self.count, number=self.count - 1, extents=extents), self.count) == SUCCEEDED
+
+    def fallocate(self, mode, offset, size):
+        assert ctypes.CDLL(None).fallocate(self.client.file.fileno(), mode, ctypes.c_long(offset), ctypes.c_long(size)) == 0
+
+    def size(self):
+        return os.fstat(self.client.file.fileno()).st_blocks * 512
+
+
+def test_a_tenant_has_a_share_of_the_holes_that_the_daemon_fills_until_its_memory_is_gone(fabric, connect, folder):
+    lender = Lender(fabric)
+    assert lender.copy(FIRST, SHARE // 2)
+    assert not lender.copy(FIRST + SHARE, 32 * SHARE)
+    assert "more memory that it had not allocated" in lender.client.memory.message(2)
+    assert lender.client.request(protocol.join(os.urandom(16), 0, [0], member=2), 0) != SUCCEEDED
+    assert lender.size() < 2 * SHARE
+    check_alice_is_served(fabric, connect, folder)
+    assert Lender(fabric, ALICE).copy(FIRST, SHARE // 8)
+
+    lender.client.socket.close()
+    inode = os.fstat(lender.client.file.fileno()).st_ino
+    wait_for(lambda: not re.search(rf" {inode} +/memfd", Path(f"/proc/{fabric.pid('host0')}/maps").read_text()), "the daemon to unmap it")
+    assert "more memory that it had not allocated" in raw_client(fabric).refusal
+    del lender
+    wait_for(lambda: not raw_client(fabric).refusal, "the share to come back")
+    assert Lender(fabric).copy(FIRST, SHARE // 2)
+
+
+def test_holes_count_that_are_punched_after_the_daemon_has_used_their_pages(fabric):
+    lender = Lender(fabric)
+    lender.fallocate(0, FIRST, 2 * SHARE)
+    assert lender.copy(FIRST, 2 * SHARE)
+    lender.fallocate(PUNCH_HOLE | KEEP_SIZE, FIRST, 2 * SHARE)
+    assert not lender.copy(FIRST, 2 * SHARE)
+
+
+@pytest.mark.skipif(len(Path("/proc/swaps").read_text().splitlines()) > 1, reason="a hole looks like a page in swap")
+def test_what_an_older_library_frees_counts_no_more(fabric):
+    lender = Lender(fabric)
+    for offset in range(FIRST, FIRST + 4 * SHARE, SHARE // 4):
+        assert lender.copy(offset, SHARE // 4)
+        lender.fallocate(PUNCH_HOLE | KEEP_SIZE, offset, SHARE // 4)
+
+
+def untouched_buffer(client, count):
+    address = client.library.make("alloc", client.handle, 8 * count)
+    return np.frombuffer((ctypes.c_char * (8 * count)).from_address(address.value), np.int64)
+
+
+def test_the_library_needs_none_of_that_share(fabric, connect):
+    resource.prlimit(fabric.pid("host0"), resource.RLIMIT_RSS, (0, 0))
+    hosts = [0, 0, 2]
+    clients = [connect(MALLORY, host) for host in hosts]
+    key = clients[0].draw_id()
+    ranks = [client.join(key, rank, hosts) for rank, client in enumerate(clients)]
+    untouched = [[untouched_buffer(client, 100_000) for _ in range(2)] for client in clients]
+    ordinary = [[np.ones(100_000, np.int64)] * 2 for _ in clients]
+    for buffers, total in (untouched, 0), (ordinary, 3):
+        assert [each.wait() for each in [rank.allreduce(*pair) for rank, pair in zip(ranks, buffers)]] == [OK] * 3
+        assert all((output == total).all() for _, output in buffers)
