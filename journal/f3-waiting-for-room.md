@@ -38,8 +38,20 @@ One that finds no room sends such a query to one peer each second, since it may 
 
 **The cost.** A tenant with clients on two hosts can have 8,192 operations under way, the bound on its requests. What that costs the packet thread was not measured. Its schedules' memory is bounded as before.
 
-**What is left.** Schedules that fill the tenant's memory still make the next wait, and its peers time out. An operation within one host has no peer to call it, and waits:
-`tests/open_bugs/tenants_full_share_times_out.py`. `test_operations_that_only_wait_are_bounded_for_each_user` demands that wait.
+**What is left.** Schedules that fill the tenant's memory still make the next wait, and its peers time out. An operation within one host had no peer to call it, and waited: see the end.
 
 **A second tester** had three hosts start the operations of a tenant's 3,600 groups in different random orders: also while each daemon was killed, and with one host of 0.3.0. All succeeded.
 Beside 7,200 operations that waited for a third host, the packet thread was saturated and another user's all-reduce took 3 to 12 times as long. With 0.3.0 it took 3 to 8 times as long, or timed out.
+
+## Operations within one host
+
+**How it showed.** Beside 2,100 receives, a tenant's barrier within one host ended only when those had timed out. It was known from the fix above.
+
+**Fix.** Once its ranks have come, such an operation waits for nobody. So the first of a queue starts beyond the number, as one does that another host has too.
+
+**Test.** `test_operations_that_only_wait_are_bounded_for_each_user`, which used to demand the wait: see [replaced tests](replaced-tests.md#an-operation-within-one-host).
+
+**Cost.** A tenant can now have 8,192 operations under way with clients on one host alone, though only 2,048 that wait.
+
+**Still open.** Schedules that fill the tenant's memory make the next operation wait, and its peers time out: `tests/open_bugs/tenants_full_schedules_time_out.py`. That bound must stay hard.
+A fix would take the plan from an operation that only waits, and resume that later from its workspace, as after a restart. It was not tried.

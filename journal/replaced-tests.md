@@ -413,3 +413,12 @@ Its second case always ends in the abort, so only the first compares counts.
 | change | why |
 |---|---|
 | In `test_so_they_do_if_the_limit_comes_after_them[below its heap]` the operations use the whole of a small buffer, and not parts of a large one. The other case, and what is asserted, are the same. | The old case demanded the copy that lost other threads' writes ([H17](h17-resource-limits.md)). It is an open bug again, `late_data_limit_aborts.py`, so this test is narrower. |
+
+## An operation within one host
+
+Both changes are in `test_tenants.py`, for [F3](f3-waiting-for-room.md#operations-within-one-host). No second reader has checked them yet.
+
+| change | why |
+|---|---|
+| `test_operations_that_only_wait_are_bounded_for_each_user` now demands that an all-reduce of one rank succeeds while the share is full. The operation that must wait, and must start once there is room, is now one with ranks on other hosts. The bound of 2,048 is the same, and is checked once more. | The old test demanded the wait that was the bug. |
+| `test_held_sends_that_fill_a_users_share_leave_no_call_waiting_for_ever` also demands that a barrier whose peer never comes times out. Nothing was removed. | Its barrier within one host no longer needs room, and so no longer shows that held sends give way. |

@@ -19,3 +19,20 @@ serves. That was not tried.
 **Tried since, and still open.** `tests/open_bugs/locked_folder_hangs_the_disk.py` shows it, with `userfaultfd` standing in for FUSE. It is worse than was thought: the daemon need not touch the tenant's folder.
 The tenant's own rename into its locked folder waits while it holds the lock that every rename between folders of that file system needs. So a thread for each tenant would not be enough.
 The daemon would also have to put files in place without such renames, or each tenant would need a file system of its own.
+
+## Why the daemon cannot mend it
+
+The plan was a thread for each tenant, and to put files in place by `link` and a rename within one folder. A trial on tmpfs, outside the daemon, asked first which calls such a tenant can stop.
+An ordinary user stalled the listing of a folder of its own, and then began a rename into it. Another process then tried each call, for another user:
+
+| the tenant renames from | rename between folders | `link`, or rename within the other user's folder | make or look up a new name in `users/` | make a file in the state directory |
+|---|---|---|---|---|
+| a folder of its own, anywhere on that file system | waits | works | works | works |
+| `users/` | waits | works | **waits** | works |
+| the state directory | waits | works | works | **waits** |
+
+The kernel locks both folders of a rename, the upper one first, before it checks whether the caller may change them. So a tenant can hold the lock of every folder above its own, which it must be able to pass through.
+Then no call can make `users/UID` for a user who has had no file yet, on whatever thread. Only the end of the tenant's process, or of its FUSE connection, frees the lock, and the daemon has no privilege to bring about either.
+
+The plan would still serve users whose folders exist. It was not built: recovery takes a partial file that is still there as proof that nothing was delivered, and after a `link` that is false.
+A crash at that moment could deliver a file twice, or write again to one that a job is reading. So the bug stays open, and `/dev/fuse` must be kept from tenants.

@@ -37,9 +37,22 @@ about 4,000 for each GiB of memory. A file that lost its link early, and was mov
 
 - At first the link that went early was that of the tenant's smallest *saved* file. That moved the file's ctime, so a tenant that was sending it on was told that it had changed. Now only the arriving file loses its link.
 - After a restart, files without links are counted by the walk of their folder. With 42,400 of them that outlasted the daemon's wait, and nobody took its result, so the tenant got a second share. Now the next file does.
-  Files that are offered during the walk still pass: `tests/open_bugs/files_pass_during_a_walk.py`.
+  Files that are offered during the walk still passed: see the end.
 
 What held: an overflow of inotify's queue, a limit of 400 watches, and 700 replacements of one file under that limit.
 
 **Left.** Pins and watches end with the daemon, and a file without a name cannot be found again. So each restart can give a tenant one more share: `tests/open_bugs/restart_forgets_removed_files.py`.
 To count such files until the machine restarts would take the share of an honest user whose container had long ended.
+
+Two more ways were considered, and not built. A new daemon could ask whether the old inode still exists, but `open_by_handle_at` needs privilege. A process that outlives the daemon could keep its pins and its inotify
+descriptor, and hand them to the next. That would hold, but such a process must survive upgrades and `weft down`, and carry the ledger that says whose each watch is.
+
+## Files that passed during the first walk
+
+**How it showed.** The second tester found it. The disk's thread waited 50 ms for the walk, and then admitted the file as if the folder were empty.
+
+**Fix.** Until a tenant's folder has been walked once, `assign` answers that it does not know yet. That transfer pauses and asks again, while the disk's thread serves the others. After a minute it fails with an error that says why.
+
+**Test.** `test_a_file_waits_for_the_first_walk_of_its_tenants_folder`.
+
+**Cost.** After a restart, a tenant's first files wait for the walk, and up to half as long again. The pause counts as progress, so behind a walk that hangs a send fails after that minute, and not after its own timeout.

@@ -19,7 +19,7 @@ import numpy as np
 import pytest
 
 import local_protocol as protocol
-from c_api import (FILE_CANCELLED, FILE_SAVED, FILE_UNKNOWN, INVALID, OK, PENDING, Failure, check_sum,
+from c_api import (FILE_CANCELLED, FILE_SAVED, FILE_UNKNOWN, INVALID, OK, PENDING, TIMED_OUT, Failure, check_sum,
                    failure_of, wait_all)
 from fabrics import PATIENCE, Fabric, wait_for
 from local_protocol import INPUT, OUTPUT, SUCCEEDED, RawClient
@@ -232,11 +232,16 @@ def test_operations_that_only_wait_are_bounded_for_each_user(fabric, connect, fo
     clients = [fill(1, 1000), fill(1, 1000), fill(600, 1)]
     assert sum(each.memory.has_started(2 + slot) for each in clients for slot in range(1000)) == 2048
     check_alice_is_served(fabric, connect, folder)
-    clients[2].socket.send(protocol.submit(4, member=600, extents=(INPUT, 16, OUTPUT, 16, 16 << 20, 1 << 20)))
+    # One within the host waits for nobody, and goes on. It leaves no room for one that would wait.
+    assert clients[2].request(protocol.submit(4, 1010, member=600, extents=(INPUT, 16, OUTPUT, 16, 16 << 20, 1 << 20)), 1010) == SUCCEEDED
+    assert clients[2].request(protocol.join(os.urandom(16), 0, [0, 1, 2, 3], member=601), 0) == SUCCEEDED
+    clients[2].socket.send(protocol.submit(1000, member=601))
     check_alice_is_served(fabric, connect, folder)
+    assert not clients[2].memory.has_started(1)
     assert clients[2].memory.outcome(1) == clients[0].memory.outcome(2) == protocol.PENDING
+    assert sum(each.memory.has_started(2 + slot) for each in clients for slot in range(1000)) == 2048
     clients[0].socket.close()
-    assert wait_for(lambda: clients[2].memory.outcome(1)) == SUCCEEDED
+    wait_for(lambda: clients[2].memory.has_started(1), "the operation to get room")
 
 
 @pytest.mark.parametrize("full_hosts", [[0], [0, 2]], ids=["one host is full", "both are"])
@@ -269,6 +274,11 @@ def test_held_sends_that_fill_a_users_share_leave_no_call_waiting_for_ever(fabri
         library.call("hold_timeout", group.send(np.ones(1), 1).handle, 1)
     time.sleep(1)  # For the daemon to start them. If it has not, the barrier simply finds room.
     assert [request.wait(PATIENCE) for request in [rank.barrier() for rank in ranks]] == [OK, OK]
+    # That barrier needs no room. This one does, before its timeout can run.
+    lonely = connect(MALLORY, 0).join(os.urandom(16), 0, [0, 3], timeout=1.0).barrier()
+    with pytest.raises(Failure) as failure:
+        lonely.wait(PATIENCE)
+    assert failure.value.status == TIMED_OUT
 
 
 def test_one_user_gets_half_of_the_transfers(fabric, connect, folder):

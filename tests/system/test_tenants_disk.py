@@ -133,6 +133,19 @@ def test_a_folder_that_takes_long_to_walk_counts_once_it_is_walked(disk):
     assert next(tries) < 250  # A whole share holds over 300.
 
 
+def test_a_file_waits_for_the_first_walk_of_its_tenants_folder(disk):
+    assert disk.takes(MALLORY, "file", 1)
+    hers = disk.state / f"users/{MALLORY}"
+    for number in range(60_000):  # These make the walk long, and take none of the share.
+        os.link(f"{hers}/file", f"{hers}/{number}")
+    (hers / "large").write_bytes(bytes(DISK // 3))
+    disk.restart_receiver()
+    large, small = disk.send(MALLORY, "more", DISK // 4), disk.send(MALLORY, "little", 1000)
+    with pytest.raises(Failure, match="more of the disk than it leaves free"):
+        large.wait()
+    assert small.wait() == OK
+
+
 @pytest.mark.skipif(not Path("/etc/subuid").exists(), reason="there is no file to mount over")
 def test_the_ids_of_one_users_containers_have_one_share_of_the_disk(program, library, folder):
     (folder / "subuid").write_text("mallory:300000:65536\nalice:200000:65536\nmallory:400000:10\n")

@@ -17,6 +17,10 @@ constexpr int kRoundTripsBetweenSyncs = 16;
 // If partial files are removed more often than this one can be sent, it would go on for ever.
 constexpr int kMostLosses = 4;
 
+// A walk of a million files takes less. One that takes longer has probably hung.
+constexpr Duration kLongestWaitForCount = 60s;
+
+using Opened = Result<std::shared_ptr<File>>;
 using Journal = files::ReceiverJournal;
 using Rename = RenameMemory::Rename;
 
@@ -24,6 +28,21 @@ Error lost_too_often() {
   return {ErrorCode::kStorage,
           fmt::format("something keeps removing or changing its bytes in {}", kPartialFolder)};
 }
+
+// A step that only waits, while the disk works on something that has no task.
+class Pause final : public DiskTask<std::monostate> {
+ public:
+  explicit Pause(Instant end) : end_(end) {}
+
+  Instant deadline() const override { return end_; }
+  std::optional<Status> poll(Instant now) override {
+    return now < end_ ? std::nullopt : std::optional(Status());
+  }
+  Instant last_progress(Instant now) override { return now; }
+
+ private:
+  Instant end_;
+};
 
 }  // namespace
 
@@ -191,13 +210,29 @@ Status PartialFile::look_under_name(Outcome otherwise, Instant now) {
 Status PartialFile::open_or_start_over(Instant now) {
   const auto reopen = [key = key_, manifest = manifest(),
                        least = journal_.saved()](Directory& directory) {
-    return reopen_partial_file(directory, key, manifest, least);
+    return Result<Opened>(reopen_partial_file(directory, key, manifest, least));
   };
-  return take_step(now, reopen, [this](std::shared_ptr<File> file, Instant then) {
-    if (!file) return start_over(then);
-    start_filling(std::move(file), then);
+  return take_step(now, reopen, [this](Opened file, Instant then) {
+    if (!file) return wait_for_count(file.error(), &PartialFile::open_or_start_over, then);
+    if (*file == nullptr) return start_over(then);
+    start_filling(std::move(*file), then);
     return Status();
   });
+}
+
+// The disk's thread serves all users, so it is the tenant's file that waits for the count of that
+// tenant's folder. Any other `reason` is a failure.
+Status PartialFile::wait_for_count(const Error& reason, Step retry, Instant now) {
+  if (reason.code != ErrorCode::kUnavailable || waited_for_count_ >= kLongestWaitForCount) {
+    return reason;
+  }
+  const Duration pause = std::clamp<Duration>(waited_for_count_ / 2, 20ms, 1s);
+  waited_for_count_ += pause;
+  step_.await(SyncTask(std::make_unique<Pause>(now + pause)),
+              [this, retry](std::monostate, Instant then) {
+                return is_cancelled_ ? conclude(Journal::CANCELLED, then) : (this->*retry)(then);
+              });
+  return {};
 }
 
 // Under a new group, so that no packet meant for the old bytes is taken.
@@ -211,10 +246,11 @@ Status PartialFile::start_over(Instant now) {
   journal_.set_saved(0);
   saved_ = 0;
   const auto make = [key = key_, manifest = manifest()](Directory& directory) {
-    return make_partial_file(directory, key, manifest);
+    return Result<Opened>(make_partial_file(directory, key, manifest));
   };
-  return take_step(now, make, [this](std::shared_ptr<File> file, Instant then) {
-    start_filling(std::move(file), then);
+  return take_step(now, make, [this](Opened file, Instant then) {
+    if (!file) return wait_for_count(file.error(), &PartialFile::start_over, then);
+    start_filling(std::move(*file), then);
     return store_journal(then);
   });
 }

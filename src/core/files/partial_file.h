@@ -89,6 +89,8 @@ class PartialFile final : public Storage {
   Status recover_checked_file(Instant now);
   Status look_under_name(Outcome otherwise, Instant now);
   Status open_or_start_over(Instant now);
+  using Step = Status (PartialFile::*)(Instant);
+  Status wait_for_count(const Error& reason, Step retry, Instant now);
   Status start_over(Instant now);
   void start_filling(std::shared_ptr<File> file, Instant now);
 
@@ -144,6 +146,7 @@ class PartialFile final : public Storage {
   Outcome unless_verified_ = files::ReceiverJournal::IN_DOUBT;
   bool was_redone_ = false;
   int losses_ = 0;
+  Duration waited_for_count_{};
   bool is_cancelled_ = false;
 };
 

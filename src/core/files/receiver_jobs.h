@@ -16,7 +16,8 @@ struct StoredTransfer {
 };
 Result<StoredTransfer> load_transfer(Directory& directory, TransferKey key);
 
-// Both give the partial file, the first only if it is there and holds `least` bytes.
+// Both give the partial file, the first only if it is there and holds `least` bytes. The
+// error is kUnavailable while the disk has yet to count what the file's tenant holds.
 Result<std::shared_ptr<File>> reopen_partial_file(Directory& directory, TransferKey key,
                                                   const files::Manifest& manifest, uint64_t least);
 Result<std::shared_ptr<File>> make_partial_file(Directory& directory, TransferKey key,

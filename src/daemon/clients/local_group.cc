@@ -200,6 +200,9 @@ Result<bool> LocalGroup::take_room(Operations::iterator entry, bool is_first, In
   const OperationId id{id_, entry->first};
   LocalOperation& operation = *entry->second.operation;
   if (!is_first) return operation.take_room(Claim::kBehind);
+  const HostId peer = peer_in(operation.collective());
+  // Within one host, all its ranks have come. It waits for nobody, and is soon over.
+  if (peer == daemon_.self) return operation.take_room(Claim::kAwaited);
   // The host remembers only so many calls, and planning takes a while.
   entry->second.is_awaited = entry->second.is_awaited || daemon_.host.is_awaited(id);
   Result<bool> fits =
@@ -207,9 +210,7 @@ Result<bool> LocalGroup::take_room(Operations::iterator entry, bool is_first, In
   if (!fits || *fits || entry->second.is_awaited || now < entry->second.call_at) return fits;
   // It may be waiting for room on every host. Then the first to hear from another starts it.
   entry->second.call_at = now + kCallPeriod;
-  if (const HostId peer = peer_in(operation.collective()); peer != daemon_.self) {
-    daemon_.host.ask_whether_departed(id, peer, now, share_);
-  }
+  daemon_.host.ask_whether_departed(id, peer, now, share_);
   return false;
 }
 

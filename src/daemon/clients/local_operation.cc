@@ -220,7 +220,7 @@ Status LocalOperation::identify_ranks(std::span<uint64_t> deliveries) {
 // A host that put off the first operation of a queue could wait for ever: its peers may be putting
 // off the very ones that hold its room. So the operator's clients may overdraw for those. A tenant
 // has a reserve for them instead. It may overdraw only their number, which its requests still
-// bound, and only for those that another host has too.
+// bound, and only for those that another host has too, or that need none.
 bool LocalOperation::has_room(Claim claim) {
   const Account& account = first_part().reply.account();
   const Budget& budget = *account.budget;

@@ -79,7 +79,7 @@ class LocalOperation final : public Requesters {
   enum class Claim {
     kBehind,   // An earlier operation of its queue is unfinished.
     kFirst,    // None is.
-    kAwaited,  // None is, and another host has it too.
+    kAwaited,  // None is, and another host has it too, or no other takes part.
   };
   Result<bool> take_room(Claim claim);
 

@@ -112,6 +112,11 @@ Status TenantFolders::admit(UserId tenant, Ledger& own, const std::string& folde
   };
   own.take_walk({});
   if (!own.is_counted || own.arriving.size() >= kUsualMostArriving) count(own, folder);
+  if (!own.is_walked) {
+    own.walker.add([] { return true; });  // Another attempt, if the system had no thread to give.
+    return Error{ErrorCode::kUnavailable,
+                 fmt::format("it has yet to count the files in {}", (state_ / folder).string())};
+  }
   if (has_room()) return {};
   // Others' figures matter too: their files may have arrived long ago, and have been removed since.
   for (auto& [share, ledger] : ledgers_) count(ledger, &ledger == &own ? folder : "");
@@ -182,6 +187,7 @@ void TenantFolders::walk_folders(Ledger& ledger, const fs::path& parent) {
 void TenantFolders::Ledger::take_walk(Clock::duration patience) {
   if (walk.valid() && walk.wait_for(patience) == std::future_status::ready) {
     other_bytes = walk.get();
+    is_walked = true;
   }
 }
 

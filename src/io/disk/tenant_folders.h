@@ -26,7 +26,8 @@ class TenantFolders {
   explicit TenantFolders(std::filesystem::path state)
       : state_(std::move(state)), held_(state_ / "transfers/held") {}
 
-  // See Directory::assign. It blocks.
+  // See Directory::assign. It blocks. The error is kUnavailable until the tenant's folder has been
+  // walked once, since only that finds the files which an earlier daemon kept no link to.
   Status assign(const std::string& file, UserId tenant, const std::string& folder, uint64_t size);
 
  private:
@@ -40,6 +41,7 @@ class TenantFolders {
     uint64_t held_bytes = 0;                   // Of its HeldFiles, at their whole sizes.
     uint64_t other_bytes = 0;                  // Whatever else lies in its folder.
     bool is_counted = false;
+    bool is_walked = false;
     Clock::time_point next_count;
 
     // The tenant decides what is in its folder, so that is walked by a thread of the tenant's.
