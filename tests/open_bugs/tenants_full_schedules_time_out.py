@@ -18,21 +18,25 @@ TENANT, ALL_TO_ALL = 2001, 4
 def barrier_succeeds(largest):
     with wlib.Fabric(sys.argv[1], 2, 2, 2, extra=["--shared"]) as fabric:
         os.chmod(fabric.root, 0o755)
-        memory = protocol.make_memory()
+        memories = [protocol.make_memory() for _ in range(2)]
         os.seteuid(TENANT)
         try:
-            clients, filler = [fabric.client(host) for host in (0, 1)], protocol.RawClient(fabric.sock(0), memory)
+            clients = [fabric.client(host) for host in (0, 1)]
+            fillers = [protocol.RawClient(fabric.sock(0), memory) for memory in memories]
         finally:
             os.seteuid(0)
-        sizes = [3073] * largest + [ranks for ranks in (301, 31, 4, 2) for _ in range(12)]
+        sizes = [1201] * largest + [ranks for ranks in (121, 13, 2) for _ in range(14)]
         for member, ranks in enumerate(sizes):
-            filler.request(protocol.join(os.urandom(16), 0, ([0] + [1, 2, 3] * 1024)[:ranks], member=member), 0)
+            filler = fillers[member % 2]
+            filler.socket.send(protocol.join(os.urandom(16), 0, ([0] + [1, 2, 3] * 400)[:ranks], protocol.NO_SLOT, member))
             extents = (protocol.INPUT, 4 * ranks, protocol.OUTPUT, 4 * ranks, protocol.WORKSPACE, 4 << 20)
-            filler.socket.send(protocol.submit(1, 1 + member, member, kind=ALL_TO_ALL, extents=extents))
-            time.sleep(0.005)  # For the daemon to plan it.
+            filler.socket.send(protocol.submit(1, 1 + member // 2, member, kind=ALL_TO_ALL, extents=extents))
+            if member >= largest - 1:  # The daemon must have read and planned the larger ones.
+                for each in fillers:
+                    each.request(protocol.join(os.urandom(16), 0, [0], member=10_000 + member), 0)
         group_id = os.urandom(8) + bytes(8)
         outcomes = wlib.wait_all([client.join(group_id, rank, [0, 1], 2).barrier() for rank, client in enumerate(clients)], 10)
-        started = sum(filler.memory.has_started(1 + member) for member in range(len(sizes)))
+        started = sum(fillers[member % 2].memory.has_started(1 + member // 2) for member in range(len(sizes)))
         print(f"with {started} of {len(sizes)} all-to-alls under way, the barrier ends {outcomes}")
         return outcomes == ["OK", "OK"]
 
@@ -40,6 +44,6 @@ def barrier_succeeds(largest):
 if os.geteuid() != 0:
     sys.exit(2)
 wlib.load(sys.argv[1])
-if not barrier_succeeds(largest=300):
+if not barrier_succeeds(largest=800):
     sys.exit(2)
-sys.exit(int(not barrier_succeeds(largest=700)))
+sys.exit(int(not barrier_succeeds(largest=1760)))

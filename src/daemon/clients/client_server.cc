@@ -277,8 +277,9 @@ void ClientServer::hang_up(Descriptor socket, const User* user, Kept kept, Seat 
 
 void ClientServer::stop_overdrawn_clients() {
   const LanePass pass = daemon_.host.begin_pass();
-  for (auto& [socket, connection] : connections_)
+  for (auto& [socket, connection] : connections_) {
     connection.session->stop_if_overdrawn(loop_.now());
+  }
 }
 
 void ClientServer::expire() {
