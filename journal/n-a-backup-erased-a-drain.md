@@ -13,6 +13,26 @@
 **What cannot be mended.** The second drain is still confirmed without the silent hosts, since nothing that answers can tell them from hosts that have never joined. Waiting for most of the plan was considered.
 It only moves the limit, and in a hall that is less than half built no order would be confirmed after a restart of the controller.
 
-**A second tester** found two ways in which one of the drains is still erased, as in 0.3.0 (W20, `tests/open_bugs/backups_erase_a_drain.py`). If a cabling is applied before the hosts wake, their copies give no members, and so no sign of another history.
+**A second tester** found two ways in which one of the drains is still erased, as in 0.3.0 (W20). If a cabling is applied before the hosts wake, their copies give no members, and so no sign of another history.
 If the lost history has the higher epoch and the controller restarts once more, their drains replace its own. Merging in either case was considered and not built: the first looks like a host that returns to the plan with its old disk,
 and the second like a controller that was restored alone, so confirmed undrains would be undone by a single fault. A config would have to name its history.
+
+## The config names its history
+
+**The fix.** Drains are now an observed-remove set ([control.md](../docs/control.md#how-drains-are-merged)): each has the stamp of its order, the config has a version vector by term,
+and only a copy that has seen a stamp lifts its drain. Undrains are kept as well, which the first fix undid. A host refuses a config that has missed one of its orders, from a peer too.
+
+**A sibling.** A late copy's drains were taken by number, although its cabling might number the switches differently. The controller now fetches that copy's plan.
+
+**Tests.** `parted_histories_test.cc`, of whose 37 cases 29 fail on 0.3.1. One test mixes old disks with copies that have lost their history, as in a rolling upgrade.
+
+**The cost.** A new field in the config, which 0.3.1 drops: 3 bytes for each drain and about 11 for each of at most 16 terms. At 2,048 hosts a config with over about 125 drains needs two IP fragments.
+Draining what is drained already now publishes a version. Until all nodes are upgraded and the controller has published once more, the old rules hold for copies without a history.
+
+**Designs that were dropped.** A version for each drain, the higher winning, fails as the whole set's did: the two histories' versions are unrelated. A vector without stamps shows that histories have parted,
+but can then only keep the drains of both, which undoes undrains. Stamps cannot stay with a drain that is renumbered, since a later copy would seem to have lifted it. So that counts as a new order, and outlives an undrain of the other history.
+
+## Still open
+
+If `cabling.toml` is restored too, each history can confirm a cabling that the other lacks (`tests/open_bugs/backups_erase_a_cabling.py`). No fix was built. Two cablings may give one number to two hosts, so no merge is always right,
+and a merged one would match no operator's file. What is left to try is to stamp cablings too, and to have `weft status` name the one that was displaced until an operator applies another.

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "core/base/hash.h"
+#include "core/base/random.h"
 #include "core/control/encoding.h"
 #include "core/topology/planner.h"
 
@@ -26,15 +27,40 @@ NodeId same_switch(NodeId node, const Topology& before, const Topology& next) {
   return namesake.is_none() && namesake_of(node, next, before).is_none() ? node : namesake;
 }
 
+// None if its switch or cable has gone.
+std::optional<Drain> same_drain(Drain drain, const Topology& before, const Topology& next) {
+  const auto [from, to] = drain;
+  const Drain moved{same_switch(from, before, next),
+                    to.is_none() ? to : same_switch(to, before, next)};
+  const bool exists =
+      to.is_none() ? next.contains(moved.from) : next.has_cable(moved.from, moved.to);
+  return exists ? std::optional(moved) : std::nullopt;
+}
+
+// Two operators may each have written a cabling under the same number.
+bool are_namesakes(const FabricConfig& one, const FabricConfig& other) {
+  return one.cabling == other.cabling && one.cabling.number > 0 &&
+         one.plan_digest != other.plan_digest;
+}
+
+std::optional<PathPlan> plan_of(const FabricConfig& config, const std::string& bytes,
+                                const Shape& shape) {
+  if (hash_of(bytes) != config.plan_digest) return std::nullopt;
+  std::optional<PathPlan> plan = read_plan(bytes, shape);
+  return plan && plan->version == config.cabling ? plan : std::nullopt;
+}
+
 }  // namespace
 
-ConfigPublisher::ConfigPublisher(const Settings& settings, const Topology& planned,
+ConfigPublisher::ConfigPublisher(const Settings& settings, const Topology& planned, uint64_t seed,
                                  ControlStore& store)
     : shape_(settings.shape),
       fabric_id_(settings.fabric_id),
+      term_id_(static_cast<DrainHistory::TermId>(mix(seed))),
       store_(store),
       protocols_(settings.protocols) {
   draft_.may_lack_members = true;
+  draft_.drain_history.emplace();
   draft_.members.resize(shape_.hosts());
   use_topology(planned);
 }
@@ -54,45 +80,49 @@ void ConfigPublisher::use_plan(PathPlan plan, std::string bytes) {
   for (const NodeId host : before.hosts()) {
     if (!topology_.has_same_node(before, host)) draft_.members[host.index()] = false;
   }
+  for (const auto& [drain, drained] : std::exchange(drain_requests_, {})) {
+    if (const auto moved = same_drain(drain, before, topology_)) drain_requests_[*moved] = drained;
+  }
   has_changes_ = true;
 }
 
 bool ConfigPublisher::yields_to(const FabricConfig& copy) const {
   if (copy.cabling.is_after(draft_.cabling)) return true;
-  // Two operators may each have written a cabling under the same number.
-  const bool is_namesake = copy.cabling == draft_.cabling && copy.cabling.number > 0 &&
-                           copy.plan_digest != draft_.plan_digest;
-  return is_only_planned_ && (draft_.cabling.is_after(copy.cabling) || is_namesake);
+  return is_only_planned_ && (draft_.cabling.is_after(copy.cabling) || are_namesakes(copy, draft_));
 }
 
 bool ConfigPublisher::learn(const FabricConfig& copy, const std::string& plan) {
   if (copy == published_) return true;
   raise_protocol(copy.protocol);
+  const bool has_news = !knows_drains_of(draft_, copy);
+  const bool has_other_numbers =
+      draft_.cabling.is_after(copy.cabling) || are_namesakes(copy, draft_);
   if (yields_to(copy)) {
-    if (hash_of(plan) != copy.plan_digest) return false;
-    std::optional<PathPlan> newer = read_plan(plan, shape_);
-    if (!newer || newer->version != copy.cabling) return false;
+    std::optional<PathPlan> newer = plan_of(copy, plan, shape_);
+    if (!newer) return false;
+    const Topology before = topology_;
     use_plan(std::move(*newer), plan);
-    first_complete_version_ = kUnpublished;
+    learn_drains(copy, nullptr, &before);
+  } else if (has_news && has_other_numbers && !copy.drains.empty()) {
+    const std::optional<PathPlan> older = plan_of(copy, plan, shape_);
+    if (!older) return false;
+    const Topology theirs = older->topology();
+    learn_drains(copy, &theirs, nullptr);
+  } else if (has_news) {
+    learn_drains(copy, nullptr, nullptr);
   }
   is_only_planned_ &= copy.cabling != draft_.cabling;
   const bool was_list_believed = !draft_.may_lack_members;
   const bool has_other_members = learn_members(copy);
-  if (copy.has_later_drains_than(draft_)) {
-    draft_.drains = copy.drains;
-    draft_.drains_version = copy.drains_version;
-    draft_.drains_base = copy.drains_base;
-    apply_drain_requests();
-    has_changes_ = true;
-    first_complete_version_ = kUnpublished;
-  } else if (was_list_believed && has_other_members && !draft_.drains_base &&
-             !std::ranges::includes(draft_.drains, copy.drains)) {
+  if (!copy.drain_history && !has_news && was_list_believed && has_other_members &&
+      !draft_.drains_base) {
     // A copy with older drains cannot know more members, unless our drains were built on a record
     // from before they joined. Either side's may then have been confirmed, so both are kept.
-    draft_.drains.insert(copy.drains.begin(), copy.drains.end());
-    apply_drain_requests();
-    drains_changed_ = true;
-    first_complete_version_ = kUnpublished;
+    for (const Drain& drain : copy.drains) {
+      if (draft_.drains.contains(drain) || drain_requests_.contains(drain)) continue;
+      order(drain, true);
+      first_complete_version_ = kUnpublished;
+    }
   }
   // The node that holds this copy would reject our version as old, or mistake it for its own. So
   // the next version starts a new epoch above it.
@@ -102,6 +132,75 @@ bool ConfigPublisher::learn(const FabricConfig& copy, const std::string& plan) {
     first_complete_version_ = kUnpublished;
   }
   return true;
+}
+
+// `theirs` and `ours` are the topologies by which the copy's drains and the draft's are numbered.
+// Null stands for the one in force.
+void ConfigPublisher::learn_drains(const FabricConfig& copy, const Topology* theirs,
+                                   const Topology* ours) {
+  const bool is_copy_first = ours != nullptr;
+  const MergedDrains merged =
+      is_copy_first ? merge_drains(copy, draft_) : merge_drains(draft_, copy);
+  const bool is_copy_later = copy.has_later_drains_than(draft_);
+  const std::set<Drain> latest = is_copy_later ? copy.drains : draft_.drains;
+  if (is_copy_later) {
+    draft_.drains_version = copy.drains_version;
+    draft_.drains_base = copy.drains_base;
+  }
+  draft_.drains.clear();
+  draft_.drain_history = merged.history;
+  keep_drains(merged.of_first, nullptr);
+  keep_drains(merged.of_second, is_copy_first ? ours : theirs);
+  apply_drain_requests();
+  draft_.drain_history->trim();
+  drains_changed_ |= draft_.drains != latest;
+  has_changes_ = true;
+  first_complete_version_ = kUnpublished;
+}
+
+// A drain whose switch has got another number counts as a new order. Under its old stamps, a copy
+// that has seen those would seem to have lifted it.
+void ConfigPublisher::keep_drains(const StampedDrains& drains, const Topology* numbered_by) {
+  for (const auto& [drain, stamps] : drains) {
+    const std::optional<Drain> moved =
+        numbered_by != nullptr ? same_drain(drain, *numbered_by, topology_) : drain;
+    if (!moved) {
+      count_order();
+    } else if (*moved != drain) {
+      order(*moved, true);
+    } else {
+      draft_.drains.insert(drain);
+      for (const auto& [term, number] : stamps) {
+        uint32_t& kept = draft_.drain_history->stamps[drain][term];
+        kept = std::max(kept, number);
+      }
+    }
+  }
+}
+
+void ConfigPublisher::order(Drain drain, bool drained) {
+  const uint32_t number = count_order();
+  if (drained) {
+    draft_.drains.insert(drain);
+    draft_.drain_history->stamps[drain] = {{term_id_, number}};
+  } else {
+    draft_.drains.erase(drain);
+    draft_.drain_history->stamps.erase(drain);
+  }
+}
+
+uint32_t ConfigPublisher::count_order() {
+  draft_.drain_history->terms[term_id_] = {++orders_given_, kUnpublished};
+  drains_changed_ = has_changes_ = true;
+  return orders_given_;
+}
+
+// The failed save may have happened all the same, so the next must be seen to follow it.
+void ConfigPublisher::take_back_orders(const FabricConfig& before) {
+  draft_.drains = before.drains;
+  draft_.drain_history = before.drain_history;
+  if (drains_changed_) count_order();
+  has_changes_ = true;
 }
 
 // Returns whether it has any that the draft lacked.
@@ -146,6 +245,10 @@ void ConfigPublisher::stamp_drains() {
   const uint64_t base = draft_.drains_base.value_or(draft_.drains_version);
   draft_.drains_base = has_heard_everyone_ ? std::nullopt : std::optional(base);
   draft_.drains_version = draft_.version;
+  for (auto& [id, term] : draft_.drain_history->terms) {
+    term.version = std::min(term.version, draft_.version);
+  }
+  draft_.drain_history->trim();
 }
 
 void ConfigPublisher::raise_protocol(uint8_t version) {
@@ -156,9 +259,7 @@ void ConfigPublisher::raise_protocol(uint8_t version) {
 
 void ConfigPublisher::apply_drain_requests() {
   for (const auto& [drain, drained] : drain_requests_) {
-    const bool changed =
-        drained ? draft_.drains.insert(drain).second : draft_.drains.erase(drain) > 0;
-    drains_changed_ = drains_changed_ || changed;
+    if (draft_.drains.contains(drain) != drained) order(drain, drained);
   }
 }
 
@@ -169,6 +270,12 @@ Status ConfigPublisher::publish() {
                  fmt::format("this controller speaks {}, and the fabric protocol {}; install a "
                              "release that can",
                              protocols_.text(), draft_.protocol)};
+  }
+  if (plan_bytes_.size() > kLargestPlan) {
+    return Error{ErrorCode::kInvalid,
+                 fmt::format("the plan of this cabling has {} bytes, and hosts take at most {}. "
+                             "Give the hosts shorter names",
+                             plan_bytes_.size(), kLargestPlan)};
   }
   // A version is never tried twice, since a save that seems to fail may have happened.
   draft_.version = needs_epoch_ ? (uint64_t{draft_.epoch() + 1} << 32) + 1 : draft_.version + 1;
@@ -184,12 +291,8 @@ Status ConfigPublisher::publish() {
 
 std::set<Drain> ConfigPublisher::drains_in(const Topology& next) const {
   std::set<Drain> drains;
-  for (const auto [from, to] : draft_.drains) {
-    const Drain moved{same_switch(from, topology_, next),
-                      to.is_none() ? to : same_switch(to, topology_, next)};
-    if (to.is_none() ? next.contains(moved.from) : next.has_cable(moved.from, moved.to)) {
-      drains.insert(moved);
-    }
+  for (const Drain& drain : draft_.drains) {
+    if (const auto moved = same_drain(drain, topology_, next)) drains.insert(*moved);
   }
   return drains;
 }
@@ -197,34 +300,33 @@ std::set<Drain> ConfigPublisher::drains_in(const Topology& next) const {
 Status ConfigPublisher::set_topology(const Topology& topology) {
   PathPlan plan_before = plan_;
   std::string bytes_before = plan_bytes_;
-  const std::vector<bool> members_before = draft_.members;
-  const std::set<Drain> drains_before = draft_.drains;
+  const Topology topology_before = topology_;
+  const FabricConfig before = draft_;
   const std::map<Drain, bool> requests_before = drain_requests_;
-  // Or the next switch to be given one of these numbers would be drained from the start.
-  const std::set<Drain> drains_after = drains_in(topology);
-  for (const Drain& drain : drains_before) {
-    if (!drains_after.contains(drain)) drain_requests_[drain] = false;
-  }
-  for (const Drain& drain : drains_after) {
-    if (!drains_before.contains(drain)) drain_requests_[drain] = true;
-  }
-  apply_drain_requests();
   use_topology(topology);
+  // Or the next switch to be given one of these numbers would be drained from the start.
+  draft_.drains.clear();
+  draft_.drain_history->stamps.clear();
+  keep_drains(stamped_drains(before), &topology_before);
   const Status status = publish();
   if (!status) {
-    draft_.drains = drains_before;
-    drain_requests_ = requests_before;
     use_plan(std::move(plan_before), std::move(bytes_before));
-    draft_.members = members_before;
+    take_back_orders(before);
+    drain_requests_ = requests_before;
+    draft_.members = before.members;
   }
   return status;
 }
 
 Status ConfigPublisher::set_drained(std::span<const Drain> drains, bool drained) {
-  const std::set<Drain> drains_before = draft_.drains;
+  const FabricConfig before = draft_;
   const std::map<Drain, bool> requests_before = drain_requests_;
-  for (const Drain& drain : drains) drain_requests_[drain] = drained;
-  apply_drain_requests();
+  for (const Drain& drain : drains) {
+    drain_requests_[drain] = drained;
+    // A drain that is in force is ordered anew, since a copy that is out of reach may have lifted
+    // it.
+    if (drained || draft_.drains.contains(drain)) order(drain, drained);
+  }
   if (!drains_changed_ && !has_changes_) return {};
 
   Status status;
@@ -237,9 +339,8 @@ Status ConfigPublisher::set_drained(std::span<const Drain> drains, bool drained)
     status = publish();
   }
   if (!status) {
-    draft_.drains = drains_before;
+    take_back_orders(before);
     drain_requests_ = requests_before;
-    has_changes_ = true;  // Overwrites the failed save, in case it did happen.
   }
   return status;
 }

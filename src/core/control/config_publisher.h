@@ -4,6 +4,7 @@
 #include <span>
 
 #include "core/base/protocol.h"
+#include "core/control/drain_merge.h"
 #include "core/control/fabric_config.h"
 #include "core/control/store.h"
 #include "core/settings/settings.h"
@@ -18,11 +19,13 @@ class ConfigPublisher {
  public:
   // `planned` is what the controller's own files say. It may be out of date, or an operator may not
   // have applied it yet, so the cabling of any copy takes its place.
-  ConfigPublisher(const Settings& settings, const Topology& planned, ControlStore& store);
+  ConfigPublisher(const Settings& settings, const Topology& planned, uint64_t seed,
+                  ControlStore& store);
 
-  // Takes in a copy from the disk or from a node. The cabling and the drains that changed last win,
-  // and all members that the cabling has are kept. It may come at any time: a node may have been
-  // cut off. False, with nothing learnt, if the copy's cabling wins but `plan` is not its plan.
+  // Takes in a copy from the disk or from a node. The cabling that changed last wins, the drains
+  // are merged, and all members that the cabling has are kept. It may come at any time: a node may
+  // have been cut off. False, with nothing learnt, if `plan` is not the copy's plan and that is
+  // needed: because its cabling wins, or to tell which switches its drains mean.
   bool learn(const FabricConfig& copy, const std::string& plan);
 
   // Says that no host has ever joined, so that all who will are known.
@@ -72,6 +75,11 @@ class ConfigPublisher {
   void use_topology(const Topology& topology);
   bool yields_to(const FabricConfig& copy) const;
   bool learn_members(const FabricConfig& copy);
+  void learn_drains(const FabricConfig& copy, const Topology* theirs, const Topology* ours);
+  void keep_drains(const StampedDrains& drains, const Topology* numbered_by);
+  void order(Drain drain, bool drained);
+  uint32_t count_order();
+  void take_back_orders(const FabricConfig& before);
   void apply_drain_requests();
   void stamp_drains();
 
@@ -79,6 +87,7 @@ class ConfigPublisher {
 
   const Shape shape_;
   const uint64_t fabric_id_;
+  const DrainHistory::TermId term_id_;
   ControlStore& store_;
   const ProtocolRange protocols_;
   PathPlan plan_;
@@ -91,6 +100,7 @@ class ConfigPublisher {
   bool has_changes_ = true;
   bool needs_epoch_ = true;
   bool drains_changed_ = false;
+  uint32_t orders_given_ = 0;
   bool has_heard_everyone_ = false;
   bool are_members_in_doubt_ = false;
   uint64_t first_complete_version_ = kUnpublished;

@@ -7,6 +7,7 @@
 
 #include "core/base/hash.h"
 #include "core/base/random.h"
+#include "core/control/drain_merge.h"
 #include "core/control/encoding.h"
 
 namespace weft {
@@ -160,7 +161,7 @@ bool ControlClient::would_undo(const FabricConfig& offered) const {
   const bool forgets_us = offered.cabling == config_.cabling && !offered.may_lack_members &&
                           config_.has_member(self_.index()) && !offered.has_member(self_.index());
   return forgets_us || config_.cabling.is_after(offered.cabling) ||
-         config_.has_later_drains_than(offered);
+         !knows_drains_of(offered, config_);
 }
 
 void ControlClient::take_config(const pb::FabricConfig& offered) {

@@ -2,6 +2,7 @@
 
 #include "core/base/hash.h"
 #include "core/base/rounding.h"
+#include "core/control/drain_merge.h"
 #include "core/wire/bytes.h"
 
 namespace weft {
@@ -46,6 +47,47 @@ std::optional<PathPlan::Leaf> read_leaf(const pb::PathPlan::Leaf& in, const Shap
     }
   }
   return leaf;
+}
+
+void write_history(const FabricConfig& config, pb::DrainHistory& out) {
+  const DrainHistory& history = *config.drain_history;
+  out.set_floor(history.floor);
+  out.set_began_from(history.began_from);
+  for (const auto& [id, term] : history.terms) {
+    out.add_term_ids(id);
+    out.add_term_orders(term.orders);
+    out.add_term_versions(term.version);
+  }
+  for (const auto& [drain, stamps] : stamped_drains(config)) {
+    out.add_stamps(static_cast<uint32_t>(stamps.size()));
+    for (const auto& [id, order] : stamps) {
+      const auto place = std::distance(history.terms.begin(), history.terms.find(id));
+      out.add_stamps(static_cast<uint32_t>(place));
+      out.add_stamps(order);
+    }
+  }
+}
+
+std::optional<DrainHistory> read_history(const pb::FabricConfig& config) {
+  const pb::DrainHistory& in = config.drain_history();
+  const int terms = in.term_ids_size();
+  if (in.term_orders_size() != terms || in.term_versions_size() != terms) return std::nullopt;
+  if (in.floor() > config.version()) return std::nullopt;
+  DrainHistory history{.floor = in.floor(), .began_from = in.began_from()};
+  for (int at = 0; at < terms; ++at) {
+    if (in.term_versions(at) > config.version()) return std::nullopt;
+    history.terms[in.term_ids(at)] = {in.term_orders(at), in.term_versions(at)};
+  }
+  int at = 0;
+  for (const uint32_t bits : config.drains()) {
+    if (at == in.stamps_size()) return std::nullopt;
+    for (uint32_t left = in.stamps(at++); left > 0; --left, at += 2) {
+      if (at + 2 > in.stamps_size() || int64_t{in.stamps(at)} >= terms) return std::nullopt;
+      const DrainHistory::TermId id = in.term_ids(static_cast<int>(in.stamps(at)));
+      history.stamps[Drain::from_bits(bits)][id] = in.stamps(at + 1);
+    }
+  }
+  return history;
 }
 
 constexpr size_t kChecksumBytes = sizeof(uint64_t);
@@ -101,6 +143,7 @@ void write_config(const FabricConfig& config, pb::FabricConfig& out) {
   out.set_protocol(config.protocol);
   out.set_members(write_bitmap(config.members));
   for (const Drain& drain : config.drains) out.add_drains(drain.bits());
+  if (config.drain_history) write_history(config, *out.mutable_drain_history());
 }
 
 std::optional<FabricConfig> read_config(const pb::FabricConfig& in, const Shape& shape) {
@@ -121,6 +164,10 @@ std::optional<FabricConfig> read_config(const pb::FabricConfig& in, const Shape&
   for (const uint32_t bits : in.drains()) {
     if (!Drain::from_bits(bits).fits(shape)) return std::nullopt;
     config.drains.insert(Drain::from_bits(bits));
+  }
+  if (in.has_drain_history()) {
+    config.drain_history = read_history(in);
+    if (!config.drain_history) return std::nullopt;
   }
   return config;
 }

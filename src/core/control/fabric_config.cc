@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
+
 #include "core/base/invalid.h"
 #include "core/topology/names.h"
 
@@ -38,6 +40,28 @@ bool Drain::fits(const Shape& shape) const {
   if (to.is_none()) return from.is_spine() && shape.contains(from);
   const Link link{from, to};
   return shape.contains(link) && !link.touches_host();
+}
+
+bool DrainHistory::has_seen(TermId id, Term term) const {
+  const auto known = terms.find(id);
+  return term.version <= floor || (known != terms.end() && known->second.orders >= term.orders);
+}
+
+bool DrainHistory::includes(const DrainHistory& other) const {
+  return std::ranges::all_of(
+      other.terms, [this](const auto& entry) { return has_seen(entry.first, entry.second); });
+}
+
+void DrainHistory::trim() {
+  std::vector<uint64_t> versions;
+  for (const auto& [id, term] : terms) versions.push_back(term.version);
+  std::ranges::sort(versions, std::greater());
+  if (versions.size() > kMostTerms) floor = std::max(floor, versions[kMostTerms]);
+  std::erase_if(terms, [this](const auto& entry) { return entry.second.version <= floor; });
+  for (auto& [drain, orders] : stamps) {
+    std::erase_if(orders, [this](const auto& order) { return !terms.contains(order.first); });
+  }
+  std::erase_if(stamps, [](const auto& entry) { return entry.second.empty(); });
 }
 
 std::vector<Link> links_of(const std::set<Drain>& drains, const Shape& shape) {

@@ -2,6 +2,7 @@
 
 #include <compare>
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <set>
 #include <string>
@@ -38,10 +39,45 @@ struct Drain {
 // Every direction that these drains cover, in order.
 std::vector<Link> links_of(const std::set<Drain>& drains, const Shape& shape);
 
+// Which orders a set of drains has taken in: a version vector, with an entry for each leader term
+// that has changed them. Versions cannot say that, since a controller that is restored from a
+// backup uses the same ones again. See control/drain_merge.h.
+struct DrainHistory {
+  static constexpr size_t kMostTerms = 16;
+
+  using TermId = uint32_t;  // Drawn at random.
+  struct Term {
+    uint32_t orders = 0;   // How many it has given.
+    uint64_t version = 0;  // In which it gave the last.
+
+    bool operator==(const Term&) const = default;
+  };
+  // The orders that made a drain, each by its term and its number there. There are several if terms
+  // that knew nothing of each other gave the same order.
+  using Stamps = std::map<TermId, uint32_t>;
+
+  std::map<TermId, Term> terms;
+  std::map<Drain, Stamps> stamps;  // A drain from below the floor has no entry.
+
+  // Terms up to this version are no longer listed, and are taken to have been seen.
+  uint64_t floor = 0;
+
+  // The `drains_version` of the config without a history that this one began from, if any.
+  uint64_t began_from = 0;
+
+  bool has_seen(TermId id, Term term) const;
+  bool includes(const DrainHistory& other) const;
+
+  // Raises the floor until few enough terms are above it, and forgets the others.
+  void trim();
+
+  bool operator==(const DrainHistory&) const = default;
+};
+
 // What the controller publishes: the members, the drains, and which plan of paths is in force.
 // Every host holds a copy, so it survives the loss of any disk, the controller's included.
 struct FabricConfig {
-  static constexpr size_t kMostDrains = 256;  // Keeps it to one packet.
+  static constexpr size_t kMostDrains = 256;  // Keeps it to two packets.
 
   uint64_t version = 0;  // Zero: there is none.
   uint64_t drains_version = 0;
@@ -62,7 +98,10 @@ struct FabricConfig {
   // drains that were not, on which they build.
   std::optional<uint64_t> drains_base;
 
-  // Tentative drains give way to any that are later than their base.
+  // None if the config has passed through a node of release 0.3.1 or earlier.
+  std::optional<DrainHistory> drain_history;
+
+  // For want of a history. Tentative drains give way to any that are later than their base.
   bool has_later_drains_than(const FabricConfig& other) const {
     return std::pair(drains_base.value_or(drains_version), drains_version) >
            std::pair(other.drains_base.value_or(other.drains_version), other.drains_version);

@@ -41,6 +41,24 @@ std::optional<std::pair<LeafId, LeafId>> find_cut(const PathPlan& plan,
   return std::nullopt;
 }
 
+// A pair of leaves that `next` is the first to give hosts and paths, all of them over `drained`.
+std::optional<std::pair<LeafId, LeafId>> find_new_pair_behind(const std::set<Link>& drained,
+                                                              const PathPlan& plan,
+                                                              const PathPlan& next) {
+  const auto are_joined = [](const PathPlan& in, LeafId from, LeafId to) {
+    return !in.leaves[from].hosts.empty() && !in.leaves[to].hosts.empty() &&
+           has_path_round(in, from, to, {});
+  };
+  const auto leaves = static_cast<LeafId>(plan.leaves.size());
+  for (LeafId from = 0; from < leaves; ++from) {
+    for (LeafId to = 0; to < leaves; ++to) {
+      if (are_joined(plan, from, to) || !are_joined(next, from, to)) continue;
+      if (!has_path_round(next, from, to, drained)) return {{from, to}};
+    }
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 LeaderTerm::LeaderTerm(const Settings& settings, const Topology& topology, NodeId self,
@@ -53,7 +71,7 @@ LeaderTerm::LeaderTerm(const Settings& settings, const Topology& topology, NodeI
       is_new_fabric_(saved == ControlStore::kNewFabric),
       telemetry_period_(telemetry_period),
       began_(now),
-      publisher_(settings, topology, store),
+      publisher_(settings, topology, seed, store),
       poller_(settings, self, seed, publisher_, now),
       switch_poller_(settings, self, seed),
       telemetry_(settings, publisher_.topology()),
@@ -253,7 +271,9 @@ Status LeaderTerm::set_topology(const Topology& next, bool force, Instant now) {
   Status status = force ? Status() : check_cabling_is_known();
   if (status && !force) status = check_hosts_remain(next, now);
   if (status && !force) {
-    status = check_paths_remain(make_plan(next, shape_), publisher_.drains_in(next));
+    const PathPlan plan = make_plan(next, shape_);
+    status = check_paths_remain(plan, publisher_.drains_in(next));
+    if (status) status = check_drains_hold(plan, next);
   }
   publisher_.set_heard_everyone(has_heard_everyone());
   if (status) status = publisher_.set_topology(next);
@@ -263,6 +283,19 @@ Status LeaderTerm::set_topology(const Topology& next, bool force, Instant now) {
       fmt::format("an operator applied version {} of the cabling", next.version().number), now);
   poller_.distribute(now);
   return {};
+}
+
+// Hosts use a drained link if they have no other, and somebody may be working on it.
+Status LeaderTerm::check_drains_hold(const PathPlan& plan, const Topology& next) const {
+  const std::vector<Link> drained = links_of(publisher_.drains_in(next), shape_);
+  if (drained.empty()) return {};
+  const auto pair = find_new_pair_behind({drained.begin(), drained.end()}, publisher_.plan(), plan);
+  if (!pair) return {};
+  return Error{ErrorCode::kRefused,
+               fmt::format("every path from {} to {} would be drained, and would carry data all "
+                           "the same. Undrain one first, or add --force",
+                           next.label_of(NodeId::leaf(pair->first)).name,
+                           next.label_of(NodeId::leaf(pair->second)).name)};
 }
 
 // A job may still be using such a host, and would fail.

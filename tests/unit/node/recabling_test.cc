@@ -133,6 +133,35 @@ TEST_F(RecablingTest, ANewSpineDoesNotInheritTheDrainsOfItsNumber) {
   EXPECT_THAT(network.paths(0)->drained, testing::ElementsAre(Link::up(1, 1)));
 }
 
+TEST_F(RecablingTest, RefusesANewLeafWhoseOnlySpineIsDrained) {
+  ASSERT_TRUE(network.drain("spine0"));
+  Topology next = cabling(2, {});
+  for (const int spine : {1, 2}) next.remove_cable(NodeId::leaf(2), NodeId::spine(spine));
+  const Status applied = apply(next);
+  ASSERT_FALSE(applied);
+  EXPECT_THAT(applied.error().message, HasSubstr("from leaf0 to leaf2 would be drained"));
+  ASSERT_TRUE(network.drain("spine0", false));
+  EXPECT_TRUE(apply(next));
+}
+
+TEST(LargePlanTest, OneThatNoHostWouldTakeIsRefused) {
+  const Shape room{.leaves = 128, .spines = 1, .hosts_per_leaf = 128};
+  ManagementNetwork network(room);
+  MemoryControlStore store{ControlStore::kNewFabric};
+  network.start_controller(store);
+  network.start(NodeId::host(0));
+  network.run_for(100ms);
+  Topology next = network.topology;
+  next.set_version({.number = 1});
+  for (const NodeId host : next.hosts()) {
+    next.set_label(host, {std::string(50, 'n') + host.name(), "10.100.100.100"});
+  }
+  const Status applied = network.term().set_topology(next, /*force=*/true, network.now);
+  ASSERT_FALSE(applied);
+  EXPECT_THAT(applied.error().message, HasSubstr("shorter names"));
+  EXPECT_EQ(network.term().topology(), network.topology);
+}
+
 TEST_F(RecablingTest, AHostThatIsGivenAnothersNumberHasNotJoined) {
   const NodeId host = NodeId::host(1);
   network.kill(host);

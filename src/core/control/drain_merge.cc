@@ -1,0 +1,85 @@
+#include "core/control/drain_merge.h"
+
+#include <algorithm>
+
+namespace weft {
+namespace {
+
+using Stamps = DrainHistory::Stamps;
+
+DrainHistory history_without_stamps(const FabricConfig& config) {
+  DrainHistory history = config.drain_history.value_or(
+      DrainHistory{.floor = config.drains_base.value_or(config.drains_version),
+                   .began_from = config.drains_version});
+  history.stamps.clear();
+  return history;
+}
+
+// The drains of `config` whose orders `other` has not seen. Both have a history.
+StampedDrains unseen_drains(const FabricConfig& config, const FabricConfig& other) {
+  const DrainHistory& ours = *config.drain_history;
+  const DrainHistory& theirs = *other.drain_history;
+  // Histories with one floor began with the same unstamped drains. Otherwise only versions can
+  // tell.
+  const bool has_same_floor = ours.floor == theirs.floor && ours.began_from == theirs.began_from;
+  const bool has_seen_unstamped = has_same_floor || other.has_later_drains_than(config);
+  StampedDrains unseen;
+  for (const auto& [drain, stamps] : stamped_drains(config)) {
+    if (stamps.empty() && !has_seen_unstamped) unseen.try_emplace(drain);
+    for (const auto& [term, order] : stamps) {
+      if (!theirs.has_seen(term, {order, ours.terms.at(term).version})) unseen[drain][term] = order;
+    }
+  }
+  return unseen;
+}
+
+DrainHistory joined_history(const FabricConfig& later, const FabricConfig& earlier) {
+  DrainHistory history = history_without_stamps(later);
+  history.floor = std::max(history.floor, earlier.drain_history->floor);
+  for (const auto& [id, term] : earlier.drain_history->terms) {
+    DrainHistory::Term& known = history.terms[id];
+    known = {std::max(known.orders, term.orders), std::max(known.version, term.version)};
+  }
+  return history;
+}
+
+}  // namespace
+
+StampedDrains stamped_drains(const FabricConfig& config) {
+  StampedDrains drains = config.drain_history ? config.drain_history->stamps : StampedDrains();
+  for (const Drain& drain : config.drains) drains.try_emplace(drain);
+  return drains;
+}
+
+bool knows_drains_of(const FabricConfig& config, const FabricConfig& other) {
+  if (other.has_later_drains_than(config)) return false;
+  return !config.drain_history || !other.drain_history ||
+         config.drain_history->includes(*other.drain_history);
+}
+
+MergedDrains merge_drains(const FabricConfig& first, const FabricConfig& second) {
+  // Of two that say the same, one may have lost its history on the way.
+  const bool prefers_second = !first.drain_history && knows_drains_of(second, first);
+  if (!prefers_second && knows_drains_of(first, second)) {
+    return {.of_first = stamped_drains(first), .history = history_without_stamps(first)};
+  }
+  if (knows_drains_of(second, first)) {
+    return {.of_second = stamped_drains(second), .history = history_without_stamps(second)};
+  }
+  MergedDrains merged{.of_first = unseen_drains(first, second),
+                      .of_second = unseen_drains(second, first),
+                      .history = second.has_later_drains_than(first)
+                                     ? joined_history(second, first)
+                                     : joined_history(first, second)};
+  const StampedDrains in_second = stamped_drains(second);
+  for (const auto& [drain, stamps] : stamped_drains(first)) {
+    const auto same = in_second.find(drain);
+    if (same == in_second.end()) continue;
+    Stamps& kept = merged.of_first[drain];
+    std::ranges::set_intersection(stamps, same->second, std::inserter(kept, kept.end()));
+    if (kept.empty() && !merged.of_second.contains(drain)) kept = stamps;
+  }
+  return merged;
+}
+
+}  // namespace weft

@@ -1,0 +1,238 @@
+// The controller and every host that answers are restored from a backup that is older than the
+// other hosts' joining. Orders are then confirmed in two histories that know nothing of each other.
+
+#include <gmock/gmock.h>
+
+#include "unit/node/management_network.h"
+
+namespace weft {
+namespace {
+
+using testing::IsEmpty;
+using Names = std::set<std::string>;
+
+constexpr Shape kRoom{.leaves = 3, .spines = 4, .hosts_per_leaf = 1};
+constexpr NodeId kController = NodeId::controller();
+constexpr NodeId kRestored = NodeId::host(0);
+constexpr NodeId kLate1 = NodeId::host(1);
+constexpr NodeId kLate2 = NodeId::host(2);
+
+// Each letter names a spine.
+Topology cabling(uint32_t version, std::string_view spines = "wxyz") {
+  Topology topology = Topology::fully_cabled(kRoom);
+  for (int spine = 0; spine < kRoom.spines; ++spine) {
+    topology.set_label(NodeId::spine(spine), {std::string(1, spines[spine])});
+  }
+  topology.set_version({.origin = 7, .number = version});
+  return topology;
+}
+
+// As release 0.3.1 would have written it.
+std::string without_history(const std::string& bytes) {
+  std::optional<SavedRecord> record = read_record(bytes, kRoom);
+  if (!record) return bytes;
+  pb::FabricConfig written;
+  write_config(record->config, written);
+  written.clear_drain_history();
+  return write_record(*read_config(written, kRoom), record->plan, 0);
+}
+
+class Fabric {
+ public:
+  explicit Fabric(uint64_t seed = 1) : network(kRoom, seed) {
+    network.topology = cabling(1);
+    network.start_controller(store);
+    network.start(kRestored);
+    network.run_for(1s);
+  }
+
+  void back_up_and_grow() {
+    backup_ = {store, network.nodes[kRestored].disk};
+    network.start_nodes({kRestored});
+    network.run_for(1s);
+  }
+
+  void restore() {
+    network.cut_off = {kLate1, kLate2};
+    std::tie(store, network.nodes[kRestored].disk) = backup_;
+    network.kill(kController);
+    network.start(kRestored);
+    restart_controller();
+  }
+
+  void restart_controller(int times = 1) {
+    for (int count = 0; count < times; ++count) {
+      network.start_controller(store);
+      network.run_for(3s);
+    }
+  }
+
+  void confirm(const std::string& name, bool drained) {
+    for (const NodeId spine : network.term().topology().spines()) {
+      if (network.term().topology().label_of(spine).name != name) continue;
+      ASSERT_TRUE(network.drain(spine.name(), drained, /*force=*/true));
+    }
+    await_confirmation();
+  }
+
+  void apply(const Topology& topology) {
+    ASSERT_TRUE(network.term().set_topology(topology, /*force=*/true, network.now));
+    network.settle(kController);
+    await_confirmation();
+  }
+
+  // What is drained once all hosts answer.
+  Names reunite() {
+    network.cut_off = {};
+    network.run_for(5s);
+    EXPECT_TRUE(network.controller().state().is_up(kRoom.hosts()));
+    const std::set<Drain>& drains = network.term().config().drains;
+    for (int host = 0; host < kRoom.hosts(); ++host) {
+      EXPECT_EQ(network.paths(host)->drained, links_of(drains, kRoom));
+    }
+    Names names;
+    for (const Drain& drain : drains)
+      names.insert(network.term().topology().label_of(drain.from).name);
+    return names;
+  }
+
+  MemoryControlStore store{ControlStore::kNewFabric};
+  ManagementNetwork network;
+
+ private:
+  void await_confirmation() {
+    network.run_for(1s);
+    ASSERT_THAT(network.term().hosts_behind(network.term().config().version), IsEmpty());
+  }
+
+  std::pair<MemoryControlStore, std::string> backup_;
+};
+
+// The parameter is how often the controller restarts in the lost history, and in the restored one.
+class PartedHistoriesTest : public Fabric, public testing::TestWithParam<std::tuple<int, int>> {
+ protected:
+  void begin_lost_history() {
+    back_up_and_grow();
+    restart_controller(std::get<0>(GetParam()));
+  }
+
+  Names end_restored_history() {
+    restart_controller(std::get<1>(GetParam()));
+    return reunite();
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(EitherHasTheHigherEpoch, PartedHistoriesTest,
+                         testing::Combine(testing::Values(0, 1, 3), testing::Values(0, 1)));
+
+TEST_P(PartedHistoriesTest, TheDrainsAndUndrainsOfBothHold) {
+  confirm("w", true);
+  confirm("z", true);
+  begin_lost_history();
+  confirm("x", true);
+  confirm("w", false);
+  restore();
+  confirm("y", true);
+  confirm("z", false);
+  EXPECT_EQ(end_restored_history(), (Names{"x", "y"}));
+}
+
+TEST_P(PartedHistoriesTest, ADrainIsNotLiftedByAnUndrainThatCameBeforeIt) {
+  confirm("w", true);
+  begin_lost_history();
+  confirm("w", false);
+  restore();
+  confirm("w", true);
+  EXPECT_EQ(end_restored_history(), Names{"w"});
+}
+
+TEST_P(PartedHistoriesTest, DrainsFollowTheirSpinesIntoTheRestoredHistorysCabling) {
+  begin_lost_history();
+  confirm("x", true);
+  restore();
+  confirm("y", true);
+  apply(cabling(2, "xyzw"));
+  EXPECT_EQ(end_restored_history(), (Names{"x", "y"}));
+}
+
+TEST_P(PartedHistoriesTest, DrainsFollowTheirSpinesIntoTheLostHistorysCabling) {
+  begin_lost_history();
+  confirm("x", true);
+  apply(cabling(2, "xyzw"));
+  restore();
+  confirm("y", true);
+  EXPECT_EQ(end_restored_history(), (Names{"x", "y"}));
+}
+
+TEST_P(PartedHistoriesTest, HostsThatRestartDoNotTradeTheirHistoryForAPeers) {
+  begin_lost_history();
+  confirm("x", true);
+  restore();
+  confirm("y", true);
+  apply(cabling(2));
+  network.cut_off = {kController};
+  network.start(kLate1);
+  network.start(kLate2);
+  network.run_for(3s);
+  EXPECT_EQ(end_restored_history(), (Names{"x", "y"}));
+}
+
+TEST_P(PartedHistoriesTest, DrainsFromBeforeAnUpgradeAreMergedToo) {
+  confirm("w", true);
+  confirm("z", true);
+  store = MemoryControlStore(without_history(*store.load()));
+  restart_controller();
+  begin_lost_history();
+  confirm("x", true);
+  confirm("w", false);
+  restore();
+  confirm("y", true);
+  EXPECT_EQ(end_restored_history(), (Names{"x", "y", "z"}));
+}
+
+// No history parts here, but old disks return long after their terms have been forgotten, and
+// any copy may have passed through an earlier release.
+TEST(DrainHistoryTest, NoOldCopyUndoesAnOrder) {
+  for (uint64_t seed = 0; seed < 40; ++seed) {
+    SCOPED_TRACE(seed);
+    Fabric fabric(seed);
+    ManagementNetwork& network = fabric.network;
+    Random& random = network.random;
+    network.jitter = 2ms;
+    fabric.back_up_and_grow();
+    std::vector<std::string> disks(1);
+    const auto any_disk = [&] {
+      const std::string& disk =
+          random.chance(0.5) ? disks.back() : disks[random.below(disks.size())];
+      return random.chance(seed % 2 == 0 ? 0 : 0.4) ? without_history(disk) : disk;
+    };
+    std::string spines = "wxyz";
+    Names expected;
+    for (uint32_t round = 0; round < 3 * DrainHistory::kMostTerms; ++round) {
+      const std::string name(1, spines[random.below(spines.size())]);
+      const bool drained = random.chance(0.5);
+      fabric.confirm(name, drained);
+      expected.erase(name);
+      if (drained) expected.insert(name);
+      if (random.chance(0.2)) {
+        std::swap(spines[0], spines[random.below(spines.size())]);
+        fabric.apply(cabling(round + 2, spines));
+      }
+      disks.push_back(*fabric.store.load());
+
+      fabric.store = MemoryControlStore(any_disk());
+      network.nodes[kRestored].disk = any_disk();
+      network.nodes[kLate1].disk = any_disk();
+      network.cut_off = {kLate2};
+      network.kill(kController);
+      network.start(kRestored);
+      network.start(kLate1);
+      fabric.restart_controller(static_cast<int>(1 + random.below(2)));
+      ASSERT_EQ(fabric.reunite(), expected) << "round " << round;
+    }
+    EXPECT_LT(network.largest, 1400);
+  }
+}
+
+}  // namespace
+}  // namespace weft
