@@ -22,7 +22,23 @@ After a failed roll call the replicas now wait for one another through the store
 A part is now a set of hosts that all reach one another. A replica that misses any host of the largest stays away until it reaches one that it missed. `test_one_of_two_replicas_that_are_parted_stays_away` shows it.
 The cost: if the host that it missed then dies, it stays away for the full ten minutes.
 
-## Still open
+## A wrong MTU
 
-The roll call's questions are small packets. A host whose cable drops only large ones answers them all, stays in every quorum, and fails every step.
-A daemon answers nothing large by itself but a file, which would be left on its disk. Nor are two hosts tried against each other if neither is among the eight.
+**How it showed.** A tester of the clients gave one host a cable that drops only large packets. It answered every roll call, stayed in every quorum, and failed every step.
+
+**The fix.** After a failed step, if the roll call finds nobody missing, each replica swaps 64 KiB with a replica of each host that is tried. A daemon answers nothing large by itself but a file, which would be left on its disk,
+so the replica that stays away could not ask again. Instead the exchanges are left pending in the daemons, and it returns when one ends.
+
+**Test.** `test_a_replica_behind_a_wrong_mtu_stays_away_until_that_is_mended`.
+
+**The cost.** Three more rounds through the store after a failed step, and four more counters in every roll call. With such a cable the survivors lose 3 s more than with a cut one, and `weft status` shows the pending exchanges.
+A quorum with a replica of 0.3.1 makes no exchanges.
+
+## A frozen daemon
+
+The same tester saw a frozen daemon cost the others 13 s, and more later. `connect()` waits 10 s for it, so the others gave up the roll call first, and its replica never learnt to stay away.
+It now answers after a second that it has no host (`test_a_replica_whose_daemon_is_frozen_answers_the_roll_call`).
+
+## What is not tried
+
+Two hosts are not tried against each other if neither is among the eight.

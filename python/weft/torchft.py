@@ -6,6 +6,7 @@
 import contextlib
 import itertools
 import secrets
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from datetime import timedelta
@@ -18,11 +19,13 @@ from torch.futures import Future
 from torchft.process_group import ProcessGroupWrapper
 
 from . import Client, Error, UnavailableError, connect
+from ._exchanges import Exchanges
 from .torch_backend.backend import WeftProcessGroup
 
 # How many of the replicas' hosts each replica tries to reach, and for how long.
 _MOST_HOSTS_TRIED = 8
 _ANSWER_SECONDS = 1.0
+_EXCHANGE_SECONDS = 3.0
 
 # In case the hosts that a replica waits to hear from have left the job meanwhile.
 _LONGEST_ABSENCE_SECONDS = 600
@@ -39,7 +42,8 @@ class ProcessGroupWeft(ProcessGroupWrapper):
     torchft's lighthouse hears heartbeats over the management network. A host that has lost only the
     fabric would therefore stay in every quorum, and fail every step for all. So before a group is
     formed each replica says which others it can reach. Those that are cut off from the largest part
-    of the job stay away from the lighthouse until they reach it again.
+    of the job stay away from the lighthouse until they reach it again. After a step has failed they
+    try full packets too, which a cable with a wrong MTU drops.
     """
 
     def __init__(self, timeout: timedelta = timedelta(seconds=60)) -> None:
@@ -47,8 +51,12 @@ class ProcessGroupWeft(ProcessGroupWrapper):
         self._error: Exception | None = None
         self._unreachable: list[int] | None = None  # The hosts that it waits for, if it is cut off.
         self._failed_roll_call: Store | None = None
+        self._follows_failure = False
+        self._exchanges: list[Exchanges] = []  # Kept while any replica may be waiting for them.
+        self._awaited_exchanges: Exchanges | None = None
 
     def configure(self, *arguments, **options) -> None:
+        self._follows_failure = self._error is not None
         self.abort(errored=False)  # First, since this fails what is still in flight.
         self._error = self._failed_roll_call = None
         try:
@@ -82,11 +90,16 @@ class ProcessGroupWeft(ProcessGroupWrapper):
             while not _reach(self._unreachable) and time.monotonic() < deadline:
                 time.sleep(_ANSWER_SECONDS)
             self._unreachable = None
+        exchanges, self._awaited_exchanges = self._awaited_exchanges, None
+        if exchanges is not None:
+            exchanges.await_another()
         return self._error
 
     def shutdown(self) -> None:
         if self._pg is not None:
             self._pg.shutdown()
+        while self._exchanges:
+            self._exchanges.pop().close()
         super().shutdown()
 
     def getBackendName(self) -> str:
@@ -108,16 +121,34 @@ class ProcessGroupWeft(ProcessGroupWrapper):
             raise
 
     def _check_reach(self, roll_call: Store, rank: int, world_size: int) -> None:
+        def gather(topic: str, numbers: Sequence[int], slack: float = 0) -> list[list[int]]:
+            timeout = self._timeout + timedelta(seconds=slack)
+            return _gather(roll_call, topic, rank, world_size, numbers, timeout)
+
         own = _own_host()
-        hosts = _gather(roll_call, "hosts", rank, world_size, own, self._timeout)
+        roll_call.add("failures", int(self._follows_failure))
+        roll_call.add("can exchange", 1)  # Replicas of release 0.3.1 cannot.
+        hosts = gather("hosts", own)
         tried = _spread(sorted({host for each in hosts for host in each}))
         reached = own and sorted(_reach(set(tried) - set(own)) | (set(tried) & set(own)))
-        reaches = _gather(roll_call, "reached", rank, world_size, reached, self._timeout)
-        core = _find_core(hosts, reaches)
-        absent = [other for other, reach in enumerate(reaches) if not core or core - set(reach)]
+        core, absent = _find_absent(hosts, gather("reached", reached))
         # Of two hosts that do not reach each other, there is no telling which is cut off.
         if rank in absent and not (own and len(tried) == 2):
             self._unreachable = sorted(core - set(reached) or set(tried) - set(own)) or None
+
+        self._exchanges = [each for each in self._exchanges if not each.close_if_over()]
+        has_failed = roll_call.add("failures", 0) > 0
+        can_exchange = roll_call.add("can exchange", 0) == world_size
+        if not absent and len(tried) > 2 and has_failed and can_exchange:
+            exchanges = Exchanges(rank, [host for host, in hosts], tried, _LONGEST_ABSENCE_SECONDS)
+            self._exchanges.append(exchanges)
+            exchanges.start(gather("group ids", exchanges.draw_ids()))
+            gather("started", [])
+            reached = sorted(exchanges.reached(_EXCHANGE_SECONDS) | (set(tried) & set(own)))
+            core, absent = _find_absent(hosts, gather("exchanged", reached, _EXCHANGE_SECONDS))
+            if rank in absent:
+                exchanges.expect(core - set(reached) or set(tried) - set(reached))
+                self._awaited_exchanges = exchanges
         if absent:
             named = ", ".join(map(str, absent))
             raise UnavailableError(f"replica {named} of this quorum is cut off")
@@ -137,18 +168,34 @@ def _await_recoveries(roll_call: Store, timeout: timedelta) -> None:
 
 
 def _own_host() -> list[int]:
-    """Empty while its daemon is down."""
-    try:
-        with connect() as client:
-            return [client.host]
-    except UnavailableError:
-        return []
+    """Empty while its daemon is down or frozen.
+
+    connect() waits ten seconds for a frozen one, and the others would give up the roll call first.
+    """
+    found: list[int] = []
+
+    def ask() -> None:
+        with contextlib.suppress(Error), connect() as client:
+            found.append(client.host)
+
+    asking = threading.Thread(target=ask, daemon=True)
+    asking.start()
+    asking.join(_ANSWER_SECONDS)
+    return list(found)
 
 
 def _spread(hosts: Sequence[int]) -> list[int]:
     """Some that are far apart in number, and so on as many leaves as can be."""
     count = min(len(hosts), _MOST_HOSTS_TRIED)
     return [hosts[step * len(hosts) // count] for step in range(count)]
+
+
+def _find_absent(
+    hosts: Sequence[Sequence[int]], reaches: Sequence[Sequence[int]]
+) -> tuple[set[int], list[int]]:
+    """The hosts tried in the largest part, and the ranks that miss any of them."""
+    core = _find_core(hosts, reaches)
+    return core, [rank for rank, reach in enumerate(reaches) if not core or core - set(reach)]
 
 
 def _find_core(hosts: Sequence[Sequence[int]], reaches: Sequence[Sequence[int]]) -> set[int]:

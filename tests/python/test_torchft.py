@@ -1,8 +1,11 @@
 """Training goes on under torchft when a replica's host is cut off, and the replica rejoins."""
+import threading
 import time
 
 import pytest
+from torch.distributed import HashStore
 
+import weft.torchft
 from fabrics import wait_for
 from replicas import VICTIM, Replicas
 
@@ -56,6 +59,32 @@ def test_one_of_two_replicas_that_are_parted_stays_away(make_fabric, tmp_path):
 
     fabric.run("fault", "heal")
     replicas.wait_for_steps(1, among=3, since=time.time())
+
+
+def test_a_replica_behind_a_wrong_mtu_stays_away_until_that_is_mended(fabric, tmp_path):
+    replicas = Replicas(fabric, tmp_path / "job")
+    replicas.wait_for_steps(0, among=3)
+    fabric.run("fault", "blackhole", "host3-leaf1", "--over", "1000B")
+    replicas.wait_for_steps(0, among=2, since=time.time())
+
+    fabric.run("fault", "heal")
+    replicas.wait_for_steps(VICTIM, among=3, since=time.time())
+
+
+def test_a_replica_whose_daemon_is_frozen_answers_the_roll_call(monkeypatch):
+    """Its answer must not wait until connect() gives up."""
+    thawed, gave_up = threading.Event(), threading.Event()
+
+    def connect_to_frozen_daemon():
+        thawed.wait(10)
+        gave_up.set()
+        raise weft.UnavailableError("the daemon does not answer")
+
+    monkeypatch.setattr(weft.torchft, "connect", connect_to_frozen_daemon)
+    with pytest.raises(weft.UnavailableError, match="replica 0 of this quorum is cut off"):
+        weft.torchft.ProcessGroupWeft()._create_pg(HashStore(), 0, 1)
+    assert not gave_up.is_set()
+    thawed.set()
 
 
 def test_a_job_starts_while_a_replica_is_cut_off(fabric, tmp_path):
