@@ -206,7 +206,8 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 | [s3-the-token-went-to-any-listener](s3-the-token-went-to-any-listener.md) | The commands handed the operator's token to whoever listened on the controller's port |
 | [h19-a-useless-leader](h19-a-useless-leader.md) | A leader that no host could hear kept the lease for ever |
 | [f22-init-misplaced-hosts](f22-init-misplaced-hosts.md) | `weft init` put hosts on the wrong machines when standbys had their own |
-| [n-a-backup-erased-a-drain](n-a-backup-erased-a-drain.md) | The drains of two histories are both kept. |
+| [n-a-backup-erased-a-drain](n-a-backup-erased-a-drain.md) | The drains and undrains of two histories are merged. |
+| [n-four-leads-in-the-control-plane](n-four-leads-in-the-control-plane.md) | Too large a plan, a hung etcd, a new leaf behind a drain, and an earlier fabric's sends |
 | [n-a-copied-mark-of-a-new-fabric](n-a-copied-mark-of-a-new-fabric.md) | Commands remove `new-fabric` from their own copy of the directory. |
 | [n-a-member-that-never-ran](n-a-member-that-never-ran.md) | Members are not taken from a copy with an earlier cabling. |
 | [n-a-new-fabric-on-old-disks](n-a-new-fabric-on-old-disks.md) | A saved config names its fabric. |

@@ -6,6 +6,7 @@
 #include "controller/etcd_store.h"
 #include "controller/new_fabric_mark.h"
 #include "controller/sqlite_store.h"
+#include "controller/views.h"
 #include "core/control/leader_term.h"
 #include "core/topology/names.h"
 
@@ -109,10 +110,27 @@ void ControllerDriver::visit(const std::function<void(Controller&, Instant)>& vi
   if (controller_->deadline() != deadline) loop_.post([this] { advance(); });
 }
 
-std::string ControllerDriver::key_fingerprint() {
-  const std::scoped_lock lock(mutex_);
+nlohmann::json ControllerDriver::summary() {
+  if (const std::scoped_lock lock(summary_mutex_); summary_without_store_) {
+    return *summary_without_store_;
+  }
+  nlohmann::json view;
+  visit([&](Controller&, Instant now) { view = summarize(now); });
+  return view;
+}
+
+nlohmann::json ControllerDriver::summarize(Instant now) {
+  nlohmann::json view = controller_view(*controller_, self_, now);
   keys_.refresh();
-  return keys_.keys().fingerprint();
+  view["keys"] = keys_.keys().fingerprint();
+  return view;
+}
+
+void ControllerDriver::note_store_health(Instant now) {
+  std::optional<nlohmann::json> view;
+  if (controller_->term(now) == nullptr && !controller_->store_health()) view = summarize(now);
+  const std::scoped_lock lock(summary_mutex_);
+  summary_without_store_ = std::move(view);
 }
 
 // The clock is read afresh for every call, so that a pause cannot hide the end of a lease.
@@ -131,6 +149,7 @@ void ControllerDriver::advance() {
     socket_->send(*message);
   }
   if (self_ != kReadOnlyController) log_changes(clock_now());
+  note_store_health(clock_now());
   timer_.set(controller_->deadline());
 }
 

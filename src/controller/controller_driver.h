@@ -3,6 +3,8 @@
 #include <functional>
 #include <memory>
 #include <mutex>
+#include <nlohmann/json.hpp>
+#include <optional>
 #include <thread>
 
 #include "config/management_socket.h"
@@ -21,7 +23,8 @@ class ControllerDriver {
   // Calls `visitor` while holding the controller's lock.
   void visit(const std::function<void(Controller&, Instant now)>& visitor);
 
-  std::string key_fingerprint();
+  // What the controller says of itself. It does not wait for a store that is known to fail.
+  nlohmann::json summary();
 
   const Cluster& cluster() const { return cluster_; }
   NodeId self() const { return self_; }
@@ -36,6 +39,8 @@ class ControllerDriver {
   void follow_names(Instant now);
   void follow_addresses(Instant now);
   void log_changes(Instant now);
+  void note_store_health(Instant now);
+  nlohmann::json summarize(Instant now);
 
   const Cluster cluster_;
   const NodeId self_;
@@ -51,6 +56,11 @@ class ControllerDriver {
   KeyWatch keys_;
   FabricKey secret_opened_with_;  // The store's name in etcd follows from it.
   std::string logged_state_;
+
+  // While a store hangs, the controller's lock is nearly always held by a call to it.
+  std::mutex summary_mutex_;
+  std::optional<nlohmann::json> summary_without_store_;
+
   std::thread thread_;
 };
 

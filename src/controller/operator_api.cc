@@ -73,12 +73,7 @@ void OperatorApi::refresh() {
 }
 
 json OperatorApi::state() {
-  json view;
-  driver_.visit([&](Controller& controller, Instant now) {
-    view = controller_view(controller, driver_.self(), now);
-  });
-  view["keys"] = driver_.key_fingerprint();
-  return view;
+  return driver_.summary();
 }
 
 std::string OperatorApi::metrics() {

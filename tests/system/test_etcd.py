@@ -3,6 +3,7 @@ import base64
 import hmac
 import json
 import shutil
+import signal
 import threading
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
@@ -60,6 +61,18 @@ def test_a_save_that_arrives_late_replaces_nothing(etcd, recorder, make_fabric):
     assert late
     for body in late:
         assert not json.loads(request(etcd.url + "/v3/kv/txn", body)[1]).get("succeeded")
+
+
+def test_status_names_an_etcd_that_hangs(etcd, make_fabric):
+    """With three endpoints, each try takes longer than `weft status` waits for a controller."""
+    fabric = make_fabric("--etcd", ",".join([etcd.url] * 3))
+    etcd.send_signal(signal.SIGSTOP)
+    try:
+        wait_for(lambda: "cannot use etcd" in json.dumps(status_of(fabric)), "etcd to be named")
+        for _ in range(4):
+            assert "cannot use etcd" in json.dumps(status_of(fabric))
+    finally:
+        etcd.send_signal(signal.SIGCONT)
 
 
 def test_the_record_and_the_lead_are_taken_over_from_the_first_release(etcd, make_fabric):

@@ -44,6 +44,11 @@ bool has_source_of(const files::SenderJournal& journal, const FileRequest& reque
   return request.source_version == journal.source_version() && (has_path || has_device);
 }
 
+// In another fabric the receiver's name may be another machine's, and the turn means nothing.
+bool is_of_another_fabric(const files::SenderJournal& journal, uint64_t fabric_id) {
+  return fabric_id != 0 && journal.fabric_id() != 0 && journal.fabric_id() != fabric_id;
+}
+
 // A journal with a turn and no key is from a release in which keys were numbers.
 std::optional<HostKey> receiver_key_in(const files::SenderJournal& journal) {
   if (journal.has_receiver_key()) return journal.receiver_key();
@@ -83,6 +88,7 @@ std::unique_ptr<OutgoingFile> OutgoingFile::resume(FileContext& context, Transfe
   files::SenderJournal journal;
   if (!found.value || !journal.ParseFromString(*found.value) || journal.id() != id ||
       !journal.has_turn() || (journal.has_sender_key() && journal.sender_key() != context.key) ||
+      is_of_another_fabric(journal, context.settings.fabric_id) ||
       !context.settings.shape.contains(NodeId::host(journal.receiver()))) {
     // If it stays, the next incarnation finds it just as useless.
     context.background_jobs.push(record.erase(now));
@@ -274,6 +280,7 @@ Status OutgoingFile::take_turn(const files::Turn& turn, Instant now) {
     return local_trouble({ErrorCode::kAborted, "its application has given up waiting"});
   }
   *journal_.mutable_turn() = turn;
+  journal_.set_fabric_id(context_.settings.fabric_id);
   journal_.set_sender_key(context_.key);
   journal_.set_receiver_key(*exchange_.receiver_key());
   record_.store(journal_.SerializeAsString());

@@ -126,7 +126,7 @@ class FileTransfer : public testing::Test, private Observer {
     EXPECT_TRUE(*received() == contents_);
   }
 
-  const Settings settings_;
+  Settings settings_;
   FileRequest request_{7, kReceiver, "/source", 0, "folder/name", 50ms};
   Contents contents_;
   Instant now_;
