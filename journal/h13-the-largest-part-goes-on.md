@@ -31,13 +31,14 @@ so the replica that stays away could not ask again. Instead the exchanges are le
 
 **Test.** `test_a_replica_behind_a_wrong_mtu_stays_away_until_that_is_mended`.
 
-**The cost.** Three more rounds through the store after a failed step, and four more counters in every roll call. With such a cable the survivors lose 3 s more than with a cut one, and `weft status` shows the pending exchanges.
+**The cost.** Three more rounds through the store after a failed step, and four more counters in every roll call. With such a cable the survivors lose about 2 s more than with a cut one, and `weft status` shows the pending exchanges.
 A quorum with a replica of 0.3.1 makes no exchanges.
 
 ## A frozen daemon
 
 The same tester saw a frozen daemon cost the others 13 s, and more later. `connect()` waits 10 s for it, so the others gave up the roll call first, and its replica never learnt to stay away.
 It now answers after a second that it has no host (`test_a_replica_whose_daemon_is_frozen_answers_the_roll_call`).
+In one run of 45 s under each fault, with a timeout of 5 s, the survivors paused once: for 9.8 s under the wrong MTU, and for 8.1 s under the frozen daemon. The replica was back about a second after the repair.
 
 ## What is not tried
 

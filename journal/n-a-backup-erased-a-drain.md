@@ -25,6 +25,7 @@ and only a copy that has seen a stamp lifts its drain. Undrains are kept as well
 **A sibling.** A late copy's drains were taken by number, although its cabling might number the switches differently. The controller now fetches that copy's plan.
 
 **Tests.** `parted_histories_test.cc`, of whose 37 cases 29 fail on 0.3.1. One test mixes old disks with copies that have lost their history, as in a rolling upgrade.
+By hand, 40 orders held on real processes that were restarted on either release between them, some with empty disks.
 
 **The cost.** A new field in the config, which 0.3.1 drops: 3 bytes for each drain and about 11 for each of at most 16 terms. At 2,048 hosts a config with over about 125 drains needs two IP fragments.
 Draining what is drained already now publishes a version. Until all nodes are upgraded and the controller has published once more, the old rules hold for copies without a history.
