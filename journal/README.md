@@ -186,6 +186,9 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 | [f1-slow-and-busy-disks](f1-slow-and-busy-disks.md) | Files timed out on slow and busy disks and while they were hashed, and a hung source outlasted its timeout |
 | [h7-one-timeout-for-all-callers](h7-one-timeout-for-all-callers.md) | A call about a file obeyed another call's timeout, or was given an old failure |
 | [f7-offers-crowd-out-files](f7-offers-crowd-out-files.md) | Many senders' offers crowded out their files |
+| [n-a-source-rewritten-early](n-a-source-rewritten-early.md) | A source that was rewritten before a daemon looked at it was saved with the new bytes |
+| [n-cancelled-but-seen](n-cancelled-but-seen.md) | After a power cut, a file that had appeared could be called cancelled |
+| [n-fields-of-a-record-array](n-fields-of-a-record-array.md) | Receiving into some fields of a record array overwrote the others |
 | [n-a-source-without-its-path](n-a-source-without-its-path.md) | A restart failed a send whose application still waited, if the source had moved or had no path |
 | [h9-hung-disk-blocks-a-restart](h9-hung-disk-blocks-a-restart.md) | A hung state directory kept a daemon from starting |
 | [n-a-files-sender-keeps-restarting](n-a-files-sender-keeps-restarting.md) | The slot keeps a file's headway, so restarts of its own daemon put off no timeout. |

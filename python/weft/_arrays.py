@@ -81,12 +81,42 @@ def _checked(array: Array) -> Array:
     return array
 
 
+def _has_holes(dtype: numpy.dtype) -> bool:
+    """A view of some fields of a record array has holes, and the other fields lie in them."""
+    if dtype.fields is None:
+        return False
+    end = 0
+    for kind, offset, *_ in sorted(dtype.fields.values(), key=lambda field: field[1]):
+        if offset > end or _has_holes(kind.base):
+            return True
+        end = max(end, offset + kind.itemsize)
+    return end < dtype.itemsize
+
+
+def _assign(target: Array, source: Array) -> None:
+    """Touches no hole. NumPy may copy whole records if both are of the same type."""
+    if not _has_holes(target.dtype):
+        target[...] = source
+        return
+    for name in target.dtype.names or ():
+        _assign(target[name], source[name])
+
+
+def _copy_of(array: Array) -> Array:
+    """Contiguous, with zeros in any holes."""
+    copy = numpy.zeros(array.shape, array.dtype)
+    _assign(copy, array)
+    return copy
+
+
 def address_of(array: Array) -> int:
     return array.__array_interface__["data"][0]
 
 
 def as_input(array: Array) -> Array:
-    return numpy.asarray(_checked(array), order="C")
+    if _has_holes(_checked(array).dtype):
+        return _copy_of(array)
+    return numpy.asarray(array, order="C")
 
 
 def elements_of(
@@ -110,7 +140,7 @@ def elements_of(
 
 
 class Output:
-    """Where a result goes. The fabric fills a stand-in if that is not contiguous."""
+    """Where a result goes. The fabric fills a stand-in if that has gaps."""
 
     def __init__(self, array: Array, dtype: numpy.dtype | None = None, size: int | None = None):
         self._array = _checked(array)
@@ -120,9 +150,10 @@ class Output:
             raise InvalidError(
                 f"the output must be {size} {dtype}, but is {array.size} {array.dtype}"
             )
-        self.contiguous = array if array.flags.c_contiguous else numpy.array(array, order="C")
+        is_whole = array.flags.c_contiguous and not _has_holes(array.dtype)
+        self.contiguous = array if is_whole else _copy_of(array)
 
     def finish(self) -> Array:
         if self.contiguous is not self._array:
-            self._array[...] = self.contiguous
+            _assign(self._array, self.contiguous)
         return self._array

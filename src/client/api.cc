@@ -17,6 +17,7 @@
 #include "core/files/file_request.h"
 #include "core/topology/labels.h"
 #include "io/clock.h"
+#include "io/file_version.h"
 #include "weft/weft.h"
 
 using namespace weft;
@@ -511,7 +512,9 @@ weft_status weft_send_file(weft_client* owner, const char* identity, int to_host
     if (!source.is_open()) {
       return system_error(std::string("cannot read ") + path, ErrorCode::kInvalid);
     }
-    return hand_over(client, client.order_file(*order, name, std::move(source)), request);
+    const Result<uint64_t> version = settled_version_of(source.get());
+    if (!version) return version.error();
+    return hand_over(client, client.order_file(*order, name, std::move(source), *version), request);
   });
 }
 

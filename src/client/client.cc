@@ -400,11 +400,13 @@ Result<Operation*> Client::submit(const std::shared_ptr<Membership>& membership,
   return &operation;
 }
 
-Result<Operation*> Client::order_file(FileOrder order, std::string_view name, Descriptor source) {
+Result<Operation*> Client::order_file(FileOrder order, std::string_view name, Descriptor source,
+                                      uint64_t source_version) {
   const std::lock_guard lock(mutex_);
   const Result<Operation*> taken = take_slot(std::chrono::milliseconds(order.timeout_ms));
   if (!taken) return taken;
   order.slot = (*taken)->slot;
+  slot_of(**taken).set_source_version(source_version);
   if (const auto found = keys_of_hosts_found_.find(order.receiver);
       found != keys_of_hosts_found_.end()) {
     slot_of(**taken).set_receiver_key(found->second);

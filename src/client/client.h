@@ -59,7 +59,8 @@ class Client {
     std::string_view type_name;
   };
   Result<Operation*> start(const std::shared_ptr<Membership>& membership, const Call& call);
-  Result<Operation*> order_file(FileOrder order, std::string_view name, Descriptor source);
+  Result<Operation*> order_file(FileOrder order, std::string_view name, Descriptor source,
+                                uint64_t source_version = 0);
 
   // Returns whether every send of a file has ended, or is in the daemon's socket.
   bool await_delivery_of_files(Instant deadline);

@@ -83,6 +83,11 @@ class Slot {
   std::optional<uint64_t> receiver_key() const;
   void set_receiver_key(uint64_t key) { receiver_key_ = key + 1; }
 
+  // The version of a file as the application offered it, which may be long before a daemon looks.
+  // Libraries up to 0.3.1 leave it zero. A file has no plans, and every library clears that word.
+  uint64_t source_version() const { return plans; }
+  void set_source_version(uint64_t version) { plans = version; }
+
  private:
   static constexpr uint32_t kPending = 0;
   static constexpr uint32_t kSuccess = 1;

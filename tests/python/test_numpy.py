@@ -257,6 +257,18 @@ def test_types_of_one_size_are_told_apart(clients, other, types):
                 request.wait()
 
 
+def test_a_view_of_some_fields_leaves_the_others_alone(groups):
+    def broadcast(group):
+        table = np.zeros(3, [("weight", "f4"), ("own", "i4"), ("bias", "f4")])
+        table["weight"] = table["own"] = table["bias"] = group.rank + 1
+        group.broadcast(table[["weight", "bias"]], 0)
+        assert table.tolist() == [(1, group.rank + 1, 1)] * 3
+        gathered = group.allgather(table[["weight", "bias"]])
+        assert not gathered.reshape(-1).view(table.dtype)["own"].any()
+
+    on_all(groups, broadcast)
+
+
 def test_equal_records_agree_however_they_were_made(groups):
     aligned = np.dtype("u1, i4", align=True)
     spelled = np.dtype({"names": ["f0", "f1"], "formats": ["u1", "i4"], "offsets": [0, 4]})

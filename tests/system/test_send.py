@@ -9,7 +9,7 @@ import time
 
 import pytest
 
-from c_api import FILE_SAVED, OK
+from c_api import FILE_SAVED, OK, STORAGE
 from fabrics import PATIENCE, wait_for
 from local_protocol import SUCCEEDED, RawClient, file_order
 
@@ -72,6 +72,19 @@ def test_a_pause_of_the_senders_daemon_costs_only_time(fabric, source):
     time.sleep(3)  # The command asks after its progress every second.
     os.kill(daemon, signal.SIGCONT)
     assert sending.wait(PATIENCE) == 0, sending.stderr.read()
+
+
+@pytest.mark.parametrize("fault", ["kill", "pause"])
+def test_a_source_that_is_rewritten_before_a_daemon_looks_is_not_saved(fabric, library, tmp_path,
+                                                                       fault):
+    client, path = library.connect(fabric.socket(0)), tmp_path / "checkpoint"
+    fabric.run("fault", fault, "host0")
+    path.write_bytes(b"step 1")
+    sending = client.send_file("step1", 3, path, "step1")
+    path.write_bytes(b"step 2")
+    fabric.run("fault", "heal")
+    assert sending.wait() == STORAGE
+    assert not fabric.received(3, "step1").exists()
 
 
 def test_a_retry_never_delivers_twice(fabric, source):

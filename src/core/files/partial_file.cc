@@ -100,14 +100,19 @@ Status PartialFile::take_next_step(Instant now) {
   if (Status stepped = step_.advance(now); !stepped || step_.is_pending()) return stepped;
 
   // The note of an announced file keeps earlier sends out, so that file must go on to appear.
-  const bool is_unannounced = stage_ == Stage::kUnknown || stage_ == Stage::kFilling;
+  const bool is_unannounced =
+      stage_ == Stage::kUnknown || (stage_ == Stage::kFilling && !is_checked_anew());
   if (is_cancelled_ && is_unannounced) return conclude(Journal::CANCELLED, now);
 
   if (stage_ == Stage::kFilling) return fill(now);
   if (stage_ == Stage::kVerifying) return verify(now);
   if (stage_ == Stage::kRenaming) return await_rename(now);
   if (!record_.is_saved()) return {};
-  if (stage_ == Stage::kResuming) return failure_ ? resume(now) : failure_;
+  if (stage_ == Stage::kResuming) {
+    if (failure_) return resume(now);
+    return is_cancelled_ && journal_.may_have_appeared() ? conclude(Journal::IN_DOUBT, now)
+                                                         : failure_;
+  }
   if (stage_ == Stage::kSealing) return publish(now);
   if (stage_ == Stage::kConcluding) return resume(now);
   return {};
@@ -156,7 +161,7 @@ uint64_t PartialFile::saved(int) const {
 Status PartialFile::resume(Instant now) {
   if (outcome() != Journal::NONE) return tidy_up(now);
   if (journal_.is_checked()) return recover_checked_file(now);
-  if (is_cancelled_) return conclude(Journal::CANCELLED, now);
+  if (is_cancelled_ && !journal_.may_have_appeared()) return conclude(Journal::CANCELLED, now);
 
   // This early test only avoids sending a file that cannot be placed. The test at the rename is the
   // one that counts.
@@ -194,6 +199,7 @@ Status PartialFile::recover_checked_file(Instant now) {
     return directory.exists(partial_path(key));
   };
   return take_step(now, look, [this](bool is_apart, Instant then) {
+    if (is_apart && stage_ == Stage::kResuming) journal_.set_may_have_appeared(true);
     return is_apart ? unseal({}, then) : look_under_name(Journal::IN_DOUBT, then);
   });
 }
@@ -429,7 +435,8 @@ Status PartialFile::await_rename(Instant now) {
   return conclude(Journal::SAVED, now);
 }
 
-// The rename is known not to have happened. The journal must say so before the partial file can go.
+// The rename has not happened, or not lasted. The journal must say so before the partial file can
+// go.
 Status PartialFile::unseal(Status failure, Instant now) {
   context_.renames.note(key_, Rename::kNotDone);
   failure_ = std::move(failure);
@@ -445,7 +452,8 @@ Status PartialFile::conclude(Outcome outcome, Instant now) {
   buffer_.reset();
   file_.reset();
   ++context_.work_done;
-  journal_.set_outcome(outcome);
+  const bool is_in_doubt = outcome != Journal::SAVED && journal_.may_have_appeared();
+  journal_.set_outcome(is_in_doubt ? Journal::IN_DOUBT : outcome);
   stage_ = Stage::kConcluding;
   return store_journal(now);
 }

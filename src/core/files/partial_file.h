@@ -27,7 +27,9 @@ namespace weft {
 // "Checked" means that the rename may have happened, so it stops a second delivery, but it proves
 // nothing. An incarnation that finds it without an outcome goes by the bytes that it can hash: the
 // partial file if that is there, or else the file under the name. With neither, the outcome is in
-// doubt, unless that very incarnation remembers what became of the rename.
+// doubt, unless that very incarnation remembers what became of the rename. Even the partial file
+// does not prove that nobody has seen it under its name, since a power cut can undo a rename. So it
+// can no longer be cancelled: it is saved, or else in doubt.
 //
 // While the disk works on one of its steps it decides nothing, not even to cancel: the step may be
 // the rename.
@@ -69,7 +71,9 @@ class PartialFile final : public Storage {
   Outcome outcome() const { return journal_.outcome(); }
 
   // Whether it waits for nothing but its disk before it has an outcome, or needs bytes again.
-  bool is_settling() const { return stage_ >= Stage::kSealing && stage_ < Stage::kConcluded; }
+  bool is_settling() const {
+    return (stage_ >= Stage::kSealing && stage_ < Stage::kConcluded) || is_checked_anew();
+  }
   bool has_ended_unsaved() const;
 
   // Whether the identity is known to stand for another file.
@@ -82,6 +86,10 @@ class PartialFile final : public Storage {
   uint64_t writable(int) const override { return buffer_ ? buffer_->writable() : 0; }
 
  private:
+  bool is_checked_anew() const {
+    return journal_.may_have_appeared() && stage_ == Stage::kFilling && arrived_ == size();
+  }
+
   Status take_next_step(Instant now);
   Status follow_stored(const StoredTransfer& found, Instant now);
   Status resume(Instant now);

@@ -61,6 +61,7 @@ FileRequest request_of(const User& user, const FileOrder& order, std::string_vie
   request.was_given_up = [memory = reply.account().memory, slot = &reply.slot()] {
     return slot->is_concluded();
   };
+  request.source_version = reply.slot().source_version();
   request.receiver_key = reply.slot().receiver_key();
   request.note_receiver_key = [memory = reply.account().memory, slot = &reply.slot()](HostKey key) {
     slot->set_receiver_key(key);
@@ -129,7 +130,7 @@ bool FileDispatcher::settle(Unproven& order, Instant now) {
   if (proven && proven->ok()) {
     order.request.action = FileAction::kSend;
     order.request.source = (*proven)->path;
-    order.request.source_version = (*proven)->version;
+    if (order.request.source_version == 0) order.request.source_version = (*proven)->version;
     order.request.source_device = (*proven)->device;
     order.request.opened = (*proven)->file;
     submit(order.request, std::move(order.reply), order.is_awaited, now);

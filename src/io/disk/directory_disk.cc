@@ -16,6 +16,7 @@
 #include "io/disk/tenant_folders.h"
 #include "io/disk/whole_io.h"
 #include "io/disk/worker_task.h"
+#include "io/file_version.h"
 
 #define XXH_INLINE_ALL
 #include <xxhash.h>
@@ -27,11 +28,9 @@ namespace fs = std::filesystem;
 using SharedDescriptor = std::shared_ptr<Descriptor>;
 
 FileFacts facts_in(const struct stat& facts) {
-  // Unlike the time of modification, the time of change cannot be set back.
-  const uint64_t changed = mix(facts.st_ctim.tv_sec, facts.st_ctim.tv_nsec);
-  const uint64_t version = mix(mix(facts.st_ino, facts.st_size), changed);
   const CalendarTime modified(facts.st_mtim.tv_sec * 1s + facts.st_mtim.tv_nsec * 1ns);
-  return {static_cast<uint64_t>(facts.st_size), version | 1, facts.st_ino, modified, facts.st_uid};
+  return {static_cast<uint64_t>(facts.st_size), version_of(facts), facts.st_ino, modified,
+          facts.st_uid};
 }
 
 Result<FileFacts> facts_of(int file, const std::string& name) {

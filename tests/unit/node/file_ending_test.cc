@@ -52,6 +52,23 @@ TEST_F(FileEnding, ACancellationSaysTrulyWhetherItWasTooLate) {
                                             testing::Key(FilePhase::kCancelled)));
 }
 
+TEST_F(FileEnding, AFileThatWasSeenIsNotCalledCancelledAfterAPowerCut) {
+  int undone = 0;
+  for (int round = 0; round < 20; ++round) {
+    ++request_.id;
+    begin(kMegabyte);
+    run_until([this] { return has_appeared(); });
+    cut_power(kReceiver);
+    undone += !has_appeared();
+    ASSERT_FALSE(cancel().status);
+    std::ignore = outcome_of_send();
+    start(kReceiver);
+    ASSERT_EQ(cancel().progress.phase, FilePhase::kSaved);
+    ASSERT_TRUE(disk(kReceiver).remove(kReceivedName));
+  }
+  EXPECT_GT(undone, 0);
+}
+
 TEST_F(FileEnding, ACancellationWithoutAnAnswerFailsButStopsTheSender) {
   begin(40 * kMegabyte);
   run_until_saved(kMegabyte);

@@ -1,0 +1,11 @@
+# Fields of a record array
+
+**How it showed.** A tester of the clients broadcast into `table[["weight", "bias"]]`. It succeeded, and the receiver's `table["own"]` held the sender's values.
+
+**The cause.** A view of several fields keeps the size of the whole record, and NumPy calls it contiguous. So whole records were sent and written.
+
+**The fix.** An array whose type has holes goes through a copy with zeros in them, and is filled field by field.
+
+**The test** is `test_a_view_of_some_fields_leaves_the_others_alone`.
+
+**The cost.** One more copy for such arrays, which include records with padding.
