@@ -187,6 +187,9 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 | [h7-one-timeout-for-all-callers](h7-one-timeout-for-all-callers.md) | A call about a file obeyed another call's timeout, or was given an old failure |
 | [f7-offers-crowd-out-files](f7-offers-crowd-out-files.md) | Many senders' offers crowded out their files |
 | [n-a-source-rewritten-early](n-a-source-rewritten-early.md) | A source that was rewritten before a daemon looked at it was saved with the new bytes |
+| [n-closed-standard-descriptors](n-closed-standard-descriptors.md) | A process whose standard output was closed printed into its buffers |
+| [n-a-request-that-failed-once](n-a-request-that-failed-once.md) | A C++ request threw once, and then said that it had ended well |
+| [n-a-strided-input-under-its-output](n-a-strided-input-under-its-output.md) | An error could leave such an input overwritten |
 | [n-cancelled-but-seen](n-cancelled-but-seen.md) | After a power cut, a file that had appeared could be called cancelled |
 | [n-fields-of-a-record-array](n-fields-of-a-record-array.md) | Receiving into some fields of a record array overwrote the others |
 | [n-a-source-without-its-path](n-a-source-without-its-path.md) | A restart failed a send whose application still waited, if the source had moved or had no path |

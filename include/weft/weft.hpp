@@ -6,6 +6,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <stdexcept>
 #include <string>
 #include <type_traits>
@@ -66,13 +67,15 @@ class [[nodiscard]] Request {
   void wait() { wait_for(WEFT_FOREVER); }
   bool test() { return wait_for(0); }
 
-  // Returns whether it has ended.
+  // Returns whether it has ended. One that has failed throws however often it is asked.
   bool wait_for(double seconds) {
-    if (handle_ == nullptr) return true;
-    const weft_status status = weft_wait(handle_.get(), seconds);
-    if (status == WEFT_PENDING) return false;
-    static_cast<void>(handle_.release());
-    check(status);
+    if (handle_ != nullptr) {
+      const weft_status status = weft_wait(handle_.get(), seconds);
+      if (status == WEFT_PENDING) return false;
+      static_cast<void>(handle_.release());
+      if (status != WEFT_OK) failure_.emplace(status, weft_last_error());
+    }
+    if (failure_) throw Failure(*failure_);
     return true;
   }
 
@@ -81,6 +84,7 @@ class [[nodiscard]] Request {
     void operator()(weft_request* request) const { weft_wait(request, WEFT_FOREVER); }
   };
   std::unique_ptr<weft_request, Finish> handle_;
+  std::optional<Failure> failure_;
 };
 
 class Group {

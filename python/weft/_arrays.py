@@ -153,6 +153,12 @@ class Output:
         is_whole = array.flags.c_contiguous and not _has_holes(array.dtype)
         self.contiguous = array if is_whole else _copy_of(array)
 
+    def spare(self, array: Array, source: Array) -> None:
+        """The library keeps an input intact until success, but cannot if it sees only a copy."""
+        overlaps = functools.partial(numpy.may_share_memory, self.contiguous)
+        if overlaps(array) and not overlaps(source):
+            self.contiguous = _copy_of(self._array)
+
     def finish(self) -> Array:
         if self.contiguous is not self._array:
             _assign(self._array, self.contiguous)

@@ -68,6 +68,7 @@ class Group:
         """
         source = as_input(array)
         output = Output(array if out is None else out, source.dtype, source.size)
+        output.spare(array, source)
         elements = elements_of(source, reduced=True)
         codes = _code_of(op, Reduction), _code_of(algorithm, Algorithm)
         return self._start(
@@ -83,6 +84,7 @@ class Group:
         output = Output(
             numpy.empty(count, source.dtype) if out is None else out, source.dtype, count
         )
+        output.spare(array, source)
         arguments = source, output.contiguous, count, code, _code_of(op, Reduction)
         return self._start("weft_reduce_scatter", output.finish, *arguments)
 
@@ -92,6 +94,7 @@ class Group:
         if out is None:
             out = numpy.empty((self.size, *source.shape), source.dtype)
         output = Output(out, source.dtype, source.size * self.size)
+        output.spare(array, source)
         return self._start(
             "weft_allgather", output.finish, source, output.contiguous, *elements_of(source)
         )
@@ -111,6 +114,7 @@ class Group:
         source = as_input(array)
         elements = elements_of(source, parts=self.size)
         output = Output(numpy.empty_like(source) if out is None else out, source.dtype, source.size)
+        output.spare(array, source)
         return self._start("weft_alltoall", output.finish, source, output.contiguous, *elements)
 
     def barrier(self) -> Request[None]:

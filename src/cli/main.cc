@@ -9,6 +9,7 @@
 
 #include "cli/command.h"
 #include "config/version.h"
+#include "io/descriptor.h"
 
 namespace weft::cli {
 namespace {
@@ -90,5 +91,6 @@ ExitStatus report(const Error& error) {
 }  // namespace weft::cli
 
 int main(int argc, char** argv) {
+  weft::occupy_standard_descriptors();
   return weft::cli::run(argc, argv);
 }

@@ -47,6 +47,7 @@ int DaemonLink::fork_depth() {
 Status DaemonLink::open() {
   const std::lock_guard lock(open_sockets().mutex);
   const bool was_same_user = is_same_user();
+  occupy_standard_descriptors();
   Result<Descriptor> socket = connect_to(path_);
   // As another user, this client would send its files to another folder, and perhaps a second time.
   if (!was_same_user || !is_same_user()) {

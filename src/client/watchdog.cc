@@ -47,6 +47,7 @@ const char* remedy(const DaemonLink& silent) {
 }  // namespace
 
 Result<std::unique_ptr<Client>> Client::connect(const std::filesystem::path& socket) {
+  occupy_standard_descriptors();
   Result<Arena> arena = Arena::create();
   if (!arena) return arena.error();
   // Absolute, since the application may have changed directory by the time we reconnect.

@@ -72,6 +72,7 @@ int node_main(int argc, char** argv, const NodeProgram& program) {
   constexpr int kFailed = 1;
   constexpr int kBadInput = 2;
 
+  occupy_standard_descriptors();
   std::string directory = Cluster::default_directory().string();
   std::string name;
   CLI::App options(program.summary, program.name);

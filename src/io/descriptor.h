@@ -36,6 +36,10 @@ class Descriptor {
 Error system_error(std::string_view what, ErrorCode code = ErrorCode::kUnavailable,
                    int number = errno);
 
+// If a standard descriptor is closed, the next file to be opened gets its number, and with it all
+// that the process prints. This fills each such gap with /dev/null.
+void occupy_standard_descriptors();
+
 // Lets this process, and those it starts, open as many descriptors as the system allows.
 void raise_descriptor_limit();
 

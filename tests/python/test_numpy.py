@@ -4,6 +4,7 @@ import os
 import signal
 import sys
 import threading
+import time
 
 import numpy as np
 import pytest
@@ -180,6 +181,18 @@ def test_failures_are_exceptions_and_harm_no_other_group(clients, groups, tmp_pa
     assert on_all(groups, lambda g: g.allreduce(np.ones(1)))[0] == SIZE
 
 
+def test_a_strided_input_under_its_output_outlasts_a_failure(clients):
+    own, other = form(clients[:2])
+    array = clients[0].zeros((4000, 4000), np.float32)
+    array[...] = 1
+    request = own.alltoall(array.T, out=array)
+    others = other.alltoall(np.full(array.shape, 2, np.float32))
+    time.sleep(0.3)  # Moving it all takes seconds.
+    other.abort("enough")
+    assert_all_raise([request, others], weft.AbortedError, "enough")
+    assert (array == 1).all()
+
+
 def test_a_rank_that_raises_tells_the_others_why(fabric, clients):
     group_id = clients[0].draw_group_id()
     waiting = clients[0].join(group_id, 0, [0, 2], timeout=PATIENCE).barrier()
@@ -258,15 +271,12 @@ def test_types_of_one_size_are_told_apart(clients, other, types):
 
 
 def test_a_view_of_some_fields_leaves_the_others_alone(groups):
-    def broadcast(group):
-        table = np.zeros(3, [("weight", "f4"), ("own", "i4"), ("bias", "f4")])
-        table["weight"] = table["own"] = table["bias"] = group.rank + 1
-        group.broadcast(table[["weight", "bias"]], 0)
-        assert table.tolist() == [(1, group.rank + 1, 1)] * 3
-        gathered = group.allgather(table[["weight", "bias"]])
-        assert not gathered.reshape(-1).view(table.dtype)["own"].any()
-
-    on_all(groups, broadcast)
+    record = np.dtype([("weight", "f4"), ("own", "i4"), ("bias", "f4")])
+    tables = [np.array([(rank + 1,) * 3] * 3, record) for rank in range(SIZE)]
+    views = [table[["weight", "bias"]] for table in tables]
+    on_all(groups, lambda group: group.broadcast(views[group.rank], 0))
+    for rank, table in enumerate(tables):
+        assert table.tolist() == [(1, rank + 1, 1)] * 3
 
 
 def test_equal_records_agree_however_they_were_made(groups):

@@ -41,6 +41,20 @@ def application(fabric, program, monkeypatch):
     return run
 
 
+def test_writing_to_a_closed_standard_descriptor_harms_no_sum(application):
+    lines = application("""
+os.close(2)
+client = library.connect(socket)
+rank = client.join(client.draw_id(), 0, [0])
+print(os.readlink("/proc/self/fd/2"))
+os.write(2, b" " * (4 << 20))
+total = np.zeros(4)
+rank.allreduce(np.ones(4), total).wait()
+print(total.sum())
+""")
+    assert lines == ["/dev/null", "4.0"]
+
+
 def test_a_limit_on_the_size_of_files_gives_advice(application):
     lines = application("""
 client = library.connect(socket)
@@ -159,6 +173,30 @@ def test_a_child_forms_groups_whatever_its_parents_threads_were_doing(fabric, pr
                     f"-I{here.parents[1] / 'include'}", f"-L{program.parent}",
                     f"-Wl,-rpath,{program.parent}", "-lweft"], check=True)
     assert fabric.spawn(tmp_path / "client", host=0).wait(PATIENCE) == 0
+
+
+FAILING_REQUEST = """
+#include <weft/weft.hpp>
+weft_status weft_wait(weft_request*, double) { return WEFT_PEER_LOST; }
+const char* weft_last_error() { return "lost"; }
+int main() {
+  int failures = 0;
+  auto request = weft::Request::of([&](weft_request** handle) {
+    *handle = reinterpret_cast<weft_request*>(&failures);
+    return WEFT_OK;
+  });
+  for (int each = 0; each < 2; ++each) {
+    try { request.wait(); } catch (const weft::Failure&) { ++failures; }
+  }
+  return failures;
+}
+"""
+
+
+def test_a_cpp_request_that_has_failed_never_succeeds(tmp_path):
+    subprocess.run(["c++", "-std=c++17", "-xc++", "-", f"-I{Path(__file__).parents[2] / 'include'}",
+                    "-o", tmp_path / "client"], input=FAILING_REQUEST, text=True, check=True)
+    assert subprocess.run([tmp_path / "client"]).returncode == 2
 
 
 def test_blocks_that_live_long_leave_room_for_a_large_one(fabric, library):

@@ -4,12 +4,13 @@ import random
 import resource
 import shutil
 import signal
+import subprocess
 import threading
 import time
 
 import pytest
 
-from c_api import FILE_SAVED, OK, STORAGE
+from c_api import FILE_SAVED, OK, STORAGE, failure_of
 from fabrics import PATIENCE, wait_for
 from local_protocol import SUCCEEDED, RawClient, file_order
 
@@ -83,8 +84,15 @@ def test_a_source_that_is_rewritten_before_a_daemon_looks_is_not_saved(fabric, l
     sending = client.send_file("step1", 3, path, "step1")
     path.write_bytes(b"step 2")
     fabric.run("fault", "heal")
-    assert sending.wait() == STORAGE
+    assert failure_of(sending.wait).status == STORAGE
     assert not fabric.received(3, "step1").exists()
+
+
+def test_nothing_is_printed_into_shared_memory(fabric, program, source):
+    os.truncate(source, 1000)
+    command = ["sh", "-c", 'exec "$@" 2>&-', "sh", program, "send", source, *ROUTE]
+    assert subprocess.run([*command, "--fabric", fabric.directory], timeout=PATIENCE).returncode == 0
+    assert fabric.received(3, "weights").read_bytes() == source.read_bytes()
 
 
 def test_a_retry_never_delivers_twice(fabric, source):
