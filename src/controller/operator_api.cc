@@ -179,30 +179,43 @@ Result<json> OperatorApi::trace(const std::string& from, const std::string& to, 
 }
 
 Result<json> OperatorApi::drain(const DrainRequest& request) {
-  const Shape& shape = settings().shape;
-  const Result<std::vector<Drain>> drains = Drain::parse(request.target, shape);
-  if (!drains) return drains.error();
+  // Names may come to mean other numbers whenever the controller's lock is free.
+  const auto parse = [&] { return Drain::parse(request.target, settings().shape); };
+  if (const Result<std::vector<Drain>> drains = parse(); !drains) return drains.error();
   // Which paths remain depends on what has failed.
   if (request.drained && !request.force) refresh();
 
-  uint64_t version = 0;
+  Order order{.frees_links = request.drained};
   json view = {{"target", request.target}, {"drained", request.drained}};
-  const Status ordered = with_term([&](LeaderTerm& term, Instant now) {
+  const Status ordered = with_term([&](LeaderTerm& term, Instant now) -> Status {
+    const Result<std::vector<Drain>> drains = parse();
+    if (!drains) return drains.error();
     // This process still knows the names of switches that have left the plan.
     for (const NodeId node : {drains->front().from, drains->front().to}) {
       if (!request.drained || node.is_none() || term.topology().contains(node)) continue;
-      return Status(Error{ErrorCode::kInvalid,
-                          fmt::format("the cabling that is in force has no {}", node.name())});
+      return Error{ErrorCode::kInvalid,
+                   fmt::format("the cabling that is in force has no {}", node.name())};
     }
     const Status status = term.set_drained(*drains, request.drained, request.force, now);
-    version = term.config().version;
+    order.version = term.config().version;
     view["drains"] = drains_view(term.config());
     return status;
   });
   if (!ordered) return ordered.error();
 
-  await_confirmation(version, request.timeout, request.is_abandoned, view);
-  if (request.drained) let_queues_empty();
+  order.check_holds = [&](const LeaderTerm& term) -> Status {
+    const FabricConfig& config = term.config();
+    view["drains"] = drains_view(config);
+    const auto holds = [&](Drain one) { return config.drains.contains(one) == request.drained; };
+    const Result<std::vector<Drain>> drains = parse();
+    if (drains && std::ranges::all_of(*drains, holds)) return {};
+    return Error{ErrorCode::kRefused,
+                 fmt::format("{} is {}: another order overtook this one while the hosts were "
+                             "confirming it. See `weft status`, and who else is at work",
+                             request.target, request.drained ? "NOT drained" : "drained again")};
+  };
+  const Status held = await_confirmation(order, request.timeout, request.is_abandoned, view);
+  if (!held) return held.error();
   return view;
 }
 
@@ -218,18 +231,28 @@ Result<json> OperatorApi::apply_cabling(const CablingRequest& request) {
   // Which hosts are running, and which paths remain, must be known afresh.
   if (!request.force) refresh();
 
-  uint64_t version = 0;
+  Order order{.frees_links = true};
+  uint64_t plan_digest = 0;
   json view = {{"version", cabling->topology.version().number}};
   const Status ordered = with_term([&](LeaderTerm& term, Instant now) {
     view["changes"] = describe_changes(term.topology(), cabling->topology);
     Status status = cabling->check_descends_from(term.topology());
     if (status) status = term.set_topology(cabling->topology, request.force, now);
-    version = term.config().version;
+    order.version = term.config().version;
+    plan_digest = term.plan_digest();
     return status;
   });
   if (!ordered) return ordered.error();
-  await_confirmation(version, request.timeout, request.is_abandoned, view);
-  let_queues_empty();
+
+  order.check_holds = [&](const LeaderTerm& term) -> Status {
+    if (term.plan_digest() == plan_digest) return {};
+    return Error{ErrorCode::kRefused,
+                 fmt::format("another cabling, version {}, overtook this one while the hosts were "
+                             "confirming it. What this one removes may be in use: unplug nothing",
+                             term.topology().version().number)};
+  };
+  const Status held = await_confirmation(order, request.timeout, request.is_abandoned, view);
+  if (!held) return held.error();
   return view;
 }
 
@@ -242,21 +265,32 @@ json OperatorApi::take_turn(const TurnRequest& request) {
   return {{"holder", turn_holder_}};
 }
 
-void OperatorApi::await_confirmation(uint64_t version, Duration timeout,
-                                     const IsAbandoned& is_abandoned, json& view) {
+Status OperatorApi::await_confirmation(const Order& order, Duration timeout,
+                                       const IsAbandoned& is_abandoned, json& view) {
+  Status held;
+  const auto is_overtaken = [&](const LeaderTerm& term, Instant) {
+    // A cabling that has just been learnt gives the names, and the drains follow once it is
+    // published.
+    if (held && term.config().plan_digest == term.plan_digest()) held = order.check_holds(term);
+    return !held;
+  };
   view["unconfirmed"] = json::array();
   view["confirmed"] = false;
-  wait_until(timeout, [&](const LeaderTerm& term, Instant) {
-    view["unconfirmed"] = hosts_behind(term, version);
+  wait_until(timeout, [&](const LeaderTerm& term, Instant now) {
+    // The order may have been lifted and given again between two looks.
+    view["unconfirmed"] = hosts_behind(term, std::max(order.version, term.config().drains_version));
     view["confirmed"] = view["unconfirmed"].empty();
-    return view["unconfirmed"].empty() || (is_abandoned && is_abandoned());
+    return is_overtaken(term, now) || view["unconfirmed"].empty() ||
+           (is_abandoned && is_abandoned());
   });
-}
+  if (!held || !order.frees_links) return held;
 
-// The last packets on a link that has gone out of use may still be in two switches' queues.
-void OperatorApi::let_queues_empty() const {
+  // The last packets on a link that has gone out of use may still be in two switches' queues.
   const Duration queues = settings().link_rate.time_for(2 * settings().buffer_bytes);
-  sleep_until(clock_now() + std::min<Duration>(queues + settings().longest_stall(), 5s));
+  const Duration pause = std::min<Duration>(queues + settings().longest_stall(), 5s);
+  const Instant empty_at = clock_now() + pause;
+  if (!wait_until(pause, is_overtaken)) sleep_until(empty_at);
+  return held;
 }
 
 }  // namespace weft

@@ -56,7 +56,8 @@ class OperatorApi {
   Result<nlohmann::json> trace(const std::string& from, const std::string& to,
                                Asker asker = Asker::kOperator);
 
-  // Returns when every host has confirmed the change, or names those that have not.
+  // Returns when every host has confirmed the change, or names those that have not. Fails if
+  // another order undoes it meanwhile.
   Result<nlohmann::json> drain(const DrainRequest& request);
 
   // The same, after putting in force the cabling.toml in this controller's directory.
@@ -69,15 +70,23 @@ class OperatorApi {
  private:
   using Task = std::function<Status(LeaderTerm&, Instant now)>;
 
+  // A change that has been published, and that hosts have yet to confirm.
+  struct Order {
+    uint64_t version = 0;
+    bool frees_links = false;
+
+    // Fails if a later order has undone it.
+    std::function<Status(const LeaderTerm&)> check_holds;
+  };
+
   // Fails on a standby, and on a controller that has not caught up.
   Status with_term(const Task& task);
   bool wait_until(Duration timeout, const std::function<bool(const LeaderTerm&, Instant)>& done);
   void refresh();
   void refresh_for_status();
   bool is_watching() const;
-  void await_confirmation(uint64_t version, Duration timeout, const IsAbandoned& is_abandoned,
-                          nlohmann::json& view);
-  void let_queues_empty() const;
+  Status await_confirmation(const Order& order, Duration timeout, const IsAbandoned& is_abandoned,
+                            nlohmann::json& view);
 
   const Settings& settings() const { return driver_.cluster().settings(); }
 

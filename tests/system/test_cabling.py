@@ -5,6 +5,7 @@ import json
 import re
 import shutil
 import signal
+import subprocess
 import time
 
 import numpy as np
@@ -136,6 +137,32 @@ def test_a_removed_spine_is_forgotten_and_unplugging_it_harms_nothing(hall):
         hall.apply()
         wait_for(lambda: path_states(hall, "gpu-a1", "gpu-b1")["spine-x"] == "in use", "its return")
         job.advance()
+
+
+def test_an_order_that_is_undone_while_it_waits_for_a_host_is_not_called_safe(hall):
+    _, daemons = bring_up(hall)
+
+    def begin(*command):
+        return hall.start(*command, "--force", "--timeout", "100s", stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
+
+    def expect_overtaken(waiting):
+        daemons["gpu-c1"].send_signal(signal.SIGCONT)
+        said = waiting.communicate()[0]
+        assert waiting.returncode == 1 and "overtook this one" in said and "safe" not in said, said
+
+    daemons["gpu-c1"].send_signal(signal.SIGSTOP)
+    drain = begin("drain", "spine-x")
+    wait_for_status(hall, lambda status: status["drains"], "the drain")
+    hall.run("undrain", "spine-x", "--timeout", "1ms", status=1)
+    expect_overtaken(drain)
+
+    daemons["gpu-c1"].send_signal(signal.SIGSTOP)
+    hall.update(without(CABLES, "spine-x"))
+    removal = begin("cabling", "apply")
+    wait_for_status(hall, lambda status: status["fabric"]["cabling_version"] == 2, "the removal")
+    hall.update(CABLES)
+    hall.run("cabling", "apply", "--force", "--timeout", "1ms", status=1)
+    expect_overtaken(removal)
 
 
 def test_a_job_whose_host_is_removed_by_force_fails_and_names_it(hall, library):

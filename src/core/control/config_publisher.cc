@@ -87,7 +87,7 @@ void ConfigPublisher::use_plan(PathPlan plan, std::string bytes) {
 }
 
 bool ConfigPublisher::yields_to(const FabricConfig& copy) const {
-  if (copy.cabling.is_after(draft_.cabling)) return true;
+  if (copy.has_later_cabling_than(draft_)) return true;
   return is_only_planned_ && (draft_.cabling.is_after(copy.cabling) || are_namesakes(copy, draft_));
 }
 
@@ -95,8 +95,7 @@ bool ConfigPublisher::learn(const FabricConfig& copy, const std::string& plan) {
   if (copy == published_) return true;
   raise_protocol(copy.protocol);
   const bool has_news = !knows_drains_of(draft_, copy);
-  const bool has_other_numbers =
-      draft_.cabling.is_after(copy.cabling) || are_namesakes(copy, draft_);
+  const bool has_other_numbers = draft_.has_later_cabling_than(copy) || are_namesakes(copy, draft_);
   if (yields_to(copy)) {
     std::optional<PathPlan> newer = plan_of(copy, plan, shape_);
     if (!newer) return false;
@@ -208,7 +207,7 @@ bool ConfigPublisher::learn_members(const FabricConfig& copy) {
   // In an earlier cabling, a number may have been another host's. But a cabling that was applied in
   // doubt has no copy that could end it, and until then every host counts as a member anyway.
   const bool ends_doubt = draft_.may_lack_members && !copy.may_lack_members;
-  if (draft_.cabling.is_after(copy.cabling) && !ends_doubt) return false;
+  if (draft_.has_later_cabling_than(copy) && !ends_doubt) return false;
   if (ends_doubt) {
     draft_.may_lack_members = false;
     has_changes_ = true;

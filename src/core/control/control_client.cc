@@ -160,7 +160,7 @@ bool ControlClient::take_hello(const pb::Hello& hello, Instant now) {
 bool ControlClient::would_undo(const FabricConfig& offered) const {
   const bool forgets_us = offered.cabling == config_.cabling && !offered.may_lack_members &&
                           config_.has_member(self_.index()) && !offered.has_member(self_.index());
-  return forgets_us || config_.cabling.is_after(offered.cabling) ||
+  return forgets_us || config_.has_later_cabling_than(offered) ||
          !knows_drains_of(offered, config_);
 }
 

@@ -107,6 +107,13 @@ struct FabricConfig {
            std::pair(other.drains_base.value_or(other.drains_version), other.drains_version);
   }
 
+  // A controller without cabling.toml takes the fabric for a full grid. Until some copy bears that
+  // out, the grid gives way to the cabling of a fabric that was made from a plan.
+  bool has_later_cabling_than(const FabricConfig& other) const {
+    const bool is_guess = other.cabling == CablingVersion() && other.may_lack_members;
+    return cabling.is_after(other.cabling) || (is_guess && cabling.origin != 0);
+  }
+
   // Each term of a controller has a greater epoch than any before it.
   uint32_t epoch() const { return static_cast<uint32_t>(version >> 32); }
   uint32_t revision() const { return static_cast<uint32_t>(version); }

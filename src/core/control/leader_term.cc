@@ -14,21 +14,61 @@ constexpr size_t kHostsInSweep = 256;
 // Ten minutes at the usual period, which is 10 MB for 2,048 hosts.
 constexpr size_t kSweepsRemembered = 600;
 
-bool avoids(const Path& path, const std::set<Link>& links) {
-  return std::ranges::none_of(path.links(), [&](Link link) { return links.contains(link); });
+// What a path must keep clear of.
+struct Obstacles {
+  std::set<Link> links;
+  std::set<std::vector<Link>> paths;
+
+  bool block(const Path& path) const {
+    const std::vector<Link> crossed = path.links();
+    return paths.contains(crossed) ||
+           std::ranges::any_of(crossed, [this](Link link) { return links.contains(link); });
+  }
+
+  Obstacles with(const std::vector<Link>& more) const {
+    Obstacles all = *this;
+    all.links.insert(more.begin(), more.end());
+    return all;
+  }
+};
+
+// Those on which hosts that still answer have seen probes pass, but no data.
+std::set<std::vector<Link>> silent_paths(const LeaderTerm& term, Instant now) {
+  std::set<std::vector<Link>> paths;
+  for (const NodeId host : term.poller().hosts()) {
+    if (term.liveness(host).is_silent(now)) continue;
+    for (const auto& path : term.telemetry().node(host).telemetry.silent_paths()) {
+      std::vector<Link> links;
+      for (int hop = 1; hop < path.switches_size(); ++hop) {
+        links.push_back({NodeId::from_bits(static_cast<uint16_t>(path.switches(hop - 1))),
+                         NodeId::from_bits(static_cast<uint16_t>(path.switches(hop)))});
+      }
+      paths.insert(std::move(links));
+    }
+  }
+  return paths;
 }
 
-bool has_path_round(const PathPlan& plan, LeafId from, LeafId to, const std::set<Link>& links) {
+// Ways to read what is known, the most careful first. Any link of a silent path may be the stuck
+// one, and silence others that no host has tried. Or only the paths that were reported are silent.
+// Or they all are because of a host's own cable, and are sound.
+std::vector<Obstacles> readings_of(const std::set<Link>& failed,
+                                   const std::set<std::vector<Link>>& silent) {
+  if (silent.empty()) return {{.links = failed}};
+  std::set<Link> suspect = failed;
+  for (const std::vector<Link>& path : silent) suspect.insert(path.begin(), path.end());
+  return {{.links = suspect}, {.links = failed, .paths = silent}, {.links = failed}};
+}
+
+bool has_path_round(const PathPlan& plan, LeafId from, LeafId to, const Obstacles& obstacles) {
   return std::ranges::any_of(plan.paths_between(from, to),
-                             [&](const Path& path) { return avoids(path, links); });
+                             [&](const Path& path) { return !obstacles.block(path); });
 }
 
-// A pair of leaves with hosts that has a path in `plan` round the links in `before`, but none in
-// `next` round those in `after`.
-std::optional<std::pair<LeafId, LeafId>> find_cut(const PathPlan& plan,
-                                                  const std::set<Link>& before,
-                                                  const PathPlan& next,
-                                                  const std::set<Link>& after) {
+// A pair of leaves with hosts that has a path in `plan` round `before`, but none in `next` round
+// `after`.
+std::optional<std::pair<LeafId, LeafId>> find_cut(const PathPlan& plan, const Obstacles& before,
+                                                  const PathPlan& next, const Obstacles& after) {
   const auto leaves = static_cast<LeafId>(plan.leaves.size());
   for (LeafId from = 0; from < leaves; ++from) {
     for (LeafId to = 0; to < leaves; ++to) {
@@ -42,7 +82,7 @@ std::optional<std::pair<LeafId, LeafId>> find_cut(const PathPlan& plan,
 }
 
 // A pair of leaves that `next` is the first to give hosts and paths, all of them over `drained`.
-std::optional<std::pair<LeafId, LeafId>> find_new_pair_behind(const std::set<Link>& drained,
+std::optional<std::pair<LeafId, LeafId>> find_new_pair_behind(const Obstacles& drained,
                                                               const PathPlan& plan,
                                                               const PathPlan& next) {
   const auto are_joined = [](const PathPlan& in, LeafId from, LeafId to) {
@@ -272,7 +312,7 @@ Status LeaderTerm::set_topology(const Topology& next, bool force, Instant now) {
   if (status && !force) status = check_hosts_remain(next, now);
   if (status && !force) {
     const PathPlan plan = make_plan(next, shape_);
-    status = check_paths_remain(plan, publisher_.drains_in(next));
+    status = check_paths_remain(plan, publisher_.drains_in(next), now);
     if (status) status = check_drains_hold(plan, next);
   }
   publisher_.set_heard_everyone(has_heard_everyone());
@@ -289,7 +329,7 @@ Status LeaderTerm::set_topology(const Topology& next, bool force, Instant now) {
 Status LeaderTerm::check_drains_hold(const PathPlan& plan, const Topology& next) const {
   const std::vector<Link> drained = links_of(publisher_.drains_in(next), shape_);
   if (drained.empty()) return {};
-  const auto pair = find_new_pair_behind({drained.begin(), drained.end()}, publisher_.plan(), plan);
+  const auto pair = find_new_pair_behind(Obstacles().with(drained), publisher_.plan(), plan);
   if (!pair) return {};
   return Error{ErrorCode::kRefused,
                fmt::format("every path from {} to {} would be drained, and would carry data all "
@@ -316,7 +356,7 @@ Status LeaderTerm::set_drained(std::span<const Drain> drains, bool drained, bool
   if (drained && !force) {
     std::set<Drain> all = config().drains;
     all.insert(drains.begin(), drains.end());
-    const Status safe = check_paths_remain(publisher_.plan(), all);
+    const Status safe = check_paths_remain(publisher_.plan(), all, now);
     if (!safe) return safe;
   }
   publisher_.set_heard_everyone(has_heard_everyone());
@@ -333,24 +373,24 @@ Status LeaderTerm::set_drained(std::span<const Drain> drains, bool drained, bool
 
 // A change may take away neither the last healthy path between two leaves nor, where only lossy
 // paths are left, the last of those.
-Status LeaderTerm::check_paths_remain(const PathPlan& next,
-                                      const std::set<Drain>& next_drains) const {
+Status LeaderTerm::check_paths_remain(const PathPlan& next, const std::set<Drain>& next_drains,
+                                      Instant now) const {
+  const std::set<std::vector<Link>> silent = silent_paths(*this, now);
   for (const bool lossy_will_do : {false, true}) {
-    std::set<Link> before;
+    std::set<Link> failed = telemetry_.dark_links();
     for (const auto& [link, seen] : telemetry_.links()) {
-      if (lossy_will_do ? carries_nothing(seen.state) : seen.state.failed()) before.insert(link);
+      if (lossy_will_do ? carries_nothing(seen.state) : seen.state.failed()) failed.insert(link);
     }
-    for (const Link link : telemetry_.dark_links()) before.insert(link);
-    std::set<Link> after = before;
-    for (const Link link : links_of(config().drains, shape_)) before.insert(link);
-    for (const Link link : links_of(next_drains, shape_)) after.insert(link);
-    const auto cut = find_cut(publisher_.plan(), before, next, after);
-    if (!cut) continue;
-    return Error{ErrorCode::kRefused,
-                 fmt::format("that would take away the last {}path from {} to {}. Undrain "
-                             "or repair another first, or add --force",
-                             lossy_will_do ? "" : "healthy ", NodeId::leaf(cut->first).name(),
-                             NodeId::leaf(cut->second).name())};
+    for (const Obstacles& known : readings_of(failed, silent)) {
+      const auto cut = find_cut(publisher_.plan(), known.with(links_of(config().drains, shape_)),
+                                next, known.with(links_of(next_drains, shape_)));
+      if (!cut) continue;
+      return Error{ErrorCode::kRefused,
+                   fmt::format("that would take away the last {}path from {} to {}. Undrain "
+                               "or repair another first, or add --force",
+                               lossy_will_do ? "" : "healthy ", NodeId::leaf(cut->first).name(),
+                               NodeId::leaf(cut->second).name())};
+    }
   }
   return {};
 }

@@ -84,7 +84,8 @@ class LeaderTerm {
   void follow_topology(Instant now);
   Status check_serving() const;
   Status check_cabling_is_known() const;
-  Status check_paths_remain(const PathPlan& next, const std::set<Drain>& next_drains) const;
+  Status check_paths_remain(const PathPlan& next, const std::set<Drain>& next_drains,
+                            Instant now) const;
   Status check_drains_hold(const PathPlan& plan, const Topology& next) const;
   Status check_hosts_remain(const Topology& next, Instant now) const;
 

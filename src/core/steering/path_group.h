@@ -35,13 +35,17 @@ class PathGroup {
     return contains(path) && states_[path].condition >= Condition::kLossy;
   }
   bool is_failed(PathId path) const { return is_failure(states_[path].condition); }
+  bool is_drained(PathId path) const { return states_[path].drained; }
+
+  // Whether any path is neither failed nor drained.
+  bool has_path_in_service() const;
 
   // A path check has shown that these paths deliver. That outranks their labels while no sound path
   // does, and until their own label changes or another path comes back.
   void prove(uint32_t check, std::span<const PathId> paths);
 
   // Only these paths have been seen to deliver data. The others are set aside, whatever their
-  // labels, until they deliver too, their own label improves or one of these fails.
+  // labels, until they deliver too, their own label improves or one of these fails or is drained.
   void keep_to(std::span<const PathId> paths);
   void take_back(PathId path);
 
@@ -111,8 +115,8 @@ class PathGroup {
     bool exists = false;
     bool drained = false;
     bool proven = false;
-    bool passed = false;  // The latest path check.
-    bool passed_before = false;
+    bool passed = false;         // The latest path check.
+    uint8_t earlier_passes = 0;  // Of the checks before that one, without a break.
     bool suspended = false;
     bool set_aside = false;
     std::optional<Silence> silence;

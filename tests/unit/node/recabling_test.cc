@@ -115,6 +115,29 @@ TEST_F(RecablingTest, ARestartDoesNotApplyFilesThatNoOperatorHasApplied) {
   }
 }
 
+TEST_F(RecablingTest, AControllerWithoutTheFileKeepsTheCablingInForce) {
+  ASSERT_TRUE(apply(second));
+  network.run_for(100ms);
+  network.topology = Topology::fully_cabled(kRoom);
+  for (const MemoryControlStore& disk : {MemoryControlStore(store), MemoryControlStore()}) {
+    restart_controller(disk);
+    expect_in_force(second);
+  }
+}
+
+TEST_F(RecablingTest, AGridThatWasGuessedGivesWayToAHostThatAnswersLate) {
+  network.topology = Topology::fully_cabled(kRoom);
+  for (const NodeId host : first.hosts()) network.cut_off.insert(host);
+  // Host 4 has never joined, and has no file either.
+  network.settings.host_keys.clear();
+  network.start(NodeId::host(4));
+  restart_controller(MemoryControlStore());
+  ASSERT_TRUE(network.term().is_serving());
+  network.cut_off.clear();
+  network.run_for(5s);
+  EXPECT_EQ(network.term().topology(), first);
+}
+
 TEST_F(RecablingTest, ANewFabricIgnoresTheCablingOnAnEarlierOnesDisks) {
   ASSERT_TRUE(apply(second));
   network.run_for(100ms);

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "core/transport/delay_meter.h"
+#include "core/transport/path_search.h"
 #include "example_fabric.h"
 
 namespace weft {
@@ -53,6 +54,39 @@ TEST_F(Paths, AreUsedExactlyInTurnWhileNothingIsKnown) {
   std::vector<int> packets(8);
   for (int packet = 0; packet < 800; ++packet) ++packets[group_->choose_for_data(8, {})];
   EXPECT_THAT(packets, testing::Each(100));
+}
+
+TEST_F(Paths, ThatAreDrainedWinNoSearchByLuck) {
+  start(0);
+  group_->review(links_, std::array{Link::up(0, 1)});
+  PathSearch search;
+  for (int round = 0; round < 6; ++round) search.scout_arrived(1, PathSearch::kFull);
+  EXPECT_THAT(search.best_paths(*group_, true), ElementsAre());
+  PathSearch lucky = search;
+  for (int round = 0; round < 2; ++round) lucky.scout_arrived(0, PathSearch::kFull);
+  EXPECT_THAT(lucky.best_paths(*group_, true), ElementsAre(0));
+
+  // It is still better than failing the transfer.
+  for (int round = 0; round < 6; ++round) search.scout_arrived(1, PathSearch::kFull);
+  EXPECT_THAT(search.best_paths(*group_, true), ElementsAre(1));
+}
+
+TEST_F(Paths, ThatWereSetAsideReturnWhenTheOneKeptIsDrained) {
+  start(0);
+  group_->keep_to(std::array<PathId, 1>{1});
+  group_->review(links_, std::array{Link::up(0, 1)});
+  EXPECT_THAT(spines_used(), ElementsAre(0, 2, 3, 4, 5, 6, 7));
+}
+
+TEST_F(Paths, ThatAreDrainedGetControlPacketsOnlyIfTheyAloneKeepPassingChecks) {
+  start(0);
+  group_->review(links_, std::array{Link::up(0, 1)});
+  const std::array<PathId, 1> drained{1};
+  uint32_t check = 0;
+  while (check < 3) group_->prove(++check, drained);
+  for (int packet = 0; packet < 100; ++packet) ASSERT_NE(group_->choose_for_control(), 1);
+  while (check < 8) group_->prove(++check, drained);
+  EXPECT_EQ(group_->choose_for_control(), 1);
 }
 
 TEST_F(Paths, GiveWayToSparesWhenTheyFailOrAreSuspended) {
