@@ -170,11 +170,13 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 | [f12-timeouts-and-endings](f12-timeouts-and-endings.md) | A call's own timeout counts, a receive's runs from when it is asked for, and destroying a group lets its work end. |
 | [f23-a-clock-past-2116](f23-a-clock-past-2116.md) | A host whose clock was far ahead could talk to nobody. |
 | [f23-many-process-groups](f23-many-process-groups.md) | Process groups share connections beyond the eighth, and wait for a daemon that restarts. |
+| [f23-a-late-rank](f23-a-late-rank.md) | Hosts gave up before the timeout, so that the best informed was first. Now the others wait longer. |
 | [n-sends-took-every-request](n-sends-took-every-request.md) | Sends took all of a connection's requests on both ranks, so that no receive could start. |
 | [n-no-memory-for-a-call](n-no-memory-for-a-call.md) | A call that found the connection's memory full aborted its group, and now waits its turn. |
 | [n-a-forked-rank-that-returned](n-a-forked-rank-that-returned.md) | A child of multiprocessing runs no exit handler, and so counted as dead. |
 | [n-the-timeout-of-an-earlier-call](n-the-timeout-of-an-earlier-call.md) | An even all-to-all took the timeout that an earlier call had left in its channel. |
 | [n-files-that-never-left-the-library](n-files-that-never-left-the-library.md) | Sends of files were dropped if their client disconnected while its daemon was down or frozen. |
+| [n-a-host-that-sends-too-many-files](n-a-host-that-sends-too-many-files.md) | A send beyond the 1,024th was refused, and now waits its turn in its client. |
 
 **Files**
 

@@ -14,6 +14,4 @@ The result of a functional collective is accepted, and a DTensor is refused in w
 
 **The cost.** Groups that share a connection share its memory, and all fail if one gives up on a frozen daemon.
 
-**Still open: a late rank gets less than the timeout.** The review saw 1.8 s of 2 s, and a tester of the clients measured 9.0 s of 10 on the rank's own host and 9.7 s from another
-(`tests/open_bugs/late_rank_gets_less_than_the_timeout.py`). That breaks what `weft.h` says. Hosts give up early so that the one which knows most names the culprit before the others reach the timeout.
-To stretch all three limits would end other operations up to 11% after their timeout, which breaks another promise. A mend must tell the peers the name beforehand, and let all wait to the end. It was not tried.
+That a late rank got less than the timeout has [an entry of its own](f23-a-late-rank.md).

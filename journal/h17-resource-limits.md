@@ -30,8 +30,16 @@ and neither side saw what the other then wrote. No thread wrote during the withd
 **A third tester** showed that the mend had brought a worse bug. At first it copied any page that was refused, and then carried over the bytes that had changed. A thread that counted beside the inputs lost counts in every run, and was told nothing
 (`test_no_write_beside_a_withdrawn_input_is_lost`). No merge can mend that, since the thread goes on from the old value.
 
-**Still open.** So a process that is refused such a page is aborted, as in 0.3.0, but with advice (`tests/open_bugs/late_data_limit_aborts.py`). To protect the page during the copy would kill the writer, and to leave it shared would let a woken daemon send wrong bytes.
-A mend could map the end pages privately when an operation starts, which costs system calls on the fast path. It was not tried.
+**Open in 0.3.1.** So a process that was refused such a page was aborted, as in 0.3.0, but with advice. To protect the page during the copy would kill the writer, and to leave it shared would let a woken daemon send wrong bytes.
 
 **A fourth tester** counted beside 300 inputs and outputs, with 0 to 50,000 pages left under the limit. Up to 400 the process was aborted with advice, and from 620 on it lost no count.
 An all-gather in place is aborted even on a whole buffer, since only its input counts as in use.
+
+## The end pages are taken at the start
+
+**The mend.** When an operation starts on part of a buffer, the pages that it shares with other bytes are mapped privately, out of the way. Giving up only moves them into place, which no limit refuses and which loses no write.
+If a mapping is refused at the start, the operation copies its data, as for ordinary memory. The abort is gone.
+
+**Tests.** The third case of `test_so_they_do_if_the_limit_comes_after_them`, and `test_no_write_beside_a_withdrawn_input_is_lost`, which no longer accepts an abort.
+
+**The cost.** One `mmap` at the first use of such a page. Up to 1,024 idle mappings are kept, so a job that repeats its operations pays once. They count as 4 MiB of data, beside those in use. The time was not measured.

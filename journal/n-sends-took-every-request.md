@@ -14,8 +14,18 @@ So a group spreads its tags over the process's eight connections, 448 routes (ta
 **A second tester** found that taking a further connection moved the group's exit handler ahead of the script's own, whose last barrier then failed. The handler now keeps its place, and the backend's clients have none, since their groups close them (`last_work_in_an_exit_handler`).
 Thousands of messages over 400 tags, posted in any order while daemons were killed and paused, all met the right receives.
 
-## Still open
+## H21: a message behind all that fit
 
-H21. If over 928 sends (or receives that the script has asked about) wait on one connection, each in its own queue, the rest start only as those end. A script that cannot go on without one of the rest times out.
-That takes over 928 peers, some 7,000 routes, or a daemon that has no room for another client. A started send cannot be withdrawn to give another its turn, so a fix needs sends that are announced without a request.
-Its script first had 1,000 tags, which showed the bug once and later did not, for a reason that was not traced. With 3,000 it does.
+**How it showed.** If over 928 sends (or receives that the script had asked about) waited on one connection, each in its own queue, the rest started only as those ended. A script that first needed one of the rest timed out.
+That takes over 928 peers, some 7,000 routes, or a daemon that has no room for another client. The same tester's case shows it once the daemon is full.
+
+**Fix.** A started send cannot be withdrawn, so the others are announced without a request. `weft_offer_send` sends the receiver's host a progress query for the send, by which `weft_find_sender` there names the sender.
+It also tells whether that host has asked after the send, which it does once the receive has started. Sends and receives that are known to be awaited each have 16 requests to themselves, and those soon end.
+
+**Not enough:** to start a send when the script waits for it. The rank that waits is often the receiver, and a receive from any rank starts only when a send is known.
+
+**Test.** `messages_behind_all_that_fit`, within a host and between two.
+
+**Cost.** One kind of call has 896 requests in place of 928. While they are all taken, the daemon is asked up to 3,200 questions a second, and each send that waits costs a packet a second.
+Behind 2,000 waiting queues a message starts about a second late. Sends that have started time out as before, while the connection is full, even if nobody waits for them.
+The client protocol has a new question, `OfferSend`. No packet is new. Both daemons must be of 0.3.2.

@@ -256,16 +256,25 @@ WEFT_API weft_status weft_receive(weft_group* group, void* output, size_t count,
  * group. It waits only for this host's daemon. */
 WEFT_API weft_status weft_find_sender(weft_group* group, int* from_rank);
 
+/* For one who has more sends to make than requests, and must start first those that will end.
+ * Tells whether the receive that will meet its next send to `to_rank` is known to have started,
+ * which may take a second. With `announces` it also promises that send, at the price of a packet,
+ * so that weft_find_sender names this rank there. That may be lost: repeat it each second or so.
+ * It waits only for this host's daemon. */
+WEFT_API weft_status weft_offer_send(weft_group* group, int to_rank, int announces,
+                                     int* is_awaited);
+
 /* ---- Files --------------------------------------------------------------------------------- */
 
 /* Sends the file at `path` to `to_host`, where it appears as `name` in the directory for received
  * files. Succeeds only once it is there whole, checked and synced.
  *
  * The daemons carry on if this process ends after its daemon has been given the send. One that is
- * down, frozen or far behind may not have been when this returns: see weft_flush_files. Once the
+ * down, frozen or far behind may not have been when this returns: see weft_flush_files. Nor is one
+ * that is sending 1,024 files already: the send then waits its turn, while those advance. Once the
  * receiver has answered, they also carry on across their own restarts. Before then, a restart of
- * this host's daemon loses the send unless this client is still connected. The daemon may also
- * refuse it, as when the host is sending 1,024 files already, and only the request tells of that.
+ * this host's daemon loses the send unless this client is still connected. Only the request tells
+ * of a failure.
  *
  * Of sends to one name, the one that reaches the receiver last wins. An earlier one, such as one
  * that failed and is resumed, never appears after it, and ends with WEFT_ABORTED instead. If the

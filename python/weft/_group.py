@@ -142,6 +142,12 @@ class Group:
             raise last_error(status)
         return rank.value if status == OK else None
 
+    def _offer_send(self, to_rank: int, announces: bool) -> bool:
+        is_awaited = c_int()
+        with self._in_use() as handle:
+            call("weft_offer_send", handle, number(to_rank), announces, byref(is_awaited))
+        return bool(is_awaited.value)
+
     def has_left(self, rank: int) -> bool:
         """Whether this host knows that `rank` has left. Asking makes it find out, so ask again."""
         has_left = c_int()

@@ -40,6 +40,7 @@ _SIGNATURES: dict[str, list] = {
     "weft_group_size": [c_int, _HANDLE],
     "weft_group_set_weight": [c_int, _HANDLE, c_int],
     "weft_group_set_timeout": [c_int, _HANDLE, c_double],
+    "weft_offer_send": [c_int, _HANDLE, c_int, c_int, _OUT],
     "weft_group_has_left": [c_int, _HANDLE, c_int, _OUT],
     "weft_group_abort": [None, _HANDLE, c_char_p],
     "weft_group_destroy": [None, _HANDLE],
@@ -66,6 +67,8 @@ def load(path: Path | str) -> ctypes.CDLL:
     """The bare functions, which check nothing but the types of their arguments."""
     loaded = ctypes.CDLL(str(path))
     for name, (result, *arguments) in _SIGNATURES.items():
+        if not hasattr(loaded, name):
+            continue  # The library of an earlier release, which tests compare with this one.
         function = getattr(loaded, name)
         function.restype = result
         function.argtypes = arguments

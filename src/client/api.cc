@@ -499,6 +499,19 @@ weft_status weft_find_sender(weft_group* group, int* from_rank) {
               [&](Client& client) { return client.find_sender(*group->membership); });
 }
 
+weft_status weft_offer_send(weft_group* group, int to_rank, int announces, int* is_awaited) {
+  return with_client(client_of(group), [&](Client& client) -> Status {
+    if (is_awaited == nullptr) return invalid("a null pointer was given for the answer");
+    if (to_rank < 0 || to_rank >= weft_group_size(group)) {
+      return invalid("there is no rank {} in a group of {}", to_rank, weft_group_size(group));
+    }
+    const Result<bool> answer = client.offer_send(*group->membership, to_rank, announces != 0);
+    if (!answer) return answer.error();
+    *is_awaited = *answer ? 1 : 0;
+    return {};
+  });
+}
+
 weft_status weft_send_file(weft_client* owner, const char* identity, int to_host, const char* path,
                            const char* name, double timeout_seconds, weft_request** request) {
   return with_client(client_of(owner), [&](Client& client) -> Status {

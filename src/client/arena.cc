@@ -8,8 +8,6 @@
 
 #include <algorithm>
 #include <bit>
-#include <cstdio>
-#include <cstdlib>
 #include <fstream>
 #include <set>
 
@@ -26,6 +24,9 @@ constexpr uint64_t kTableBytes = round_up(sizeof(SlotTable), kPageBytes);
 // Addresses are handed out in turn only below this, since blocks that live long would otherwise
 // end up strewn over all of them, and leave no gap for a large tensor's scratch.
 constexpr uint64_t kRotatedBytes = uint64_t{4} << 30;
+
+// Each is a mapping, and counts as a page of private memory.
+constexpr size_t kMostIdleGuards = 1024;
 
 rlim_t limit_on(int resource) {
   rlimit limit{};
@@ -80,25 +81,6 @@ Status copy_all(Copy copy, int file, Extent extent, Pointer* bytes, const char* 
 
 uint64_t page_bytes() {
   return static_cast<uint64_t>(sysconf(_SC_PAGESIZE));
-}
-
-Extent whole_pages_in(Extent extent) {
-  const uint64_t first = round_up(extent.offset, page_bytes());
-  const uint64_t end = (extent.offset + extent.bytes) / page_bytes() * page_bytes();
-  return {first, end > first ? end - first : 0};
-}
-
-bool is_all_in_use(uint64_t from, uint64_t end, const Arena::InUse& in_use) {
-  while (from < end) {
-    const uint64_t before = from;
-    for (const std::vector<Extent>* extents : {&in_use.inputs, &in_use.outputs}) {
-      for (const Extent extent : *extents) {
-        if (extent.offset <= from) from = std::max(from, extent.offset + extent.bytes);
-      }
-    }
-    if (from == before) return false;
-  }
-  return true;
 }
 
 // Other threads see the old pages or the new, and never a gap.
@@ -205,6 +187,51 @@ Result<std::optional<Extent>> Arena::pin(const void* pointer, uint64_t bytes) {
 
 void Arena::unpin(Extent extent) {
   --std::prev(blocks_.upper_bound(extent.offset))->second.pins;
+}
+
+// The pages in which the application has no other bytes.
+Extent Arena::unshared_pages(Extent extent) const {
+  const auto& [start, block] = *std::prev(blocks_.upper_bound(extent.offset));
+  const uint64_t first = round_up(extent.offset, page_bytes());
+  uint64_t end = extent.offset + extent.bytes;
+  if (end == start + block.allocated) end = round_up(end, page_bytes());
+  end -= end % page_bytes();
+  return {first, end > first ? end - first : 0};
+}
+
+// The offsets of the first page and the last, if it has. They may be the same.
+std::array<std::optional<uint64_t>, 2> Arena::shared_end_pages(Extent extent) const {
+  const Extent own = unshared_pages(extent);
+  const auto page_of = [&](uint64_t offset) -> std::optional<uint64_t> {
+    if (offset >= own.offset && offset < own.offset + own.bytes) return std::nullopt;
+    return offset - offset % page_bytes();
+  };
+  return {page_of(extent.offset), page_of(extent.offset + extent.bytes - 1)};
+}
+
+bool Arena::guard_ends(Extent extent) {
+  if (idle_guards_ > kMostIdleGuards) {
+    std::erase_if(guards_, [](const auto& entry) { return entry.second.users == 0; });
+    idle_guards_ = 0;
+  }
+  const auto pages = shared_end_pages(extent);
+  for (const std::optional<uint64_t> page : pages) {
+    if (!page || guards_.contains(*page)) continue;
+    PrivateView view = map_privately(*page, page_bytes());
+    if (view == nullptr) return false;
+    guards_.emplace(*page, Guard{std::move(view)});
+    ++idle_guards_;
+  }
+  for (const std::optional<uint64_t> page : pages) {
+    if (page && guards_.at(*page).users++ == 0) --idle_guards_;
+  }
+  return true;
+}
+
+void Arena::release_ends(Extent extent) {
+  for (const std::optional<uint64_t> page : shared_end_pages(extent)) {
+    if (page && --guards_.at(*page).users == 0) ++idle_guards_;
+  }
 }
 
 Result<Extent> Arena::borrow(uint64_t bytes) {
@@ -340,20 +367,14 @@ void Arena::withdraw(const InUse& in_use) {
   for (auto& [offset, block] : blocks_) {
     if (block.pins > 0) block.is_shared = !make_private(offset, block);
   }
-  std::set<uint64_t> pages_at_ends;
-  for (const std::vector<Extent>* extents : {&in_use.inputs, &in_use.outputs}) {
-    for (const Extent extent : *extents) {
-      if (!is_shared(extent)) continue;
-      pages_at_ends.insert(extent.offset / page_bytes());
-      pages_at_ends.insert((extent.offset + extent.bytes - 1) / page_bytes());
-    }
-  }
-  for (const uint64_t page : pages_at_ends) {
-    withdraw_page({page * page_bytes(), page_bytes()}, in_use);
+  // A copy of these would lose what other threads write to them meanwhile.
+  for (auto& [offset, guard] : guards_) {
+    if (guard.users == 0 || !is_shared({offset, page_bytes()})) continue;
+    move_pages(guard.view.release(), page_bytes(), memory_->base() + offset);
   }
   std::set<std::pair<uint64_t, uint64_t>> copied;
   for (const Extent input : in_use.inputs) {
-    const Extent pages = whole_pages_in(input);
+    const Extent pages = unshared_pages(input);
     if (is_shared(input) && pages.bytes > 0 && copied.emplace(pages.offset, pages.bytes).second) {
       replace_with_copy(pages);
     }
@@ -379,22 +400,6 @@ bool Arena::is_shared(Extent extent) const {
   return std::prev(blocks_.upper_bound(extent.offset))->second.is_shared;
 }
 
-// A copy would lose what other threads write meanwhile, and a page that stayed shared would let a
-// woken daemon send or write wrong bytes. So if they may write to it, no safe way is left.
-void Arena::withdraw_page(Extent page, const InUse& in_use) const {
-  if (PrivateView view = map_privately(page.offset, page.bytes)) {
-    return move_pages(view.release(), page.bytes, memory_->base() + page.offset);
-  }
-  const auto& [start, block] = *std::prev(blocks_.upper_bound(page.offset));
-  const uint64_t end = std::min(page.offset + page.bytes, start + block.allocated);
-  if (!is_all_in_use(page.offset, end, in_use)) {
-    std::fputs("weft: no memory to take buffers back from a frozen daemon: raise ulimit -d\n",
-               stderr);
-    std::abort();
-  }
-  replace_with_copy(page);
-}
-
 // Nobody may be writing to them.
 void Arena::replace_with_copy(Extent pages) const {
   void* const copy = map_zeros(nullptr, pages.bytes, MAP_SHARED);
@@ -405,10 +410,12 @@ void Arena::replace_with_copy(Extent pages) const {
 // A private page follows the file until it is first written. The pages at the ends hold other bytes
 // too, so a write makes copies of them. Those between are replaced, which takes no time or memory.
 void Arena::detach(Extent output) const {
-  for (const uint64_t offset : {output.offset, output.offset + output.bytes - 1}) {
+  for (const std::optional<uint64_t> page : shared_end_pages(output)) {
+    if (!page) continue;
+    const uint64_t offset = std::max(*page, output.offset);
     *static_cast<volatile std::byte*>(memory_->base() + offset) = std::byte{0};
   }
-  const Extent pages = whole_pages_in(output);
+  const Extent pages = unshared_pages(output);
   if (pages.bytes == 0) return;
   void* const address = memory_->base() + pages.offset;
   if (!is_shared(output) && map_zeros(address, pages.bytes, MAP_PRIVATE | MAP_FIXED) == address) {

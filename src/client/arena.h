@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <list>
 #include <map>
@@ -33,6 +34,11 @@ class Arena {
   // cannot be freed.
   Result<std::optional<Extent>> pin(const void* pointer, uint64_t bytes);
   void unpin(Extent extent);
+
+  // For pinned bytes that the daemon is to use in place. Takes now what withdraw() would need for
+  // the pages that they share with other bytes. Returns false if the process may not have that.
+  bool guard_ends(Extent extent);
+  void release_ends(Extent extent);
 
   // For staging and workspaces. It may hold anything.
   Result<Extent> borrow(uint64_t bytes);
@@ -79,6 +85,12 @@ class Arena {
   };
   using Blocks = std::map<uint64_t, Block>;
 
+  // For a page of which operations use only a part.
+  struct Guard {
+    PrivateView view;
+    int users = 0;
+  };
+
   Arena(Descriptor file, std::shared_ptr<ClientMemory> memory);
 
   Result<Blocks::iterator> reserve(uint64_t bytes);
@@ -88,7 +100,8 @@ class Arena {
   bool is_rationed() const;
   bool make_private(uint64_t offset, Block& block) const;
   bool is_shared(Extent extent) const;
-  void withdraw_page(Extent page, const InUse& in_use) const;
+  std::array<std::optional<uint64_t>, 2> shared_end_pages(Extent extent) const;
+  Extent unshared_pages(Extent extent) const;
   void replace_with_copy(Extent pages) const;
   void detach(Extent output) const;
   void release(Blocks::iterator block);
@@ -98,6 +111,8 @@ class Arena {
   std::shared_ptr<ClientMemory> memory_;
   bool never_overcommits_;
   Blocks blocks_;
+  std::map<uint64_t, Guard> guards_;  // By offset. Idle ones stay, to spare system calls.
+  size_t idle_guards_ = 0;
   uint64_t cursor_ = 0;
   bool withdrawn_ = false;
 

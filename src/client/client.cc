@@ -411,17 +411,24 @@ Result<Operation*> Client::order_file(FileOrder order, std::string_view name, De
       found != keys_of_hosts_found_.end()) {
     slot_of(**taken).set_receiver_key(found->second);
   }
+  if (source.is_open()) {
+    slot_of(**taken).found = kPlaceWanted;
+    if (!std::exchange(awaits_places_, true)) wake_keeper();
+  }
   launch(**taken, {encode(order, name), std::make_shared<Descriptor>(std::move(source))});
   return taken;
 }
 
 template <typename Question>
-Result<int> Client::ask(Question question, Duration timeout, std::string_view tail) {
+Result<int> Client::ask(Question question, Duration timeout, std::string_view tail,
+                        Knowledge needed) {
   std::unique_lock lock(mutex_);
+  if (needed > daemons_knowledge_) return -1;
   const Result<Operation*> taken = take_slot(timeout);
   if (!taken) return taken.error();
   Operation& operation = **taken;
   question.slot = operation.slot;
+  operation.needed = needed;
   launch(operation, {encode(question, tail)});
   lock.unlock();
 
@@ -460,6 +467,21 @@ Result<bool> Client::has_left(const Membership& membership, int rank) {
                                  encode(AskAfter{.rank = rank}));
   if (!answer) return answer.error();
   return *answer == AskAfter::kHasLeft;
+}
+
+Result<bool> Client::offer_send(Membership& membership, int receiver, bool announces) {
+  const Collective send{.kind = CollectiveKind::kSend, .root = membership.rank, .peer = receiver};
+  std::unique_lock lock(mutex_);
+  if (membership.failure) return *membership.failure;
+  const OfferSend offer{.member = membership.number,
+                        .number = membership.operations_started[sequence_of(send, 0)],
+                        .receiver = receiver,
+                        .announces = announces};
+  lock.unlock();
+  if (offer.number == most_operations(send)) return true;  // To start it gives the reason.
+  const Result<int> answer = ask(offer, timeout_of(membership), {}, Knowledge::kWaitingTurns);
+  if (!answer) return answer.error();
+  return *answer == 1;
 }
 
 bool Client::wait(const Operation& operation, Instant deadline) {

@@ -62,7 +62,7 @@ class Client {
   Result<Operation*> order_file(FileOrder order, std::string_view name, Descriptor source,
                                 uint64_t source_version = 0);
 
-  // Returns whether every send of a file has ended, or is in the daemon's socket.
+  // Returns whether every send of a file has ended, or goes on without this client.
   bool await_delivery_of_files(Instant deadline);
 
   // These wait for the daemon's answer: a host or a rank, or -1 if there is none yet.
@@ -71,6 +71,7 @@ class Client {
   Result<int> find_sender(const Membership& membership);
 
   Result<bool> has_left(const Membership& membership, int rank);
+  Result<bool> offer_send(Membership& membership, int receiver, bool announces);
 
   // Returns whether the operation has ended. Then release() gives its outcome.
   bool wait(const Operation& operation, Instant deadline);
@@ -81,7 +82,8 @@ class Client {
   Client(Arena arena, const std::filesystem::path& socket);
 
   template <typename Question>
-  Result<int> ask(Question question, Duration timeout, std::string_view tail = {});
+  Result<int> ask(Question question, Duration timeout, std::string_view tail = {},
+                  Knowledge needed = Knowledge::kBasic);
 
   // All of these need the lock.
   Status arrange(Loan& loan, const Membership& membership, const Call& call, BufferSizes sizes);
@@ -115,6 +117,8 @@ class Client {
   void watch_silence(Instant now);
   void give_up(const Error& error);
   void drain_backlog();
+  bool needs_this_client(const Operation& operation, Instant now) const;
+  void claim_places();
 
   std::mutex mutex_;
   Arena arena_;
@@ -144,11 +148,13 @@ class Client {
 
   Descriptor doorbell_;
   bool is_stopping_ = false;
+  bool awaits_places_ = false;  // Some send of a file may have none yet.
   Duration tick_ = 1s;
   Duration retry_delay_{};
   std::optional<Instant> silent_since_;
   std::optional<Instant> lost_at_;  // The daemon, and none that has come since has answered.
   uint64_t heartbeat_ = 0;
+  uint64_t messages_read_ = 0;
   std::thread watchdog_;
 };
 

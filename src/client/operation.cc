@@ -19,7 +19,8 @@ Status Loan::Piece::place(Arena& arena, const void* pointer, uint64_t bytes, boo
   Result<std::optional<Extent>> found = arena.pin(pointer, bytes);
   if (!found) return found.error();
   pinned = *found;
-  if (pinned && !must_stage) {
+  if (pinned && !must_stage && arena.guard_ends(*pinned)) {
+    is_in_place = true;
     extent = *pinned;
     return {};
   }
@@ -49,6 +50,7 @@ Status Loan::arrange(Arena& arena, const void* input, void* output, BufferSizes 
 void Loan::return_to(Arena& arena) {
   // Spares are taken latest first, so this order gives each block the same use next time.
   for (const Piece* piece : {&workspace_, &output_, &input_}) {
+    if (piece->is_in_place) arena.release_ends(piece->extent);
     if (piece->pinned) arena.unpin(*piece->pinned);
     if (piece->is_borrowed) arena.give_back(piece->extent);
   }
@@ -56,8 +58,8 @@ void Loan::return_to(Arena& arena) {
 }
 
 void Loan::add_buffers_to(Arena::InUse& in_use) const {
-  if (input_.pinned) in_use.inputs.push_back(*input_.pinned);
-  if (output_.pinned && !output_.is_borrowed) in_use.outputs.push_back(*output_.pinned);
+  if (input_.is_in_place) in_use.inputs.push_back(*input_.pinned);
+  if (output_.is_in_place) in_use.outputs.push_back(*output_.pinned);
 }
 
 Status Loan::stage_input(const Arena& arena) const {

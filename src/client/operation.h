@@ -37,6 +37,7 @@ class Loan {
     Extent extent;
     std::optional<Extent> pinned;
     bool is_borrowed = false;
+    bool is_in_place = false;  // The daemon uses the application's own bytes.
 
     Status place(Arena& arena, const void* pointer, uint64_t bytes, bool must_stage);
   };
@@ -64,6 +65,8 @@ struct Operation {
   Loan loan;
 
   std::optional<Error> taken_back;  // Why the library, and not the daemon, has ended it.
+
+  bool sends_file() const { return message.attachment != nullptr && message.attachment->is_open(); }
 };
 
 // Enough for any schedule's progress words and scratch. Pages that are not touched cost nothing.

@@ -19,6 +19,7 @@ namespace {
 constexpr Duration kLongestGreeting = 10s;
 constexpr Duration kLongestParting = 2s;
 constexpr Duration kPartingGlance = 5ms;
+constexpr Duration kPlaceGlance = 10ms;
 constexpr Duration kFirstRetryDelay = 1ms;
 constexpr Duration kLongestRetryDelay = 50ms;
 
@@ -108,16 +109,39 @@ Status Client::meet_daemon() {
                            link_.path().string(), to_seconds(kLongestGreeting))};
 }
 
-// A send goes on without us only once its order is in the daemon's socket. If the daemon stays down
-// or frozen, the watchdog ends each send at its timeout.
+// A send goes on without us only once the daemon has a place for it. Most likely it has, so an
+// order is rather left in a frozen daemon's socket than waited for until the watchdog takes it
+// back.
+bool Client::needs_this_client(const Operation& operation, Instant now) const {
+  if (!operation.sends_file()) return false;
+  if (!link_.is_up() || link_.has_backlog()) return true;
+  const int32_t place = slot_of(operation).found;
+  if (place == kPlaceTaken || daemons_knowledge_ < Knowledge::kWaitingTurns) return false;
+  if (place == kPlaceAwaited || place == kPlaceOffered || !silent_since_) return true;
+  return now - std::max(*silent_since_, operation.started) <
+         std::max(operation.timeout, kShortestFreeze) * 3 / 4;
+}
+
+// Gives again the orders for which the daemon now has places.
+void Client::claim_places() {
+  awaits_places_ = false;
+  for (const Operation* operation : unfinished()) {
+    if (!operation->sends_file()) continue;
+    std::atomic<int32_t>& place = slot_of(*operation).found;
+    awaits_places_ |= place != kPlaceTaken && daemons_knowledge_ >= Knowledge::kWaitingTurns;
+    if (place != kPlaceOffered || !link_.is_up()) continue;
+    place = kPlaceClaimed;
+    link_.send(operation->message);
+  }
+}
+
+// If the daemon stays down or frozen, the watchdog ends each send at its timeout.
 bool Client::await_delivery_of_files(Instant deadline) {
-  const auto sends_file = [](const Operation* operation) {
-    const std::shared_ptr<const Descriptor>& source = operation->message.attachment;
-    return operation->membership == nullptr && source != nullptr && source->is_open();
+  const auto needs_us = [this](const Operation* operation) {
+    return needs_this_client(*operation, clock_now());
   };
   std::unique_lock lock(mutex_);
-  while ((!link_.is_up() || link_.has_backlog()) && !broken_ &&
-         std::ranges::any_of(unfinished(), sends_file)) {
+  while (!broken_ && std::ranges::any_of(unfinished(), needs_us)) {
     if (clock_now() >= deadline) return false;
     lock.unlock();
     std::this_thread::sleep_for(kPartingGlance);
@@ -144,7 +168,8 @@ void Client::run_watchdog() {
   std::unique_lock lock(mutex_);
   while (!is_stopping_ && !broken_) {
     std::array awaited{link_.awaited(), pollfd{doorbell_.get(), POLLIN, 0}};
-    const Duration pause = link_.is_open() ? tick_ : std::min(tick_, retry_delay_);
+    Duration pause = link_.is_open() ? tick_ : std::min(tick_, retry_delay_);
+    if (awaits_places_) pause = std::min(pause, kPlaceGlance);
     lock.unlock();
     await(awaited, pause);
     eventfd_t rings = 0;
@@ -153,6 +178,7 @@ void Client::run_watchdog() {
     const Instant now = clock_now();
     tend_link(now);
     if (!broken_) watch_silence(now);
+    if (awaits_places_) claim_places();
   }
 }
 
@@ -196,6 +222,11 @@ void Client::note_daemons_release() {
   daemons_knowledge_ = std::exchange(arena_.table().knowledge, Knowledge::kBasic);
   for (const Operation* operation : unfinished()) {
     if (operation->needed <= daemons_knowledge_ || slot_of(*operation).is_claimed()) continue;
+    if (operation->membership == nullptr) {  // A question, to which it has no answer.
+      slot_of(*operation).found = -1;
+      slot_of(*operation).conclude({});
+      continue;
+    }
     Membership& membership = *operation->membership;
     if (!membership.failure) membership.failure = daemon_is_too_old();
     fail_unfinished(membership, *membership.failure);
@@ -244,7 +275,13 @@ void Client::reintroduce() {
 
   // Only now that the daemon has been told: this rank may be the only one here that knows.
   for (Operation* operation : succeeded_unheard) slot_of(*operation).conclude({});
-  for (Operation* operation : unfinished()) link_.send(operation->message);
+  for (Operation* operation : unfinished()) {
+    if (operation->sends_file()) {
+      slot_of(*operation).found = kPlaceWanted;
+      awaits_places_ = true;
+    }
+    link_.send(operation->message);
+  }
 }
 
 // Operations are timed out by the daemon, so this must catch a daemon that no longer answers.
@@ -254,6 +291,9 @@ void Client::watch_silence(Instant now) {
     silent_since_.reset();
     lost_at_.reset();
   }
+  // A daemon that reads is not frozen. `lost_at_` stays, since it may die before it has read all.
+  const uint64_t read = arena_.table().messages_read;
+  if (std::exchange(messages_read_, read) != read && link_.is_up()) silent_since_.reset();
   const std::vector<Operation*> waiting = unfinished();
   if (waiting.empty()) return;
   if (!silent_since_) {

@@ -57,7 +57,8 @@ struct Budget {
   int64_t reserved_ranges = 0;
 
   int64_t schedules = 0;  // How many operations hold a part of this budget.
-  int64_t blocked = 0;    // How many wait for those to end, with no timeout of their own.
+  int64_t blocked = 0;    // How many wait for those to end.
+  Instant advanced_at{};  // When one that they wait for last made progress, or ended.
 };
 
 // What the daemon holds on a client's behalf. Operations keep it after the client has gone.

@@ -47,6 +47,7 @@ enum class MessageKind : uint32_t {
   kFindSender,
   kNameJob,
   kFindHost,
+  kOfferSend,
 };
 
 // The secret that admits to a group. The GroupId, which operators and the wire see, is its hash.
@@ -179,6 +180,17 @@ struct AskAfter {
   static constexpr int32_t kHasLeft = -2;
 
   int32_t rank = 0;
+};
+
+// Asks whether the receive has begun that will meet a send which the member has yet to start. The
+// answer is 1 or 0. Only for a daemon with Knowledge::kWaitingTurns.
+struct OfferSend {
+  MessageKind kind = MessageKind::kOfferSend;
+  uint32_t slot = 0;
+  MemberNumber member = 0;
+  uint64_t number = 0;  // As in Submit.
+  int32_t receiver = 0;
+  uint32_t announces = 0;  // Whether to tell the receiver's host, for FindSender.
 };
 
 // Asks for the number of a host. Tail: its name.

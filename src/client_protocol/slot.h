@@ -11,6 +11,17 @@
 
 namespace weft::clients {
 
+// How a send of a file gets one of its host's places. While it waits the daemon holds no descriptor
+// for it, so the library must give the order again. No library up to 0.3.1 leaves these values in a
+// slot, and its sends are refused instead.
+enum FilePlace : int32_t {
+  kPlaceWanted = -100,  // By the library, with the order.
+  kPlaceAwaited,        // By the daemon: there is none yet.
+  kPlaceOffered,        // By the daemon: give the order again.
+  kPlaceClaimed,        // By the library, as it does so.
+  kPlaceTaken,          // By the daemon: the send goes on without the client.
+};
+
 // Where the daemon reports on one request. It lies in the client's memory, so it outlives the
 // daemon, and the daemon believes nothing in it that could harm anyone but that client's group.
 //
@@ -72,7 +83,9 @@ class Slot {
   bool take_end_of_hold();
 
   // The answers to questions.
-  int32_t found;  // A host for FindCaller and FindHost, a rank for FindSender, or -1.
+  // A host for FindCaller and FindHost, a rank for FindSender, or -1. For a send of a file, it is
+  // a FilePlace.
+  std::atomic<int32_t> found;
   enum class FileState : uint32_t { kUnknown, kPartial, kSaved, kCancelled };
   FileState file_state;
   uint64_t file_bytes_saved;  // Until the request ends, the furthest that any daemon has come.
@@ -116,7 +129,7 @@ class Slot {
 inline constexpr uint32_t kSlots = 1024;
 
 // What a daemon knows of the protocol. Each value includes those before it.
-enum class Knowledge : uint64_t { kBasic, kRollCalls, kNamedTypes };
+enum class Knowledge : uint64_t { kBasic, kRollCalls, kNamedTypes, kWaitingTurns };
 
 // The start of a client's shared memory. All zeros at first.
 struct SlotTable {
@@ -129,6 +142,8 @@ struct SlotTable {
   std::atomic<uint64_t> wants_failure_notes;
   // By the daemon, as 1, before its welcome to a tenant: see HoleFiller. 0.3.1 knows nothing of it.
   std::atomic<uint64_t> must_allocate_loans;
+  // By the daemon. It shows life while a ping waits behind other messages. Up to 0.3.1 it stays 0.
+  std::atomic<uint64_t> messages_read;
 };
 
 // A client shares one sparse file of this size. Only the pages that it uses take memory.

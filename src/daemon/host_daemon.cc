@@ -22,6 +22,16 @@ std::span<uint64_t> map_notes(const std::filesystem::path& path, size_t count) {
   return words ? *words : std::span<uint64_t>();
 }
 
+clients::RankLedger::OpenVolume volumes_of_ledger(const std::filesystem::path& directory) {
+  return [directory](size_t number, bool may_be_new) {
+    const std::filesystem::path path =
+        directory / (number == 0 ? "ranks" : "ranks." + std::to_string(number));
+    std::error_code error;
+    if (!may_be_new && !std::filesystem::exists(path, error)) return std::span<uint64_t>();
+    return map_notes(path, clients::RankLedger::words_for(clients::RankLedger::kPlacesInVolume));
+  };
+}
+
 std::unique_ptr<clients::PresenceWatch> watch_presences(const std::filesystem::path& directory) {
   auto watch = clients::PresenceWatch::open(directory);
   if (!watch) spdlog::warn("event=no_restart_notes error=\"{}\"", watch.error().message);
@@ -81,8 +91,7 @@ Result<std::unique_ptr<HostDaemon>> HostDaemon::start(EventLoop& loop, const Clu
   if (!server) return server.error();
   daemon->clients_ = std::move(*server);
   daemon->clients_->keep_ranks_in(
-      {map_notes(directory / "ranks", clients::RankLedger::words_for(Departures::kMost)),
-       std::move(presences), self, loop.refresh_now()});
+      {volumes_of_ledger(directory), std::move(presences), self, loop.refresh_now()});
   host.set_rank_directory(&daemon->clients_->groups());
 
   const LaneNicOpener& open_nic = daemon->devices_.open_lane_nic;

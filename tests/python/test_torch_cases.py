@@ -31,6 +31,8 @@ def succeed(job):
     ("more_than_fit_in_flight", [0, 2]),
     ("more_tags_than_fit_in_flight", [0, 2]),
     ("one_kind_of_call_takes_all_it_can", [0, 2]),
+    ("messages_behind_all_that_fit", [0, 2]),
+    ("messages_behind_all_that_fit", [0, 0]),
     ("more_than_fit_in_memory", [0, 2]),
     ("memory_that_never_comes_free", [0, 2]),
     ("refused_calls_do_nothing", [0, 2]),

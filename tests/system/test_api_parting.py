@@ -1,7 +1,10 @@
 """Files that a client has begun to send go on after it disconnects, whatever its daemon is doing."""
+import resource
+
 import pytest
 
-from fabrics import wait_for
+from c_api import ABORTED, FILE_CANCELLED, PENDING, TIMED_OUT, failure_of
+from fabrics import PATIENCE, wait_for
 
 FILES = 400  # More than the daemon's socket holds.
 
@@ -31,3 +34,36 @@ def test_it_waits_no_longer_than_their_timeout(fabric, library, tmp_path, fault)
         client.send_file(str(index), 2, source, str(index), timeout=0.5)
     client.close()
     fabric.run("fault", "heal")
+
+
+def fill_host(fabric, library, source):
+    """Returns 1,024 sends that take all of host0's places until host3 is healed."""
+    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+    source.write_bytes(b"x")
+    client = library.connect(fabric.socket(0))
+    fabric.run("fault", "pause", "host3")
+    sends = [client.send_file(f"early {index}", 3, source, str(index), 1800) for index in range(1024)]
+    library.call("flush_files", client.handle, -1.0)
+    return sends
+
+
+def test_sends_wait_for_a_place_and_so_does_disconnecting(fabric, library, tmp_path):
+    fill_host(fabric, library, source := tmp_path / "source")
+    client = library.connect(fabric.socket(0))
+    for index in range(20):
+        client.send_file(str(index), 2, source, str(index))
+    assert library.call("flush_files", client.handle, 0.5) == PENDING
+    fabric.run("fault", "heal")
+    client.close()
+    await_files(fabric, 20)
+
+
+def test_a_send_that_waits_for_a_place_times_out_or_is_cancelled(fabric, library, tmp_path):
+    fill_host(fabric, library, source := tmp_path / "source")
+    client = library.connect(fabric.socket(0))
+    hasty, cancelled = [client.send_file(name, 2, source, name, timeout)
+                        for name, timeout in [("hasty", 1.5), ("cancelled", 1800)]]
+    assert client.cancel_file("cancelled", 2).state == FILE_CANCELLED
+    assert failure_of(lambda: cancelled.wait(PATIENCE)).status == ABORTED
+    failure = failure_of(lambda: hasty.wait(PATIENCE))
+    assert failure.status == TIMED_OUT and "no room" in str(failure), failure

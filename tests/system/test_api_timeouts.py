@@ -70,3 +70,12 @@ def test_a_held_timeout_does_not_run_behind_a_patient_message(fabric, library):
     library.call("hold_timeout", requests[1].handle, 1)
     assert requests[1].wait(2) == PENDING
     wait_all(requests + [receiver.receive(np.ones(4), 0) for _ in requests])
+
+
+@pytest.mark.parametrize("hosts", [[0, 0], [0, 1]], ids=["one host", "two hosts"])
+def test_a_late_rank_is_given_the_whole_timeout(fabric, library, hosts):
+    rank, _ = form(library, fabric, hosts)
+    set_timeout(rank, 2)
+    began = time.monotonic()
+    assert failure_of(lambda: rank.barrier().wait(FAR_TOO_LONG)).status == TIMED_OUT
+    assert time.monotonic() - began >= 2

@@ -29,12 +29,10 @@ def application(fabric, program, monkeypatch):
     """Runs Python code on host0, and returns the lines that it printed."""
     monkeypatch.setenv("OPENBLAS_NUM_THREADS", "1")  # Each thread's buffer counts as data.
 
-    def run(code, may_abort=False):
+    def run(code):
         process = fabric.spawn(sys.executable, "-c", PREAMBLE + code, program.with_name("libweft.so"),
                                fabric.pid("host0"), host=0, cwd=Path(__file__).parent)
         output, errors = process.communicate(timeout=PATIENCE)
-        if may_abort and process.returncode == -signal.SIGABRT and "ulimit -d" in errors:
-            return None
         assert process.returncode == 0, output + errors
         return output.splitlines()
 
@@ -94,7 +92,8 @@ print(all(ctypes.string_at(buffer.value + 200_000, 2) == b"\\7\\7" for buffer in
 @pytest.mark.parametrize("data_limit, size, source, target", [
     (1 << 30, 2 << 30, slice(100, 20_100), slice(20_200, 40_200)),
     (1 << 20, 60_000, slice(0, 20_200), slice(20_200, 60_000)),
-], ids=["below its buffers", "below its heap"])
+    (1 << 20, 2 << 30, slice(100, 20_100), slice(20_200, 40_200)),
+], ids=["below its buffers", "below its heap", "below its heap, beside other bytes"])
 def test_so_they_do_if_the_limit_comes_after_them(fabric, application, data_limit, size, source, target):
     """The library's file of shared memory is what the daemon sees, and can write."""
     try:
@@ -131,7 +130,7 @@ print((target == 9).all())
 
 @pytest.mark.parametrize("data_limit", [1 << 30, 1 << 20], ids=["below its buffers", "below its heap"])
 def test_no_write_beside_a_withdrawn_input_is_lost(fabric, application, data_limit):
-    """A thread counts in the pages of the inputs. Only a process that is refused even those may be aborted."""
+    """A thread counts in the pages of the inputs."""
     try:
         lines = application(f"""
 import ctypes, threading
@@ -161,10 +160,10 @@ resource.setrlimit(resource.RLIMIT_DATA, (-1, -1))
 is_over = True
 thread.join()
 print(status, (counters != rounds).sum())
-""", may_abort=data_limit == 1 << 20)
+""")
     finally:
         os.kill(fabric.pid("host0"), signal.SIGCONT)
-    assert lines in (None, [f"{UNAVAILABLE} 0"])
+    assert lines == [f"{UNAVAILABLE} 0"]
 
 
 def test_a_child_forms_groups_whatever_its_parents_threads_were_doing(fabric, program, tmp_path):

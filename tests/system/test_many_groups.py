@@ -1,8 +1,10 @@
 """A daemon's work for one group does not grow with the number of other groups."""
 import os
 
-from c_api import wait_all
-from fabrics import wait_for
+import numpy as np
+
+from c_api import PEER_LOST, failure_of, wait_all
+from fabrics import PATIENCE, wait_for
 
 MOST_GROUPS = 4096  # Of one client.
 
@@ -15,3 +17,26 @@ def test_clients_of_many_groups_outlast_a_restart(fabric, library):
     fabric.run("fault", "kill", "host0", "--for", "100ms")
     wait_for(lambda: fabric.pid("host0") not in (None, old))
     wait_all([each[-1].barrier() for each in groups])
+
+
+def test_a_restart_remembers_who_left_however_many_ranks_are_present(fabric, library):
+    crowd = [library.connect(fabric.socket(1)) for _ in range(3)]
+    for client in crowd:
+        for _ in range(MOST_GROUPS):
+            client.join(os.urandom(16), 0, [1])
+    stayer, leaver = library.form(fabric, [0, 1], 1800)
+    leaver.client.close()
+    old = fabric.pid("host1")
+    fabric.run("fault", "kill", "host1", "--for", "100ms")
+    wait_for(lambda: fabric.pid("host1") not in (None, old))
+    assert failure_of(lambda: stayer.receive(np.ones(1), 1).wait(PATIENCE)).status == PEER_LOST
+
+
+def test_a_daemon_that_reads_a_clients_backlog_is_not_frozen(fabric, library):
+    """Each naming visits every group, so these take seconds to read, as very many joins do."""
+    client = library.connect(fabric.socket(0))
+    groups = [client.join(os.urandom(16), 0, [0]) for _ in range(MOST_GROUPS)]
+    for _ in range(40_000):
+        library.call("name_job", client.handle, b"a job with a name that is not short")
+    library.call("group_set_timeout", groups[0].handle, 1.0)
+    groups[0].barrier().wait()

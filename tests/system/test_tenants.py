@@ -281,6 +281,52 @@ def test_held_sends_that_fill_a_users_share_leave_no_call_waiting_for_ever(fabri
     assert failure.value.status == TIMED_OUT
 
 
+def fill_share_with_receives(connect, count=2048):
+    """With patient ones, whose sends never come."""
+    clients = [connect(MALLORY, 0) for _ in range(3)]
+    groups = [clients[number % 3].join(os.urandom(16), 0, [0, 3], 1800) for number in range(count)]
+    for group in groups:
+        group.receive(np.ones(1), 1)
+    for client in clients:
+        client.find_host("host0")  # Its answer comes after the receives have started.
+
+
+@pytest.mark.parametrize("case", ["first in its queue", "behind a patient call", "passed by others"])
+def test_a_call_that_waits_for_room_keeps_its_timeout(fabric, connect, library, case):
+    keys = os.urandom(16), os.urandom(16)
+    lone = connect(MALLORY, 0).join(keys[0], 0, [0, 3], 1800)
+    pair = [connect(MALLORY, host).join(keys[1], rank, [0, 2]) for rank, host in enumerate([0, 2])]
+    fill_share_with_receives(connect)
+    if case == "behind a patient call":
+        lone.send(np.ones(1), 1)
+    library.call("group_set_timeout", lone.handle, 2.0)
+    request = lone.send(np.ones(1), 1)
+
+    def has_ended():
+        if case == "passed by others":
+            wait_all([rank.barrier() for rank in pair])
+        return request.wait(0) != PENDING
+
+    failure = failure_of(lambda: wait_for(has_ended, "the timeout"))
+    assert failure.status == TIMED_OUT and "share" in str(failure), failure
+
+
+def test_a_call_waits_for_room_while_those_that_have_it_advance(fabric, connect):
+    keys = os.urandom(16), os.urandom(16)
+    pair = [connect(MALLORY, host).join(keys[0], rank, [0, 2]) for rank, host in enumerate([0, 2])]
+    sender, receiver = [connect(MALLORY, host).join(keys[1], host, [0, 1], 3) for host in range(2)]
+    fill_share_with_receives(connect, 2047)
+    fabric.run("fault", "degrade", "leaf1>host2", "--share", 0.1)
+    message = np.ones(2 << 20)
+    requests = [pair[0].send(message, 1), pair[1].receive(np.zeros_like(message), 0)]
+    pair[0].client.find_host("host0")
+    requests.append(sender.send(np.ones(1), 1))
+    assert requests[-1].wait(4.5) == PENDING
+    requests.append(receiver.receive(np.ones(1), 0))
+    fabric.run("fault", "heal")
+    wait_all(requests)
+
+
 def test_one_user_gets_half_of_the_transfers(fabric, connect, folder):
     fabric.run("fault", "pause", "host3")
     source = file_of(MALLORY, folder, b"never arrives")

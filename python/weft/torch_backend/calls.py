@@ -11,17 +11,22 @@ import numpy
 from .. import AbortedError, Error, Group, InvalidError, Request, UnavailableError
 from .._library import MOST_REQUESTS, SHARED_BYTES
 
-# A daemon gives up on a late rank after nine tenths of a group's timeout, so that the error which
-# names the rank comes first. PyTorch's users expect to be given all of theirs.
-SHARE_OF_TIMEOUT_GRANTED = 0.9
-
 # The rest of a client's requests are for joining, for questions, and for groups' opening barriers.
 _MOST_IN_FLIGHT = MOST_REQUESTS - 64
 
 # A send may keep its request until the peer's receive starts, and so the other way round. If one kind
 # of call could take all requests on both ranks, nothing would end.
 _KEPT_FOR_EACH_KIND = 16
-_MOST_IN_FLIGHT_FOR_ANY_KIND = _MOST_IN_FLIGHT - 2 * _KEPT_FOR_EACH_KIND
+
+# The messages that have started may all wait for one that has not. So as many sends again, and as
+# many receives, are kept for those whose peers are known to wait for them.
+_KEPT_FOR_AWAITED = 16
+_MOST_IN_FLIGHT_FOR_ANY_KIND = _MOST_IN_FLIGHT - 2 * _KEPT_FOR_EACH_KIND - 2 * _KEPT_FOR_AWAITED
+
+# The daemon is asked which those are, about so many queues in each round.
+_ROUND_SECONDS = 0.01
+_QUESTIONS_IN_A_ROUND = 32
+_ANNOUNCEMENT_SECONDS = 1
 
 # Beyond these, only a queue with nothing in flight may start a call. Otherwise one queue could take
 # all the room while its peers wait for a call in another.
@@ -52,9 +57,12 @@ _KINDS_OF_MESSAGES = {"weft_send": Kind.SEND, "weft_receive": Kind.RECEIVE}
 class Queue:
     """Calls that must start in order: a group's collectives, or its messages to or from one peer."""
 
-    def __init__(self, peer: int | None, kind: Kind) -> None:
+    def __init__(self, peer: int | None, kind: Kind, sends: bool) -> None:
         self.peer = peer
         self.kind = kind
+        self.sends = sends
+        self.last_start = 0.0
+        self.next_announcement = 0.0
         self.waiting: collections.deque[Call] = collections.deque()
         self.in_flight: set[Call] = set()
         self.failure: Error | None = None
@@ -63,6 +71,11 @@ class Queue:
         self.asked_for = 0
         #: By place, when to act on a question: later if the script waits longer than the timeout.
         self.questions: dict[int, float] = {}
+
+    @property
+    def is_stuck(self) -> bool:
+        """Whether it has calls, of which the daemon knows none."""
+        return bool(self.waiting) and not self.in_flight
 
 
 class Room:
@@ -75,7 +88,11 @@ class Room:
         self._in_flight_by_kind: dict[Kind, set[Call]] = {kind: set() for kind in Kind}
         self._large_in_flight: set[Call] = set()
         self._queues_waiting: dict[Queue, None] = {}  # In the order in which they began to wait.
+        self._awaited_in_flight: dict[bool, set[Call]] = {True: set(), False: set()}  # By `sends`.
+        self._queues_to_ask_about: collections.deque[Queue] = collections.deque()
         self._last_release = 0.0
+        self._last_look = 0.0
+        self._next_round = 0.0
 
     def start(self, calls: Iterable["Call"]) -> None:
         with self._lock:
@@ -87,12 +104,24 @@ class Room:
                 call.take_place()
             self.start_what_fits()
 
+    def advance(self) -> None:
+        """Called for each of perhaps thousands of calls in turn, so it mostly does nothing."""
+        if not self._queues_waiting:
+            return
+        if time.monotonic() >= self._next_round:
+            self._find_awaited()
+            self.start_what_fits()
+            self._next_round = time.monotonic() + _ROUND_SECONDS
+        elif self._last_release >= self._last_look:
+            self.start_what_fits()
+
     def start_what_fits(self) -> None:
         if not self._queues_waiting:
             return
         with self._lock:
             try:
                 self._is_starting = True
+                self._last_look = time.monotonic()
                 for queue in list(self._queues_waiting):
                     self._start_from(queue)
             finally:
@@ -116,7 +145,31 @@ class Room:
 
     def _sets_for(self, call: "Call") -> list[set["Call"]]:
         sets = [self._in_flight, self._in_flight_by_kind[call.queue.kind], call.queue.in_flight]
+        if call.is_awaited:
+            sets.append(self._awaited_in_flight[call.queue.sends])
         return [*sets, self._large_in_flight] if call.bytes else sets
+
+    def _find_awaited(self) -> None:
+        """Without the lock, since each question waits for the daemon."""
+        if not self.is_full:
+            return
+        queues = self._queues_to_ask_about
+        if not queues:
+            queues.extend(each for each in list(self._queues_waiting) if each.peer is not None)
+        for _ in range(_QUESTIONS_IN_A_ROUND):
+            try:
+                queue = queues.popleft()
+            except IndexError:
+                return
+            with self._lock:
+                if not queue.is_stuck:
+                    continue
+                channel, asked_at = queue.waiting[0].channel, time.monotonic()
+            awaited = channel.find_awaited(queue)
+            with self._lock:
+                # Otherwise the answer may be about a call that has started since.
+                if awaited is not None and awaited.is_stuck and awaited.last_start < asked_at:
+                    awaited.waiting[0].is_awaited = True
 
     def _start_from(self, queue: Queue) -> None:
         while queue.waiting and self._has_room_for(queue):
@@ -130,6 +183,7 @@ class Room:
                 self._release_what_has_ended()
                 return
             queue.waiting.popleft()
+            queue.last_start = time.monotonic()
         if not queue.waiting:
             del self._queues_waiting[queue]
 
@@ -143,6 +197,7 @@ class Room:
             return (
                 not self.is_full
                 or len(self._in_flight_by_kind[queue.kind]) < _KEPT_FOR_EACH_KIND
+                or (call.is_awaited and len(self._awaited_in_flight[queue.sends]) < _KEPT_FOR_AWAITED)
             )
         # No more than it leaves for the others.
         if len(queue.in_flight) >= _MOST_IN_FLIGHT_FOR_BUSY_QUEUES - len(self._in_flight):
@@ -195,6 +250,19 @@ class Channel:
         queues = list(self._queues.values())
         return {queue.peer for queue in queues if queue.in_flight and queue.peer is not None}
 
+    def find_awaited(self, queue: Queue) -> Queue | None:
+        """This queue of messages, or another, if the peer waits for its first call."""
+        try:
+            if not queue.sends:
+                return self._queues.get(("weft_receive", self.group.find_sender()))
+            if announces := time.monotonic() >= queue.next_announcement:
+                queue.next_announcement = time.monotonic() + _ANNOUNCEMENT_SECONDS
+            return queue if self.group._offer_send(queue.peer, announces) else None
+        except InvalidError:
+            return None
+        except Error:
+            return queue  # Its call will soon fail too.
+
     def explain(self, error: Error) -> Error:
         return self.cause if self.cause and isinstance(error, AbortedError) else error
 
@@ -211,7 +279,9 @@ class Channel:
             raise InvalidError(f"there is no rank {rank} in a group of {self.size}")
         key = (function, rank) if function in _KINDS_OF_MESSAGES else None
         kind = _KINDS_OF_MESSAGES[function] if key and self.has_inbox else Kind.COLLECTIVE
-        queue = self._queues.get(key) or self._queues.setdefault(key, Queue(key and rank, kind))
+        queue = self._queues.get(key) or self._queues.setdefault(
+            key, Queue(key and rank, kind, sends=function == "weft_send")
+        )
         call = Call(self, queue, lambda: self.group._start(function, finish, *arguments))
         call.bytes = _bytes_counted_for(function, arguments)
         return call
@@ -232,6 +302,8 @@ class Call:
         self.queue = queue
         self.timeout = channel.timeout
         self.bytes = 0
+        #: Whether its peer was found to wait for it, while it had no room.
+        self.is_awaited = False
         #: When it was first and last refused memory.
         self.refusals: tuple[float, ...] = ()
         self._make_request = make_request
@@ -271,11 +343,11 @@ class Call:
             return True
         group = self.channel.group
         try:
-            group.set_timeout(self.timeout / SHARE_OF_TIMEOUT_GRANTED)
+            group.set_timeout(self.timeout)
             self._outcome = self._make_request()
             if self._is_held and self._place > self.queue.asked_for:
                 self._outcome._hold_timeout(True)
-            group.set_timeout(self.channel.timeout / SHARE_OF_TIMEOUT_GRANTED)
+            group.set_timeout(self.channel.timeout)
         except BaseException as error:
             if may_wait and isinstance(error, UnavailableError) and self._outcome is None:
                 self.refusals = (*self.refusals[:1], time.monotonic())
@@ -293,7 +365,7 @@ class Call:
         return isinstance(self._outcome, Request) and self._outcome.done()
 
     def done(self, seconds: float = 0) -> bool:
-        self.channel.room.start_what_fits()
+        self.channel.room.advance()
         if self._place:
             self._act_on_questions()
         if self._outcome is None:

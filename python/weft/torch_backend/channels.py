@@ -9,7 +9,7 @@ from torch.distributed import Store
 from .. import AbortedError, Error, PeerLostError
 from .._library import GROUP_ID_BYTES
 from . import connections
-from .calls import SHARE_OF_TIMEOUT_GRANTED, Channel
+from .calls import Channel
 from .connections import Connection
 from .inbox import Inbox
 from .rendezvous import meet
@@ -80,7 +80,7 @@ class Channels:
         self.timeout = timeout
         for channel in [self.steps, *(inbox.channel for inbox in list(self._inboxes.values()))]:
             channel.timeout = timeout
-            channel.group.set_timeout(timeout / SHARE_OF_TIMEOUT_GRANTED)
+            channel.group.set_timeout(timeout)
 
     def abort(self, reason: str) -> None:
         for channel in list(self._joined):
@@ -122,12 +122,8 @@ class Channels:
     def _join(self, purpose: str, timeout: float, on: Connection | None = None) -> Channel:
         connection = on or self._connection
         if self._unreleased:
-            group = connection.client.join(
-                derived_id(self._id, purpose),
-                self._rank,
-                self._hosts,
-                timeout=timeout / SHARE_OF_TIMEOUT_GRANTED,
-            )
+            group_id = derived_id(self._id, purpose)
+            group = connection.client.join(group_id, self._rank, self._hosts, timeout=timeout)
             channel = Channel(group, connection.room, timeout)
             self._joined.append(channel)
             if self._unreleased:

@@ -71,6 +71,9 @@ struct FileRequest {
 
   // The file system of the source. Another may hold a file of the same version.
   uint64_t source_device = 0;
+
+  // A place has been kept for this send, so it is not refused for want of one.
+  bool has_place = false;
 };
 
 enum class FilePhase : uint8_t {

@@ -127,6 +127,18 @@ std::optional<FileProgress> FileService::progress(TransferId id) const {
   return found->second->progress();
 }
 
+size_t FileService::places_used_by(UserId user) const {
+  return std::ranges::count_if(outgoing_, [&, share = context_.share_of(user)](const auto& entry) {
+    return context_.share_of(entry.second->user()) == share;
+  });
+}
+
+Instant FileService::last_progress() const {
+  Instant latest = loader_.last_progress();
+  for (const auto& [id, file] : outgoing_) latest = std::max(latest, file->last_progress());
+  return latest;
+}
+
 std::optional<HostId> FileService::any_receiver() const {
   if (!outgoing_.empty()) return outgoing_.begin()->second->receiver();
   if (!queries_.empty()) return queries_.begin()->second->receiver();
@@ -219,7 +231,7 @@ Status FileService::check(const FileRequest& request) const {
   const bool is_query = request.action != FileAction::kSend;
   const bool has_room = is_query ? queries_.contains({request.id, request.action}) ||
                                        has_room_for(request.user, queries_, context_.share_of)
-                                 : outgoing_.contains(request.id) ||
+                                 : request.has_place || outgoing_.contains(request.id) ||
                                        has_room_for(request.user, outgoing_, context_.share_of);
   if (!has_room) {
     return Error{
@@ -229,7 +241,7 @@ Status FileService::check(const FileRequest& request) const {
                     request.user == kOperator ? "" : ", and this user has its share")};
   }
   if (!is_query && (context_.background_jobs.size() >= kMostBackgroundJobs ||
-                    loader_.waiting() >= kMostTransfers)) {
+                    (!request.has_place && loader_.waiting() >= kMostTransfers))) {
     return Error{ErrorCode::kStorage,
                  fmt::format("the disk of {} does not respond; mend it, and send again",
                              host_name(context_.self))};

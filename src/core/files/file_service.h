@@ -52,6 +52,12 @@ class FileService {
   // Nothing unless the transfer is under way.
   std::optional<FileProgress> progress(TransferId id) const;
 
+  // For those who keep sends waiting: the places in use, in all and by one user's share, and when a
+  // send that has one last advanced.
+  size_t places_used() const { return outgoing_.size() + loader_.waiting(); }
+  size_t places_used_by(UserId user) const;
+  Instant last_progress() const;
+
   // A host that this one is sending to or querying, if there is any.
   std::optional<HostId> any_receiver() const;
 

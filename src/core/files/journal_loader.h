@@ -25,6 +25,7 @@ class JournalLoader {
   // again, and will be told what is wrong.
   std::optional<Journals> take_journals(Instant now);
 
+  Instant last_progress() const { return last_progress_; }
   size_t waiting() const { return sends_.size(); }
   void hold(const FileRequest& request, Instant now) { sends_.push_back({request, now}); }
   void leave(CallerId caller);

@@ -46,6 +46,7 @@ class OutgoingFile final : private Storage {
 
   UserId user() const { return exchange_.user(); }
   HostId receiver() const { return static_cast<HostId>(journal_.receiver()); }
+  Instant last_progress() const { return last_progress_; }
   const FileProgress& progress() const { return progress_; }
   const std::optional<FileCompletion>& completion() const { return completion_; }
 

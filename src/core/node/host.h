@@ -117,6 +117,14 @@ class Host : private Reporter {
     return transport_.awaited_operations(group);
   }
 
+  // The sequences that were asked after before they were submitted here. A rank of this host asks
+  // by note_query().
+  std::vector<uint64_t> queried_operations(GroupId group) const {
+    return transport_.queried_operations(group);
+  }
+  bool was_queried(const OperationId& id) const { return transport_.was_queried(id); }
+  void note_query(const OperationId& id) { transport_.note_query(id); }
+
   // Whether another host has this operation too, and has said so before it was submitted here.
   bool is_awaited(const OperationId& id) const { return transport_.is_awaited(id); }
 

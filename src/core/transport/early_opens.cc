@@ -29,6 +29,13 @@ void EarlyOpens::note_query(const OperationId& id) {
   if (queries_.size() > kMost) asked_after_.erase(queries_.pop());
 }
 
+std::vector<uint64_t> EarlyOpens::queried_operations(GroupId group) const {
+  std::vector<uint64_t> sequences;
+  auto id = asked_after_.lower_bound({group, 0});
+  for (; id != asked_after_.end() && id->group == group; ++id) sequences.push_back(id->sequence);
+  return sequences;
+}
+
 bool EarlyOpens::is_awaited(const OperationId& id) const {
   const auto entry = entries_.lower_bound({id});
   return (entry != entries_.end() && entry->first.id == id) || asked_after_.contains(id);

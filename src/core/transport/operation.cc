@@ -44,6 +44,12 @@ constexpr double kMostMisdating = 0.025;
 // A sender that starts to wait is looked at within this time, and says when to look again.
 constexpr int kRoundTripsUntilReview = 2;
 
+// The margins by which hosts give up in turn need not be minutes because the timeout is long.
+Duration shortened(Duration timeout, double part) {
+  const Duration scaled_part = std::min<Duration>(timeout, 12s);
+  return timeout - scaled_part + scaled(scaled_part, part);
+}
+
 }  // namespace
 
 Operation::Operation(Context& context, StreamTable& streams, Outbox& outbox, Warnings& warnings,
@@ -58,7 +64,7 @@ Operation::Operation(Context& context, StreamTable& streams, Outbox& outbox, War
       absence_(request_.timeout),
       submitted_at_(now),
       roll_call_at_(now),
-      own_timeout_(scaled(request_.timeout, 1 - kTimeoutSpread * context.random.unit())),
+      own_timeout_(shortened(request_.timeout, 1 - kTimeoutSpread * context.random.unit())),
       timeout_(own_timeout_),
       deadline_(std::max(now, progress_.idle_since() + timeout_)) {
   // One that is resumed asks soon what it has missed, for its peers have been waiting meanwhile.
@@ -398,7 +404,7 @@ Status Operation::watch_timeout(Instant now) {
   absence_.count_from(progress_.idle_since(), now);
 
   const Instant stalled_at = progress_.idle_since() + misdating();
-  const Instant name_at = stalled_at + scaled(timeout_, kPatienceWithACulprit);
+  const Instant name_at = stalled_at + shortened(timeout_, kPatienceWithACulprit);
   const Instant give_up_at = stalled_at + timeout_;
   if (now >= name_at) {
     const std::vector<Suspect> found = suspects(now);

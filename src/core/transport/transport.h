@@ -50,6 +50,11 @@ class Transport {
   std::vector<uint64_t> awaited_operations(GroupId group) const {
     return early_opens_.awaited_operations(group);
   }
+  std::vector<uint64_t> queried_operations(GroupId group) const {
+    return early_opens_.queried_operations(group);
+  }
+  bool was_queried(const OperationId& id) const { return early_opens_.was_queried(id); }
+  void note_query(const OperationId& id) { early_opens_.note_query(id); }
   bool is_awaited(const OperationId& id) const { return early_opens_.is_awaited(id); }
   void storage_advanced(const OperationId& id, Instant now);
 

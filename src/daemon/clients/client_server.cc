@@ -29,6 +29,7 @@ constexpr size_t kDescriptorsPerPlace = 4;
 
 // A client that floods gets no more than this before the link, and the others, have their turn.
 constexpr int kMessagesPerTurn = 16;
+constexpr int kClientsPerTurn = 32;
 
 // With this many of its user's waiting to be closed, a client that passes more descriptors is
 // paused. With the larger number, so are all that user's clients.
@@ -76,7 +77,7 @@ ClientServer::ClientServer(EventLoop& loop, const Daemon& daemon, std::filesyste
       path_(std::move(path)),
       kept_listener_(kOperator, listener, Kept::Kind::kOwnSocket),
       listener_(std::move(listener)),
-      listener_watch_(loop, listener_.get(), [this](uint32_t) { accept_client(); }),
+      listener_watch_(loop, listener_.get(), [this](uint32_t) { accept_clients(); }),
       listener_rest_(loop, [this] { listener_watch_.change(EPOLLIN); }),
       resumption_(loop, [this] { resume_clients(); }),
       salt_(salt),
@@ -119,7 +120,16 @@ void ClientServer::deliver_completions(Instant now) {
   files_.hand_out_completions();
 }
 
-void ClientServer::accept_client() {
+// After a restart all come at once, and each turn of the loop grows longer with every client whose
+// joins are being read. Taken one in a turn, the last would wait for seconds.
+void ClientServer::accept_clients() {
+  for (int turn = 0; turn < kClientsPerTurn; ++turn) {
+    if (!accept_client()) return;
+  }
+}
+
+// Returns whether one was admitted.
+bool ClientServer::accept_client() {
   // A client must not be refused for want of addresses that are about to be freed.
   const bool is_behind =
       reclaimer_.mappings_waiting() + sockets_.waiting() >= kMostClients ||
@@ -127,19 +137,19 @@ void ClientServer::accept_client() {
   Descriptor socket(
       is_behind ? -1 : accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
   if (!socket.is_open()) {
-    if (!is_behind && errno == EAGAIN) return;
+    if (!is_behind && errno == EAGAIN) return false;
     // Clients come and go faster than they can be cleared away, or descriptors have run out. The
     // client stays in the queue, and would keep us spinning.
     listener_watch_.change(0);
     listener_rest_.set(loop_.now() + kPause);
-    return;
+    return false;
   }
   const Result<User*> user = identify(socket.get());
   if (const Status room = user ? check_room_for(**user) : user.error(); !room) {
     turn_away(socket.get(), room.error().message);
     hang_up(std::move(socket), user ? *user : nullptr);
     if (user && (*user)->is_tenant()) door_.bar_if_stuck(**user);
-    return;
+    return false;
   }
   Connection& connection = connections_[socket.get()];
   if ((*user)->is_tenant()) connection.kept = Kept((*user)->id(), socket, Kept::Kind::kOwnSocket);
@@ -147,6 +157,7 @@ void ClientServer::accept_client() {
       std::move(socket), **user,
       Session::Services{daemon_, groups_, files_, reclaimer_, next_expiry_, holes_.get()});
   watch(connection);
+  return true;
 }
 
 Result<User*> ClientServer::identify(int socket) {

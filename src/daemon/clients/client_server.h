@@ -44,7 +44,8 @@ class ClientServer {
   ClientServer(EventLoop& loop, const Daemon& daemon, std::filesystem::path path,
                Descriptor listener, const std::optional<FabricKey>& salt);
 
-  void accept_client();
+  void accept_clients();
+  bool accept_client();
   Result<User*> identify(int socket);
   std::shared_ptr<Share> share_of(UserId tenant);
   Status check_room_for(const User& user) const;

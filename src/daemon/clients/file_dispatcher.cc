@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "core/files/file_stream.h"
+#include "io/clock.h"
 #include "io/disk/file_threads.h"
 
 namespace weft::clients {
@@ -13,6 +14,20 @@ namespace {
 // Each daemon hashes a source from its start. That is progress, but only so many times. Otherwise
 // daemons that never live to finish it would hold the request for ever.
 constexpr uint64_t kMostFreshStarts = 4;
+
+constexpr Duration kLineCheckPeriod = 20ms;
+constexpr int kNotesPerTimeout = 64;  // Of a waiting order's progress, in its slot.
+
+// This also counts files that a thread is stuck on, long after their transfers have failed.
+size_t descriptors_left_to(const User& user) {
+  constexpr size_t kMost = FileService::kMostTransfers / 2;
+  return user.is_tenant() ? kMost - std::min(kMost, user.closer().shared()) : SIZE_MAX;
+}
+
+bool fits(const User& user, size_t own, size_t used) {
+  constexpr size_t kPlaces = FileService::kMostTransfers;
+  return is_within_share(user.id(), own, kPlaces - std::min(kPlaces, used));
+}
 
 uint64_t owner_of(TransferId id) {
   return mix(id, kFileSequence) | 1;
@@ -89,27 +104,109 @@ void FileDispatcher::order(const User& user, const FileOrder& order, std::string
   }
   request.note_headway = watch_headway(request, reply, now);
   if (request.action == FileAction::kCancel) {
-    for (Unproven& each : unproven_) {
+    const auto mark = [&](auto& each) {
       each.is_cancelled |=
           each.request.id == request.id && each.request.receiver == request.receiver;
-    }
+    };
+    std::ranges::for_each(unproven_, mark);
+    std::ranges::for_each(line_, mark);
   }
   // A timeout of 0 is refused by the file service, which says why.
   if (request.action == FileAction::kCancel || !source.is_open() || request.timeout == 0s) {
     return submit(request, std::move(reply), true, now);
   }
-  // This also counts files that a thread is stuck on, long after their transfers have failed.
-  if (user.is_tenant() && user.closer().shared() >= FileService::kMostTransfers / 2) {
-    return reply.slot().conclude(
-        Error{ErrorCode::kUnavailable,
-              fmt::format("{} holds {} files of this user already; wait for one to finish",
-                          daemon_.name(), user.closer().shared())});
+  const int32_t place = reply.slot().found;
+  const bool must_queue = place == kPlaceWanted && !line_.empty();
+  if (!has_place_for(user, request) || (must_queue && !daemon_.host.files().progress(request.id))) {
+    if (place == kPlaceWanted || place == kPlaceClaimed) {
+      return join_line(user, std::move(request), std::move(reply), now);
+    }
+    return reply.slot().conclude(Error{
+        ErrorCode::kUnavailable,
+        fmt::format("{} is busy with {} files already{}; wait for one to finish", daemon_.name(),
+                    places_used(), user.is_tenant() ? ", and this user has its share" : "")});
   }
+  request.has_place = true;
+  reply.slot().found = kPlaceTaken;
   const std::shared_ptr<Descriptor> file = user.closer().share(std::move(source));
   DiskTaskOf<ProvenSource> proof = run_on<ProvenSource>(
       file_threads(), [file] { return prove_source(file); }, now);
   proof_timer_.set(proof->deadline());
-  unproven_.push_back({std::move(request), std::move(reply), std::move(proof)});
+  unproven_.push_back({std::move(request), std::move(reply), std::move(proof), user.share_id()});
+}
+
+size_t FileDispatcher::places_used() const {
+  return daemon_.host.files().places_used() + unproven_.size();
+}
+
+size_t FileDispatcher::places_used_by(const User& user) const {
+  if (!user.is_tenant()) return 0;  // The operator has no share to keep to.
+  return daemon_.host.files().places_used_by(user.id()) +
+         std::ranges::count(unproven_, user.share_id(), &Unproven::share);
+}
+
+bool FileDispatcher::has_place_for(const User& user, const FileRequest& request) const {
+  return descriptors_left_to(user) > 0 && (daemon_.host.files().progress(request.id) ||
+                                           fits(user, places_used_by(user), places_used()));
+}
+
+void FileDispatcher::join_line(const User& user, FileRequest request, Reply reply, Instant now) {
+  if (line_.empty()) line_timer_.set(now + kLineCheckPeriod);
+  // One that was offered a place, and found it taken, keeps its turn.
+  const bool was_first = reply.slot().found.exchange(kPlaceAwaited) == kPlaceClaimed;
+  line_.insert(was_first ? line_.begin() : line_.end(),
+               {std::move(request), std::move(reply), &user, now});
+}
+
+// As at a receiver, the progress of the sends that have places counts for those that wait.
+void FileDispatcher::follow_line(Instant now) {
+  offer_places();
+  Instant ahead = std::max(daemon_.host.files().last_progress(), send_ended_at_);
+  for (const Unproven& order : unproven_) ahead = std::max(ahead, order.proof->last_progress(now));
+  line_.remove_if([&](InLine& order) {
+    const Duration timeout = order.request.timeout;
+    if (ahead > order.advanced_at + timeout / kNotesPerTimeout ||
+        (ahead > order.advanced_at && now >= order.advanced_at + timeout)) {
+      order.advanced_at = ahead;
+      order.reply.slot().set_last_progress(owner_of(order.request.id), {ahead});
+    }
+    if (now < order.advanced_at + timeout) return false;
+    order.reply.slot().conclude(
+        Error{ErrorCode::kTimedOut,
+              fmt::format("{} has no room for {}, and none of the files that it is sending has "
+                          "advanced for {:g} s; check their receivers",
+                          daemon_.name(), order.request.name, to_seconds(timeout)),
+              daemon_.self});
+    return true;
+  });
+  if (!line_.empty()) line_timer_.set(now + kLineCheckPeriod);
+}
+
+// No place is kept for them, since a client that is stopped would never claim it.
+void FileDispatcher::offer_places() {
+  struct Usage {
+    size_t places = 0;
+    size_t descriptors_left = 0;
+  };
+  std::map<UserId, Usage> shares;
+  size_t used = places_used();
+  for (auto order = line_.begin(); order != line_.end() && used < FileService::kMostTransfers;) {
+    const User& user = *order->user;
+    const auto [share, is_new] = shares.try_emplace(user.share_id());
+    Usage& usage = share->second;
+    if (is_new) usage = {places_used_by(user), descriptors_left_to(user)};
+    if (usage.descriptors_left == 0 || !fits(user, usage.places, used)) {
+      ++order;
+      continue;
+    }
+    ++used;
+    ++usage.places;
+    --usage.descriptors_left;
+    Slot& slot = order->reply.slot();
+    slot.incarnation = 0;  // Its coming again is no sign of a restart.
+    slot.found = kPlaceOffered;
+    order = line_.erase(order);
+  }
 }
 
 void FileDispatcher::follow_proofs(Instant now) {
@@ -149,8 +246,8 @@ bool FileDispatcher::settle(Unproven& order, Instant now) {
 
 // The file may have been saved under an earlier order, or by an earlier daemon. Then these orders
 // go on, and hear that for themselves.
-void FileDispatcher::cancel_unproven(const FileCompletion& cancellation) {
-  unproven_.remove_if([&](Unproven& order) {
+void FileDispatcher::cancel_unbegun(const FileCompletion& cancellation) {
+  const auto cancel = [&](auto& order) {
     if (order.request.id != cancellation.id || !std::exchange(order.is_cancelled, false) ||
         cancellation.progress.phase == FilePhase::kSaved) {
       return false;
@@ -158,7 +255,9 @@ void FileDispatcher::cancel_unproven(const FileCompletion& cancellation) {
     order.reply.slot().conclude(
         error_of_cancelled_send(daemon_.self, order.request.name, cancellation.status));
     return true;
-  });
+  };
+  unproven_.remove_if(cancel);
+  line_.remove_if(cancel);
 }
 
 void FileDispatcher::submit(FileRequest request, Reply reply, bool is_awaited, Instant now) {
@@ -179,7 +278,8 @@ void FileDispatcher::hand_out_completions() {
 }
 
 void FileDispatcher::complete(const FileCompletion& completion) {
-  if (completion.action == FileAction::kCancel) cancel_unproven(completion);
+  if (completion.action == FileAction::kCancel) cancel_unbegun(completion);
+  if (completion.action == FileAction::kSend) send_ended_at_ = clock_now();
   auto [waiter, end] = waiters_.equal_range(completion.id);
   while (waiter != end) {
     const CallerId caller = waiter->second.caller;
@@ -199,6 +299,7 @@ void FileDispatcher::complete(const FileCompletion& completion) {
 
 void FileDispatcher::forget(const Account& account) {
   for (Unproven& order : unproven_) order.is_awaited &= &order.reply.account() != &account;
+  line_.remove_if([&](const InLine& order) { return &order.reply.account() == &account; });
   std::erase_if(waiters_, [&](const auto& entry) {
     const auto& [id, waiter] = entry;
     if (&waiter.reply.account() != &account) return false;

@@ -17,14 +17,16 @@ namespace weft::clients {
 class FileDispatcher {
  public:
   FileDispatcher(EventLoop& loop, const Daemon& daemon)
-      : daemon_(daemon), proof_timer_(loop, [this, &loop] { follow_proofs(loop.now()); }) {}
+      : daemon_(daemon),
+        proof_timer_(loop, [this, &loop] { follow_proofs(loop.now()); }),
+        line_timer_(loop, [this, &loop] { follow_line(loop.now()); }) {}
 
   // Without a `source`, it is a question. If the file is to be sent, the descriptor is taken.
   void order(const User& user, const FileOrder& order, std::string_view name, Descriptor& source,
              Reply reply, Instant now);
   void hand_out_completions();
 
-  // The client has gone. Its transfers go on.
+  // The client has gone. Its transfers go on, but not those that wait for a place.
   void forget(const Account& account);
 
  private:
@@ -39,13 +41,30 @@ class FileDispatcher {
     FileRequest request;
     Reply reply;
     DiskTaskOf<ProvenSource> proof;
+    UserId share = kOperator;
     bool is_awaited = true;
     bool is_cancelled = false;  // The receiver has yet to say whether that was in time.
   };
 
+  // An order that waits for one of the host's places. Its client keeps the descriptor meanwhile.
+  struct InLine {
+    FileRequest request;
+    Reply reply;
+    const User* user = nullptr;
+    Instant advanced_at;
+    bool is_cancelled = false;
+  };
+
+  // Of the host's places for sends, or of a user's.
+  size_t places_used() const;
+  size_t places_used_by(const User& user) const;
+  bool has_place_for(const User& user, const FileRequest& request) const;
+  void join_line(const User& user, FileRequest request, Reply reply, Instant now);
+  void follow_line(Instant now);
+  void offer_places();
   void follow_proofs(Instant now);
   bool settle(Unproven& order, Instant now);
-  void cancel_unproven(const FileCompletion& cancellation);
+  void cancel_unbegun(const FileCompletion& cancellation);
   void submit(FileRequest request, Reply reply, bool is_awaited, Instant now);
   void complete(const FileCompletion& completion);
 
@@ -54,6 +73,9 @@ class FileDispatcher {
   CallerId last_caller_ = kNoCaller;
   std::list<Unproven> unproven_;
   Timer proof_timer_;
+  std::list<InLine> line_;  // Bounded by the clients' requests.
+  Instant send_ended_at_;
+  Timer line_timer_;
 };
 
 }  // namespace weft::clients

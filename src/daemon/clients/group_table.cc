@@ -172,7 +172,11 @@ void GroupTable::hear_of_failures(Instant now) {
 }
 
 Instant GroupTable::expire(Instant now) {
-  for (const GroupRank& rank : ledger_.take_gone(now)) miss(rank, now);
+  for (const GroupRank& rank : ledger_.take_gone(now)) {
+    miss(rank, now);
+    // There may be more than the latest departures hold. Only an earlier daemon's are given here.
+    if (daemon_.host.departed_here().contains(rank)) daemon_.host.departed_here().keep(rank);
+  }
   Instant next = ledger_.deadline();
   for (auto id = busy_.begin(); id != busy_.end();) {
     LocalGroup& group = *groups_.at(*id).group;

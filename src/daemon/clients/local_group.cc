@@ -13,6 +13,9 @@ namespace {
 // How often the first operation of a queue looks whether other queues have left it room.
 constexpr Duration kRoomCheckPeriod = 5ms;
 
+// A plan shows no progress until it is whole, so it is allowed this long beyond the timeout.
+constexpr Duration kLongestPlan = 1s;
+
 // How often it tells a peer that it waits.
 constexpr Duration kCallPeriod = 1s;
 
@@ -100,8 +103,7 @@ Instant LocalGroup::add(const Submit& submit, Finish finish, Part part, Instant 
     fail(status.error(), now);
     return kNever;
   }
-  const Instant look_at =
-      now + std::min(patience_with_ranks(entry.operation->timeout()), kGatheringCheckPeriod);
+  const Instant look_at = now + std::min(entry.operation->timeout(), kGatheringCheckPeriod);
   const Instant again = entry.operation->is_gathered() ? start_from(sequence, now) : look_at;
   watch_waiting_calls(sequence, now);
   return again;
@@ -120,16 +122,16 @@ void LocalGroup::watch_waiting_calls(uint64_t sequence, Instant now) {
     LocalOperation& operation = *entry->second.operation;
     const bool counts = !operation.is_running() && !operation.puts_off_timeout(now);
     so_far.follow(operation.last_progress());
-    if (!counts || operation.timeout() >= shortest) continue;
+    if (!counts || timeout_in_transport(operation.timeout()) >= shortest) continue;
     call.sequence = entry->first;
-    shortest = operation.timeout();
+    shortest = timeout_in_transport(operation.timeout());
     last = so_far;
   }
   daemon_.host.watch_for_call(call, shortest, last, now);
 }
 
-// For the first of a queue, while it lacks a rank. The calls behind it wait for that rank too.
-Instant LocalGroup::gathering_deadline(Operations::iterator first, Instant now) {
+// For the first of a queue, while it cannot start. The calls behind it wait for the same cause.
+Instant LocalGroup::deadline_of_queue(Operations::iterator first, Instant now) {
   Instant deadline = kNever;
   LastProgress so_far;
   for (auto entry = first;
@@ -137,9 +139,29 @@ Instant LocalGroup::gathering_deadline(Operations::iterator first, Instant now) 
     LocalOperation& operation = *entry->second.operation;
     if (entry != first && !operation.is_running() && operation.puts_off_timeout(now)) continue;
     so_far.follow(operation.last_progress());
-    deadline = std::min(deadline, so_far.counted_from() + patience_with_ranks(operation.timeout()));
+    deadline = std::min(deadline, so_far.counted_from() + operation.timeout());
   }
   return deadline;
+}
+
+// For the first of a queue, if it has its ranks and lacks a plan or room. It waits its turn for as
+// long as the work ahead of it advances. Returns its deadline.
+Result<Instant> LocalGroup::watch_wait_to_start(Operations::iterator first, Instant now) {
+  LocalOperation& operation = *first->second.operation;
+  const bool is_being_planned = operation.plan() != nullptr;
+  const Instant ahead = is_being_planned ? planner_.advanced_at() : operation.progress_of_others();
+  if (operation.puts_off_timeout(now)) operation.note_progress({now});
+  if (ahead > operation.last_progress().at) operation.note_progress({std::min(ahead, now)});
+  const Instant deadline = deadline_of_queue(first, now) + (is_being_planned ? kLongestPlan : 0s);
+  if (now < deadline) return deadline;
+  return Error{
+      ErrorCode::kTimedOut,
+      fmt::format("\"{}\" could not start on {} for {:.3g} s: {}", operation.description(),
+                  daemon_.name(), to_seconds(now - operation.last_progress().at),
+                  is_being_planned ? "its daemon makes no plans; check that it has processor time"
+                                   : "this user's share there is full of operations that do not "
+                                     "advance; keep fewer waiting"),
+      daemon_.self};
 }
 
 // Starts as many as it can of the queue's operations from `sequence` on. Returns when to try again.
@@ -192,6 +214,7 @@ Result<Instant> LocalGroup::try_to_start(Operations::iterator entry, Instant now
   if (!request) return request.error();
   request->user = share_;
   daemon_.host.submit(std::move(*request), now);
+  answer_offer(sequence, now);
   return kNever;
 }
 
@@ -312,6 +335,28 @@ void LocalGroup::ask_after(int rank, int asker, Instant now) {
                                     roster_->host_of(rank), now, share_);
 }
 
+Result<bool> LocalGroup::offer_send(uint64_t sequence, bool announces, Instant now) {
+  hear_of_failure(now);
+  if (failure_) return *failure_;
+  const OperationId id{id_, sequence};
+  const HostId receiver = roster_->host_of(receiving_rank(sequence));
+  if (receiver == daemon_.self) {
+    if (announces) daemon_.host.note_query(id);
+    return operations_.contains(sequence);
+  }
+  if (daemon_.host.is_awaited(id)) return true;
+  if (announces) daemon_.host.ask_whether_departed(id, receiver, now, share_);
+  return false;
+}
+
+// The transport would first ask after the send when the receive had waited for a while.
+void LocalGroup::answer_offer(uint64_t sequence, Instant now) {
+  if (sequence < kFirstSendSequence || !daemon_.host.was_queried({id_, sequence})) return;
+  const HostId sender = roster_->host_of(sending_rank(sequence));
+  if (sender == daemon_.self) return;
+  daemon_.host.ask_whether_departed({id_, sequence}, sender, now, share_);
+}
+
 Result<bool> LocalGroup::has_left(int rank, int asker, Instant now) {
   // A client that asks in a loop must not fill the control class with questions.
   constexpr int kMostQuestionsInPeriod = 32;
@@ -370,7 +415,9 @@ Result<int> LocalGroup::next_sender_to(int rank, Instant now) {
     const std::optional<int> sender = sender_in(sequence, rank);
     if (sender && entry.operation->awaits_receive()) senders.insert(*sender);
   }
-  for (const uint64_t sequence : daemon_.host.awaited_operations(id_)) {
+  std::vector<uint64_t> awaited = daemon_.host.awaited_operations(id_);
+  std::ranges::copy(daemon_.host.queried_operations(id_), std::back_inserter(awaited));
+  for (const uint64_t sequence : awaited) {
     const std::optional<int> sender = sender_in(sequence, rank);
     // An open stays there while its receive is being planned, and after a restart one can arrive
     // before the rank has said that its receive had succeeded.
@@ -392,6 +439,7 @@ Result<int> LocalGroup::next_sender_to(int rank, Instant now) {
 LocalGroup::Operations::iterator LocalGroup::conclude(Operations::iterator entry,
                                                       const Status& status, Instant now) {
   entry->second.operation->conclude(status);
+  entry->second.operation->tell_those_without_room(now);
   const uint64_t queue = queue_of(entry->first);
   const auto next = operations_.erase(entry);
   if (next != operations_.end() && queue_of(next->first) == queue) {
@@ -451,17 +499,19 @@ Instant LocalGroup::expire(Instant now) {
     if (operation.is_running()) continue;
     if (operation.is_gathered()) {
       const Result<Instant> again = try_to_start(each, now);
-      if (!again) {
-        fail(again.error(), now);
+      // The roll call that it may wait for is in the transport, which times it out.
+      const bool waits = again && is_first && !operation.is_running() && !awaits_opening(sequence);
+      const Result<Instant> deadline = waits ? watch_wait_to_start(each, now) : again;
+      if (!deadline) {
+        fail(deadline.error(), now);
         return kNever;
       }
-      next = std::min(next, *again);
+      next = std::min({next, *again, *deadline});
       if (operation.is_running()) watch_waiting_calls(sequence, now);
       continue;
     }
     if (operation.puts_off_timeout(now)) operation.note_progress({now});
-    const Duration patience = patience_with_ranks(operation.timeout());
-    const Instant deadline = is_first ? gathering_deadline(each, now) : now + patience;
+    const Instant deadline = is_first ? deadline_of_queue(each, now) : now + operation.timeout();
     if (is_first && deadline <= now) {
       fail({ErrorCode::kTimedOut,
             fmt::format(

@@ -14,11 +14,6 @@ namespace weft::clients {
 // Ranks that wait for one another on this host hear of a failure elsewhere within this time.
 inline constexpr Duration kGatheringCheckPeriod = 250ms;
 
-// A host gives up on its own ranks first: it can name the late rank, and its peers only the host.
-constexpr Duration patience_with_ranks(Duration timeout) {
-  return scaled(timeout, 0.9);
-}
-
 // The daemon that clients are served by.
 struct Daemon {
   Host& host;
@@ -65,6 +60,10 @@ class LocalGroup {
   // one that always has a send waiting cannot keep the others out.
   Result<int> next_sender_to(int rank, Instant now);
 
+  // For a send that its rank has yet to start. Returns whether its receive is known to have begun.
+  // If it is announced, next_sender_to() names that rank on the receiver's host.
+  Result<bool> offer_send(uint64_t sequence, bool announces, Instant now);
+
   // As far as this host knows. If it does not, it asks the rank's own host, on behalf of `asker`.
   Result<bool> has_left(int rank, int asker, Instant now);
 
@@ -78,8 +77,8 @@ class LocalGroup {
   using FailureListener = std::function<void(const Error&)>;
   void tell_of_failure(int rank, FailureListener listener, Instant now);
 
-  // Starts operations whose turn has come, and fails the group if a local rank has kept the
-  // others waiting too long. Returns when to ask next.
+  // Starts operations whose turn has come, and fails the group if one has waited too long for a
+  // local rank, a plan or room. Returns when to ask next.
   Instant expire(Instant now);
 
   bool has_ranks() const { return !present_.empty(); }
@@ -104,12 +103,14 @@ class LocalGroup {
   HostId peer_in(const Collective& collective) const;
   bool awaits_opening(uint64_t sequence) const;
   void watch_waiting_calls(uint64_t sequence, Instant now);
-  Instant gathering_deadline(Operations::iterator first, Instant now);
+  Instant deadline_of_queue(Operations::iterator first, Instant now);
+  Result<Instant> watch_wait_to_start(Operations::iterator first, Instant now);
   ReliefAdvice advice_on(const Collective& collective) const;
   Status check_nobody_left(const LocalOperation& operation) const;
   Status check_nobody_waits_elsewhere() const;
   Status check_a_sender_remains(int receiver, Instant now);
   bool has_gone(int rank) const;
+  void answer_offer(uint64_t sequence, Instant now);
   void ask_after(int rank, int asker, Instant now);
   Operations::iterator conclude(Operations::iterator entry, const Status& status, Instant now);
   void record_failure(const Error& error, Instant now);

@@ -194,14 +194,18 @@ Result<Request> LocalOperation::start(OperationId id, const Settings& settings) 
                  .hosts = roster_.hosts(),
                  .schedule = std::move(*schedule),
                  .storage = storage_.get(),
-                 .timeout = timeout_,
+                 .timeout = timeout_in_transport(timeout_),
                  .weight = weight_,
                  .relief = advise_relief_ ? std::optional(relief_) : std::nullopt,
                  .advise_relief = advise_relief_,
                  .participants = participants_.get(),
                  .requesters = this,
                  .last_progress = last_progress_,
-                 .keep_progress = [this](Instant at) { note_progress({at}); },
+                 .keep_progress =
+                     [this](Instant at) {
+                       note_progress({at});
+                       tell_those_without_room(at);
+                     },
                  .has_restarted_again = has_restarted_again_};
 }
 
@@ -246,6 +250,7 @@ Result<bool> LocalOperation::take_room(Claim claim) {
   set_blocked(!fits && claim != Claim::kBehind &&
               !(may_be_held() && std::ranges::all_of(parts_, is_held)));
   if (!fits) {
+    has_lacked_room_ = true;
     plan_ = nullptr;
     return false;
   }
@@ -257,10 +262,17 @@ Result<bool> LocalOperation::take_room(Claim claim) {
                              description_, account.user)};
   }
   charged_ = account.budget.get();
+  has_overtaken_ = charged_->blocked > 0 && (!has_lacked_room_ || charged_->operations <= 0);
   charged_->planned_ranges -= *ranges_;
   --charged_->operations;
   ++charged_->schedules;
   return true;
+}
+
+// Calls that pass those which wait bring them no nearer to their turn, and may never stop coming.
+void LocalOperation::tell_those_without_room(Instant at) {
+  if (charged_ == nullptr || has_overtaken_) return;
+  charged_->advanced_at = std::max(charged_->advanced_at, at);
 }
 
 void LocalOperation::set_blocked(bool is_blocked) {

@@ -28,6 +28,13 @@ struct Part {
   std::span<uint64_t> peers;
 };
 
+// A late rank is given the whole timeout by its own host, which can name it. Other hosts can name
+// only that host, so they wait longer. This also covers the transport's giving up early, by up to
+// 4% or half a second.
+constexpr Duration timeout_in_transport(Duration timeout) {
+  return timeout + std::min<Duration>(timeout / 9, 1s);
+}
+
 // The error for a group whose rank has gone without a word.
 Error rank_lost(int rank, HostId host);
 
@@ -83,6 +90,12 @@ class LocalOperation final : public Requesters {
   };
   Result<bool> take_room(Claim claim);
 
+  // For one that has found no room: when those that have it last made progress.
+  Instant progress_of_others() { return first_part().reply.account().budget->advanced_at; }
+
+  // It has advanced in the transport, or ended.
+  void tell_those_without_room(Instant at);
+
   // Once the ready plan has room. Resumes from whatever progress the workspace holds.
   Result<Request> start(OperationId id, const Settings& settings);
   bool is_running() const { return storage_ != nullptr; }
@@ -136,6 +149,8 @@ class LocalOperation final : public Requesters {
   uint64_t owner_ = 0;  // Of the last progress in the parts' slots.
   LastProgress last_progress_;
   bool has_restarted_again_ = false;
+  bool has_lacked_room_ = false;
+  bool has_overtaken_ = false;  // It took room without waiting, or overdrew, while others waited.
   ReliefAdvice advise_relief_;  // Null for a call that has only one plan.
   Relief relief_;
   std::shared_ptr<PendingPlan> plan_;

@@ -3,6 +3,7 @@
 #include <bit>
 
 #include "core/base/random.h"
+#include "io/clock.h"
 
 namespace weft::clients {
 namespace {
@@ -42,13 +43,16 @@ std::shared_ptr<PendingPlan> Planner::start(const Collective& collective,
       if (schedule) pending->fingerprint = fingerprint_of(*schedule, settings.slot_bytes());
       pending->is_ready = true;
     }
-    return true;
   };
   const size_t pairs = roster->ranks_of(roster->member_at(self)).size() * roster->ranks();
   if (collective.kind == CollectiveKind::kSend || pairs <= kMostPairsPlannedAtOnce) {
     job();
   } else {
-    worker_.add(job);
+    worker_.add([this, job] {
+      job();
+      advanced_at_ = clock_now();
+      return true;
+    });
   }
   return result;
 }

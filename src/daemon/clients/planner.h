@@ -28,7 +28,11 @@ class Planner {
                                      const std::shared_ptr<const Roster>& roster, HostId self,
                                      const Settings& settings, const Relief& relief, Finish finish);
 
+  // Plans are made in order, so this is the progress of all that wait for one.
+  Instant advanced_at() const { return advanced_at_; }
+
  private:
+  std::atomic<Instant> advanced_at_{};
   Worker worker_{/*ends_when_idle=*/true};  // Each user has one, and users come and go.
 };
 

@@ -9,62 +9,134 @@ namespace {
 // The first look waits too, so that the ranks which live on have said by then what had succeeded.
 constexpr Duration kBetweenLooks = 500ms;
 
+// However many ranks are present, the ledger grows rather than keep fewer that have gone. It keeps
+// no more than the larger number, since every later daemon must read them.
+constexpr size_t kFewestGone = Departures::kMost;
+constexpr size_t kMostGone = 1 << 16;
+
+constexpr int kVolumesReadAtStart = 4;
+constexpr size_t kNotesBetweenTries = 1024;
+
 }  // namespace
 
-RankLedger::RankLedger(std::span<uint64_t> words, std::unique_ptr<PresenceWatch> presences,
+RankLedger::RankLedger(OpenVolume open_volume, std::unique_ptr<PresenceWatch> presences,
                        HostId self, Instant now)
-    : presences_(std::move(presences)),
+    : open_volume_(std::move(open_volume)),
+      presences_(std::move(presences)),
       self_(self),
       pid_namespace_(own_pid_namespace()),
       next_look_(now + kBetweenLooks) {
-  const size_t places = words.size() / words_for(1);
-  entry_words_ = words.first(places * kEntryWords);
-  lock_words_ = words.subspan(places * kEntryWords);
-  for (size_t place = 0; place < places; ++place) {
-    const std::optional<Entry> entry = read(place);
-    if (entry && places_.try_emplace(entry->rank, place).second) {
-      unclaimed_[entry->rank] = *entry;
-    } else {
-      write(place, {});
-      reusable_.push(place);
-    }
-  }
-  for (const auto& [rank, entry] : unclaimed_) {
-    if (entry.process == kGone) reusable_.push(places_[rank]);
-  }
+  is_reading_ = add_volume(/*may_be_new=*/true);
+  for (int step = 1; step < kVolumesReadAtStart && is_reading_; ++step) catch_up();
   test_locks();
 }
 
+// A large ledger takes seconds to read, in which clients would give up on the daemon. So that is
+// done in steps, and so is the writing of what was noted meanwhile.
+void RankLedger::catch_up() {
+  if (is_reading_) {
+    is_reading_ = add_volume(/*may_be_new=*/false);
+    return;
+  }
+  for (size_t left = kPlacesInVolume; left > 0 && !unwritten_.empty(); --left) {
+    record(unwritten_.pop());
+  }
+}
+
+Instant RankLedger::deadline() const {
+  if (is_behind()) return next_look_ - kBetweenLooks;
+  return unclaimed_.empty() ? kNever : next_look_;
+}
+
+bool RankLedger::add_volume(bool may_be_new) {
+  const std::span<uint64_t> words = open_volume_(volumes_.size(), may_be_new);
+  if (words.empty()) return false;
+  const size_t first = volumes_.size() * kPlacesInVolume;
+  volumes_.push_back(words);
+  for (size_t place = first; place < first + kPlacesInVolume; ++place) {
+    const std::optional<Entry> entry = read(place);
+    if (entry && places_.try_emplace(entry->rank, place).second) {
+      unclaimed_[entry->rank] = *entry;
+      if (entry->process == kGone) list_as_gone(place);
+    } else {
+      write(place, {});
+      empty_.push(place);
+    }
+  }
+  return true;
+}
+
+std::optional<size_t> RankLedger::take_place() {
+  if (empty_.empty() && gone_.size() < kFewestGone && open_volume_) {
+    if (notes_before_growing_ > 0) {
+      --notes_before_growing_;
+    } else if (!add_volume(/*may_be_new=*/true)) {
+      notes_before_growing_ = kNotesBetweenTries;
+    }
+  }
+  if (empty_.empty() && !gone_.empty()) erase_oldest_gone();
+  return empty_.try_pop();
+}
+
+void RankLedger::list_as_gone(size_t place) {
+  gone_.push(place);
+  if (gone_.size() > kMostGone) erase_oldest_gone();
+}
+
+void RankLedger::erase_oldest_gone() {
+  const size_t place = gone_.pop();
+  if (const std::optional<Entry> oldest = read(place)) places_.erase(oldest->rank);
+  write(place, {});
+  empty_.push(place);
+}
+
+std::span<uint64_t> RankLedger::entry_words(size_t place) const {
+  return volumes_[place / kPlacesInVolume].subspan(place % kPlacesInVolume * kEntryWords,
+                                                   kEntryWords);
+}
+
+// After all of a volume's entries, where a daemon of 0.3.0 does not look.
+std::span<uint64_t> RankLedger::lock_words(size_t place) const {
+  return volumes_[place / kPlacesInVolume].subspan(
+      kPlacesInVolume * kEntryWords + place % kPlacesInVolume * kLockWords, kLockWords);
+}
+
 void RankLedger::note_present(const GroupRank& rank, const Owner& owner) {
-  unclaimed_.erase(rank);
   const bool has_lock = presences_ != nullptr && owner.presence.file == presences_->identity();
   note({rank, owner.process > 0 ? owner.process : kUnseen, has_lock ? owner.presence.byte : 0});
 }
 
 void RankLedger::note_gone(const GroupRank& rank) {
-  unclaimed_.erase(rank);
   note({rank, kGone});
 }
 
 void RankLedger::note(const Entry& entry) {
+  is_behind() ? unwritten_.push(entry) : record(entry);
+}
+
+void RankLedger::record(const Entry& entry) {
+  unclaimed_.erase(entry.rank);
   auto known = places_.find(entry.rank);
   if (known == places_.end()) {
-    if (reusable_.empty()) return;
-    const size_t place = reusable_.pop();
-    if (const std::optional<Entry> oldest = read(place)) places_.erase(oldest->rank);
-    known = places_.emplace(entry.rank, place).first;
+    const std::optional<size_t> place = take_place();
+    if (!place) return;
+    known = places_.emplace(entry.rank, *place).first;
   } else if (const std::optional<Entry> earlier = read(known->second);
              earlier && earlier->process == kGone) {
     return;
   }
   write(known->second, entry);
-  if (entry.process == kGone) reusable_.push(known->second);
+  if (entry.process == kGone) list_as_gone(known->second);
 }
 
 std::vector<GroupRank> RankLedger::take_gone(Instant now) {
   std::vector<GroupRank> gone;
   if (now < deadline()) return gone;
   next_look_ = now + kBetweenLooks;
+  if (is_behind()) {
+    catch_up();
+    return gone;
+  }
   const std::set<uint64_t> unlocked = test_locks();
   std::map<pid_t, bool> has_ended{{kGone, true}, {kUnseen, false}};
   for (const auto& [rank, entry] : unclaimed_) {
@@ -87,8 +159,8 @@ std::set<uint64_t> RankLedger::test_locks() {
 
 // Nothing for a place that is empty, that a crash has torn, or that was written for another host.
 std::optional<RankLedger::Entry> RankLedger::read(size_t place) const {
-  const std::span<const uint64_t> words = entry_words_.subspan(place * kEntryWords, kEntryWords);
-  const std::span<const uint64_t> lock = lock_words_.subspan(place * kLockWords, kLockWords);
+  const std::span<const uint64_t> words = entry_words(place);
+  const std::span<const uint64_t> lock = lock_words(place);
   const auto process = static_cast<pid_t>(words[1] & 0xffffffff);
   const bool knows_process = words[2] == checksum(words);
   const bool knows_lock = lock[0] != 0 && lock[1] == checksum_of_lock(words, lock[0]);
@@ -99,8 +171,8 @@ std::optional<RankLedger::Entry> RankLedger::read(size_t place) const {
 }
 
 void RankLedger::write(size_t place, const Entry& entry) {
-  const std::span<uint64_t> words = entry_words_.subspan(place * kEntryWords, kEntryWords);
-  const std::span<uint64_t> lock = lock_words_.subspan(place * kLockWords, kLockWords);
+  const std::span<uint64_t> words = entry_words(place);
+  const std::span<uint64_t> lock = lock_words(place);
   words[0] = entry.rank.group;
   words[1] = static_cast<uint64_t>(entry.rank.rank) << 32 | static_cast<uint32_t>(entry.process);
   words[2] = checksum(words);

@@ -2,6 +2,7 @@
 
 #include <sys/types.h>
 
+#include <functional>
 #include <map>
 #include <span>
 #include <vector>
@@ -28,8 +29,14 @@ class RankLedger {
  public:
   static constexpr size_t words_for(size_t entries) { return entries * (kEntryWords + kLockWords); }
 
+  // The ledger grows by volumes of this many entries. Releases up to 0.3.1 know only the first.
+  static constexpr size_t kPlacesInVolume = 8192;
+
+  // Gives the words of a volume, or none if it cannot be had, or would be new and must not be.
+  using OpenVolume = std::function<std::span<uint64_t>(size_t number, bool may_be_new)>;
+
   RankLedger() = default;
-  RankLedger(std::span<uint64_t> words, std::unique_ptr<PresenceWatch> presences, HostId self,
+  RankLedger(OpenVolume open_volume, std::unique_ptr<PresenceWatch> presences, HostId self,
              Instant now);
 
   void note_present(const GroupRank& rank, const Owner& owner);
@@ -37,7 +44,7 @@ class RankLedger {
 
   // Ranks of earlier daemons that will never come back. Each is given once.
   std::vector<GroupRank> take_gone(Instant now);
-  Instant deadline() const { return unclaimed_.empty() ? kNever : next_look_; }
+  Instant deadline() const;
 
  private:
   static constexpr size_t kEntryWords = 3;
@@ -51,20 +58,33 @@ class RankLedger {
     uint64_t locked_byte = 0;
   };
 
+  bool is_behind() const { return is_reading_ || !unwritten_.empty(); }
+  void catch_up();
+  bool add_volume(bool may_be_new);
+  std::optional<size_t> take_place();
+  void list_as_gone(size_t place);
+  void erase_oldest_gone();
+  std::span<uint64_t> entry_words(size_t place) const;
+  std::span<uint64_t> lock_words(size_t place) const;
   std::set<uint64_t> test_locks();
   std::optional<Entry> read(size_t place) const;
   void write(size_t place, const Entry& entry);
   void note(const Entry& entry);
+  void record(const Entry& entry);
   uint64_t checksum(std::span<const uint64_t> words) const;
   uint64_t checksum_of_lock(std::span<const uint64_t> words, uint64_t byte) const;
 
-  std::span<uint64_t> entry_words_;
-  std::span<uint64_t> lock_words_;  // After all entries, where a daemon of 0.3.0 does not look.
+  OpenVolume open_volume_;
+  std::vector<std::span<uint64_t>> volumes_;
+  bool is_reading_ = false;                   // The volumes of earlier daemons.
+  Ring<Entry> unwritten_;                     // Noted meanwhile.
+  size_t notes_before_growing_ = 0;           // After the disk has refused a volume.
   std::unique_ptr<PresenceWatch> presences_;  // May be null.
   HostId self_ = 0;
   uint64_t pid_namespace_ = 0;
   std::map<GroupRank, size_t> places_;
-  Ring<size_t> reusable_;  // Empty places, then those of ranks that have gone.
+  Ring<size_t> empty_;
+  Ring<size_t> gone_;  // The places of ranks that have gone, the oldest first.
   std::map<GroupRank, Entry> unclaimed_;
   Instant next_look_ = kNever;
 };

@@ -35,6 +35,7 @@ void turn_away(int socket, std::string_view reason) {
 bool Session::handle(Received& received, Instant now) {
   const std::string_view message = received.message;
   if (account_ == nullptr) return greet(received);
+  ++account_->memory->table().messages_read;
   std::string_view front = message;
   switch (take<MessageKind>(front).value_or(MessageKind::kHello)) {
     case MessageKind::kPing:
@@ -61,6 +62,8 @@ bool Session::handle(Received& received, Instant now) {
       return find_sender(message, now);
     case MessageKind::kFindHost:
       return find_host(message);
+    case MessageKind::kOfferSend:
+      return offer_send(message, now);
     default:
       return false;
   }
@@ -120,7 +123,7 @@ bool Session::greet(const Received& received) {
   auto& host_name = account_->memory->table().host_name;
   services_.daemon.name().copy(host_name.data(), host_name.size());
   account_->memory->table().round_trip = services_.daemon.host.round_trip_for_new_group();
-  account_->memory->table().knowledge = Knowledge::kNamedTypes;
+  account_->memory->table().knowledge = Knowledge::kWaitingTurns;
   account_->memory->table().must_allocate_loans = user_.is_tenant() ? 1 : 0;
   const Welcome welcome = make_welcome(services_.daemon.self, services_.daemon.settings);
   return send_message(socket(), encode(welcome)) == Transfer::kDone;
@@ -300,6 +303,30 @@ bool Session::find_sender(std::string_view message, Instant now) {
   }
   reply->slot().found = answer ? *answer : -1;
   reply->slot().conclude(answer ? Status() : answer.error());
+  return true;
+}
+
+bool Session::offer_send(std::string_view message, Instant now) {
+  const std::optional<OfferSend> offer = take<OfferSend>(message);
+  if (!offer) return false;
+  const std::optional<Reply> reply = Reply::open(account_, offer->slot);
+  if (!reply) return false;
+  const auto member = members_.find(offer->member);
+  if (member == members_.end()) {
+    reply->slot().conclude(unknown_rank(services_.daemon));
+    return true;
+  }
+  LocalGroup* const group = member->second.group;
+  const Collective send{
+      .kind = CollectiveKind::kSend, .root = member->second.rank, .peer = offer->receiver};
+  if (send.peer < 0 || send.peer >= group->roster().ranks() ||
+      offer->number >= most_operations(send)) {
+    return false;
+  }
+  const Result<bool> is_awaited =
+      group->offer_send(sequence_of(send, offer->number), offer->announces != 0, now);
+  reply->slot().found = is_awaited && *is_awaited ? 1 : 0;
+  reply->slot().conclude(is_awaited ? Status() : is_awaited.error());
   return true;
 }
 

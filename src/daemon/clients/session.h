@@ -60,6 +60,7 @@ class Session {
   bool leave(std::string_view message, Instant now);
   bool find_caller(std::string_view message);
   bool find_sender(std::string_view message, Instant now);
+  bool offer_send(std::string_view message, Instant now);
   bool find_host(std::string_view message);
   bool order_file(Received& received, Instant now);
 

@@ -225,6 +225,32 @@ def one_kind_of_call_takes_all_it_can():
         assert received.flatten().equal(torch.arange(len(tags)))
 
 
+def messages_behind_all_that_fit():
+    """On one connection, each rank first needs messages that have no room to start."""
+    others = []
+    with pytest.raises(weft.UnavailableError):
+        while True:
+            others.append(weft.connect())
+    peer, tags = 1 - RANK, range(1100)
+    received = torch.full((len(tags) + 40, 1), -1)
+    sends = [dist.isend(torch.tensor([tag]), peer, tag=tag) for tag in tags]
+    dist.recv(received[tags[-1]], peer, tag=tags[-1])
+    dist.recv(received[tags[-2]], tag=tags[-2])  # From any rank.
+
+    # Neither end of this one has room.
+    later_tags = range(len(tags), len(tags) + 40)
+    receives = [dist.irecv(received[tag], peer, tag=tag) for tag in later_tags]
+    for work in receives:
+        work.is_completed()  # Which starts it.
+    dist.send(torch.tensor([later_tags[-1]]), peer, tag=later_tags[-1])
+    receives[-1].wait()
+
+    sends += [dist.isend(torch.tensor([tag]), peer, tag=tag) for tag in later_tags[:-1]]
+    for work in [dist.irecv(received[tag], peer, tag=tag) for tag in tags[:-2]] + receives + sends:
+        work.wait()
+    assert received.flatten().equal(torch.arange(later_tags.stop))
+
+
 def more_than_fit_in_memory():
     """No page is touched: each is ended by a call of another size, which only a started one meets."""
     huge, tags = torch.empty(1 << 28), range(1, 71)
