@@ -56,3 +56,5 @@ descriptor, and hand them to the next. That would hold, but such a process must 
 **Test.** `test_a_file_waits_for_the_first_walk_of_its_tenants_folder`.
 
 **Cost.** After a restart, a tenant's first files wait for the walk, and up to half as long again. The pause counts as progress, so behind a walk that hangs a send fails after that minute, and not after its own timeout.
+
+A second tester cancelled files, and killed the receiver, during the walk of 150,000 names. Each file was saved whole or was cancelled, and another user's did not wait.

@@ -41,3 +41,14 @@ An older library's job fails if it needs more than the share. A shared daemon ha
 
 **Left.** The count ends with the daemon, so each restart gives a tenant one more share: `tests/open_bugs/restart_forgets_filled_holes.py`. Where `userfaultfd` is forbidden nothing is counted.
 The daemon's page tables for a client's memory, 128 MiB at most, are not counted.
+
+## A second tester
+
+**A bug that the fix brought.** A thread that met a hole slept until it was filled, and a tenant that punched in a loop nearly always won that race. One ping then held the packet thread for up to 1.4 s, at no cost to the share.
+Another user made 18 all-reduces in 6 s, in place of 1,023. Now a piece that has a second fault is left to the kernel until 32 other pieces have had one, and counts meanwhile: 1,043.
+The test is `AHoleThatIsPunchedAgainIsLeftToTheKernelForAWhile`. So up to 8 MiB that an older library has freed may count a little longer.
+
+**What held.** With a share of zero, a tenant ran 437 operations of every kind while daemons were killed. Its jobs outlived an upgrade from 0.3.1, with either library. Another user's sums were right while it punched its buffers under two lanes.
+The operator's jobs take the memory that they took before.
+
+**More of the cost.** Most of the scratch that is now allocated was never touched. An all-reduce of 32 MB over four hosts takes 193 MB in place of 64, and 1,000 small sends in flight take 313 MB in place of 4.

@@ -12,7 +12,7 @@ HELLO, WELCOME, PING, JOIN, RECALL, SUBMIT, ABORT, LEAVE, FILE, FIND_CALLER = ra
 NO_SLOT = 0xffffffff
 INCARNATION, WEIGHT = 0x1234567890, 16
 MEMORY_BYTES = 64 << 30
-PENDING, SUCCEEDED, CLAIMED = 0, 1, 0x100
+PENDING, SUCCEEDED, TIMED_OUT, CLAIMED = 0, 1, 5, 0x100
 PEERS, INPUT, OUTPUT, WORKSPACE = (3 << 19, 2 << 20, 3 << 20, 4 << 20)
 
 
@@ -59,10 +59,10 @@ def join(key, rank, hosts, slot=0, member=1):
     return struct.pack(f"IIQ16sq{len(hosts)}H", JOIN, slot, member, key, rank, *hosts)
 
 
-def submit(count, slot=1, member=1, number=0, kind=0, root=0, peer=0, receives=0, extents=None):
+def submit(count, slot=1, member=1, number=0, kind=0, root=0, peer=0, receives=0, extents=None, timeout_ms=100_000):
     """By default an all-reduce of `count` int32."""
     extents = extents or (INPUT, 4 * count, OUTPUT, 4 * count, WORKSPACE, 4 << 20)
-    return struct.pack("IIQQIIBBBBQii10Q", SUBMIT, slot, member, number, 100_000, receives, kind, 0, 4,
+    return struct.pack("IIQQIIBBBBQii10Q", SUBMIT, slot, member, number, timeout_ms, receives, kind, 0, 4,
                        0, count, root, peer, *extents, PEERS, 1 << 19, INCARNATION, WEIGHT)
 
 

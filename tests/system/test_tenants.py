@@ -19,7 +19,7 @@ import numpy as np
 import pytest
 
 import local_protocol as protocol
-from c_api import (FILE_CANCELLED, FILE_SAVED, FILE_UNKNOWN, INVALID, OK, PENDING, TIMED_OUT, Failure, check_sum,
+from c_api import (FILE_CANCELLED, FILE_SAVED, FILE_UNKNOWN, INVALID, OK, PENDING, Failure, check_sum,
                    failure_of, wait_all)
 from fabrics import PATIENCE, Fabric, wait_for
 from local_protocol import INPUT, OUTPUT, SUCCEEDED, RawClient
@@ -274,11 +274,11 @@ def test_held_sends_that_fill_a_users_share_leave_no_call_waiting_for_ever(fabri
         library.call("hold_timeout", group.send(np.ones(1), 1).handle, 1)
     time.sleep(1)  # For the daemon to start them. If it has not, the barrier simply finds room.
     assert [request.wait(PATIENCE) for request in [rank.barrier() for rank in ranks]] == [OK, OK]
-    # That barrier needs no room. This one does, before its timeout can run.
-    lonely = connect(MALLORY, 0).join(os.urandom(16), 0, [0, 3], timeout=1.0).barrier()
-    with pytest.raises(Failure) as failure:
-        lonely.wait(PATIENCE)
-    assert failure.value.status == TIMED_OUT
+    # That barrier needs no room. This call does, before its timeout can run. It is not made through the library,
+    # which would take a daemon that is busy for that second to be frozen.
+    lonely = raw_client(fabric)
+    assert lonely.request(protocol.join(os.urandom(16), 0, [0, 3]), 0) == SUCCEEDED
+    assert lonely.request(protocol.submit(4, timeout_ms=1000), 1) == protocol.TIMED_OUT
 
 
 def fill_share_with_receives(connect, count=2048):

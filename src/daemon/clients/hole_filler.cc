@@ -14,6 +14,7 @@
 
 #include <algorithm>
 #include <array>
+#include <deque>
 #include <fstream>
 #include <map>
 #include <mutex>
@@ -33,6 +34,9 @@ constexpr uint64_t kBytesBesidePieces = 4 << 20;
 
 // With each piece that is filled, so many earlier ones are checked for having been punched out.
 constexpr int kPiecesChecked = 4;
+
+// More than all the daemon's threads can need at once: one instruction may touch four pages.
+constexpr size_t kRecentPieces = 32;
 
 uint64_t page_bytes() {
   return static_cast<uint64_t>(sysconf(_SC_PAGESIZE));
@@ -83,6 +87,11 @@ Descriptor open_faults() {
   return {};
 }
 
+bool watch_for_holes(int faults, uffdio_range addresses) {
+  uffdio_register request{.range = addresses, .mode = UFFDIO_REGISTER_MODE_MISSING};
+  return ioctl(faults, UFFDIO_REGISTER, &request) == 0;
+}
+
 }  // namespace
 
 // What has been filled for whom. Any thread may call it, but none that is about to touch a hole.
@@ -117,34 +126,44 @@ class HoleFiller::Ledger {
       if (watch >= 0) watched_[watch] = file;
     }
     ++file->mappings;
-    // Memory is unmapped before remove_mapping() hears of it, and its addresses may be these.
-    mappings_.erase(mappings_.upper_bound(base - std::min(base, kClientMemoryBytes)),
-                    mappings_.lower_bound(base + kClientMemoryBytes));
     return mappings_[base] = file;
   }
 
-  void remove_mapping(File& file) {
+  // Before it is unmapped, so that no address kept here is ever that of other memory.
+  void remove_mapping(uint64_t base, File& file) {
     const std::lock_guard lock(mutex_);
+    mappings_.erase(base);
+    std::erase_if(recent_, [base](const RecentPiece& each) { return each.base == base; });
     if (--file.mappings > 0) return;
-    // Not by its address, which the same file may since have been given again.
-    std::erase_if(mappings_, [&](const auto& entry) { return entry.second.get() == &file; });
     if (file.bytes == 0 && watched_.erase(file.watch) > 0) {
       inotify_rm_watch(inotify_.get(), file.watch);
     }
   }
 
   struct Charge {
-    uint64_t end_of_piece = 0;
+    uint64_t end_of_piece = 0;  // Zero if nothing is to be filled.
     bool overdraws = false;
   };
-  Charge charge(uint64_t address) {
+  // A tenant can punch a hole again faster than the thread that waits for it wakes, and so hold
+  // that thread for good. So a piece that has a second fault is left to the kernel, which fills it
+  // within the touching thread. It counts meanwhile, and is watched again once it is no longer
+  // recent.
+  Charge charge(int faults, uint64_t address) {
     const std::lock_guard lock(mutex_);
     const auto next = mappings_.upper_bound(address);
-    if (next == mappings_.begin()) return {address + page_bytes()};
+    if (next == mappings_.begin()) return {};
     const uint64_t base = std::prev(next)->first;
+    if (address - base >= kClientMemoryBytes) return {};
     File& file = *std::prev(next)->second;
     const uint64_t piece = (address - base) / kPieceBytes * kPieceBytes;
     const uint64_t end = base + piece + kPieceBytes;
+    const auto recent = std::ranges::find(recent_, base + piece, &RecentPiece::address);
+    if (recent != recent_.end()) {
+      uffdio_range addresses{base + piece, kPieceBytes};
+      recent->is_unwatched = true;
+      return {ioctl(faults, UFFDIO_UNREGISTER, &addresses) == 0 ? 0 : end};
+    }
+    note_recent(faults, {&file, base, piece});
     if (file.pieces.contains(piece)) return {end};
     forget_some_punched(file, base);
     file.pieces.insert(piece);
@@ -161,6 +180,30 @@ class HoleFiller::Ledger {
     uint64_t bytes = 0;
     int overdrawn_files = 0;
   };
+
+  struct RecentPiece {
+    const File* file = nullptr;
+    uint64_t base = 0;
+    uint64_t offset = 0;
+    bool is_unwatched = false;
+
+    uint64_t address() const { return base + offset; }
+  };
+
+  void note_recent(int faults, const RecentPiece& piece) {
+    recent_.push_back(piece);
+    while (recent_.size() > kRecentPieces) {
+      const RecentPiece& oldest = recent_.front();
+      if (oldest.is_unwatched && !watch_for_holes(faults, {oldest.address(), kPieceBytes})) return;
+      recent_.pop_front();
+    }
+  }
+
+  bool is_recent(const File& file, uint64_t offset) const {
+    return std::ranges::any_of(recent_, [&](const RecentPiece& each) {
+      return each.file == &file && each.offset == offset;
+    });
+  }
 
   // Returns false if the file has only now become overdrawn.
   bool take(File& file, uint64_t bytes) {
@@ -187,7 +230,7 @@ class HoleFiller::Ledger {
       auto piece = file.pieces.upper_bound(file.last_checked);
       if (piece == file.pieces.end()) piece = file.pieces.begin();
       file.last_checked = *piece;
-      if (!is_surely_hole(base + *piece)) continue;
+      if (is_recent(file, *piece) || !is_surely_hole(base + *piece)) continue;
       file.pieces.erase(piece);
       give_back(file, kPieceBytes);
     }
@@ -212,6 +255,7 @@ class HoleFiller::Ledger {
   std::map<UserId, Share> shares_;
   std::map<uint64_t, std::shared_ptr<File>> mappings_;  // By their first addresses.
   std::map<int, std::shared_ptr<File>> watched_;
+  std::deque<RecentPiece> recent_;  // Those of the latest faults, oldest first. All of them count.
 };
 
 Result<std::unique_ptr<HoleFiller>> HoleFiller::start(EventLoop& loop,
@@ -253,14 +297,13 @@ Result<HoleFiller::Adopted> HoleFiller::adopt(std::shared_ptr<ClientMemory> memo
                                               UserId share) {
   ClientMemory* const address = memory.get();
   const auto base = reinterpret_cast<uint64_t>(memory->base());
-  uffdio_register range{.range = {base, kClientMemoryBytes}, .mode = UFFDIO_REGISTER_MODE_MISSING};
-  if (ioctl(faults_.get(), UFFDIO_REGISTER, &range) != 0) {
+  if (!watch_for_holes(faults_.get(), {base, kClientMemoryBytes})) {
     return system_error("cannot watch for holes in the client's memory");
   }
   const std::shared_ptr<Ledger::File> file = ledger_->add_mapping(base, descriptor, share);
   if (file == nullptr) return overdraft(share);
-  auto release = [ledger = ledger_, file, owner = std::move(memory)](ClientMemory*) {
-    ledger->remove_mapping(*file);
+  auto release = [ledger = ledger_, base, file, owner = std::move(memory)](ClientMemory*) {
+    ledger->remove_mapping(base, *file);
   };
   return Adopted{{address, std::move(release)}, file};
 }
@@ -279,10 +322,10 @@ void HoleFiller::run() {
 // The kernel stops at the first page that is no hole, so nothing is ever overwritten.
 void HoleFiller::fill(uint64_t address) {
   const uint64_t page = address / page_bytes() * page_bytes();
-  const Ledger::Charge charge = ledger_->charge(page);
+  const Ledger::Charge charge = ledger_->charge(faults_.get(), page);
   if (charge.overdraws) eventfd_write(alarm_.get(), 1);
   uffdio_zeropage zeros{.range = {page, charge.end_of_piece - page}};
-  if (ioctl(faults_.get(), UFFDIO_ZEROPAGE, &zeros) == 0) return;
+  if (charge.end_of_piece != 0 && ioctl(faults_.get(), UFFDIO_ZEROPAGE, &zeros) == 0) return;
   uffdio_range waiting{page, page_bytes()};
   ioctl(faults_.get(), UFFDIO_WAKE, &waiting);
 }

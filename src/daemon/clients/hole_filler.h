@@ -37,7 +37,8 @@ class HoleFiller {
   ~HoleFiller();
 
   // Before the memory is touched. Fails while any of this share's is overdrawn, since each new
-  // client could pass the share a little further.
+  // client could pass the share a little further. `memory` must stay mapped until the result is
+  // gone.
   Result<Adopted> adopt(std::shared_ptr<ClientMemory> memory, int descriptor, UserId share);
 
   static Error overdraft(UserId user);

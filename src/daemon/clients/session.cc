@@ -94,9 +94,11 @@ void Session::stop_if_overdrawn(Instant now) {
 Result<std::shared_ptr<ClientMemory>> Session::map_memory(const Received& received) {
   if (received.lost_attachment) return out_of_descriptors(services_.daemon);
   Result<std::shared_ptr<ClientMemory>> mapped = ClientMemory::map(received.attachment.get());
-  if (!mapped || !user_.is_tenant() || services_.holes == nullptr) return mapped;
+  if (!mapped) return mapped;
+  std::shared_ptr<ClientMemory> memory = services_.reclaimer.adopt(std::move(*mapped), seat_);
+  if (!user_.is_tenant() || services_.holes == nullptr) return memory;
   const Result<HoleFiller::Adopted> adopted =
-      services_.holes->adopt(std::move(*mapped), received.attachment.get(), user_.share_id());
+      services_.holes->adopt(std::move(memory), received.attachment.get(), user_.share_id());
   if (!adopted) return adopted.error();
   standing_ = adopted->standing;
   return adopted->memory;
@@ -117,8 +119,8 @@ bool Session::greet(const Received& received) {
     turn_away(socket(), mapped.error().message);
     return false;
   }
-  account_ = std::make_shared<Account>(Account{services_.reclaimer.adopt(std::move(*mapped), seat_),
-                                               user_.id(), user_.budget_for_client()});
+  account_ =
+      std::make_shared<Account>(Account{std::move(*mapped), user_.id(), user_.budget_for_client()});
   owner_ = {process_of_peer(socket()), take<Presence>(message).value_or(Presence{})};
   auto& host_name = account_->memory->table().host_name;
   services_.daemon.name().copy(host_name.data(), host_name.size());
