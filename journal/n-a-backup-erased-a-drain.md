@@ -35,5 +35,9 @@ but can then only keep the drains of both, which undoes undrains. Stamps cannot 
 
 ## Still open
 
-If `cabling.toml` is restored too, each history can confirm a cabling that the other lacks (`tests/open_bugs/backups_erase_a_cabling.py`). No fix was built. Two cablings may give one number to two hosts, so no merge is always right,
-and a merged one would match no operator's file. What is left to try is to stamp cablings too, and to have `weft status` name the one that was displaced until an operator applies another.
+If `cabling.toml` is restored too, each history can confirm a cabling that the other lacks (`tests/open_bugs/backups_erase_a_cabling.py`). That cannot be prevented, short of waiting for every host of the plan, built or not.
+The restored nodes hold the very bytes that they held when the other hosts had never started, and hear the same silence. In that fabric the apply must be confirmed, so it is in this one. And a backup can be older than those hosts' place in the plan.
+Nor can it be repaired: two cablings may give one number to two hosts, and a merged one would match no operator's file.
+
+So it is reported. A copy with the version in force and another plan, or with a version that this term should have applied and did not, makes `weft status` say that a cabling was lost
+(`PartedCablingsTest`). That is a warning and no fix. It is kept in memory, and a controller that restarts before the late hosts answer sees only rivals of the same version.

@@ -17,6 +17,5 @@ with Site(sys.argv[1], a=0) as site:
     apply(a=0, b=3, d=5)
     site.running["b"].send_signal(signal.SIGCONT); site.wait_in_sync(2); time.sleep(1)
     status = site.status(); hosts = status["fabric"]["hosts"]
-    is_reported = any("cabling" in problem["text"] for problem in status["problems"])
     print(hosts, "hosts;", [problem["text"] for problem in status["problems"]])
-sys.exit(int(hosts != 4 and not is_reported))
+sys.exit(int(hosts != 4))

@@ -91,9 +91,19 @@ bool ConfigPublisher::yields_to(const FabricConfig& copy) const {
   return is_only_planned_ && (draft_.cabling.is_after(copy.cabling) || are_namesakes(copy, draft_));
 }
 
+// Nobody but this term can have built on a cabling that it applied.
+bool ConfigPublisher::has_rival_cabling(const FabricConfig& copy) const {
+  if (is_only_planned_ || copy.cabling.origin != draft_.cabling.origin) return false;
+  if (are_namesakes(copy, draft_)) return true;
+  if (applied_.empty() || copy.cabling.number < applied_.begin()->first) return false;
+  const auto own = applied_.find(copy.cabling.number);
+  return own == applied_.end() || own->second != copy.plan_digest;
+}
+
 bool ConfigPublisher::learn(const FabricConfig& copy, const std::string& plan) {
   if (copy == published_) return true;
   raise_protocol(copy.protocol);
+  has_displaced_a_cabling_ |= has_rival_cabling(copy);
   const bool has_news = !knows_drains_of(draft_, copy);
   const bool has_other_numbers = draft_.has_later_cabling_than(copy) || are_namesakes(copy, draft_);
   if (yields_to(copy)) {
@@ -313,8 +323,12 @@ Status ConfigPublisher::set_topology(const Topology& topology) {
     take_back_orders(before);
     drain_requests_ = requests_before;
     draft_.members = before.members;
+    return status;
   }
-  return status;
+  // The rival's copies have been answered by this one.
+  if (std::exchange(has_displaced_a_cabling_, false)) applied_.clear();
+  applied_[draft_.cabling.number] = draft_.plan_digest;
+  return {};
 }
 
 Status ConfigPublisher::set_drained(std::span<const Drain> drains, bool drained) {

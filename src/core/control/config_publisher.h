@@ -46,6 +46,10 @@ class ConfigPublisher {
   // Nothing yet shows that the draft's topology was ever in force.
   bool is_only_planned() const { return is_only_planned_; }
 
+  // Whether a copy has shown that two cablings were confirmed, neither with knowledge of the other.
+  // Only one can be in force. This holds until an operator applies another.
+  bool has_displaced_a_cabling() const { return has_displaced_a_cabling_; }
+
   // Those that this controller speaks. Until it is raised, a new fabric speaks the oldest.
   ProtocolRange protocols() const { return protocols_; }
   void raise_protocol(uint8_t version);
@@ -74,6 +78,7 @@ class ConfigPublisher {
   void use_plan(PathPlan plan, std::string bytes);
   void use_topology(const Topology& topology);
   bool yields_to(const FabricConfig& copy) const;
+  bool has_rival_cabling(const FabricConfig& copy) const;
   bool learn_members(const FabricConfig& copy);
   void learn_drains(const FabricConfig& copy, const Topology* theirs, const Topology* ours);
   void keep_drains(const StampedDrains& drains, const Topology* numbered_by);
@@ -94,6 +99,8 @@ class ConfigPublisher {
   std::string plan_bytes_;
   Topology topology_;
   bool is_only_planned_ = true;
+  std::map<uint32_t, uint64_t> applied_;  // The digests of this term's cablings, by their numbers.
+  bool has_displaced_a_cabling_ = false;
 
   FabricConfig draft_;  // Its version is the greatest ever seen or tried.
   FabricConfig published_;

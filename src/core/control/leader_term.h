@@ -72,6 +72,7 @@ class LeaderTerm {
   const Poller& poller() const { return poller_; }
   const TelemetryStore& telemetry() const { return telemetry_; }
   const std::deque<LinkLoads>& load_history() const { return load_history_; }
+  bool has_displaced_a_cabling() const { return publisher_.has_displaced_a_cabling(); }
   const Status& last_save() const { return last_save_; }
 
  private:

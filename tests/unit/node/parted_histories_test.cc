@@ -3,6 +3,7 @@
 
 #include <gmock/gmock.h>
 
+#include "core/control/diagnosis.h"
 #include "unit/node/management_network.h"
 
 namespace weft {
@@ -162,6 +163,25 @@ TEST_P(PartedHistoriesTest, DrainsFollowTheirSpinesIntoTheLostHistorysCabling) {
   restore();
   confirm("y", true);
   EXPECT_EQ(end_restored_history(), (Names{"x", "y"}));
+}
+
+TEST(PartedCablingsTest, TheOneThatIsDisplacedIsReportedUntilAnotherIsApplied) {
+  for (const uint32_t lost_version : {1, 2, 3}) {
+    Fabric fabric;
+    const auto is_reported = [&fabric] {
+      const std::vector<Problem> problems = diagnose(fabric.network.term(), fabric.network.now);
+      return std::ranges::count(problems, "cabling", &Problem::subject) > 0;
+    };
+    fabric.back_up_and_grow();
+    if (lost_version > 1) fabric.apply(cabling(lost_version, "wxya"));
+    fabric.restore();
+    fabric.apply(cabling(2, "wxyb"));
+    fabric.reunite();
+    EXPECT_EQ(is_reported(), lost_version > 1) << lost_version;
+    fabric.apply(cabling(4, "wxyc"));
+    fabric.reunite();
+    EXPECT_FALSE(is_reported()) << lost_version;
+  }
 }
 
 TEST_P(PartedHistoriesTest, HostsThatRestartDoNotTradeTheirHistoryForAPeers) {
