@@ -218,6 +218,7 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 | [n-a-drain-left-only-a-silent-path](n-a-drain-left-only-a-silent-path.md) | `weft drain` took the last path that delivered data |
 | [n-an-overtaken-order-was-confirmed](n-an-overtaken-order-was-confirmed.md) | `weft drain` called a spine safe that another operator had undrained |
 | [n-a-missing-cabling-file](n-a-missing-cabling-file.md) | A controller without `cabling.toml` replaced the cabling by a full grid |
+| [n-a-late-disk-lost-a-drain](n-a-late-disk-lost-a-drain.md) | A host dropped a saved drain that its disk gave late |
 | [n-a-drained-path-won-by-luck](n-a-drained-path-won-by-luck.md) | A lossy cable of a host put data on a drained link |
 | [n-four-leads-in-the-control-plane](n-four-leads-in-the-control-plane.md) | Too large a plan, a hung etcd, a new leaf behind a drain, and an earlier fabric's sends |
 | [n-a-copied-mark-of-a-new-fabric](n-a-copied-mark-of-a-new-fabric.md) | Commands remove `new-fabric` from their own copy of the directory. |

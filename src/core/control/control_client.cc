@@ -30,6 +30,15 @@ int stride_through(int hosts) {
   return stride;
 }
 
+bool has_orders_unknown_to(const FabricConfig& config, const FabricConfig& other) {
+  return config.has_later_cabling_than(other) || !knows_drains_of(other, config);
+}
+
+// Each term counts its polls from a random number, whose upper half so tells terms apart.
+std::pair<NodeId, uint64_t> term_of(NodeId controller, uint64_t serial) {
+  return {controller, serial >> 32};
+}
+
 }  // namespace
 
 ControlClient::ControlClient(const Settings& settings, HostId self, uint64_t seed,
@@ -50,14 +59,23 @@ ControlClient::ControlClient(const Settings& settings, HostId self, uint64_t see
       peer_stride_(stride_through(shape_.hosts())),
       last_peer_(self),
       next_hello_(now) {
-  restore(saved);
+  restore(saved, now);
 }
 
-void ControlClient::restore(std::string_view saved) {
+void ControlClient::restore(std::string_view saved, Instant now) {
   if (is_foreign_record(saved, fabric_id_)) return;
   std::optional<SavedRecord> record = read_record(saved, shape_);
-  if (!record || record->config.version <= config_.version) return;
-  if (config_.version != 0 && would_undo(record->config)) return;
+  if (!record) return;
+  const bool has_news = config_.version != 0 && has_orders_unknown_to(record->config, config_);
+  // The controller was told that there was no copy, and will not ask again.
+  if (has_news) next_hello_ = now;
+  if (record->config.version <= config_.version ||
+      (config_.version != 0 && would_undo(record->config))) {
+    if (has_news && hash_of(record->plan) == record->config.plan_digest) {
+      overlooked_ = {.config = std::move(record->config), .plan = std::move(record->plan)};
+    }
+    return;
+  }
   FabricConfig awaited = std::exchange(offered_, std::move(record->config));
   PlanBytes begun = std::exchange(arriving_, {hash_of(record->plan), std::move(record->plan)});
   adopt_if_complete();
@@ -91,12 +109,12 @@ void ControlClient::answer(const pb::Poll& poll, NodeId controller, const Report
     // replaced, and its successor may not know of this host.
     if (poll.config().version() == config_.version && config_.has_member(self_.index())) {
       has_changes_ |= !std::exchange(is_admitted_, true);
-      next_hello_ = kNever;
+      if (overlooked_) {
+        overlooked_->show_to = term_of(controller, poll.serial());
+      } else {
+        next_hello_ = kNever;
+      }
     }
-  }
-
-  if (poll.wants_plan() && poll.incarnation() == incarnation_) {
-    for (const auto& page : plan_pages(plan_.bytes, config_, incarnation_)) send(page, controller);
   }
 
   pb::Envelope envelope;
@@ -107,12 +125,23 @@ void ControlClient::answer(const pb::Poll& poll, NodeId controller, const Report
   answer.set_version(config_.version);
   write_protocols(protocols_, *answer.mutable_protocols());
   answer.set_plan_digest(plan_.digest);
-  const bool has_refused = poll.config().version() > std::max(config_.version, offered_.version);
-  if ((poll.wants_config() || has_refused) && config_.version != 0) {
-    write_config(config_, *answer.mutable_config());
-  }
+  show_config(poll, controller, answer);
   if (may_report(poll, now)) add_reports(poll, reporter, answer, now);
   send(envelope, controller);
+}
+
+void ControlClient::show_config(const pb::Poll& poll, NodeId controller, pb::Answer& answer) {
+  const bool has_refused = poll.config().version() > std::max(config_.version, offered_.version);
+  const bool shows_overlooked =
+      overlooked_ && !has_refused && overlooked_->show_to == term_of(controller, poll.serial());
+  const FabricConfig& shown = shows_overlooked ? overlooked_->config : config_;
+  if (poll.wants_plan() && poll.incarnation() == incarnation_) {
+    const std::string& plan = shows_overlooked ? overlooked_->plan : plan_.bytes;
+    for (const auto& page : plan_pages(plan, shown, incarnation_)) send(page, controller);
+  }
+  if ((poll.wants_config() || has_refused || shows_overlooked) && shown.version != 0) {
+    write_config(shown, *answer.mutable_config());
+  }
 }
 
 // A report is dear, and a poll that does not echo our incarnation may be a recording. But a term's
@@ -137,11 +166,10 @@ void ControlClient::add_reports(const pb::Poll& poll, const Reporter& reporter, 
   }
 }
 
-// False for a poll that is replayed, repeated or overtaken. Each term counts its polls from a
-// random number, whose upper half so tells terms apart.
+// False for a poll that is replayed, repeated or overtaken.
 bool ControlClient::take_serial(NodeId controller, uint64_t serial) {
   if (last_serials_.size() == kMostTermsRemembered) last_serials_.clear();
-  const auto [last, is_first] = last_serials_.try_emplace({controller, serial >> 32}, serial);
+  const auto [last, is_first] = last_serials_.try_emplace(term_of(controller, serial), serial);
   if (!is_first && serial <= last->second) return false;
   last->second = serial;
   return true;
@@ -160,8 +188,7 @@ bool ControlClient::take_hello(const pb::Hello& hello, Instant now) {
 bool ControlClient::would_undo(const FabricConfig& offered) const {
   const bool forgets_us = offered.cabling == config_.cabling && !offered.may_lack_members &&
                           config_.has_member(self_.index()) && !offered.has_member(self_.index());
-  return forgets_us || config_.has_later_cabling_than(offered) ||
-         !knows_drains_of(offered, config_);
+  return forgets_us || has_orders_unknown_to(config_, offered);
 }
 
 void ControlClient::take_config(const pb::FabricConfig& offered) {
@@ -198,6 +225,7 @@ void ControlClient::adopt_if_complete() {
     plan_ = {offered_.plan_digest, std::exchange(arriving_, {}).bytes};
   }
   config_ = offered_;
+  if (overlooked_ && !has_orders_unknown_to(overlooked_->config, config_)) overlooked_.reset();
   has_changes_ = true;
 }
 
@@ -272,6 +300,7 @@ std::optional<PathSet> ControlClient::take_paths() {
 }
 
 std::string ControlClient::record() const {
+  if (overlooked_) return write_record(overlooked_->config, overlooked_->plan, fabric_id_);
   return write_record(config_, plan_.bytes, fabric_id_);
 }
 

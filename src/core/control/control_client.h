@@ -45,8 +45,9 @@ class ControlClient {
   ControlClient(const Settings& settings, HostId self, uint64_t seed, std::string_view saved,
                 Instant now);
 
-  // For a `saved` that the disk was slow to give. It counts unless something newer has come since.
-  void restore(std::string_view saved);
+  // For a `saved` that the disk was slow to give. If another config has come since, and lacks
+  // orders that this one has, a controller is shown it.
+  void restore(std::string_view saved, Instant now);
 
   void receive(const ControlMessage& message, const Reporter& reporter, Instant now);
   std::optional<ControlMessage> take_message();
@@ -70,6 +71,7 @@ class ControlClient {
 
  private:
   void answer(const pb::Poll& poll, NodeId controller, const Reporter& reporter, Instant now);
+  void show_config(const pb::Poll& poll, NodeId controller, pb::Answer& answer);
   bool may_report(const pb::Poll& poll, Instant now);
   void add_reports(const pb::Poll& poll, const Reporter& reporter, pb::Answer& answer,
                    Instant now) const;
@@ -102,6 +104,17 @@ class ControlClient {
 
   FabricConfig offered_;  // Newer than `config_` while its plan is on the way.
   PlanBytes arriving_;
+
+  // A saved config that came too late to be used, with drains or a cabling that `config_` lacks.
+  // It may be the last copy of those, so it stays on the disk until a controller has merged it.
+  struct Overlooked {
+    FabricConfig config;
+    std::string plan;
+
+    // The last controller and term known to have `config_`. Any other must see that first.
+    std::pair<NodeId, uint64_t> show_to;
+  };
+  std::optional<Overlooked> overlooked_;
 
   // A saved config may be old, so it is held back until others have had a chance to say so. Another
   // host's may be old too: only a controller knows who has joined.

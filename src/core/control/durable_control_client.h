@@ -47,13 +47,16 @@ class DurableControlClient {
     const std::optional<Result<DurableValue::Found>> found = take_outcome(loading_, now);
     if (!found || !found->ok()) return;
     record_.adopt(**found, now);
-    client_.restore((*found)->value.value_or(""));
+    client_.restore((*found)->value.value_or(""), now);
+    // What was adopted meanwhile waits to be written, and must not replace a copy that knows more.
+    if (has_stored_) record_.store(client_.record());
   }
 
   std::optional<PathSet> advance(Instant now) {
     follow_loading(now);
     std::optional<PathSet> paths = client_.take_paths();
     if (paths) record_.store(client_.record());
+    has_stored_ |= paths.has_value();
     if (!loading_) static_cast<void>(record_.advance(now));
     deadline_ = std::min({client_.deadline(), record_.deadline(), earliest_deadline(loading_)});
     return paths;
@@ -61,6 +64,7 @@ class DurableControlClient {
 
   Instant deadline_;
   DurableValue record_;
+  bool has_stored_ = false;
   DiskTaskOf<DurableValue::Found> loading_;
   ControlClient client_;
 };

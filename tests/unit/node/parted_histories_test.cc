@@ -61,6 +61,27 @@ class Fabric {
     restart_controller();
   }
 
+  // The controller is restored, and every host restarts on a disk that does not answer yet.
+  void restore_beside_slow_disks() {
+    store = backup_.first;
+    network.kill(kController);
+    for (const NodeId host : network.topology.hosts()) {
+      slow_disks_[host] = std::exchange(network.nodes[host].disk, "");
+      network.start(host);
+    }
+    restart_controller();
+  }
+
+  void let_disks_answer() {
+    for (const auto& [host, saved] : slow_disks_) {
+      ManagementNetwork::Node& node = network.nodes[host];
+      node.client->restore(saved, network.now);
+      node.disk = node.client->record();
+      network.settle(host);
+    }
+    network.run_for(3s);
+  }
+
   void restart_controller(int times = 1) {
     for (int count = 0; count < times; ++count) {
       network.start_controller(store);
@@ -107,6 +128,7 @@ class Fabric {
   }
 
   std::pair<MemoryControlStore, std::string> backup_;
+  std::map<NodeId, std::string> slow_disks_;
 };
 
 // The parameter is how often the controller restarts in the lost history, and in the restored one.
@@ -136,6 +158,31 @@ TEST_P(PartedHistoriesTest, TheDrainsAndUndrainsOfBothHold) {
   confirm("y", true);
   confirm("z", false);
   EXPECT_EQ(end_restored_history(), (Names{"x", "y"}));
+}
+
+TEST_P(PartedHistoriesTest, ADrainReturnsFromDisksThatAnswerLate) {
+  begin_lost_history();
+  confirm("x", true);
+  restore_beside_slow_disks();
+  restart_controller(std::get<1>(GetParam()));
+  let_disks_answer();
+  EXPECT_EQ(reunite(), Names{"x"});
+  network.run_for(3s);
+  EXPECT_TRUE(network.is_quiet());
+}
+
+TEST_P(PartedHistoriesTest, ALateDisksCablingAndDrainsAreMergedWithWhatWasOrderedMeanwhile) {
+  begin_lost_history();
+  confirm("x", true);
+  apply(cabling(2, "xyzw"));
+  restore_beside_slow_disks();
+  confirm("y", true);
+  network.kill(kController);
+  let_disks_answer();
+  if (std::get<1>(GetParam()) > 0) network.start_nodes();
+  restart_controller();
+  EXPECT_EQ(reunite(), (Names{"x", "y"}));
+  EXPECT_EQ(network.term().topology(), cabling(2, "xyzw"));
 }
 
 TEST_P(PartedHistoriesTest, ADrainIsNotLiftedByAnUndrainThatCameBeforeIt) {
