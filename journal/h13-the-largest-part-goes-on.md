@@ -40,6 +40,8 @@ The same tester saw a frozen daemon cost the others 13 s, and more later. `conne
 It now answers after a second that it has no host (`test_a_replica_whose_daemon_is_frozen_answers_the_roll_call`).
 In one run of 45 s under each fault, with a timeout of 5 s, the survivors paused once: for 9.8 s under the wrong MTU, and for 8.1 s under the frozen daemon. The replica was back about a second after the repair.
 
+A second tester could break neither fix. Under a wrong MTU a survivor was killed, restarted, frozen and let finish, and daemons were restarted. No weights differed, and roll calls of 60 replicas on ten hosts named the right ones.
+
 ## What is not tried
 
 Two hosts are not tried against each other if neither is among the eight.

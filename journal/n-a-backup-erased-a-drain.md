@@ -33,6 +33,10 @@ Draining what is drained already now publishes a version. Until all nodes are up
 **Designs that were dropped.** A version for each drain, the higher winning, fails as the whole set's did: the two histories' versions are unrelated. A vector without stamps shows that histories have parted,
 but can then only keep the drains of both, which undoes undrains. Stamps cannot stay with a drain that is renumbered, since a later copy would seem to have lifted it. So that counts as a new order, and outlives an undrain of the other history.
 
+**Another tester** ran random orders, restores, failed saves and changes of release in simulation, and found two things that 0.3.1 did right. Both showed on real processes, and are mended (`DrainHistoryTest`).
+The first fix was kept only for copies without a history, but an upgraded copy has one that says nothing of its older drains, so these were lost. It now covers every drain that only versions would lift.
+And a history that began from a tentative copy of 0.3.1 never counted that copy's orders as seen, so a backup of one undid a confirmed undrain. Its floor now rises once every member has been heard.
+
 ## Still open
 
 If `cabling.toml` is restored too, each history can confirm a cabling that the other lacks (`tests/open_bugs/backups_erase_a_cabling.py`). That cannot be prevented, short of waiting for every host of the plan, built or not.

@@ -105,6 +105,7 @@ bool ConfigPublisher::learn(const FabricConfig& copy, const std::string& plan) {
   raise_protocol(copy.protocol);
   has_displaced_a_cabling_ |= has_rival_cabling(copy);
   const bool has_news = !knows_drains_of(draft_, copy);
+  const std::set<Drain> presumed_seen = drains_presumed_seen(draft_, copy);
   const bool has_other_numbers = draft_.has_later_cabling_than(copy) || are_namesakes(copy, draft_);
   if (yields_to(copy)) {
     std::optional<PathPlan> newer = plan_of(copy, plan, shape_);
@@ -123,11 +124,10 @@ bool ConfigPublisher::learn(const FabricConfig& copy, const std::string& plan) {
   is_only_planned_ &= copy.cabling != draft_.cabling;
   const bool was_list_believed = !draft_.may_lack_members;
   const bool has_other_members = learn_members(copy);
-  if (!copy.drain_history && !has_news && was_list_believed && has_other_members &&
-      !draft_.drains_base) {
+  if (was_list_believed && has_other_members && !draft_.drains_base) {
     // A copy with older drains cannot know more members, unless our drains were built on a record
     // from before they joined. Either side's may then have been confirmed, so both are kept.
-    for (const Drain& drain : copy.drains) {
+    for (const Drain& drain : presumed_seen) {
       if (draft_.drains.contains(drain) || drain_requests_.contains(drain)) continue;
       order(drain, true);
       first_complete_version_ = kUnpublished;
@@ -254,10 +254,11 @@ void ConfigPublisher::stamp_drains() {
   const uint64_t base = draft_.drains_base.value_or(draft_.drains_version);
   draft_.drains_base = has_heard_everyone_ ? std::nullopt : std::optional(base);
   draft_.drains_version = draft_.version;
-  for (auto& [id, term] : draft_.drain_history->terms) {
-    term.version = std::min(term.version, draft_.version);
-  }
-  draft_.drain_history->trim();
+  DrainHistory& history = *draft_.drain_history;
+  for (auto& [id, term] : history.terms) term.version = std::min(term.version, draft_.version);
+  // A history that began from tentative drains has taken in their orders, but cannot list them.
+  if (has_heard_everyone_) history.floor = std::max(history.floor, history.began_from);
+  history.trim();
 }
 
 void ConfigPublisher::raise_protocol(uint8_t version) {

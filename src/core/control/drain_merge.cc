@@ -15,14 +15,17 @@ DrainHistory history_without_stamps(const FabricConfig& config) {
   return history;
 }
 
+// Such histories began with the same unstamped drains. Of others only versions can tell.
+bool have_same_floor(const DrainHistory& one, const DrainHistory& other) {
+  return one.floor == other.floor && one.began_from == other.began_from;
+}
+
 // The drains of `config` whose orders `other` has not seen. Both have a history.
 StampedDrains unseen_drains(const FabricConfig& config, const FabricConfig& other) {
   const DrainHistory& ours = *config.drain_history;
   const DrainHistory& theirs = *other.drain_history;
-  // Histories with one floor began with the same unstamped drains. Otherwise only versions can
-  // tell.
-  const bool has_same_floor = ours.floor == theirs.floor && ours.began_from == theirs.began_from;
-  const bool has_seen_unstamped = has_same_floor || other.has_later_drains_than(config);
+  const bool has_seen_unstamped =
+      have_same_floor(ours, theirs) || other.has_later_drains_than(config);
   StampedDrains unseen;
   for (const auto& [drain, stamps] : stamped_drains(config)) {
     if (stamps.empty() && !has_seen_unstamped) unseen.try_emplace(drain);
@@ -55,6 +58,23 @@ bool knows_drains_of(const FabricConfig& config, const FabricConfig& other) {
   if (other.has_later_drains_than(config)) return false;
   return !config.drain_history || !other.drain_history ||
          config.drain_history->includes(*other.drain_history);
+}
+
+std::set<Drain> drains_presumed_seen(const FabricConfig& config, const FabricConfig& other) {
+  if (other.has_later_drains_than(config)) return {};
+  if (!config.drain_history || !other.drain_history) return other.drains;
+  const DrainHistory& ours = *config.drain_history;
+  const DrainHistory& theirs = *other.drain_history;
+  const auto is_forgotten = [&](const auto& stamp) {
+    return !ours.terms.contains(stamp.first) && theirs.terms.at(stamp.first).version <= ours.floor;
+  };
+  std::set<Drain> presumed;
+  for (const auto& [drain, stamps] : stamped_drains(other)) {
+    const bool is_presumed =
+        stamps.empty() ? !have_same_floor(ours, theirs) : std::ranges::any_of(stamps, is_forgotten);
+    if (is_presumed) presumed.insert(drain);
+  }
+  return presumed;
 }
 
 MergedDrains merge_drains(const FabricConfig& first, const FabricConfig& second) {

@@ -28,4 +28,8 @@ MergedDrains merge_drains(const FabricConfig& first, const FabricConfig& second)
 // Whether `config` has taken in all that `other` says of the drains.
 bool knows_drains_of(const FabricConfig& config, const FabricConfig& other);
 
+// The drains of `other` that `config` is taken to have seen only because its versions are later.
+// That is wrong if their histories have parted.
+std::set<Drain> drains_presumed_seen(const FabricConfig& config, const FabricConfig& other);
+
 }  // namespace weft

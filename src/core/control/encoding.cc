@@ -72,7 +72,7 @@ std::optional<DrainHistory> read_history(const pb::FabricConfig& config) {
   const pb::DrainHistory& in = config.drain_history();
   const int terms = in.term_ids_size();
   if (in.term_orders_size() != terms || in.term_versions_size() != terms) return std::nullopt;
-  if (in.floor() > config.version()) return std::nullopt;
+  if (std::max(in.floor(), in.began_from()) > config.version()) return std::nullopt;
   DrainHistory history{.floor = in.floor(), .began_from = in.began_from()};
   for (int at = 0; at < terms; ++at) {
     if (in.term_versions(at) > config.version()) return std::nullopt;

@@ -257,6 +257,49 @@ TEST_P(PartedHistoriesTest, DrainsFromBeforeAnUpgradeAreMergedToo) {
   EXPECT_EQ(end_restored_history(), (Names{"x", "y", "z"}));
 }
 
+TEST(DrainHistoryTest, AnUpgradeAfterTheBackupLosesNoDrain) {
+  for (const bool has_later_orders : {false, true}) {
+    Fabric fabric;
+    fabric.back_up_and_grow();
+    fabric.confirm("x", true);
+    fabric.store = MemoryControlStore(without_history(*fabric.store.load()));
+    fabric.restart_controller();
+    if (has_later_orders) fabric.confirm("z", true);
+    fabric.restore();
+    fabric.restart_controller(2);
+    fabric.confirm("y", true);
+    EXPECT_EQ(fabric.reunite(), (has_later_orders ? Names{"x", "y", "z"} : Names{"x", "y"}));
+  }
+}
+
+TEST(DrainHistoryTest, ManyTermsAfterTheRestoreLoseNoDrain) {
+  Fabric fabric;
+  fabric.back_up_and_grow();
+  fabric.confirm("x", true);
+  fabric.restore();
+  for (size_t term = 0; term <= DrainHistory::kMostTerms; ++term) {
+    fabric.restart_controller();
+    fabric.confirm("y", true);
+  }
+  EXPECT_EQ(fabric.reunite(), (Names{"x", "y"}));
+}
+
+TEST(DrainHistoryTest, ABackupOfATentativeDrainUndoesNoUndrain) {
+  Fabric fabric;
+  fabric.back_up_and_grow();
+  fabric.network.cut_off = {kLate2};
+  fabric.restart_controller();
+  ASSERT_TRUE(fabric.network.drain("spine0"));
+  const std::string backup = *fabric.store.load();
+  fabric.store = MemoryControlStore(without_history(backup));
+  fabric.restart_controller();
+  ASSERT_EQ(fabric.reunite(), Names{"w"});
+  fabric.confirm("w", false);
+  fabric.store = MemoryControlStore(backup);
+  fabric.restart_controller();
+  EXPECT_THAT(fabric.reunite(), IsEmpty());
+}
+
 // No history parts here, but old disks return long after their terms have been forgotten, and
 // any copy may have passed through an earlier release.
 TEST(DrainHistoryTest, NoOldCopyUndoesAnOrder) {
