@@ -276,7 +276,13 @@ void Client::depart(Membership& membership) {
     }
   }
   send({encode(Leave{.member = membership.number})});
-  departed_.emplace_back(FormerMember{membership.key, membership.rank}, membership.succeeded);
+  departed_.push_back({.number = membership.number,
+                       .member = {membership.key, membership.rank},
+                       .succeeded = membership.succeeded});
+  if (membership.failure && membership.is_admitted) {
+    departed_.back().failure = membership.failure;
+    departed_.back().join = encode_join(membership, kNoSlot);
+  }
   // While the daemon is down none is dropped, since no daemon has heard of the latest.
   while (link_.is_up() && departed_.size() > kMostDeparted) departed_.pop_front();
   const auto kept_alive = memberships_.extract(membership.number);

@@ -144,7 +144,14 @@ class Client {
 
   // The groups last left. A peer may yet ask a restarted daemon how their operations ended, or
   // wait for a rank whose leaving no daemon has heard of.
-  std::deque<std::pair<FormerMember, Successes>> departed_;
+  struct Departure {
+    MemberNumber number = 0;
+    FormerMember member;
+    Successes succeeded;
+    std::optional<Error> failure;
+    std::string join;  // Only with a failure, which a daemon takes from none but a member.
+  };
+  std::deque<Departure> departed_;
 
   Descriptor doorbell_;
   bool is_stopping_ = false;

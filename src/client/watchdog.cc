@@ -268,9 +268,14 @@ void Client::reintroduce() {
       link_.send({encode(Abort{.code = failure->code, .member = number}, failure->message)});
     }
   }
-  for (const auto& [former, succeeded] : departed_) {
-    recall(former.key, succeeded);
-    link_.send({encode(Leave{}, encode(former))});
+  for (const Departure& each : departed_) {
+    recall(each.member.key, each.succeeded);
+    if (each.failure) {
+      link_.send({each.join});
+      link_.send({encode(Abort{.code = each.failure->code, .member = each.number},
+                         each.failure->message)});
+    }
+    link_.send({encode(Leave{.member = each.number}, encode(each.member))});
   }
 
   // Only now that the daemon has been told: this rank may be the only one here that knows.

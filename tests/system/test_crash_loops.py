@@ -1,8 +1,12 @@
 """A daemon that dies again and again puts off nobody's timeout."""
+import signal
 import socket
+import sys
 import threading
 import time
+from pathlib import Path
 
+import numpy as np
 import pytest
 
 from c_api import LONG, TIMED_OUT, UNAVAILABLE, Failure, check_sum, failure_of
@@ -31,6 +35,44 @@ def test_a_rank_that_waits_times_out_while_its_daemon_keeps_restarting(make_fabr
     library.call("group_set_timeout", first.handle, float(TIMEOUT))
     # On a loaded machine a daemon may take so long to start that the library gives up first.
     assert failure_amid_restarts(fabric, 0, first.barrier()).status in (TIMED_OUT, UNAVAILABLE)
+
+
+RECEIVER = """
+import os, sys
+import numpy as np
+from c_api import Library, wait_all
+client = Library(sys.argv[1]).connect(os.environ["WEFT_SOCKET"])
+rank = client.join(bytes.fromhex(sys.argv[2]), 0, [0, 0], 5)
+idle = client.join(client.draw_id(), 0, [0, 0])
+receives = [rank.receive(np.zeros(1, np.int32), 1) for _ in range(14)]
+others = [idle.receive(np.zeros(1, np.int32), 1) for _ in range(500)]
+receives.append(rank.receive(np.zeros(1, np.int32), 1))
+client.join(client.draw_id(), 0, [0])
+print("the daemon has them all", flush=True)
+wait_all(receives)
+"""
+
+
+def test_a_queue_that_has_advanced_between_two_restarts_outlives_the_second(fabric, library, program):
+    """Its first receive ends before the new daemon has read the next, which comes after many others."""
+    client = library.connect(fabric.socket(0))
+    sender = client.join(group_id := client.draw_id(), 1, [0, 0])
+    receiver = fabric.spawn(sys.executable, "-c", RECEIVER, program.with_name("libweft.so"), group_id.hex(),
+                            host=0, cwd=Path(__file__).parent)
+    assert receiver.stdout.readline()
+    for step in range(15):
+        if restarts := step in (0, 13):
+            receiver.send_signal(signal.SIGSTOP)
+            fabric.run("fault", "kill", "host0")
+            wait_for(lambda: fabric.pid("host0") is None)
+            fabric.run("fault", "heal")
+        sending = sender.send(np.zeros(1, np.int32), 0)
+        if restarts:
+            client.join(client.draw_id(), 0, [0])  # The new daemon has the send.
+            receiver.send_signal(signal.SIGCONT)
+        sending.wait()
+        time.sleep(0.5)
+    assert receiver.wait() == 0
 
 
 @pytest.mark.parametrize("is_resumed", [False, True], ids=["before_its_turn", "from_its_journal"])

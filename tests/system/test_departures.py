@@ -11,7 +11,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from c_api import OK, PEER_LOST, PENDING, Failure, check_sum, failure_of, wait_all
+from c_api import ABORTED, OK, PEER_LOST, PENDING, Failure, check_sum, failure_of, wait_all
 from fabrics import PATIENCE, wait_for
 
 pytestmark = pytest.mark.sanitized
@@ -238,3 +238,36 @@ def test_a_daemon_that_returns_in_a_container_names_a_rank_that_died(fabric, wai
         assert is_named(receiving, 1)
     finally:
         container.kill()
+
+
+@pytest.mark.parametrize("outage", ["its cable", "the others' daemon"])
+def test_a_failure_is_told_after_an_outage_to_ranks_that_do_not_ask(make_fabric, library, outage):
+    """They ask only their own daemon, which has no reason to address the other host."""
+    fabric = make_fabric()
+    groups = [library.form(fabric, [0, 2], TIMEOUT)]
+    clients = [each.client for each in groups[0]]
+    for group_id in (os.urandom(16) for _ in range(40)):
+        groups.append([client.join(group_id, rank, [0, 2], TIMEOUT) for rank, client in enumerate(clients)])
+    check_sum(groups[0], 10)
+    if outage == "its cable":
+        fabric.run("fault", "down", "host2-leaf1")
+    else:
+        stop_daemon(fabric, 0)
+    for _, aborter in groups:
+        aborter.abort("a bad batch")
+    time.sleep(1)  # The first announcements last less than this.
+    fabric.run("fault", "heal")
+    for stayer, _ in groups:
+        failure = failure_of(lambda: wait_for(
+            lambda: library.call("group_has_left", stayer.handle, 0, byref(c_int())) != OK))
+        assert failure.status == ABORTED and "a bad batch" in str(failure)
+
+
+def test_an_abort_keeps_its_reason_if_the_rank_leaves_while_its_daemon_is_down(fabric, library):
+    stayer, leaver = library.form(fabric, HOSTS[:2], TIMEOUT)
+    stop_daemon(fabric, 1)
+    leaver.abort("the loss is NaN")
+    leaver.leave()
+    fabric.run("fault", "heal")
+    failure = failure_of(lambda: stayer.receive(word(), 1).wait(SOON))
+    assert failure.status == ABORTED and "the loss is NaN" in str(failure)

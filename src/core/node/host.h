@@ -88,6 +88,12 @@ class Host : private Reporter {
   void abort(GroupId group, const std::vector<HostId>& hosts, const Error& error, Instant now,
              UserId user = kOperator);
 
+  // For repeating a failure until every host has heard of it. See Transport.
+  void on_abort(Transport::AbortListener listener) { transport_.on_abort(std::move(listener)); }
+  void remind_of_failure(GroupId group, const Error& error, HostId peer, Instant now, UserId user) {
+    transport_.remind_of_failure(group, error, peer, now, user);
+  }
+
   // Tells a restarted daemon that these operations of a group had succeeded here, so that it can
   // answer a peer who missed the last acknowledgement.
   void recall_completed(GroupId group, Incarnation incarnation, uint64_t first_sequence,

@@ -204,6 +204,15 @@ void Transport::abort(GroupId group, const std::vector<HostId>& hosts, const Err
   }
   deadline_ = std::min(deadline_, now);
   fail(group, error, user);
+  if (on_abort_) on_abort_(group, context_.self, now);
+}
+
+void Transport::remind_of_failure(GroupId group, const Error& error, HostId peer, Instant now,
+                                  UserId user) {
+  if (!is_ready()) return;
+  send(Abort{group, error}.to_packet(), peer, OperationId{group}, user);
+  // No group gets as far as this collective, so it has not succeeded there.
+  ask_whether_departed({group, kFirstSendSequence - 1}, peer, now, user);
 }
 
 void Transport::fail(GroupId group, const Error& error, UserId user) {
@@ -306,6 +315,7 @@ void Transport::receive(const Packet& packet, Instant now, Instant arrived_at) {
       return receive_open(packet, now);
     case PacketKind::kAbort:
       if (const auto abort = Abort::from(packet)) {
+        if (on_abort_) on_abort_(abort->group, source, now);
         return fail(abort->group, abort->error, user_of(abort->group));
       }
       break;

@@ -69,6 +69,14 @@ class Transport {
   // Told of each group that fails, also of one that has no operation here. It must not call back.
   void on_failure(std::function<void(GroupId)> listener) { on_failure_ = std::move(listener); }
 
+  // Told of each host that says that a group has failed: this one when it announces that, and any
+  // other whose announcement or answer arrives. It must not call back.
+  using AbortListener = std::function<void(GroupId, HostId from, Instant now)>;
+  void on_abort(AbortListener listener) { on_abort_ = std::move(listener); }
+
+  // Tells `peer` once more, and asks it a question to which it then answers with the failure.
+  void remind_of_failure(GroupId group, const Error& error, HostId peer, Instant now, UserId user);
+
   // For the first of several lanes. The others must outlive it.
   void set_side_lanes(SideLanes& lanes) { context_.side_lanes = &lanes; }
 
@@ -134,7 +142,7 @@ class Transport {
 
  private:
   // The news of a failure, which is sent a few times rather than acknowledged: a host that misses
-  // them all hears it from the next peer that it asks for anything.
+  // them all hears it from the next peer that it asks for anything, or by remind_of_failure().
   struct Announcement {
     Packet abort;
     std::vector<HostId> hosts;
@@ -218,6 +226,7 @@ class Transport {
   std::map<OperationId, std::unique_ptr<Operation>> operations_;
   std::set<std::pair<Instant, OperationId>> timers_;
   std::function<void(GroupId)> on_failure_;
+  AbortListener on_abort_;
   QueuedRequests queued_;
   std::vector<std::pair<OperationId, Duration>> ended_;  // Ahead of those, with their timeouts.
   Turns turns_;                       // Those that have started and have something to send.

@@ -110,13 +110,15 @@ void ClientServer::keep_ranks_in(RankLedger ledger) {
 }
 
 void ClientServer::deliver_completions(Instant now) {
+  Instant due = kNever;
   while (const std::optional<Completion> completion = daemon_.host.take_completion()) {
-    if (const Instant due = groups_.complete(*completion, now); due < next_expiry_) {
-      next_expiry_ = due;
-      expiry_.set(next_expiry_);
-    }
+    due = std::min(due, groups_.complete(*completion, now));
   }
-  groups_.hear_of_failures(now);
+  due = std::min(due, groups_.hear_of_failures(now));
+  if (due < next_expiry_) {
+    next_expiry_ = due;
+    expiry_.set(next_expiry_);
+  }
   files_.hand_out_completions();
 }
 

@@ -29,12 +29,15 @@ Error other_roster(const Daemon& daemon) {
 
 }  // namespace
 
-GroupTable::GroupTable(const Daemon& daemon) : daemon_(daemon) {
+GroupTable::GroupTable(const Daemon& daemon)
+    : daemon_(daemon), reminders_(daemon.host, daemon.self) {
   daemon_.host.on_failure([this](GroupId group) { newly_failed_.push_back(group); });
+  daemon_.host.on_abort(std::bind_front(&GroupTable::note_abort, this));
 }
 
 GroupTable::~GroupTable() {
   daemon_.host.on_failure(nullptr);
+  daemon_.host.on_abort(nullptr);
 }
 
 Result<LocalGroup*> GroupTable::join(const User& user, const Owner& owner, const Join& join,
@@ -164,11 +167,21 @@ Instant GroupTable::complete(const Completion& completion, Instant now) {
   return entry != groups_.end() ? entry->second.group->complete(completion, now) : kNever;
 }
 
-void GroupTable::hear_of_failures(Instant now) {
+void GroupTable::note_abort(GroupId id, HostId from, Instant now) {
+  if (from != daemon_.self) return reminders_.note_heard(id, from);
+  const auto entry = groups_.find(id);
+  const Error* failure = daemon_.host.outcomes().failure_of(id);
+  if (entry == groups_.end() || failure == nullptr) return;
+  const LocalGroup& group = *entry->second.group;
+  reminders_.add(id, group.roster().hosts(), *failure, group.share(), now);
+}
+
+Instant GroupTable::hear_of_failures(Instant now) {
   for (const GroupId id : std::exchange(newly_failed_, {})) {
     const auto entry = groups_.find(id);
     if (entry != groups_.end()) entry->second.group->hear_of_failure(now);
   }
+  return reminders_.deadline();
 }
 
 Instant GroupTable::expire(Instant now) {
@@ -177,7 +190,8 @@ Instant GroupTable::expire(Instant now) {
     // There may be more than the latest departures hold. Only an earlier daemon's are given here.
     if (daemon_.host.departed_here().contains(rank)) daemon_.host.departed_here().keep(rank);
   }
-  Instant next = ledger_.deadline();
+  reminders_.expire(now);
+  Instant next = std::min(ledger_.deadline(), reminders_.deadline());
   for (auto id = busy_.begin(); id != busy_.end();) {
     LocalGroup& group = *groups_.at(*id).group;
     next = std::min(next, group.expire(now));

@@ -6,6 +6,7 @@
 #include <span>
 
 #include "core/base/ring.h"
+#include "daemon/clients/failure_reminders.h"
 #include "daemon/clients/local_group.h"
 #include "daemon/clients/rank_ledger.h"
 #include "daemon/clients/user.h"
@@ -36,8 +37,9 @@ class GroupTable : public RankDirectory {
   void recall(const User& user, const Recall& recall, Instant now);
   Instant complete(const Completion& completion, Instant now);
 
-  // For groups that have no operation in the transport, and so get no completion.
-  void hear_of_failures(Instant now);
+  // For groups that have no operation in the transport, and so get no completion. Returns when
+  // expire() is next due.
+  Instant hear_of_failures(Instant now);
 
   // Returns when to call it next.
   Instant expire(Instant now);
@@ -71,8 +73,10 @@ class GroupTable : public RankDirectory {
   void note_if_vacant(const LocalGroup& group);
   void forget_idle_groups(UserState& own);
   void record_departure(const GroupRank& rank);
+  void note_abort(GroupId id, HostId from, Instant now);
 
   const Daemon& daemon_;
+  FailureReminders reminders_;
   std::map<UserId, UserState> users_;
   std::map<GroupId, Entry> groups_;  // Up to a million, so nothing may walk them all.
   std::set<GroupId> busy_;           // All that have operations, and some that had.

@@ -72,6 +72,7 @@ Instant LocalGroup::add(const Submit& submit, Finish finish, Part part, Instant 
     // It succeeded just before the daemon restarted, and this rank had not heard.
     if (part.reply.slot().incarnation == *incarnation) {
       part.reply.slot().conclude({});
+      resumed_ended_at_[queue_of(sequence)] = now;
       return kNever;
     }
     fail(rejoined_with_old_id(daemon_.self), now);
@@ -250,7 +251,8 @@ HostId LocalGroup::peer_in(const Collective& collective) const {
 LastProgress LocalGroup::progress_before(uint64_t sequence) const {
   auto earlier = operations_.lower_bound(sequence);
   if (earlier == operations_.begin() || queue_of((--earlier)->first) != queue_of(sequence)) {
-    return {};
+    const auto ended = resumed_ended_at_.find(queue_of(sequence));
+    return ended != resumed_ended_at_.end() ? LastProgress{ended->second} : LastProgress{};
   }
   return earlier->second.operation->last_progress();
 }
@@ -441,6 +443,7 @@ LocalGroup::Operations::iterator LocalGroup::conclude(Operations::iterator entry
   entry->second.operation->conclude(status);
   entry->second.operation->tell_those_without_room(now);
   const uint64_t queue = queue_of(entry->first);
+  if (entry->second.operation->is_resumed()) resumed_ended_at_[queue] = now;
   const auto next = operations_.erase(entry);
   if (next != operations_.end() && queue_of(next->first) == queue) {
     next->second.operation->note_progress({now});

@@ -34,6 +34,7 @@ class LocalGroup {
         roster_(std::make_shared<const Roster>(std::move(roster))) {}
 
   GroupId id() const { return id_; }
+  UserId share() const { return share_; }
   const Roster& roster() const { return *roster_; }
 
   // For operators. The latest name that any of its ranks here has given.
@@ -125,6 +126,9 @@ class LocalGroup {
   std::map<int, FailureListener> failure_listeners_;  // By rank.
   std::set<int> departed_;
   Operations operations_;
+  // By queue, when the last ended of the operations that an earlier daemon had. After a restart
+  // that can be before the next has been read again from its client.
+  std::map<uint64_t, Instant> resumed_ended_at_;
   std::map<int, int> last_sender_;     // By receiver.
   int first_remaining_elsewhere_ = 0;  // All other hosts' ranks below it have gone.
   Instant ask_after_it_at_{};

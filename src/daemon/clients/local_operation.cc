@@ -74,6 +74,7 @@ void LocalOperation::note_arrival(const OperationId& id, const LastProgress& of_
                                   Instant now) {
   owner_ = mix(id.group, id.sequence) | 1;
   std::optional<LastProgress> kept = parts_.back().reply.slot().last_progress(owner_, now);
+  is_resumed_ |= kept.has_value();
   if (kept && puts_off_timeout(now)) {
     kept->restarted_at = now;
   } else if (kept) {

@@ -98,6 +98,7 @@ class LocalOperation final : public Requesters {
 
   // Once the ready plan has room. Resumes from whatever progress the workspace holds.
   Result<Request> start(OperationId id, const Settings& settings);
+  bool is_resumed() const { return is_resumed_; }  // An earlier daemon had a part of it.
   bool is_running() const { return storage_ != nullptr; }
 
   // Once the transport has let go of it. It then has no plan, no progress, and `greater` on record.
@@ -148,6 +149,7 @@ class LocalOperation final : public Requesters {
   std::vector<Part> parts_;
   uint64_t owner_ = 0;  // Of the last progress in the parts' slots.
   LastProgress last_progress_;
+  bool is_resumed_ = false;
   bool has_restarted_again_ = false;
   bool has_lacked_room_ = false;
   bool has_overtaken_ = false;  // It took room without waiting, or overdrew, while others waited.

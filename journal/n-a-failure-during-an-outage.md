@@ -1,0 +1,16 @@
+# A failure during a short outage was never told
+
+**How it showed.** A tester of the core killed or aborted a rank while its host's cable was down for 2 s. Long afterwards the other ranks still exchanged messages,
+`weft_find_sender` polled for ever, and a receive waited out its timeout and blamed a sound host.
+
+**Cause.** A failure was announced four times within 84 round trips, unacknowledged. After that a host learned of it only by addressing one that knew.
+
+**Fix.** The daemon that announced it repeats it four times a second to each host that is not known to have heard (`FailureReminders`). With it goes a progress query, which a host answers with the abort once it knows.
+That is the acknowledgement, so no packet is new, and daemons of 0.3.1 give it too.
+
+**Test.** `test_a_failure_is_told_after_an_outage_to_ranks_that_do_not_ask`, for a cable and for a daemon that is down.
+
+**Cost.** Three more packets for each host of a failed group. A silent host costs two packets a round, however many groups have failed, for up to an hour.
+
+**Limits.** Reminders are kept in memory, 65,536 for each user. If the daemon restarts before they are heard, a living rank gives it the failure again, and a dead one counts as having died while its daemon was down.
+The soak does not run them, since they are the daemon's.

@@ -1,0 +1,11 @@
+# An abort was lost if its rank left during a restart
+
+**How it showed.** A tester of the core aborted and destroyed a group while the daemon was down. The peers got `WEFT_PEER_LOST`, with no reason.
+
+**Cause.** Of a group that it had left, the library kept only the successes. The next daemon took the rank for an orderly leaver.
+
+**Fix.** It keeps the failure too. For such a group it joins, aborts and leaves again, which daemons of 0.3.1 also understand.
+
+**Test.** `test_an_abort_keeps_its_reason_if_the_rank_leaves_while_its_daemon_is_down`.
+
+**Cost.** Each restart announces again the failures among the groups that a client left last. A client that disconnects before a daemon is back can still give no reason.

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <span>
+
+#include "core/node/host.h"
+
+namespace weft::clients {
+
+// Repeats the failures that this host has announced, to each host that is not known to have heard.
+//
+// The transport announces one for a few round trips, which any outage outlasts. A host that missed
+// that would let its ranks go on, or wait for ever, unless they addressed a host that knows.
+class FailureReminders {
+ public:
+  FailureReminders(Host& host, HostId self) : host_(host), self_(self) {}
+
+  // `share` pays for the packets.
+  void add(GroupId group, std::span<const HostId> hosts, const Error& error, UserId share,
+           Instant now);
+  void note_heard(GroupId group, HostId host);
+
+  Instant deadline() const { return peers_.empty() ? kNever : next_round_; }
+  void expire(Instant now);
+
+ private:
+  struct Reminder {
+    std::shared_ptr<const Error> error;
+    Instant until;
+  };
+
+  // What one host has yet to hear of one share's groups.
+  struct Peer {
+    std::map<GroupId, Reminder> unheard;
+    GroupId last_sent = 0;
+    size_t answers = 0;  // Since the last round.
+  };
+
+  void remind(HostId host, UserId share, Peer& peer, Instant now);
+
+  Host& host_;
+  HostId self_;
+  std::map<std::pair<HostId, UserId>, Peer> peers_;
+  std::map<UserId, size_t> counts_;
+  Instant next_round_{};
+};
+
+}  // namespace weft::clients
