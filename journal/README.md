@@ -151,6 +151,9 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 | [h17-resource-limits](h17-resource-limits.md) | What a frozen daemon would make the library need is taken when a buffer is allocated. |
 | [f10-addresses-fragment](f10-addresses-fragment.md) | Addresses are handed out in turn only within the first 4 GiB. |
 | [n-a-failed-group-that-came-back](n-a-failed-group-that-came-back.md) | Only a failed operation carried a group's failure over a restart of the daemon. |
+| [n-a-failure-during-an-outage](n-a-failure-during-an-outage.md) | A failure was announced for a few round trips, and is now repeated until each host has heard. |
+| [n-a-queue-at-its-second-restart](n-a-queue-at-its-second-restart.md) | A new daemon forgot a queue's progress if its first operation ended before the next was read. |
+| [n-an-abort-lost-with-its-rank](n-an-abort-lost-with-its-rank.md) | The library kept only the successes of a group that it had left. |
 | [n-a-question-that-failed-the-send](n-a-question-that-failed-the-send.md) | `weft send` asked after its progress with a timeout of 1 s, which a pause of the daemon turned into a failure. |
 | [n-a-short-timeout-behind-a-long-one](n-a-short-timeout-behind-a-long-one.md) | A host's operation had the timeout of its first rank, and a call that was not running had none. |
 | [n-no-room-for-recursive-doubling](n-no-room-for-recursive-doubling.md) | The library lent too little for a large tensor, and the group failed. |
@@ -173,6 +176,9 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 | [f23-a-late-rank](f23-a-late-rank.md) | Hosts gave up before the timeout, so that the best informed was first. Now the others wait longer. |
 | [n-sends-took-every-request](n-sends-took-every-request.md) | Sends took all of a connection's requests on both ranks, so that no receive could start. |
 | [n-no-memory-for-a-call](n-no-memory-for-a-call.md) | A call that found the connection's memory full aborted its group, and now waits its turn. |
+| [n-an-error-and-an-overwritten-input](n-an-error-and-an-overwritten-input.md) | Results that may yet be refused wait in stand-ins. |
+| [n-a-long-gather](n-a-long-gather.md) | Its messages were no progress for a rank that had gone on, so the ranks now end it together. |
+| [n-the-built-in-fp16-hook](n-the-built-in-fp16-hook.md) | It cannot read a future from Python, so its Python form is registered instead. |
 | [n-a-forked-rank-that-returned](n-a-forked-rank-that-returned.md) | A child of multiprocessing runs no exit handler, and so counted as dead. |
 | [n-the-timeout-of-an-earlier-call](n-the-timeout-of-an-earlier-call.md) | An even all-to-all took the timeout that an earlier call had left in its channel. |
 | [n-files-that-never-left-the-library](n-files-that-never-left-the-library.md) | Sends of files were dropped if their client disconnected while its daemon was down or frozen. |

@@ -14,6 +14,7 @@ PyTorch imports this module while it is itself being imported, so this one must 
     monitored.py     monitored_barrier
     work.py          operations in flight; finisher.py is the thread that ends them
     callbacks.py     futures' callbacks, and the order of the collectives that they start
+    hooks.py         DistributedDataParallel's built-in hooks
     exits.py         how long the end of the script waits for work
     watcher.py       the thread that finds sends, and tells tags of ranks that are gone
 """

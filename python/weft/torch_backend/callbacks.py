@@ -79,6 +79,12 @@ def take_turn(ended: Latch) -> None:
         running.latest_collective = ended
 
 
+def has_callbacks_due() -> bool:
+    """Whether they may yet start collectives, which would come before this thread's next."""
+    awaited = getattr(_this_thread, "awaited", None)
+    return awaited is not None and not awaited.ended.is_set
+
+
 def await_callbacks() -> None:
     """Those of the last future that this thread has taken."""
     if (awaited := getattr(_this_thread, "awaited", None)) is not None:

@@ -242,6 +242,8 @@ class Channel:
         self.is_closed = False
         #: Whether its messages are the script's own, and not the steps of collectives.
         self.has_inbox = False
+        #: Whether every rank knows the votes that end an exchange. Those of 0.3.1 do not.
+        self.ends_exchanges_together = False
         #: Why the group is aborted, if this process knows a better reason than the abort gives.
         self.cause: Error | None = None
         self._queues: dict[tuple[str, int] | None, Queue] = {}

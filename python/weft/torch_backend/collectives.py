@@ -16,14 +16,16 @@ from torch import Tensor
 
 from .. import AbortedError, InvalidError, _endings
 from .._arrays import Array
-from .callbacks import take_turn
+from .callbacks import has_callbacks_due, take_turn
 from .calls import Call, Channel
 from .channels import Channels
 from .exits import deadline_for_last_work, is_in_a_signal_handler, note_script
 from .finisher import Finisher
+from .hooks import replace_built_in_hooks
+from .latch import Latch
 from .monitored import monitored_barrier
 from .roll_calls import roll_call
-from .steps import exchange, exchange_with_all, outline_of, sum_sparse
+from .steps import Steps, exchange, exchange_with_all, outline_of, sum_sparse
 from .tensors import (
     check_sizes,
     fill,
@@ -53,10 +55,12 @@ class Collectives:
 
     def __init__(self, store: dist.Store, rank: int, size: int, timeout: timedelta) -> None:
         make_failures_visible()
+        replace_built_in_hooks()
         note_script()
         self._channels = Channels(store, rank, size, timeout.total_seconds())
         self._main = self._channels.main
         self._finisher = Finisher()
+        self._last_collective: Latch | None = None  # Its end.
         self._monitored_barriers = itertools.count()
         self._process = os.getpid()
         _endings.register(self._end_at_exit)
@@ -83,17 +87,16 @@ class Collectives:
     def allreduce_coalesced(self, tensors: Sequence[Tensor], opts=None) -> Work:
         op = reduction_of(opts)
         arrays = [operand_of(tensor, op) for tensor in tensors]
-        sums = [
-            self._main.allreduce(reducible(array, tensor.dtype), op=op)
-            for array, tensor in zip(arrays, tensors)
-        ]
+        operands = [reducible(array, tensor.dtype) for array, tensor in zip(arrays, tensors)]
+        waits = self._waits_for_another(len(tensors))
+        sums = [self._main.allreduce(each, _output_for(each, waits), op=op) for each in operands]
         return self._start("all_reduce", opts, tensors, sums, tensors, _filler(arrays, sums))
 
     def reduce(self, tensors: Sequence[Tensor], opts) -> Work:
         op, root = reduction_of(opts), self._root_of(opts)
         array = operand_of(only(tensors), op)
         operand = reducible(array, only(tensors).dtype)
-        total = self._main.allreduce(operand if root == self.rank() else operand.copy(), op=op)
+        total = self._main.allreduce(operand, _output_for(operand, True), op=op)
         calls = [roll_call(self._main, "reduce", root), total]
         finish = _filler([array], [total]) if root == self.rank() else None
         return self._start("reduce", opts, tensors, calls, tensors, finish)
@@ -116,8 +119,11 @@ class Collectives:
     def _reduce_scatter(self, outputs, wholes: Sequence[Array], inputs, opts) -> Work:
         op = reduction_of(opts)
         arrays = [operand_of(output, op) for output in outputs]
+        waits = self._waits_for_another(len(outputs)) and _share_memory(inputs, outputs)
         sums = [
-            self._main.reduce_scatter(reducible(whole, dtype), reducible(array, dtype), op=op)
+            self._main.reduce_scatter(
+                reducible(whole, dtype), _output_for(reducible(array, dtype), waits), op=op
+            )
             for array, whole, dtype in zip(arrays, wholes, (each.dtype for each in outputs))
         ]
         return self._start("reduce_scatter", opts, inputs, sums, outputs, _filler(arrays, sums))
@@ -173,10 +179,9 @@ class Collectives:
         root = opts.rootRank
         parts = views_of_parts(tensors, self.size(), source) if root == self.rank() else []
         check_sizes(parts, source.numel())
-        # The root's own part is copied last, when the others have arrived.
-        sent = view_of(source).copy() if _share_memory([source], tensors) else view_of(source)
+        sent, in_place = {root: view_of(source)}, _share_memory([source], tensors)
         call = roll_call(self._main, "gather", root)
-        steps = exchange(self._channels.steps, call, {root: sent}, dict(enumerate(parts)))
+        steps = exchange(self._channels.steps, call, sent, dict(enumerate(parts)), in_place)
         return self._start("gather", opts, [source], [call], results, steps=steps)
 
     def scatter(self, outputs, inputs, opts) -> Work:
@@ -199,7 +204,7 @@ class Collectives:
         input_splits = self._splits_of(input, input_splits)
         call = roll_call(self._main, "all_to_all")
 
-        def prepare_messages() -> Iterator[Call]:
+        def prepare_messages() -> Steps:
             outputs = output.detach().split(output_splits)
             return self._prepare_all_to_all(call, outputs, input.detach().split(input_splits))
 
@@ -212,14 +217,12 @@ class Collectives:
             steps = exchange_with_all(self._channels.steps, call, None, lambda: in_messages)
         return self._start("all_to_all", opts, [input], [call], [output], steps=steps)
 
-    def _prepare_all_to_all(self, call: Call, outputs, inputs) -> Iterator[Call]:
+    def _prepare_all_to_all(self, call: Call, outputs, inputs) -> Steps:
         sent = views_of_parts(inputs, self.size(), inputs[0])
         received = views_of_parts(outputs, self.size(), inputs[0])
         check_sizes([received[self.rank()]], sent[self.rank()].size)
-        # The first parts arrive before the last are sent.
-        if _share_memory(inputs, outputs):
-            sent = [part.copy() for part in sent]
-        return exchange(self._channels.steps, call, dict(enumerate(sent)), dict(enumerate(received)))
+        by_rank = dict(enumerate(sent)), dict(enumerate(received))
+        return exchange(self._channels.steps, call, *by_rank, _share_memory(inputs, outputs))
 
     def barrier(self, opts=None) -> Work:
         return self._start("barrier", opts, [], [self._main.barrier()], [])
@@ -323,7 +326,7 @@ class Collectives:
         outputs: Sequence[Tensor],
         finish: Callable[[], None] | None = None,
         *,
-        steps: Iterator[Call] | None = None,
+        steps: Steps | None = None,
     ) -> Work:
         """`calls` are in the main channel. If there are `steps`, they must yield those too."""
         timeout = self._timeout_of(opts)
@@ -337,6 +340,7 @@ class Collectives:
         try:
             if not work.is_message:
                 take_turn(work.ended)
+                self._last_collective = work.ended
             channel.room.start(calls)
             self._finisher.add(work)
         except BaseException as error:  # Such as Ctrl-C. The script cannot know what has begun.
@@ -346,6 +350,14 @@ class Collectives:
         if channel.is_closed:  # The finisher may have gone.
             raise AbortedError("the process group has been destroyed")
         return work
+
+    def _waits_for_another(self, calls: int) -> bool:
+        """Whether the next collective may fail although one of its calls has succeeded.
+
+        It fails with any of its own, and with the collectives before it, which may end later.
+        """
+        last = self._last_collective
+        return calls > 1 or (last is not None and not last.is_set) or has_callbacks_due()
 
     def _timeout_of(self, opts) -> float:
         # PyTorch passes -1 ms for a timeout that was not given.
@@ -381,6 +393,11 @@ def _pairs(outputs: Sequence[Tensor], inputs: Sequence[Tensor]) -> Iterator[tupl
 def _share_memory(inputs: Sequence[Tensor], outputs: Sequence[Tensor]) -> bool:
     written = {output.untyped_storage().data_ptr() for output in outputs}
     return any(input.untyped_storage().data_ptr() in written for input in inputs)
+
+
+def _output_for(array: Array, waits: bool) -> Array:
+    """A stand-in, if the result must wait: an input is to be intact after an error."""
+    return numpy.empty(array.shape, array.dtype) if waits else array
 
 
 def _filler(arrays: Sequence[Array], calls: Sequence[Call]):

@@ -5,6 +5,7 @@ A group's finisher runs them one at a time, so all ranks start the same calls in
 """
 
 import collections
+import time
 from typing import Callable, Iterator
 
 import numpy
@@ -19,11 +20,52 @@ from .tensors import fill, view_of
 # A quarter of the requests that a client may have. The rest are left to the application.
 MOST_MESSAGES_IN_FLIGHT = 256
 
+_LONGEST_VOTING_PERIOD_SECONDS = 0.25
+
+
+class Pause:
+    """Stands for a call, but counts as done when its time has come."""
+
+    def __init__(self, call: Call, until: float) -> None:
+        self._call = call
+        self._until = until
+
+    def done(self, seconds: float = 0) -> bool:
+        return self._call.done(seconds) or time.monotonic() >= self._until
+
+    def wait(self) -> None:
+        pass
+
+
+Steps = Iterator[Call | Pause]
+
 
 def exchange(
+    channel: Channel,
+    roll_call: Call,
+    sent: dict[int, Array],
+    received: dict[int, Array],
+    in_place: bool = False,
+) -> Steps:
+    """Sends to and receives from any number of ranks. What is sent is intact after an error.
+
+    `in_place` says that the two may share memory.
+    """
+    arrived = dict(received)
+    if in_place:
+        arrived = {peer: numpy.empty(part.shape, part.dtype) for peer, part in received.items()}
+    calls = _pass_messages(channel, roll_call, sent, arrived)
+    yield from _end_together(channel, calls) if channel.ends_exchanges_together else calls
+    if channel.rank in sent:
+        fill(arrived[channel.rank], sent[channel.rank])
+    for peer, part in received.items():
+        fill(part, arrived[peer])
+
+
+def _pass_messages(
     channel: Channel, roll_call: Call, sent: dict[int, Array], received: dict[int, Array]
 ) -> Iterator[Call]:
-    """Sends to and receives from any number of ranks, a window of messages at a time.
+    """With the other ranks, a window at a time. Raises if any has failed, once all have ended.
 
     Every rank goes through its peers by their distance from it, so a send and its receive have the
     same distance. The unfinished message of least distance is therefore inside the window at both
@@ -38,7 +80,8 @@ def exchange(
     try:
         for distance, prepare, array, peer in sorted(messages, key=lambda message: message[0]):
             if len(window) == MOST_MESSAGES_IN_FLIGHT:
-                yield window.popleft()
+                yield window[0]
+                window.popleft().wait()
             if distance != 0:
                 window.append(prepare(array, peer).start())
     except Exception as error:
@@ -46,13 +89,48 @@ def exchange(
         yield from window  # They may still write to the caller's tensors.
         raise
     yield from window
-    if rank in sent:
-        fill(received[rank], sent[rank])
+    for call in window:
+        call.wait()
+
+
+def _end_together(channel: Channel, calls: Iterator[Call]) -> Steps:
+    """Ends when the calls of every rank have.
+
+    A rank that went on alone would time out in its next collective, for which the others' messages
+    are no progress. So all vote on whether they are done, until they are. A rank that is not still
+    votes several times in a timeout, and its messages time out if they stall.
+    """
+    period = min(channel.timeout / 8, _LONGEST_VOTING_PERIOD_SECONDS)
+
+    def cast(is_done: bool) -> Call:
+        vote = channel.allreduce(numpy.array([is_done], numpy.uint8), op="min")
+        vote.timeout += 2 * period  # The others' votes may come this long after their calls.
+        return vote.start()
+
+    vote, due = None, time.monotonic() + period
+    try:
+        for call in calls:
+            while not call.done():
+                if time.monotonic() >= due:
+                    due = time.monotonic() + period
+                    if vote is None or vote.done():
+                        vote = cast(False)
+                yield Pause(call, due)
+            yield call
+    except Exception:
+        if vote is not None:
+            yield vote  # Or it would keep its room.
+        raise
+    vote = vote or cast(True)
+    yield vote
+    while not vote.wait()[0]:
+        vote = cast(True)
+        yield vote
 
 
 def exchange_with_all(
-    channel: Channel, roll_call: Call, evenly: Call | None, unevenly: Callable[[], Iterator[Call]]
-) -> Iterator[Call]:
+    channel: Channel, roll_call: Call, evenly: Call | None, unevenly: Callable[[], Steps]
+) -> Steps:
     """An all-to-all, as one operation if every rank's parts are equal, and otherwise in messages.
 
     A rank whose own parts are equal cannot know whether those of the others are, so they vote.

@@ -12,6 +12,7 @@ from .callbacks import Callbacks, await_callbacks, is_called_by_autograd
 from .calls import Call, Channel
 from .inbox import Receive
 from .latch import Latch
+from .steps import Pause
 
 
 def _show_in_profiler(name: str, inputs: Sequence[torch.Tensor]) -> torch.futures.Future | None:
@@ -36,7 +37,7 @@ class Work(dist.Work):
         self,
         name: str,
         inputs: Sequence[torch.Tensor],
-        calls: Iterable[Call | Receive],
+        calls: Iterable[Call | Pause | Receive],
         outputs: Sequence[torch.Tensor],
         timeout: float,
         finish: Callable[[], object] | None = None,
@@ -57,7 +58,7 @@ class Work(dist.Work):
         self._name = name
         self._timeout = timeout
         self._calls = iter(calls)
-        self._awaited: Call | Receive | None = None
+        self._awaited: Call | Pause | Receive | None = None
         self._tensors = list(outputs)
         self._finish = finish
         self._error: Error | None = None
@@ -141,7 +142,7 @@ class Work(dist.Work):
         if (message := self.receive or self.send) is not None:
             message.ask(seconds)
 
-    def _next_call(self) -> Call | Receive | None:
+    def _next_call(self) -> Call | Pause | Receive | None:
         if self._awaited is None:
             if self._steps_in is not None:
                 self._steps_in.timeout = self._timeout

@@ -87,6 +87,14 @@ def power_sgd():
     train(model, 30)
 
 
+def built_in_hooks():
+    for hook in dist.BuiltinCommHookType.ALLREDUCE, dist.BuiltinCommHookType.FP16_COMPRESS:
+        model = in_many_buckets()
+        model._register_builtin_comm_hook(hook)
+        train(model, 3)
+    assert all(each.grad.half().float().equal(each.grad) for each in model.parameters())
+
+
 def callbacks_in_any_timing():
     """Wherever a script adds its callbacks, each rank finds other futures finished by then."""
     chance = random.Random(RANK)
@@ -413,6 +421,56 @@ def nothing_keeps_a_tensor():
 
 
 # ---- Timeouts
+
+
+def check_input_is_intact(start, error):
+    group, tensor = group_with(LONG), torch.full([SIZE + 1], RANK + 1.0)
+    with pytest.raises(error):
+        start(group, tensor).wait()
+    assert tensor.eq(RANK + 1).all(), f"{start.__name__}: {tensor}"
+    dist.barrier()
+
+
+def inputs_are_intact_after_an_error():
+    """On links of 20 Mb/s. In each call some data arrives, and the rest is too late or does not fit."""
+    def large():
+        return torch.ones(40_000_000)
+
+    def aborted_soon(group, work):
+        if RANK == SIZE - 1:
+            threading.Timer(1, group.abort).start()
+        return work
+
+    def behind_another(group, tensor):
+        dist.all_reduce(large(), group=group, async_op=True)
+        return aborted_soon(group, dist.all_reduce(tensor, group=group, async_op=True))
+
+    def coalesced(group, tensor):
+        return aborted_soon(group, group.allreduce_coalesced([tensor, large()]))
+
+    def uneven_all_to_all(group, tensor):
+        sent = [*tensor[:SIZE - 1].split(1), tensor[-1:] if RANK == SIZE - 1 else large()]
+        received = [large(), large(), sent[-1]] if RANK == SIZE - 1 else tensor[:SIZE].split(1)
+        return aborted_soon(group, dist.all_to_all(list(received), sent, group, async_op=True))
+
+    def gather(group, tensor):
+        parts = list(tensor[:SIZE].split(1)) if RANK == 0 else None
+        time.sleep(0.5 * (RANK == SIZE - 1))
+        return dist.gather(tensor[1:] if RANK == SIZE - 1 else tensor[1:2], parts, 0, group, async_op=True)
+
+    for start in behind_another, coalesced, uneven_all_to_all:
+        check_input_is_intact(start, weft.AbortedError)
+    check_input_is_intact(gather, (weft.MismatchError, weft.AbortedError))
+
+
+def exchange_that_outlasts_the_timeout():
+    """Rank 1 has done its part at once, and the others take 6 s on links of 20 Mb/s."""
+    group = group_with(4 * SHORT)
+    splits = [3_750_000 if {RANK, peer} == {0, 2} else 1 for peer in range(SIZE)]
+    tensor = torch.full([sum(splits)], float(RANK))
+    dist.all_to_all_single(tensor, tensor, splits, splits, group)
+    dist.barrier(group)
+    assert tensor.equal(torch.arange(float(SIZE)).repeat_interleave(torch.tensor(splits)))
 
 
 def timeouts_of_one_call():
