@@ -29,3 +29,8 @@ It also tells whether that host has asked after the send, which it does once the
 **Cost.** One kind of call has 896 requests in place of 928. While they are all taken, the daemon is asked up to 3,200 questions a second, and each send that waits costs a packet a second.
 Behind 2,000 waiting queues a message starts about a second late. Sends that have started time out as before, while the connection is full, even if nobody waits for them.
 The client protocol has a new question, `OfferSend`. No packet is new. Both daemons must be of 0.3.2.
+
+**A second tester** asked why the test took 98 s on starved cores. It waits for no timer: each rank used 10 s of processor time, as in the two cases before it.
+Half was the finisher's, which looked at 1,100 lines without rest and fought the script for the GIL, and the watcher asked the daemon the same question for each channel.
+The finisher now rests after two idle rounds, and the watcher asks once a round. Side by side, the whole test took 30 s of processor time in place of 40.
+With a thousand lines pending, an end may now be noticed up to 0.1 s later. Asking less often which messages are awaited gained nothing that could be measured.

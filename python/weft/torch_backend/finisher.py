@@ -11,6 +11,11 @@ from .work import Work
 # While a finisher sleeps on one piece of work, it notices others this late at most.
 _GLANCE_SECONDS = 0.002
 
+# Looking at a thousand lines takes far longer than that, and keeps the GIL from the script. So after
+# two rounds in which nothing ended, the sleep is so many times as long as a round, within a limit.
+_REST_PER_ROUND = 4
+_LONGEST_REST_SECONDS = 0.1
+
 # A script may leave a send behind that no rank will ever receive, and so may its peer.
 _LONGEST_WAIT_FOR_MESSAGES_SECONDS = 10
 
@@ -69,20 +74,24 @@ class Finisher:
 
     def _run(self) -> None:
         lines: dict[object, collections.deque[Work]] = {}
+        rest, idle_rounds = 0.0, 0
         while lines or not (self._is_stopping and self._arrivals.empty()):
             while not self._arrivals.empty() or not (lines or self._is_stopping):
                 if (work := self._arrivals.get()) is not None:
                     lines.setdefault(work.line, collections.deque()).append(work)
                 del work  # Or its tensors would live until the next arrives.
-            seconds = _GLANCE_SECONDS
+            seconds = max(_GLANCE_SECONDS, min(rest, _LONGEST_REST_SECONDS))
+            began = time.thread_time()
+            idle_rounds += 1
             for name in sorted(lines, key=lambda name: name is not None):  # Collectives first.
                 line = lines[name]
                 while line and self._advance(line[0], seconds):
                     line.popleft()
-                    seconds = 0
+                    seconds = idle_rounds = 0
                 seconds = 0
                 if not line:
                     del lines[name]
+            rest = _REST_PER_ROUND * (time.thread_time() - began) if idle_rounds >= 2 else 0
 
     def _advance(self, work: Work, seconds: float) -> bool:
         if not work.advance(seconds):

@@ -1,9 +1,11 @@
 """Asks the daemon about what no request would be told of."""
 
+import functools
 import queue
 import random
 import threading
 import time
+from typing import Callable
 
 from .. import AbortedError, Error, PeerLostError
 from .calls import Channel
@@ -82,8 +84,13 @@ class Watcher:
         self._channels = {channel for channel in self._channels if not channel.is_closed}
         loss = self._find_loss() if self._channels else None
         doomed = {}
+        # A thousand channels may wait for the same rank, and each question waits for the daemon.
+        has_left = functools.cache(self._presence.has_left)
+        find_sender = functools.cache(self._presence.find_sender)
+        unmatched = {inbox.channel for inbox in self._inboxes}
         for channel in self._channels:
-            if cause := loss or self._find_absentee(channel):
+            ask_after_all = find_sender if channel in unmatched else None
+            if cause := loss or self._find_absentee(channel, has_left, ask_after_all):
                 channel.cause = cause
                 doomed[channel] = self._doomed_since.get(channel, time.monotonic())
                 if time.monotonic() >= doomed[channel] + _GRACE_SECONDS:
@@ -99,15 +106,17 @@ class Watcher:
             pass
         return None
 
-    def _find_absentee(self, channel: Channel) -> Error | None:
+    def _find_absentee(
+        self, channel: Channel, has_left: Callable[[int], bool], ask_after_all: Callable | None
+    ) -> Error | None:
         """Whether the channel waits for a rank that has left without ever having joined it."""
         awaited = channel.peers_awaited()
         unknown = list(awaited - self._departed)
         try:
-            if any(inbox.channel is channel for inbox in self._inboxes):
-                self._presence.find_sender()  # Raises if no other rank is left.
+            if ask_after_all is not None:
+                ask_after_all()  # Raises if no other rank is left.
             asked = random.sample(unknown, min(len(unknown), _MOST_RANKS_ASKED_AFTER))
-            self._departed.update(filter(self._presence.has_left, asked))
+            self._departed.update(filter(has_left, asked))
             for rank in sorted(awaited & self._departed)[:1]:
                 # If it had joined, only its daemon can tell whether it has done its part.
                 if not channel.group.has_left(rank):
