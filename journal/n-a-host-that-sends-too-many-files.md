@@ -7,9 +7,20 @@ The progress of the sends that have places counts as its own. `weft_disconnect` 
 
 **Why not in the daemon alone.** It would hold a descriptor for each waiting send, and the memory of each client that had gone. Either needs a bound, and so a refusal.
 
-**Tests.** The last two of `tests/system/test_api_parting.py`.
+**Tests.** The last three of `tests/system/test_api_parting.py`.
 
 **Cost.** Disconnecting waits for the daemon's answer, and for a place. While any send waits, every new one goes through the line, which takes up to 30 ms. A library of 0.3.1 is refused as before.
 
-**What it cannot do.** A frozen daemon gives no answer. After three quarters of the timeout the order is left in its socket, as it used to be at once, and is lost if the daemon wakes with no room.
 Questions about files are still refused beyond 1,024, which their callers hear at once.
+
+## What a second tester found
+
+**Runs that fell short.** On starved cores, 3 of 10 runs of 3,000 sends from three clients delivered 1,029, 2,008 and 2,999. Two had left no statuses, and 8 further runs delivered all.
+Pausing the receiver for longer than the timeout gives 2,061, since the 1,024 under way fail; pausing the sender fails all that wait. In such runs every missing file's request had an error.
+On starved cores a pause of 6 s was enough to fail sends with a timeout of 10 s.
+
+**But `weft_flush_files` said OK** when the sends had died in line, or the library had given up on the daemon. It now returns the error of such a send. `weft_disconnect` and Python's `close()` still tell nothing of a timeout.
+
+**A frozen daemon that wakes full.** After three quarters of the timeout, disconnecting left the order in the socket, and the daemon dropped it from the line with its client.
+The library now marks it as bequeathed (`kPlaceBequeathed`), and the daemon keeps its descriptor and gives it a place itself. Sockets bound how many those are.
+A tenant could mark all its orders, so none is kept for one of whom the daemon holds 2,048 descriptors. That takes at least six clients that leave full sockets at once, and their further sends are lost as before.

@@ -11,3 +11,6 @@ Hosts must hold the latest drains, since an order can be lifted and given again 
 **Test.** `test_an_order_that_is_undone_while_it_waits_for_a_host_is_not_called_safe`.
 
 **The cost.** An `apply` fails when any later one overtakes it, even one that keeps its changes. A drain fails if its switch is renamed or removed while it waits.
+
+**A second tester** gave equal and overlapping drains, an undrain and two applies at once, behind a paused host. None was failed wrongly.
+No drain was refused for a silent path after hosts had been paused, killed or behind bad cables, and no cabling was called displaced after lost records, a restored controller, or files that were never applied.

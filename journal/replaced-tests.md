@@ -423,6 +423,7 @@ Both changes are in `test_tenants.py`, for [F3](f3-waiting-for-room.md#operation
 | `test_operations_that_only_wait_are_bounded_for_each_user` now demands that an all-reduce of one rank succeeds while the share is full. The operation that must wait, and must start once there is room, is now one with ranks on other hosts. The bound of 2,048 is the same, and is checked once more. | The old test demanded the wait that was the bug. |
 | `test_held_sends_that_fill_a_users_share_leave_no_call_waiting_for_ever` also demands that a barrier whose peer never comes times out. Nothing was removed. | Its barrier within one host no longer needs room, and so no longer shows that held sends give way. |
 With H17 mended, the old case is back beside the new one, and `test_no_write_beside_a_withdrawn_input_is_lost` no longer accepts an abort. Both are only stricter.
+A second reader agrees, and finds both due: one adds a case and leaves the others and the assertions alone, and the other loses its one excuse.
 
 A second reader found both due, and as strict as before. The first still demands the bound, the wait at it, and the start once there is room.
 

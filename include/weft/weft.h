@@ -288,8 +288,9 @@ WEFT_API weft_status weft_send_file(weft_client* client, const char* identity, i
                                     weft_request** request);
 
 /* Sleeps until each of the client's sends of files has ended or been given to the daemon, or
- * returns WEFT_PENDING after `seconds`. Even with WEFT_FOREVER, their timeouts apply. It does not
- * tell how they end. For a process that will end without weft_disconnect, which does this too. */
+ * returns WEFT_PENDING after `seconds`. Even with WEFT_FOREVER, their timeouts apply. If one has
+ * failed before the daemon took it over, and nobody has waited for its request, this returns its
+ * error. It does not tell how the others end. weft_disconnect waits too, but can tell nothing. */
 WEFT_API weft_status weft_flush_files(weft_client* client, double seconds);
 
 typedef enum weft_file_state {

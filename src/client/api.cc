@@ -535,7 +535,7 @@ weft_status weft_flush_files(weft_client* owner, double seconds) {
   bool is_done = true;
   const weft_status status = with_client(client_of(owner), [&](Client& client) {
     is_done = client.await_delivery_of_files(deadline_after(seconds));
-    return Status();
+    return is_done ? client.check_delivery_of_files() : Status();
   });
   return is_done ? status : WEFT_PENDING;
 }

@@ -64,6 +64,8 @@ class Client {
 
   // Returns whether every send of a file has ended, or goes on without this client.
   bool await_delivery_of_files(Instant deadline);
+  // Fails if a send, whose request is still held, has ended before the daemon took it over.
+  Status check_delivery_of_files();
 
   // These wait for the daemon's answer: a host or a rank, or -1 if there is none yet.
   Result<int> find_caller(const GroupKey& key, Duration timeout);
@@ -117,7 +119,7 @@ class Client {
   void watch_silence(Instant now);
   void give_up(const Error& error);
   void drain_backlog();
-  bool needs_this_client(const Operation& operation, Instant now) const;
+  bool needs_this_client(const Operation& operation, Instant now);
   void claim_places();
 
   std::mutex mutex_;

@@ -109,17 +109,18 @@ Status Client::meet_daemon() {
                            link_.path().string(), to_seconds(kLongestGreeting))};
 }
 
-// A send goes on without us only once the daemon has a place for it. Most likely it has, so an
-// order is rather left in a frozen daemon's socket than waited for until the watchdog takes it
-// back.
-bool Client::needs_this_client(const Operation& operation, Instant now) const {
+// A send goes on without us once the daemon has a place for it. An order in a frozen daemon's
+// socket is rather bequeathed to that daemon than waited for until the watchdog takes it back.
+bool Client::needs_this_client(const Operation& operation, Instant now) {
   if (!operation.sends_file()) return false;
   if (!link_.is_up() || link_.has_backlog()) return true;
-  const int32_t place = slot_of(operation).found;
-  if (place == kPlaceTaken || daemons_knowledge_ < Knowledge::kWaitingTurns) return false;
+  if (daemons_knowledge_ < Knowledge::kWaitingTurns) return false;
+  int32_t place = slot_of(operation).found;
+  if (place == kPlaceTaken || place == kPlaceBequeathed) return false;
   if (place == kPlaceAwaited || place == kPlaceOffered || !silent_since_) return true;
-  return now - std::max(*silent_since_, operation.started) <
-         std::max(operation.timeout, kShortestFreeze) * 3 / 4;
+  const Duration silence = now - std::max(*silent_since_, operation.started);
+  if (silence < std::max(operation.timeout, kShortestFreeze) * 3 / 4) return true;
+  return !slot_of(operation).found.compare_exchange_strong(place, kPlaceBequeathed);
 }
 
 // Gives again the orders for which the daemon now has places.
@@ -148,6 +149,21 @@ bool Client::await_delivery_of_files(Instant deadline) {
     lock.lock();
   }
   return true;
+}
+
+Status Client::check_delivery_of_files() {
+  const std::lock_guard lock(mutex_);
+  for (const Operation& operation : operations_) {
+    const Slot& slot = slot_of(operation);
+    if (!operation.is_active || !operation.sends_file() || !slot.is_concluded()) continue;
+    const bool was_taken_over =
+        slot.found == kPlaceTaken || daemons_knowledge_ < Knowledge::kWaitingTurns;
+    if (was_taken_over && !operation.taken_back) continue;
+    // Whoever has cancelled a send knows of it.
+    const Status outcome = outcome_of(operation);
+    if (!outcome && outcome.error().code != ErrorCode::kAborted) return outcome;
+  }
+  return {};
 }
 
 // The daemon takes a rank for dead unless its Leave message is delivered.

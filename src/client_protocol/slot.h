@@ -20,6 +20,7 @@ enum FilePlace : int32_t {
   kPlaceOffered,        // By the daemon: give the order again.
   kPlaceClaimed,        // By the library, as it does so.
   kPlaceTaken,          // By the daemon: the send goes on without the client.
+  kPlaceBequeathed,     // By the library, to a frozen daemon: the order may not be given again.
 };
 
 // Where the daemon reports on one request. It lies in the client's memory, so it outlives the

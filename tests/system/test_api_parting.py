@@ -58,6 +58,17 @@ def test_sends_wait_for_a_place_and_so_does_disconnecting(fabric, library, tmp_p
     await_files(fabric, 20)
 
 
+def test_sends_left_to_a_frozen_daemon_wait_for_a_place_without_their_client(fabric, library, tmp_path):
+    fill_host(fabric, library, source := tmp_path / "source")
+    client = library.connect(fabric.socket(0))
+    fabric.run("fault", "pause", "host0")
+    for index in range(20):
+        client.send_file(str(index), 2, source, str(index), timeout=20)
+    client.close()
+    fabric.run("fault", "heal")
+    await_files(fabric, 20)
+
+
 def test_a_send_that_waits_for_a_place_times_out_or_is_cancelled(fabric, library, tmp_path):
     fill_host(fabric, library, source := tmp_path / "source")
     client = library.connect(fabric.socket(0))
@@ -65,5 +76,6 @@ def test_a_send_that_waits_for_a_place_times_out_or_is_cancelled(fabric, library
                         for name, timeout in [("hasty", 1.5), ("cancelled", 1800)]]
     assert client.cancel_file("cancelled", 2).state == FILE_CANCELLED
     assert failure_of(lambda: cancelled.wait(PATIENCE)).status == ABORTED
+    assert failure_of(lambda: library.call("flush_files", client.handle, -1.0)).status == TIMED_OUT
     failure = failure_of(lambda: hasty.wait(PATIENCE))
     assert failure.status == TIMED_OUT and "no room" in str(failure), failure

@@ -24,6 +24,11 @@ size_t descriptors_left_to(const User& user) {
   return user.is_tenant() ? kMost - std::min(kMost, user.closer().shared()) : SIZE_MAX;
 }
 
+// A client can bequeath only what its socket holds, under 300 orders. A tenant could pretend to.
+bool may_bequeath(const User& user) {
+  return !user.is_tenant() || user.closer().shared() < 2 * FileService::kMostTransfers;
+}
+
 bool fits(const User& user, size_t own, size_t used) {
   constexpr size_t kPlaces = FileService::kMostTransfers;
   return is_within_share(user.id(), own, kPlaces - std::min(kPlaces, used));
@@ -118,21 +123,27 @@ void FileDispatcher::order(const User& user, const FileOrder& order, std::string
   const int32_t place = reply.slot().found;
   const bool must_queue = place == kPlaceWanted && !line_.empty();
   if (!has_place_for(user, request) || (must_queue && !daemon_.host.files().progress(request.id))) {
-    if (place == kPlaceWanted || place == kPlaceClaimed) {
-      return join_line(user, std::move(request), std::move(reply), now);
+    if (place == kPlaceWanted || place == kPlaceClaimed || place == kPlaceBequeathed) {
+      return join_line(user, std::move(request), source, std::move(reply), now);
     }
     return reply.slot().conclude(Error{
         ErrorCode::kUnavailable,
         fmt::format("{} is busy with {} files already{}; wait for one to finish", daemon_.name(),
                     places_used(), user.is_tenant() ? ", and this user has its share" : "")});
   }
-  request.has_place = true;
-  reply.slot().found = kPlaceTaken;
-  const std::shared_ptr<Descriptor> file = user.closer().share(std::move(source));
+  take_place(
+      {std::move(request), std::move(reply), user, now, user.closer().share(std::move(source))},
+      now);
+}
+
+void FileDispatcher::take_place(InLine order, Instant now) {
+  order.request.has_place = true;
+  order.reply.slot().found = kPlaceTaken;
   DiskTaskOf<ProvenSource> proof = run_on<ProvenSource>(
-      file_threads(), [file] { return prove_source(file); }, now);
+      file_threads(), [file = order.source] { return prove_source(file); }, now);
   proof_timer_.set(proof->deadline());
-  unproven_.push_back({std::move(request), std::move(reply), std::move(proof), user.share_id()});
+  unproven_.push_back({std::move(order.request), std::move(order.reply), std::move(proof),
+                       order.user.share_id(), order.is_awaited, order.is_cancelled});
 }
 
 size_t FileDispatcher::places_used() const {
@@ -150,17 +161,23 @@ bool FileDispatcher::has_place_for(const User& user, const FileRequest& request)
                                            fits(user, places_used_by(user), places_used()));
 }
 
-void FileDispatcher::join_line(const User& user, FileRequest request, Reply reply, Instant now) {
+void FileDispatcher::join_line(const User& user, FileRequest request, Descriptor& source,
+                               Reply reply, Instant now) {
   if (line_.empty()) line_timer_.set(now + kLineCheckPeriod);
+  const int32_t place = reply.slot().found.exchange(kPlaceAwaited);
+  std::shared_ptr<Descriptor> kept;
+  if (place == kPlaceBequeathed && may_bequeath(user)) {
+    kept = user.closer().share(std::move(source));
+    reply.slot().found = kPlaceBequeathed;
+  }
   // One that was offered a place, and found it taken, keeps its turn.
-  const bool was_first = reply.slot().found.exchange(kPlaceAwaited) == kPlaceClaimed;
-  line_.insert(was_first ? line_.begin() : line_.end(),
-               {std::move(request), std::move(reply), &user, now});
+  line_.insert(place == kPlaceClaimed ? line_.begin() : line_.end(),
+               {std::move(request), std::move(reply), user, now, std::move(kept)});
 }
 
 // As at a receiver, the progress of the sends that have places counts for those that wait.
 void FileDispatcher::follow_line(Instant now) {
-  offer_places();
+  offer_places(now);
   Instant ahead = std::max(daemon_.host.files().last_progress(), send_ended_at_);
   for (const Unproven& order : unproven_) ahead = std::max(ahead, order.proof->last_progress(now));
   line_.remove_if([&](InLine& order) {
@@ -183,7 +200,7 @@ void FileDispatcher::follow_line(Instant now) {
 }
 
 // No place is kept for them, since a client that is stopped would never claim it.
-void FileDispatcher::offer_places() {
+void FileDispatcher::offer_places(Instant now) {
   struct Usage {
     size_t places = 0;
     size_t descriptors_left = 0;
@@ -191,20 +208,24 @@ void FileDispatcher::offer_places() {
   std::map<UserId, Usage> shares;
   size_t used = places_used();
   for (auto order = line_.begin(); order != line_.end() && used < FileService::kMostTransfers;) {
-    const User& user = *order->user;
+    const User& user = order->user;
     const auto [share, is_new] = shares.try_emplace(user.share_id());
     Usage& usage = share->second;
     if (is_new) usage = {places_used_by(user), descriptors_left_to(user)};
-    if (usage.descriptors_left == 0 || !fits(user, usage.places, used)) {
+    if ((usage.descriptors_left == 0 && !order->source) || !fits(user, usage.places, used)) {
       ++order;
       continue;
     }
     ++used;
     ++usage.places;
-    --usage.descriptors_left;
-    Slot& slot = order->reply.slot();
-    slot.incarnation = 0;  // Its coming again is no sign of a restart.
-    slot.found = kPlaceOffered;
+    if (order->source) {
+      take_place(std::move(*order), now);
+    } else {
+      --usage.descriptors_left;
+      Slot& slot = order->reply.slot();
+      slot.incarnation = 0;  // Its coming again is no sign of a restart.
+      slot.found = kPlaceOffered;
+    }
     order = line_.erase(order);
   }
 }
@@ -299,7 +320,8 @@ void FileDispatcher::complete(const FileCompletion& completion) {
 
 void FileDispatcher::forget(const Account& account) {
   for (Unproven& order : unproven_) order.is_awaited &= &order.reply.account() != &account;
-  line_.remove_if([&](const InLine& order) { return &order.reply.account() == &account; });
+  for (InLine& order : line_) order.is_awaited &= &order.reply.account() != &account;
+  line_.remove_if([](const InLine& order) { return !order.is_awaited && !order.source; });
   std::erase_if(waiters_, [&](const auto& entry) {
     const auto& [id, waiter] = entry;
     if (&waiter.reply.account() != &account) return false;

@@ -26,7 +26,7 @@ class FileDispatcher {
              Reply reply, Instant now);
   void hand_out_completions();
 
-  // The client has gone. Its transfers go on, but not those that wait for a place.
+  // The client has gone. Its transfers go on, but not those whose descriptors it has kept.
   void forget(const Account& account);
 
  private:
@@ -46,12 +46,14 @@ class FileDispatcher {
     bool is_cancelled = false;  // The receiver has yet to say whether that was in time.
   };
 
-  // An order that waits for one of the host's places. Its client keeps the descriptor meanwhile.
+  // An order that waits for one of the host's places.
   struct InLine {
     FileRequest request;
     Reply reply;
-    const User* user = nullptr;
+    User user;
     Instant advanced_at;
+    std::shared_ptr<Descriptor> source;  // Only if it is bequeathed. Otherwise the client keeps it.
+    bool is_awaited = true;
     bool is_cancelled = false;
   };
 
@@ -59,9 +61,11 @@ class FileDispatcher {
   size_t places_used() const;
   size_t places_used_by(const User& user) const;
   bool has_place_for(const User& user, const FileRequest& request) const;
-  void join_line(const User& user, FileRequest request, Reply reply, Instant now);
+  void join_line(const User& user, FileRequest request, Descriptor& source, Reply reply,
+                 Instant now);
   void follow_line(Instant now);
-  void offer_places();
+  void offer_places(Instant now);
+  void take_place(InLine order, Instant now);
   void follow_proofs(Instant now);
   bool settle(Unproven& order, Instant now);
   void cancel_unbegun(const FileCompletion& cancellation);
