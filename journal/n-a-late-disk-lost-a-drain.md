@@ -10,3 +10,5 @@ Letting the controller wait for disks was considered: a hung disk would keep its
 **Test.** `ADrainReturnsFromDisksThatAnswerLate` and `ALateDisksCablingAndDrainsAreMergedWithWhatWasOrderedMeanwhile`.
 
 **The cost.** No message changed. The drain lapses until the first disk has answered and a controller has heard of it. Until then that host does not save newer configs.
+
+**A second tester** drained, undrained and applied while the disks were late, and let one late disk be stale. Every outcome was right, and nothing was reported falsely.
