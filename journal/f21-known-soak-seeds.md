@@ -55,14 +55,32 @@ A second reader judged these two by the promises, and left the checker as it is.
 
 **900965394** has one sound path, which is labelled lossy, and a dead one that is not yet labelled.
 
-**1700008949** blames a daemon that is restarted twice, although its peer has lost power. The timeout runs out during the second restart, and what the daemon had learnt of the peer is lost with it. No mend was tried.
-
 **A second tester** made one of three hosts deaf, mute, paused, dead and late, on processes, and the errors blamed the same host as in 0.3.0. But if its cable drops only large packets, and the host that gives up first
-does not wait for it directly, both releases name the sound host in between (`tests/open_bugs/wrong_mtu_blames_a_bystander.py`). That one knows of the failed cable. It seems to warn nobody because its peer still answers queries. No mend was tried.
+does not wait for it directly, both releases name the sound host in between. That is mended [below](#four-wrong-culprits).
 **Seed 38184,** which the soak's tier met after these mends: a deaf host accused its peer, which believed it because it had once answered an open, though it knew that the accuser's cable was blackholed.
 Such a host is no longer believed (`Soak.BelievesNoAccusationByAHostWhoseCableHasFailed`). Only the host that an error names changes.
 The first guess, that the peer believed it for want of an echo, was wrong.
 
 **A second tester** tried that on processes. A deaf host, a mute one and one with a wrong MTU are named as in 0.3.0. But a cable that loses 10% counted as cut off too, though it carries everything in the end.
 So if host0 skipped a send that host1 waited for, and host1's cable was lossy, the error named host1, where 0.3.0 named host0. Now only a host whose cable is *blackholed* is doubted (`test_a_host_with_a_lossy_cable_is_believed`).
-Both releases still name the lossy host if host0's cable drops all large packets, as `tests/open_bugs/lossy_cable_takes_the_blame.py` shows.
+Both releases still named the lossy host if host0's cable dropped all large packets.
+
+## Four wrong culprits
+
+The soak found the last of these, and a second tester the others. All are mended.
+
+| how it showed | cause | fix | test |
+|---|---|---|---|
+| Behind a wrong MTU, a host that merely waited was named. | The host with that cable answers everything, so nobody had a suspect, and the error took the first peer. | A sender whose data stays outstanding, to a peer that answers, names the host at whose end the cable is blackholed. It warns the group, and tells that host whenever it asks. | `Faults.ATimeoutNamesTheHostBehindAWrongMtu` |
+| A lossy cable was named in place of one with a wrong MTU. | That too, and in one run of five the second cable had no verdict: the lossy one passed for the cause of every loss. | At each roll call, a stalled stream has the other host cable probed if one is lossy. | `Faults.ALossyCableDoesNotHideAWrongMtuAtTheOtherEnd` |
+| In one run of twenty, a lossy host named itself for a peer's skipped send. | One lost echo made it take itself for cut off. | A host that hears no peer repeats its warning to itself, until it counts as cut off. | `LossyLink.IsNotBlamedForOneLostEcho` |
+| In 1700008949 a daemon that was restarted twice named itself, although its peer had lost power. | The timeout ran out during the second restart, and what the daemon had learnt was lost with it. | The lost peer is kept with the last progress, in the ranks' memory, until there is new progress. | the seed |
+
+On processes, the two cases with a lossy cable named the wrong host in 10 of 80 runs with the first fix alone, and in none of 96 with all.
+Only those runs show the need for the probes: the second test's case names the lossy cable without any fix, but passes with the first fix alone. No simulated case was found that does not.
+
+**Cost.** A few small packets and probes in a stall. An operation uses a word of its slot that only questions and files did. No format changes. A host of 0.3.1 understands the new warning, but gives none.
+
+**What failed.** Reporting the stall as a *loss* made the verdict later, and 27 runs of 48 wrong: several losses buy a thousand small probes before any large one. It is reported as a delay.
+
+**Not covered.** A timeout that runs out before probes have convicted the cable, which takes about a second at 40 Mb/s, still names the first peer awaited.

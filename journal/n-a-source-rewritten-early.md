@@ -12,3 +12,6 @@ within one tick would have had the same version. After a fresh change the call t
 
 **The cost.** Up to one tick for a file that has only just been written. Removing or renaming a source just after the call now always fails the send, as [the documents](../docs/files.md) say; before, it passed if it came before the daemon.
 A file system whose stamps are coarser than the kernel's tick can still hide a rewrite of the same size.
+
+**A second tester** found no fault. 150 files, some by hard links, were each sent three times under one identity while daemons were killed, and all were saved. All of 100 rewrites of the same size gave an error.
+By reading, a forged version gains a tenant nothing, since a daemon opens by path only what that tenant owns.

@@ -9,3 +9,5 @@
 **The test** is `FileEnding.AFileThatWasSeenIsNotCalledCancelledAfterAPowerCut`.
 
 **The cost.** One field in the receiver's journal. A receiver cannot tell a power cut from a kill just before the rename, so a few sends that were rightly called cancelled or superseded are now saved or in doubt.
+
+**A second tester** read the change, and found no cancellation that never ends, and no doubt without a restart.

@@ -10,3 +10,5 @@ Moving each new descriptor above 2 would have left a moment in which another thr
 **The tests** are `test_writing_to_a_closed_standard_descriptor_harms_no_sum` and `test_nothing_is_printed_into_shared_memory`.
 
 **The cost.** An application that closes a standard descriptor, connects, and expects its next `open` to get that number must use `dup2`.
+
+**A second tester** ran `weft send` with each of the three closed, and with all, and found no fault.

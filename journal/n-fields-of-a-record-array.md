@@ -9,3 +9,6 @@
 **The test** is `test_a_view_of_some_fields_leaves_the_others_alone`.
 
 **The cost.** One more copy for such arrays, which include records with padding.
+
+**A second tester** tried padding, titles, overlapping fields, and arrays of no dimensions or no elements, which held. Two types did not. Holes inside a sub-array of sub-arrays were still overwritten.
+And fields laid over a number were taken for all of it, so that this fix itself dropped the number's other bytes. Both are mended (`test_holes_are_found_at_any_depth_and_never_in_a_number`).

@@ -430,3 +430,8 @@ A second reader found both due, and as strict as before. The first still demands
 But the addition to the second was wrong: it gave the library a timeout of 1 s, and under ThreadSanitizer the library took the busy daemon to be frozen. A raw client now makes that call, with the same timeout, and
 must be told that it timed out. With a daemon whose held sends never give way, that call had not started after 12 s. But on starved cores the test passed with that daemon too:
 as before, it does not wait for the share to be full. No second reader has checked this replacement yet.
+
+## The soak's excuses
+
+A second tester read [these changes](the-soaks-excuses.md), and found them due. *Healing* asks for every link that it did, *detection* only gains a demand, and *reaction* excuses a part of what it did.
+*Just blame* is stricter too, but for one instant: it now asks what the cabling has lacked by the fabric's clock, where it took the verdict's time, and some nodes run a little behind that clock.

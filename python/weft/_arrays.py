@@ -83,11 +83,14 @@ def _checked(array: Array) -> Array:
 
 def _has_holes(dtype: numpy.dtype) -> bool:
     """A view of some fields of a record array has holes, and the other fields lie in them."""
-    if dtype.fields is None:
+    if dtype.subdtype is not None:
+        return _has_holes(dtype.base)
+    # Fields that are laid over a number only name parts of it.
+    if dtype.fields is None or dtype.kind != "V":
         return False
     end = 0
     for kind, offset, *_ in sorted(dtype.fields.values(), key=lambda field: field[1]):
-        if offset > end or _has_holes(kind.base):
+        if offset > end or _has_holes(kind):
             return True
         end = max(end, offset + kind.itemsize)
     return end < dtype.itemsize

@@ -36,6 +36,12 @@ std::optional<uint64_t> Slot::receiver_key() const {
   return stored == 0 ? std::nullopt : std::optional(stored - 1);
 }
 
+std::optional<uint16_t> Slot::lost_peer() const {
+  const int32_t stored = found;
+  if (stored < kLostPeerMark) return std::nullopt;
+  return static_cast<uint16_t>(stored - kLostPeerMark);
+}
+
 std::optional<LastProgress> Slot::last_progress(uint64_t owner, Instant now) const {
   if (progress_owner_ != owner) return std::nullopt;
   return LastProgress{std::clamp(advanced_at_.load(), Instant(), now),

@@ -74,6 +74,11 @@ class Slot {
   std::optional<LastProgress> last_progress(uint64_t owner, Instant now) const;
   void set_last_progress(uint64_t owner, const LastProgress& last);
 
+  // LastProgress::lost_peer, for an operation of a group. That asks no question, so `found` is
+  // free.
+  std::optional<uint16_t> lost_peer() const;
+  void set_lost_peer(std::optional<uint16_t> peer) { found = peer ? kLostPeerMark + *peer : -1; }
+
   // By the library. While a message's timeout is held it does not run, and once it is let go it
   // runs from the beginning. A daemon of 0.3.0 ignores this.
   void hold_timeout() { hold_ = kHeld; }
@@ -112,6 +117,8 @@ class Slot {
   // No text reads as these. A daemon of 0.3.0 may have left the end of a long message in `hold_`.
   static constexpr uint32_t kHeld = 1;
   static constexpr uint32_t kHoldEnded = 2;
+
+  static constexpr int32_t kLostPeerMark = 1 << 24;  // Above any host or rank that is found.
 
   static bool is_final(uint32_t state) { return state != kPending && state != kClaimed; }
   bool change(uint32_t from, uint32_t to) { return state_.compare_exchange_strong(from, to); }

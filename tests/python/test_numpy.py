@@ -279,6 +279,17 @@ def test_a_view_of_some_fields_leaves_the_others_alone(groups):
         assert table.tolist() == [(1, rank + 1, 1)] * 3
 
 
+def test_holes_are_found_at_any_depth_and_never_in_a_number(groups):
+    low_half = {"names": ["low"], "formats": ["<i2"], "itemsize": 4}
+    nested = np.dtype([("rows", np.dtype((np.dtype(low_half), 2)), 3)])
+    for dtype, high_half in [(nested, 2), (np.dtype(("<i4", low_half)), 1)]:
+        halves = [np.full(12, value, "<i2") for value in (1, 2)]
+        sending = groups[0].send(halves[0].view(dtype), 1)
+        groups[1].receive(halves[1].view(dtype), 0).wait()
+        sending.wait()
+        assert halves[1].tolist() == [1, high_half] * 6
+
+
 def test_equal_records_agree_however_they_were_made(groups):
     aligned = np.dtype("u1, i4", align=True)
     spelled = np.dtype({"names": ["f0", "f1"], "formats": ["u1", "i4"], "offsets": [0, 4]})

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <algorithm>
+#include <cstdint>
+#include <optional>
 
 #include "core/base/time.h"
 
@@ -16,6 +18,10 @@ struct LastProgress {
   Instant at;
   Instant restarted_at;  // The first restart after `at`, if it is later than that.
 
+  // A host that had taken part, and has said since `at` that it knows nothing of the operation. The
+  // daemon under which the timeout runs out may have no time to ask.
+  std::optional<uint16_t> lost_peer;
+
   Instant counted_from() const { return std::max(at, restarted_at); }
 
   // False if this is not the first restart, and so puts nothing off.
@@ -27,6 +33,7 @@ struct LastProgress {
 
   // For an operation that is queued behind `other`, or is another rank's part of the same.
   void follow(const LastProgress& other) {
+    if (other.at > at || (other.at == at && other.lost_peer)) lost_peer = other.lost_peer;
     at = std::max(at, other.at);
     restarted_at = std::max(restarted_at, other.restarted_at);
   }

@@ -49,6 +49,20 @@ void LossReporter::report(Sign sign, HostId peer, PathId path_id, bool outwards,
   }
 }
 
+// A lossy cable at one end passes for the cause of each single loss, but does not explain that
+// nothing arrives. A delay buys a full-size probe at once, and losses a thousand small ones first.
+void LossReporter::report_stall(HostId peer, Instant now) {
+  if (!map_.knows(peer)) return;
+  const HostId self = map_.self().index();
+  const Link own = map_.cable_of(self);
+  const Link peers = map_.cable_of(peer).reversed();
+  if (links_.condition_of(peers) == Condition::kLossy) {
+    suspect(own, Sign::kDelay, self, peers.from, now);
+  }
+  if (links_.condition_of(own) == Condition::kLossy)
+    suspect(peers, Sign::kDelay, peer, own.to, now);
+}
+
 // A host's cable loses packets on all paths alike.
 bool LossReporter::suspects_host_cables(Sign sign, PathId path) {
   if (path == kNoPath || ++signs_ % kSignsPerLongShot == 0) return true;

@@ -24,6 +24,9 @@ class LossReporter {
   // The packet went to `peer` if `outwards`, and otherwise came from it.
   void report(Sign sign, HostId peer, PathId path, bool outwards, Instant now);
 
+  // `peer` answers, but has long had none of this host's data.
+  void report_stall(HostId peer, Instant now);
+
   void receive_answer(Link link, bool is_cleared, Instant now);
 
   void link_changed(const LinkState& state);

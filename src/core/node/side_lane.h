@@ -75,9 +75,13 @@ class SideLane final : private LaneSteering, private Observer {
   bool has_caught_up() const override { return false; }
   std::string explain_cut(HostId, bool) const override { return {}; }
   bool is_held_to_be_deaf(HostId) const override { return false; }
+  bool is_held_to_be_mute(HostId) const override { return false; }
 
   void report_loss(HostId destination, PathId path, Instant) override {
     news_.troubles.push_back({&LaneSteering::report_loss, destination, path});
+  }
+  void report_stall(HostId destination, PathId path, Instant) override {
+    news_.troubles.push_back({&LaneSteering::report_stall, destination, path});
   }
   void report_lost_ack(HostId from, PathId path, Instant) override {
     news_.troubles.push_back({&LaneSteering::report_lost_ack, from, path});

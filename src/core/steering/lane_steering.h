@@ -18,9 +18,13 @@ class LaneSteering {
   virtual bool has_caught_up() const = 0;
   virtual std::string explain_cut(HostId peer, bool own_cable_works) const = 0;
   virtual bool is_held_to_be_deaf(HostId peer) const = 0;  // Its cable is blackholed.
+  virtual bool is_held_to_be_mute(HostId host) const = 0;  // Likewise, in the other direction.
 
   // A data packet has vanished on this path, and congestion does not explain it.
   virtual void report_loss(HostId destination, PathId path, Instant now) = 0;
+
+  // The destination answers, by this path too, but has long had none of a stream's data.
+  virtual void report_stall(HostId destination, PathId path, Instant now) = 0;
 
   // An acknowledgement has vanished on its way here.
   virtual void report_lost_ack(HostId from, PathId path, Instant now) = 0;

@@ -50,6 +50,11 @@ void Steering::report_unanswered(HostId destination, PathId path, Instant now) {
   report_delay(destination, path, now);
 }
 
+void Steering::report_stall(HostId destination, PathId, Instant now) {
+  reporter_.report_stall(destination, now);
+  wake(now);
+}
+
 void Steering::report_delay(HostId destination, PathId path, Instant now) {
   reporter_.report(Sign::kDelay, destination, path, /*outwards=*/true, now);
   wake(now);

@@ -45,10 +45,14 @@ class Steering final : public LaneSteering {
     return map_.knows(peer) &&
            links_.condition_of(map_.cable_of(peer).reversed()) == Condition::kBlackholed;
   }
+  bool is_held_to_be_mute(HostId host) const override {
+    return map_.knows(host) && links_.condition_of(map_.cable_of(host)) == Condition::kBlackholed;
+  }
 
   void report_loss(HostId destination, PathId path, Instant now) override;
   void report_lost_ack(HostId from, PathId path, Instant now) override;
   void report_unanswered(HostId destination, PathId path, Instant now) override;
+  void report_stall(HostId destination, PathId path, Instant now) override;
   void report_delay(HostId destination, PathId path, Instant now) override;
   void count_traffic(HostCableMeter::Direction direction, Instant now) override {
     if (own_cable_.count(direction, now)) wake(now);

@@ -429,6 +429,7 @@ Status Operation::expire(Instant now) {
     roll_call_at_ = now;
     if (!request_.is_on_side_lane) ask_about_progress(now);
     answer_opens_again(now);
+    for (const auto& sender : senders_) sender->report_any_stall(now);
     is_starved_ = std::ranges::any_of(senders_, &Sender::has_data_to_send);
   }
   if (now >= ask_again_at_) ask_again(now);

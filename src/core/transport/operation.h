@@ -79,6 +79,9 @@ class Operation {
   // What the group should now be told about this stall, if anything.
   std::optional<Warning> warning_due(Instant now);
 
+  // Its last warning, if that is to go to this host once more because its echo is missing.
+  std::optional<Warning> echo_due(Instant now);
+
   Progress& progress() { return progress_; }
 
   // Keeps its progress, and tells the hosts that have asked. `is_last` is for when it has finished.
@@ -156,6 +159,9 @@ class Operation {
   bool is_silent_by_itself(const std::vector<Suspect>& suspects, Instant now) const;
   std::vector<HostId> awaited_peers() const;
   std::vector<HostId> peers_awaited_here() const;
+  std::optional<HostId> find_cable_that_swallows_data(Instant now) const;
+  bool is_forgotten_by(HostId peer) const;
+  std::optional<HostId> peer_lost_before_restart() const;
   std::string explain_cut(HostId peer) const;
   bool hears_no_peer(Instant now) const;
   bool is_cut_off(Instant now) const;
@@ -163,6 +169,7 @@ class Operation {
   bool is_named_by_others(HostId peer, Instant now) const;
   Error blame(HostId awaited, ErrorCode code, std::string message, Instant now) const;
   Error explain_why_unstarted(const std::string& stalled) const;
+  Error explain_wait_for(HostId peer, const std::string& stalled, Instant now) const;
   Error explain_timeout(const std::vector<Suspect>& suspects, Instant now) const;
 
   Context& context_;
@@ -197,6 +204,7 @@ class Operation {
 
   Warnings& warnings_;
   std::optional<Warning> hold_up_;  // As last found.
+  Instant echo_asked_at_ = Instant::min();
   Instant hold_up_found_at_ = Instant::min();
   Progress progress_;
   Absence absence_;

@@ -7,6 +7,12 @@
 #include "core/transport/operation.h"
 
 namespace weft {
+namespace {
+
+constexpr const char* kDropsData =
+    "has a cable that drops data, but not small packets; check its MTU";
+
+}  // namespace
 
 std::vector<Operation::Suspect> Operation::suspects(Instant now) const {
   std::vector<Suspect> found;
@@ -110,6 +116,40 @@ bool Operation::denies_it(HostId peer) const {
   return denies;
 }
 
+bool Operation::is_forgotten_by(HostId peer) const {
+  bool is_forgotten = false;
+  for_each_slice([&](const Operation& slice) {
+    is_forgotten |= std::ranges::any_of(slice.senders_, [peer](const auto& sender) {
+      return sender->peer() == peer && sender->is_forgotten_there();
+    });
+  });
+  return is_forgotten;
+}
+
+// What an earlier daemon has learnt in this stall, unless the peer has shown since that it is back.
+std::optional<HostId> Operation::peer_lost_before_restart() const {
+  const std::optional<LastProgress>& kept = request_.last_progress;
+  if (!kept || !kept->lost_peer || kept->at < progress_.anywhere()) return std::nullopt;
+  return answered_at_.contains(*kept->lost_peer) ? std::nullopt : kept->lost_peer;
+}
+
+// Behind a wrong MTU a host answers everything, and seems only to wait. A verdict on its cable may
+// be stale, so it counts only if data that must cross that cable does not arrive.
+std::optional<HostId> Operation::find_cable_that_swallows_data(Instant now) const {
+  std::vector<HostId> starved;
+  for_each_slice([&](const Operation& slice) {
+    for (const auto& sender : slice.senders_) {
+      if (sender->has_data_outstanding()) starved.push_back(sender->peer());
+    }
+  });
+  for (const HostId peer : starved) {
+    if (!is_waiting_too(peer, now)) continue;
+    if (context_.steering.is_held_to_be_deaf(peer)) return peer;
+    if (context_.steering.is_held_to_be_mute(context_.self)) return context_.self;
+  }
+  return std::nullopt;
+}
+
 // A peer that still answered through most of this stall did not cause it, however silent it is now.
 bool Operation::has_answered_mostly(HostId peer, Instant now) const {
   const Instant stalled_at = progress_.idle_since();
@@ -161,6 +201,9 @@ std::optional<Warning> Operation::find_hold_up(Instant now) {
   if (!has_slices() || hold_up_found_at_ < now - timeout_ / kLooksPerTimeout) {
     hold_up_ = look_for_hold_up(now);
     hold_up_found_at_ = now;
+    if (hold_up_ && request_.keep_lost_peer && is_forgotten_by(hold_up_->culprit)) {
+      request_.keep_lost_peer(hold_up_->culprit);
+    }
   }
   if (hold_up_) hold_up_->heard_at = now;
   return hold_up_;
@@ -169,6 +212,9 @@ std::optional<Warning> Operation::find_hold_up(Instant now) {
 std::optional<Warning> Operation::look_for_hold_up(Instant now) const {
   if (const std::vector<Suspect> found = suspects(now); !found.empty()) {
     return Warning{context_.self, found.front().host, found.front().symptom, now};
+  }
+  if (const std::optional<HostId> host = find_cable_that_swallows_data(now)) {
+    return Warning{context_.self, *host, kDropsData, now};
   }
   // A host that only waits for others who wait has nobody to name, and repeats what it has heard.
   const Warning* cause = warnings_.cause_behind(context_.self, context_.self, now - timeout_ / 2);
@@ -183,6 +229,18 @@ std::optional<Warning> Operation::warning_due(Instant now) {
   }
   if (!is_cut_off(now)) return warning;
   return Warning{context_.self, context_.self, "does not hear its own echo; check its link", now};
+}
+
+// One lost packet would otherwise make a host name itself.
+std::optional<Warning> Operation::echo_due(Instant now) {
+  const Instant since = now - between_queries();
+  if (!hold_up_ || echo_asked_at_ > since ||
+      !warnings_.is_unechoed(progress_.idle_since(), since) || outbox_.is_backlogged(now) ||
+      !hears_no_peer(now) || is_cut_off(now)) {
+    return std::nullopt;
+  }
+  echo_asked_at_ = now;
+  return warnings_.last_said();
 }
 
 bool Operation::hears_no_peer(Instant now) const {
@@ -264,6 +322,9 @@ Error Operation::blame(HostId awaited, ErrorCode code, std::string message, Inst
     if (cause == nullptr && is_credible) cause = warnings_.accusation(awaited, self, since);
     // A host that has only just come back in touch knows nothing against the peer.
     if (cause == nullptr) cause = warnings_.accusation(self, self, since);
+  } else if (cause == nullptr && context_.steering.is_held_to_be_deaf(self)) {
+    // Only the sender knows that its data does not get through this host's cable.
+    cause = warnings_.accusation(awaited, self, since);
   }
   if (cause == nullptr || cause->culprit == awaited) return {code, std::move(message), awaited};
   return {code,
@@ -290,6 +351,27 @@ Error Operation::explain_why_unstarted(const std::string& stalled) const {
           context_.self};
 }
 
+// For when every peer that it waits for answers.
+Error Operation::explain_wait_for(HostId peer, const std::string& stalled, Instant now) const {
+  if (const std::optional<HostId> host = find_cable_that_swallows_data(now)) {
+    return {ErrorCode::kTimedOut,
+            fmt::format("{}: {} {}: {}", stalled, host_name(*host), kDropsData,
+                        context_.steering.explain_cut(*host, /*own_cable_works=*/false)),
+            *host};
+  }
+  const std::string cut = explain_cut(peer);
+  Error error =
+      blame(peer, ErrorCode::kTimedOut,
+            fmt::format("{}: it waits for {}, {}", stalled, host_name(peer),
+                        cut.empty() ? "which is itself waiting; see weft status" : "but " + cut),
+            now);
+  // Nothing speaks against the peer if the only failed link is this host's own cable.
+  const bool is_own_cable =
+      !cut.empty() && context_.steering.explain_cut(peer, /*own_cable_works=*/true).empty();
+  if (is_own_cable && error.culprit == peer) error.culprit = context_.self;
+  return error;
+}
+
 Error Operation::explain_timeout(const std::vector<Suspect>& suspects, Instant now) const {
   std::string stalled =
       fmt::format("{} made no progress on {} for {:.3g} s", request_.description,
@@ -303,8 +385,7 @@ Error Operation::explain_timeout(const std::vector<Suspect>& suspects, Instant n
       !suspects.empty() && now - submitted_at_ > timeout_ / 8 && denies_it(suspects.front().host);
   if (request_.has_restarted_again && submitted_at_ > progress_.idle_since() + timeout_ / 2 &&
       !has_testimony) {
-    return {ErrorCode::kTimedOut, fmt::format("{}: {}", stalled, keeps_restarting(context_.self)),
-            context_.self};
+    return timed_out_among_restarts(stalled, context_.self, peer_lost_before_restart());
   }
   if (request_.has_restarted_again) {
     stalled += fmt::format(" ({})", keeps_restarting(context_.self));
@@ -332,18 +413,7 @@ Error Operation::explain_timeout(const std::vector<Suspect>& suspects, Instant n
                         cut.empty() ? "" : "; also, " + cut),
             context_.self};
   }
-  if (suspects.empty()) {
-    Error error =
-        blame(peer, ErrorCode::kTimedOut,
-              fmt::format("{}: it waits for {}, {}", stalled, host_name(peer),
-                          cut.empty() ? "which is itself waiting; see weft status" : "but " + cut),
-              now);
-    // Nothing speaks against the peer if the only failed link is this host's own cable.
-    const bool is_own_cable =
-        !cut.empty() && context_.steering.explain_cut(peer, /*own_cable_works=*/true).empty();
-    if (is_own_cable && error.culprit == peer) error.culprit = context_.self;
-    return error;
-  }
+  if (suspects.empty()) return explain_wait_for(peer, stalled, now);
   const Suspect& first = suspects.front();
   std::string message = fmt::format("{}: {} {}", stalled, host_name(peer),
                                     cut.empty() ? first.symptom : "is cut off: " + cut);

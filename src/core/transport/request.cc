@@ -23,6 +23,18 @@ std::string keeps_restarting(HostId host) {
   return fmt::format("the daemon of {} keeps restarting; see its log", host_name(host));
 }
 
+Error timed_out_among_restarts(std::string_view stalled, HostId self,
+                               std::optional<HostId> lost_peer) {
+  if (!lost_peer) {
+    return {ErrorCode::kTimedOut, fmt::format("{}: {}", stalled, keeps_restarting(self)), self};
+  }
+  return {
+      ErrorCode::kPeerLost,
+      fmt::format("{} ({}): {} has restarted and its ranks' memory is lost; form the group again",
+                  stalled, keeps_restarting(self), host_name(*lost_peer)),
+      *lost_peer};
+}
+
 Error planned_differently(HostId peer, HostId self, const Request& request) {
   return {ErrorCode::kMismatch,
           fmt::format("{} and {} plan \"{}\" differently; run one build of Weft, with one cluster "

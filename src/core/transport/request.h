@@ -126,6 +126,7 @@ struct Request {
   // daemon. `has_restarted_again` says that this daemon is not the first to start since then.
   std::optional<LastProgress> last_progress;
   std::function<void(Instant at)> keep_progress;
+  std::function<void(HostId peer)> keep_lost_peer;
   bool has_restarted_again = false;
 
   // Set by the transport, for the slices that it makes (side_lanes.h).
@@ -141,6 +142,10 @@ Error rejoined_with_old_id(HostId host);
 
 // Why an operation has timed out on a host that has restarted more than once since it advanced.
 std::string keeps_restarting(HostId host);
+
+// The error for that. `stalled` says what has timed out. A peer that was lost before is to blame.
+Error timed_out_among_restarts(std::string_view stalled, HostId self,
+                               std::optional<HostId> lost_peer);
 
 // The error for a call that both hosts make, but by plans that do not fit together.
 Error planned_differently(HostId peer, HostId self, const Request& request);

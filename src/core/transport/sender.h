@@ -49,6 +49,9 @@ class Sender {
   // Scouts to go with an open, outside the windows, if no data has arrived for long.
   std::vector<Packet> take_round_of_search(Instant now);
 
+  // At a roll call. Has the hosts' cables looked at if its receiver answers, but gets no data.
+  void report_any_stall(Instant now);
+
   // When make_open() is due again, or kNever if there is nothing to ask about.
   Instant open_due_at();
 
@@ -62,6 +65,7 @@ class Sender {
     return context_.congestion.opens_at(destination_) > now ||
            (paths_ != nullptr && context_.congestion.pacer().opens_at() > context_.start);
   }
+  bool has_data_outstanding() const { return scoreboard_.next_new() > scoreboard_.arrived(); }
   bool is_finished() const { return finished_; }
   uint64_t stream_id() const { return stream_id_; }
   int index() const { return index_; }
@@ -116,7 +120,6 @@ class Sender {
   void release_windows() { charge_windows(0); }
 
   // In sender_stalls.cc.
-  bool has_data_outstanding() const { return scoreboard_.next_new() > scoreboard_.arrived(); }
   Duration part_of_timeout(int parts) const;
   void watch_for_stall(const Ack& ack, uint64_t slots, Instant now);
   bool is_urgent_copy_due(Instant now) const;

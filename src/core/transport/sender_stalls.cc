@@ -57,6 +57,12 @@ void Sender::watch_for_stall(const Ack& ack, uint64_t slots, Instant now) {
   }
 }
 
+void Sender::report_any_stall(Instant now) {
+  if (stall_.answers >= kAnswersInAStall && has_data_outstanding() && !unknown_there_) {
+    context_.steering.report_stall(peer(), open_path_, now);
+  }
+}
+
 // A crawling link's queue can hold more than a timeout's worth of packets that are no progress,
 // such as those of a daemon's earlier life. So one slot now and then goes by the priority class.
 bool Sender::is_urgent_copy_due(Instant now) const {

@@ -195,6 +195,10 @@ void Transport::expire_queue(const OperationId& first, Instant now) {
     if (!alive) return abort(id.group, operation.request().hosts, alive.error(), now);
     if (Operation* behind = next_in_queue(id)) behind->progress().follow(operation.progress());
     if (const auto warning = operation.warning_due(now)) warn(operation, *warning);
+    if (const auto warning = operation.echo_due(now)) {
+      send(StallWarning{id.group, warning->culprit, warning->symptom}.to_packet(), warning->witness,
+           OperationId{id.group});
+    }
     feed_if_starved(operation);
     if (std::exchange(is_first, false)) operation.hurry_opens(now);
     follow_up(operation, now);

@@ -26,6 +26,7 @@ class Warnings {
   void say(const Warning& warning, Instant idle_since = {});
   void hear(const Warning& warning);
 
+  const std::optional<Warning>& last_said() const { return said_; }
   bool has_heard(Instant since) const { return heard_at_ && *heard_at_ > since; }
 
   // A warning goes to its own sender too, by way of the leaf. Whether one was said between these

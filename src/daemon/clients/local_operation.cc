@@ -75,6 +75,8 @@ void LocalOperation::note_arrival(const OperationId& id, const LastProgress& of_
   owner_ = mix(id.group, id.sequence) | 1;
   std::optional<LastProgress> kept = parts_.back().reply.slot().last_progress(owner_, now);
   is_resumed_ |= kept.has_value();
+  const std::optional<HostId> lost_peer = parts_.back().reply.slot().lost_peer();
+  if (kept && std::ranges::count(roster_.hosts(), lost_peer) > 0) kept->lost_peer = lost_peer;
   if (kept && puts_off_timeout(now)) {
     kept->restarted_at = now;
   } else if (kept) {
@@ -86,7 +88,10 @@ void LocalOperation::note_arrival(const OperationId& id, const LastProgress& of_
 
 void LocalOperation::note_progress(const LastProgress& progress) {
   last_progress_.follow(progress);
-  for (const Part& part : parts_) part.reply.slot().set_last_progress(owner_, last_progress_);
+  for (const Part& part : parts_) {
+    part.reply.slot().set_lost_peer(last_progress_.lost_peer);
+    part.reply.slot().set_last_progress(owner_, last_progress_);
+  }
 }
 
 // Not while it has room that another waits for, since only its timeout ends that wait.
@@ -118,11 +123,10 @@ bool LocalOperation::has_run() const {
 
 Status LocalOperation::check_restarts(Instant now) const {
   if (!has_restarted_again_ || now < last_progress_.counted_from() + timeout_) return {};
-  return Error{
-      ErrorCode::kTimedOut,
-      fmt::format("{} made no progress on {} for {:.3g} s: {}", description_, host_name(self_),
-                  to_seconds(now - last_progress_.at), keeps_restarting(self_)),
-      self_};
+  return timed_out_among_restarts(
+      fmt::format("{} made no progress on {} for {:.3g} s", description_, host_name(self_),
+                  to_seconds(now - last_progress_.at)),
+      self_, last_progress_.lost_peer);
 }
 
 Error LocalOperation::no_part_for(int rank) const {
@@ -190,24 +194,27 @@ Result<Request> LocalOperation::start(OperationId id, const Settings& settings) 
                                      {rank_memories(), workspace->scratch, workspace->progress});
   if (!storage) return storage.error();
   storage_ = std::move(*storage);
-  return Request{.id = id,
-                 .description = description_,
-                 .hosts = roster_.hosts(),
-                 .schedule = std::move(*schedule),
-                 .storage = storage_.get(),
-                 .timeout = timeout_in_transport(timeout_),
-                 .weight = weight_,
-                 .relief = advise_relief_ ? std::optional(relief_) : std::nullopt,
-                 .advise_relief = advise_relief_,
-                 .participants = participants_.get(),
-                 .requesters = this,
-                 .last_progress = last_progress_,
-                 .keep_progress =
-                     [this](Instant at) {
-                       note_progress({at});
-                       tell_those_without_room(at);
-                     },
-                 .has_restarted_again = has_restarted_again_};
+  return Request{
+      .id = id,
+      .description = description_,
+      .hosts = roster_.hosts(),
+      .schedule = std::move(*schedule),
+      .storage = storage_.get(),
+      .timeout = timeout_in_transport(timeout_),
+      .weight = weight_,
+      .relief = advise_relief_ ? std::optional(relief_) : std::nullopt,
+      .advise_relief = advise_relief_,
+      .participants = participants_.get(),
+      .requesters = this,
+      .last_progress = last_progress_,
+      .keep_progress =
+          [this](Instant at) {
+            note_progress({at});
+            tell_those_without_room(at);
+          },
+      .keep_lost_peer =
+          [this](HostId peer) { note_progress({.at = last_progress_.at, .lost_peer = peer}); },
+      .has_restarted_again = has_restarted_again_};
 }
 
 Status LocalOperation::identify_ranks(std::span<uint64_t> deliveries) {

@@ -66,6 +66,23 @@ std::optional<HostId> culprit_after_an_outage_of(Duration outage) {
   return hosts.ending(0, kMessage)->status.error().culprit;
 }
 
+// Host 1 waits for a send that host 0 has skipped, and so never starts what host 0 waits for.
+TEST(LossyLink, IsNotBlamedForOneLostEcho) {
+  BareHosts hosts({1, 1, 2}, 1);
+  hosts.run_for(kTimeout);
+  int echoes = 0;
+  hosts.loses = [&](const Packet& packet) {
+    const bool is_to_itself =
+        packet.source == NodeId::host(1) && packet.destination == packet.source;
+    return is_to_itself && packet.kind == PacketKind::kWarning && echoes++ == 0;
+  };
+  hosts.receive(0, 1, kMessage, kTimeout * 9 / 8);
+  hosts.send(0, 1, {kMessage.group, 0}, kTimeout);
+  hosts.run_for(2 * kTimeout);
+  EXPECT_GT(echoes, 0);
+  EXPECT_EQ(hosts.ending(0, {kMessage.group, 0})->status.error().culprit, 0) << hosts.first_error();
+}
+
 TEST(DarkLink, IsBlamedIfItComesBackTooLateToHearFromEveryPeer) {
   EXPECT_EQ(culprit_after_an_outage_of(kTimeout * 9 / 10), 0);
   EXPECT_EQ(culprit_after_an_outage_of(kTimeout * 7 / 10), 2);

@@ -127,6 +127,39 @@ TEST(Faults, ATimeoutNamesTheHostThatFellSilentFirst) {
   }
 }
 
+// Each seed has another host give up first. A lossy cable beside it must not be blamed.
+TEST(Faults, ATimeoutNamesTheHostBehindAWrongMtu) {
+  for (const char* link : {"host1>leaf0", "leaf0>host1"}) {
+    for (const char* loss : {"", ", {kind = 'loss', link = 'leaf0>host2', share = 0.1}",
+                             ", {kind = 'loss', link = 'host0>leaf0', share = 0.1}"}) {
+      for (int seed = 1; seed <= 6; ++seed) {
+        const ScenarioResult result = simulate(fmt::format(
+            "seed = {}\n{}job = [{{kind = 'allreduce', algorithm = 'ring', hosts = '0-4', "
+            "size = '64MiB', timeout = '5ms'}}]\n"
+            "fault = [{{kind = 'blackhole', link = '{}', over = '1000B', at = '1ms'}}{}]",
+            seed, kSixteenHosts, link, loss));
+        EXPECT_THAT(result["jobs"][0]["steps"][0]["error"],
+                    testing::ContainsRegex("host1 has a cable that|host1>leaf0 is blackholed"))
+            << link << loss << ", seed " << seed;
+      }
+    }
+  }
+}
+
+// The second job loses only a few packets, and the lossy cable passes for the cause of each.
+TEST(Faults, ALossyCableDoesNotHideAWrongMtuAtTheOtherEnd) {
+  for (int seed = 1; seed <= 8; ++seed) {
+    const ScenarioResult result = simulate(fmt::format("seed = {}", seed) + R"(
+      fabric = {leaves = 2, spines = 2, hosts_per_leaf = 1, link_rate = '400Gbps'}
+      job = [{name = 'a', kind = 'allreduce', size = '2MiB'},
+             {name = 'b', kind = 'allreduce', size = '12KiB', start = '1ms', timeout = '500us'}]
+      fault = [{kind = 'loss', link = 'leaf1>host1', share = 0.1},
+               {kind = 'blackhole', link = 'host0>leaf0', over = '1000B', at = '990us'}])");
+    EXPECT_THAT(result["jobs"][1]["steps"][0]["error"], HasSubstr("host0>leaf0 is blackholed"))
+        << "seed " << seed;
+  }
+}
+
 TEST(Faults, AnAbsentHostIsRefusedUntilItHasJoined) {
   const ScenarioResult result = simulate(kSixteenHosts + std::string(R"(
     job = [{name = 'early', kind = 'incast', hosts = '0-3', size = '1MiB', timeout = '1ms'},

@@ -150,6 +150,11 @@ TEST(Soak, NamesAHostThatCouldStartOnlyJustBeforeItsTimeout) {
   EXPECT_FALSE(violation) << violation->what;
 }
 
+TEST(Soak, NamesALostPeerAlthoughTheTimeoutRunsOutInASecondRestart) {
+  const std::optional<Violation> violation = run_plan(draw_plan(1700008949)).violation;
+  EXPECT_FALSE(violation) << violation->what;
+}
+
 TEST(Soak, BelievesNoAccusationByAHostWhoseCableHasFailed) {
   const std::optional<Violation> violation = run_plan(draw_plan(38184)).violation;
   EXPECT_FALSE(violation) << violation->what;
