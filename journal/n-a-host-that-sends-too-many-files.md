@@ -23,4 +23,5 @@ On starved cores a pause of 6 s was enough to fail sends with a timeout of 10 s.
 
 **A frozen daemon that wakes full.** After three quarters of the timeout, disconnecting left the order in the socket, and the daemon dropped it from the line with its client.
 The library now marks it as bequeathed (`kPlaceBequeathed`), and the daemon keeps its descriptor and gives it a place itself. Sockets bound how many those are.
-A tenant could mark all its orders, so none is kept for one of whom the daemon holds 2,048 descriptors. That takes at least six clients that leave full sockets at once, and their further sends are lost as before.
+A tenant could mark all its orders, so none is kept for one of whom the daemon holds 2,048 descriptors. That takes at least six clients that leave full sockets at once, and their further sends are lost as before (H50, `tests/open_bugs/tenant_leaves_too_many_sends.py`).
+Not tried: to stop reading such a socket until there is room, which would also hold back the departures in it.
