@@ -5,7 +5,7 @@ need python
 if (($# > 0)); then
   python3 tools/judge.py build/weft "$@" --aims
 elif ((CORES < 16)); then
-  python3 tools/judge.py build/weft --aims \
+  python3 tools/judge.py --aims build/weft \
     scenarios/wider/sim-{odd-shape,one-pair,two-paths,big-incast,slow-links,flapping}.toml
 else
   # These have met their aims too, and are held to them.
