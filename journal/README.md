@@ -146,6 +146,8 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 | [h12-nccl-and-a-peer-that-is-gone](h12-nccl-and-a-peer-that-is-gone.md) | A ledger of ranks outlives the daemon, a listener joins a group at once, and no call waits for the daemon. |
 | [f11-nccl-connects-during-a-restart](f11-nccl-connects-during-a-restart.md) | The plugin waits for a daemon that it has met before. |
 | [n-many-groups-freeze-a-restart](n-many-groups-freeze-a-restart.md) | Each join walked all groups, and after a restart all ranks join at once. |
+| [n-a-leave-that-found-no-room](n-a-leave-that-found-no-room.md) | A client of 600 groups that disconnected under a paused daemon was called dead. |
+| [n-departures-that-nobody-read](n-departures-that-nobody-read.md) | The library forgot departures that a frozen daemon had not read. |
 | [n-a-busy-job-pushes-out-a-success](n-a-busy-job-pushes-out-a-success.md) | The log of successes holds runs, so a busy queue needs one entry. |
 | [h16-a-child-of-fork](h16-a-child-of-fork.md) | Every global lock has a fork handler, registered as the library is loaded. |
 | [h17-resource-limits](h17-resource-limits.md) | What a frozen daemon would make the library need is taken when a buffer is allocated. |

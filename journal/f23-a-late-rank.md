@@ -11,3 +11,5 @@ Stretching alone would have ended an operation minutes after a long timeout. The
 
 **Cost.** A timeout that blames another host comes up to a second after its time, where it came up to 4% before. Under a long timeout, hosts used to give up minutes apart. Now a host that began to wait over half a second
 before the late rank's neighbours gives up first, and names the host with all its ranks. With the Python package of 0.3.1, timeouts are a ninth longer than they were. No format changed.
+
+**A tester of this fix** left a rank out under timeouts of 3 s and 40 s, with the others staggered. No error came early, and each named the right host. One named the host where 0.3.1 names the rank, as above.

@@ -43,3 +43,7 @@ If a mapping is refused at the start, the operation copies its data, as for ordi
 **Tests.** The third case of `test_so_they_do_if_the_limit_comes_after_them`, and `test_no_write_beside_a_withdrawn_input_is_lost`, which no longer accepts an abort.
 
 **The cost.** One `mmap` at the first use of such a page. Up to 1,024 idle mappings are kept, so a job that repeats its operations pays once. They count as 4 MiB of data, beside those in use. The time was not measured.
+
+**A tester of this fix** counted beside 300 inputs and outputs of all alignments, some in place, after the same pages had served other operations. No count was lost, and the woken daemon wrote nothing.
+But after `mlockall(MCL_FUTURE)` the kernel copies a private mapping as it is made, so the pages that were moved into place were old: inputs and counts were lost without a word. Under an early limit a whole buffer
+became zeros, which the code of 0.3.1 does in the same way. A view is now unlocked and emptied just before it is moved (`test_a_process_that_locks_its_memory_loses_no_write`). Those pages are then no longer locked.

@@ -25,3 +25,11 @@ On starved cores a pause of 6 s was enough to fail sends with a timeout of 10 s.
 The library now marks it as bequeathed (`kPlaceBequeathed`), and the daemon keeps its descriptor and gives it a place itself. Sockets bound how many those are.
 A tenant could mark all its orders, so none is kept for one of whom the daemon holds 2,048 descriptors. That takes at least six clients that leave full sockets at once, and their further sends are lost as before (H50, `tests/open_bugs/tenant_leaves_too_many_sends.py`).
 Not tried: to stop reading such a socket until there is room, which would also hold back the departures in it.
+
+## Restarts
+
+A tester of the core found that in 0.3.1 a client with 700 to 1,000 sends had hundreds refused after a restart, since resumed transfers that had already been reported took the places. Those sends now wait too:
+none of 26,000 was refused under kills and power cuts. A library of 0.3.1 can still be.
+
+**A third tester** saw 3,000 files of three clients arrive, when they disconnected at once and when the daemon was killed. But a library of 0.3.1 with 700 sends now had some refused after a plain restart, as in an upgrade:
+each order that it repeated was counted beside its own transfer. Its places are again counted by the file service alone (`test_orders_that_an_older_library_repeats_take_no_further_places`).

@@ -435,3 +435,5 @@ as before, it does not wait for the share to be full. No second reader has check
 
 A second tester read [these changes](the-soaks-excuses.md), and found them due. *Healing* asks for every link that it did, *detection* only gains a demand, and *reaction* excuses a part of what it did.
 *Just blame* is stricter too, but for one instant: it now asks what the cabling has lacked by the fabric's clock, where it took the verdict's time, and some nodes run a little behind that clock.
+A second reader found the raw client's call due: it has the same timeout, demands the same outcome, and goes round only the library's watchdog. But a call that waits for room [now times out](n-a-short-timeout-behind-a-long-one.md#a-call-that-waits-for-room-or-for-a-plan)
+by itself, so in either form the test passes with a daemon whose held sends never give way. It stays, and `test_held_sends_give_way_to_a_call_that_waits_for_room` is added, which waits until the share is full and fails with that daemon.

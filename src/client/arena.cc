@@ -88,6 +88,14 @@ void move_pages(void* from, uint64_t bytes, void* to) {
   WEFT_CHECK(mremap(from, bytes, bytes, MREMAP_MAYMOVE | MREMAP_FIXED, to) == to);
 }
 
+// A private view follows its file until it is written. But mlockall() makes the kernel copy every
+// page at once, and those copies are stale by now.
+void move_view(void* view, uint64_t bytes, void* to) {
+  munlock(view, bytes);
+  madvise(view, bytes, MADV_DONTNEED);
+  move_pages(view, bytes, to);
+}
+
 void* map_zeros(void* address, uint64_t bytes, int flags) {
   return mmap(address, bytes, PROT_READ | PROT_WRITE, flags | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
 }
@@ -370,7 +378,7 @@ void Arena::withdraw(const InUse& in_use) {
   // A copy of these would lose what other threads write to them meanwhile.
   for (auto& [offset, guard] : guards_) {
     if (guard.users == 0 || !is_shared({offset, page_bytes()})) continue;
-    move_pages(guard.view.release(), page_bytes(), memory_->base() + offset);
+    move_view(guard.view.release(), page_bytes(), memory_->base() + offset);
   }
   std::set<std::pair<uint64_t, uint64_t>> copied;
   for (const Extent input : in_use.inputs) {
@@ -392,7 +400,7 @@ bool Arena::make_private(uint64_t offset, Block& block) const {
   }
   if (block.reserve == nullptr) block.reserve = map_privately(offset, block.reserved);
   if (block.reserve == nullptr) return false;
-  move_pages(block.reserve.release(), block.reserved, address);
+  move_view(block.reserve.release(), block.reserved, address);
   return true;
 }
 

@@ -283,8 +283,10 @@ void Client::depart(Membership& membership) {
     departed_.back().failure = membership.failure;
     departed_.back().join = encode_join(membership, kNoSlot);
   }
-  // While the daemon is down none is dropped, since no daemon has heard of the latest.
-  while (link_.is_up() && departed_.size() > kMostDeparted) departed_.pop_front();
+  // None is dropped that no daemon has heard of, as when it is down, frozen or far behind.
+  while (link_.is_up() && departed_.size() > kMostDeparted + messages_unread()) {
+    departed_.pop_front();
+  }
   const auto kept_alive = memberships_.extract(membership.number);
   release_if_unused(membership);
 }

@@ -119,6 +119,7 @@ class Client {
   void watch_silence(Instant now);
   void give_up(const Error& error);
   void drain_backlog();
+  uint64_t messages_unread() const;
   bool needs_this_client(const Operation& operation, Instant now);
   void claim_places();
 
@@ -164,6 +165,7 @@ class Client {
   std::optional<Instant> lost_at_;  // The daemon, and none that has come since has answered.
   uint64_t heartbeat_ = 0;
   uint64_t messages_read_ = 0;
+  uint64_t read_before_welcome_ = 0;  // By earlier daemons.
   std::thread watchdog_;
 };
 

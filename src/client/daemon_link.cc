@@ -4,6 +4,7 @@
 #include <fmt/core.h>
 #include <pthread.h>
 
+#include <algorithm>
 #include <array>
 #include <mutex>
 #include <set>
@@ -104,6 +105,7 @@ void DaemonLink::close() {
   socket_ = {};
   is_up_ = false;
   backlog_.clear();
+  messages_sent_ = 0;
 }
 
 Result<std::optional<Welcome>> DaemonLink::read() {
@@ -126,7 +128,15 @@ Result<std::optional<Welcome>> DaemonLink::read() {
 void DaemonLink::send(Outgoing message) {
   if (!is_up_) return;
   backlog_.push_back(std::move(message));
+  ++messages_sent_;
   flush();
+}
+
+bool DaemonLink::has_in_backlog(MessageKind kind) const {
+  return std::ranges::any_of(backlog_, [kind](const Outgoing& message) {
+    std::string_view bytes = message.bytes;
+    return take<MessageKind>(bytes) == kind;
+  });
 }
 
 void DaemonLink::flush() {

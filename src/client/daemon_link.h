@@ -47,6 +47,10 @@ class DaemonLink {
   void send(Outgoing message);
   void flush();
   bool has_backlog() const { return !backlog_.empty(); }
+  bool has_in_backlog(MessageKind kind) const;
+
+  // Since the welcome, with those in the backlog.
+  uint64_t messages_sent() const { return messages_sent_; }
 
   pollfd awaited() const;
 
@@ -66,6 +70,7 @@ class DaemonLink {
   const uid_t own_user_ = geteuid();
   bool is_up_ = false;
   std::deque<Outgoing> backlog_;
+  uint64_t messages_sent_ = 0;
 };
 
 }  // namespace weft::clients

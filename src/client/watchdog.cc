@@ -166,7 +166,7 @@ Status Client::check_delivery_of_files() {
   return {};
 }
 
-// The daemon takes a rank for dead unless its Leave message is delivered.
+// The daemon takes a rank for dead unless it hears that it has left.
 void Client::drain_backlog() {
   const Instant deadline = clock_now() + kLongestParting;
   for (Instant now = clock_now(); link_.has_backlog() && now < deadline; now = clock_now()) {
@@ -174,6 +174,16 @@ void Client::drain_backlog() {
     await(awaited, deadline - now);
     if (link_.read()) link_.flush();
   }
+  // If an abort is lost, only the rank's death still fails its group.
+  if (link_.has_backlog() && !link_.has_in_backlog(MessageKind::kAbort)) {
+    arena_.table().has_left_all = 1;
+  }
+}
+
+// A daemon of 0.3.1 does not say what it has read, and is taken to have read all.
+uint64_t Client::messages_unread() const {
+  if (daemons_knowledge_ < Knowledge::kWaitingTurns) return 0;
+  return link_.messages_sent() - (arena_.table().messages_read - read_before_welcome_);
 }
 
 void Client::wake_keeper() {
@@ -236,6 +246,7 @@ void Client::tend_link(Instant now) {
 // the name.
 void Client::note_daemons_release() {
   daemons_knowledge_ = std::exchange(arena_.table().knowledge, Knowledge::kBasic);
+  read_before_welcome_ = arena_.table().messages_read;
   for (const Operation* operation : unfinished()) {
     if (operation->needed <= daemons_knowledge_ || slot_of(*operation).is_claimed()) continue;
     if (operation->membership == nullptr) {  // A question, to which it has no answer.

@@ -152,6 +152,9 @@ struct SlotTable {
   std::atomic<uint64_t> must_allocate_loans;
   // By the daemon. It shows life while a ping waits behind other messages. Up to 0.3.1 it stays 0.
   std::atomic<uint64_t> messages_read;
+  // By the library, as 1, if it disconnects before its socket has taken every Leave. Its ranks have
+  // then left, and have not died. 0.3.1 knows nothing of it.
+  std::atomic<uint64_t> has_left_all;
 };
 
 // A client shares one sparse file of this size. Only the pages that it uses take memory.

@@ -166,6 +166,37 @@ print(status, (counters != rounds).sum())
     assert lines == [f"{UNAVAILABLE} 0"]
 
 
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root may lock any amount of memory")
+@pytest.mark.parametrize("is_limit_early", [False, True], ids=["late limit", "early limit"])
+def test_a_process_that_locks_its_memory_loses_no_write(fabric, application, is_limit_early):
+    """The kernel then copies a private mapping at once, and not when it is first written."""
+    try:
+        lines = application(f"""
+import ctypes
+MCL_FUTURE = 2
+client = library.connect(socket)
+rank = client.join(client.draw_id(), 0, [0, 1], {PATIENCE})
+library.call("group_set_timeout", rank.handle, 1.0)
+if {is_limit_early}:
+    resource.setrlimit(resource.RLIMIT_DATA, (1 << 40, -1))
+assert ctypes.CDLL(None).mlockall(MCL_FUTURE) == 0
+numbers = client.share(np.zeros(1000, np.int64))
+os.kill(int(sys.argv[2]), signal.SIGSTOP)
+while ") T " not in open(f"/proc/{{sys.argv[2]}}/stat").read():
+    pass
+numbers[:8] = 7
+request = rank.send(numbers[:8], 1)
+numbers[8:] = 7
+resource.setrlimit(resource.RLIMIT_DATA, (1 << 20, -1))
+status = library.raw.weft_wait(request.handle, -1.0)
+resource.setrlimit(resource.RLIMIT_DATA, (-1, -1))
+print(status, (numbers != 7).sum())
+""")
+    finally:
+        os.kill(fabric.pid("host0"), signal.SIGCONT)
+    assert lines == [f"{UNAVAILABLE} 0"]
+
+
 def test_a_child_forms_groups_whatever_its_parents_threads_were_doing(fabric, program, tmp_path):
     here = Path(__file__).parent
     subprocess.run(["cc", "-pthread", here / "forking_client.c", "-o", tmp_path / "client",

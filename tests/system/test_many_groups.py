@@ -1,9 +1,12 @@
 """A daemon's work for one group does not grow with the number of other groups."""
+import ctypes
 import os
+import signal
 
 import numpy as np
+import pytest
 
-from c_api import PEER_LOST, failure_of, wait_all
+from c_api import ABORTED, PEER_LOST, failure_of, wait_all
 from fabrics import PATIENCE, wait_for
 
 MOST_GROUPS = 4096  # Of one client.
@@ -40,3 +43,41 @@ def test_a_daemon_that_reads_a_clients_backlog_is_not_frozen(fabric, library):
         library.call("name_job", client.handle, b"a job with a name that is not short")
     library.call("group_set_timeout", groups[0].handle, 1.0)
     groups[0].barrier().wait()
+
+
+def form_many(fabric, library, hosts, timeout):
+    """Returns a client for each rank, and more groups than their sockets hold messages."""
+    clients = [library.connect(fabric.socket(host)) for host in hosts]
+    keys = [os.urandom(16) for _ in range(600)]
+    return clients, [[client.join(key, rank, hosts, timeout) for rank, client in enumerate(clients)] for key in keys]
+
+
+@pytest.mark.parametrize("aborts", [False, True], ids=["in good order", "after an abort"])
+def test_a_client_of_many_groups_leaves_while_its_daemon_is_paused(fabric, library, aborts):
+    clients, groups = form_many(fabric, library, [0, 0, 0], 1800)
+    os.kill(daemon := fabric.pid("host0"), signal.SIGSTOP)
+    if aborts:
+        for leaver, _, _ in groups:
+            leaver.abort("for a reason")
+    clients[0].close()
+    os.kill(daemon, signal.SIGCONT)
+    _, sender, receiver = groups[-1]
+    has_left = ctypes.c_int()
+
+    def exchange():
+        wait_for(lambda: library.call("group_has_left", sender.handle, 0, ctypes.byref(has_left)) or has_left.value)
+        wait_all([sender.send(np.ones(1), 2), receiver.receive(np.ones(1), 1)])
+
+    if aborts:
+        assert failure_of(exchange).status in (ABORTED, PEER_LOST)
+    else:
+        exchange()
+
+
+def test_a_restart_hears_of_departures_that_the_last_daemon_never_read(fabric, library):
+    _, groups = form_many(fabric, library, [0, 1], 1800)
+    os.kill(daemon := fabric.pid("host0"), signal.SIGSTOP)
+    for leaver, _ in groups:
+        leaver.leave()
+    os.kill(daemon, signal.SIGKILL)
+    assert failure_of(lambda: groups[0][1].barrier().wait(PATIENCE)).status == PEER_LOST

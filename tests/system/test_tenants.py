@@ -19,7 +19,7 @@ import numpy as np
 import pytest
 
 import local_protocol as protocol
-from c_api import (FILE_CANCELLED, FILE_SAVED, FILE_UNKNOWN, INVALID, OK, PENDING, Failure, check_sum,
+from c_api import (FILE_CANCELLED, FILE_SAVED, FILE_UNKNOWN, INVALID, OK, PENDING, TIMED_OUT, Failure, check_sum,
                    failure_of, wait_all)
 from fabrics import PATIENCE, Fabric, wait_for
 from local_protocol import INPUT, OUTPUT, SUCCEEDED, RawClient
@@ -279,6 +279,16 @@ def test_held_sends_that_fill_a_users_share_leave_no_call_waiting_for_ever(fabri
     lonely = raw_client(fabric)
     assert lonely.request(protocol.join(os.urandom(16), 0, [0, 3]), 0) == SUCCEEDED
     assert lonely.request(protocol.submit(4, timeout_ms=1000), 1) == protocol.TIMED_OUT
+
+
+def test_held_sends_give_way_to_a_call_that_waits_for_room(fabric, connect, library):
+    holder = connect(MALLORY, 0).join(os.urandom(16), 0, [0, 3], 1800)
+    fill_share_with_receives(connect, 2047)
+    library.call("group_set_timeout", holder.handle, 5.0)
+    library.call("hold_timeout", (held := holder.send(np.ones(1), 1)).handle, 1)
+    holder.client.find_host("host0")  # The send has now taken the last of the share.
+    connect(MALLORY, 0).join(os.urandom(16), 0, [0, 3], 1800).barrier()
+    assert failure_of(lambda: held.wait(PATIENCE)).status == TIMED_OUT
 
 
 def fill_share_with_receives(connect, count=2048):

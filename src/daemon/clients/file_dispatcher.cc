@@ -121,15 +121,22 @@ void FileDispatcher::order(const User& user, const FileOrder& order, std::string
     return submit(request, std::move(reply), true, now);
   }
   const int32_t place = reply.slot().found;
-  const bool must_queue = place == kPlaceWanted && !line_.empty();
-  if (!has_place_for(user, request) || (must_queue && !daemon_.host.files().progress(request.id))) {
-    if (place == kPlaceWanted || place == kPlaceClaimed || place == kPlaceBequeathed) {
+  // An older library cannot wait, so the file service counts its places. It does so exactly, while
+  // here an order that is repeated after a restart counts beside its own transfer.
+  const bool can_wait =
+      place == kPlaceWanted || place == kPlaceClaimed || place == kPlaceBequeathed;
+  request.has_place = can_wait;  // By the time that the file service sees it.
+  if (can_wait) {
+    const bool must_queue =
+        place == kPlaceWanted && !line_.empty() && !daemon_.host.files().progress(request.id);
+    if (must_queue || !has_place_for(user, request)) {
       return join_line(user, std::move(request), source, std::move(reply), now);
     }
-    return reply.slot().conclude(Error{
-        ErrorCode::kUnavailable,
-        fmt::format("{} is busy with {} files already{}; wait for one to finish", daemon_.name(),
-                    places_used(), user.is_tenant() ? ", and this user has its share" : "")});
+  } else if (descriptors_left_to(user) == 0) {
+    return reply.slot().conclude(
+        Error{ErrorCode::kUnavailable,
+              fmt::format("{} holds {} files of this user already; wait for one to finish",
+                          daemon_.name(), user.closer().shared())});
   }
   take_place(
       {std::move(request), std::move(reply), user, now, user.closer().share(std::move(source))},
@@ -137,7 +144,6 @@ void FileDispatcher::order(const User& user, const FileOrder& order, std::string
 }
 
 void FileDispatcher::take_place(InLine order, Instant now) {
-  order.request.has_place = true;
   order.reply.slot().found = kPlaceTaken;
   DiskTaskOf<ProvenSource> proof = run_on<ProvenSource>(
       file_threads(), [file = order.source] { return prove_source(file); }, now);

@@ -72,7 +72,11 @@ bool Session::handle(Received& received, Instant now) {
 void Session::close(Instant now) {
   for (const auto& [number, member] : members_) {
     refund(member);
-    services_.groups.lose(*member.group, member.rank, now);
+    if (account_->memory->table().has_left_all != 0) {
+      services_.groups.leave(*member.group, member.rank, now);
+    } else {
+      services_.groups.lose(*member.group, member.rank, now);
+    }
   }
   members_.clear();
   if (account_ != nullptr) services_.files.forget(*account_);
