@@ -1,15 +1,30 @@
 # Sound links and hosts blamed
 
-**How it showed.** On unshaped links under all-to-alls, sound cables were marked lossy. And on busy kernel switches `weft status` called sound hosts slow, and still did after 75 idle seconds.
+**How it showed.** The outside check found both. On unshaped links under all-to-alls, sound cables were marked lossy. And on busy kernel switches `weft status` called sound hosts' links slow.
 
-**The links: open.** Probes share a socket with data, and are lost with it when that overflows. A host's own cable has no control loop that would lose as many.
-One attempt made the host forget what its own cable's probes had lost whenever its socket overflowed. It failed: the leaf's sockets overflow too, which no host can see. It was not kept.
+## The links
 
-**The hosts: the cause.** A host times its link while packets wait, and one that is short of processor time drains them slowly. Once idle, it has no backlog by which to measure again.
+**The cause.** Probes share a socket with data, and are lost with it when that overflows. Losses beside a long queue were meant to be ignored, but "long" was half of the measured round trip.
+On unshaped links that includes the same queue: the probes beside each loss had waited 23 to 98 ms, and the round trip was about 100.
 
-**The fix.** The controller drops a host's own reading when no other has come for 5 s, unless probes have found that cable unwell. What switches measure lasts as before.
+**The fix.** On unshaped links the limit follows the configured round trip, if that is shorter. The all-to-alls then got no link blamed on 24 fabrics of 24, where 2 of 6 had been.
 
-**The tests** are `DiagnosisTest.AHostThatWasBusyIsNotCalledSlowOnceItIsIdle` and `...AnIdleLinkStaysSlowIfASwitchOrProbesHaveFoundItSo`.
-On kernel switches, with the daemons stopped for a few milliseconds at a time, all four hosts were marked in three runs of three, and the marks went 5.2 s after the job.
+**The test** is `OverflowingCableTest.DoesNotFailWhenTheQueueHasLengthenedTheMeasuredRoundTrip`.
 
-**The cost.** A host whose processor is the limit is not named during its job's longer pauses. While it is busy it is still called slow.
+**The cost.** An unshaped link that loses some packets is not failed for as long as every lost probe meets such a queue. One that loses all still is.
+
+**What failed.** To forget the probes' losses whenever the host's socket overflowed: the leaf's sockets overflow too, which no host can see.
+
+## The hosts
+
+**The cause.** A host times its link while packets wait, and one that is short of processor time drains them slowly. Where lanes have threads, it also counted only the first lane's packets.
+
+**The fix.** A host times its link only once its probes have found the cable slow, and not at all if lanes have threads. Probes tell a slow cable from a busy processor.
+The controller drops any other reading of a host, as from an older release, when no more have come for 5 s.
+
+**The tests** are `BacklogMeter.AHostThatSendsSlowlyDoesNotBlameItsLink`, `DiagnosisTest.AHostThatWasBusyIsNotCalledSlowOnceItIsIdle` and `...AnIdleLinkStaysSlowIfASwitchOrProbesHaveFoundItSo`.
+
+**The cost.** A host whose processor is the limit is no longer named, unless it enters operations late. `weft status` still shows how far steps are from their ideal.
+A cable that is slow outwards is named only if probes find it.
+
+**What failed.** To name only a host that is twice as slow as most others, which would have kept the starved one. On a busy machine equal hosts differ by more than that.

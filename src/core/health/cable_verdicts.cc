@@ -38,8 +38,13 @@ bool is_mild(const LossDetector& detector) {
 }
 
 // Where buffers are shallow, a host's own jitter is longer than any queue. The round trip has it.
-bool is_full_queue(Duration queueing, const Timing& timing) {
-  return queueing > std::max(timing.full_queue, timing.round_trip) / 2;
+// But unshaped links queue in sockets, which all classes share, so there the measured round trip
+// includes the very queue that is to be recognized.
+bool is_full_queue(Duration queueing, const Settings& settings, const Timing& timing) {
+  const Duration jitter = settings.rate_is_nominal
+                              ? std::min(timing.round_trip, timing.configured_round_trip())
+                              : timing.round_trip;
+  return queueing > std::max(timing.full_queue, jitter) / 2;
 }
 
 }  // namespace
@@ -92,7 +97,7 @@ bool CableMonitor::is_gray(Direction direction, Size size, Instant now) const {
   }
   const LossDetector& detector = detectors_[size];
   // Control packets can fill the priority queue too, and then much data is lost as well.
-  if (is_full_queue(detector.queueing_at_loss(), timing_)) return false;
+  if (is_full_queue(detector.queueing_at_loss(), settings_, timing_)) return false;
   // Data lost to or from many other leaves points to this link and not to theirs, so the more there
   // are, the fewer probes must be lost, down to a single one.
   const int enough = std::clamp<int>(map_.leaves() - 1, kFarLeavesForGray - 1, kFarLeavesForGray);
@@ -116,7 +121,7 @@ std::optional<LinkState> CableMonitor::find_loss(Direction direction, Instant no
       loss = evidence.lost_in_a_row() >= kLossesInABlackhole ? 1 : std::min(evidence.loss(), 0.99);
       // Control packets can overflow the priority queue. A faulty link also loses some without a
       // queue, or goes on losing all.
-      if (is_full_queue(detector.least_queueing_at_loss(), timing_) &&
+      if (is_full_queue(detector.least_queueing_at_loss(), settings_, timing_) &&
           evidence.lost_in_a_row() < kLossesBeyondAnOverflow) {
         continue;
       }

@@ -69,7 +69,11 @@ std::optional<Packet> Host::transmit(Instant now, Instant start) {
                                                steering_.is_timing_own_cable());
   if (packet && Freshness::is_dated(packet->kind)) freshness_.stamp(*packet, now);
   packets_in_a_row_ = packet ? packets_in_a_row_ + 1 : 0;
-  if (packet) backlog_.count(packet->link_bytes(), packets_in_a_row_ > kLongestBurst, now);
+  // A busy processor spaces packets out as a slow link does, and so do lanes that share the link
+  // from other threads. So this timing only adds the direction to what probes have found.
+  const bool times_link =
+      packets_in_a_row_ > kLongestBurst && !lanes_.has_lent() && steering_.own_cable_share() < 1;
+  if (packet) backlog_.count(packet->link_bytes(), times_link, now);
   if (packet) traffic_.count(*packet);
   return packet;
 }

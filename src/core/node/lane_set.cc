@@ -27,6 +27,7 @@ LaneSet::LaneSet(const Settings& settings, HostId self, uint64_t seed, Transport
 SideLane& LaneSet::lend(int number, LaneLock& lock, TrafficMeter& traffic) {
   Side& side = sides_.at(number - 1);
   side.lock = &lock;
+  has_lent_ = true;
   side.lane->count_packets_in(traffic);
   return *side.lane;
 }

@@ -32,6 +32,7 @@ class LaneSet final : private SideLanes {
 
   // For good. The driver must pass the lane's news on, in order.
   SideLane& lend(int number, LaneLock& lock, TrafficMeter& traffic);
+  bool has_lent() const { return has_lent_; }
   void hear(int number, const LaneNews& news, Instant now);
 
   // For a side lane. If it is dated, it has been found fresh.
@@ -74,6 +75,7 @@ class LaneSet final : private SideLanes {
   int turn_bytes_;
   int bytes_in_turn_ = 0;
   int bytes_out_of_turn_ = 0;
+  bool has_lent_ = false;
   bool is_visiting_ = false;
   int passes_ = 0;  // Under way, one inside another.
 };

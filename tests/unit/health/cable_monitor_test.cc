@@ -168,6 +168,13 @@ TEST_F(OverflowingCableTest, FailsOnlyOnceItLosesProbesWithoutAQueue) {
   EXPECT_THAT(run(300), ElementsAre("leaf0>spine0 fails"));
 }
 
+TEST_F(OverflowingCableTest, DoesNotFailWhenTheQueueHasLengthenedTheMeasuredRoundTrip) {
+  const Duration queue = 10 * timing.round_trip;
+  timing.set_round_trip(3 * queue, 0s);
+  delay = [queue](const Packet&) { return queue; };
+  EXPECT_THAT(run(300), IsEmpty());
+}
+
 TEST_F(OverflowingCableTest, FailsIfItGoesDark) {
   EXPECT_THAT(run(100), IsEmpty());
   drops = [](const Packet& probe) { return crosses(probe, kUp); };

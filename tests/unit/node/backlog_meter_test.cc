@@ -2,6 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include "core/control/encoding.h"
+#include "unit/node/bare_hosts.h"
+
 namespace weft {
 namespace {
 
@@ -19,6 +22,33 @@ Duration measure(Duration each, Duration stall) {
 TEST(BacklogMeter, SeesASlowLinkButNotAStalledProcess) {
   EXPECT_EQ(measure(400us, 0s), 400us);
   EXPECT_EQ(measure(100us, 30ms), 100us);
+}
+
+pb::Telemetry::Port cable_as_reported(BareHosts& hosts) {
+  pb::Envelope poll;
+  poll.mutable_poll()->set_serial(1);
+  poll.mutable_poll()->set_wants_telemetry(true);
+  hosts.host(0).receive_control(wrap(poll, NodeId::controller(), NodeId::host(0)), hosts.now());
+  while (const auto message = hosts.host(0).take_control()) {
+    const pb::Envelope envelope = unwrap(*message).value();
+    if (envelope.has_answer()) return envelope.answer().telemetry().ports(0);
+  }
+  return {};
+}
+
+// As one does whose processor is the limit. No probe has found its cable slow.
+TEST(BacklogMeter, AHostThatSendsSlowlyDoesNotBlameItsLink) {
+  for (const int lanes : {1, 4}) {
+    BareHosts hosts({1, 1, 2}, lanes);
+    hosts.limit_link(0,
+                     static_cast<int>(hosts.settings().link_rate.bytes_in(BareHosts::kTick) / 5));
+    hosts.receive(0, 1, {1, kFirstSendSequence}, 10s, lanes, /*slots=*/4000);
+    hosts.send(0, 1, {1, kFirstSendSequence}, 10s, lanes, /*slots=*/4000);
+    hosts.run_for(500ms);
+    const pb::Telemetry::Port cable = cable_as_reported(hosts);
+    EXPECT_GT(cable.bytes_sent(), 1'000'000);
+    EXPECT_EQ(cable.backlog_bytes(), 0);
+  }
 }
 
 }  // namespace
