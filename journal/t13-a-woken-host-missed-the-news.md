@@ -9,11 +9,20 @@ A lease, unlike a flag, also holds a lane whose thread wakes before the host's.
 
 **The test** is `LinkTrouble.AHostThatWakesSendsNothingOnALinkThatFailedMeanwhile`, with one lane and with three.
 
-**What is left.** On processes a packet or two may still take the link. Their stamps were read in 24 wakings: all 12 such packets, in 11 of those, had been given their paths before
-the process was stopped, and so before the link failed. None of the 135,000 later ones took it. The testbed holds a packet in the sender until it has crossed the emulated cable, so those left when the process woke. No check of the clock can rule that out,
-since a process can be stopped between the check and the sending.
-
 **The cost.** After a stall of its main thread of half a second or more, a host may send nothing for a round trip, or for ten and `stall_allowance` if no peer answers. An idle host wakes twice more each second.
 
-**A second reader** tried stalls of 0.6 to 1.1 s, and all hosts frozen at once, in the simulator with one lane and with three. Those held. A host that is frozen *again*, within the round trip in which it catches up,
-gives up on the answers when it wakes, and sent one or two packets on the link. That is open: `tests/open_bugs/frozen_twice_uses_failed_link.py`. Lanes on threads were only read.
+## Three more ways
+
+| found by | cause | fix | test |
+|---|---|---|---|
+| the outside check, in half of all wakings | A packet or two had their paths before the process was stopped, and the NIC held them until it woke. | Both NICs drop data that they have held for over 100 ms. It is sent again. | `PortsTest.AHostThatWakesDropsTheDataThatItWasHolding`, `SendQueue.DropsDataAndKeepsThePriorityClass` |
+| a second reader | A host that was frozen again while it caught up gave up on the answers as it woke. | It asks again. | `LinkTrouble.AHostThatIsFrozenAgainWhileItCatchesUpAsksAgain` |
+| reading the driver | After a shorter stall the notice is fresh, but may wait behind more data than a NIC hands over at once. | After 4 ms without a turn, the driver reads until nothing is left. | `LinkDriver.AfterAStallReadsAllThatHasArrivedBeforeItSends` |
+
+On processes no packet took the link in 15 wakings. The native NIC's part was not tried with a real freeze.
+
+**A wrong guess.** We held that the first could not be mended, since a process can be stopped between any check of the clock and the sending.
+That is true of a few microseconds. But the testbed holds each packet for as long as it takes to cross the cable, and those were the ones that we saw.
+
+**What no check can prevent** is a stop in those microseconds, and a packet that is held for less than 100 ms still leaves. Both had their paths before the host could know.
+By reading, a side lane's thread that wakes from a stall of under a second can also send until the first lane has read the notice.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <optional>
+#include <utility>
 
 #include "daemon/nic.h"
 #include "daemon/run_governor.h"
@@ -23,7 +24,8 @@ class LinkDriver {
     const Instant began = loop_.now();
     // Receiving comes first, so that no timer fires for want of an acknowledgement that has
     // arrived, and no packet takes a path that a waiting notice says has failed.
-    const Instant last_arrival = receive();
+    const Instant last_arrival = receive(began > polled_at_ + kStall ? kReadsAfterAStall : 1);
+    polled_at_ = began;
     if (machine_.deadline() <= loop_.refresh_now()) machine_.expire(loop_.now());
     const int packets = transmit(std::max(last_arrival, last_served));
     next_flush_ = nic_.flush();
@@ -39,6 +41,11 @@ class LinkDriver {
   static constexpr int kMostPacketsPerPoll = 60;
   static constexpr int kRunsPerPoll = 8;
 
+  // After a stall such news may wait behind a socket full of data, which is far more than a NIC
+  // hands over at once. The bound is for a flood.
+  static constexpr Duration kStall = 4ms;
+  static constexpr int kReadsAfterAStall = 64;
+
   int run_length() const {
     return nic_.fixed_run_length() > 0 ? nic_.fixed_run_length() : governor_.run_length();
   }
@@ -46,12 +53,16 @@ class LinkDriver {
   Instant next_start() const { return nic_.next_start(ready_at_); }
 
   // Returns when the last packet arrived, or the present if none did.
-  Instant receive() {
+  Instant receive(int most_reads) {
     Instant last_arrival = loop_.now();
-    nic_.receive([&](const Packet& packet, Instant arrived_at) {
-      machine_.receive(packet, loop_.now(), arrived_at);
-      last_arrival = arrived_at;
-    });
+    bool may_have_more = true;
+    for (int reads = 0; reads < most_reads && std::exchange(may_have_more, false); ++reads) {
+      nic_.receive([&](const Packet& packet, Instant arrived_at) {
+        machine_.receive(packet, loop_.now(), arrived_at);
+        last_arrival = arrived_at;
+        may_have_more = true;
+      });
+    }
     return last_arrival;
   }
 
@@ -83,6 +94,7 @@ class LinkDriver {
   RunGovernor governor_;
   Instant ready_at_ = kNever;  // Since when the machine has had a packet to send, or when it will.
   Instant next_flush_ = kNever;
+  Instant polled_at_;
 };
 
 }  // namespace weft

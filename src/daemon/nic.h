@@ -8,6 +8,10 @@
 
 namespace weft {
 
+// A NIC drops data that it has held for longer than this, as it may if the process was frozen.
+// That data's path may have failed since it was chosen, and its sender will send it again.
+inline constexpr Duration kLongestHold = 100ms;
+
 // A host's network interface: all that the daemon knows of how packets reach its leaf.
 //
 // Times are on the daemon's clock, and say when a packet is on the link, not when the process

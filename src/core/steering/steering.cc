@@ -137,7 +137,9 @@ void Steering::expire(Instant now) {
   // A verdict waits only so long for late probes, so a longer stall may have hidden them.
   const Duration longest_stall = std::min(timing_.host_stall, timing_.verdict_wait());
   if (now - deadline_ > longest_stall) prober_.distrust_probes(now);
-  if (now > lease_ && renewal_at_ != kNever) {
+  // A host that is frozen again while it catches up has had no chance to hear the answers.
+  const bool was_frozen = now - deadline_ > timing_.packet_lifetime / 2;
+  if (now > lease_ && (renewal_at_ != kNever || was_frozen)) {
     renewal_at_ = kNever;
     gossip_.start_again(now);
   }

@@ -185,11 +185,15 @@ void NativeNic::encode_batch() {
 Instant NativeNic::flush() {
   // A lane that only receives meets no error that would tell it to look.
   binding_.follow(socket_, loop_.now());
+  const Instant held_since = is_blocked_ ? blocked_at_ : loop_.now();
   encode_batch();
   if (outgoing_.empty()) return binding_.deadline();
+  if (clock_now() > held_since + kLongestHold) outgoing_.drop_data();
   if (const int refusal = outgoing_.flush(socket_); refusal != 0) complain(refusal);
   is_blocked_ = !outgoing_.empty();
-  return is_blocked_ ? loop_.refresh_now() + kRetryFullSocket : binding_.deadline();
+  if (!is_blocked_) return binding_.deadline();
+  blocked_at_ = loop_.refresh_now();
+  return blocked_at_ + kRetryFullSocket;
 }
 
 Discards NativeNic::discards() const {

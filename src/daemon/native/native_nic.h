@@ -83,6 +83,7 @@ class NativeNic final : public Nic {
   Instant drained_at_{};
   Instant last_start_{};
   bool is_blocked_ = false;  // The socket is full: the link is slower than its rate.
+  Instant blocked_at_{};     // When it was last found so.
 
   Instant last_arrival_{};
   Instant next_complaint_{};

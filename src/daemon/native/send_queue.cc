@@ -47,6 +47,11 @@ void SendQueue::push(const OwnHeaderBytes& header, const Packet& packet) {
                       packet.payload, goes_alone});
 }
 
+void SendQueue::drop_data() {
+  std::erase_if(entries_,
+                [](const Entry& entry) { return entry.traffic_class >> 2 != kPriorityDscp; });
+}
+
 size_t SendQueue::most_in_message(size_t each) const {
   return groups_ ? std::min(kMostSegments, kMostBytes / each) : 1;
 }

@@ -21,6 +21,9 @@ class SendQueue {
 
   void push(const OwnHeaderBytes& header, const Packet& packet);
 
+  // Leaves only the packets of the priority class.
+  void drop_data();
+
   // Keeps whatever a full socket will not take. A packet that the kernel refuses for any other
   // reason is lost, as on a cable that leads nowhere. Returns the last such errno, or 0.
   int flush(const Descriptor& socket);

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "daemon/nic.h"
+
 namespace weft {
 namespace {
 
@@ -20,6 +22,7 @@ Result<UdpLink> UdpLink::open(const Cluster& cluster, NodeId self, Port port) {
   UdpLink link;
   link.socket_ = std::move(*socket);
   link.oldest_age_ = oldest_age(cluster.settings());
+  link.is_at_host_ = self.is_host();
   if (cluster.machine_of(neighbour) != cluster.machine_of(self)) link.far_clock_.emplace();
   return link;
 }
@@ -31,7 +34,15 @@ void UdpLink::enqueue(Frame frame) {
   outgoing_.insert(place, std::move(frame));
 }
 
+void UdpLink::drop_data_due_before(Instant time) {
+  if (outgoing_.empty() || outgoing_.front().arrival >= time) return;
+  std::erase_if(outgoing_, [time](const Frame& frame) {
+    return frame.arrival < time && !has_priority(frame.header);
+  });
+}
+
 Instant UdpLink::flush(Instant now) {
+  if (is_at_host_) drop_data_due_before(now - oldest_age_ - kLongestHold);
   const size_t due =
       std::ranges::upper_bound(outgoing_, now, {}, &Frame::arrival) - outgoing_.begin();
   const size_t sent = socket_.send(std::span(outgoing_).first(due), now);

@@ -44,11 +44,14 @@ class UdpLink {
   }
 
  private:
+  void drop_data_due_before(Instant time);
+
   LinkSocket socket_;
   std::optional<FarClock> far_clock_;  // Only for a neighbour on another machine.
   Duration oldest_age_{};
   std::array<Instant, 2> last_arrivals_{};  // By class: data, then priority.
   std::vector<Frame> outgoing_;             // In order of arrival.
+  bool is_at_host_ = false;
   bool is_blocked_ = false;
   uint64_t malformed_datagrams_ = 0;
 };

@@ -26,5 +26,14 @@ TEST(SendQueue, OnAFastLinkATrainSharesOneSinceSeveralWouldSpreadItOut) {
   EXPECT_EQ(messages_for_four(PacketKind::kProbe, 4096, 340ns), 1);
 }
 
+TEST(SendQueue, DropsDataAndKeepsThePriorityClass) {
+  SendQueue queue(1, /*groups=*/false, 130us);
+  for (const PacketKind kind : {PacketKind::kData, PacketKind::kProbe, PacketKind::kData}) {
+    queue.push({}, {.segments = {{NodeId::leaf(0), NodeId::host(0)}}, .kind = kind});
+  }
+  queue.drop_data();
+  EXPECT_EQ(queue.lay_out().size(), 1);
+}
+
 }  // namespace
 }  // namespace weft

@@ -114,6 +114,15 @@ TEST_P(PortsTest, ACorruptedPacketCostsNoneOfThoseBundledWithIt) {
   EXPECT_LT(arrivals_.size(), 150);
 }
 
+TEST_P(PortsTest, AHostThatWakesDropsTheDataThatItWasHolding) {
+  const Instant frozen_at = loop_.refresh_now() - UdpLink::oldest_age(cluster_.settings()) - 1s;
+  host_->send(0, numbered_packet(1, 1360), frozen_at);
+  host_->send(0, numbered_packet(2, 1360), loop_.now());
+  deliver(1);
+  ASSERT_EQ(arrivals_.size(), 1);
+  EXPECT_EQ(arrivals_.front().packet.offset, 2);
+}
+
 TEST_P(PortsTest, AStrangerWithTheKeyIsNotHeard) {
   const Address target = cluster_.link_address(kLeaf, 0);
   Result<LinkSocket> stranger = LinkSocket::open(target.with_port(0), target, GetParam());
