@@ -260,7 +260,7 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 
 | | |
 |---|---|
-| [t4-the-second-direction](t4-the-second-direction.md) | Open: keeping data off a direction that is in doubt idled sound links, and was undone. |
+| [t4-the-second-direction](t4-the-second-direction.md) | Data avoids a direction that is in doubt. Open: where another lossy link explains its losses |
 | [t9-overload-on-processes](t9-overload-on-processes.md) | Open: the commit that was suspected is innocent, and no one gain explains it. |
 | [Stamps before the sort](t2-stamps-before-the-sort.md) | The native NIC sorted a batch after stamping it, so a sender herded onto one spine |
 | [An interface with a new index](f14-interface-with-a-new-index.md) | A daemon never used an interface again that came back with another index |
@@ -273,7 +273,7 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 | [One spine among many](f19-one-spine-among-many.md) | The one path that worked was found, or asked, too seldom |
 | [Probes fill the last path](f16-probes-fill-the-last-path.md) | Probes filled a last path that crawled, and data got none of it |
 | [A woken host missed the news](t13-a-woken-host-missed-the-news.md) | A daemon that was frozen sent data on a link that had failed meanwhile |
-| [Sound links and hosts blamed](t14-sound-links-and-hosts-blamed.md) | A host that had been busy stayed marked slow. Open: unshaped links are marked lossy |
+| [Sound links and hosts blamed](t14-sound-links-and-hosts-blamed.md) | Busy hosts were called slow, and unshaped links were marked lossy |
 | [Mild loss both ways](t15-mild-loss-both-ways.md) | A cable that lost 0.5% each way was neither named nor failed |
 | [Verdicts among many faults](t18-verdicts-among-many-faults.md) | Open: a blackhole can go without a verdict, and the sound direction be blamed |
 | [The contenders of a leaf](t1-contenders-of-a-leaf.md) | An all-to-all overloaded the links that a leaf had left |

@@ -20,5 +20,6 @@ So a timeout of under 200 round trips can still run out first, as in [seed 90096
 A stream's last few packets now wait four packets' time behind such a scout (`SurvivingPath.IsLeftAgainIfItHasFailedAndTheOtherIsRepaired`).
 Paused or restarted hosts and short outages got no path named, and a lossy or crawling host cable put no data on a failed link.
 
-**Still open.** A third tester found that this wait is too short if the repaired path runs at a quarter of its rate. On real processes small messages stayed for 0.2 to 1.1 s, and those of 16 KiB for at most 0.15
-(`tests/open_bugs/small_messages_outrun_a_slow_scout.py`). In the simulator they stayed to the job's end, as they did behind an added delay of 1 ms. Half the rate, foreign traffic and other sizes held there.
+**A third tester** found that this wait is too short if the repaired path runs at a quarter of its rate, or delays packets. Small messages stayed for 0.2 to 1.1 s on real processes, and to the job's end in the simulator.
+While a stream has only failed paths, it now waits ten packets' time more, which covers any link that is not failed as too slow. Once in 160 round trips it also waits for ten of them, the longest delay that a link may add
+(`SurvivingPath.IsLeftAgainIfTheOtherComesBackSlowOrDelayed`). In that state alone, one small message in 32 is later by so much.

@@ -8,6 +8,16 @@
 
 **The test** is `LinkTrouble.ACableThatLosesALittleEachWayIsReported`.
 
-**The cost.** None was measured. A lossy link behind a slow one, or under duplication, is still found late.
+**The cost.** None was measured. A lossy link under duplication is still found late.
 
 **A second reader** tried a one-way loss of 1, 1.2 and 2% after half a second of clean traffic at 10 Gb/s, on one seed. Data left the link after 36, 13 and 3 ms.
+
+## A slow link hid a lossy one
+
+**How it showed.** In drawn worlds, a link that lost 2% stayed in use for over 20 ms, on 4 seeds of 24, while another that its detours cross ran at 5%.
+
+**The cause.** Each probe that came late by the slow link made the prober forget all its evidence, that of the cable's own loop too.
+
+**The fix.** If the cable's own loop has overtaken a late detour, the delay was elsewhere, and only that direction's detours are counted anew. No seed takes over 20 ms now, though one takes 19.4. The median fell from 13 ms to 6.
+
+**The test** is `LinkTrouble.AVerySlowLinkDoesNotHideALossyOne`. No cost was measured.

@@ -1,16 +1,30 @@
-# T4: the second direction of a lossy cable (open)
+# T4: the second direction of a lossy cable
 
-**How it shows.** In the review of `9d21989`, data stayed on a cable that lost 2% both ways for up to 18 ms after the first verdict.
+**How it showed.** In the review of `9d21989`, data stayed on a cable that lost 2% both ways for up to 18 ms after the first verdict. On slow links it stays for seconds.
 
 **The cause.** The second direction needs proof of its own, from detours. At 25 Gb/s full-size probes meet about one loss in a millisecond.
 
-**What we tried.** The prober tested the reverse of a lossy link at once, and after 4 ms without an answer announced it as *in doubt*. Data avoided it, and nobody was told that it had failed.
-On 60 seeds the last packet then left at most 3.8 ms after the verdict, where it was 12.3. To fail that direction outright, because its data was still being lost, could blame a sound one.
+**The fix.** If the reverse of a lossy link has lost data, the prober tests it at once. If 4 ms, less three round trips, pass without an answer, it announces that direction as *in doubt*.
+Data avoids it while another path is left, and nobody is told that it has failed. The doubt is a flag in the lossy direction's state, so it ends with that state, and any host whose turn it is to probe takes the test over.
 
-**Why it was undone.** A tester found that it broke 1.3 under a loss in one direction: a sound reverse stays idle until 400 probes have cleared it, which takes seconds on slow links.
-Asking for a report of lost data on the reverse mended that for one lossy link. A second tester then drew two or three. On real processes at 40 Mb/s a dozen steps in a row took 1.6 in 5 of 9 runs,
-and in none of 8 without doubts. A loss is reported against every link of its path, so another lossy link probably supplies the report. That is worse than the bug.
+A loss is reported against every link of its path, so lost data counts only if:
 
-**What to try next.** Count only reports whose path has no link that is known to be lossy, and doubt nothing where a round trip is too long for 5 ms to be kept anyway.
+- the path's other link has not since been found faulty. A later verdict on it ends the doubt.
+- it is heavy, or at least a quarter of what the lossy direction lost. A faint loss elsewhere would take long to be found.
 
-**Test.** `tests/open_bugs/second_direction_stays_in_use.py`, which is expected to fail.
+On 60 seeds the last packet leaves at most 3.8 ms after the verdict, where it was 12.3.
+In 100 fresh fabrics of 40 Mb/s to 10 Gb/s, with up to two more lossy links, data stayed for over 5 ms in 7, against 54. All seven were at 40 Mb/s, where a packet takes 0.8 ms at each hop, and the longest took 13 ms.
+Of 200 more whose links lose one way only, 19 had a step over 1.3, against 20.
+
+**The tests** are `LinkTrouble.DataLeavesBothDirectionsOfALossyCableWithin5MsOfTheFirstVerdict`, `...OnSlowLinksToo`, `...TheSoundDirectionOfALossyCableStaysInUse`,
+`...LossesThatAnotherLinkCausesIdleNoSoundOne` and `Paths.AvoidALinkThatIsInDoubtUntilItIsCleared`.
+
+**The cost.** After such a verdict the prober sends up to 4,000 more probes. A sound direction can be out of use until up to 400 are back, if another lossy link on its paths is not yet known.
+During an upgrade, a host of 0.3.1 ignores the doubt and passes it on as "spares small packets".
+
+**What failed.** To fail the second direction because its data was still being lost could blame a sound one.
+To doubt the reverse of every lossy link broke 1.3 under a loss in one direction, as a tester found: on slow links 400 probes take seconds.
+To ask for any report of lost data mended that for one lossy link, but a second tester drew three. At 40 Mb/s a dozen steps in a row took 1.6 in 5 of 9 runs, and that form was undone.
+With the first rule above those runs were clean, but 2 of 560 drawn fabrics still idled a sound link. The second rule, and a shorter test after a heavy loss, mended those.
+
+**Still open.** A second direction that has lost little data, or only data that another lossy link explains, waits for its own verdict: `tests/open_bugs/second_direction_stays_in_use.py`.

@@ -25,6 +25,12 @@ constexpr double kHeavyLoss = 0.1;
 constexpr double kLossesToRuleOut = 8;
 constexpr double kUsualLoss = 0.02;
 
+// The reverse of a lossy link has the benefit of the doubt after so many probes without a verdict.
+constexpr int kMostProbesInDoubt = 4000;
+
+// A fault of both directions is taken to lose at least one part in so many as much in the second.
+constexpr int kMostAsymmetry = 4;
+
 // How many losses chance may have spared the small probes on the cable's own loop.
 constexpr int kLossesOfDoubt = 3;
 
@@ -53,6 +59,9 @@ CableMonitor::CableMonitor(const Settings& settings, const Timing& timing, const
   for (const Link link : {up, up.reversed()}) {
     links_[direction_of(link)].state = links.state_of(link);
     if (links.has_failed(link)) apply(direction_of(link), LinkEvent::kFailure, now);
+  }
+  for (const Direction direction : Loops::kDirections) {
+    if (links_[direction].state.doubts_reverse) test_reverse_of(direction, now);
   }
   restart(now);
 }
@@ -128,13 +137,81 @@ void CableMonitor::start_probation(Instant now) {
 }
 
 bool CableMonitor::follow(const LinkState& state, Instant now) {
-  if (!is_whole() || !state.failed()) return false;
   const Direction direction = direction_of(state.link);
-  links_[direction].state = state;
+  LinkState& held = links_[direction].state;
+  if (state.condition == held.condition && state.doubts_reverse != held.doubts_reverse) {
+    held = state;
+    if (!state.doubts_reverse) reverse_test_.reset();
+    if (state.doubts_reverse && !reverse_test_) test_reverse_of(direction, now);
+    return true;
+  }
+  if (!is_whole() || !state.failed()) return false;
+  held = state;
+  test_reverse_of(direction, now);
   apply(direction, LinkEvent::kFailure, now);
   small_owed_ = full_owed_ = 0;
   check(now);
   return true;
+}
+
+void CableMonitor::test_reverse_of(Direction lossy, Instant now) {
+  const LinkState& state = links_[lossy].state;
+  if (state.condition != Condition::kLossy || reverse_of(lossy).state.failed()) return;
+  if (!loops_.has_detours() && !state.doubts_reverse) return;
+  reverse_test_ = {.direction = Loops::reverse_of(lossy),
+                   .size = state.spares_small_packets ? kFull : kSmall,
+                   .losses_since = fresh_since(now),
+                   .doubt_at = state.doubts_reverse ? kNever : now + timing_.before_doubt(),
+                   .probes_left = loops_.has_detours() ? kMostProbesInDoubt : 0};
+}
+
+// A loss is reported against every link of its path, so it is no sign against this one if another
+// has since been found at fault. Nor are a few losses, beside the many of the lossy direction:
+// a link that is only gray may have taken them, and would not be found for long.
+CableMonitor::LostData CableMonitor::data_lost_in(const ReverseTest& test) const {
+  const OneWay& link = links_[test.direction];
+  if (!link.reported.has_been_heavy() &&
+      kMostAsymmetry * link.reported.losses() < reverse_of(test.direction).reported.losses()) {
+    return LostData::kNone;
+  }
+  LostData lost = LostData::kNone;
+  for (const auto& [far_leaf, at] : link.reported.lost_at()) {
+    if (at < test.losses_since) continue;
+    if (!map_.is_loss_explained(link.state.link, far_leaf, at - patience())) {
+      return LostData::kUnexplained;
+    }
+    lost = LostData::kExplained;
+  }
+  return lost;
+}
+
+bool CableMonitor::is_testing_reverse() const {
+  return reverse_test_ && (reverse_test_->doubt_at == kNever ||
+                           data_lost_in(*reverse_test_) == LostData::kUnexplained);
+}
+
+std::optional<CableMonitor::Doubt> CableMonitor::review_doubt(Instant now) {
+  if (!reverse_test_) return std::nullopt;
+  ReverseTest& test = *reverse_test_;
+  const OneWay& link = links_[test.direction];
+  const LostData lost = data_lost_in(test);
+  const LossEvidence& detours = detectors_[test.size].evidence(test.direction);
+  const bool is_groundless = test.doubt_at == kNever && lost == LostData::kExplained;
+  // Full-size probes are too dear to rule out more than a like fault. Small ones must meet bursts.
+  const double like = reverse_of(test.direction).state.loss_in_ten_thousand / 10'000.0 / 2;
+  const double loss = test.size == kFull ? std::max(like, kUsualLoss) : kUsualLoss;
+  if (detours.returned_in_a_row() * loss >= kLossesToRuleOut ||
+      ((test.probes_left <= 0 || is_groundless) && link.phase != LinkPhase::kConfirming)) {
+    reverse_test_.reset();
+    return Doubt{link.state.link, false};
+  }
+  if (now < test.doubt_at) return std::nullopt;
+  if (lost != LostData::kUnexplained) {
+    reverse_test_.reset();
+    return std::nullopt;
+  }
+  test.doubt_at = kNever;
+  return Doubt{link.state.link, true};
 }
 
 // The cable's own loop crosses no other cable. But it always loses if the other direction does, so
@@ -190,7 +267,8 @@ bool CableMonitor::expects_loss(Instant now) const {
 
 int CableMonitor::least_cost_of_full(Instant now) const {
   const LossEvidence& cable = detectors_[kFull].evidence(Loops::kCable);
-  const bool is_heavy = expects_loss(now) || (meter_ && meter_->may_be_too_slow()) ||
+  const bool is_heavy = expects_loss(now) || is_testing_reverse() ||
+                        (meter_ && meter_->may_be_too_slow()) ||
                         (cable.may_have_failed() && cable.loss() > kUsualLoss);
   return is_heavy ? 1 : std::max(static_cast<int>(kBetweenUnhurriedProbes / timing_.packet), 1);
 }
@@ -219,6 +297,7 @@ bool CableMonitor::small_probes_explain(double least) const {
 
 // Whether more probes of this size could well fail a link soon.
 bool CableMonitor::is_undecided(Size size, Instant now) const {
+  if (is_testing_reverse() && reverse_test_->size == size) return true;
   return std::ranges::any_of(Loops::kDirections, [&](Direction direction) {
     const Loops::Kind loop = telling_loop(direction);
     const bool is_open =
@@ -318,6 +397,7 @@ Packet CableMonitor::next_probe(Instant now) {
   Packet probe = detectors_[size].next_probe(loops_for(size, now), detours, map_.self(), now);
   probe.sent_at = Timestamp::of(now);
   small_in_a_row_ = size == kSmall ? small_in_a_row_ + 1 : 0;
+  if (reverse_test_ && reverse_test_->size == size) --reverse_test_->probes_left;
   int& owed = size == kSmall ? small_owed_ : full_owed_;
   owed = std::max(owed - 1, 0);
   return probe;
@@ -328,11 +408,20 @@ void CableMonitor::probe_returned(const Packet& probe, Instant arrived_at, Insta
     return meter_->probe_returned(probe.offset, arrived_at, now);
   }
   const auto detector = std::ranges::find(detectors_, probe.stream_id, &LossDetector::id);
-  if (detector == detectors_.end() || detector->probe_returned(probe.offset, now)) return;
+  if (detector == detectors_.end()) return;
+  const std::optional<Loops::Kind> late = detector->probe_returned(probe.offset, now);
+  if (!late) return;
   // Slowness is not loss. The count starts again, and probes are given longer.
   lateness_ = std::clamp(Timestamp::of(now).since(probe.sent_at), lateness_,
                          std::max(2 * lateness_, 2 * timing_.probe_patience));
-  restart(now);
+  // A detour that the cable's own loop has overtaken was held up elsewhere, and spoils only its
+  // like.
+  const Instant sent_at = now - Timestamp::of(now).since(probe.sent_at);
+  if (*late < Loops::kCable && detectors_[kSmall].own_loop_crossed_at() > sent_at) {
+    for (LossDetector& each : detectors_) each.forget(*late);
+  } else {
+    restart(now);
+  }
   // A probation that has ended for want of this probe would wait for all other hosts' turns, and
   // each of those would end in the same way.
   for (const Direction direction : Loops::kDirections) {
@@ -351,7 +440,8 @@ Instant CableMonitor::deadline(Instant now) const {
   const Instant oldest =
       std::min(detectors_[kSmall].oldest_sent_at(), detectors_[kFull].oldest_sent_at());
   const Instant train = meter_ && !meter_->has_probe(now) ? meter_->deadline() : kNever;
-  return std::min({confirmed_at(), train, oldest == kNever ? kNever : oldest + overdue_after()});
+  return std::min({confirmed_at(), train, reverse_test_ ? reverse_test_->doubt_at : kNever,
+                   oldest == kNever ? kNever : oldest + overdue_after()});
 }
 
 bool CableMonitor::is_over(Instant now) const {

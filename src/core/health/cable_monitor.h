@@ -56,6 +56,16 @@ class CableMonitor {
   // Gives up the probes that are overdue, and returns the new states that the evidence calls for.
   std::vector<LinkState> advance(Instant now);
 
+  // What harms one direction of a cable often harms both, and probes may need longer to prove that
+  // than data may stay on a failed cable. So if the reverse of a lossy link has lost data that no
+  // other link explains, it is tested at once, and is put in doubt if time runs out. Returns a
+  // change of that doubt, if one is due.
+  struct Doubt {
+    Link link;
+    bool is_in_doubt;
+  };
+  std::optional<Doubt> review_doubt(Instant now);
+
   // Whether it has nothing to do, and nothing worth remembering.
   bool is_over(Instant now) const;
 
@@ -78,6 +88,16 @@ class CableMonitor {
     bool may_resume = false;   // Its probation has ended for lost probes, which may yet return.
   };
 
+  // Of the direction whose reverse has been found lossy.
+  struct ReverseTest {
+    Direction direction;
+    Size size;             // That found the reverse.
+    Instant losses_since;  // Older reports are no cause for a doubt.
+    Instant doubt_at;      // Never, once it is in doubt.
+    int probes_left;
+  };
+  enum class LostData : uint8_t { kNone, kExplained, kUnexplained };
+
   Direction direction_of(Link link) const { return link == up_ ? Loops::kUp : Loops::kDown; }
   const OneWay& reverse_of(Direction direction) const {
     return links_[Loops::reverse_of(direction)];
@@ -94,6 +114,9 @@ class CableMonitor {
   Instant fresh_since(Instant now) const;
   void apply(Direction direction, LinkEvent event, Instant now);
   void measure_rate(Instant now);
+  void test_reverse_of(Direction lossy, Instant now);
+  LostData data_lost_in(const ReverseTest& test) const;
+  bool is_testing_reverse() const;
   void count_probes(Instant now);
   std::vector<LinkState> judge_losses(Instant now);
   std::vector<LinkState> judge_probation(Instant now);
@@ -131,6 +154,7 @@ class CableMonitor {
   std::array<OneWay, 2> links_;  // By direction.
 
   std::vector<LossDetector> detectors_;  // By size.
+  std::optional<ReverseTest> reverse_test_;
   std::optional<RateMeter> meter_;
   Instant measured_at_ = Instant::min();
   int small_owed_ = 0;  // They go fast, since most faults show in the first few.

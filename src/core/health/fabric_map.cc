@@ -124,6 +124,20 @@ int FabricMap::detours_to_include(std::span<const SegmentList> detours, Link up,
   return included;
 }
 
+bool FabricMap::is_loss_explained(Link link, NodeId far_leaf, Instant since) const {
+  const auto explains = [&](NodeId leaf) {
+    const Link other = link.to.is_spine() ? Link{link.to, leaf} : Link{leaf, link.from};
+    const Condition condition = links_.condition_of(other);
+    return other != link.reversed() && (condition == Condition::kGray || is_failure(condition)) &&
+           links_.changed_at(other) >= since;
+  };
+  if (far_leaf.is_leaf()) return explains(far_leaf);
+  for (size_t leaf = 0; leaf < leaves(); ++leaf) {
+    if (explains(NodeId::leaf(leaf))) return true;
+  }
+  return false;
+}
+
 const Path* FabricMap::any_path_to(LeafId leaf) const {
   const std::span<const Path> paths = paths_to(leaf);
   return paths.empty() ? nullptr : &paths[random_.below(paths.size())];

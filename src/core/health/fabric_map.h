@@ -75,6 +75,10 @@ class FabricMap {
   // now believed to work, or as many such as there are. So 0 if there is none.
   int detours_to_include(std::span<const SegmentList> detours, Link up, int wanted) const;
 
+  // Whether the other link of the path between `link` and `far_leaf` has been found to lose packets
+  // since that time. Without a far leaf, any path through `link` will do.
+  bool is_loss_explained(Link link, NodeId far_leaf, Instant since) const;
+
   // A path that is believed to work, if there is one, and else any. Null within this host's leaf.
   const Path* sound_path_to(LeafId leaf, std::span<const Path* const> other_than = {}) const;
   const Path* any_path_to(LeafId leaf) const;

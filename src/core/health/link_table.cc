@@ -76,6 +76,18 @@ std::optional<LinkState> LinkTable::judge_rate(Link link, uint8_t percent, Insta
   return held;
 }
 
+std::optional<LinkState> LinkTable::set_doubt(Link link, bool is_in_doubt, Instant now) {
+  LinkState reverse = state_of(link.reversed());
+  if (reverse.condition != Condition::kLossy || reverse.doubts_reverse == is_in_doubt) {
+    return std::nullopt;
+  }
+  reverse.doubts_reverse = is_in_doubt;
+  ++reverse.version;
+  reverse.prober = self_;
+  merge(reverse, now);
+  return reverse;
+}
+
 void LinkTable::merge(const LinkState& state, Instant now) {
   if (state.version == 0 || !state.supersedes(state_of(state.link))) return;
   Entry& entry = entries_[state.link];

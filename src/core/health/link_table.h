@@ -24,6 +24,7 @@ class LinkTable {
   Condition condition_of(Link link) const { return state_of(link).condition; }
   bool has_failed(Link link) const { return state_of(link).failed(); }
   bool has_failed(const Path& path) const;
+  bool is_in_doubt(Link link) const { return state_of(link.reversed()).doubts_reverse; }
 
   // When the link's state last changed here. It must have.
   Instant changed_at(Link link) const { return entries_.at(link).changed_at; }
@@ -38,6 +39,10 @@ class LinkTable {
   // be lossy and slow at once, and neither finding undoes the other. Returns nothing if this is no
   // news.
   std::optional<LinkState> judge_rate(Link link, uint8_t percent, Instant now);
+
+  // Puts a link in doubt because its reverse is lossy, or takes it out. Returns the reverse's new
+  // state, or nothing if this is no news.
+  std::optional<LinkState> set_doubt(Link link, bool is_in_doubt, Instant now);
 
   // Takes another host's, unless it is old news.
   void merge(const LinkState& state, Instant now);

@@ -55,13 +55,16 @@ Packet LossDetector::next_probe(LoopSet wanted, size_t routes, NodeId self, Inst
                     length_);
 }
 
-bool LossDetector::probe_returned(uint64_t number, Instant now) {
-  if (number - counted_ >= probes_.size()) return !given_up_.contains(number);
-  if (std::exchange(probes_[number - counted_].has_returned, true)) return true;
+std::optional<Loops::Kind> LossDetector::probe_returned(uint64_t number, Instant now) {
+  if (number - counted_ >= probes_.size()) {
+    const auto late = given_up_.find(number);
+    return late == given_up_.end() ? std::nullopt : std::optional(late->second);
+  }
+  if (std::exchange(probes_[number - counted_].has_returned, true)) return std::nullopt;
   probes_[number - counted_].trip = now - probes_[number - counted_].sent_at;
   --in_flight_;
   count(Instant::min(), now);
-  return true;
+  return std::nullopt;
 }
 
 void LossDetector::count(Instant overdue, Instant now) {
@@ -71,7 +74,7 @@ void LossDetector::count(Instant overdue, Instant now) {
     count(probe, now);
     if (probe.has_returned) continue;
     --in_flight_;
-    given_up_.insert(counted_);
+    given_up_.emplace(counted_, probe.loop);
     if (given_up_.size() > kMostGivenUp) given_up_.erase(given_up_.begin());
   }
 }

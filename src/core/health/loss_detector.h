@@ -3,8 +3,8 @@
 #include <array>
 #include <bit>
 #include <bitset>
+#include <map>
 #include <optional>
-#include <set>
 
 #include "core/base/ring.h"
 #include "core/health/fabric_map.h"
@@ -29,8 +29,8 @@ class LossDetector {
   // loop serves if none of them has any.
   Packet next_probe(LoopSet wanted, size_t routes, NodeId self, Instant now);
 
-  // Returns false if the probe had been counted as lost: the evidence is then worthless.
-  bool probe_returned(uint64_t number, Instant now);
+  // If the probe had been counted as lost, returns its loop, whose evidence is then worthless.
+  std::optional<Loops::Kind> probe_returned(uint64_t number, Instant now);
 
   // Counts the probes that have returned, and as lost those that were sent by `overdue`.
   void count(Instant overdue, Instant now);
@@ -70,6 +70,9 @@ class LossDetector {
   Instant crossed_at(Direction direction) const {
     return std::max(loops_[direction].returned_sent_at, loops_[Loops::kCable].returned_sent_at);
   }
+
+  // The same for both, by the cable's own loop.
+  Instant own_loop_crossed_at() const { return loops_[Loops::kCable].returned_sent_at; }
 
   // When the latest probe left that was lost on this loop.
   Instant lost_sent_at(Loops::Kind loop) const { return loops_[loop].lost_sent_at; }
@@ -132,7 +135,7 @@ class LossDetector {
   Ring<Probe> probes_;  // Not yet counted. The first has the number `counted_`.
   uint64_t counted_ = 0;
   size_t in_flight_ = 0;
-  std::set<uint64_t> given_up_;
+  std::map<uint64_t, Loops::Kind> given_up_;
   int turn_ = 0;
 
   std::array<Loop, Loops::kKinds> loops_;

@@ -235,6 +235,10 @@ std::vector<LinkState> Prober::advance(Instant now) {
     for (const LinkState& finding : monitor.advance(now)) {
       verdicts.push_back(links_.judge(finding, now));
     }
+    if (const auto doubt = monitor.review_doubt(now)) {
+      const auto news = links_.set_doubt(doubt->link, doubt->is_in_doubt, now);
+      if (news) verdicts.push_back(*news);
+    }
     suspects_own_cable |= monitor.in_flight() > 0 && monitor.is_control_troubled();
   }
   if (suspects_own_cable) receive({.link = map_.cable_of(map_.self().index())}, now);

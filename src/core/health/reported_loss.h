@@ -2,7 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
-#include <set>
+#include <map>
 
 #include "core/settings/timing.h"
 #include "core/wire/health_messages.h"
@@ -22,9 +22,9 @@ class ReportedLoss {
     heavy_since_ = share_ >= kHeavy ? std::min(heavy_since_, now) : kNever;
     has_been_heavy_ |= share_ >= kHeavy;
     if (report.is_explained) return;
-    losses_ = std::min(losses_ + report.losses, kSeveral);
+    losses_ = std::min(losses_ + report.losses, kMostLosses);
     count_ = std::min(count_ + 1, kMostCounted);
-    if (report.far_leaf.is_leaf()) far_leaves_.insert(report.far_leaf);
+    lost_at_[report.far_leaf.is_leaf() ? report.far_leaf : NodeId()] = now;
   }
 
   // The share that is lost, if it has been enough to fail a link for `least` up to now. Else 0.
@@ -38,13 +38,18 @@ class ReportedLoss {
 
   // These leave out the reports that a gray link elsewhere may explain.
   int count() const { return count_; }
-  bool has_several_losses() const { return losses_ == kSeveral; }
-  int far_leaves() const { return static_cast<int>(far_leaves_.size()); }
+  int losses() const { return losses_; }
+  bool has_several_losses() const { return losses_ >= kSeveral; }
+  int far_leaves() const { return static_cast<int>(lost_at_.size() - lost_at_.count(NodeId())); }
+
+  // The latest report for each far leaf. Those that name none are under NodeId().
+  const std::map<NodeId, Instant>& lost_at() const { return lost_at_; }
 
  private:
   static constexpr double kHeavy = 0.007;
   static constexpr int kSeveral = 3;
   static constexpr int kMostCounted = 32;
+  static constexpr int kMostLosses = 1 << 20;
 
   // Long enough for several rounds of reports, and for 0.3% not to pass for heavy by chance.
   static Duration window_of(const Timing& timing) {
@@ -57,7 +62,7 @@ class ReportedLoss {
   bool has_been_heavy_ = false;
   int count_ = 0;
   int losses_ = 0;
-  std::set<NodeId> far_leaves_;
+  std::map<NodeId, Instant> lost_at_;
 };
 
 }  // namespace weft

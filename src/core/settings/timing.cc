@@ -13,6 +13,9 @@ constexpr int kDeviationsOfReordering = 4;
 constexpr Duration kLongestOverload = 2ms;
 constexpr int kRoundTripsToCorrect = 4;
 
+// The promise: data leaves a cable within this time of the first verdict on it.
+constexpr Duration kLongestReaction = 5ms;
+
 // Delays differ by a few packets' time by chance. Over this many packets, which is about a round
 // trip at 400 Gb/s, that moves a path's share by a few percent.
 constexpr int kPacketsInCalmSteering = 112;
@@ -27,6 +30,10 @@ constexpr Duration kUsualHostStall = 1ms;
 
 double Timing::sluggishness() const {
   return ratio(kRoundTripsToCorrect * feedback, kLongestOverload);
+}
+
+Duration Timing::before_doubt() const {
+  return std::max(kLongestReaction * 4 / 5 - probe_return, Duration());
 }
 
 void Timing::set_round_trip(Duration measured, Duration deviation) {

@@ -37,6 +37,10 @@ struct Timing {
   // The part of probe_patience that is not for switches that stall.
   Duration verdict_wait() const { return probe_patience - stall_allowance_; }
 
+  // For how long data may stay on the reverse of a lossy link that probes have not cleared. It
+  // leaves time for the news to spread within the promised 5 ms. [4 ms, 0]
+  Duration before_doubt() const;
+
   Census census;
 
   Duration packet;        // A full packet on one link. [85 ns, 135 us]

@@ -39,6 +39,7 @@ class PathGroup {
 
   // Whether any path is neither failed nor drained.
   bool has_path_in_service() const;
+  bool uses_failed_paths() const { return is_reachable() && is_failed(in_use_.front()); }
 
   // A path check has shown that these paths deliver. That outranks their labels while no sound path
   // does, and until their own label changes or another path comes back.
@@ -114,6 +115,7 @@ class PathGroup {
     Condition condition = Condition::kHealthy;  // The worst of its links'.
     bool exists = false;
     bool drained = false;
+    bool in_doubt = false;
     bool proven = false;
     bool passed = false;         // The latest path check.
     uint8_t earlier_passes = 0;  // Of the checks before that one, without a break.
@@ -128,6 +130,7 @@ class PathGroup {
   enum class Tier : uint8_t {
     kGood,
     kSuspended,
+    kInDoubt,
     kDrained,
     kProven,
     kTooSlow,

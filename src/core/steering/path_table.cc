@@ -85,8 +85,11 @@ void PathTable::follow(std::span<const LinkState> changes) {
   std::vector<bool> touched(groups_.size());
   for (const LinkState& state : changes) {
     if (state.link.touches_host()) continue;
-    if (state.link.to.is_leaf()) touched[state.link.to.index()] = true;
-    if (state.link.from == NodeId::leaf(own_leaf_)) touched.assign(touched.size(), true);
+    // A link's state says whether its reverse is in doubt.
+    for (const Link link : {state.link, state.link.reversed()}) {
+      if (link.to.is_leaf()) touched[link.to.index()] = true;
+      if (link.from == NodeId::leaf(own_leaf_)) touched.assign(touched.size(), true);
+    }
   }
   for (size_t leaf = 0; leaf < groups_.size(); ++leaf) {
     if (touched[leaf] && groups_[leaf]) groups_[leaf]->review(links_, paths_.drained);

@@ -43,6 +43,10 @@ struct LinkState {
   uint8_t rate_in_percent = 100;      // Of the nominal rate.
   bool spares_small_packets = false;  // As bit errors and a wrong MTU do.
 
+  // Of a lossy link: the cable's other direction may be lossy too, so data avoids it while probes
+  // find out. That direction is not blamed.
+  bool doubts_reverse = false;
+
   bool failed() const { return is_failure(condition); }
   bool is_slow() const { return condition == Condition::kSlow || condition == Condition::kTooSlow; }
 

@@ -25,7 +25,8 @@ struct Destination {
   double fair_share = 1;  // PathRoom::share, when the latest packet was sent.
   int packets_until_reference = 0;
   Instant reference_sent_at = Instant::min();
-  Instant searched_at = Instant::min();   // The latest round of a PathSearch.
+  Instant searched_at = Instant::min();          // The latest round of a PathSearch.
+  Instant waited_for_scout_at = Instant::min();  // For long enough to allow for a delay.
   Instant lost_open_at = Instant::min();  // When an open or its answer was last seen to be lost.
 
   // By weight: how much of its link one stream may use. Less than all while heavier groups want it.

@@ -108,6 +108,7 @@ class Sender {
   Instant share_opens_at() const;
   void pace(const Packet& packet);
   bool expects_losses(Instant now) const;
+  void wait_for_scout(PathId path, Instant now);
   bool take_measuring_packet(Packet& packet, Instant now);
   void learn(const Receipt& receipt, Instant now);
   void learn_reference(const Receipt& receipt, Duration extra_length);

@@ -2,6 +2,7 @@
 // that has lasted for a good part of the timeout.
 
 #include <algorithm>
+#include <utility>
 
 #include "core/transport/sender.h"
 
@@ -22,6 +23,12 @@ constexpr int kRoundTripsOfPatience = 10;
 // A fault that probes can find is labelled by then, and a short one is
 // over. Until then no search may put data on a path that is labelled failed.
 constexpr int kRoundTripsForVerdicts = 192;
+
+// A link that takes longer over a packet than this many times the usual is failed as too slow.
+constexpr int kSlowestUsableLink = 10;
+
+// Long waits for scouts take no more than one part in so many of the time.
+constexpr int kPausesPerLongWait = 16;
 
 constexpr int kUrgentCopiesPerTimeout = 4;
 
@@ -138,6 +145,23 @@ Packet Sender::make_search_scout(PathId path, PathSearch::Size size, Instant now
   if (size == PathSearch::kFull) scout.pad_to(static_cast<uint16_t>(context_.slot_bytes));
   context_.steering.paths().address(scout, peer(), path);
   return scout;
+}
+
+// Each hop stores a full-size scout whole. A small packet would pass it, and end the stream that it
+// needs. While data has only failed paths, it is worth waiting for a path that is slow, and now and
+// then for one that delays packets.
+void Sender::wait_for_scout(PathId path, Instant now) {
+  const Timing& timing = context_.timing;
+  const bool is_urgent = paths_->uses_failed_paths();
+  const int hops = static_cast<int>(paths_->path(path).length()) + 1;
+  Duration wait = (hops + (is_urgent ? kSlowestUsableLink : 0)) * timing.packet;
+  const Duration delay = kRoundTripsOfPatience * timing.configured_round_trip();
+  const bool allows_delay =
+      is_urgent && now - kPausesPerLongWait * delay > destination_.waited_for_scout_at;
+  if (allows_delay) wait += delay;
+  if (std::cmp_greater_equal(slots_unsent(), wait / timing.packet)) return;
+  held_until_ = context_.start + wait;
+  if (allows_delay) destination_.waited_for_scout_at = now;
 }
 
 void Sender::learn_search_scout(const Receipt& receipt, Instant now) {

@@ -12,6 +12,10 @@ constexpr size_t kNoticeBytes = 6;
 constexpr size_t kLinkStateBytes = 20;
 constexpr size_t kPathCheckBytes = 7;
 
+// The flags of a link state.
+constexpr uint8_t kSparesSmallPackets = 1;
+constexpr uint8_t kDoubtsReverse = 2;
+
 ByteWriter start_zeroed_body(Packet& packet, PacketKind kind, size_t size) {
   std::byte* bytes = nullptr;
   packet.kind = kind;
@@ -76,7 +80,8 @@ Packet Notice::to_packet() const {
     writer.put(static_cast<uint8_t>(state.condition));
     writer.put(state.relapses);
     writer.put(state.rate_in_percent);
-    writer.put<uint8_t>(state.spares_small_packets);
+    writer.put<uint8_t>((state.spares_small_packets ? kSparesSmallPackets : 0) |
+                        (state.doubts_reverse ? kDoubtsReverse : 0));
     writer.put(state.version);
   }
   return packet;
@@ -101,7 +106,9 @@ std::optional<Notice> Notice::from(const Packet& packet) {
     state.condition = static_cast<Condition>(reader.get<uint8_t>());
     state.relapses = reader.get<uint8_t>();
     state.rate_in_percent = reader.get<uint8_t>();
-    state.spares_small_packets = reader.get<uint8_t>() != 0;
+    const auto flags = reader.get<uint8_t>();
+    state.spares_small_packets = (flags & kSparesSmallPackets) != 0;
+    state.doubts_reverse = (flags & kDoubtsReverse) != 0;
     state.version = reader.get<uint64_t>();
     if (state.condition > Condition::kBlackholed) return std::nullopt;
   }

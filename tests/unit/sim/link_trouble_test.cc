@@ -16,6 +16,81 @@ TEST(LinkTrouble, ProbesLeaveRoomForDataOnALastPathThatCrawls) {
   }
 }
 
+ScenarioResult ring_over_bit_errors(int seed, const char* link) {
+  return simulate(fmt::format(R"(
+    seed = {}
+    fabric = {{leaves = 3, spines = 7, hosts_per_leaf = 6, link_rate = '25Gbps', buffer = '1556KiB', link_delay_max = '2us', host_jitter = '50us'}}
+    job = [{{name = 'train', kind = 'allreduce', algorithm = 'ring', placement = 'random', size = '60MiB'}}]
+    fault = [{{kind = 'loss', link = '{}', share = 0.02, by_size = true, at = '2ms'}}])",
+                              seed, link));
+}
+
+// At this rate probes meet one loss in a millisecond, so the second verdict may be long in coming.
+TEST(LinkTrouble, DataLeavesBothDirectionsOfALossyCableWithin5MsOfTheFirstVerdict) {
+  for (const int seed : {9, 23}) {
+    const ScenarioResult result = ring_over_bit_errors(seed, "leaf2-spine5");
+    expect_every_step_ok(result);
+    const auto& fault = result["faults"][0];
+    EXPECT_LE(fault["last_packet_s"].get<double>() - fault["detected_s"].get<double>(), 0.005)
+        << seed;
+  }
+}
+
+TEST(LinkTrouble, DataLeavesBothDirectionsWithin5MsOnSlowLinksToo) {
+  for (const int seed : {1, 2, 3, 4}) {
+    const ScenarioResult result = simulate(fmt::format("seed = {}", seed) + R"(
+      fabric = {leaves = 3, spines = 4, hosts_per_leaf = 3, link_rate = '250Mbps', link_delay = '100us'}
+      job = [{kind = 'allreduce', algorithm = 'ring', placement = 'striped', size = '4MiB', steps = 8}]
+      fault = [{kind = 'loss', link = 'leaf2-spine1', share = 0.05, by_size = true}])");
+    expect_every_step_ok(result);
+    const auto& fault = result["faults"][0];
+    EXPECT_LE(fault["last_packet_s"].get<double>() - fault["detected_s"].get<double>(), 0.005)
+        << seed;
+  }
+}
+
+TEST(LinkTrouble, TheSoundDirectionOfALossyCableIsNotBlamed) {
+  EXPECT_THAT(ring_over_bit_errors(1, "leaf2>spine5")["blamed"],
+              testing::ElementsAre("leaf2>spine5"));
+}
+
+// At this rate probes would need several steps' time to clear it.
+TEST(LinkTrouble, TheSoundDirectionOfALossyCableStaysInUse) {
+  const ScenarioResult result = simulate(R"(
+    fabric = {leaves = 3, spines = 4, hosts_per_leaf = 4, link_rate = '250Mbps', link_delay = '100us'}
+    job = [{kind = 'allreduce', algorithm = 'ring', placement = 'striped', size = '2MiB', steps = 8}]
+    fault = [{kind = 'loss', link = 'spine3>leaf0', share = 0.2, by_size = true},
+             {kind = 'loss', link = 'spine2>leaf1', share = 0.2, by_size = true}])");
+  expect_every_step_ok(result);
+  EXPECT_LE(result["jobs"][0]["p99_slowdown"].get<double>(), 1.3);
+}
+
+// Data that one lossy link drops is also reported against the sound reverse of another.
+TEST(LinkTrouble, LossesThatAnotherLinkCausesIdleNoSoundOne) {
+  const ScenarioResult result = simulate(R"(
+    seed = 1409
+    fabric = {leaves = 3, spines = 4, hosts_per_leaf = 3, link_rate = '40Mbps', link_delay = '200us'}
+    job = [{kind = 'allreduce', algorithm = 'ring', placement = 'striped', size = '4MiB', steps = 4}]
+    fault = [{kind = 'loss', link = 'spine1>leaf1', share = 0.2, by_size = true},
+             {kind = 'loss', link = 'spine0>leaf2', share = 0.2, by_size = true},
+             {kind = 'loss', link = 'spine1>leaf2', share = 0.003, by_size = true}])");
+  expect_every_step_ok(result);
+  EXPECT_LE(result["jobs"][0]["p99_slowdown"].get<double>(), 1.3);
+}
+
+TEST(LinkTrouble, AVerySlowLinkDoesNotHideALossyOne) {
+  for (const int seed : {11, 15, 22}) {
+    const ScenarioResult result = simulate(fmt::format("seed = {}", seed) + R"(
+      fabric = {leaves = 4, spines = 4, hosts_per_leaf = 6, link_rate = '100Gbps', buffer = '2725KiB', link_delay_max = '1us', host_jitter = '50us'}
+      job = [{name = 'train', kind = 'allreduce', algorithm = 'ring', placement = 'random', size = '120MiB'}]
+      fault = [{kind = 'loss', link = 'leaf0>spine2', share = 0.02, by_size = true, at = '3ms'},
+               {kind = 'blackhole', link = 'leaf3-spine2', over = '1500B', at = '2800us'},
+               {kind = 'degrade', link = 'leaf2>spine2', share = 0.05, at = '5ms'}])");
+    expect_every_step_ok(result);
+    EXPECT_LE(result["faults"][0]["last_packet_s"].get<double>(), 0.003 + 0.020) << seed;
+  }
+}
+
 TEST(LinkTrouble, ABlackholedLinkThatComesBackCrawlingStaysOut) {
   const ScenarioResult result = simulate(kSixteenHosts + ring_job(20) + R"(
     fault = [{kind = 'degrade', link = 'leaf1>spine2', share = 0.05, at = '1ms'},
@@ -38,6 +113,18 @@ TEST(LinkTrouble, AHostThatWakesSendsNothingOnALinkThatFailedMeanwhile) {
     expect_every_step_ok(result);
     EXPECT_LT(result["faults"][0]["last_packet_s"], 1) << lanes;
   }
+}
+
+TEST(LinkTrouble, AHostThatIsFrozenAgainWhileItCatchesUpAsksAgain) {
+  const ScenarioResult result = simulate(R"(
+    fabric = {leaves = 3, spines = 3, hosts_per_leaf = 2, link_rate = '100Mbps', link_delay = '500us'}
+    job = [{name = 'a', kind = 'permutation', hosts = '0,2', size = '32MiB', timeout = '20s'},
+           {name = 'b', kind = 'permutation', hosts = '1,4', size = '64MiB', timeout = '20s'}]
+    fault = [{kind = 'blackhole', link = 'leaf0>spine1', at = '510ms'},
+             {kind = 'pause', node = 'host0', at = '500ms', until = '2500ms'},
+             {kind = 'pause', node = 'host0', at = '2500300us', until = '4500ms'}])");
+  expect_every_step_ok(result);
+  EXPECT_LT(result["faults"][0]["last_packet_s"], 1);
 }
 
 TEST(LinkTrouble, ACableThatLosesALittleEachWayIsReported) {

@@ -44,6 +44,22 @@ TEST(SurvivingPath, IsLeftAgainIfItHasFailedAndTheOtherIsRepaired) {
   EXPECT_LT(result["faults"][0]["last_packet_s"].get<double>(), 0.105);
 }
 
+TEST(SurvivingPath, IsLeftAgainIfTheOtherComesBackSlowOrDelayed) {
+  for (const char* flaw :
+       {"kind = 'degrade', share = 0.25", "kind = 'reorder', share = 1, delay = '200us'"}) {
+    const ScenarioResult result = simulate(fmt::format(R"(
+      fabric = {{leaves = 2, spines = 2, hosts_per_leaf = 1, link_rate = '10Gbps'}}
+      job = [{{kind = 'allreduce', size = '256KiB', steps = 40, timeout = '100ms'}},
+             {{kind = 'allreduce', size = '64B', steps = 1000, gap = '100us', start = '100ms'}}]
+      fault = [{{kind = 'loss', link = 'leaf0>spine1', share = 0.05}},
+               {{kind = 'blackhole', link = 'leaf0>spine0', data_only = true, at = '5ms', until = '90ms'}},
+               {{{}, link = 'leaf0>spine0', at = '90ms'}}])",
+                                                       flaw));
+    expect_every_step_ok(result);
+    EXPECT_LT(result["faults"][0]["last_packet_s"].get<double>(), 0.105) << flaw;
+  }
+}
+
 TEST(SurvivingPath, IsFoundAmongManyThatDieAtOnce) {
   constexpr int kSpines = 130;
   std::string scenario = fmt::format(R"(

@@ -96,6 +96,19 @@ TEST_F(Paths, GiveWayToSparesWhenTheyFailOrAreSuspended) {
   EXPECT_THAT(spines_used(), ElementsAre(2, 3));
 }
 
+TEST_F(Paths, AvoidALinkThatIsInDoubtUntilItIsCleared) {
+  start(2);
+  judge(Link::down(0, 1).reversed(), Condition::kLossy);
+  EXPECT_THAT(spines_used(), ElementsAre(0, 1));
+  links_.set_doubt(Link::down(0, 1), true, {});
+  group_->review(links_, {});
+  EXPECT_THAT(spines_used(), ElementsAre(1, 2));
+  EXPECT_FALSE(links_.has_failed(Link::down(0, 1)));
+  links_.set_doubt(Link::down(0, 1), false, {});
+  group_->review(links_, {});
+  EXPECT_THAT(spines_used(), ElementsAre(0, 1));
+}
+
 TEST_F(Paths, OfferEverySpareThatHasNotFailedToDataThatKeepsBeingLost) {
   start(2);
   judge(Link::down(7, 1), Condition::kLossy);
