@@ -277,6 +277,8 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 | [Mild loss both ways](t15-mild-loss-both-ways.md) | A cable that lost 0.5% each way was neither named nor failed |
 | [Verdicts among many faults](t18-verdicts-among-many-faults.md) | Open: a blackhole can go without a verdict, and the sound direction be blamed |
 | [The contenders of a leaf](t1-contenders-of-a-leaf.md) | An all-to-all overloaded the links that a leaf had left |
+| [A link that foreign traffic fills](t7-a-link-that-foreign-traffic-fills.md) | Drops were ignored while all queues were long. Open: behind very shallow buffers, overloads of 2 to 4 ms remain |
+| [Probes and the slowest host](t8-probes-and-the-slowest-host.md) | Open: probes take a quarter of one host's link, which alone breaks 1.3 |
 | [Gray for a full queue](n-gray-for-a-full-queue.md) | Probes that a full priority queue dropped got a sound cable marked gray |
 | [The ninth detour](n-the-ninth-detour.md) | A sound direction was called blackholed, because its only sound detour was never tried |
 | [A bunched detour](n-a-bunched-detour.md) | A direction that no train had measured was called too slow for what its reverse explained |

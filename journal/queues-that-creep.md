@@ -55,8 +55,17 @@ everywhere, because an acknowledgement carries it, and must fit an MTU of 1,500 
 
     tools/worlds.py build/weft 0 384
 
-## An attempt at T6 that was not kept
+## T6: pauses out of step (mended in part)
 
-Senders that fall out of step use each other's pauses. So we had each keep to 0.85 of its packets that were not queued, from 900 us after it last saw no queue until it saw none again.
-The overload of `tests/open_bugs/standing_queue_overloads.py` fell from 2.1 to 5.2 ms to 1.2 to 1.4, for a step of 1.11 in place of 1.07. With an earlier start, world 212 had 0.8 ms.
-But together with [the attempt at T7](shallow-buffers.md), three tests of slow host cables missed their limits by up to 2%. We suspect holds for the queue before such a cable.
+**How it showed.** In the review of `9d21989`, most drawn worlds that missed had a link overloaded by 0.2 to 2% for 2 to 8 ms, with no drops.
+
+**The cause.** A pause empties a queue only if all its senders take it together. Once out of step they used each other's pauses, and found their phase again only when they saw no queue, which then never happened.
+
+**The fix.** From 900 us after it last saw no queue, a sender keeps to 0.9 of its packets that were not queued, until it sees none again. This hold may outlast a period, so all senders meet in it.
+On 19 seeds of 20 of the review's case the longest overload is 1.4 to 1.8 ms, where every seed tried had 2.1 to 6.3. **The other has 3.1**, which is not traced: `tests/open_bugs/standing_queue_overloads.py`.
+
+**The test** is `Performance.SendersThatAreOutOfStepStillEmptyAStandingQueue`. **The cost:** its step takes 1.09 in place of 1.07, and `sim-slow-links` 1.12 in place of 1.08.
+
+**What failed.** The first version took `sim-faint-loss` to 1.97. It counted the gaps between short rounds as a standing queue, and then held a new round to the few packets that it had in flight. A silence now starts the count afresh.
+And with spare paths it took `sim-few-paths` from 1.12 to 1.24, probably because senders in one queue do not share their others, so that some held back for the rest. There, and for queues under 4 us, senders only pause.
+Where others took the room, a hold cut a sender's rate by the whole queue, and `sim-slow-links` took 1.24. So it leaves 0.78 of the rate. At 0.87 the queue drained too slowly, and 5 seeds of 6 missed. At 0.65 one of 20 still did.

@@ -437,3 +437,8 @@ A second tester read [these changes](the-soaks-excuses.md), and found them due. 
 *Just blame* is stricter too, but for one instant: it now asks what the cabling has lacked by the fabric's clock, where it took the verdict's time, and some nodes run a little behind that clock.
 A second reader found the raw client's call due: it has the same timeout, demands the same outcome, and goes round only the library's watchdog. But a call that waits for room [now times out](n-a-short-timeout-behind-a-long-one.md#a-call-that-waits-for-room-or-for-a-plan)
 by itself, so in either form the test passes with a daemon whose held sends never give way. It stays, and `test_held_sends_give_way_to_a_call_that_waits_for_room` is added, which waits until the share is full and fails with that daemon.
+## A control that caps have made useless
+
+| change | why |
+|---|---|
+| In `Performance.ForeignTrafficBeforeAShallowBufferOverloadsNoLinkForLong`, the control with the full leak must now repeat twice as many packets, with caps off in both runs. It had to overload the link. The scenario, the promise and the other control are the same. | With [caps](t7-a-link-that-foreign-traffic-fills.md), the full leak no longer overloads the link (1.4 ms). Without them it still quadruples the drops. Not yet checked by a second reader. |

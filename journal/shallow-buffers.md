@@ -36,7 +36,7 @@ Two more things went wrong on the way.
 
 The price is that a weight recovers more slowly after the foreign traffic ends, in proportion to the buffer, and that the worst of these
 steps went from 1.10 to 1.11. `--set drop_weight=0` and `--set resting_queue=1000` turn the two halves off, and the test
-`ForeignTrafficBeforeAShallowBufferOverloadsNoLinkForLong` shows each to be needed.
+`ForeignTrafficBeforeAShallowBufferOverloadsNoLinkForLong` showed each to be needed. [Caps](t7-a-link-that-foreign-traffic-fills.md) have since replaced the first, except on slow fabrics.
 
 ## An attempt at T7 that was not kept
 

@@ -16,3 +16,5 @@ Before, 6, 11 and 33 kept their limits; the other worlds were not run again on t
 **A second reader** ran those worlds on other seeds. Worlds 6 and 33 are chance: 6 overloads a link on 7 seeds of 8 with the old code and on 5 with the new, and 33 misses on one and on none.
 World 11 is this fix's cost. Over 12 seeds its worst step averages 1.17 with the old code, 1.17 with this fix alone switched off, and 1.23 with it, and two seeds then break 1.3.
 There halving-doubling crosses a leaf that has lost links. To apply the factor only from three senders up gave 1.21, with one seed over, and was not kept. It is open: `tests/open_bugs/small_windows_slow_a_step.py`.
+
+**In 0.3.2** the factor applies only from five senders up. On six seeds of world 11 that takes 0.01 to 0.05 from the worst step, whose mean is 1.17 where 0.3.1 has 1.20. One seed of the script still takes 1.33.

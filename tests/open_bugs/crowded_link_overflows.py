@@ -2,8 +2,8 @@
 
 Promised: "Under steady load with up to 4 failed links ... no link stays above 100% for more than 2 ms."
 
-The buffer holds a round trip, and a path is suspended only at an excess of two (PathGroup::learn). Weights alone must take the
-load off it, and each round of halving-doubling brings senders that have not learnt them. The control has no foreign traffic.
+Caps take the load off it, but each round of halving-doubling brings senders that have not learnt them.
+The control has no foreign traffic.
 
     python crowded_link_overflows.py CHECKOUT
 

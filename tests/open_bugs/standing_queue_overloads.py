@@ -2,8 +2,8 @@
 
 Promised: "Under steady load with up to 4 failed links ... no link stays above 100% for more than 2 ms."
 
-StandingQueue's pauses empty a queue only if all senders take them together. Once they are out of step the queue is never empty,
-and nothing brings them into step again. The control has no failed link.
+Holds have made that rare. What is left has not been traced: see journal/queues-that-creep.md.
+The control has no failed link.
 
     python standing_queue_overloads.py CHECKOUT
 

@@ -24,7 +24,7 @@ struct Tuning {
   double weight_gain = 0.25;    // How much a round trip of it takes from its lasting weight.
   double weight_leak = 0.02;    // How far weights return to even in a round trip.
   double resting_queue = 0.25;  // The part of a buffer that must hold any weight against that.
-  double drop_weight = 1;       // How much a drop on one path alone takes from its weight.
+  double drop_weight = 1;       // Scales what drops on one path alone take from its share.
   double uplink_part =
       0.5;  // The part of a surprise that is laid to the uplink, which all destinations share.
   double suspend_above = 2;  // The excess delay at which a path is taken out of use.

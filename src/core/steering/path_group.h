@@ -62,10 +62,17 @@ class PathGroup {
   // False only when the path set has no path.
   bool is_reachable() const { return !in_use_.empty(); }
 
+  bool has_spares() const { return !spares_.empty(); }
+
   // Changes whenever the paths in use may have.
   uint32_t selection() const { return selection_; }
 
   PathRoom room() const { return {fair_share_, chooser_->evenness()}; }
+
+  // How many links' worth of the usable paths is not kept from data because of drops.
+  double open_links() const {
+    return static_cast<double>(in_use_.size() + spares_.size()) * chooser_->open_part();
+  }
 
   PathId choose_for_data(HostId destination, Instant now) {
     return chooser_->choose(destination, now);
@@ -94,7 +101,9 @@ class PathGroup {
   // in this way long before any delay is measured through it.
   void suspend(PathId path, Instant now);
 
-  void learn_drop(PathId path, Instant now) { chooser_->learn_drop(path, now); }
+  void learn_drop(PathId path, bool all_are_long, Instant now) {
+    chooser_->learn_drop(path, all_are_long, now);
+  }
   void count_loss(PathId path) { ++states_[path].lost_packets; }
   Duration queueing_delay(PathId path) const { return states_[path].delay; }
 

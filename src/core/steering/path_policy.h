@@ -47,8 +47,9 @@ class PathChooser {
   // A path has been suspended for its long queue, and should be given less when it is back.
   virtual void back_off(PathId /*path*/) {}
 
-  // A packet has been dropped at a full queue that the other paths do not share.
-  virtual void learn_drop(PathId /*path*/, Instant /*now*/) {}
+  // A packet has been dropped at a full queue. `all_are_long` if the other paths have long ones
+  // too.
+  virtual void learn_drop(PathId /*path*/, bool /*all_are_long*/, Instant /*now*/) {}
 
   // A path that had failed is healthy again, and is about to be offered.
   virtual void welcome_back(PathId /*path*/) {}
@@ -63,6 +64,9 @@ class PathChooser {
 
   // See PathRoom::evenness. A rival that does not keep count is paced as if it were even.
   virtual double evenness() const { return 1; }
+
+  // The part of the paths in use that it has not given up because they overflow.
+  virtual double open_part() const { return 1; }
 
   // For operators: the path's share relative to the others, on any scale.
   virtual double weight_of(PathId /*path*/) const { return 1; }

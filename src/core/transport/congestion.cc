@@ -37,12 +37,12 @@ void Congestion::start_measuring(Destination& to) const {
   to.packets_until_reference = 0;
 }
 
-void Congestion::learn_delay(Destination& to, Duration delay) {
+void Congestion::learn_delay(Destination& to, Duration delay, Instant now) {
   delay = to.delays.add_delay(delay, to.window.in_flight());
   const Duration least = std::min(delay, to.delays.least_delay());
   const Duration common = least + scaled(delay - least, settings_.tuning.excess_part);
   to.window.learn(common, delay);
-  to.queue.add_delay(least, timing_);
+  to.queue.add_delay(least, timing_, now);
   if (!to.crosses_spines) return;
   const Duration in_fabric = to.is_crowded ? Duration() : common;
   fabric_delay_ += (in_fabric - fabric_delay_) / kDelaysInMean;

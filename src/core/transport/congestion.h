@@ -23,6 +23,11 @@ struct Destination {
   bool is_crowded =
       false;  // Several are, and its link is full: a queue on the way may be that link's.
   double fair_share = 1;  // PathRoom::share, when the latest packet was sent.
+
+  // It has paths, and none is spare. Otherwise the senders in one of its queues do not all see the
+  // same ones, and those that held back would only be making room for the rest.
+  bool uses_every_path = false;
+
   int packets_until_reference = 0;
   Instant reference_sent_at = Instant::min();
   Instant searched_at = Instant::min();          // The latest round of a PathSearch.
@@ -48,13 +53,16 @@ class Congestion {
 
   // When a packet may next be sent: kNever until an acknowledgement makes room.
   Instant opens_at(const Destination& to) const {
+    if (to.queue.holds_back(to.window.in_flight())) return kNever;
     const Instant own = to.window.opens_at();
     return to.crosses_spines ? std::max(own, fabric_.opens_at()) : own;
   }
 
   void packet_sent(Destination& to, Random& random, Instant now) {
     to.window.packet_sent(random, now);
-    if (const Duration queue = to.queue.take_if_due(timing_, now); queue > 0s) {
+    const bool may_hold = to.uses_every_path && settings_.tuning.pause_gain > 0;
+    const int may_hold_back = may_hold ? to.window.in_flight() : 0;
+    if (const Duration queue = to.queue.take_if_due(timing_, may_hold_back, now); queue > 0s) {
       const Duration pause = scaled(queue, settings_.tuning.pause_gain);
       to.window.pause_until(now + std::min(pause, timing_.longest_pause));
     }
@@ -68,7 +76,7 @@ class Congestion {
 
   // A stream starts where no packets are in flight, so what was known of delays there is old.
   void start_measuring(Destination& to) const;
-  void learn_delay(Destination& to, Duration delay);
+  void learn_delay(Destination& to, Duration delay, Instant now);
   void learn_delivered(const Destination& to, int packets, Instant now) {
     pacer_.packets_delivered(packets, to.is_crowded ? Duration() : to.delays.mean_delay(), now);
   }

@@ -1,7 +1,6 @@
 #pragma once
 
-#include <algorithm>
-#include <utility>
+#include <climits>
 
 #include "core/settings/timing.h"
 
@@ -14,37 +13,40 @@ namespace weft {
 // link at exactly 100%, so acknowledgements and probes overload the next link, and the queue moves
 // there with no change in the delay that the sender sees. So at intervals the sender pauses for a
 // little longer than the queue. That costs little, as the queue keeps the link busy meanwhile.
+//
+// But a pause empties the queue only if all its senders take it together. Otherwise the others use
+// the room, the queue is never empty, and nothing brings them into step again. So a sender with
+// enough packets in flight instead holds back those that it had in the queue, until it sees that
+// empty. A hold may outlast a period, so all senders meet in it, and they all see it end.
 class StandingQueue {
  public:
-  void add_delay(Duration delay, const Timing& timing) {
-    const auto samples = std::max(kFewestInMean, timing.pause_period / 8 / timing.packet);
-    mean_ += (delay - mean_) / samples;
-  }
+  void add_delay(Duration delay, const Timing& timing, Instant now);
 
   // The queue that the sender must now wait out. Usually none.
   //
   // The link rests only if its senders pause together. They share no clock, but they see the same
-  // queue appear, so each counts its periods from then.
-  Duration take_if_due(const Timing& timing, Instant now) {
-    if (now >= due_at_ + timing.pause_period) mean_ = {};  // It is of an earlier step.
-    const Duration queue = mean_ - kPacketsByChance * timing.packet;
-    const bool is_sure = queue > timing.peak_noise();
-    if (now < due_at_) {
-      if (is_sure && !std::exchange(was_sure_, true)) due_at_ = now + timing.pause_period;
-      return {};
-    }
-    due_at_ = now + timing.pause_period;
-    was_sure_ = is_sure;
-    return std::max(queue, Duration());
-  }
+  // queue appear, so each counts its periods from then. `in_flight` is the packets that it may
+  // hold back: with none, it pauses.
+  Duration take_if_due(const Timing& timing, int in_flight, Instant now);
+
+  // Whether a sender with so many packets in flight must wait for an acknowledgement.
+  bool holds_back(int in_flight) const { return in_flight >= most_in_flight_; }
 
  private:
-  static constexpr int64_t kFewestInMean = 16;
-  static constexpr int kPacketsByChance = 4;  // One on each link of the path.
+  static constexpr int kNoHold = INT_MAX;
+
+  int left_by_hold(const Timing& timing, int in_flight) const;
+  void hold_if_due(const Timing& timing, int in_flight, Instant now);
 
   Duration mean_{};
   Instant due_at_ = Instant::min();
   bool was_sure_ = false;
+
+  Duration recent_{};  // A quicker mean, which shows when the queue has gone.
+  Instant heard_at_ = Instant::min();
+  Instant empty_at_ = Instant::min();  // When the queue was last seen empty, or a hold gave up.
+  int most_in_flight_ = kNoHold;
+  int left_by_hold_ = 0;  // What that limit falls to as the queue empties.
 };
 
 }  // namespace weft

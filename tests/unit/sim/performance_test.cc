@@ -54,6 +54,18 @@ TEST(Performance, AStandingQueueOverloadsNoLinkForLong) {
   EXPECT_GT(simulate(scenario + "tuning = {pause_gain = 0}")["overload_ms"], kBoundMs);
 }
 
+// The senders meet the queue at different times, so pauses that each times alone do not empty it.
+TEST(Performance, SendersThatAreOutOfStepStillEmptyAStandingQueue) {
+  const ScenarioResult result = simulate(R"(
+    seed = 1
+    fabric = {leaves = 3, spines = 4, hosts_per_leaf = 5, link_rate = '100Gbps', buffer = '5841KiB', link_delay_max = '2us', host_jitter = '50us'}
+    job = [{name = 'a', kind = 'allreduce', algorithm = 'ring', placement = 'striped', size = '100MiB', steps = 3}]
+    fault = [{kind = 'loss', link = 'leaf1-spine2', share = 0.02, by_size = true, at = '1ms'},
+             {kind = 'loss', link = 'leaf1-spine3', share = 0.02, by_size = true, at = '3ms'}])");
+  EXPECT_LT(slowdown_of(result), kPromisedSlowdown);
+  EXPECT_LE(result["overload_ms"], kPromisedOverloadMs);
+}
+
 // The buffer holds an eighth of a round trip, so the queue cannot say how much too much is sent.
 TEST(Performance, ForeignTrafficBeforeAShallowBufferOverloadsNoLinkForLong) {
   const std::string scenario = R"(
@@ -62,9 +74,36 @@ TEST(Performance, ForeignTrafficBeforeAShallowBufferOverloadsNoLinkForLong) {
     fault = [{kind = 'background', link = 'leaf1-spine2', share = 0.97}]
   )";
   EXPECT_LT(simulate(scenario)["overload_ms"], kPromisedOverloadMs);
-  for (const char* without : {"tuning = {drop_weight = 0}", "tuning = {resting_queue = 1000}"}) {
-    EXPECT_GT(simulate(scenario + without)["overload_ms"], kPromisedOverloadMs) << without;
-  }
+  const ScenarioResult without_caps = simulate(scenario + "tuning = {drop_weight = 0}");
+  EXPECT_GT(without_caps["overload_ms"], kPromisedOverloadMs);
+  // A cap hides what the smaller leak does, and slow fabrics have only the leak.
+  const ScenarioResult without_both =
+      simulate(scenario + "tuning = {drop_weight = 0, resting_queue = 1000}");
+  EXPECT_GT(without_both["retransmitted_packets"].get<int>(),
+            2 * without_caps["retransmitted_packets"].get<int>());
+}
+
+// Each sender has few packets for each leaf, and all of its paths have long queues.
+TEST(Performance, AnAllToAllLeavesAnUplinkThatForeignTrafficNearlyFills) {
+  const ScenarioResult result = simulate(R"(
+    seed = 1
+    fabric = {leaves = 10, spines = 5, hosts_per_leaf = 8, link_rate = '100Gbps', buffer = '160KiB', link_delay_max = '2us', host_jitter = '2us'}
+    job = [{name = 'a', kind = 'alltoall', placement = 'random', size = '32MiB'}]
+    fault = [{kind = 'background', link = 'leaf7>spine3', share = 0.93}])");
+  EXPECT_LT(slowdown_of(result), kPromisedSlowdown);
+  EXPECT_LE(result["overload_ms"], kPromisedOverloadMs);
+}
+
+// The buffer holds one round trip, and each round brings senders that have not learnt of the link.
+TEST(Performance, HalvingDoublingLeavesALinkThatForeignTrafficNearlyFills) {
+  const ScenarioResult result = simulate(R"(
+    seed = 1
+    fabric = {leaves = 8, spines = 4, hosts_per_leaf = 4, link_rate = '400Gbps', buffer = '2815KiB', link_delay_max = '2us', host_jitter = '20us'}
+    job = [{name = 'a', kind = 'allreduce', algorithm = 'halving-doubling', placement = 'random', size = '200MiB'}]
+    fault = [{kind = 'blackhole', link = 'spine0>leaf1'},
+             {kind = 'background', link = 'spine1>leaf1', share = 0.9, at = '1ms'}])");
+  EXPECT_LT(slowdown_of(result), kPromisedSlowdown);
+  EXPECT_LE(result["overload_ms"], kPromisedOverloadMs);
 }
 
 TEST(Performance, OneStreamFillsALinkThatHoldsThousandsOfPackets) {

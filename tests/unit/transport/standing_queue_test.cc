@@ -15,8 +15,8 @@ std::vector<Instant> pauses_of(Instant start, Instant onset, Instant end) {
   StandingQueue queue;
   std::vector<Instant> pauses;
   for (Instant now = start; now < end; now += timing.packet) {
-    queue.add_delay(now < onset ? Duration() : Duration(20us), timing);
-    if (queue.take_if_due(timing, now) > 0s) pauses.push_back(now);
+    queue.add_delay(now < onset ? Duration() : Duration(20us), timing, now);
+    if (queue.take_if_due(timing, /*in_flight=*/2, now) > 0s) pauses.push_back(now);
   }
   return pauses;
 }

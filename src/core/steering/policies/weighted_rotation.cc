@@ -5,10 +5,16 @@
 // A path's share is exp(lasting weight - share_gain * excess delay). The lasting weight integrates
 // the excess, which finds the right split for a slow link; alone it would oscillate, since a queue
 // integrates too, and the present delay damps it.
+//
+// A shallow buffer overflows at a delay that is too short to move the weights in time, above all
+// those of many slow senders. So a path that drops more than the others also gets a cap on its
+// share, which falls with each drop and rises only with packets that arrive without a long wait.
 
 #include <algorithm>
 #include <cmath>
 #include <map>
+#include <optional>
+#include <utility>
 
 #include "core/steering/policies/policies.h"
 
@@ -24,18 +30,43 @@ constexpr float kReturningWeight = -1.0F;  // The foot of the ramp for a path th
 constexpr float kBackOff = 1.0F;
 constexpr float kLongestDelay = 4.0F;  // In round trips. A longer one says nothing more.
 
+// A path's drop rate stands out by what exceeds twice the others', plus an allowance for chance in
+// proportion to its share. Its delay must exceed theirs too, by this part of a buffer.
+constexpr float kPacketsInDropRate = 16;
+constexpr float kDropsOverOthers = 2;
+constexpr float kDropsByChance = 0.05F;
+constexpr double kQueueOverOthers = 0.15;
+
+// A cap falls by this many times the rate that stands out, and by as much as it had fallen before.
+// A deeper cut at once would overload the other paths, which would then be cut in their turn.
+constexpr float kCutPerDropRate = 6;
+constexpr float kDeepestCut = 0.5F;
+
+// A cap rises with each packet whose excess delay is under this part of a buffer, by a part of
+// itself. A low one first waits for the path's drops to cease.
+constexpr double kShortQueue = 0.25;
+constexpr float kCapGrowth = 0.04F;
+constexpr float kLongestCapStep = 0.02F;
+constexpr float kLowCap = 0.3F;
+constexpr float kFewDrops = 0.05F;
+
 // What a host has learnt of one link. Delays are in round trips.
 struct Gauge {
   float delay = 0;
   float weight = 0;
+  float cap = 1;  // On a path's share, as a part of the busiest path's.
+
+  // Of an uplink: the leaf on the way to which it last overflowed.
+  std::optional<LeafId> overflowed_to;
 };
 
 class WeightedRotation final : public PathChooser {
  public:
-  WeightedRotation(const PolicyContext& context, std::map<Link, Gauge>& uplinks)
+  WeightedRotation(const PolicyContext& context, LeafId leaf, std::map<Link, Gauge>& uplinks)
       : tuning_(context.settings.tuning),
         timing_(context.timing),
         random_(context.random),
+        leaf_(leaf),
         all_uplinks_(uplinks) {}
 
   void describe(std::span<const Path> paths) override {
@@ -65,18 +96,26 @@ class WeightedRotation final : public PathChooser {
     set_weight(path, std::max(weight_at(path) - kBackOff, kLeastWeight));
   }
 
-  // A shallow buffer overflows at a delay that is too short to move the weights far.
   // Drops come in bursts, and cutting for each would overload the other paths in their turn.
-  void learn_drop(PathId path, Instant now) override {
-    if (now < gauges_[path].heeds_drops_at) return;
-    gauges_[path].heeds_drops_at = now + loop_;
-    const float lowered = weight_at(path) - static_cast<float>(tuning_.drop_weight);
-    if (lowered > kLeastShare) set_weight(path, lowered);
+  void learn_drop(PathId path, bool all_are_long, Instant now) override {
+    Gauges& gauges = gauges_[path];
+    gauges.drop_rate += (1 - gauges.drop_rate) / kPacketsInDropRate;
+    if (now < gauges.heeds_drops_at) return;
+    if (timing_.sluggishness() < 1) {
+      if (lower_cap(path)) gauges.heeds_drops_at = now + loop_;
+    } else if (!all_are_long) {
+      // On so slow a fabric a cap would take seconds to rise again, and still fall too late.
+      gauges.heeds_drops_at = now + loop_;
+      const float lowered = weight_at(path) - static_cast<float>(tuning_.drop_weight);
+      if (lowered > kLeastShare) set_weight(path, lowered);
+    }
   }
 
   void welcome_back(PathId path) override {
     gauges_[path].onward.delay = -gauges_[path].uplink->delay;
     set_weight(path, kReturningWeight);
+    gauges_[path].onward.cap = gauges_[path].uplink->cap = 1;
+    gauges_[path].drop_rate = 0;
   }
 
   PathId choose(HostId, Instant) override {
@@ -103,6 +142,8 @@ class WeightedRotation final : public PathChooser {
     gauges.uplink->delay += static_cast<float>(tuning_.uplink_part) * surprise;
     gauges.onward.delay += static_cast<float>(1 - tuning_.uplink_part) * surprise;
     ++samples_;
+    if (!sample.is_scout) gauges.drop_rate -= gauges.drop_rate / kPacketsInDropRate;
+    if (ratio(sample.excess, timing_.full_queue) < kShortQueue) raise_cap(sample.path);
     if (sample.is_scout) consider_swap(sample.path);
   }
 
@@ -121,6 +162,7 @@ class WeightedRotation final : public PathChooser {
   }
 
   double evenness() const override { return evenness_; }
+  double open_part() const override { return open_part_; }
 
   double weight_of(PathId path) const override {
     const auto turn = std::ranges::find(turns_, path, &Turn::path);
@@ -132,12 +174,14 @@ class WeightedRotation final : public PathChooser {
     PathId path;
     float share;   // The chance of being used on a lap; the greatest is 1.
     float credit;  // Makes that chance exact. Its random start is the host's own phase.
+    bool is_capped = false;
   };
 
   struct Gauges {
     Gauge* uplink = nullptr;  // Shared, as the uplink is, by all destinations.
     Gauge onward;
     Instant heeds_drops_at;
+    float drop_rate = 0;  // The part of its latest packets that full queues have dropped.
   };
 
   float weight_at(PathId path) const {
@@ -148,6 +192,56 @@ class WeightedRotation final : public PathChooser {
   }
   void set_weight(PathId path, float weight) {
     gauges_[path].onward.weight = weight - gauges_[path].uplink->weight;
+  }
+
+  float cap_at(PathId path) const {
+    return std::min(gauges_[path].uplink->cap, gauges_[path].onward.cap);
+  }
+
+  // Drops at the receiver's link, or at uplinks that are all full, fall on all paths alike.
+  float drop_rate_beside(PathId path) const {
+    float drops = 0;
+    float shares = 0;
+    for (const Turn& turn : turns_) {
+      if (turn.path == path) continue;
+      drops += turn.share * gauges_[turn.path].drop_rate;
+      shares += turn.share;
+    }
+    return drops / shares;
+  }
+
+  // Returns whether the path stood out, and was cut.
+  bool lower_cap(PathId path) {
+    const auto share = static_cast<float>(weight_of(path));
+    if (share == 0 || turns_.size() < 2 || loop_ == 0s || tuning_.drop_weight == 0) return false;
+    Gauges& gauges = gauges_[path];
+    const float excess =
+        gauges.drop_rate - kDropsOverOthers * drop_rate_beside(path) - kDropsByChance * share;
+    if (excess <= 0 || delay_at(path) < kQueueOverOthers * ratio(timing_.full_queue, loop_)) {
+      return false;
+    }
+    const float cut = static_cast<float>(tuning_.drop_weight) *
+                      std::min(kCutPerDropRate * excess + 1 - gauges.onward.cap, kDeepestCut);
+    const float cap = std::max(share - cut, std::exp(kLeastShare));
+    gauges.onward.cap = std::min(gauges.onward.cap, cap);
+    // One leaf's drops may be at its own link. Those of two point to the uplink that they share.
+    if (std::exchange(gauges.uplink->overflowed_to, leaf_).value_or(leaf_) != leaf_) {
+      gauges.uplink->cap = std::min(gauges.uplink->cap, cap);
+    }
+    set_shares();
+    return true;
+  }
+
+  void raise_cap(PathId path) {
+    Gauges& gauges = gauges_[path];
+    const float cap = cap_at(path);
+    if (cap == 1 || (cap < kLowCap && gauges.drop_rate > kFewDrops)) return;
+    const float step = std::min(kCapGrowth * cap, kLongestCapStep);
+    gauges.onward.cap = std::min(gauges.onward.cap + step, 1.0F);
+    gauges.uplink->cap = std::min(gauges.uplink->cap + step, 1.0F);
+    if (gauges.onward.cap == 1 && gauges.uplink->overflowed_to == leaf_) {
+      gauges.uplink->overflowed_to.reset();
+    }
   }
 
   void start_lap() {
@@ -169,14 +263,18 @@ class WeightedRotation final : public PathChooser {
     return static_cast<float>(std::min(tuning_.weight_leak, bearable));
   }
 
+  // A path that its cap holds down is left out, or its short queue would wind its weight up.
   template <typename GaugeOf>
   void integrate(GaugeOf gauge_of, float round_trips) {
     Gauge mean;
+    float paths = 0;
     for (const Turn& turn : turns_) {
+      if (turn.is_capped) continue;
+      ++paths;
       mean.delay += gauge_of(turn.path).delay;
       mean.weight += gauge_of(turn.path).weight;
     }
-    const auto paths = static_cast<float>(turns_.size());
+    if (paths == 0) return;
     mean = {mean.delay / paths, mean.weight / paths};
     const float gain = static_cast<float>(tuning_.weight_gain) * round_trips;
     // A path's base delay is known no better than the noise. Hosts err differently, so no queue can
@@ -184,6 +282,7 @@ class WeightedRotation final : public PathChooser {
     const auto noise = static_cast<float>(ratio(timing_.noise, loop_));
     const float kept = 1 - leak() * round_trips;
     for (const Turn& turn : turns_) {
+      if (turn.is_capped) continue;
       Gauge& gauge = gauge_of(turn.path);
       const float excess = gauge.delay - mean.delay;
       const float sure = excess - std::clamp(excess, -noise, noise);
@@ -200,9 +299,20 @@ class WeightedRotation final : public PathChooser {
       greatest = std::max(greatest, turn.share);
     }
     // Even the worst path carries a trickle, or nobody would learn that it has recovered.
+    float busiest = 0;
+    float caps = 0;
+    for (Turn& turn : turns_) {
+      const float wanted = std::exp(std::max(turn.share - greatest, kLeastShare));
+      const float cap = cap_at(turn.path);
+      turn.is_capped = wanted > cap;
+      turn.share = std::min(wanted, cap);
+      busiest = std::max(busiest, turn.share);
+      caps += cap;
+    }
+    open_part_ = caps / static_cast<float>(turns_.size());
     float total = 0;
     for (Turn& turn : turns_) {
-      turn.share = std::exp(std::max(turn.share - greatest, kLeastShare));
+      turn.share /= busiest;
       total += turn.share;
     }
     evenness_ = total / static_cast<float>(turns_.size());
@@ -228,12 +338,14 @@ class WeightedRotation final : public PathChooser {
   const Tuning& tuning_;
   const Timing& timing_;
   Random& random_;
+  LeafId leaf_;
   std::map<Link, Gauge>& all_uplinks_;
   std::vector<Gauges> gauges_;  // By path.
 
   std::vector<Turn> turns_;
   size_t next_ = 0;
   float evenness_ = 1;
+  float open_part_ = 1;
   Duration
       loop_{};  // The unit of delays and of time, so that later feedback is acted on more gently.
   int samples_ = 0;  // Since the lap began.
@@ -248,8 +360,8 @@ class WeightedRotationPolicy final : public PathPolicy {
  public:
   explicit WeightedRotationPolicy(const PolicyContext& context) : context_(context) {}
 
-  std::unique_ptr<PathChooser> chooser_for(LeafId) override {
-    return std::make_unique<WeightedRotation>(context_, uplinks_);
+  std::unique_ptr<PathChooser> chooser_for(LeafId leaf) override {
+    return std::make_unique<WeightedRotation>(context_, leaf, uplinks_);
   }
 
  private:
