@@ -14,3 +14,5 @@ That is the acknowledgement, so no packet is new, and daemons of 0.3.1 give it t
 
 **Limits.** Reminders are kept in memory, 65,536 for each user. If the daemon restarts before they are heard, a living rank gives it the failure again, and a dead one counts as having died while its daemon was down.
 The soak does not run them, since they are the daemon's.
+
+**A second tester** failed 4,000 groups during an outage, twice. All were told within 8 s of its end, a sound group was not delayed, and the daemon grew by 2 MB the second time.

@@ -10,3 +10,5 @@ If the first ended before the next had been read, there was nothing to hand down
 **Test.** `test_a_queue_that_has_advanced_between_two_restarts_outlives_the_second`. Its first form passed on the old code, probably because the receiver reconnected before the senders. It now stops the receiver until the send is there.
 
 **Cost.** An entry for each queue that was in use at the restart. No format changed.
+
+A second tester let such a queue advance over three restarts, and then only restarted the daemon. It still timed out.

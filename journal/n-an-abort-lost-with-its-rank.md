@@ -9,3 +9,4 @@
 **Test.** `test_an_abort_keeps_its_reason_if_the_rank_leaves_while_its_daemon_is_down`.
 
 **Cost.** Each restart announces again the failures among the groups that a client left last. A client that disconnects before a daemon is back can still give no reason.
+A second tester measured the first: with 256 such groups of 16 hosts at 10 Mb/s, a sound group waited 0.85 s for a restart, and 0.22 s in 0.3.1. The fix held with daemons of 0.3.1.

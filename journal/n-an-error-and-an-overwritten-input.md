@@ -11,3 +11,5 @@
 **Test.** `inputs_are_intact_after_an_error`.
 
 **Cost.** One more buffer and copy for each of those calls, so also for DistributedDataParallel's buckets when several are in flight. The time was not measured.
+
+**A second tester** found one more: an all-gather behind an unfinished collective, whose input is a part of its output other than the rank's own. It has a stand-in too. The usual form in place needs none, since it rewrites the same bytes.

@@ -25,6 +25,7 @@ def succeed(job):
 @pytest.mark.parametrize("case, hosts", [
     ("power_sgd", [0, 1, 2]),
     ("built_in_hooks", [0, 2]),
+    ("all_gather_in_place_behind_another", [0, 2]),
     ("callbacks_in_any_timing", [0, 2]),
     ("callback_that_waits_for_a_future", [0, 2]),
     ("all_buckets_in_flight", [0, 2]),
@@ -70,6 +71,12 @@ def test_case(fabric, tmp_path, case, hosts):
 @pytest.mark.parametrize("case", ["inputs_are_intact_after_an_error", "exchange_that_outlasts_the_timeout"])
 def test_case_on_slow_links(make_fabric, tmp_path, case):
     succeed(start(make_fabric("--link-rate", "20Mbps"), tmp_path, case, [0, 0, 2]))
+
+
+def test_exchanges_wait_for_ranks_that_are_still_in_a_broadcast(make_fabric, tmp_path):
+    fabric = make_fabric("--link-rate", "200Mbps")
+    fabric.run("fault", "degrade", "host2-leaf1", "--share", "0.05")
+    succeed(start(fabric, tmp_path, "exchanges_after_a_long_broadcast", [0, 1, 2]))
 
 
 def test_a_rank_that_exits_with_stuck_work_holds_nobody(fabric, tmp_path):

@@ -159,11 +159,14 @@ class Collectives:
         return self.all_gather_single_coalesced([output], [input], opts)
 
     def all_gather_single_coalesced(self, outputs, inputs, opts=None) -> Work:
-        calls = [
-            self._main.allgather(view_of(input), view_of(output))
-            for output, input in _pairs(outputs, inputs)
-        ]
-        return self._start("all_gather", opts, inputs, calls, outputs)
+        waits = self._waits_for_another(len(outputs))
+        arrays, calls = [], []
+        for output, input in _pairs(outputs, inputs):
+            source, array = view_of(input), view_of(output)
+            spares_input = waits and _gathers_over(source, array, self.rank())
+            arrays.append(array)
+            calls.append(self._main.allgather(source, _output_for(array, spares_input)))
+        return self._start("all_gather", opts, inputs, calls, outputs, _filler(arrays, calls))
 
     def gather(self, outputs, inputs, opts) -> Work:
         tensors = only(outputs) if self._root_of(opts) == self.rank() else []
@@ -393,6 +396,16 @@ def _pairs(outputs: Sequence[Tensor], inputs: Sequence[Tensor]) -> Iterator[tupl
 def _share_memory(inputs: Sequence[Tensor], outputs: Sequence[Tensor]) -> bool:
     written = {output.untyped_storage().data_ptr() for output in outputs}
     return any(input.untyped_storage().data_ptr() in written for input in inputs)
+
+
+def _gathers_over(input: Array, output: Array, rank: int) -> bool:
+    """Whether an all-gather may change its input. It does not in the rank's own part."""
+    is_own_part = (
+        input.flags.c_contiguous
+        and output.flags.c_contiguous
+        and input.ctypes.data == output.ctypes.data + rank * input.nbytes
+    )
+    return not is_own_part and numpy.may_share_memory(input, output)
 
 
 def _output_for(array: Array, waits: bool) -> Array:

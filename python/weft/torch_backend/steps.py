@@ -51,10 +51,11 @@ def exchange(
 
     `in_place` says that the two may share memory.
     """
+    yield from _await_all_ranks(roll_call)
     arrived = dict(received)
     if in_place:
         arrived = {peer: numpy.empty(part.shape, part.dtype) for peer, part in received.items()}
-    calls = _pass_messages(channel, roll_call, sent, arrived)
+    calls = _pass_messages(channel, sent, arrived)
     yield from _end_together(channel, calls) if channel.ends_exchanges_together else calls
     if channel.rank in sent:
         fill(arrived[channel.rank], sent[channel.rank])
@@ -62,8 +63,14 @@ def exchange(
         fill(part, arrived[peer])
 
 
+def _await_all_ranks(roll_call: Call) -> Iterator[Call]:
+    """Some may still be in the collective before, whose progress counts for the roll call alone."""
+    yield roll_call
+    roll_call.wait()
+
+
 def _pass_messages(
-    channel: Channel, roll_call: Call, sent: dict[int, Array], received: dict[int, Array]
+    channel: Channel, sent: dict[int, Array], received: dict[int, Array]
 ) -> Iterator[Call]:
     """With the other ranks, a window at a time. Raises if any has failed, once all have ended.
 
@@ -76,7 +83,7 @@ def _pass_messages(
     messages += [
         ((rank - peer) % size, channel.receive, array, peer) for peer, array in received.items()
     ]
-    window = collections.deque([roll_call])
+    window: collections.deque[Call] = collections.deque()
     try:
         for distance, prepare, array, peer in sorted(messages, key=lambda message: message[0]):
             if len(window) == MOST_MESSAGES_IN_FLIGHT:
@@ -135,10 +142,9 @@ def exchange_with_all(
 
     A rank whose own parts are equal cannot know whether those of the others are, so they vote.
     """
+    yield from _await_all_ranks(roll_call)
     vote = channel.allreduce(numpy.array([evenly is not None], numpy.uint8), op="min").start()
-    yield roll_call
     yield vote
-    roll_call.wait()
     if vote.wait()[0]:
         yield evenly.start()
     else:

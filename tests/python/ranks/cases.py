@@ -423,11 +423,11 @@ def nothing_keeps_a_tensor():
 # ---- Timeouts
 
 
-def check_input_is_intact(start, error):
+def check_input_is_intact(start, error, elements=None):
     group, tensor = group_with(LONG), torch.full([SIZE + 1], RANK + 1.0)
     with pytest.raises(error):
         start(group, tensor).wait()
-    assert tensor.eq(RANK + 1).all(), f"{start.__name__}: {tensor}"
+    assert tensor[:elements].eq(RANK + 1).all(), f"{start.__name__}: {tensor}"
     dist.barrier()
 
 
@@ -448,6 +448,10 @@ def inputs_are_intact_after_an_error():
     def coalesced(group, tensor):
         return aborted_soon(group, group.allreduce_coalesced([tensor, large()]))
 
+    def all_gather_over_its_input(group, tensor):
+        dist.all_reduce(large(), group=group, async_op=True)
+        return aborted_soon(group, dist.all_gather_into_tensor(tensor[:SIZE], tensor[:1], group, async_op=True))
+
     def uneven_all_to_all(group, tensor):
         sent = [*tensor[:SIZE - 1].split(1), tensor[-1:] if RANK == SIZE - 1 else large()]
         received = [large(), large(), sent[-1]] if RANK == SIZE - 1 else tensor[:SIZE].split(1)
@@ -460,6 +464,7 @@ def inputs_are_intact_after_an_error():
 
     for start in behind_another, coalesced, uneven_all_to_all:
         check_input_is_intact(start, weft.AbortedError)
+    check_input_is_intact(all_gather_over_its_input, weft.AbortedError, elements=1)
     check_input_is_intact(gather, (weft.MismatchError, weft.AbortedError))
 
 
@@ -471,6 +476,23 @@ def exchange_that_outlasts_the_timeout():
     dist.all_to_all_single(tensor, tensor, splits, splits, group)
     dist.barrier(group)
     assert tensor.equal(torch.arange(float(SIZE)).repeat_interleave(torch.tensor(splits)))
+
+
+def exchanges_after_a_long_broadcast():
+    """The root has done its part at once, and the others take 6 s over a cable of 10 Mb/s."""
+    group = group_with(4 * SHORT)
+    dist.broadcast(torch.ones(1_800_000), 0, group)
+    dist.gather(ones(), parts() if RANK == 0 else None, 0, group)
+    dist.broadcast(torch.ones(1_800_000), 0, group)
+    dist.all_to_all_single(ones(), ones(), group=group)
+
+
+def all_gather_in_place_behind_another():
+    for place in RANK, 0:
+        tensor = torch.full([SIZE], float(RANK))
+        dist.all_reduce(torch.ones(1_000_000), async_op=True)
+        dist.all_gather_into_tensor(tensor, tensor[place:place + 1])
+        assert tensor.equal(torch.arange(float(SIZE)))
 
 
 def timeouts_of_one_call():
