@@ -441,4 +441,4 @@ by itself, so in either form the test passes with a daemon whose held sends neve
 
 | change | why |
 |---|---|
-| In `Performance.ForeignTrafficBeforeAShallowBufferOverloadsNoLinkForLong`, the control with the full leak must now repeat twice as many packets, with caps off in both runs. It had to overload the link. The scenario, the promise and the other control are the same. | With [caps](t7-a-link-that-foreign-traffic-fills.md), the full leak no longer overloads the link (1.4 ms). Without them it still quadruples the drops. Not yet checked by a second reader. |
+| In `Performance.ForeignTrafficBeforeAShallowBufferOverloadsNoLinkForLong`, the control with the full leak must now repeat twice as many packets, with caps off in both runs. It had to overload the link. The scenario, the promise and the other control are the same. | With [caps](t7-a-link-that-foreign-traffic-fills.md), the full leak no longer overloads the link (1.4 ms). Without them it still quadruples the drops. A second reader found it due and as strict: the test still fails if the bound on the leak is lost. It no longer reaches the cut of the weight that slow fabrics keep. |

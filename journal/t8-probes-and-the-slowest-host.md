@@ -1,15 +1,15 @@
-# T8: probes and the slowest host (mended below 100 Gb/s)
+# T8: probes and the slowest host (open)
 
-**How it showed.** The review of `9d21989` found steps of up to 1.38 at 25 Gb/s, while a link that lost 2% of full packets was being tested.
+**How it shows.** The review of `9d21989` found steps of up to 1.38 at 25 Gb/s, while a link that lost 2% of full packets was being tested.
 
-**The cause.** Full-size probes took a quarter of the prober's link, and a collective waits for its slowest host: 1.04 / 0.75 is 1.39.
+**The cause.** Full-size probes take a quarter of the prober's link, and a collective waits for its slowest host: 1.04 / 0.75 is 1.39.
 
-**The fix.** Below 100 Gb/s, a host that has data to carry gives them a sixth, which makes 1.25. An idle host still gives a quarter.
+**What was tried.** In `Prober::cost_of`, a host that has data to carry gave them only a sixth, which makes 1.25.
 
-**The test** is `Performance.AHostThatProbesDoesNotHoldUpTheStep`. Two of its four seeds took 1.33 and 1.36.
+- At 25 Gb/s, steps then took at most 1.26. But 3 of 24 seeds of the review's case passed the judge's 20 ms from the onset, and so did two of 76 fresh worlds that keep every limit without it. A seventh gave 1.22, and 5 of 24.
+- From 100 Gb/s up it could not be used: the worst of 12 verdicts took 7.4 ms in place of 3.0, and `Health.LostDataHastensTheVerdictOnBitErrors` failed. So short steps there would still reach 1.35.
 
-**The cost.** On slow links such a loss is found later. In the review's case, 3 of 24 seeds now pass the judge's 20 ms from the onset. So do two of 76 fresh worlds, both at 25 Gb/s, which 0.3.1 keeps. The brief promises 1.3 and no time for finding a fault, so 1.3 wins.
-A seventh gave steps of 1.22, and 5 of 24 over 20 ms. Sharing one test among a leaf's hosts might keep both, and has not been tried.
+**Why it was left out.** Where both cannot be had, 1.3 should win. But this mends only the slower links, and it about doubled the drawn worlds that miss a limit, while few of them miss 1.3 without it.
+Sharing one test among a leaf's hosts might keep both, and has not been tried.
 
-**Still open.** From 100 Gb/s up, probes still take a quarter for the 1 to 3 ms of a test, and a step as short as that can miss 1.3 (`tests/open_bugs/probes_slow_a_short_step.py`).
-With a sixth there, the worst of 12 verdicts took 7.4 ms in place of 3.0, and `Health.LostDataHastensTheVerdictOnBitErrors` failed.
+**The test** is `tests/open_bugs/probes_cost_the_promise.py`, which is expected to fail.

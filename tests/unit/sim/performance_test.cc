@@ -76,7 +76,7 @@ TEST(Performance, ForeignTrafficBeforeAShallowBufferOverloadsNoLinkForLong) {
   EXPECT_LT(simulate(scenario)["overload_ms"], kPromisedOverloadMs);
   const ScenarioResult without_caps = simulate(scenario + "tuning = {drop_weight = 0}");
   EXPECT_GT(without_caps["overload_ms"], kPromisedOverloadMs);
-  // A cap hides what the smaller leak does, and slow fabrics have only the leak.
+  // A cap hides what the smaller leak does, and slow fabrics have no caps.
   const ScenarioResult without_both =
       simulate(scenario + "tuning = {drop_weight = 0, resting_queue = 1000}");
   EXPECT_GT(without_both["retransmitted_packets"].get<int>(),
