@@ -26,3 +26,5 @@ That is true of a few microseconds. But the testbed holds each packet for as lon
 
 **What no check can prevent** is a stop in those microseconds, and a packet that is held for less than 100 ms still leaves. Both had their paths before the host could know.
 By reading, a side lane's thread that wakes from a stall of under a second can also send until the first lane has read the notice.
+
+**A second tester** let a daemon run for only 2 to 20 ms between stops of 0.2 to 1.2 s, with both NICs for the shortest stops. Its all-reduces went on at about the pace of 0.3.1, with right sums, and no link was blamed.

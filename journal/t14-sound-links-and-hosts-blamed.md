@@ -25,6 +25,19 @@ The controller drops any other reading of a host, as from an older release, when
 **The tests** are `BacklogMeter.AHostThatSendsSlowlyDoesNotBlameItsLink`, `DiagnosisTest.AHostThatWasBusyIsNotCalledSlowOnceItIsIdle` and `...AnIdleLinkStaysSlowIfASwitchOrProbesHaveFoundItSo`.
 
 **The cost.** A host whose processor is the limit is no longer named, unless it enters operations late. `weft status` still shows how far steps are from their ideal.
-A cable that is slow outwards is named only if probes find it.
+A cable that is slow outwards is named only if probes find it, or if it fills the host's socket.
 
 **What failed.** To name only a host that is twice as slow as most others, which would have kept the starved one. On a busy machine equal hosts differ by more than that.
+
+## A slow cable that was no longer named
+
+**How it showed.** A second tester slowed a host's cable to 10 or 25% on kernel switches at 0.4 to 2 Gb/s. 0.3.1 named it within 2 s. With the fix above, 7 runs of 9 had not after 14 s.
+
+**The cause.** Probes seldom convict a cable behind a token bucket, or while the processor is busy, and the host's own timing waited for them.
+
+**The fix.** A host also times its link for 100 ms after its socket was full, which a busy processor does not bring about. The slow cable is named in 1 to 2 s again, and no sound one was in six runs on busy cores.
+Where lanes have threads the figure is rough, as it was in 0.3.1: 10% read as 10 to 24%.
+
+**The test** is `BacklogMeter.AHostTimesALinkThatBacksUpUntilItNoLongerDoes`.
+
+**What held.** Slow cables on process switches, from 5 to 78%, and losses of 3 to 30% on unshaped links under all-to-alls were found as in 0.3.1.

@@ -114,6 +114,7 @@ HostDaemon::HostDaemon(EventLoop& loop, const Settings& settings, HostId self, D
 
 Instant HostDaemon::poll() {
   link_.poll(clients_->last_served());
+  if (devices_.nic.is_backed_up()) host_.note_link_backed_up(loop_.now());
   clients_->deliver_completions(loop_.now());
   while (const auto message = host_.take_control()) devices_.send_control(*message);
   return link_.deadline();

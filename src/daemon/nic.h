@@ -38,6 +38,9 @@ class Nic {
   // Ends a batch of send() calls. Returns when to call it again even if nothing more is sent.
   virtual Instant flush() = 0;
 
+  // Whether the link took less than the last flush() offered, and so is slower than its rate.
+  virtual bool is_backed_up() const { return false; }
+
   // How many full packets for one path it can send for about the cost of one.
   virtual int packets_per_message() const { return 1; }
 

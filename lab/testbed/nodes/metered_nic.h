@@ -20,6 +20,7 @@ class MeteredNic final : public Nic {
 
   void receive(const Receiver& receiver) override { nic_->receive(receiver); }
   Instant next_start(Instant ready_at) const override { return nic_->next_start(ready_at); }
+  bool is_backed_up() const override { return nic_->is_backed_up(); }
   int packets_per_message() const override { return nic_->packets_per_message(); }
   int fixed_run_length() const override { return nic_->fixed_run_length(); }
 

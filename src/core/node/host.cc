@@ -10,6 +10,9 @@ namespace {
 // A driver may take this many packets at once, so only longer runs tell the link's rate.
 constexpr uint64_t kLongestBurst = 32;
 
+// A link that is the limit backs up again within this time.
+constexpr Duration kBetweenBackUps = 100ms;
+
 }  // namespace
 
 Host::Host(const Settings& settings, HostId self, uint64_t seed, Observer& observer, Disk& disk,
@@ -70,9 +73,11 @@ std::optional<Packet> Host::transmit(Instant now, Instant start) {
   if (packet && Freshness::is_dated(packet->kind)) freshness_.stamp(*packet, now);
   packets_in_a_row_ = packet ? packets_in_a_row_ + 1 : 0;
   // A busy processor spaces packets out as a slow link does, and so do lanes that share the link
-  // from other threads. So this timing only adds the direction to what probes have found.
-  const bool times_link =
-      packets_in_a_row_ > kLongestBurst && !lanes_.has_lent() && steering_.own_cable_share() < 1;
+  // from other threads. So the link is timed only if it has backed up, or probes have found it
+  // slow.
+  const bool is_link_slow = backed_up_at_ > now - kBetweenBackUps ||
+                            (!lanes_.has_lent() && steering_.own_cable_share() < 1);
+  const bool times_link = packets_in_a_row_ > kLongestBurst && is_link_slow;
   if (packet) backlog_.count(packet->link_bytes(), times_link, now);
   if (packet) traffic_.count(*packet);
   return packet;

@@ -57,6 +57,9 @@ class Host : private Reporter {
     steering_.note_processor_busy(packets > 1);
   }
 
+  // The link has taken less than the driver offered it at the nominal rate.
+  void note_link_backed_up(Instant now) { backed_up_at_ = now; }
+
   // For a driver that gives lanes threads of their own. See LaneSet.
   SideLane& lend_lane(int number, LaneLock& lock) { return lanes_.lend(number, lock, traffic_); }
   void hear_from_lane(int number, const LaneNews& news, Instant now);
@@ -191,6 +194,7 @@ class Host : private Reporter {
   std::function<Discards()> count_discards_ = [] { return Discards(); };
   std::string key_fingerprint_;
   uint64_t packets_in_a_row_ = 0;
+  Instant backed_up_at_ = Instant::min();
   LinkArbiter arbiter_{timing_};
   Instant last_event_;  // The time given to the next completion in the log.
   const RankDirectory* ranks_ = nullptr;

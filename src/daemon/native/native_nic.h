@@ -35,6 +35,7 @@ class NativeNic final : public Nic {
   Instant next_start(Instant ready_at) const override;
   void send(const Packet& packet, Instant start) override;
   Instant flush() override;
+  bool is_backed_up() const override { return is_blocked_; }
   int packets_per_message() const override { return packets_per_message_; }
   int fixed_run_length() const override { return fixed_run_length_; }
   Discards discards() const override;

@@ -24,9 +24,9 @@ TEST(BacklogMeter, SeesASlowLinkButNotAStalledProcess) {
   EXPECT_EQ(measure(100us, 30ms), 100us);
 }
 
-pb::Telemetry::Port cable_as_reported(BareHosts& hosts) {
+pb::Telemetry::Port cable_as_reported(BareHosts& hosts, int serial = 1) {
   pb::Envelope poll;
-  poll.mutable_poll()->set_serial(1);
+  poll.mutable_poll()->set_serial(serial);
   poll.mutable_poll()->set_wants_telemetry(true);
   hosts.host(0).receive_control(wrap(poll, NodeId::controller(), NodeId::host(0)), hosts.now());
   while (const auto message = hosts.host(0).take_control()) {
@@ -49,6 +49,22 @@ TEST(BacklogMeter, AHostThatSendsSlowlyDoesNotBlameItsLink) {
     EXPECT_GT(cable.bytes_sent(), 1'000'000);
     EXPECT_EQ(cable.backlog_bytes(), 0);
   }
+}
+
+TEST(BacklogMeter, AHostTimesALinkThatBacksUpUntilItNoLongerDoes) {
+  BareHosts hosts({1, 1, 2}, 1);
+  hosts.limit_link(0, static_cast<int>(hosts.settings().link_rate.bytes_in(BareHosts::kTick) / 5));
+  hosts.receive(0, 1, {1, kFirstSendSequence}, 10s, 1, /*slots=*/4000);
+  hosts.send(0, 1, {1, kFirstSendSequence}, 10s, 1, /*slots=*/4000);
+  hosts.run_for(100ms);
+  hosts.host(0).note_link_backed_up(hosts.now());
+  hosts.run_for(200ms);
+  const pb::Telemetry::Port before = cable_as_reported(hosts);
+  EXPECT_GT(before.backlog_bytes(), 0);
+  hosts.run_for(200ms);
+  const pb::Telemetry::Port after = cable_as_reported(hosts, 2);
+  EXPECT_GT(after.bytes_sent(), before.bytes_sent());
+  EXPECT_EQ(after.backlog_bytes(), before.backlog_bytes());
 }
 
 }  // namespace
