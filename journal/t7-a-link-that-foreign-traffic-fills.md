@@ -33,3 +33,7 @@ which is 10 ms for eight paths at 100 Gb/s. That would be seconds on slow links,
 **Still open.** With a buffer well under a round trip, overloads of 2 to 4 ms remain. In `tests/open_bugs/nearly_full_link_overflows.py` they come on most seeds at 95%, and on one of five at 85%.
 With a buffer of one round trip, one seed of eight has 2.2 ms (`tests/open_bugs/crowded_link_overflows.py`).
 Each new sender must lose a few packets to learn. And the drops set off probes, which take 2.3% of that very link. Next to try: no probes for drops on a path that is capped.
+
+**A second tester** ran 40 all-to-alls on a sound fabric with 64 KiB buffers at 100 Gb/s. The first took 1.21 times its ideal and the last ten 1.65, where 0.3.1 has 1.22: drops by chance wore the caps down.
+A cap was cut from the path's share of the moment, and the allowance for chance shrank with that share. Now it is cut from the cap, and the allowance is fixed, which gives 1.23. The figures above are from before this change.
+The test is `Performance.ChanceDropsOnASoundFabricDoNotSlowLaterSteps`. To let caps rise more freely did not mend it alone, and with the new cut it brought back an overload of 11 ms.

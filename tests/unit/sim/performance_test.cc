@@ -83,6 +83,15 @@ TEST(Performance, ForeignTrafficBeforeAShallowBufferOverloadsNoLinkForLong) {
             2 * without_caps["retransmitted_packets"].get<int>());
 }
 
+// Such a buffer overflows by chance, on one path after another, and caps outlast a step.
+TEST(Performance, ChanceDropsOnASoundFabricDoNotSlowLaterSteps) {
+  const ScenarioResult result = simulate(R"(
+    fabric = {leaves = 4, spines = 4, hosts_per_leaf = 4, link_rate = '100Gbps', buffer = '64KiB'}
+    job = [{name = 'a', kind = 'alltoall', size = '8MiB', steps = 24}])");
+  const auto& last = result["jobs"][0]["steps"].back();
+  EXPECT_LT(last["seconds"].get<double>() / last["ideal_s"].get<double>(), kPromisedSlowdown);
+}
+
 // Each sender has few packets for each leaf, and all of its paths have long queues.
 TEST(Performance, AnAllToAllLeavesAnUplinkThatForeignTrafficNearlyFills) {
   const ScenarioResult result = simulate(R"(

@@ -30,8 +30,8 @@ constexpr float kReturningWeight = -1.0F;  // The foot of the ramp for a path th
 constexpr float kBackOff = 1.0F;
 constexpr float kLongestDelay = 4.0F;  // In round trips. A longer one says nothing more.
 
-// A path's drop rate stands out by what exceeds twice the others', plus an allowance for chance in
-// proportion to its share. Its delay must exceed theirs too, by this part of a buffer.
+// A path's drop rate stands out by what exceeds twice the others', plus an allowance for chance.
+// Its delay must exceed theirs too, by this part of a buffer.
 constexpr float kPacketsInDropRate = 16;
 constexpr float kDropsOverOthers = 2;
 constexpr float kDropsByChance = 0.05F;
@@ -212,17 +212,19 @@ class WeightedRotation final : public PathChooser {
 
   // Returns whether the path stood out, and was cut.
   bool lower_cap(PathId path) {
-    const auto share = static_cast<float>(weight_of(path));
-    if (share == 0 || turns_.size() < 2 || loop_ == 0s || tuning_.drop_weight == 0) return false;
+    if (weight_of(path) == 0 || turns_.size() < 2 || loop_ == 0s || tuning_.drop_weight == 0) {
+      return false;
+    }
     Gauges& gauges = gauges_[path];
     const float excess =
-        gauges.drop_rate - kDropsOverOthers * drop_rate_beside(path) - kDropsByChance * share;
+        gauges.drop_rate - kDropsOverOthers * drop_rate_beside(path) - kDropsByChance;
     if (excess <= 0 || delay_at(path) < kQueueOverOthers * ratio(timing_.full_queue, loop_)) {
       return false;
     }
     const float cut = static_cast<float>(tuning_.drop_weight) *
                       std::min(kCutPerDropRate * excess + 1 - gauges.onward.cap, kDeepestCut);
-    const float cap = std::max(share - cut, std::exp(kLeastShare));
+    // From the cap and not the share, which a passing delay may have lowered for a moment.
+    const float cap = std::max(cap_at(path) - cut, std::exp(kLeastShare));
     gauges.onward.cap = std::min(gauges.onward.cap, cap);
     // One leaf's drops may be at its own link. Those of two point to the uplink that they share.
     if (std::exchange(gauges.uplink->overflowed_to, leaf_).value_or(leaf_) != leaf_) {
