@@ -27,6 +27,8 @@ On a quiet machine 5 of 16 runs were then over 2 ms, the longest 2.7, with steps
 
 Halving the second kind as well gave 2 of 16. With tracing built in the two gave 0 and 1 of 6, so the difference is within chance, and it would double the time to find a loss that spares small packets. It was left out.
 
+**In 0.3.2,** with no further mend aimed at it, 8 of 18 runs were over 2 ms, the longest 3.2. `9d21989` had 9 of 18 on the same machine, so the gain above may have been chance.
+
 **What to try next.** Do not test a cable whose traffic is only as slow as its host's pacer makes it. The third kind needs a slower start.
 
 **Test.** `tests/open_bugs/overload_on_processes.py`, which is expected to fail.

@@ -14,10 +14,23 @@
 So three runs show no cost beyond their own spread, except perhaps 0.02 in the first step of `run-four-faults`.
 Simulated, 254 of the 256 drawn worlds that CI runs keep every limit at `fae1e3d`, with a median worst step of 1.073. The two at full size were not run again.
 
+The same was done for `85d616c`, which is release 0.3.2 but for two small mends:
+
+| | `9d21989` | `85d616c` |
+|---|---|---|
+| `run-four-faults`, on real processes | 1.141, 1.140, 1.122 | 1.123, 1.115, 1.176 |
+| `run-timing`, the median and the worst of 18 runs | 1.086, 1.107 | 1.086, 1.116 |
+| those of the 18 that overload a link for over 2 ms | 9 | 8 |
+| `sim-controller-lost`, simulated | 1.051 | 1.060 |
+| processor time of all these, in s | 1,096, 1,074, 1,172 | 1,139, 1,176, 1,233 |
+
+So steps on processes are as before, simulated ones take 0.01 more, and all take about 7% more processor time.
+
 Each bug's entry has its own costs. Those that a user is likeliest to notice:
 
 - Under a communication hook of PyTorch, and under torchft, [one bucket is in flight at a time](w4-the-order-of-callbacks.md). That was not timed.
 - [Only 16 operations of a queue run at once](h4-many-operations-swamp-a-daemon.md), which may slow a stream of tiny messages. That was not timed either.
+- A tenant's job [allocates all that it lends](s9-memory-charged-to-the-daemon.md): 193 MB in place of 64 for an all-reduce of 32 MB.
 - [A file](f1-slow-and-busy-disks.md) of 1 GB took 3.2 s in place of 2.9. With half a second added to each sync, one of 200 MB took 1.7 times as long.
 - [Windows into a leaf that has lost links start smaller](t1-contenders-of-a-leaf.md). In one drawn world that takes the mean worst step from 1.17 to 1.23, and two seeds of twelve over 1.3.
 
