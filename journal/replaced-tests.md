@@ -422,21 +422,26 @@ Both changes are in `test_tenants.py`, for [F3](f3-waiting-for-room.md#operation
 |---|---|
 | `test_operations_that_only_wait_are_bounded_for_each_user` now demands that an all-reduce of one rank succeeds while the share is full. The operation that must wait, and must start once there is room, is now one with ranks on other hosts. The bound of 2,048 is the same, and is checked once more. | The old test demanded the wait that was the bug. |
 | `test_held_sends_that_fill_a_users_share_leave_no_call_waiting_for_ever` also demands that a barrier whose peer never comes times out. Nothing was removed. | Its barrier within one host no longer needs room, and so no longer shows that held sends give way. |
-With H17 mended, the old case is back beside the new one, and `test_no_write_beside_a_withdrawn_input_is_lost` no longer accepts an abort. Both are only stricter.
-A second reader agrees, and finds both due: one adds a case and leaves the others and the assertions alone, and the other loses its one excuse.
 
 A second reader found both due, and as strict as before. The first still demands the bound, the wait at it, and the start once there is room.
 
 But the addition to the second was wrong: it gave the library a timeout of 1 s, and under ThreadSanitizer the library took the busy daemon to be frozen. A raw client now makes that call, with the same timeout, and
 must be told that it timed out. With a daemon whose held sends never give way, that call had not started after 12 s. But on starved cores the test passed with that daemon too:
-as before, it does not wait for the share to be full. No second reader has checked this replacement yet.
+as before, it does not wait for the share to be full.
+
+A second reader found the raw client's call due: it has the same timeout, demands the same outcome, and goes round only the library's watchdog. But a call that waits for room [now times out](n-a-short-timeout-behind-a-long-one.md#a-call-that-waits-for-room-or-for-a-plan)
+by itself, so in either form the test passes with a daemon whose held sends never give way. It stays, and `test_held_sends_give_way_to_a_call_that_waits_for_room` is added, which waits until the share is full and fails with that daemon.
+
+## A late limit on data
+
+With H17 mended, the old case is back beside the new one, and `test_no_write_beside_a_withdrawn_input_is_lost` no longer accepts an abort. Both are only stricter.
+A second reader agrees, and finds both due: one adds a case and leaves the others and the assertions alone, and the other loses its one excuse.
 
 ## The soak's excuses
 
 A second tester read [these changes](the-soaks-excuses.md), and found them due. *Healing* asks for every link that it did, *detection* only gains a demand, and *reaction* excuses a part of what it did.
 *Just blame* is stricter too, but for one instant: it now asks what the cabling has lacked by the fabric's clock, where it took the verdict's time, and some nodes run a little behind that clock.
-A second reader found the raw client's call due: it has the same timeout, demands the same outcome, and goes round only the library's watchdog. But a call that waits for room [now times out](n-a-short-timeout-behind-a-long-one.md#a-call-that-waits-for-room-or-for-a-plan)
-by itself, so in either form the test passes with a daemon whose held sends never give way. It stays, and `test_held_sends_give_way_to_a_call_that_waits_for_room` is added, which waits until the share is full and fails with that daemon.
+
 ## A control that caps have made useless
 
 | change | why |
