@@ -33,3 +33,7 @@ none of 26,000 was refused under kills and power cuts. A library of 0.3.1 can st
 
 **A third tester** saw 3,000 files of three clients arrive, when they disconnected at once and when the daemon was killed. But a library of 0.3.1 with 700 sends now had some refused after a plain restart, as in an upgrade:
 each order that it repeated was counted beside its own transfer. Its places are again counted by the file service alone (`test_orders_that_an_older_library_repeats_take_no_further_places`).
+
+**A fourth tester** lost sends that 0.3.1 delivers. Disconnecting under a paused daemon waited for three quarters of each send's own timeout, but the first timeout to run out made the library give up, and take back all.
+All are now bequeathed when any operation has reached three quarters of its timeout (`test_a_hasty_send_takes_no_other_with_it_when_they_are_left_to_a_frozen_daemon`).
+If there are more than the socket holds, that first timeout still ends them all, as in 0.3.1.

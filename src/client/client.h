@@ -120,7 +120,8 @@ class Client {
   void give_up(const Error& error);
   void drain_backlog();
   uint64_t messages_unread() const;
-  bool needs_this_client(const Operation& operation, Instant now);
+  bool is_about_to_give_up(Instant now);
+  bool needs_this_client(const Operation& operation, bool may_bequeath);
   void claim_places();
 
   std::mutex mutex_;

@@ -109,17 +109,23 @@ Status Client::meet_daemon() {
                            link_.path().string(), to_seconds(kLongestGreeting))};
 }
 
+// The first operation whose timeout a frozen daemon outlasts makes the watchdog take back all.
+bool Client::is_about_to_give_up(Instant now) {
+  return silent_since_ && std::ranges::any_of(unfinished(), [&](const Operation* operation) {
+           const Duration silence = now - std::max(*silent_since_, operation->started);
+           return silence >= std::max(operation->timeout, kShortestFreeze) * 3 / 4;
+         });
+}
+
 // A send goes on without us once the daemon has a place for it. An order in a frozen daemon's
 // socket is rather bequeathed to that daemon than waited for until the watchdog takes it back.
-bool Client::needs_this_client(const Operation& operation, Instant now) {
+bool Client::needs_this_client(const Operation& operation, bool may_bequeath) {
   if (!operation.sends_file()) return false;
   if (!link_.is_up() || link_.has_backlog()) return true;
   if (daemons_knowledge_ < Knowledge::kWaitingTurns) return false;
   int32_t place = slot_of(operation).found;
   if (place == kPlaceTaken || place == kPlaceBequeathed) return false;
-  if (place == kPlaceAwaited || place == kPlaceOffered || !silent_since_) return true;
-  const Duration silence = now - std::max(*silent_since_, operation.started);
-  if (silence < std::max(operation.timeout, kShortestFreeze) * 3 / 4) return true;
+  if (place == kPlaceAwaited || place == kPlaceOffered || !may_bequeath) return true;
   return !slot_of(operation).found.compare_exchange_strong(place, kPlaceBequeathed);
 }
 
@@ -138,11 +144,14 @@ void Client::claim_places() {
 
 // If the daemon stays down or frozen, the watchdog ends each send at its timeout.
 bool Client::await_delivery_of_files(Instant deadline) {
-  const auto needs_us = [this](const Operation* operation) {
-    return needs_this_client(*operation, clock_now());
+  const auto is_needed = [this] {
+    const bool may_bequeath = is_about_to_give_up(clock_now());
+    return std::ranges::any_of(unfinished(), [&](const Operation* operation) {
+      return needs_this_client(*operation, may_bequeath);
+    });
   };
   std::unique_lock lock(mutex_);
-  while (!broken_ && std::ranges::any_of(unfinished(), needs_us)) {
+  while (!broken_ && is_needed()) {
     if (clock_now() >= deadline) return false;
     lock.unlock();
     std::this_thread::sleep_for(kPartingGlance);

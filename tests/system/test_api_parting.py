@@ -41,6 +41,17 @@ def test_it_waits_no_longer_than_their_timeout(fabric, library, tmp_path, fault)
     fabric.run("fault", "heal")
 
 
+def test_a_hasty_send_takes_no_other_with_it_when_they_are_left_to_a_frozen_daemon(fabric, library, tmp_path):
+    (source := tmp_path / "source").write_bytes(b"x")
+    client = library.connect(fabric.socket(0))
+    fabric.run("fault", "pause", "host0")
+    client.send_file("hasty", 2, source, "hasty", timeout=8)
+    client.send_file("patient", 2, source, "0", timeout=1800)
+    client.close()
+    fabric.run("fault", "heal")
+    await_files(fabric, 1)
+
+
 def fill_host(fabric, library, source):
     """Returns 1,024 sends that take all of host0's places until host3 is healed."""
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
