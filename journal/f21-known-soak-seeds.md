@@ -84,3 +84,8 @@ Only those runs show the need for the probes: the second test's case names the l
 **What failed.** Reporting the stall as a *loss* made the verdict later, and 27 runs of 48 wrong: several losses buy a thousand small probes before any large one. It is reported as a delay.
 
 **Not covered.** A timeout that runs out before probes have convicted the cable, which takes about a second at 40 Mb/s, still names the first peer awaited.
+
+**A third tester** found two wrong reasons that the mends of 0.3.2 brought or made likelier. Neither is mended yet.
+
+- A lost peer is remembered until the next progress, and not only until it returns. So a timeout under a daemon that keeps restarting calls a rank lost that has come back (`tests/open_bugs/rank_that_came_back_is_called_lost.py`).
+- If both this host's cable and its peer's are held to be blackholed, the peer's is named, though that verdict may be stale: 5 runs of 5, and 2 of 5 in 0.3.1 (`tests/open_bugs/healed_cable_takes_the_blame.py`). It should name both, or the later verdict.
