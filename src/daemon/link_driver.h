@@ -24,8 +24,13 @@ class LinkDriver {
     const Instant began = loop_.now();
     // Receiving comes first, so that no timer fires for want of an acknowledgement that has
     // arrived, and no packet takes a path that a waiting notice says has failed.
-    const Instant last_arrival = receive(began > polled_at_ + kStall ? kReadsAfterAStall : 1);
+    const bool catches_up = began > polled_at_ + kStall && began >= may_catch_up_at_;
+    const Instant last_arrival = receive(catches_up ? kReadsAfterAStall : 1);
     polled_at_ = began;
+    if (catches_up) {
+      const Instant ended = loop_.refresh_now();
+      may_catch_up_at_ = ended + std::min(kRestPerCatchUp * (ended - began), kLongestRest);
+    }
     if (machine_.deadline() <= loop_.refresh_now()) machine_.expire(loop_.now());
     const int packets = transmit(std::max(last_arrival, last_served));
     next_flush_ = nic_.flush();
@@ -45,6 +50,10 @@ class LinkDriver {
   // hands over at once. The bound is for a flood.
   static constexpr Duration kStall = 4ms;
   static constexpr int kReadsAfterAStall = 64;
+
+  // Under a flood every poll is as long as a stall, and reading would crowd out the answers.
+  static constexpr int kRestPerCatchUp = 8;
+  static constexpr Duration kLongestRest = 5s;
 
   int run_length() const {
     return nic_.fixed_run_length() > 0 ? nic_.fixed_run_length() : governor_.run_length();
@@ -95,6 +104,7 @@ class LinkDriver {
   Instant ready_at_ = kNever;  // Since when the machine has had a packet to send, or when it will.
   Instant next_flush_ = kNever;
   Instant polled_at_;
+  Instant may_catch_up_at_;
 };
 
 }  // namespace weft

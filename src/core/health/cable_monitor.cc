@@ -55,7 +55,9 @@ CableMonitor::CableMonitor(const Settings& settings, const Timing& timing, const
       map_(map),
       random_(random),
       up_(up),
-      loops_(map.loops_through(up)) {
+      loops_(map.loops_through(up)),
+      made_at_(now),
+      first_round_trip_(timing.round_trip) {
   for (const Link link : {up, up.reversed()}) {
     links_[direction_of(link)].state = links.state_of(link);
     if (links.has_failed(link)) apply(direction_of(link), LinkEvent::kFailure, now);

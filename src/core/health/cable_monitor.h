@@ -137,6 +137,7 @@ class CableMonitor {
   // What they show.
   bool has_failed(Direction direction, Size size, Instant now) const;
   bool is_gray(Direction direction, Size size, Instant now) const;
+  Duration queueing_at_losses(const LossDetector& detector, Instant now) const;
   std::optional<LinkState> find_loss(Direction direction, Instant now) const;
   bool has_measured_in_probation(Direction direction) const;
   std::optional<LinkState> find_rate(Direction direction) const;
@@ -151,6 +152,8 @@ class CableMonitor {
   Random& random_;
   Link up_;
   Loops loops_;
+  Instant made_at_;
+  Duration first_round_trip_;
   std::array<OneWay, 2> links_;  // By direction.
 
   std::vector<LossDetector> detectors_;  // By size.

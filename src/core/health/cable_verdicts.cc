@@ -26,6 +26,8 @@ constexpr double kTooSlowBelow = 0.108;
 // the link now would only waste its capacity.
 constexpr int kFreshness = 100;
 
+constexpr int kLongestOverflow = 200;  // In round trips.
+
 // The cable's own loop adds up the losses of both directions. So it may lose too much to be mild,
 // while neither direction loses enough to fail. A much longer run that has failed neither decides.
 bool is_mild(const LossDetector& detector) {
@@ -109,6 +111,15 @@ bool CableMonitor::is_gray(Direction direction, Size size, Instant now) const {
          detector.excess(Loops::kCable) >= excess;
 }
 
+// A queue that was full before the first probe delays them all alike. On the host's own cable it
+// still shows, as a round trip that has grown. That may have other causes, so it counts only a
+// while.
+Duration CableMonitor::queueing_at_losses(const LossDetector& detector, Instant now) const {
+  const bool counts = up_.touches_host() && now < made_at_ + round_trips(kLongestOverflow);
+  return std::max(detector.least_queueing_at_loss(),
+                  counts ? timing_.round_trip - first_round_trip_ : Duration());
+}
+
 std::optional<LinkState> CableMonitor::find_loss(Direction direction, Instant now) const {
   if (links_[direction].state.failed()) return std::nullopt;
   for (const Size size : {kSmall, kFull}) {
@@ -121,7 +132,7 @@ std::optional<LinkState> CableMonitor::find_loss(Direction direction, Instant no
       loss = evidence.lost_in_a_row() >= kLossesInABlackhole ? 1 : std::min(evidence.loss(), 0.99);
       // Control packets can overflow the priority queue. A faulty link also loses some without a
       // queue, or goes on losing all.
-      if (is_full_queue(detector.least_queueing_at_loss(), settings_, timing_) &&
+      if (is_full_queue(queueing_at_losses(detector, now), settings_, timing_) &&
           evidence.lost_in_a_row() < kLossesBeyondAnOverflow) {
         continue;
       }
