@@ -89,3 +89,6 @@ Only those runs show the need for the probes: the second test's case names the l
 
 - A lost peer is remembered until the next progress, and not only until it returns. So a timeout under a daemon that keeps restarting calls a rank lost that has come back (`tests/open_bugs/rank_that_came_back_is_called_lost.py`).
 - If both this host's cable and its peer's are held to be blackholed, the peer's is named, though that verdict may be stale: 5 runs of 5, and 2 of 5 in 0.3.1 (`tests/open_bugs/healed_cable_takes_the_blame.py`). It should name both, or the later verdict.
+
+**Seed 812023162 failed again** after a change to steering. Its host's cable is slow and has a shallow buffer, and its priority queue was full before the first probe, so no probe was quicker than another.
+The measured round trip had tripled meanwhile. For the host's own cable, that growth now counts as queueing during a monitor's first 200 round trips. So a lossy cable of a host can be named that much later, and an overflow that lasts longer can still be taken for loss.
