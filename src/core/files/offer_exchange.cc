@@ -43,9 +43,14 @@ Duration offer_gap_among(int files, const Settings& settings) {
 void send_datagram(FileContext& context, HostId peer, const files::Datagram& datagram,
                    bool is_repeat, Instant now) {
   const std::string bytes = datagram.SerializeAsString();
-  // Only the latest offer of a request matters, and only the latest echo.
-  std::optional<OperationId> subject;
-  if (!datagram.has_answer()) subject = {datagram.offer().id(), datagram.offer().nonce().session()};
+  // Only the latest offer of a request matters, its latest answer of each kind, and the latest
+  // echo. A receiver that is behind would otherwise queue repeats without end, ahead of everybody
+  // else.
+  const files::Answer& answer = datagram.answer();
+  const OperationId subject =
+      datagram.has_answer()
+          ? OperationId{answer.id(), mix(answer.nonce().session(), answer.state())}
+          : OperationId{datagram.offer().id(), datagram.offer().nonce().session()};
   context.transport.send_message(peer, std::as_bytes(std::span(bytes)), is_repeat, subject,
                                  context.share_of(datagram.offer().user()), now);
 }

@@ -59,8 +59,9 @@ void LossReporter::report_stall(HostId peer, Instant now) {
   if (links_.condition_of(peers) == Condition::kLossy) {
     suspect(own, Sign::kDelay, self, peers.from, now);
   }
-  if (links_.condition_of(own) == Condition::kLossy)
+  if (links_.condition_of(own) == Condition::kLossy) {
     suspect(peers, Sign::kDelay, peer, own.to, now);
+  }
 }
 
 // A host's cable loses packets on all paths alike.

@@ -38,8 +38,9 @@ void Transport::explain_stall(GroupId group, HostId asker, Instant now) {
                                            : operations_.upper_bound(end_of_queue(id));
     if (next != operations_.end() && !are_in_one_queue(next->first, id)) in_queue = 0;
     // Behind a wrong MTU the culprit itself asks, and cannot tell otherwise that it gets no data.
-    if (!cause || (cause->culprit == asker && !context_.steering.is_held_to_be_deaf(asker)))
+    if (!cause || (cause->culprit == asker && !context_.steering.is_held_to_be_deaf(asker))) {
       continue;
+    }
     send(StallWarning{group, cause->culprit, cause->symptom}.to_packet(), asker,
          OperationId{group});
     return;
