@@ -200,6 +200,7 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 | [n-closed-standard-descriptors](n-closed-standard-descriptors.md) | A process whose standard output was closed printed into its buffers |
 | [n-a-request-that-failed-once](n-a-request-that-failed-once.md) | A C++ request threw once, and then said that it had ended well |
 | [n-a-strided-input-under-its-output](n-a-strided-input-under-its-output.md) | An error could leave such an input overwritten |
+| [n-answers-that-pile-up](n-answers-that-pile-up.md) | A busy receiver queued an answer for every repeated offer, ahead of other users' |
 | [n-cancelled-but-seen](n-cancelled-but-seen.md) | After a power cut, a file that had appeared could be called cancelled |
 | [n-fields-of-a-record-array](n-fields-of-a-record-array.md) | Receiving into some fields of a record array overwrote the others |
 | [n-a-source-without-its-path](n-a-source-without-its-path.md) | A restart failed a send whose application still waited, if the source had moved or had no path |

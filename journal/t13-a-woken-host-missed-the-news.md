@@ -30,5 +30,4 @@ By reading, a side lane's thread that wakes from a stall of under a second can a
 **A second tester** let a daemon run for only 2 to 20 ms between stops of 0.2 to 1.2 s, with both NICs for the shortest stops. Its all-reduces went on at about the pace of 0.3.1, with right sums, and no link was blamed.
 
 **The sanitizer tier** then failed once on a busy machine: a receiver that 1,200 files kept at full load answered another user nothing for 100 s (`test_one_user_gets_half_of_a_receivers_places_from_however_many_hosts`).
-By reading, every poll of such a daemon is as long as a stall, so it read 64 batches for each that it sent. Catching up now takes at most a ninth of its time. That this was the cause is not proved:
-under ThreadSanitizer on a busy machine the test still takes about 100 s, as it did in 0.3.1, with the receiver's thread at its limit. A daemon that is frozen again soon after a long catching up reads only one batch before it sends.
+By reading, every poll of such a daemon is as long as a stall, so it read 64 batches for each that it sent. Catching up now takes at most a ninth of its time. But that was a wrong guess at the failure: with one batch the test was no quicker. [Answers piled up](n-answers-that-pile-up.md). A daemon that is frozen again soon after a long catching up reads only one batch before it sends.

@@ -69,6 +69,24 @@ TEST_F(FileEnding, AFileThatWasSeenIsNotCalledCancelledAfterAPowerCut) {
   EXPECT_GT(undone, 0);
 }
 
+TEST_F(FileEnding, AReceiverThatIsBehindQueuesNoAnswerTwice) {
+  begin(kMegabyte);
+  int offers = 0;
+  for (const Instant end = now_ + 40ms; now_ < end; now_ += settings_.packet_time()) {
+    if (host(kSender).deadline() <= now_) host(kSender).expire(now_);
+    const std::optional<Packet> packet = host(kSender).transmit(now_);
+    if (!packet) continue;
+    offers += packet->kind == PacketKind::kMessage && packet->destination.index() == kReceiver;
+    deliver(*packet);
+  }
+  int answers = 0;
+  while (const std::optional<Packet> packet = host(kReceiver).transmit(now_)) {
+    answers += packet->kind == PacketKind::kMessage;
+  }
+  ASSERT_GT(offers, 10);
+  EXPECT_EQ(answers, 1);
+}
+
 TEST_F(FileEnding, ACancellationWithoutAnAnswerFailsButStopsTheSender) {
   begin(40 * kMegabyte);
   run_until_saved(kMegabyte);
