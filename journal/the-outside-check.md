@@ -38,6 +38,9 @@ Without that load those two parts gave 1.20 and 33 to 38%, so starved cores are 
 
 **A fifth,** on seed 60602, came after nearly all the mends of 0.3.1. 82 held. P13 (`missed_news`, T13) and P71 (`first_plan`, T14) broke.
 
+**A sixth,** on seed 70701 with 0.3.1, broke the same two. **A seventh,** on seed 70702 at `833e6ae`, came after all but one of the mends of 0.3.2. 83 held, those two among them.
+P5 broke, by one step of ten that took 1.76. The machine had two other loads meanwhile, so starved cores are the likely cause. It was not run again.
+
 ## Checking the check
 
 - Each new episode was run on `9d21989`. Those aimed at a bug of that commit broke a promise there, with two exceptions. `herding` saw a share of 34%, under
