@@ -85,10 +85,14 @@ Only those runs show the need for the probes: the second test's case names the l
 
 **Not covered.** A timeout that runs out before probes have convicted the cable, which takes about a second at 40 Mb/s, still names the first peer awaited.
 
-**A third tester** found two wrong reasons that the mends of 0.3.2 brought or made likelier. Neither is mended yet.
+**A third tester** found two wrong reasons that the mends of 0.3.2 brought or made likelier. Both are mended in 0.3.3, at no cost and with no format changed.
 
-- A lost peer is remembered until the next progress, and not only until it returns. So a timeout under a daemon that keeps restarting calls a rank lost that has come back (`tests/open_bugs/rank_that_came_back_is_called_lost.py`).
-- If both this host's cable and its peer's are held to be blackholed, the peer's is named, though that verdict may be stale: 5 runs of 5, and 2 of 5 in 0.3.1 (`tests/open_bugs/healed_cable_takes_the_blame.py`). It should name both, or the later verdict.
+| how it showed | cause | fix | test |
+|---|---|---|---|
+| A timeout under a daemon that kept restarting called a rank lost that had come back. | A lost peer was remembered until the next progress, and not only until it returned. | It is forgotten, also by the calls queued behind, once the peer answers a query or accepts a stream. | `Restarts.DoNotKeepAPeerLostThatHasComeBack` |
+| A cable that had healed was named in place of the sender's own with a wrong MTU: 5 runs of 5, and 2 of 5 in 0.3.1. | If both cables were held to be blackholed, the peer's was named. | The later verdict is the culprit, and the message names the other host too. | `Faults.ATimeoutNamesTheLaterOfTwoCablesWithAWrongMtu` |
+
+A rank that comes back while this host's daemon is never up for long enough to ask is still called lost: that is the last that anybody here has heard.
 
 **Seed 812023162 failed again** after a change to steering. Its host's cable is slow and has a shallow buffer, and its priority queue was full before the first probe, so no probe was quicker than another.
 The measured round trip had tripled meanwhile. For the host's own cable, that growth now counts as queueing during a monitor's first 200 round trips. So a lossy cable of a host can be named that much later, and an overflow that lasts longer can still be taken for loss.

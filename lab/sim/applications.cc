@@ -139,6 +139,7 @@ void Applications::submit(Running& running, Host& host, Instant now) {
       .last_progress = running.last_progress,
       .keep_progress = [&running](Instant at) { running.last_progress->follow({at}); },
       .keep_lost_peer = [&running](HostId peer) { running.last_progress->lost_peer = peer; },
+      .forget_lost_peer = [&running](HostId) { running.last_progress->lost_peer.reset(); },
       .has_restarted_again = running.has_restarted_again};
   request.storage = &running.memory->attach(request.schedule);
   if (context_.watcher != nullptr) context_.watcher->submitted(self_, request, now);

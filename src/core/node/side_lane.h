@@ -76,6 +76,7 @@ class SideLane final : private LaneSteering, private Observer {
   std::string explain_cut(HostId, bool) const override { return {}; }
   bool is_held_to_be_deaf(HostId) const override { return false; }
   bool is_held_to_be_mute(HostId) const override { return false; }
+  bool has_own_cable_failed_after(HostId) const override { return false; }
 
   void report_loss(HostId destination, PathId path, Instant) override {
     news_.troubles.push_back({&LaneSteering::report_loss, destination, path});

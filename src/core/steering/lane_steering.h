@@ -20,6 +20,10 @@ class LaneSteering {
   virtual bool is_held_to_be_deaf(HostId peer) const = 0;  // Its cable is blackholed.
   virtual bool is_held_to_be_mute(HostId host) const = 0;  // Likewise, in the other direction.
 
+  // Whether the verdict on this host's way out is later than that on the way into `peer`. Both
+  // links must have failed.
+  virtual bool has_own_cable_failed_after(HostId peer) const = 0;
+
   // A data packet has vanished on this path, and congestion does not explain it.
   virtual void report_loss(HostId destination, PathId path, Instant now) = 0;
 

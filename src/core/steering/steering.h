@@ -48,6 +48,11 @@ class Steering final : public LaneSteering {
   bool is_held_to_be_mute(HostId host) const override {
     return map_.knows(host) && links_.condition_of(map_.cable_of(host)) == Condition::kBlackholed;
   }
+  bool has_own_cable_failed_after(HostId peer) const override {
+    // A failure's version is its date.
+    return links_.state_of(map_.cable_of(map_.self().index())).version >
+           links_.state_of(map_.cable_of(peer).reversed()).version;
+  }
 
   void report_loss(HostId destination, PathId path, Instant now) override;
   void report_lost_ack(HostId from, PathId path, Instant now) override;

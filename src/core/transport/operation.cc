@@ -67,6 +67,7 @@ Operation::Operation(Context& context, StreamTable& streams, Outbox& outbox, War
       own_timeout_(shortened(request_.timeout, 1 - kTimeoutSpread * context.random.unit())),
       timeout_(own_timeout_),
       deadline_(std::max(now, progress_.idle_since() + timeout_)) {
+  if (request_.last_progress) lost_peer_ = request_.last_progress->lost_peer;
   // One that is resumed asks soon what it has missed, for its peers have been waiting meanwhile.
   roll_call_at_ = std::clamp(now - between_roll_calls() + between_queries(),
                              std::min(progress_.here(), now), now);
@@ -316,6 +317,9 @@ Status Operation::receive_ack(Sender& sender, const Ack& ack, Instant now) {
   const bool is_first_answer = !sender.has_started();
   const Result<bool> has_advanced = sender.receive(ack, now);
   if (!has_advanced) return has_advanced.error();
+  if (ack.standing == Ack::Standing::kOpen && !sender.is_unknown_there()) {
+    note_ranks_present(sender.peer());
+  }
   if (*has_advanced) {
     // The first answer says how far the stream has come, which an earlier daemon may have known.
     const bool is_news =
@@ -543,12 +547,20 @@ void Operation::ask_again(Instant now) {
 }
 
 void Operation::note_answer_from(HostId peer, Instant asked_at, Instant now) {
+  note_ranks_present(peer);
   const auto is_old = [&](const auto& answer) { return answer.second < now - timeout_ / 2; };
   if (is_cut_off(now) && std::ranges::all_of(answered_at_, is_old)) back_in_touch_at_ = now;
   Instant& latest = answered_at_.try_emplace(peer, asked_at).first->second;
   latest = std::max(latest, asked_at);
   const auto open = unanswered_since_.find(peer);
   if (open != unanswered_since_.end() && open->second <= asked_at) unanswered_since_.erase(open);
+}
+
+// A rank that is stopped while its daemon restarts seems lost, until it resumes the operation.
+void Operation::note_ranks_present(HostId peer) {
+  if (lost_peer_ != peer || request_.is_on_side_lane) return;
+  lost_peer_.reset();
+  if (request_.forget_lost_peer) request_.forget_lost_peer(peer);
 }
 
 void Operation::report_progress(Instant now, bool is_last) {

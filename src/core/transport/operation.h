@@ -159,8 +159,9 @@ class Operation {
   bool is_silent_by_itself(const std::vector<Suspect>& suspects, Instant now) const;
   std::vector<HostId> awaited_peers() const;
   std::vector<HostId> peers_awaited_here() const;
-  std::optional<HostId> find_cable_that_swallows_data(Instant now) const;
+  std::optional<Warning> find_cable_that_swallows_data(Instant now) const;
   bool is_forgotten_by(HostId peer) const;
+  void note_ranks_present(HostId peer);
   std::optional<HostId> peer_lost_before_restart() const;
   std::string explain_cut(HostId peer) const;
   bool hears_no_peer(Instant now) const;
@@ -203,7 +204,8 @@ class Operation {
   std::vector<HostId> strangers_;
 
   Warnings& warnings_;
-  std::optional<Warning> hold_up_;  // As last found.
+  std::optional<Warning> hold_up_;   // As last found.
+  std::optional<HostId> lost_peer_;  // As last kept, by this daemon or an earlier.
   Instant echo_asked_at_ = Instant::min();
   Instant hold_up_found_at_ = Instant::min();
   Progress progress_;

@@ -126,26 +126,36 @@ bool Operation::is_forgotten_by(HostId peer) const {
   return is_forgotten;
 }
 
-// What an earlier daemon has learnt in this stall, unless the peer has shown since that it is back.
+// What has been learnt in this stall, most likely by an earlier daemon.
 std::optional<HostId> Operation::peer_lost_before_restart() const {
   const std::optional<LastProgress>& kept = request_.last_progress;
-  if (!kept || !kept->lost_peer || kept->at < progress_.anywhere()) return std::nullopt;
-  return answered_at_.contains(*kept->lost_peer) ? std::nullopt : kept->lost_peer;
+  return kept && kept->at >= progress_.anywhere() ? lost_peer_ : std::nullopt;
 }
 
 // Behind a wrong MTU a host answers everything, and seems only to wait. A verdict on its cable may
 // be stale, so it counts only if data that must cross that cable does not arrive.
-std::optional<HostId> Operation::find_cable_that_swallows_data(Instant now) const {
+std::optional<Warning> Operation::find_cable_that_swallows_data(Instant now) const {
   std::vector<HostId> starved;
   for_each_slice([&](const Operation& slice) {
     for (const auto& sender : slice.senders_) {
       if (sender->has_data_outstanding()) starved.push_back(sender->peer());
     }
   });
+  const HostId self = context_.self;
+  const bool is_mute = context_.steering.is_held_to_be_mute(self);
   for (const HostId peer : starved) {
     if (!is_waiting_too(peer, now)) continue;
-    if (context_.steering.is_held_to_be_deaf(peer)) return peer;
-    if (context_.steering.is_held_to_be_mute(context_.self)) return context_.self;
+    const bool is_deaf = context_.steering.is_held_to_be_deaf(peer);
+    if (is_deaf != is_mute) return Warning{self, is_deaf ? peer : self, kDropsData, now};
+    if (!is_deaf) continue;
+    // Either verdict may have outlasted its fault, and the older is the likelier to have.
+    const auto [later, earlier] = context_.steering.has_own_cable_failed_after(peer)
+                                      ? std::pair(self, peer)
+                                      : std::pair(peer, self);
+    return Warning{
+        self, later,
+        fmt::format("{}, and that of {}, which failed earlier", kDropsData, host_name(earlier)),
+        now};
   }
   return std::nullopt;
 }
@@ -202,7 +212,8 @@ std::optional<Warning> Operation::find_hold_up(Instant now) {
     hold_up_ = look_for_hold_up(now);
     hold_up_found_at_ = now;
     if (hold_up_ && request_.keep_lost_peer && is_forgotten_by(hold_up_->culprit)) {
-      request_.keep_lost_peer(hold_up_->culprit);
+      lost_peer_ = hold_up_->culprit;
+      request_.keep_lost_peer(*lost_peer_);
     }
   }
   if (hold_up_) hold_up_->heard_at = now;
@@ -213,9 +224,7 @@ std::optional<Warning> Operation::look_for_hold_up(Instant now) const {
   if (const std::vector<Suspect> found = suspects(now); !found.empty()) {
     return Warning{context_.self, found.front().host, found.front().symptom, now};
   }
-  if (const std::optional<HostId> host = find_cable_that_swallows_data(now)) {
-    return Warning{context_.self, *host, kDropsData, now};
-  }
+  if (std::optional<Warning> cable = find_cable_that_swallows_data(now)) return cable;
   // A host that only waits for others who wait has nobody to name, and repeats what it has heard.
   const Warning* cause = warnings_.cause_behind(context_.self, context_.self, now - timeout_ / 2);
   if (cause == nullptr) return std::nullopt;
@@ -353,11 +362,11 @@ Error Operation::explain_why_unstarted(const std::string& stalled) const {
 
 // For when every peer that it waits for answers.
 Error Operation::explain_wait_for(HostId peer, const std::string& stalled, Instant now) const {
-  if (const std::optional<HostId> host = find_cable_that_swallows_data(now)) {
+  if (const std::optional<Warning> cable = find_cable_that_swallows_data(now)) {
     return {ErrorCode::kTimedOut,
-            fmt::format("{}: {} {}: {}", stalled, host_name(*host), kDropsData,
-                        context_.steering.explain_cut(*host, /*own_cable_works=*/false)),
-            *host};
+            fmt::format("{}: {} {}: {}", stalled, host_name(cable->culprit), cable->symptom,
+                        context_.steering.explain_cut(cable->culprit, /*own_cable_works=*/false)),
+            cable->culprit};
   }
   const std::string cut = explain_cut(peer);
   Error error =

@@ -127,6 +127,7 @@ struct Request {
   std::optional<LastProgress> last_progress;
   std::function<void(Instant at)> keep_progress;
   std::function<void(HostId peer)> keep_lost_peer;
+  std::function<void(HostId peer)> forget_lost_peer;  // Its ranks were only slow to come back.
   bool has_restarted_again = false;
 
   // Set by the transport, for the slices that it makes (side_lanes.h).

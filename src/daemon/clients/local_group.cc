@@ -214,6 +214,7 @@ Result<Instant> LocalGroup::try_to_start(Operations::iterator entry, Instant now
   Result<Request> request = operation.start({id_, sequence}, daemon_.settings);
   if (!request) return request.error();
   request->user = share_;
+  request->forget_lost_peer = [this, sequence](HostId peer) { forget_lost_peer(sequence, peer); };
   daemon_.host.submit(std::move(*request), now);
   answer_offer(sequence, now);
   return kNever;
@@ -236,6 +237,14 @@ Result<bool> LocalGroup::take_room(Operations::iterator entry, bool is_first, In
   entry->second.call_at = now + kCallPeriod;
   daemon_.host.ask_whether_departed(id, peer, now, share_);
   return false;
+}
+
+// The calls behind one have taken over what it had learnt, and may not be running to learn better.
+void LocalGroup::forget_lost_peer(uint64_t sequence, HostId peer) {
+  for (auto entry = operations_.lower_bound(sequence);
+       entry != operations_.end() && queue_of(entry->first) == queue_of(sequence); ++entry) {
+    entry->second.operation->forget_lost_peer(peer);
+  }
 }
 
 // This host, if no other takes part.

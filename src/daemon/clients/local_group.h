@@ -98,6 +98,7 @@ class LocalGroup {
   using Operations = std::map<uint64_t, Entry>;
 
   LastProgress progress_before(uint64_t sequence) const;
+  void forget_lost_peer(uint64_t sequence, HostId peer);
   Instant start_from(uint64_t sequence, Instant now);
   Result<Instant> try_to_start(Operations::iterator entry, Instant now);
   Result<bool> take_room(Operations::iterator entry, bool is_first, Instant now);

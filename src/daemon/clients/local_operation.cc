@@ -94,6 +94,12 @@ void LocalOperation::note_progress(const LastProgress& progress) {
   }
 }
 
+void LocalOperation::forget_lost_peer(HostId peer) {
+  if (last_progress_.lost_peer != peer) return;
+  last_progress_.lost_peer.reset();
+  for (const Part& part : parts_) part.reply.slot().set_lost_peer(std::nullopt);
+}
+
 // Not while it has room that another waits for, since only its timeout ends that wait.
 bool LocalOperation::may_be_held() const {
   if (charged_ != nullptr && charged_->blocked > 0) return false;

@@ -56,6 +56,7 @@ class LocalOperation final : public Requesters {
   // daemon.
   const LastProgress& last_progress() const { return last_progress_; }
   void note_progress(const LastProgress& progress);
+  void forget_lost_peer(HostId peer);
 
   // Whether it has been handed to the transport before, by this daemon or an earlier one.
   bool has_run() const;

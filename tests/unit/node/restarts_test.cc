@@ -21,10 +21,35 @@ class Restarts : public testing::TestWithParam<int> {
     send_.schedule.outgoing = hosts_.streams(1, GetParam(), kSlots);
     send_.last_progress = {hosts_.now()};
     send_.keep_progress = [this](Instant at) { send_.last_progress->at = at; };
+    send_.keep_lost_peer = [this](HostId peer) { send_.last_progress->lost_peer = peer; };
+    send_.forget_lost_peer = [this](HostId) { send_.last_progress->lost_peer.reset(); };
     hosts_.host(0).submit(send_, hosts_.now());
   }
 
   void receive() { hosts_.receive(0, 1, kMessage, kTimeout, GetParam(), kSlots); }
+
+  // No data arrives. The receiver accepts the streams, and then restarts without its rank. Returns
+  // what that rank would resume.
+  Request lose_receiver() {
+    hosts_.loses = [](const Packet& packet) { return packet.kind == PacketKind::kData; };
+    Request request = hosts_.receive(0, 1, kMessage, 10 * kTimeout, GetParam(), kSlots);
+    hosts_.run_for(kTimeout / 8);
+    hosts_.restart(1);
+    hosts_.run_for(scaled(kTimeout, 0.6));
+    return request;
+  }
+
+  // The later daemons hear nothing, and have only what the first has kept.
+  ErrorCode time_out_among_restarts() {
+    hosts_.loses = [](const Packet&) { return true; };
+    restart_sender();
+    hosts_.run_for(scaled(kTimeout, 0.9));
+    restart_sender();
+    hosts_.run_for(kTimeout / 4);
+    const BareHosts::Ending* ending = hosts_.ending(0, kMessage);
+    EXPECT_THAT(hosts_.first_error(), HasSubstr("host0 keeps restarting"));
+    return ending != nullptr && !ending->status ? ending->status.error().code : ErrorCode::kInvalid;
+  }
 
   void restart_sender() {
     hosts_.restart(0);
@@ -73,6 +98,19 @@ TEST_P(Restarts, CostOnlyTimeIfTheCallThatWasAwaitedCameMeanwhile) {
   restart_sender();
   hosts_.run_for(kTimeout / 4);
   EXPECT_TRUE(hosts_.has_succeeded(0, kMessage)) << hosts_.first_error();
+}
+
+TEST_P(Restarts, DoNotHideALostPeer) {
+  lose_receiver();
+  EXPECT_EQ(time_out_among_restarts(), ErrorCode::kPeerLost);
+}
+
+TEST_P(Restarts, DoNotKeepAPeerLostThatHasComeBack) {
+  const Request resumed = lose_receiver();
+  ASSERT_EQ(send_.last_progress->lost_peer, 1);
+  hosts_.host(1).submit(resumed, hosts_.now());
+  hosts_.run_for(kTimeout / 5);
+  EXPECT_EQ(time_out_among_restarts(), ErrorCode::kTimedOut);
 }
 
 INSTANTIATE_TEST_SUITE_P(WithAndWithoutSideLanes, Restarts, testing::Values(1, 3));

@@ -146,6 +146,31 @@ TEST(Faults, ATimeoutNamesTheHostBehindAWrongMtu) {
   }
 }
 
+// The first cable has healed, but is still on probation when the second fails.
+TEST(Faults, ATimeoutNamesTheLaterOfTwoCablesWithAWrongMtu) {
+  const std::pair<std::string, std::string> ends[] = {{"host0", "host0>leaf0"},
+                                                      {"host1", "leaf1>host1"}};
+  for (const int later : {0, 1}) {
+    const auto& [host, link] = ends[later];
+    const auto& [healed_host, healed_link] = ends[1 - later];
+    for (int seed = 1; seed <= 4; ++seed) {
+      const ScenarioResult result = simulate(fmt::format(
+          R"(seed = {}
+          fabric = {{leaves = 3, spines = 2, hosts_per_leaf = 1, link_rate = '400Gbps'}}
+          job = [{{name = 'a', kind = 'allreduce', algorithm = 'ring', size = '2MiB', timeout = '500us'}},
+                 {{name = 'b', kind = 'allreduce', algorithm = 'ring', size = '2MiB', timeout = '500us', start = '1ms'}}]
+          fault = [{{kind = 'blackhole', link = '{}', over = '1000B', until = '700us'}},
+                   {{kind = 'blackhole', link = '{}', over = '1000B', at = '990us'}}])",
+          seed, healed_link, link));
+      // Sender or receiver may give up first.
+      const std::string error = result["jobs"][1]["steps"][0]["error"];
+      EXPECT_THAT(error, testing::AnyOf(HasSubstr(host + " has a cable that drops data"),
+                                        HasSubstr("but " + link + " is blackholed")));
+      EXPECT_THAT(error, testing::Not(HasSubstr(healed_host + " has a cable")));
+    }
+  }
+}
+
 // The second job loses only a few packets, and the lossy cable passes for the cause of each.
 TEST(Faults, ALossyCableDoesNotHideAWrongMtuAtTheOtherEnd) {
   for (int seed = 1; seed <= 8; ++seed) {
