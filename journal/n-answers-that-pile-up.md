@@ -10,3 +10,16 @@ When it passed, that send took 70 to 80 s. The whole test had taken as long in 0
 **The test** is `FileEnding.AReceiverThatIsBehindQueuesNoAnswerTwice`.
 
 **The cost.** None was seen. [The first guess](t13-a-woken-host-missed-the-news.md) was wrong.
+
+## One queue for all users' answers
+
+**How it showed.** That test still took 80 s under ThreadSanitizer, and the sanitizer tier could have failed by chance.
+
+**The cause.** An offer left in its tenant's turns, but every answer in the operator's, since the user was read from a field that answers lack. So the answers to 1,200 files stood before other users' answers,
+and a saturated thread sends only a few packets in each turn of its loop.
+
+**The fix.** An answer leaves in the turns of the user whose offer it answers. The test then took 6 to 30 s in four runs, on a machine that was loaded threefold.
+
+**The test** is `FileEnding.AnswersToOneTenantDoNotWaitForThoseToAnother`.
+
+**The cost.** A tenant's answers no longer go before the operator's data. They share the link as its offers do.

@@ -58,7 +58,7 @@ void answer_offer(FileContext& context, HostId sender, const files::Offer& offer
   *answer.mutable_nonce() = offer.nonce();
   files::Datagram datagram;
   *datagram.mutable_answer() = std::move(answer);
-  send_datagram(context, sender, datagram, offer.is_repeat(), now);
+  send_datagram(context, sender, datagram, offer.user(), offer.is_repeat(), now);
 }
 
 files::Answer report_of_work(uint64_t attempt, Instant disk_worked_at) {

@@ -40,7 +40,7 @@ Duration offer_gap_among(int files, const Settings& settings) {
   return settings.link_rate.time_for(kOfferBytes * kLinkShareOfOffers * files);
 }
 
-void send_datagram(FileContext& context, HostId peer, const files::Datagram& datagram,
+void send_datagram(FileContext& context, HostId peer, const files::Datagram& datagram, UserId user,
                    bool is_repeat, Instant now) {
   const std::string bytes = datagram.SerializeAsString();
   // Only the latest offer of a request matters, its latest answer of each kind, and the latest
@@ -52,7 +52,7 @@ void send_datagram(FileContext& context, HostId peer, const files::Datagram& dat
           ? OperationId{answer.id(), mix(answer.nonce().session(), answer.state())}
           : OperationId{datagram.offer().id(), datagram.offer().nonce().session()};
   context.transport.send_message(peer, std::as_bytes(std::span(bytes)), is_repeat, subject,
-                                 context.share_of(datagram.offer().user()), now);
+                                 context.share_of(user), now);
 }
 
 Status check_file_name(const std::string& name) {
@@ -129,7 +129,9 @@ Status OfferExchange::offer(files::Offer content, Instant now) {
   offer.set_is_repeat(last_offered_ > last_answered_ + 2);
   offer.set_cookie(cookie_);
   offer.set_timeout_ticks(timeout_.count());
-  if (transport.is_ready()) send_datagram(context_, receiver_, datagram, offer.is_repeat(), now);
+  if (transport.is_ready()) {
+    send_datagram(context_, receiver_, datagram, user_, offer.is_repeat(), now);
+  }
   test_own_link(offer.is_repeat(), now);
 
   absence_.note_timer(next_offer_, now);
@@ -160,7 +162,7 @@ void OfferExchange::test_own_link(bool is_unanswered, Instant now) {
   if (!is_ready || !is_unanswered || may_not_have_left) return;
   files::Datagram echo;
   echo.set_echo(context_.cookie);
-  send_datagram(context_, context_.self, echo, /*is_repeat=*/false, now);
+  send_datagram(context_, context_.self, echo, kOperator, /*is_repeat=*/false, now);
   echo_sent_at_ = now;
   ++echoes_lost_;
 }

@@ -87,6 +87,26 @@ TEST_F(FileEnding, AReceiverThatIsBehindQueuesNoAnswerTwice) {
   EXPECT_EQ(answers, 1);
 }
 
+TEST_F(FileEnding, AnswersToOneTenantDoNotWaitForThoseToAnother) {
+  constexpr TransferId kAlices = 100;
+  ask();  // The hosts have now met.
+  for (TransferId id = 1; id <= kAlices; ++id) {
+    FileRequest question{.id = id, .receiver = kReceiver, .action = FileAction::kQuery};
+    question.user = id == kAlices ? 2001 : 2002;
+    ASSERT_TRUE(sender().send(question, now_));
+    while (const std::optional<Packet> packet = host(kSender).transmit(now_)) deliver(*packet);
+  }
+  std::vector<TransferId> answered;
+  while (const std::optional<Packet> packet = host(kReceiver).transmit(now_)) {
+    if (packet->kind != PacketKind::kMessage) continue;
+    files::Datagram datagram;
+    ASSERT_TRUE(datagram.ParseFromArray(packet->body().data(), packet->length));
+    answered.push_back(datagram.answer().id());
+  }
+  ASSERT_EQ(answered.size(), kAlices);
+  EXPECT_THAT(std::span(answered).first(4), testing::Contains(kAlices));
+}
+
 TEST_F(FileEnding, ACancellationWithoutAnAnswerFailsButStopsTheSender) {
   begin(40 * kMegabyte);
   run_until_saved(kMegabyte);
