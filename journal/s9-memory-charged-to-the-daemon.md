@@ -39,7 +39,7 @@ An older library's job fails if it needs more than the share. A shared daemon ha
 
 **A wrong guess.** `fallocate` was tried first in the library. That charges the right job, but leaves the clearing of the pages to the daemon's packet thread. It remains for kernels before 5.14.
 
-**Left.** The count ends with the daemon, so each restart gives a tenant one more share: `tests/open_bugs/restart_forgets_filled_holes.py`. Where `userfaultfd` is forbidden nothing is counted.
+**Left.** The count ended with the daemon: see [the end](#a-share-for-each-restart). Where `userfaultfd` is forbidden nothing is counted.
 The daemon's page tables for a client's memory, 128 MiB at most, are not counted.
 
 ## A second tester
@@ -52,3 +52,20 @@ The test is `AHoleThatIsPunchedAgainIsLeftToTheKernelForAWhile`. So up to 8 MiB 
 The operator's jobs take the memory that they took before.
 
 **More of the cost.** Most of the scratch that is now allocated was never touched. An all-reduce of 32 MB over four hosts takes 193 MB in place of 64, and 1,000 small sends in flight take 313 MB in place of 4.
+
+## A share for each restart
+
+**How it showed.** The count ended with the daemon, and the tenant kept its memory. That was known from the fix above.
+
+**Fix.** `FillNotes` lists each filled piece in the file `fills`, beside the socket, with the identity of its memory and the machine's boot id. The next daemon counts them all.
+Memory that is lent to it again is watched as before, and counts once. The end of any other cannot be seen, so it stays on the account.
+
+An inherited overdraft does not bar the tenant's clients, or an honest user would be shut out until the machine restarted. So each daemon allows one more overdraft, until these add up to a second share.
+
+**Tests.** Two in `test_tenants_memory.py`, which fail with 0.3.2. In the script that showed it, four daemons now fill 0.9 shares together.
+
+**Cost.** If a job with a library of 0.3.1 or older ends while the daemon is down, its part of the share is lost until the machine restarts or the file is removed. Newer libraries need no share.
+The file takes 1 MB for each 128 GiB of the machine. 0.3.2 ignores it.
+
+**Left.** `systemctl stop` removes the runtime directory, and the count with it. Without `userfaultfd` nothing is counted: `tests/open_bugs/holes_without_userfaultfd.py`.
+No fix for that was built. A check by `mincore` is undone by punching afterwards, and a thread's count of page faults does not say whose they were.

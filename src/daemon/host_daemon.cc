@@ -15,7 +15,8 @@ namespace {
 // operation.
 constexpr size_t kRunsLogged = 8192;
 
-// Without the file a peer may time out after a restart. That is no reason not to start.
+// Without the file a peer may time out after a restart, or a tenant get a second share of memory.
+// That is no reason not to start.
 std::span<uint64_t> map_notes(const std::filesystem::path& path, size_t count) {
   const Result<std::span<uint64_t>> words = map_words(path, count);
   if (!words) spdlog::warn("event=no_restart_notes error=\"{}\"", words.error().message);
@@ -92,6 +93,10 @@ Result<std::unique_ptr<HostDaemon>> HostDaemon::start(EventLoop& loop, const Clu
   daemon->clients_ = std::move(*server);
   daemon->clients_->keep_ranks_in(
       {volumes_of_ledger(directory), std::move(presences), self, loop.refresh_now()});
+  if (salt) {
+    daemon->clients_->keep_fills_in(
+        map_notes(directory / "fills", clients::HoleFiller::words_for_notes()));
+  }
   host.set_rank_directory(&daemon->clients_->groups());
 
   const LaneNicOpener& open_nic = daemon->devices_.open_lane_nic;

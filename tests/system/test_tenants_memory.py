@@ -6,6 +6,7 @@ import ctypes
 import os
 import re
 import resource
+import socket
 from pathlib import Path
 
 import numpy as np
@@ -14,11 +15,12 @@ import pytest
 import local_protocol as protocol
 from c_api import OK
 from fabrics import wait_for
-from local_protocol import SUCCEEDED
-from test_tenants import ALICE, MALLORY, check_alice_is_served, connect, fabric, folder, pytestmark, raw_client  # Fixtures, and marks.
+from local_protocol import SUCCEEDED, RawClient
+from test_tenants import ALICE, MALLORY, acting_as, check_alice_is_served, connect, fabric, folder, pytestmark, raw_client  # Fixtures, and marks.
 
 MB = 1 << 20
 SHARE = 32 * MB
+MOST = 24 * MB  # Fits in an empty share, with what is counted beside it.
 FIRST = 16 * MB  # Beyond all that local_protocol uses.
 PUNCH_HOLE, KEEP_SIZE = 2, 1
 
@@ -30,9 +32,11 @@ def small_share(fabric):
 
 
 class Lender:
-    def __init__(self, fabric, user=MALLORY):
-        self.client, self.count = raw_client(fabric, user), 0
-        assert self.client.request(protocol.join(os.urandom(16), 0, [0]), 0) == SUCCEEDED
+    def __init__(self, fabric, user=MALLORY, host=0, memory=None):
+        memory = memory or protocol.make_memory()
+        with acting_as(user):
+            self.client, self.count = RawClient(fabric.socket(host), memory), 0
+        assert self.client.request(protocol.join(os.urandom(16), 0, [host]), 0) == SUCCEEDED
 
     def copy(self, offset, size):
         """Has the daemon touch `size` bytes, by an all-reduce of one rank."""
@@ -80,6 +84,46 @@ def test_what_an_older_library_frees_counts_no_more(fabric):
     for offset in range(FIRST, FIRST + 4 * SHARE, SHARE // 4):
         assert lender.copy(offset, SHARE // 4)
         lender.fallocate(PUNCH_HOLE | KEEP_SIZE, offset, SHARE // 4)
+
+
+def restart_host1(fabric, share=SHARE):
+    killed = fabric.pid("host1")
+    fabric.run("fault", "kill", "host1", "--for", "20ms")
+    wait_for(lambda: fabric.pid("host1") not in (None, killed) and is_listening(fabric), "a new daemon")
+    resource.prlimit(fabric.pid("host1"), resource.RLIMIT_RSS, (4 * share, 4 * share))
+
+
+def is_listening(fabric):
+    with socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET) as probe:
+        return probe.connect_ex(str(fabric.socket(1))) == 0
+
+
+def test_a_restart_gives_no_second_share(fabric):
+    first = Lender(fabric, host=1)
+    assert first.copy(FIRST, MOST)
+    restart_host1(fabric)
+    assert not Lender(fabric, host=1).copy(FIRST, MOST)
+    assert Lender(fabric, ALICE, host=1).copy(FIRST, SHARE // 8)
+
+    # Each daemon would allow one more overdraft, until the tenant has what all may have together.
+    restart_host1(fabric, SHARE // 4)
+    assert "more memory that it had not allocated" in raw_client(fabric, host=1).refusal
+    assert not raw_client(fabric, ALICE, host=1).refusal
+
+
+def test_memory_that_is_lent_again_after_a_restart_counts_once_and_only_until_it_is_gone(fabric):
+    lender = Lender(fabric, host=1)
+    assert lender.copy(FIRST, SHARE // 2)
+    restart_host1(fabric)
+    lender = Lender(fabric, host=1, memory=lender.client.file)
+    lender.count = 1  # The first copy's slot says that it is done.
+    lender.fallocate(PUNCH_HOLE | KEEP_SIZE, FIRST, SHARE // 2)
+    assert lender.copy(FIRST, SHARE // 2)
+    assert not lender.copy(FIRST + SHARE, MOST)
+    del lender
+    wait_for(lambda: not raw_client(fabric, host=1).refusal, "the share to come back")
+    restart_host1(fabric)
+    assert Lender(fabric, host=1).copy(FIRST, SHARE // 2)
 
 
 def untouched_buffer(client, count):

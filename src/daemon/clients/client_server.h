@@ -27,6 +27,11 @@ class ClientServer {
   // Reads the last daemon's ledger, and goes on with it.
   void keep_ranks_in(RankLedger ledger);
 
+  // The same for its count of the holes that it has filled in tenants' memory.
+  void keep_fills_in(std::span<uint64_t> words) {
+    if (holes_ != nullptr) holes_->keep_notes_in(words);
+  }
+
   void deliver_completions(Instant now);
 
   // When a client last asked for anything.

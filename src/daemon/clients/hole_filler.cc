@@ -9,6 +9,7 @@
 #include <sys/ioctl.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/sysinfo.h>
 
@@ -18,8 +19,10 @@
 #include <fstream>
 #include <map>
 #include <mutex>
-#include <set>
+#include <utility>
 
+#include "core/base/random.h"
+#include "daemon/clients/fill_notes.h"
 #include "io/thread.h"
 
 namespace weft::clients {
@@ -40,6 +43,10 @@ constexpr size_t kRecentPieces = 32;
 
 uint64_t page_bytes() {
   return static_cast<uint64_t>(sysconf(_SC_PAGESIZE));
+}
+
+uint64_t bytes_of_machine() {
+  return static_cast<uint64_t>(sysconf(_SC_PHYS_PAGES)) * page_bytes();
 }
 
 uint64_t limit_of_control_group() {
@@ -63,7 +70,14 @@ uint64_t most_resident_bytes() {
   constexpr int kPartOfMachine = 8;
   rlimit limit{};
   if (getrlimit(RLIMIT_RSS, &limit) == 0 && limit.rlim_cur != RLIM_INFINITY) return limit.rlim_cur;
-  return static_cast<uint64_t>(sysconf(_SC_PHYS_PAGES)) * page_bytes() / kPartOfMachine;
+  return bytes_of_machine() / kPartOfMachine;
+}
+
+// The numbers of inodes may wrap round, so its time of birth is part of it.
+uint64_t identity_of(int descriptor) {
+  struct statx facts {};
+  statx(descriptor, "", AT_EMPTY_PATH, STATX_INO | STATX_BTIME, &facts);
+  return mix(facts.stx_ino, mix(facts.stx_btime.tv_sec, facts.stx_btime.tv_nsec)) | 1;
 }
 
 // mincore() takes a page that has been swapped out for a hole.
@@ -99,15 +113,34 @@ class HoleFiller::Ledger {
  public:
   // One file, which several clients may have lent.
   struct File : Standing {
+    uint64_t identity = 0;
     UserId share = kOperator;
     int watch = -1;  // Without one its end goes unseen, and it counts for good.
     int mappings = 0;
     uint64_t bytes = 0;
-    std::set<uint64_t> pieces;  // By their offsets.
+    std::map<uint64_t, FillNotes::Place> pieces;  // By their offsets.
     uint64_t last_checked = 0;
   };
 
   int ends() const { return inotify_.get(); }
+
+  void keep_notes_in(std::span<uint64_t> words) {
+    const std::lock_guard lock(mutex_);
+    notes_ = FillNotes(words);
+    for (size_t place = 0; place < notes_.places(); ++place) {
+      const std::optional<FillNotes::Note> note = notes_.read(place);
+      if (!note) continue;
+      std::shared_ptr<File>& file = inherited_[note->memory];
+      if (file == nullptr) file = make_file(note->memory, note->share);
+      const uint64_t offset = note->piece * kPieceBytes;
+      if (offset < kClientMemoryBytes && file->pieces.emplace(offset, place).second) {
+        count(*file, cost_of_next_piece(*file));
+      } else {
+        notes_.erase(place);
+      }
+    }
+    for (const auto& [identity, file] : inherited_) shares_[file->share].inherited += file->bytes;
+  }
 
   // Null while the share is overdrawn.
   std::shared_ptr<File> add_mapping(uint64_t base, int descriptor, UserId share) {
@@ -115,13 +148,17 @@ class HoleFiller::Ledger {
     forget_ended_files();
     if (shares_[share].overdrawn_files > 0) return nullptr;
     most_bytes_ = std::min(most_resident_bytes(), limit_of_group_) / 2;
+    // Inherited memory may be gone unseen, so one overdraft of it must not bar its tenant for good.
+    // But each daemon allows another, and those stop when they have added up to a second share.
+    const uint64_t identity = identity_of(descriptor);
+    if (shares_[share].inherited > most_bytes_ && !inherited_.contains(identity)) return nullptr;
     const int watch = inotify_add_watch(
         inotify_.get(), fmt::format("/proc/self/fd/{}", descriptor).c_str(), IN_DELETE_SELF);
     std::shared_ptr<File> file = watched_.contains(watch) ? watched_[watch] : nullptr;
     if (file != nullptr && file->is_overdrawn) return nullptr;
     if (file == nullptr) {
-      file = std::make_shared<File>();
-      file->share = share;
+      file = take_inherited(identity);
+      if (file == nullptr) file = make_file(identity, share);
       file->watch = watch;
       if (watch >= 0) watched_[watch] = file;
     }
@@ -166,8 +203,9 @@ class HoleFiller::Ledger {
     note_recent(faults, {&file, base, piece});
     if (file.pieces.contains(piece)) return {end};
     forget_some_punched(file, base);
-    file.pieces.insert(piece);
-    return {end, !take(file, kPieceBytes + (file.bytes == 0 ? kBytesBesidePieces : 0))};
+    file.pieces[piece] =
+        notes_.add({file.identity, file.share, static_cast<uint32_t>(piece / kPieceBytes)});
+    return {end, !take(file, cost_of_next_piece(file))};
   }
 
   void note_ends() {
@@ -178,6 +216,7 @@ class HoleFiller::Ledger {
  private:
   struct Share {
     uint64_t bytes = 0;
+    uint64_t inherited = 0;  // Of those, in `inherited_`.
     int overdrawn_files = 0;
   };
 
@@ -189,6 +228,24 @@ class HoleFiller::Ledger {
 
     uint64_t address() const { return base + offset; }
   };
+
+  static std::shared_ptr<File> make_file(uint64_t identity, UserId share) {
+    auto file = std::make_shared<File>();
+    file->identity = identity;
+    file->share = share;
+    return file;
+  }
+
+  static uint64_t cost_of_next_piece(const File& file) {
+    return kPieceBytes + (file.bytes == 0 ? kBytesBesidePieces : 0);
+  }
+
+  std::shared_ptr<File> take_inherited(uint64_t identity) {
+    const auto entry = inherited_.extract(identity);
+    if (!entry) return nullptr;
+    shares_[entry.mapped()->share].inherited -= entry.mapped()->bytes;
+    return entry.mapped();
+  }
 
   void note_recent(int faults, const RecentPiece& piece) {
     recent_.push_back(piece);
@@ -210,12 +267,16 @@ class HoleFiller::Ledger {
     Share& share = shares_[file.share];
     const bool fits = is_within_share(file.share, share.bytes,
                                       most_bytes_ - std::min(most_bytes_, bytes_), bytes);
-    file.bytes += bytes;
-    share.bytes += bytes;
-    bytes_ += bytes;
+    count(file, bytes);
     if (fits || file.is_overdrawn.exchange(true)) return true;
     ++share.overdrawn_files;
     return false;
+  }
+
+  void count(File& file, uint64_t bytes) {
+    file.bytes += bytes;
+    shares_[file.share].bytes += bytes;
+    bytes_ += bytes;
   }
 
   void give_back(File& file, uint64_t bytes) {
@@ -226,11 +287,12 @@ class HoleFiller::Ledger {
 
   // An older library punches out the buffers that it frees, and goes on to other addresses.
   void forget_some_punched(File& file, uint64_t base) {
-    for (int count = 0; count < kPiecesChecked && !file.pieces.empty(); ++count) {
+    for (int checked = 0; checked < kPiecesChecked && !file.pieces.empty(); ++checked) {
       auto piece = file.pieces.upper_bound(file.last_checked);
       if (piece == file.pieces.end()) piece = file.pieces.begin();
-      file.last_checked = *piece;
-      if (is_recent(file, *piece) || !is_surely_hole(base + *piece)) continue;
+      file.last_checked = piece->first;
+      if (is_recent(file, piece->first) || !is_surely_hole(base + piece->first)) continue;
+      notes_.erase(piece->second);
       file.pieces.erase(piece);
       give_back(file, kPieceBytes);
     }
@@ -242,6 +304,7 @@ class HoleFiller::Ledger {
       const auto ended = watched_.extract(event.wd);
       if (!ended) continue;
       File& file = *ended.mapped();
+      for (const auto& [offset, place] : std::exchange(file.pieces, {})) notes_.erase(place);
       give_back(file, file.bytes);
       if (file.is_overdrawn) --shares_[file.share].overdrawn_files;
     }
@@ -255,6 +318,9 @@ class HoleFiller::Ledger {
   std::map<UserId, Share> shares_;
   std::map<uint64_t, std::shared_ptr<File>> mappings_;  // By their first addresses.
   std::map<int, std::shared_ptr<File>> watched_;
+  // By identity. An earlier daemon has filled them, and they have not been lent to this one.
+  std::map<uint64_t, std::shared_ptr<File>> inherited_;
+  FillNotes notes_;
   std::deque<RecentPiece> recent_;  // Those of the latest faults, oldest first. All of them count.
 };
 
@@ -283,6 +349,17 @@ HoleFiller::HoleFiller(EventLoop& loop, Descriptor faults, std::function<void()>
 HoleFiller::~HoleFiller() {
   eventfd_write(stop_.get(), 1);
   thread_.join();
+}
+
+void HoleFiller::keep_notes_in(std::span<uint64_t> words) {
+  ledger_->keep_notes_in(words);
+}
+
+// For twice as much as all shares, since a share is overdrawn before its client is stopped.
+size_t HoleFiller::words_for_notes() {
+  constexpr size_t kFewestPlaces = 4096;
+  const uint64_t bytes = std::min(most_resident_bytes(), bytes_of_machine());
+  return FillNotes::words_for(std::max<size_t>(kFewestPlaces, bytes / kPieceBytes));
 }
 
 Error HoleFiller::overdraft(UserId user) {

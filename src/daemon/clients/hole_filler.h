@@ -3,6 +3,7 @@
 #include <atomic>
 #include <functional>
 #include <memory>
+#include <span>
 #include <thread>
 
 #include "client_protocol/client_memory.h"
@@ -20,6 +21,9 @@ namespace weft::clients {
 //
 // A hole is always filled, since the thread that has touched it serves other users too. The client
 // that thereby passes its share must then be given no more work.
+//
+// The count outlives the daemon. But the next one can see the end only of memory that is lent to it
+// again, so any other counts until the machine restarts.
 class HoleFiller {
  public:
   // Of one client's memory.
@@ -35,6 +39,10 @@ class HoleFiller {
   static Result<std::unique_ptr<HoleFiller>> start(EventLoop& loop,
                                                    std::function<void()> on_overdraft);
   ~HoleFiller();
+
+  // Takes over an earlier daemon's count from `words`, and keeps its own there. Before any adopt().
+  void keep_notes_in(std::span<uint64_t> words);
+  static size_t words_for_notes();
 
   // Before the memory is touched. Fails while any of this share's is overdrawn, since each new
   // client could pass the share a little further. `memory` must stay mapped until the result is
