@@ -185,6 +185,8 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 | [n-the-timeout-of-an-earlier-call](n-the-timeout-of-an-earlier-call.md) | An even all-to-all took the timeout that an earlier call had left in its channel. |
 | [n-files-that-never-left-the-library](n-files-that-never-left-the-library.md) | Sends of files were dropped if their client disconnected while its daemon was down or frozen. |
 | [n-a-host-that-sends-too-many-files](n-a-host-that-sends-too-many-files.md) | A send beyond the 1,024th was refused, and now waits its turn in its client. |
+| [h50-sends-left-to-a-frozen-daemon](h50-sends-left-to-a-frozen-daemon.md) | Sends that were left to a frozen daemon were lost unnoticed, beyond what a socket or a tenant's share holds. |
+| [n-a-listener-was-its-own-caller](n-a-listener-was-its-own-caller.md) | `weft_find_caller` gave a listener that had joined its own host. |
 
 **Files**
 

@@ -23,8 +23,7 @@ On starved cores a pause of 6 s was enough to fail sends with a timeout of 10 s.
 
 **A frozen daemon that wakes full.** After three quarters of the timeout, disconnecting left the order in the socket, and the daemon dropped it from the line with its client.
 The library now marks it as bequeathed (`kPlaceBequeathed`), and the daemon keeps its descriptor and gives it a place itself. Sockets bound how many those are.
-A tenant could mark all its orders, so none is kept for one of whom the daemon holds 2,048 descriptors. That takes at least six clients that leave full sockets at once, and their further sends are lost as before (H50, `tests/open_bugs/tenant_leaves_too_many_sends.py`).
-Not tried: to stop reading such a socket until there is room, which would also hold back the departures in it.
+A tenant could mark all its orders, so none is kept for one of whom the daemon holds 2,048 descriptors. That takes at least six clients that leave full sockets at once, and their further sends are lost as before (H50, [since mended](h50-sends-left-to-a-frozen-daemon.md)).
 
 ## Restarts
 
@@ -36,4 +35,4 @@ each order that it repeated was counted beside its own transfer. Its places are 
 
 **A fourth tester** lost sends that 0.3.1 delivers. Disconnecting under a paused daemon waited for three quarters of each send's own timeout, but the first timeout to run out made the library give up, and take back all.
 All are now bequeathed when any operation has reached three quarters of its timeout (`test_a_hasty_send_takes_no_other_with_it_when_they_are_left_to_a_frozen_daemon`).
-If there are more than the socket holds, that first timeout still ends them all, as in 0.3.1.
+If there are more than the socket holds, that first timeout still ended them all, [until 0.3.3](h50-sends-left-to-a-frozen-daemon.md).

@@ -51,7 +51,9 @@ typedef struct weft_client weft_client;
 WEFT_API weft_status weft_connect(const char* socket_path, weft_client** client);
 
 /* Destroys the client's groups, requests and buffers too. NULL is allowed. Sends of files go on: if
- * the daemon is down or frozen, this first waits as weft_flush_files does, with no limit. */
+ * the daemon is down or frozen, this first waits as weft_flush_files does, with no limit. A send
+ * that has failed before the daemon took it over is named on standard error, unless its request or
+ * weft_flush_files has told of that. */
 WEFT_API void weft_disconnect(weft_client* client);
 
 /* Names the job that this process belongs to, for `weft status`, the page and the metrics. Until
@@ -290,7 +292,7 @@ WEFT_API weft_status weft_send_file(weft_client* client, const char* identity, i
 /* Sleeps until each of the client's sends of files has ended or been given to the daemon, or
  * returns WEFT_PENDING after `seconds`. Even with WEFT_FOREVER, their timeouts apply. If one has
  * failed before the daemon took it over, and nobody has waited for its request, this returns its
- * error. It does not tell how the others end. weft_disconnect waits too, but can tell nothing. */
+ * error. It does not tell how the others end. weft_disconnect waits too, but can only print. */
 WEFT_API weft_status weft_flush_files(weft_client* client, double seconds);
 
 typedef enum weft_file_state {

@@ -4,6 +4,7 @@ import ctypes
 import dataclasses
 import math
 import os
+import sys
 import weakref
 from typing import Callable, Literal, Sequence, get_args
 
@@ -12,9 +13,9 @@ from numpy.typing import DTypeLike
 
 from . import _endings
 from ._arrays import Array, Memory
-from ._errors import PENDING, InvalidError
+from ._errors import OK, PENDING, Error, InvalidError
 from ._group import Group
-from ._library import GROUP_ID_BYTES, RawFileOutcome, call, create, library, number, numbers, text
+from ._library import GROUP_ID_BYTES, RawFileOutcome, call, create, last_error, library, number, numbers, text
 from ._request import LONGEST_CALL_SECONDS, Request, check_process
 
 FileState = Literal["unknown", "partial", "saved", "cancelled"]
@@ -150,31 +151,48 @@ class Client:
         """Closes the client's groups. Its arrays stay valid, and its file transfers go on.
 
         If the daemon is down or frozen, this waits until it has them, or until they time out.
+        It then raises the error of a send that has failed before the daemon took it over, unless
+        that request has been waited for. The client is closed all the same.
         """
+        status = OK
         connection = self._connection
         self._connection = None  # First, so that a group which is being joined sees it.
         for group in list(self._groups):
             group.close()
         if connection is not None and self._file_transfers and os.getpid() == self._process:
             # Disconnecting does this too, but never comes while the script keeps a request or array.
-            while library().weft_flush_files(connection, LONGEST_CALL_SECONDS) == PENDING:
-                pass
+            status = PENDING
+            while status == PENDING:
+                status = library().weft_flush_files(connection, LONGEST_CALL_SECONDS)
+        failure = None if status == OK else last_error(status)
         self._file_transfers.clear()
         _endings.unregister(self._close_at_exit)
+        if failure is not None:
+            raise failure
 
     def __enter__(self) -> "Client":
         return self
 
     def __exit__(self, kind: object, error: BaseException | None, traceback: object) -> None:
+        if error is None:
+            self.close()
+        else:
+            self._end(error)
+
+    def _end(self, error: BaseException | None) -> None:
+        # Raising here would hide the script's own error, or keep other clients from closing.
         if isinstance(error, Exception):
             for group in list(self._groups):
                 group.abort(f"it raised {error!r}")
-        self.close()
+        try:
+            self.close()
+        except Error as failure:
+            print(f"weft: a send of a file has failed: {failure}", file=sys.stderr)
 
     def _close_at_exit(self) -> None:
         # Otherwise a script that simply ends would count as a dead rank.
         if os.getpid() == self._process:
-            self.__exit__(None, _endings.uncaught_error(), None)
+            self._end(_endings.uncaught_error())
 
     def _check_process(self) -> None:
         check_process(self._process)

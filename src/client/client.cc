@@ -492,7 +492,11 @@ Result<bool> Client::offer_send(Membership& membership, int receiver, bool annou
   return *answer == 1;
 }
 
-bool Client::wait(const Operation& operation, Instant deadline) {
+bool Client::wait(Operation& operation, Instant deadline) {
+  if (operation.sends_file()) {
+    const std::lock_guard lock(mutex_);
+    operation.awaited_until = std::max({operation.awaited_until, deadline, clock_now()});
+  }
   Slot& slot = slot_of(operation);
   while (!slot.is_concluded()) {
     const Instant now = clock_now();

@@ -76,7 +76,7 @@ class Client {
   Result<bool> offer_send(Membership& membership, int receiver, bool announces);
 
   // Returns whether the operation has ended. Then release() gives its outcome.
-  bool wait(const Operation& operation, Instant deadline);
+  bool wait(Operation& operation, Instant deadline);
   Status release(Operation& operation);
   Slot& slot_of(const Operation& operation) const { return arena_.table().slots[operation.slot]; }
 
@@ -122,6 +122,9 @@ class Client {
   uint64_t messages_unread() const;
   bool is_about_to_give_up(Instant now);
   bool needs_this_client(const Operation& operation, bool may_bequeath);
+  bool hand_over_files();
+  bool is_lost_send(const Operation& operation) const;
+  void report_lost_sends() const;
   void claim_places();
 
   std::mutex mutex_;

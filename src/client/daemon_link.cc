@@ -139,6 +139,19 @@ bool DaemonLink::has_in_backlog(MessageKind kind) const {
   });
 }
 
+std::set<const Descriptor*> DaemonLink::attachments_in_backlog() const {
+  std::set<const Descriptor*> attachments;
+  for (const Outgoing& message : backlog_) attachments.insert(message.attachment.get());
+  return attachments;
+}
+
+bool DaemonLink::withdraw(const Descriptor& attachment) {
+  const size_t withdrawn = std::erase_if(
+      backlog_, [&](const Outgoing& message) { return message.attachment.get() == &attachment; });
+  messages_sent_ -= withdrawn;
+  return withdrawn > 0;
+}
+
 void DaemonLink::flush() {
   for (; !backlog_.empty(); backlog_.pop_front()) {
     const auto& [bytes, attachment] = backlog_.front();

@@ -7,6 +7,7 @@
 #include <filesystem>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "client_protocol/presence.h"
@@ -48,6 +49,10 @@ class DaemonLink {
   void flush();
   bool has_backlog() const { return !backlog_.empty(); }
   bool has_in_backlog(MessageKind kind) const;
+  std::set<const Descriptor*> attachments_in_backlog() const;
+
+  // Takes a message out of the backlog. False if it is not there, as when the socket has taken it.
+  bool withdraw(const Descriptor& attachment);
 
   // Since the welcome, with those in the backlog.
   uint64_t messages_sent() const { return messages_sent_; }

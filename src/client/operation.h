@@ -66,6 +66,11 @@ struct Operation {
 
   std::optional<Error> taken_back;  // Why the library, and not the daemon, has ended it.
 
+  // For a send of a file.
+  bool is_left_to_daemon = false;  // The application was told that it needs us no more.
+  Instant awaited_until{};         // The latest deadline of any wait for it.
+  bool is_loss_reported = false;
+
   bool sends_file() const { return message.attachment != nullptr && message.attachment->is_open(); }
 };
 

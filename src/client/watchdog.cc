@@ -5,11 +5,13 @@
 
 #include <algorithm>
 #include <array>
+#include <cstdio>
 #include <cstdlib>
 #include <future>
 #include <thread>
 
 #include "client/client.h"
+#include "core/base/text.h"
 #include "io/clock.h"
 #include "io/thread.h"
 
@@ -85,6 +87,7 @@ Client::~Client() {
   lock.unlock();
   if (watchdog_.joinable()) watchdog_.join();
   drain_backlog();
+  report_lost_sends();
 }
 
 Status Client::meet_daemon() {
@@ -120,8 +123,7 @@ bool Client::is_about_to_give_up(Instant now) {
 // A send goes on without us once the daemon has a place for it. An order in a frozen daemon's
 // socket is rather bequeathed to that daemon than waited for until the watchdog takes it back.
 bool Client::needs_this_client(const Operation& operation, bool may_bequeath) {
-  if (!operation.sends_file()) return false;
-  if (!link_.is_up() || link_.has_backlog()) return true;
+  if (!link_.is_up()) return true;
   if (daemons_knowledge_ < Knowledge::kWaitingTurns) return false;
   int32_t place = slot_of(operation).found;
   if (place == kPlaceTaken || place == kPlaceBequeathed) return false;
@@ -142,16 +144,25 @@ void Client::claim_places() {
   }
 }
 
+// Returns whether no send needs this client any more.
+bool Client::hand_over_files() {
+  const bool may_bequeath = is_about_to_give_up(clock_now());
+  const std::set<const Descriptor*> unsent = link_.attachments_in_backlog();
+  bool is_done = true;
+  for (Operation* operation : unfinished()) {
+    if (!operation->sends_file()) continue;
+    const bool is_needed = unsent.contains(operation->message.attachment.get()) ||
+                           needs_this_client(*operation, may_bequeath);
+    operation->is_left_to_daemon = !is_needed;
+    is_done &= !is_needed;
+  }
+  return is_done;
+}
+
 // If the daemon stays down or frozen, the watchdog ends each send at its timeout.
 bool Client::await_delivery_of_files(Instant deadline) {
-  const auto is_needed = [this] {
-    const bool may_bequeath = is_about_to_give_up(clock_now());
-    return std::ranges::any_of(unfinished(), [&](const Operation* operation) {
-      return needs_this_client(*operation, may_bequeath);
-    });
-  };
   std::unique_lock lock(mutex_);
-  while (!broken_ && is_needed()) {
+  while (!broken_ && !hand_over_files()) {
     if (clock_now() >= deadline) return false;
     lock.unlock();
     std::this_thread::sleep_for(kPartingGlance);
@@ -160,19 +171,37 @@ bool Client::await_delivery_of_files(Instant deadline) {
   return true;
 }
 
+// Whether it has failed before the daemon took it over, and nobody has waited for its request.
+bool Client::is_lost_send(const Operation& operation) const {
+  const Slot& slot = slot_of(operation);
+  if (!operation.is_active || !operation.sends_file() || !slot.is_concluded()) return false;
+  const bool was_taken_over =
+      slot.found == kPlaceTaken || daemons_knowledge_ < Knowledge::kWaitingTurns;
+  if (was_taken_over && !operation.taken_back) return false;
+  // Whoever has cancelled a send knows of it.
+  const Status outcome = outcome_of(operation);
+  return !outcome && outcome.error().code != ErrorCode::kAborted;
+}
+
 Status Client::check_delivery_of_files() {
   const std::lock_guard lock(mutex_);
-  for (const Operation& operation : operations_) {
-    const Slot& slot = slot_of(operation);
-    if (!operation.is_active || !operation.sends_file() || !slot.is_concluded()) continue;
-    const bool was_taken_over =
-        slot.found == kPlaceTaken || daemons_knowledge_ < Knowledge::kWaitingTurns;
-    if (was_taken_over && !operation.taken_back) continue;
-    // Whoever has cancelled a send knows of it.
-    const Status outcome = outcome_of(operation);
-    if (!outcome && outcome.error().code != ErrorCode::kAborted) return outcome;
+  Status first;
+  for (Operation& operation : operations_) {
+    if (!is_lost_send(operation)) continue;
+    operation.is_loss_reported = true;
+    if (first) first = outcome_of(operation);
   }
-  return {};
+  return first;
+}
+
+// Disconnecting returns nothing and destroys the requests, so there is no other way left to tell.
+void Client::report_lost_sends() const {
+  for (const Operation& operation : operations_) {
+    if (operation.is_loss_reported || !is_lost_send(operation)) continue;
+    const std::string name = as_one_line(operation.message.bytes.substr(sizeof(FileOrder)));
+    std::fprintf(stderr, "weft: the send of %s has failed: %s\n", name.c_str(),
+                 outcome_of(operation).error().message.c_str());
+  }
 }
 
 // The daemon takes a rank for dead unless it hears that it has left.
@@ -319,6 +348,7 @@ void Client::reintroduce() {
   for (Operation* operation : unfinished()) {
     if (operation->sends_file()) {
       slot_of(*operation).found = kPlaceWanted;
+      operation->is_left_to_daemon = false;
       awaits_places_ = true;
     }
     link_.send(operation->message);
@@ -343,14 +373,21 @@ void Client::watch_silence(Instant now) {
     silent_since_ = clock_now();
   }
   for (Operation* operation : waiting) {
-    const Duration silence = now - std::max(*silent_since_, operation->started);
+    const Instant unanswered_since = std::max(*silent_since_, operation->started);
+    const Duration silence = now - unanswered_since;
     if (silence < operation->timeout || slot_of(*operation).is_concluded()) continue;
     if (link_.is_up() && silence < kShortestFreeze) continue;
+    // A send that was left to the daemon times out only for somebody who still waits for it.
+    const bool is_awaited = operation->awaited_until >= unanswered_since + operation->timeout;
+    if (link_.is_up() && operation->is_left_to_daemon && !is_awaited) continue;
     const Error error{
         ErrorCode::kUnavailable,
         fmt::format("the daemon of {} has been {} for {:.2g} s: {}", name_,
                     link_.is_up() ? "frozen" : "down", to_seconds(silence), remedy(link_))};
-    if (link_.is_up()) return give_up(error);
+    // An order that this daemon will never see can fail alone.
+    const bool is_withdrawn =
+        operation->sends_file() && link_.withdraw(*operation->message.attachment);
+    if (link_.is_up() && !is_withdrawn) return give_up(error);
     if (operation->membership != nullptr) {
       fail(*operation->membership, error);
     } else {

@@ -67,6 +67,7 @@ struct Account {
   UserId user = kOperator;
   std::shared_ptr<Budget> budget;
   uint32_t requests = 0;
+  bool has_just_bequeathed = false;  // Its last message left the daemon a descriptor to keep.
 };
 
 // The means to answer one request: its slot in the client's memory.

@@ -103,6 +103,23 @@ def test_closing_waits_only_for_the_timeouts_of_unfinished_files(fabric, program
     fabric.run("fault", "heal")
 
 
+def test_closing_raises_the_error_of_a_send_that_no_daemon_took(fabric, program, tmp_path):
+    (source := tmp_path / "source").write_bytes(b"x")
+    run(fabric, """
+        import subprocess, sys, pytest, weft
+
+        first, second = weft.connect(), weft.connect()
+        subprocess.run([sys.argv[1], "fault", "kill", "host0"], check=True)
+        with pytest.raises(weft.UnavailableError, match="down"), first:
+            first.send_file("lost", 2, sys.argv[2], timeout=0.1)
+        first.close()
+        with pytest.raises(KeyError), second:
+            second.send_file("lost", 2, sys.argv[2], timeout=0.1)
+            raise KeyError("the script's own error is not hidden")
+    """, program, source)
+    fabric.run("fault", "heal")
+
+
 def test_a_signal_ends_the_wait_for_a_daemon_that_is_down(fabric, program, tmp_path):
     (source := tmp_path / "source").write_bytes(b"x")
     run(fabric, """

@@ -1,5 +1,6 @@
 """Files that a client has begun to send go on after it disconnects, whatever its daemon is doing."""
 import os
+import re
 import resource
 import signal
 import socket
@@ -50,6 +51,49 @@ def test_a_hasty_send_takes_no_other_with_it_when_they_are_left_to_a_frozen_daem
     client.close()
     fabric.run("fault", "heal")
     await_files(fabric, 1)
+
+
+def test_nor_does_it_if_they_are_more_than_the_socket_holds(fabric, library, tmp_path):
+    (source := tmp_path / "source").write_bytes(b"x")
+    client = library.connect(fabric.socket(0))
+    fabric.run("fault", "pause", "host0")
+    client.send_file("in the socket", 2, source, "first", timeout=8)
+    for index in range(FILES):
+        client.send_file(str(index), 2, source, str(index), timeout=1800)
+    last = client.send_file("behind the socket", 2, source, "last", timeout=8.5)
+
+    def flush_until_the_last_fails():
+        while last.wait(0) == PENDING:
+            library.call("flush_files", client.handle, 0.1)
+
+    assert "frozen" in str(failure_of(flush_until_the_last_fails))
+    fabric.run("fault", "heal")
+    client.close()
+    await_files(fabric, FILES)
+    assert not fabric.received(2, "last").exists()
+
+
+def test_a_send_that_was_left_to_a_frozen_daemon_times_out_for_whoever_waits(fabric, library, tmp_path):
+    (source := tmp_path / "source").write_bytes(b"x")
+    client = library.connect(fabric.socket(0))
+    fabric.run("fault", "pause", "host0")
+    send = client.send_file("left", 2, source, "left", timeout=1)
+    library.raw.weft_flush_files(client.handle, -1.0)
+    assert "frozen" in str(failure_of(lambda: send.wait(PATIENCE)))
+    fabric.run("fault", "heal")
+
+
+def test_disconnecting_names_the_sends_whose_failure_nobody_has_heard_of(fabric, library, tmp_path, capfd):
+    (source := tmp_path / "source").write_bytes(b"x")
+    client = library.connect(fabric.socket(0))
+    fabric.run("fault", "kill", "host0")
+    client.send_file("1", 2, source, "flushed", timeout=0.1)
+    failure_of(lambda: library.call("flush_files", client.handle, -1.0))
+    failure_of(client.send_file("2", 2, source, "awaited", timeout=0.1).wait)
+    client.send_file("3", 2, source, "forgotten", timeout=0.1)
+    client.close()
+    assert re.findall("the send of (.*) has failed: .* down", capfd.readouterr().err) == ["forgotten"]
+    fabric.run("fault", "heal")
 
 
 def fill_host(fabric, library, source):

@@ -95,6 +95,16 @@ def test_a_wait_for_any_sender_ends_when_all_have_left(fabric, library):
     assert failure.status == PEER_LOST and "rank 1 on host0" in str(failure)
 
 
+@pytest.mark.parametrize("caller", [1, 2])
+def test_a_listener_that_has_joined_is_still_given_its_callers_host(fabric, library, caller):
+    hosts, found = [caller, 2], c_int(-1)
+    clients = [library.connect(fabric.socket(host)) for host in hosts]
+    key = clients[0].draw_id()
+    wait_all([client.join(key, rank, hosts).barrier() for rank, client in enumerate(clients)])
+    assert library.call("find_caller", clients[1].handle, key, 100.0, byref(found)) == OK
+    assert found.value == caller
+
+
 def test_a_rank_is_named_though_thousands_have_left_since(fabric, library):
     stayer, leaver = library.form(fabric, HOSTS[:2], TIMEOUT)
     leaver.leave()

@@ -46,6 +46,7 @@ def test_a_daemon_stops_cleanly_while_a_send_waits_for_its_turn(switches, librar
     client.send_file("behind it", 1, tmp_path / "weights", "weights").wait()
     daemons[0].terminate()
     assert daemons[0].wait(PATIENCE) == 0
+    start_daemon(switches, 0)  # Or disconnecting would wait for one until the send timed out.
 
 
 @pytest.mark.parametrize("arguments, advice", [

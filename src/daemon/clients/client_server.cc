@@ -238,6 +238,7 @@ bool ClientServer::serve_one(Connection& connection) {
   const bool is_message = received.transfer == Transfer::kDone;
   const bool goes_on = is_message && session.handle(received, loop_.now());
   release_attachments(connection, received);
+  if (goes_on && session.must_wait_for_room()) pause(connection);
   if (goes_on) return true;
   if (is_message) {
     spdlog::warn("dropped a client of user {} that broke the protocol", session.user().id());
@@ -264,7 +265,8 @@ void ClientServer::resume_clients() {
   has_paused_ = false;
   for (auto& [socket, connection] : connections_) {
     if (connection.watch != nullptr) continue;
-    if (connection.session->user().closer().waiting() < kMostDescriptorsWaiting) {
+    if (connection.session->user().closer().waiting() < kMostDescriptorsWaiting &&
+        !connection.session->must_wait_for_room()) {
       watch(connection);
     } else {
       pause(connection);

@@ -1,6 +1,7 @@
 #include "daemon/clients/file_dispatcher.h"
 
 #include <fmt/core.h>
+#include <sys/resource.h>
 
 #include <algorithm>
 
@@ -22,11 +23,6 @@ constexpr int kNotesPerTimeout = 64;  // Of a waiting order's progress, in its s
 size_t descriptors_left_to(const User& user) {
   constexpr size_t kMost = FileService::kMostTransfers / 2;
   return user.is_tenant() ? kMost - std::min(kMost, user.closer().shared()) : SIZE_MAX;
-}
-
-// A client can bequeath only what its socket holds, under 300 orders. A tenant could pretend to.
-bool may_bequeath(const User& user) {
-  return !user.is_tenant() || user.closer().shared() < 2 * FileService::kMostTransfers;
 }
 
 bool fits(const User& user, size_t own, size_t used) {
@@ -96,6 +92,15 @@ Slot::FileState state_of(FilePhase phase) {
 }
 
 }  // namespace
+
+// A tenant could mark all its orders as bequeathed. The operator's must only not use up the
+// daemon's descriptors, since the kernel drops one that arrives when there is none left.
+bool FileDispatcher::has_room_for_bequests(const User& user) {
+  if (user.is_tenant()) return user.closer().shared() < 2 * FileService::kMostTransfers;
+  rlimit descriptors{};
+  getrlimit(RLIMIT_NOFILE, &descriptors);
+  return user.closer().shared() < descriptors.rlim_cur / 2;
+}
 
 void FileDispatcher::order(const User& user, const FileOrder& order, std::string_view name,
                            Descriptor& source, Reply reply, Instant now) {
@@ -172,7 +177,8 @@ void FileDispatcher::join_line(const User& user, FileRequest request, Descriptor
   if (line_.empty()) line_timer_.set(now + kLineCheckPeriod);
   const int32_t place = reply.slot().found.exchange(kPlaceAwaited);
   std::shared_ptr<Descriptor> kept;
-  if (place == kPlaceBequeathed && may_bequeath(user)) {
+  if (place == kPlaceBequeathed) {
+    reply.account().has_just_bequeathed = true;
     kept = user.closer().share(std::move(source));
     reply.slot().found = kPlaceBequeathed;
   }

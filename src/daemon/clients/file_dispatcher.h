@@ -26,6 +26,10 @@ class FileDispatcher {
              Reply reply, Instant now);
   void hand_out_completions();
 
+  // A bequeathed order that finds no place is always kept, with its descriptor, since nobody is
+  // left to give it again. To bound those, its client must not be read while this is false.
+  static bool has_room_for_bequests(const User& user);
+
   // The client has gone. Its transfers go on, but not those whose descriptors it has kept.
   void forget(const Account& account);
 

@@ -144,7 +144,14 @@ void GroupTable::forget_idle_groups(UserState& own) {
 
 std::optional<HostId> GroupTable::caller_of(const User& user, const GroupKey& key) const {
   const GroupId id = user.group_id(key);
-  return groups_.contains(id) ? daemon_.self : daemon_.host.caller_of(id);
+  const auto entry = groups_.find(id);
+  if (entry == groups_.end()) return daemon_.host.caller_of(id);
+  // The rank that has made the group here may be the listener, so the caller need not be local.
+  const Roster& roster = entry->second.group->roster();
+  for (int rank = 0; rank < roster.ranks(); ++rank) {
+    if (roster.host_of(rank) != daemon_.self) return roster.host_of(rank);
+  }
+  return daemon_.self;
 }
 
 Instant GroupTable::add(LocalGroup& group, const Submit& submit, Finish finish, Part part,

@@ -36,6 +36,7 @@ bool Session::handle(Received& received, Instant now) {
   const std::string_view message = received.message;
   if (account_ == nullptr) return greet(received);
   ++account_->memory->table().messages_read;
+  account_->has_just_bequeathed = false;
   std::string_view front = message;
   switch (take<MessageKind>(front).value_or(MessageKind::kHello)) {
     case MessageKind::kPing:
@@ -67,6 +68,11 @@ bool Session::handle(Received& received, Instant now) {
     default:
       return false;
   }
+}
+
+bool Session::must_wait_for_room() const {
+  return account_ != nullptr && account_->has_just_bequeathed &&
+         !FileDispatcher::has_room_for_bequests(user_);
 }
 
 void Session::close(Instant now) {

@@ -37,6 +37,9 @@ class Session {
   // Returns false for a message that the library would never send. The session is then over.
   bool handle(Received& received, Instant now);
 
+  // Whether its further messages must stay in the socket, which holds their descriptors for free.
+  bool must_wait_for_room() const;
+
   // The client has gone. Fails every group that it had not left.
   void close(Instant now);
 

@@ -1,0 +1,26 @@
+# Sends that were left to a frozen daemon were lost unnoticed
+
+**How it showed.** Both halves were found by reading, after testers of the clients had broken [the earlier fixes](n-a-host-that-sends-too-many-files.md).
+Of 2,000 sends that eight clients of a tenant left to a frozen daemon, those beyond its 2,048 descriptors never arrived (H50). And a client with more sends than its socket holds lost them all at the shortest timeout. Nobody was told.
+
+**Causes.** The daemon read an order that it had no room to keep, and dropped it with its client. The operator had no such bound, so its orders were dropped when the daemon ran out of descriptors.
+The library bequeathed nothing while anything was in its backlog, and the first timeout made it give up on the daemon and take back all.
+
+**Fix.**
+
+- The daemon keeps every bequeathed order that it reads. If its user then has no room, that client is not read until there is. The rest stay in the socket, which outlives the client. So each client exceeds the bound by at most one.
+- The library bequeaths what the socket has taken, whatever is behind it. A send that is still in the backlog times out alone, since no daemon knows its slot.
+- A send that has been left to the daemon makes the library give up only if somebody waits for its request. Otherwise a Python client, which stays connected after `close()` while the script keeps an array, would take it back.
+- A send that still fails is told of: Python's `close()` raises its error, and `weft_disconnect` names it on standard error. That function stays `void`, since callers pass it as a deleter.
+
+**Tests.** `tests/system/test_bequests.py`, three in `test_api_parting.py`, and `test_closing_raises_the_error_of_a_send_that_no_daemon_took`. H50's script got 2,000 of 2,000.
+Ten clients with 450 sends each, many with timeouts shorter than the freeze, had 3,358 delivered and the other 1,142 named.
+
+**Cost.** Departures and aborts wait behind the orders in such a socket, so peers may time out instead of hearing of them. A client that flushes and stays connected may take that daemon for frozen, and its requests then say so.
+Disconnecting under a frozen daemon can last until the longest timeout in the backlog, and no longer the shortest. No format changed.
+
+**What it cannot do.** Once a daemon has a send and its client has gone, a failure, such as a dead receiver's, is known only to those who ask (`weft_ask_file`).
+
+**A larger socket** was not tried: the system's `wmem_max` usually allows only twice as much.
+
+**A slow test that was no hang.** `test_a_daemon_stops_cleanly_while_a_send_waits_for_its_turn` took 100 s to end, since its client disconnected with an unanswered send and no daemon, and so waited out that send's timeout, as documented. It now starts a daemon again after its last check.
