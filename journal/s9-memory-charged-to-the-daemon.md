@@ -62,7 +62,7 @@ Memory that is lent to it again is watched as before, and counts once. The end o
 
 An inherited overdraft does not bar the tenant's clients, or an honest user would be shut out until the machine restarted. So each daemon allows one more overdraft, until these add up to a second share.
 
-**Tests.** Two in `test_tenants_memory.py`, which fail with 0.3.2. In the script that showed it, four daemons now fill 0.9 shares together.
+**Tests.** `test_a_restart_gives_no_second_share` fails with 0.3.2, and another test sees that nothing counts twice. In the script that showed it, four daemons now fill 0.9 shares together.
 
 **Cost.** If a job with a library of 0.3.1 or older ends while the daemon is down, its part of the share is lost until the machine restarts or the file is removed. Newer libraries need no share.
 The file takes 1 MB for each 128 GiB of the machine. 0.3.2 ignores it.

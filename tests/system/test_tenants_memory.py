@@ -20,7 +20,7 @@ from test_tenants import ALICE, MALLORY, acting_as, check_alice_is_served, conne
 
 MB = 1 << 20
 SHARE = 32 * MB
-MOST = 24 * MB  # Fits in an empty share, with what is counted beside it.
+MOST = 20 * MB  # Leaves room in a share for a second raw client to connect, and little more.
 FIRST = 16 * MB  # Beyond all that local_protocol uses.
 PUNCH_HOLE, KEEP_SIZE = 2, 1
 
@@ -119,7 +119,7 @@ def test_memory_that_is_lent_again_after_a_restart_counts_once_and_only_until_it
     lender.count = 1  # The first copy's slot says that it is done.
     lender.fallocate(PUNCH_HOLE | KEEP_SIZE, FIRST, SHARE // 2)
     assert lender.copy(FIRST, SHARE // 2)
-    assert not lender.copy(FIRST + SHARE, MOST)
+    assert not lender.copy(FIRST + SHARE, 4 * SHARE)
     del lender
     wait_for(lambda: not raw_client(fabric, host=1).refusal, "the share to come back")
     restart_host1(fabric)
