@@ -36,3 +36,9 @@ each order that it repeated was counted beside its own transfer. Its places are 
 **A fourth tester** lost sends that 0.3.1 delivers. Disconnecting under a paused daemon waited for three quarters of each send's own timeout, but the first timeout to run out made the library give up, and take back all.
 All are now bequeathed when any operation has reached three quarters of its timeout (`test_a_hasty_send_takes_no_other_with_it_when_they_are_left_to_a_frozen_daemon`).
 If there are more than the socket holds, that first timeout still ended them all, [until 0.3.3](h50-sends-left-to-a-frozen-daemon.md).
+
+## A library of 0.3.1, again
+
+The lead that a tester of the core had left above was real: with 1,000 sends in flight and five kills of the daemon, a library of 0.3.1 had 80 of 6,000 refused. With 700 it had none.
+Since 0.3.3 the daemon keeps such an order of the operator in line with its descriptor, as it does a bequeathed one, while the operator holds under half of its descriptors (`test_an_older_librarys_send_waits_for_a_place_too`).
+So on a host that is really full such a send now waits, and may time out, where it was refused at once. A tenant's is still refused when its share is full, with an error that says so; a newer library waits.

@@ -9,7 +9,7 @@ import struct
 import pytest
 
 import local_protocol as protocol
-from c_api import ABORTED, FILE_CANCELLED, PENDING, TIMED_OUT, failure_of
+from c_api import ABORTED, FILE_CANCELLED, FILE_UNKNOWN, PENDING, TIMED_OUT, failure_of
 from fabrics import PATIENCE, wait_for
 
 FILES = 400  # More than the daemon's socket holds.
@@ -162,3 +162,15 @@ def test_orders_that_an_older_library_repeats_take_no_further_places(fabric, tmp
     order(second, 12, 1021, 2)
     os.kill(daemon, signal.SIGCONT)
     assert wait_for(lambda: second.memory.outcome(12), "an outcome") == protocol.SUCCEEDED
+
+
+def test_an_older_librarys_send_waits_for_a_place_too(fabric, library, tmp_path):
+    """After a restart, transfers that were reported already can take the places for a while."""
+    fill_host(fabric, library, source := tmp_path / "source")
+    client = protocol.RawClient(fabric.socket(0))
+    with open(source, "rb") as file:
+        socket.send_fds(client.socket, [protocol.file_order(2, b"0")], [file.fileno()])
+    wait_for(lambda: client.memory.has_started(1), "the order to be read")
+    assert library.connect(fabric.socket(0)).ask_file("none", 2).state == FILE_UNKNOWN
+    fabric.run("fault", "heal")
+    assert wait_for(lambda: client.memory.outcome(1), "an outcome") == protocol.SUCCEEDED

@@ -56,7 +56,7 @@ class FileDispatcher {
     Reply reply;
     User user;
     Instant advanced_at;
-    std::shared_ptr<Descriptor> source;  // Only if it is bequeathed. Otherwise the client keeps it.
+    std::shared_ptr<Descriptor> source;  // None if the client will give the order again.
     bool is_awaited = true;
     bool is_cancelled = false;
   };
