@@ -14,12 +14,13 @@ from test_tenants import ALICE, fabric, file_of, folder, raw_client, received  #
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="only root can act as another user")
 
 
-@pytest.mark.parametrize("user", [ALICE, 0])
-def test_bequeathed_sends_for_which_there_is_no_room_wait_in_their_sockets(fabric, folder, user):
-    """Their clients have gone. A tenant has 2,048 descriptors, and the operator half of the daemon's."""
+@pytest.mark.parametrize("user, limit", [(ALICE, None), (ALICE, 2200), (0, 2200)])
+def test_bequeathed_sends_for_which_there_is_no_room_wait_in_their_sockets(fabric, folder, user, limit):
+    """Their clients have gone. A user may take half of the daemon's descriptors, and a tenant's files take two."""
     clients, orders = [raw_client(fabric, user) for _ in range(9)], range(250)
-    if user == 0:
-        resource.prlimit(fabric.pid("host0"), resource.RLIMIT_NOFILE, (2200, 2200))
+    if limit:
+        resource.prlimit(fabric.pid("host0"), resource.RLIMIT_NOFILE, (limit, limit))
+    limit, _ = resource.prlimit(fabric.pid("host0"), resource.RLIMIT_NOFILE)
     fabric.run("fault", "pause", "host3")
     with open(file_of(user, folder, b"x"), "rb") as file:
         for number, client in enumerate(clients):
@@ -35,7 +36,7 @@ def test_bequeathed_sends_for_which_there_is_no_room_wait_in_their_sockets(fabri
     def orders_read():
         return sum(client.memory.has_started(slot) for client in clients for slot in orders)
 
-    room = 1100 if user == 0 else 2048
+    room = limit // 2 if user == 0 else min(limit // 4, 2048)
     wait_for(lambda: orders_read() >= room, "the orders to be read")
     time.sleep(0.5)
     held = orders_read()

@@ -98,13 +98,14 @@ Slot::FileState state_of(FilePhase phase) {
 
 }  // namespace
 
-// A tenant could mark all its orders as bequeathed. The operator's must only not use up the
-// daemon's descriptors, since the kernel drops one that arrives when there is none left.
+// They must not use up the daemon's descriptors, since the kernel drops one that arrives when there
+// is none left. A tenant's take a second for the keeper, and it could mark all its orders so.
 bool FileDispatcher::has_room_for_bequests(const User& user) {
-  if (user.is_tenant()) return user.closer().shared() < 2 * FileService::kMostTransfers;
   rlimit descriptors{};
   getrlimit(RLIMIT_NOFILE, &descriptors);
-  return user.closer().shared() < descriptors.rlim_cur / 2;
+  const size_t half = descriptors.rlim_cur / 2;
+  const size_t for_tenant = std::min<size_t>(half / 2, 2 * FileService::kMostTransfers);
+  return user.closer().shared() < (user.is_tenant() ? for_tenant : half);
 }
 
 void FileDispatcher::order(const User& user, const FileOrder& order, std::string_view name,
