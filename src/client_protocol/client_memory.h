@@ -55,6 +55,7 @@ struct Budget {
   // What of those two is kept for operations that are the first of their queues.
   int64_t reserved_operations = 0;
   int64_t reserved_ranges = 0;
+  int64_t ranges_for_awaited = 0;  // Of those, for operations that another host has too.
 
   int64_t schedules = 0;  // How many operations hold a part of this budget.
   int64_t blocked = 0;    // How many wait for those to end.

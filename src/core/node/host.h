@@ -93,6 +93,9 @@ class Host : private Reporter {
 
   // For repeating a failure until every host has heard of it. See Transport.
   void on_abort(Transport::AbortListener listener) { transport_.on_abort(std::move(listener)); }
+  void find_waits_by(Transport::WaitLookUp look_up) {
+    transport_.find_waits_by(std::move(look_up));
+  }
   void remind_of_failure(GroupId group, const Error& error, HostId peer, Instant now, UserId user) {
     transport_.remind_of_failure(group, error, peer, now, user);
   }

@@ -74,6 +74,15 @@ class Transport {
   using AbortListener = std::function<void(GroupId, HostId from, Instant now)>;
   void on_abort(AbortListener listener) { on_abort_ = std::move(listener); }
 
+  // An operation may wait outside the transport, for room that other groups' operations hold. Their
+  // progress is then its own, also for its peers. `look_up` must not call back.
+  struct WaitForRoom {
+    Instant advanced_at;
+    UserId user = kOperator;
+  };
+  using WaitLookUp = std::function<std::optional<WaitForRoom>(const OperationId&, Instant now)>;
+  void find_waits_by(WaitLookUp look_up) { look_up_wait_ = std::move(look_up); }
+
   // Tells `peer` once more, and asks it a question to which it then answers with the failure.
   void remind_of_failure(GroupId group, const Error& error, HostId peer, Instant now, UserId user);
 
@@ -207,6 +216,7 @@ class Transport {
   void explain_stall(GroupId group, HostId asker, Instant now);
   void receive_query(const ProgressQuery& query, HostId asker, Instant now);
   void receive_report(const ProgressReport& report, HostId peer, Instant now);
+  void report_wait_for_room(const ProgressQuery& query, HostId asker, Instant now);
   bool report_departure(const OperationId& id, HostId asker);
   void receive_departure(const OperationId& id, int rank, HostId peer, Instant now);
   Operation* next_in_queue(const OperationId& id) const;
@@ -227,6 +237,7 @@ class Transport {
   std::set<std::pair<Instant, OperationId>> timers_;
   std::function<void(GroupId)> on_failure_;
   AbortListener on_abort_;
+  WaitLookUp look_up_wait_;
   QueuedRequests queued_;
   std::vector<std::pair<OperationId, Duration>> ended_;  // Ahead of those, with their timeouts.
   Turns turns_;                       // Those that have started and have something to send.

@@ -48,7 +48,7 @@ void Transport::explain_stall(GroupId group, HostId asker, Instant now) {
 }
 
 // Of the operations up to the one asked about, that which advanced last answers. With none, this
-// host's ranks are late, and that is what a timeout is for.
+// host's ranks are late, and that is what a timeout is for, unless they wait for room.
 void Transport::receive_query(const ProgressQuery& query, HostId asker, Instant now) {
   const OperationId asked{query.group, query.sequence};
   if (outcomes_.succeeded_for(asked)) {
@@ -66,7 +66,9 @@ void Transport::receive_query(const ProgressQuery& query, HostId asker, Instant 
   const LanePass pass = begin_pass();
   explain_stall(asked.group, asker, now);
   const auto first = operations_.lower_bound(start_of_queue(asked));
-  if (first == operations_.end() || first->first > asked) return;
+  if (first == operations_.end() || first->first > asked) {
+    return report_wait_for_room(query, asker, now);
+  }
   if (first->first == asked) feed_if_asked_after(*first->second, now);
   if (Operation* operation = find(asked)) reopen_if_asked_after(*operation, asker, now);
 
@@ -78,6 +80,17 @@ void Transport::receive_query(const ProgressQuery& query, HostId asker, Instant 
   }
   latest->progress().add_asker(asker, query, now);
   latest->report_progress(now);
+}
+
+// Like any answer it is dated too early, so hosts that wait in a circle still time out.
+void Transport::report_wait_for_room(const ProgressQuery& query, HostId asker, Instant now) {
+  const OperationId asked{query.group, query.sequence};
+  const std::optional<WaitForRoom> wait = look_up_wait_ ? look_up_wait_(asked, now) : std::nullopt;
+  if (!wait) return;
+  const ProgressReport report{asked.group, asked.sequence,
+                              query.sent_at + (wait->advanced_at - now),
+                              /*has_succeeded=*/false, query.sent_at};
+  send(report.to_packet(), asker, asked, wait->user);
 }
 
 void Transport::receive_report(const ProgressReport& report, HostId peer, Instant now) {

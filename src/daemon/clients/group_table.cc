@@ -33,11 +33,16 @@ GroupTable::GroupTable(const Daemon& daemon)
     : daemon_(daemon), reminders_(daemon.host, daemon.self) {
   daemon_.host.on_failure([this](GroupId group) { newly_failed_.push_back(group); });
   daemon_.host.on_abort(std::bind_front(&GroupTable::note_abort, this));
+  daemon_.host.find_waits_by([this](const OperationId& id, Instant now) {
+    const auto entry = groups_.find(id.group);
+    return entry != groups_.end() ? entry->second.group->wait_for_room(id, now) : std::nullopt;
+  });
 }
 
 GroupTable::~GroupTable() {
   daemon_.host.on_failure(nullptr);
   daemon_.host.on_abort(nullptr);
+  daemon_.host.find_waits_by(nullptr);
 }
 
 Result<LocalGroup*> GroupTable::join(const User& user, const Owner& owner, const Join& join,

@@ -165,6 +165,18 @@ Result<Instant> LocalGroup::watch_wait_to_start(Operations::iterator first, Inst
       daemon_.self};
 }
 
+// Once that work has stopped this host is silent again, so that its peers' timeouts name it.
+std::optional<Transport::WaitForRoom> LocalGroup::wait_for_room(const OperationId& id,
+                                                                Instant now) {
+  const auto first = operations_.lower_bound(start_of_queue(id).sequence);
+  if (first == operations_.end() || first->first > id.sequence) return std::nullopt;
+  LocalOperation& operation = *first->second.operation;
+  if (!operation.is_blocked()) return std::nullopt;
+  const Instant ahead = std::min(operation.progress_of_others(), now);
+  if (ahead < now - operation.timeout() / 2) return std::nullopt;
+  return Transport::WaitForRoom{ahead, share_};
+}
+
 // Starts as many as it can of the queue's operations from `sequence` on. Returns when to try again.
 Instant LocalGroup::start_from(uint64_t sequence, Instant now) {
   for (auto entry = operations_.lower_bound(sequence);

@@ -82,6 +82,9 @@ class LocalGroup {
   // local rank, a plan or room. Returns when to ask next.
   Instant expire(Instant now);
 
+  // If `id`, or the first of its queue, waits for room behind work that advances.
+  std::optional<Transport::WaitForRoom> wait_for_room(const OperationId& id, Instant now);
+
   bool has_ranks() const { return !present_.empty(); }
   bool has_operations() const { return !operations_.empty(); }
 

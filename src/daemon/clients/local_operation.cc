@@ -238,7 +238,8 @@ Status LocalOperation::identify_ranks(std::span<uint64_t> deliveries) {
 // A host that put off the first operation of a queue could wait for ever: its peers may be putting
 // off the very ones that hold its room. So the operator's clients may overdraw for those. A tenant
 // has a reserve for them instead. It may overdraw only their number, which its requests still
-// bound, and only for those that another host has too, or that need none.
+// bound, and only for those that another host has too, or that need none. The last of its ranges
+// are for those too.
 bool LocalOperation::has_room(Claim claim) {
   const Account& account = first_part().reply.account();
   const Budget& budget = *account.budget;
@@ -247,8 +248,9 @@ bool LocalOperation::has_room(Claim claim) {
            budget.operations > budget.reserved_operations;
   }
   // With nothing to wait for, it is refused instead.
-  return account.user == kOperator || budget.schedules == 0 ||
-         (*ranges_ <= budget.planned_ranges && (budget.operations > 0 || claim == Claim::kAwaited));
+  if (account.user == kOperator || budget.schedules == 0) return true;
+  if (claim == Claim::kAwaited) return *ranges_ <= budget.planned_ranges;
+  return *ranges_ <= budget.planned_ranges - budget.ranges_for_awaited && budget.operations > 0;
 }
 
 Result<bool> LocalOperation::take_room(Claim claim) {

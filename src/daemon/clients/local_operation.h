@@ -91,6 +91,9 @@ class LocalOperation final : public Requesters {
   };
   Result<bool> take_room(Claim claim);
 
+  // It is the first of its queue, has found no room, and its timeout runs.
+  bool is_blocked() const { return blocked_by_ != nullptr; }
+
   // For one that has found no room: when those that have it last made progress.
   Instant progress_of_others() { return first_part().reply.account().budget->advanced_at; }
 

@@ -16,6 +16,9 @@ constexpr Budget kClientBudget{.members = 4096,
                                .recalls = 1 << 20,
                                .planned_ranges = 1 << 21};
 
+// Two all-to-alls of 16,384 ranks.
+constexpr int64_t kRangesForAwaited = 1 << 19;
+
 // Enough for a job with eight ranks on the host. Those share their groups and schedules. The
 // transport looks at every operation for each packet, so with more of them, even if they only
 // waited, other users' packets would leave late.
@@ -24,9 +27,10 @@ constexpr Budget kTenantBudget{.members = 8192,
                                .requests = 8 * kSlots,
                                .operations = 2 * kSlots,
                                .recalls = 1 << 20,
-                               .planned_ranges = 1 << 22,
+                               .planned_ranges = (1 << 22) + kRangesForAwaited,
                                .reserved_operations = kSlots / 2,
-                               .reserved_ranges = 1 << 21};
+                               .reserved_ranges = (1 << 21) + kRangesForAwaited,
+                               .ranges_for_awaited = kRangesForAwaited};
 
 static_assert(std::max(kClientBudget.members, kTenantBudget.members) <= FailureNotes::kPlaces);
 
