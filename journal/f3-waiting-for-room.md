@@ -53,5 +53,17 @@ Beside 7,200 operations that waited for a third host, the packet thread was satu
 
 **Cost.** A tenant can now have 8,192 operations under way with clients on one host alone, though only 2,048 that wait.
 
-**Still open.** Schedules that fill the tenant's memory make the next operation wait, and its peers time out: `tests/open_bugs/tenants_full_schedules_time_out.py`. That bound must stay hard.
-A fix would take the plan from an operation that only waits, and resume that later from its workspace, as after a restart. It was not tried.
+## Schedules that fill the share
+
+**How it showed.** A call that found no room waited while the work ahead of it advanced, but its peers were not told, and timed out. And schedules that only waited for late ranks left no room for a barrier whose ranks had all come.
+The review of 9d21989 found F3, and this part was known from the first fix.
+
+**Fix.** A host answers a progress query about a call that waits for room, with the progress of the operations that hold the room. No packet is new, and 0.3.2 understands the answer.
+It stops answering when those have stood still for half the timeout, so that its peers' errors still name it. And a tenant's share has an eighth more, only for first operations that another host has too, or that lie within one.
+
+**Tests.** `test_tenants_schedules.py`. The script that showed the bug passed, and now shows what is left.
+
+**Cost.** 25 MB more for each tenant at most.
+
+**Still open.** Operations that several hosts have can take that eighth too, and then wait for a third host, or for each other: `tests/open_bugs/tenants_full_schedules_time_out.py`. The bound must stay hard.
+A fix would take the plan from an operation that only waits, and resume that later from its workspace, as after a restart. It was not tried: a mistake there could give a wrong sum, where the bug gives an error.

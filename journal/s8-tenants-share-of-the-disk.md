@@ -47,6 +47,10 @@ To count such files until the machine restarts would take the share of an honest
 Two more ways were considered, and not built. A new daemon could ask whether the old inode still exists, but `open_by_handle_at` needs privilege. A process that outlives the daemon could keep its pins and its inotify
 descriptor, and hand them to the next. That would hold, but such a process must survive upgrades and `weft down`, and carry the ledger that says whose each watch is.
 
+**A trial outside the daemon,** as a user without privilege, on Linux 7.3. `open_by_handle_at` is refused, as expected. A watch that is set through the second name alone did report the true end, also while the first name was held by `O_PATH`,
+which the reading of the kernel's source above had ruled out. Older kernels were not tried. So a new daemon could follow a file whose link is left, and the script would mostly pass. That was not built, since the bound would be the same:
+a tenant need only wait a second, until the link is gone. Nor can the link be kept while the file is held, since only its removal shows that.
+
 ## Files that passed during the first walk
 
 **How it showed.** The second tester found it. The disk's thread waited 50 ms for the walk, and then admitted the file as if the folder were empty.

@@ -74,9 +74,9 @@ def test_peers_wait_for_a_call_without_room_for_as_long_as_the_work_ahead_advanc
     message = np.ones(4 << 20)
     requests = [pair[0].send(message, 1), pair[1].receive(np.zeros_like(message), 0)]
     pair[0].client.find_host("host0")
-    slot, peer = calls.start([0, 2], 2, timeout_ms=3000), calls.memories[2]
+    slot, peer = calls.start([0, 2], 2, timeout_ms=5000), calls.memories[2]
     wait_for(lambda: peer.has_started(slot), "the peer to start")
-    assert requests[0].wait(4.5) == PENDING
+    assert requests[0].wait(7) == PENDING
     assert peer.outcome(slot) == protocol.PENDING and not calls.memories[0].has_started(slot)
     fabric.run("fault", "heal")
     wait_all(requests)
