@@ -16,5 +16,16 @@ A second tester got no wrong result from random collectives of eleven types, in 
 A broadcast's root can end long before a rank behind a slow cable. Its next gather, scatter or all-to-all began its messages at once, and they timed out.
 They now wait for the roll call, which is in the broadcast's queue. That costs each such call the latency of a barrier. The test is `exchanges_after_a_long_broadcast`.
 
-**Still open (F25):** if the script has not waited for the broadcast, the roll call ends at once on every rank, and the timeout remains.
-Holding the roll call back until the collective before it has ended should mend that. But the calls behind it would be held too, and their own shorter timeouts would not run, so it was not tried.
+## F25: behind a broadcast that the script has not waited for
+
+The same tester found that the timeout remained then, since the roll call ran beside the broadcast and ended at once on every rank.
+
+**Fix.** A rank starts the roll call only when the collectives before it have ended there. The other ranks wait in theirs, for which the broadcast's progress counts.
+A sparse all-reduce has later steps too, and does the same. Nothing changes between the ranks, but a rank of 0.3.2 does not wait, and can still cause the timeout.
+
+**Tests.** `gather_behind_a_long_broadcast`, and `short_timeout_behind_a_gather_that_waits` for what follows.
+
+**Cost.** Collectives that are started behind such a call do not overlap with those before it.
+
+**Still open.** The calls behind the roll call are held back too, and no timeout runs before its call has started. So the roll call waits only for collectives whose timeout is no longer than that of any call that is held.
+If the script shortens the timeout meanwhile, the bug is as it was. To mend that too, a rank that is still busy would have to vote in the group of the steps, which changes what ranks say to one another and adds a round to every exchange. That was not tried.

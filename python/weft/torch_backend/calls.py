@@ -2,6 +2,7 @@
 
 import collections
 import enum
+import math
 import threading
 import time
 from typing import Callable, Iterable
@@ -65,6 +66,7 @@ class Queue:
         self.next_announcement = 0.0
         self.waiting: collections.deque[Call] = collections.deque()
         self.in_flight: set[Call] = set()
+        self.shortest_timeout = math.inf  # Of the calls that have come since none was waiting.
         self.failure: Error | None = None
         # Of the sends whose timeouts are held. To ask for one is to ask for all before it.
         self.posted = 0
@@ -76,6 +78,23 @@ class Queue:
     def is_stuck(self) -> bool:
         """Whether it has calls, of which the daemon knows none."""
         return bool(self.waiting) and not self.in_flight
+
+    @property
+    def is_held_back(self) -> bool:
+        """Whether its next call is to wait until an earlier one has ended.
+
+        No timeout runs before its call has started. So it waits only for a call that would time
+        out, if they stalled, no later than any of those that wait.
+        """
+        return self.waiting[0].follows_earlier_calls and any(
+            each.timeout <= self.shortest_timeout and each.is_under_way()
+            for each in list(self.in_flight)
+        )
+
+    def add(self, call: "Call") -> None:
+        so_far = self.shortest_timeout if self.waiting else math.inf
+        self.shortest_timeout = min(so_far, call.timeout)
+        self.waiting.append(call)
 
 
 class Room:
@@ -100,7 +119,7 @@ class Room:
                 raise AbortedError("a signal handler began an operation in the middle of another")
             for call in calls:
                 self._queues_waiting[call.queue] = None
-                call.queue.waiting.append(call)
+                call.queue.add(call)
                 call.take_place()
             self.start_what_fits()
 
@@ -192,6 +211,8 @@ class Room:
         if call.channel.is_closed:
             return True  # It will only fail.
         if call.refusals and time.monotonic() < call.refusals[-1] + _RETRY_SECONDS:
+            return False
+        if queue.is_held_back:
             return False
         if not queue.in_flight:
             return (
@@ -306,6 +327,8 @@ class Call:
         self.bytes = 0
         #: Whether its peer was found to wait for it, while it had no room.
         self.is_awaited = False
+        #: Whether it starts only when those before it in its queue have ended on this rank.
+        self.follows_earlier_calls = False
         #: When it was first and last refused memory.
         self.refusals: tuple[float, ...] = ()
         self._make_request = make_request
@@ -365,6 +388,9 @@ class Call:
 
     def has_ended(self) -> bool:
         return isinstance(self._outcome, Request) and self._outcome.done()
+
+    def is_under_way(self) -> bool:
+        return isinstance(self._outcome, Request) and not self._outcome.done()
 
     def done(self, seconds: float = 0) -> bool:
         self.channel.room.advance()

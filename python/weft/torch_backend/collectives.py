@@ -24,7 +24,7 @@ from .finisher import Finisher
 from .hooks import replace_built_in_hooks
 from .latch import Latch
 from .monitored import monitored_barrier
-from .roll_calls import roll_call
+from .roll_calls import roll_call, roll_call_before_steps
 from .steps import Steps, exchange, exchange_with_all, outline_of, sum_sparse
 from .tensors import (
     check_sizes,
@@ -80,7 +80,7 @@ class Collectives:
         own = output.detach().coalesce()
         view_of(own._values())  # Refuses what cannot be sent, before anything has been started.
         outlines = self._main.allgather(outline_of(own))
-        calls = [roll_call(self._main, "sparse_all_reduce"), outlines]
+        calls = [roll_call_before_steps(self._main, "sparse_all_reduce"), outlines]
         steps = itertools.chain(calls, sum_sparse(self._channels.steps, outlines, own, output))
         return self._start("sparse_all_reduce", opts, tensors, calls, tensors, steps=steps)
 
@@ -183,7 +183,7 @@ class Collectives:
         parts = views_of_parts(tensors, self.size(), source) if root == self.rank() else []
         check_sizes(parts, source.numel())
         sent, in_place = {root: view_of(source)}, _share_memory([source], tensors)
-        call = roll_call(self._main, "gather", root)
+        call = roll_call_before_steps(self._main, "gather", root)
         steps = exchange(self._channels.steps, call, sent, dict(enumerate(parts)), in_place)
         return self._start("gather", opts, [source], [call], results, steps=steps)
 
@@ -191,13 +191,13 @@ class Collectives:
         output, root = only(outputs), self._root_of(opts)
         parts = views_of_parts(only(inputs), self.size(), output) if root == self.rank() else []
         check_sizes(parts, output.numel())
-        call = roll_call(self._main, "scatter", root)
+        call = roll_call_before_steps(self._main, "scatter", root)
         steps = exchange(self._channels.steps, call, dict(enumerate(parts)), {root: view_of(output)})
         tensors = only(inputs) if parts else []
         return self._start("scatter", opts, tensors, [call], outputs, steps=steps)
 
     def alltoall(self, outputs: Sequence[Tensor], inputs: Sequence[Tensor], opts=None) -> Work:
-        call = roll_call(self._main, "all_to_all")
+        call = roll_call_before_steps(self._main, "all_to_all")
         in_messages = self._prepare_all_to_all(call, outputs, inputs)
         steps = exchange_with_all(self._channels.steps, call, None, lambda: in_messages)
         return self._start("all_to_all", opts, inputs, [call], outputs, steps=steps)
@@ -205,7 +205,7 @@ class Collectives:
     def all_to_all_single(self, output, input, output_splits, input_splits, opts=None) -> Work:
         output_splits = self._splits_of(output, output_splits)
         input_splits = self._splits_of(input, input_splits)
-        call = roll_call(self._main, "all_to_all")
+        call = roll_call_before_steps(self._main, "all_to_all")
 
         def prepare_messages() -> Steps:
             outputs = output.detach().split(output_splits)

@@ -21,3 +21,13 @@ _MARKS_OF_COLLECTIVES = {
 
 def roll_call(channel: Channel | Group, collective: str, root: int = 0) -> Call:
     return channel.broadcast(numpy.empty(0, _MARKS_OF_COLLECTIVES[collective]), root)
+
+
+def roll_call_before_steps(channel: Channel, collective: str, root: int = 0) -> Call:
+    """Ends only when the collectives before it have, on every rank.
+
+    Their progress counts for the roll call, but not for the steps, which are in another group.
+    """
+    call = roll_call(channel, collective, root)
+    call.follows_earlier_calls = True
+    return call

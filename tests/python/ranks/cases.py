@@ -487,6 +487,30 @@ def exchanges_after_a_long_broadcast():
     dist.all_to_all_single(ones(), ones(), group=group)
 
 
+def gather_behind_a_long_broadcast():
+    """As above, but the script does not wait for the broadcast."""
+    group = group_with(4 * SHORT)
+    gathered, total = parts() if RANK == 0 else None, ones()
+    works = [dist.broadcast(torch.ones(1_800_000), 0, group, async_op=True),
+             dist.gather(RANK * ones(), gathered, 0, group, async_op=True),
+             dist.all_reduce(total, group=group, async_op=True)]
+    for work in works:
+        work.wait()
+    assert total.equal(SIZE * ones())
+    assert all(part.equal(rank * ones()) for rank, part in enumerate(gathered or []))
+
+
+def short_timeout_behind_a_gather_that_waits():
+    """Rank 1 never calls."""
+    group = group_with(LONG)
+    if RANK == 0:
+        dist.all_reduce(ones(), group=group, async_op=True)
+        dist.gather(ones(), parts(), 0, group, async_op=True)
+        with pytest.raises(weft.TimedOutError):
+            dist.barrier(group, timeout=SHORT)
+    dist.barrier()
+
+
 def all_gather_in_place_behind_another():
     for place in RANK, 0:
         tensor = torch.full([SIZE], float(RANK))
