@@ -10,4 +10,12 @@
 
 **Cost.** One word of the client's memory. Both the daemon and the library must be of 0.3.2.
 
-**What it does not do.** If an abort is among the unsent messages the word is not set, since only the rank's death can then fail that group. The client's other groups with unsent leaves fail too, as before.
+## With an abort among them
+
+In 0.3.2 the word was not set if an abort was unsent, since only the rank's death could then fail that group. The reason was lost, and the client's other groups failed too.
+To disconnect with an operation unfinished is such an abort. The fix's author had noted this.
+
+**Fix.** The library copies the unsent aborts into its memory, and says where in two more words. The daemon acts on them, and then lets the ranks leave.
+If they cannot be copied, or outnumber the ranks that the daemon knows, the ranks count as dead, as they do for a daemon of 0.3.2.
+
+**Test.** `test_an_abort_that_found_no_room_keeps_its_reason_and_fails_no_other_group`.

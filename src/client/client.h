@@ -119,6 +119,7 @@ class Client {
   void watch_silence(Instant now);
   void give_up(const Error& error);
   void drain_backlog();
+  void bequeath_backlog();
   uint64_t messages_unread() const;
   bool is_about_to_give_up(Instant now);
   bool needs_this_client(const Operation& operation, bool may_bequeath);

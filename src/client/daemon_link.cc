@@ -132,11 +132,13 @@ void DaemonLink::send(Outgoing message) {
   flush();
 }
 
-bool DaemonLink::has_in_backlog(MessageKind kind) const {
-  return std::ranges::any_of(backlog_, [kind](const Outgoing& message) {
+std::vector<std::string> DaemonLink::in_backlog(MessageKind kind) const {
+  std::vector<std::string> messages;
+  for (const Outgoing& message : backlog_) {
     std::string_view bytes = message.bytes;
-    return take<MessageKind>(bytes) == kind;
-  });
+    if (take<MessageKind>(bytes) == kind) messages.push_back(message.bytes);
+  }
+  return messages;
 }
 
 std::set<const Descriptor*> DaemonLink::attachments_in_backlog() const {

@@ -9,6 +9,7 @@
 #include <optional>
 #include <set>
 #include <string>
+#include <vector>
 
 #include "client_protocol/presence.h"
 #include "client_protocol/protocol.h"
@@ -48,7 +49,7 @@ class DaemonLink {
   void send(Outgoing message);
   void flush();
   bool has_backlog() const { return !backlog_.empty(); }
-  bool has_in_backlog(MessageKind kind) const;
+  std::vector<std::string> in_backlog(MessageKind kind) const;
   std::set<const Descriptor*> attachments_in_backlog() const;
 
   // Takes a message out of the backlog. False if it is not there, as when the socket has taken it.

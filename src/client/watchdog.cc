@@ -212,10 +212,25 @@ void Client::drain_backlog() {
     await(awaited, deadline - now);
     if (link_.read()) link_.flush();
   }
-  // If an abort is lost, only the rank's death still fails its group.
-  if (link_.has_backlog() && !link_.has_in_backlog(MessageKind::kAbort)) {
+  if (link_.has_backlog()) bequeath_backlog();
+}
+
+// A daemon that does not find the aborts takes the ranks for dead, which also fails their groups.
+void Client::bequeath_backlog() {
+  const std::vector<std::string> aborts = link_.in_backlog(MessageKind::kAbort);
+  if (aborts.empty()) {
     arena_.table().has_left_all = 1;
+    return;
   }
+  std::string records;
+  for (std::string abort : aborts) {
+    abort.resize(kUnsentAbortBytes);
+    records += abort;
+  }
+  const Result<Extent> place = arena_.borrow(records.size());
+  if (!place || !arena_.copy_in(*place, records.data())) return;
+  arena_.table().unsent_aborts_offset = place->offset;
+  arena_.table().unsent_aborts = aborts.size();
 }
 
 // A daemon of 0.3.1 does not say what it has read, and is taken to have read all.

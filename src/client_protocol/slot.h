@@ -155,7 +155,14 @@ struct SlotTable {
   // By the library, as 1, if it disconnects before its socket has taken every Leave. Its ranks have
   // then left, and have not died. 0.3.1 knows nothing of it.
   std::atomic<uint64_t> has_left_all;
+  // By the library, in place of that word, if Aborts are unsent too: where it has put them, and how
+  // many they are. Its ranks have left once those are heard. 0.3.2 knows nothing of them.
+  std::atomic<uint64_t> unsent_aborts_offset;
+  std::atomic<uint64_t> unsent_aborts;
 };
+
+// Each is the message with its reason, cut or filled with zeros to this size.
+inline constexpr size_t kUnsentAbortBytes = 528;
 
 // A client shares one sparse file of this size. Only the pages that it uses take memory.
 #ifdef __SANITIZE_THREAD__

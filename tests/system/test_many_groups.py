@@ -74,6 +74,23 @@ def test_a_client_of_many_groups_leaves_while_its_daemon_is_paused(fabric, libra
         exchange()
 
 
+def test_an_abort_that_found_no_room_keeps_its_reason_and_fails_no_other_group(fabric, library):
+    clients, groups = form_many(fabric, library, [0, 0, 0], 1800)
+    os.kill(daemon := fabric.pid("host0"), signal.SIGSTOP)
+    for leaver, _, _ in groups[:-3]:
+        leaver.leave()
+    reasons = ["a bad batch", "a long story " * 100]
+    for (leaver, _, _), reason in zip(groups[-2:], reasons):
+        leaver.abort(reason)
+    clients[0].close()
+    os.kill(daemon, signal.SIGCONT)
+    for (_, stayer, _), reason in zip(groups[-2:], reasons):
+        failure = failure_of(lambda: stayer.receive(np.ones(1), 0).wait(PATIENCE))
+        assert failure.status == ABORTED and reason[:100] in str(failure)
+    _, sender, receiver = groups[-3]
+    wait_all([sender.send(np.ones(1), 2), receiver.receive(np.ones(1), 1)])
+
+
 def test_a_restart_hears_of_departures_that_the_last_daemon_never_read(fabric, library):
     _, groups = form_many(fabric, library, [0, 1], 1800)
     os.kill(daemon := fabric.pid("host0"), signal.SIGSTOP)

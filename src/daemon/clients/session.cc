@@ -12,6 +12,7 @@ namespace weft::clients {
 namespace {
 
 constexpr size_t kLongestReason = 500;
+static_assert(sizeof(Abort) + kLongestReason <= kUnsentAbortBytes);
 
 Error out_of_descriptors(const Daemon& daemon) {
   return {ErrorCode::kUnavailable,
@@ -75,10 +76,28 @@ bool Session::must_wait_for_room() const {
          !FileDispatcher::has_room_for_bequests(user_);
 }
 
+// Acts on what the client's socket had no room for. Returns whether its ranks have left, not died.
+bool Session::finish_parting(Instant now) {
+  const SlotTable& table = account_->memory->table();
+  if (table.has_left_all != 0) return true;
+  // A rank aborts once, and no client may make the daemon read more than that.
+  const uint64_t count = table.unsent_aborts;
+  if (count == 0 || count > members_.size()) return false;
+  const auto records =
+      account_->memory->find({table.unsent_aborts_offset, count * kUnsentAbortBytes});
+  if (!records) return false;
+  for (size_t at = 0; at < records->size(); at += kUnsentAbortBytes) {
+    const std::string record(reinterpret_cast<const char*>(&(*records)[at]), kUnsentAbortBytes);
+    if (!abort(record.substr(0, record.find('\0', sizeof(Abort))), now)) return false;
+  }
+  return true;
+}
+
 void Session::close(Instant now) {
+  const bool has_left = !members_.empty() && finish_parting(now);
   for (const auto& [number, member] : members_) {
     refund(member);
-    if (account_->memory->table().has_left_all != 0) {
+    if (has_left) {
       services_.groups.leave(*member.group, member.rank, now);
     } else {
       services_.groups.lose(*member.group, member.rank, now);

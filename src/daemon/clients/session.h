@@ -71,6 +71,7 @@ class Session {
   bool is_overdrawn() const { return standing_ != nullptr && standing_->is_overdrawn; }
   Status admit(const Join& join, std::span<const HostId> hosts, Instant now);
   void note_failure(MemberNumber number, const Error& error);
+  bool finish_parting(Instant now);
   void refund(const Member& member);
 
   Descriptor socket_;
