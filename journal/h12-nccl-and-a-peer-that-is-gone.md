@@ -40,4 +40,12 @@ and one that left more than 256 groups while its daemon was down. Each has a tes
 It could drop a record safely once all the group's other ranks have gone, or have been told. But either takes a packet for every pair of hosts at the end of every group, and neither reaches a rank that has yet to join.
 A client that cannot open the file is still known only by its process.
 
+**No fix can be complete.** Let a rank join and leave before its peer has joined, and let enough groups follow. There are more sets of departed ids than states of the hosts' memory, so for some id the hosts are in
+the same state whether its rank has left or has yet to come. They must answer both alike, and the late rank must not be called gone. These partial fixes were weighed for 0.3.3, and none was built:
+
+- *Tell the group's hosts when a record is dropped.* That helps a peer that had joined by then. But every record is dropped in the end, so each join would cost a packet, an answer and retries for every host of an old group, whose roster would have to be kept, on disk too.
+- *Let idle peers ask now and then.* A user can form 65,536 groups in seconds, so no period is safe.
+- *Call a rank gone if the asker has met it and its host does not know it.* After a restart with an empty disk, that is also true of a rank whose process is merely stopped.
+- *Drop the records of one-host groups first.* The script would pass, and the bug would stay.
+
 **A second tester** tried for a false departure: 556 groups of ranks with both libraries, among 64 restarts that drew a daemon of 0.3.0 or 0.3.1, with a rank stopped through each and `presence` removed in a quarter. None failed.
