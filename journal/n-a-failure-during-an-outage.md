@@ -12,7 +12,19 @@ That is the acknowledgement, so no packet is new, and daemons of 0.3.1 give it t
 
 **Cost.** Three more packets for each host of a failed group. A silent host costs two packets a round, however many groups have failed, for up to an hour.
 
-**Limits.** Reminders are kept in memory, 65,536 for each user. If the daemon restarts before they are heard, a living rank gives it the failure again, and a dead one counts as having died while its daemon was down.
+**Limits.** Reminders are kept in memory, 65,536 for each user.
 The soak does not run them, since they are the daemon's.
 
 **A second tester** failed 4,000 groups during an outage, twice. All were told within 8 s of its end, a sound group was not delayed, and the daemon grew by 2 MB the second time.
+
+## A restart during the outage
+
+The fix's author had noted that reminders ended with their daemon. A living rank gives the next one the failure again, but one that had died or exited counted as having left: its reason was lost, and ranks that did not wait for it were never told.
+
+**Fix.** Each failure is also appended to a mapped file beside the socket (`FailureLog`), which is emptied once all hosts have heard. A new daemon fails those groups and goes on reminding.
+
+**Tests.** `test_a_failure_is_told_after_an_outage_in_which_its_daemon_has_restarted`, and `failure_log_test.cc`.
+
+**Cost.** 512 KiB for each daemon. After a restart, hosts that had heard are reminded once more.
+
+**Limits.** The file holds about 5,000 failures of small groups, of all users together, and starts again when it is full. A rank whose record is lost, by that or with the disk, counts as having died while its daemon was down.

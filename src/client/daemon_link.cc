@@ -4,7 +4,6 @@
 #include <fmt/core.h>
 #include <pthread.h>
 
-#include <algorithm>
 #include <array>
 #include <mutex>
 #include <set>

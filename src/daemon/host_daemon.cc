@@ -97,6 +97,8 @@ Result<std::unique_ptr<HostDaemon>> HostDaemon::start(EventLoop& loop, const Clu
     daemon->clients_->keep_fills_in(
         map_notes(directory / "fills", clients::HoleFiller::words_for_notes()));
   }
+  daemon->clients_->keep_failures_in(
+      {map_notes(directory / "failures", clients::FailureLog::kWords), self});
   host.set_rank_directory(&daemon->clients_->groups());
 
   const LaneNicOpener& open_nic = daemon->devices_.open_lane_nic;

@@ -273,6 +273,26 @@ def test_a_failure_is_told_after_an_outage_to_ranks_that_do_not_ask(make_fabric,
         assert failure.status == ABORTED and "a bad batch" in str(failure)
 
 
+def test_a_failure_is_told_after_an_outage_in_which_its_daemon_has_restarted(make_fabric, library):
+    """The rank has exited, and cannot tell the new daemon."""
+    fabric = make_fabric()
+    stayer, aborter = library.form(fabric, [0, 2], TIMEOUT)
+    witness = library.connect(fabric.socket(2))
+    fabric.run("fault", "down", "host0-leaf0")
+    aborter.abort("a bad batch")
+    failure_of(lambda: library.call("group_has_left", aborter.handle, 0, byref(c_int())))
+    aborter.client.close()
+    for _ in range(2):
+        old = fabric.pid("host2")
+        fabric.run("fault", "kill", "host2", "--for", "100ms")
+        wait_for(lambda: fabric.pid("host2") not in (None, old))
+        witness.join(os.urandom(16), 0, [2], TIMEOUT)
+    fabric.run("fault", "heal")
+    failure = failure_of(lambda: wait_for(
+        lambda: library.call("group_has_left", stayer.handle, 0, byref(c_int())) != OK))
+    assert failure.status == ABORTED and "a bad batch" in str(failure)
+
+
 def test_an_abort_keeps_its_reason_if_the_rank_leaves_while_its_daemon_is_down(fabric, library):
     stayer, leaver = library.form(fabric, HOSTS[:2], TIMEOUT)
     stop_daemon(fabric, 1)

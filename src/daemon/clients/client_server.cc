@@ -104,6 +104,11 @@ ClientServer::~ClientServer() {
   unlink(path_.c_str());
 }
 
+void ClientServer::keep_failures_in(FailureLog log) {
+  groups_.keep_failures_in(log, loop_.now());
+  expire();
+}
+
 void ClientServer::keep_ranks_in(RankLedger ledger) {
   groups_.keep_ranks_in(std::move(ledger));
   expire();

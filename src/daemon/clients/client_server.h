@@ -26,6 +26,8 @@ class ClientServer {
 
   // Reads the last daemon's ledger, and goes on with it.
   void keep_ranks_in(RankLedger ledger);
+  // Likewise its log of failures.
+  void keep_failures_in(FailureLog log);
 
   // The same for its count of the holes that it has filled in tenants' memory.
   void keep_fills_in(std::span<uint64_t> words) {

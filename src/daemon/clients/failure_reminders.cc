@@ -18,15 +18,35 @@ constexpr size_t kMostInRound = 256;
 
 }  // namespace
 
+void FailureReminders::keep_in(FailureLog log, int hosts_in_fabric, Instant now) {
+  std::vector<FailureLog::Record> records = log.records();
+  log_ = log;
+  log_.clear();
+  for (FailureLog::Record& record : records) {
+    // One that ends too late is from before a reboot, which has set the clock back.
+    if (record.until <= now || record.until > now + kLongestReminding) continue;
+    std::erase_if(record.hosts, [&](HostId host) { return host >= hosts_in_fabric; });
+    // For those who ask. It is announced to nobody, since thousands at once would delay sound work.
+    host_.abort(record.group, {}, record.error, now, record.share);
+    add(record, now);
+  }
+}
+
 void FailureReminders::add(GroupId group, std::span<const HostId> hosts, const Error& error,
                            UserId share, Instant now) {
+  add({group, {hosts.begin(), hosts.end()}, error, share, now + kLongestReminding}, now);
+}
+
+void FailureReminders::add(const FailureLog::Record& record, Instant now) {
   if (peers_.empty()) next_round_ = now + kRoundPeriod;
-  const Reminder reminder{std::make_shared<const Error>(error), now + kLongestReminding};
-  size_t& count = counts_[share];
-  for (const HostId host : hosts) {
+  const Reminder reminder{std::make_shared<const Error>(record.error), record.until};
+  size_t& count = counts_[record.share];
+  const size_t count_before = count;
+  for (const HostId host : record.hosts) {
     if (host == self_ || count >= kMostForShare) continue;
-    if (peers_[{host, share}].unheard.emplace(group, reminder).second) ++count;
+    if (peers_[{host, record.share}].unheard.emplace(record.group, reminder).second) ++count;
   }
+  if (count > count_before) log_.append(record);
 }
 
 void FailureReminders::note_heard(GroupId group, HostId host) {
@@ -43,6 +63,7 @@ void FailureReminders::expire(Instant now) {
   next_round_ = now + kRoundPeriod;
   for (auto& [key, peer] : peers_) remind(key.first, key.second, peer, now);
   std::erase_if(peers_, [](const auto& each) { return each.second.unheard.empty(); });
+  if (peers_.empty()) log_.clear();
 }
 
 void FailureReminders::remind(HostId host, UserId share, Peer& peer, Instant now) {

@@ -5,6 +5,7 @@
 #include <span>
 
 #include "core/node/host.h"
+#include "daemon/clients/failure_log.h"
 
 namespace weft::clients {
 
@@ -15,6 +16,9 @@ namespace weft::clients {
 class FailureReminders {
  public:
   FailureReminders(Host& host, HostId self) : host_(host), self_(self) {}
+
+  // Takes over what the last daemon had yet to tell, and goes on with its log.
+  void keep_in(FailureLog log, int hosts_in_fabric, Instant now);
 
   // `share` pays for the packets.
   void add(GroupId group, std::span<const HostId> hosts, const Error& error, UserId share,
@@ -37,10 +41,12 @@ class FailureReminders {
     size_t answers = 0;  // Since the last round.
   };
 
+  void add(const FailureLog::Record& record, Instant now);
   void remind(HostId host, UserId share, Peer& peer, Instant now);
 
   Host& host_;
   HostId self_;
+  FailureLog log_;
   std::map<std::pair<HostId, UserId>, Peer> peers_;
   std::map<UserId, size_t> counts_;
   Instant next_round_{};

@@ -45,6 +45,10 @@ GroupTable::~GroupTable() {
   daemon_.host.find_waits_by(nullptr);
 }
 
+void GroupTable::keep_failures_in(FailureLog log, Instant now) {
+  reminders_.keep_in(log, daemon_.settings.shape.hosts(), now);
+}
+
 Result<LocalGroup*> GroupTable::join(const User& user, const Owner& owner, const Join& join,
                                      std::span<const HostId> hosts) {
   Result<Roster> roster = Roster::make(hosts, daemon_.settings.shape, round_trip_in(join.key));

@@ -21,6 +21,7 @@ class GroupTable : public RankDirectory {
   ~GroupTable() override;
 
   void keep_ranks_in(RankLedger ledger) { ledger_ = std::move(ledger); }
+  void keep_failures_in(FailureLog log, Instant now);
 
   // The group stays for as long as the rank is present.
   Result<LocalGroup*> join(const User& user, const Owner& owner, const Join& join,
