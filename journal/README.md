@@ -182,6 +182,7 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 | [n-a-long-gather](n-a-long-gather.md) | Its messages were no progress for a rank that had gone on, so the ranks now end it together. |
 | [n-the-built-in-fp16-hook](n-the-built-in-fp16-hook.md) | It cannot read a future from Python, so its Python form is registered instead. |
 | [n-a-forked-rank-that-returned](n-a-forked-rank-that-returned.md) | A child of multiprocessing runs no exit handler, and so counted as dead. |
+| [n-a-receive-that-aborted-a-collective](n-a-receive-that-aborted-a-collective.md) | When its peers had left, an `irecv` aborted a group whose last collective was still finishing. |
 | [n-the-timeout-of-an-earlier-call](n-the-timeout-of-an-earlier-call.md) | An even all-to-all took the timeout that an earlier call had left in its channel. |
 | [n-files-that-never-left-the-library](n-files-that-never-left-the-library.md) | Sends of files were dropped if their client disconnected while its daemon was down or frozen. |
 | [n-a-host-that-sends-too-many-files](n-a-host-that-sends-too-many-files.md) | A send beyond the 1,024th was refused, and now waits its turn in its client. |

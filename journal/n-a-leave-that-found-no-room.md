@@ -19,3 +19,15 @@ To disconnect with an operation unfinished is such an abort. The fix's author ha
 If they cannot be copied, or outnumber the ranks that the daemon knows, the ranks count as dead, as they do for a daemon of 0.3.2.
 
 **Test.** `test_an_abort_that_found_no_room_keeps_its_reason_and_fails_no_other_group`.
+
+## A Python script that never disconnected
+
+**How it showed.** A tester of the clients ended two scripts well while their daemon was paused, and both were called dead: a PyTorch rank that had used a tag, and a NumPy script of 600 groups that still had an array from `zeros()`.
+
+**Cause.** Only `weft_disconnect` set the word, and Python calls that only when nothing refers to the connection. The array did. In the rank, a thread was inside a question to the daemon, so its group could not even be destroyed.
+
+**Fix.** `Client.close()`, which also runs at exit, calls the new `weft_prepare_exit`. That sets the word and frees nothing. It aborts groups with unfinished operations and refuses new ones, so the word cannot hide a rank's part.
+
+**Test.** `test_a_script_ends_under_a_frozen_daemon_and_never_disconnects`.
+
+**Cost.** One more function in the C API. `close()` waits 2 s longer if an abort finds no room in the socket.

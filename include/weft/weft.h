@@ -56,6 +56,12 @@ WEFT_API weft_status weft_connect(const char* socket_path, weft_client** client)
  * weft_flush_files has told of that. */
 WEFT_API void weft_disconnect(weft_client* client);
 
+/* For a process that may end without weft_disconnect, because another thread is still in a call or
+ * buffers are still in use. Its ranks then count as having left, and not as dead. Groups with
+ * unfinished operations are aborted, and no more operations can be started in any. Nothing is
+ * freed. It waits, for 2 s at most, only if the daemon is too far behind to be told of an abort. */
+WEFT_API weft_status weft_prepare_exit(weft_client* client);
+
 /* Names the job that this process belongs to, for `weft status`, the page and the metrics. Until
  * then the name is $WEFT_JOB, or else Slurm's name for the job. The first 64 characters count, and
  * any but letters, digits and ".-_" are shown as "_". Ranks need not agree. */

@@ -159,9 +159,11 @@ class Client:
         self._connection = None  # First, so that a group which is being joined sees it.
         for group in list(self._groups):
             group.close()
-        if connection is not None and self._file_transfers and os.getpid() == self._process:
-            # Disconnecting does this too, but never comes while the script keeps a request or array.
-            status = PENDING
+        if connection is not None and os.getpid() == self._process:
+            # Disconnecting does all this too, but never comes while the script keeps a request or an
+            # array, or while another thread is in a call.
+            library().weft_prepare_exit(connection)
+            status = PENDING if self._file_transfers else OK
             while status == PENDING:
                 status = library().weft_flush_files(connection, LONGEST_CALL_SECONDS)
         failure = None if status == OK else last_error(status)

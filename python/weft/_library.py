@@ -27,6 +27,7 @@ _SIGNATURES: dict[str, list] = {
     "weft_last_error": [c_char_p],
     "weft_connect": [c_int, c_char_p, _OUT],
     "weft_disconnect": [None, _HANDLE],
+    "weft_prepare_exit": [c_int, _HANDLE],
     "weft_name_job": [c_int, _HANDLE, c_char_p],
     "weft_host": [c_int, _HANDLE],
     "weft_find_host": [c_int, _HANDLE, c_char_p, c_double, _OUT],

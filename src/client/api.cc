@@ -227,6 +227,13 @@ void weft_disconnect(weft_client* client) {
   if (client != nullptr && !client->client->is_inherited()) delete client;
 }
 
+weft_status weft_prepare_exit(weft_client* owner) {
+  return with_client(client_of(owner), [](Client& client) {
+    client.prepare_exit();
+    return Status();
+  });
+}
+
 weft_status weft_name_job(weft_client* owner, const char* name) {
   return with_client(client_of(owner), [&](Client& client) -> Status {
     if (name == nullptr) return invalid("weft_name_job was given a null pointer");

@@ -264,15 +264,19 @@ void Client::leave(Membership& membership) {
   depart(membership);
 }
 
+void Client::abort_for_leaving(Membership& membership) {
+  fail(membership,
+       {ErrorCode::kAborted, fmt::format("rank {} on {} left its group with operations unfinished",
+                                         membership.rank, name_)});
+}
+
 void Client::depart(Membership& membership) {
   for (const Operation& operation : operations_) {
     if (!operation.is_active || operation.membership.get() != &membership) continue;
     if (slot_of(operation).is_concluded()) {
       settle(operation);
     } else {
-      fail(membership, {ErrorCode::kAborted,
-                        fmt::format("rank {} on {} left its group with operations unfinished",
-                                    membership.rank, name_)});
+      abort_for_leaving(membership);
     }
   }
   send({encode(Leave{.member = membership.number})});
@@ -371,6 +375,7 @@ Result<Operation*> Client::submit(const std::shared_ptr<Membership>& membership,
   uint64_t& started = membership->operations_started[sequence_of(collective, call.receives)];
   if (status && knowledge_for(call) > daemons_knowledge_) fail(*membership, daemon_is_too_old());
   if (status && membership->failure) status = *membership->failure;
+  if (status && is_exiting_) status = Error{ErrorCode::kInvalid, "the client has been closed"};
   if (status && started == most_operations(collective)) {
     status = Error{ErrorCode::kInvalid, "these two ranks have made 2^31 sends: form a new group"};
   }

@@ -23,6 +23,9 @@ class Client {
   static Result<std::unique_ptr<Client>> connect(const std::filesystem::path& socket);
   ~Client();
 
+  // The end of the process is then no death of its ranks, even if the destructor never runs.
+  void prepare_exit();
+
   HostId host() const { return static_cast<HostId>(welcome_.host); }
   const std::string& name() const { return name_; }  // That host's.
   const Shape& shape() const { return welcome_.shape; }
@@ -104,6 +107,7 @@ class Client {
   void settle(const Operation& operation);
   void fail(Membership& membership, const Error& error);
   void fail_unfinished(const Membership& membership, const Error& error);
+  void abort_for_leaving(Membership& membership);
   void depart(Membership& membership);
   void release_if_unused(Membership& membership);
   void record_success(const Operation& operation);
@@ -163,6 +167,7 @@ class Client {
 
   Descriptor doorbell_;
   bool is_stopping_ = false;
+  bool is_exiting_ = false;
   bool awaits_places_ = false;  // Some send of a file may have none yet.
   Duration tick_ = 1s;
   Duration retry_delay_{};

@@ -90,6 +90,22 @@ Client::~Client() {
   report_lost_sends();
 }
 
+// No Leave is sent for the groups that remain, since other threads may yet ask about them.
+void Client::prepare_exit() {
+  std::unique_lock lock(mutex_);
+  is_exiting_ = true;
+  for (const Operation* operation : unfinished()) {
+    if (operation->sequence) abort_for_leaving(*operation->membership);
+  }
+  const Instant deadline = clock_now() + kLongestParting;
+  while (!link_.in_backlog(MessageKind::kAbort).empty() && clock_now() < deadline) {
+    lock.unlock();
+    std::this_thread::sleep_for(kPartingGlance);
+    lock.lock();
+  }
+  if (link_.has_backlog() || !memberships_.empty()) bequeath_backlog();
+}
+
 Status Client::meet_daemon() {
   if (Status opened = link_.open(); !opened) return opened;
   const Instant deadline = clock_now() + kLongestGreeting;
@@ -218,10 +234,8 @@ void Client::drain_backlog() {
 // A daemon that does not find the aborts takes the ranks for dead, which also fails their groups.
 void Client::bequeath_backlog() {
   const std::vector<std::string> aborts = link_.in_backlog(MessageKind::kAbort);
-  if (aborts.empty()) {
-    arena_.table().has_left_all = 1;
-    return;
-  }
+  arena_.table().has_left_all = aborts.empty() ? 1 : 0;
+  if (aborts.empty()) return;
   std::string records;
   for (std::string abort : aborts) {
     abort.resize(kUnsentAbortBytes);

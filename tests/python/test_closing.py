@@ -33,6 +33,53 @@ def test_a_client_is_closed_while_another_thread_joins(fabric):
     """, fabric.pid("host0"))
 
 
+@pytest.mark.parametrize("keeps, groups, aborts", [
+    ("an array", 600, False), ("a thread", 1, False), ("an array", 600, True), ("a thread", 1, True),
+])
+def test_a_script_ends_under_a_frozen_daemon_and_never_disconnects(fabric, keeps, groups, aborts):
+    """It has left, and not died. But its abort must not be lost, even if the socket is full."""
+    leaver = textwrap.dedent("""
+        import os, signal, sys, threading, time, weft
+
+        daemon, keeps, aborts, *ids = sys.argv[1:]
+        with weft.connect() as client:
+            groups = [client.join(bytes.fromhex(each), 0, [0, 0, 0], timeout=600) for each in ids]
+            kept = client.zeros(8) if keeps == "an array" else None
+            os.kill(int(daemon), signal.SIGSTOP)
+            if keeps == "a thread":
+                threading.Thread(target=groups[0].find_sender, daemon=True).start()
+                time.sleep(0.5)
+            for group in groups[:-1]:
+                group.close()
+            if aborts == "True":
+                groups[-1].abort()
+    """)
+    run(fabric, """
+        import os, signal, subprocess, sys, time, numpy, pytest, weft
+
+        leaver, count, daemon, keeps, aborts = sys.argv[1:]
+        client = weft.connect()
+        ids = [client.draw_group_id() for _ in range(int(count))]
+        one, two = [client.join(ids[-1], rank, [0, 0, 0], timeout=600) for rank in (1, 2)]
+        try:
+            subprocess.run([sys.executable, "-c", leaver, daemon, keeps, aborts, *map(bytes.hex, ids)],
+                           check=True)
+        finally:
+            os.kill(int(daemon), signal.SIGCONT)
+
+        def exchange():
+            while not one.has_left(0):
+                time.sleep(0.01)
+            for request in one.send(numpy.ones(1), 2), two.receive(numpy.ones(1), 1):
+                request.wait()
+
+        if aborts == "True":
+            pytest.raises(weft.AbortedError, exchange)
+        else:
+            exchange()
+    """, leaver, groups, fabric.pid("host0"), keeps, aborts)
+
+
 @pytest.mark.parametrize("handler", ["raises", "closes"])
 def test_a_signal_comes_at_any_moment(fabric, handler):
     run(fabric, """

@@ -63,6 +63,7 @@ def succeed(job):
     ("dead_rank", [0, 2]),
     ("departed_rank", [0, 0]),
     ("departed_rank_among_others", [0, 1, 2]),
+    ("receives_that_nobody_is_left_for", [0, 2]),
     ("others_go_on_after_a_rank_has_left", [0, 1, 2]),
 ], ids=lambda value: value if isinstance(value, str) else len(value))
 def test_case(fabric, tmp_path, case, hosts):

@@ -5,7 +5,7 @@ import threading
 import time
 from typing import Callable
 
-from .. import AbortedError, Error, InvalidError, TimedOutError
+from .. import AbortedError, Error, InvalidError, PeerLostError, TimedOutError
 from .._arrays import Array
 from .calls import Call, Channel, Queue
 from .latch import Latch
@@ -77,10 +77,16 @@ class Inbox:
         with self._lock:
             if receive in self._unmatched:
                 self._unmatched.remove(receive)
-                if receive.sender is not None:  # The next receive would be given its message.
+                if self._may_yet_be_sent_to(receive, error):  # The next would be given its message.
                     self.channel.group.abort(str(error))
                 receive.settle(error)
                 self._hasten_those_asked_for()
+
+    def _may_yet_be_sent_to(self, receive: "Receive", error: Error) -> bool:
+        # The group has failed, or all others have left and this rank's last calls may still end well.
+        if isinstance(error, PeerLostError):
+            return receive.sender == self.channel.rank
+        return receive.sender is not None
 
     def _start_first_for(self, sender: int) -> bool:
         for receive in self._unmatched:

@@ -798,6 +798,19 @@ def departed_rank_among_others():
     gone(dist.destroy_process_group, bystanders=SIZE - 2)
 
 
+def receives_that_nobody_is_left_for():
+    """They must not abort the group, in which a collective may still lack an acknowledgement."""
+    dist.barrier()
+    if RANK == 1:
+        hear("posted")
+        return dist.destroy_process_group()
+    works = [dist.irecv(ones()), dist.irecv(ones(), 1)]  # The first keeps the second from starting.
+    tell("posted")
+    for call in [*(work.wait for work in works), dist.barrier]:
+        with pytest.raises(weft.PeerLostError, match="rank 1"):
+            call()
+
+
 def others_go_on_after_a_rank_has_left():
     dist.barrier()
     if RANK == 2:
