@@ -30,10 +30,10 @@ None of the 40 seeds fails, and a step that needs 1.3 s mostly takes 2 to 4.
 **The soak then found** that the guard held the probes of any crawling cable once some leaf had a last path, even by another cable. In seed 3486 with three lanes, a link that crawled and dropped large packets
 so got no verdict. Only a cable that some leaf has no way round is now guarded (`Soak.HoldsBackNoProbesOfACrawlingCableThatIsOnNoLastPath`).
 
-## Still open
+## The third mend
 
 **A second tester** ran the original case five times on processes, and it passed. So did two crawling paths beside a blackhole, and a drain of the other spine.
-But if the other path drops only large packets, a sum with a timeout of 4 s mostly fails (`tests/open_bugs/crawling_last_path_beside_a_wrong_mtu.py`), and narrowing the guard made that worse:
+But if the other path drops only large packets, a sum with a timeout of 4 s mostly failed, and narrowing the guard made that worse:
 
 | timeouts | 0.3.0 | before the guard was narrowed | since |
 |---|---|---|---|
@@ -41,7 +41,25 @@ But if the other path drops only large packets, a sum with a timeout of 4 s most
 | simulated, of 30 seeds | 30 | 4 | 16 |
 | the same, if the other path drops only the data class | | 0 | 2 |
 
-The likely cause, by reading: until probes convict the other path it counts as a way round, so the crawling cable's probes are not held.
+**The cause.** Until probes convict the other path it counts as a way round, so the crawling cable's probes were not held. A trace showed them taking all of the link for seconds.
+That verdict is late for the same reason, since some of its detours wait in that queue.
 
-Two mends failed. To guard also a cable whose own path has failed, while only one other is left, brings the 16 seeds back to 4, but seed 3486 breaks *detection* again.
+**The fix.** The guard also acts, whatever the labels say, on probes that come back later than `probe_patience`. So the hold on a link at 9%, as in seed 3486, ends as soon as its queue is shorter than that.
+
+| simulated timeouts, of 30 seeds | 0.3.2 | now |
+|---|---|---|
+| the case above | 13 | 0 |
+| the wrong MTU is at the far end of its path | 16 | 0 |
+| the link crawls at the near end | 25 | 0 |
+| three spines, two with a wrong MTU | 28 | 0 |
+
+**The test** is `SurvivingPath.IsNotFilledByProbesIfItCrawlsBesideAWrongMtu`.
+
+**The cost.** A link at 2% is failed later, also where the other paths are sound. With two spines at 40 Mb/s that took 10 s and not 3, and 100 steps meanwhile took 10.8 s and not 8.0.
+With four spines at 100 Gb/s it took 8 ms and not 5, and the steps a quarter longer. The transfer over the last path still takes 8 to 11 s, where the link's rate would allow 1.3.
+
+**What failed.** To guard every cable that has only one way round doubled the time to a verdict on a link at 9%, and does nothing for three spines. To guard a cable once it has a verdict left 4 to 14 of the 30, and
+to wait for twice the patience, or to give probes half of the link, up to 8 of 40.
+
+Two earlier mends failed too. To guard also a cable whose own path has failed, while only one other is left, brings the 16 seeds back to 4, but seed 3486 breaks *detection* again.
 To do so only if that path is labelled too slow keeps seed 3486, but leaves 15.

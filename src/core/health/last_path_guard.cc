@@ -36,7 +36,10 @@ void LastPathGuard::probe_returned(const Packet& probe, Instant arrived_at) {
   if (settings_.rate_is_nominal || away <= timing_.probe_return) return;
   const auto series =
       std::ranges::find(series_, probe.stream_id, &std::pair<uint64_t, Link>::first);
-  if (series == series_.end() || !has_no_way_round(series->second)) return;
+  if (series == series_.end()) return;
+  // A way round may drop data and have no verdict yet, since the probes that would find that wait
+  // in this queue too. So a queue that outlasts all patience with probes is cut down in any case.
+  if (away <= timing_.probe_patience && !has_no_way_round(series->second)) return;
 
   Cable& cable = cables_[series->second];
   const Duration memory = kPatiencesOfMemory * timing_.probe_patience;

@@ -9,8 +9,8 @@
 
 namespace weft {
 
-// Keeps probes from filling a crawling link that data has no way round. They pass the data there,
-// and every host of a leaf sends its own, so each must take far less than its usual budget.
+// Keeps probes from filling a crawling link that data may have no way round. They pass the data
+// there, and every host of a leaf sends its own, so each must take far less than its usual budget.
 //
 // The sign is a cable's probes coming back overdue and ever later, as they do from a growing queue
 // and not from a link that merely delays them. Only that cable's probes are held.

@@ -95,6 +95,25 @@ TEST(SurvivingPath, IsNotFilledByTheProbesOfManyHostsIfItCrawls) {
   }
 }
 
+// Small packets cross the other paths, which are long held to be sound.
+TEST(SurvivingPath, IsNotFilledByProbesIfItCrawlsBesideAWrongMtu) {
+  const std::vector<std::vector<std::string>> cases = {
+      {"leaf0>spine1"}, {"spine1>leaf1"}, {"leaf0>spine1", "leaf0>spine2"}};
+  for (const std::vector<std::string>& links : cases) {
+    std::string faults;
+    for (const std::string& link : links) {
+      faults +=
+          fmt::format("{{kind = 'blackhole', link = '{}', over = '1500B', at = '160ms'}},", link);
+    }
+    expect_completion(8, fmt::format(R"(
+      fabric = {{leaves = 3, spines = {}, hosts_per_leaf = 3, link_rate = '40Mbps', link_delay = '200us'}}
+      job = [{{name = 'a', kind = 'allreduce', hosts = '0,3', size = '128KiB'}},
+             {{name = 'b', kind = 'allreduce', hosts = '0,3', size = '128KiB', timeout = '4s', start = '200ms'}}]
+      fault = [{} {{kind = 'degrade', link = 'spine0>leaf1', share = 0.02, at = '150ms'}}])",
+                                     links.size() + 1, faults));
+  }
+}
+
 // The leaf holds a window of packets from each lane of the daemon's earlier life.
 TEST(SurvivingPath, CarriesNewDataPastThatOfASenderThatRestarted) {
   expect_completion(3, R"(
