@@ -317,8 +317,11 @@ Status Operation::receive_ack(Sender& sender, const Ack& ack, Instant now) {
   const bool is_first_answer = !sender.has_started();
   const Result<bool> has_advanced = sender.receive(ack, now);
   if (!has_advanced) return has_advanced.error();
-  if (ack.standing == Ack::Standing::kOpen && !sender.is_unknown_there()) {
+  if (sender.is_finished() ||
+      (ack.standing == Ack::Standing::kOpen && !sender.is_unknown_there())) {
     note_ranks_present(sender.peer());
+  } else if (!request_.is_file() && sender.is_forgotten_there()) {
+    warnings_.lost_peers().note_lost(sender.peer(), now);
   }
   if (*has_advanced) {
     // The first answer says how far the stream has come, which an earlier daemon may have known.
@@ -558,6 +561,7 @@ void Operation::note_answer_from(HostId peer, Instant asked_at, Instant now) {
 
 // A rank that is stopped while its daemon restarts seems lost, until it resumes the operation.
 void Operation::note_ranks_present(HostId peer) {
+  warnings_.lost_peers().note_present(peer);
   if (lost_peer_ != peer || request_.is_on_side_lane) return;
   lost_peer_.reset();
   if (request_.forget_lost_peer) request_.forget_lost_peer(peer);

@@ -82,6 +82,9 @@ class Operation {
   // Its last warning, if that is to go to this host once more because its echo is missing.
   std::optional<Warning> echo_due(Instant now);
 
+  // A host that has lost its ranks, if the group should now be told although this has not stalled.
+  std::optional<HostId> news_of_loss_due(Instant now);
+
   Progress& progress() { return progress_; }
 
   // Keeps its progress, and tells the hosts that have asked. `is_last` is for when it has finished.

@@ -252,6 +252,11 @@ std::optional<Warning> Operation::echo_due(Instant now) {
   return warnings_.last_said();
 }
 
+std::optional<HostId> Operation::news_of_loss_due(Instant now) {
+  if (request_.is_on_side_lane || now >= progress_.idle_since() + timeout_ / 2) return std::nullopt;
+  return warnings_.lost_peers().take_news(timeout_, now);
+}
+
 bool Operation::hears_no_peer(Instant now) const {
   return std::ranges::none_of(
       answered_at_, [&](const auto& answer) { return is_waiting_too(answer.first, now); });
@@ -426,6 +431,12 @@ Error Operation::explain_timeout(const std::vector<Suspect>& suspects, Instant n
   const Suspect& first = suspects.front();
   std::string message = fmt::format("{}: {} {}", stalled, host_name(peer),
                                     cut.empty() ? first.symptom : "is cut off: " + cut);
+  const std::optional<HostId> lost = warnings_.lost_peers().find(timeout_, now);
+  if (lost && lost != peer && first.may_be_held_up) {
+    return {first.code,
+            fmt::format("{}; but first, {} {}", message, host_name(*lost), LostPeers::kSymptom),
+            *lost};
+  }
   // If the peer has only lately fallen silent, or this host's own echo has too, a later fault has
   // hit one of them, and what was heard before that says more than the silence.
   const bool has_lost_touch =

@@ -212,6 +212,7 @@ class Transport {
   void share_out_local_work(Instant now);
   void announce(Instant now);
   void warn(Operation& operation, const Warning& warning);
+  void tell_of_loss(const Request& request, HostId lost);
   void receive_warning(const StallWarning& warning, HostId witness, Instant now);
   void explain_stall(GroupId group, HostId asker, Instant now);
   void receive_query(const ProgressQuery& query, HostId asker, Instant now);

@@ -199,6 +199,7 @@ void Transport::expire_queue(const OperationId& first, Instant now) {
       send(StallWarning{id.group, warning->culprit, warning->symptom}.to_packet(), warning->witness,
            OperationId{id.group});
     }
+    if (const auto lost = operation.news_of_loss_due(now)) tell_of_loss(operation.request(), *lost);
     feed_if_starved(operation);
     if (std::exchange(is_first, false)) operation.hurry_opens(now);
     follow_up(operation, now);

@@ -9,8 +9,19 @@ namespace weft {
 
 void Transport::receive_warning(const StallWarning& warning, HostId witness, Instant now) {
   const auto found = warnings_.find(warning.group);
-  if (found != warnings_.end()) {
+  if (found == warnings_.end()) return;
+  if (warning.symptom == LostPeers::kSymptom) {
+    found->second.lost_peers().hear(warning.culprit, now);
+  } else {
     found->second.hear({witness, warning.culprit, warning.symptom, now});
+  }
+}
+
+// This host is not stalled, so it awaits no echo.
+void Transport::tell_of_loss(const Request& request, HostId lost) {
+  const Packet packet = StallWarning{request.id.group, lost, LostPeers::kSymptom}.to_packet();
+  for (const HostId host : request.hosts) {
+    if (host != context_.self && host != lost) send(packet, host, request.id);
   }
 }
 

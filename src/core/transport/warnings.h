@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "core/transport/lost_peers.h"
 #include "core/wire/messages.h"
 
 namespace weft {
@@ -55,6 +56,8 @@ class Warnings {
   // Whether a host other than `self` has named `culprit` `since`.
   bool is_named_by_another(HostId self, HostId culprit, Instant since) const;
 
+  LostPeers& lost_peers() { return lost_peers_; }
+
  private:
   void keep(const Warning& warning);
 
@@ -63,6 +66,7 @@ class Warnings {
   std::optional<Instant> heard_at_;
   std::optional<Warning> echoed_;  // The last that has come back, as it was said.
   Instant unechoed_since_ = kNever;
+  LostPeers lost_peers_;
 };
 
 }  // namespace weft

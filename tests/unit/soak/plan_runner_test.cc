@@ -155,6 +155,11 @@ TEST(Soak, NamesALostPeerAlthoughTheTimeoutRunsOutInASecondRestart) {
   EXPECT_FALSE(violation) << violation->what;
 }
 
+TEST(Soak, NamesALostHostAndNotAPeerThatItHoldsUpInAnotherQueue) {
+  const std::optional<Violation> violation = run_plan(draw_plan(960000642)).violation;
+  EXPECT_FALSE(violation) << violation->what;
+}
+
 TEST(Soak, BelievesNoAccusationByAHostWhoseCableHasFailed) {
   const std::optional<Violation> violation = run_plan(draw_plan(38184)).violation;
   EXPECT_FALSE(violation) << violation->what;
