@@ -30,7 +30,7 @@ None of the 40 seeds fails, and a step that needs 1.3 s mostly takes 2 to 4.
 **The soak then found** that the guard held the probes of any crawling cable once some leaf had a last path, even by another cable. In seed 3486 with three lanes, a link that crawled and dropped large packets
 so got no verdict. Only a cable that some leaf has no way round is now guarded (`Soak.HoldsBackNoProbesOfACrawlingCableThatIsOnNoLastPath`).
 
-## The third mend
+## The third mend, in part
 
 **A second tester** ran the original case five times on processes, and it passed. So did two crawling paths beside a blackhole, and a drain of the other spine.
 But if the other path drops only large packets, a sum with a timeout of 4 s mostly failed, and narrowing the guard made that worse:
@@ -63,3 +63,7 @@ to wait for twice the patience, or to give probes half of the link, up to 8 of 4
 
 Two earlier mends failed too. To guard also a cable whose own path has failed, while only one other is left, brings the 16 seeds back to 4, but seed 3486 breaks *detection* again.
 To do so only if that path is labelled too slow keeps seed 3486, but leaves 15.
+
+**Still open.** On processes the sum timed out in 1 run of 9. Their round trip is longer, and so is the patience. Simulated with their settings, 11 of 180 seeds time out, and 113 did in 0.3.2
+(`tests/open_bugs/crawling_last_path_beside_a_wrong_mtu.py`). The likely cause, by reading: the crawling link is labelled failed, and a search may take such a path only after 192 round trips, which there is more than the timeout.
+To hold probes from 6 round trips on left 2 of the 180, and from 3 on left 1. But a crawling link beside a sound one then mostly had no verdict after 12 s, so that was not kept.

@@ -51,9 +51,16 @@ A second reader judged these two by the promises, and left the checker as it is.
   [The API](../docs/api.md) says that a timeout must cover a rank's lateness, and that each pair's sends are a queue of their own. But the rank is late because its earlier calls were slow, through a dead leaf and then a slow cable.
   To excuse every late rank would also excuse those that Weft itself holds up needlessly, and no replacement that is as strict was found.
 - **In 960000642 the checker is right.** A timeout is fair, but host0 lost its ranks' memory at 71.8, and has been answering again since 82. At 210.4 the error names host6, which is only slow, and tells the user to check its ranks.
-  A lost host must be named. Its loss also keeps the all-reduce, one of each rank's two calls in flight, from ever ending.
+  A lost host must be named. Its loss also keeps the all-reduce, one of each rank's two calls in flight, from ever ending. That is [mended](#a-lost-host-behind-a-late-rank).
 
-**900965394** has one sound path, which is labelled lossy, and a dead one that is not yet labelled.
+No count of progress can pass 900885394. Until 129.6, the run is the same as one in which host4's rank never makes the call, and there *nothing hangs* demands the timeout that *completion* forbids here.
+Only another order of host0's packets could have made the rank come sooner, and nothing tells Weft which call a rank will make next.
+
+**900965394** has one sound path, which is labelled lossy, and a dead one that is not yet labelled. A search may take a failed path after 192 round trips, and the timeout is 69.
+By reading, to take it sooner would break *reaction*, so only an earlier verdict would do. That was not tried.
+
+**6805 of `--mixed`,** which the soak found and which fails on 0.3.2 too, breaks *healing*. leaf3>spine1 is sound again, but its reverse loses 30%, so only detours can clear it. Some of those cross
+a dead spine, and some a link that loses 10%. It was not traced further.
 
 **A second tester** made one of three hosts deaf, mute, paused, dead and late, on processes, and the errors blamed the same host as in 0.3.0. But if its cable drops only large packets, and the host that gives up first
 does not wait for it directly, both releases name the sound host in between. That is mended [below](#four-wrong-culprits).
@@ -96,3 +103,20 @@ A rank that comes back while this host's daemon is never up for long enough to a
 
 **Seed 812023162 failed again** after a change to steering. Its host's cable is slow and has a shallow buffer, and its priority queue was full before the first probe, so no probe was quicker than another.
 The measured round trip had tripled meanwhile. For the host's own cable, that growth now counts as queueing during a monitor's first 200 round trips. So a lossy cable of a host can be named that much later, and an overflow that lasts longer can still be taken for loss.
+
+## A lost host behind a late rank
+
+**How it showed.** In the soak's seed 960000642, [above](#still-open).
+
+**The cause.** Two hosts had long known that host0 had lost its ranks. But a host warned only once its operation had stalled, and theirs still advanced, over a slow cable.
+
+**The fix.** A host to which a peer has denied an operation for half a timeout tells the group, stalled or not (`LostPeers`). An error that would blame a rank for not making a call still says so, but names the lost host as the culprit.
+The half timeout keeps out ranks that are only reconnecting.
+
+**The tests** are `LostPeer.*` and the seed.
+
+**Cost.** In such a group, a small packet to each host four times in a timeout. A warning has a new fixed text, which a host of 0.3.2 takes for an ordinary symptom.
+A rank that stays away for over half a timeout and then returns can be named for half a timeout more.
+
+**What failed.** To use only what the host that gives up knows itself: in this seed neither it nor the peer that it waits for sends to host0.
+To end the operation a timeout after the loss was not tried, since that could fail a job whose rank is only slow to come back.
