@@ -12,6 +12,8 @@ namespace {
 constexpr int kInterruption = SIGURG;
 constexpr timespec kLongestLinger{.tv_nsec = 200'000};
 
+std::atomic<size_t> shared_by_all = 0;  // Of the whole process, as the limit on descriptors is.
+
 }  // namespace
 
 // Only a signal ends that wait.
@@ -52,13 +54,20 @@ void Closer::close(Descriptor descriptor, Kept kept, std::shared_ptr<const void>
   });
 }
 
+size_t Closer::descriptors_shared_by_all() {
+  return shared_by_all;
+}
+
 std::shared_ptr<Descriptor> Closer::share(Descriptor descriptor) const {
+  const size_t taken = user_ == kOperator ? 1 : 2;
+  shared_by_all += taken;
   ++counts_->shared;
   const auto kept = std::make_shared<Kept>(
       user_ == kOperator ? Kept() : Kept(user_, descriptor, Kept::Kind::kTenantsFile));
-  return {new Descriptor(std::move(descriptor)), [closer = *this, kept](Descriptor* last) {
+  return {new Descriptor(std::move(descriptor)), [closer = *this, kept, taken](Descriptor* last) {
             closer.close(std::move(*last), std::move(*kept));
             --closer.counts_->shared;
+            shared_by_all -= taken;
             delete last;
           }};
 }

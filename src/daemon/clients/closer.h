@@ -38,6 +38,9 @@ class Closer {
   size_t waiting() const { return counts_->waiting; }
   size_t shared() const { return counts_->shared; }
 
+  // The descriptors that all users' shared files take. A tenant's take a second for the keeper.
+  static size_t descriptors_shared_by_all();
+
  private:
   struct Counts {
     std::atomic<size_t> waiting = 0;

@@ -99,13 +99,14 @@ Slot::FileState state_of(FilePhase phase) {
 }  // namespace
 
 // They must not use up the daemon's descriptors, since the kernel drops one that arrives when there
-// is none left. A tenant's take a second for the keeper, and it could mark all its orders so.
+// is none left. A tenant could mark all its orders so, and must not stop others' altogether by that.
 bool FileDispatcher::has_room_for_bequests(const User& user) {
+  const size_t own = user.closer().shared();
+  if (own == 0) return true;
+  if (user.is_tenant() && own >= 2 * FileService::kMostTransfers) return false;
   rlimit descriptors{};
   getrlimit(RLIMIT_NOFILE, &descriptors);
-  const size_t half = descriptors.rlim_cur / 2;
-  const size_t for_tenant = std::min<size_t>(half / 2, 2 * FileService::kMostTransfers);
-  return user.closer().shared() < (user.is_tenant() ? for_tenant : half);
+  return Closer::descriptors_shared_by_all() < descriptors.rlim_cur / 2;
 }
 
 void FileDispatcher::order(const User& user, const FileOrder& order, std::string_view name,
