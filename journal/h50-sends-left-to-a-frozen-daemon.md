@@ -24,3 +24,12 @@ Disconnecting under a frozen daemon can last until the longest timeout in the ba
 **A larger socket** was not tried: the system's `wmem_max` usually allows only twice as much.
 
 **A slow test that was no hang.** `test_a_daemon_stops_cleanly_while_a_send_waits_for_its_turn` took 100 s to end, since its client disconnected with an unanswered send and no daemon, and so waited out that send's timeout, as documented. It now starts a daemon again after its last check.
+
+## A second tester
+
+**Several tenants together** still used up the daemon's descriptors, as the author had feared. With a limit of 8,192, three tenants left it 6,000 sends, and 2,277 were lost unnoticed.
+The half is now counted for all users together, and all 6,000 arrive (`test_nor_do_several_tenants_together_use_up_the_daemons_descriptors`).
+The cost is that others' sends can hold up a client. One whose user has no file in the daemon is always read, so they cannot stop it for good.
+
+**Python's `close()` raised nothing** if another send was begun after the failure, since `send_file` frees the requests that have ended. It now keeps those that failed for want of a daemon (`test_a_later_send_does_not_hide_that_error`).
+A send that timed out on a full host is not among them: Python cannot tell it from one whose receiver is dead.

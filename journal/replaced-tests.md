@@ -447,3 +447,9 @@ A second tester read [these changes](the-soaks-excuses.md), and found them due. 
 | change | why |
 |---|---|
 | In `Performance.ForeignTrafficBeforeAShallowBufferOverloadsNoLinkForLong`, the control with the full leak must now repeat twice as many packets, with caps off in both runs. It had to overload the link. The scenario, the promise and the other control are the same. | With [caps](t7-a-link-that-foreign-traffic-fills.md), the full leak no longer overloads the link (1.4 ms). Without them it still quadruples the drops. A second reader found it due and as strict: the test still fails if the bound on the leak is lost. It no longer reaches the cut of the weight that slow fabrics keep. |
+
+## A test that waited out a send
+
+| change | why |
+|---|---|
+| `test_a_daemon_stops_cleanly_while_a_send_waits_for_its_turn` starts a daemon again after its last check. | Its client [waited 100 s for one](h50-sends-left-to-a-frozen-daemon.md) as it disconnected. A second tester found it due and as strict: the workload and every check come before the new line and are the same. |

@@ -1,5 +1,6 @@
 """The connection to a host's daemon."""
 
+import collections
 import ctypes
 import dataclasses
 import math
@@ -13,7 +14,7 @@ from numpy.typing import DTypeLike
 
 from . import _endings
 from ._arrays import Array, Memory
-from ._errors import OK, PENDING, Error, InvalidError
+from ._errors import OK, PENDING, Error, InvalidError, UnavailableError
 from ._group import Group
 from ._library import GROUP_ID_BYTES, RawFileOutcome, call, create, last_error, library, number, numbers, text
 from ._request import LONGEST_CALL_SECONDS, Request, check_process
@@ -58,6 +59,8 @@ class Client:
         self._process = os.getpid()
         self._groups: set[Group] = set()
         self._file_transfers: set[Request] = set()
+        # Sends that failed for want of a daemon, and that send_file() has taken from the library.
+        self._lost_sends: collections.deque[Request] = collections.deque(maxlen=1024)
         #: The number of the daemon's host: 5 for host5.
         self.host: int = library().weft_host(connection)
         _endings.register(self._close_at_exit)
@@ -117,7 +120,8 @@ class Client:
         """
         connection = self._open()
         for transfer in list(self._file_transfers):  # Some may have been dropped unwaited.
-            transfer.done()
+            if transfer.done() and isinstance(transfer._error, UnavailableError):
+                self._lost_sends.append(transfer)
         handle = create(
             "weft_send_file",
             connection,
@@ -167,6 +171,10 @@ class Client:
             while status == PENDING:
                 status = library().weft_flush_files(connection, LONGEST_CALL_SECONDS)
         failure = None if status == OK else last_error(status)
+        if os.getpid() == self._process:
+            unheard = (send._error for send in list(self._lost_sends) if not send._has_raised)
+            failure = next(unheard, failure)
+        self._lost_sends.clear()
         self._file_transfers.clear()
         _endings.unregister(self._close_at_exit)
         if failure is not None:

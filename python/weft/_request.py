@@ -39,6 +39,7 @@ class Request(Generic[Result]):
         self._status: list[int] = []  # Empty while it is pending.
         self._ended = False
         self._error: Error | None = None
+        self._has_raised = False
         self._result: Result
 
         # Being listed there keeps the arrays alive, even if the caller drops the request.
@@ -53,6 +54,7 @@ class Request(Generic[Result]):
         if not self.done(timeout):
             raise StillPendingError(f"the operation has not ended after {timeout} s, and goes on")
         if self._error is not None:
+            self._has_raised = True
             raise self._error
         return self._result
 

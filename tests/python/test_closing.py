@@ -167,6 +167,29 @@ def test_closing_raises_the_error_of_a_send_that_no_daemon_took(fabric, program,
     fabric.run("fault", "heal")
 
 
+def test_a_later_send_does_not_hide_that_error(fabric, program, tmp_path):
+    (source := tmp_path / "source").write_bytes(b"x")
+    run(fabric, """
+        import subprocess, sys, time, pytest, weft
+
+        first, second = weft.connect(), weft.connect()
+        subprocess.run([sys.argv[1], "fault", "kill", "host0"], check=True)
+        first.send_file("unheard", 2, sys.argv[2], timeout=0.1)
+        heard = second.send_file("heard", 2, sys.argv[2], timeout=0.1)
+        time.sleep(1)
+        for client in first, second:
+            with pytest.raises(weft.UnavailableError):
+                client.send_file("later", 2, sys.argv[2], timeout=0.1).wait()
+        with pytest.raises(weft.UnavailableError):
+            heard.wait()
+        second.close()
+        with pytest.raises(weft.UnavailableError, match="down"):
+            first.close()
+        first.close()
+    """, program, source)
+    fabric.run("fault", "heal")
+
+
 def test_a_signal_ends_the_wait_for_a_daemon_that_is_down(fabric, program, tmp_path):
     (source := tmp_path / "source").write_bytes(b"x")
     run(fabric, """
