@@ -33,3 +33,6 @@ The cost is that others' sends can hold up a client. One whose user has no file 
 
 **Python's `close()` raised nothing** if another send was begun after the failure, since `send_file` frees the requests that have ended. It now keeps those that failed for want of a daemon (`test_a_later_send_does_not_hide_that_error`).
 A send that timed out on a full host is not among them: Python cannot tell it from one whose receiver is dead.
+
+**What held.** A client that was not being read went on with its group afterwards, outlived a kill of the daemon, and had its departure heard once there was room. The daemon did not spin meanwhile.
+A library of 0.3.2 with this daemon, and the reverse, lost nothing. As the cost above says, a question that timed out behind such a socket failed that client's 250 sends, each with an error.
