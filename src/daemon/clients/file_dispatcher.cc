@@ -99,7 +99,7 @@ Slot::FileState state_of(FilePhase phase) {
 }  // namespace
 
 // They must not use up the daemon's descriptors, since the kernel drops one that arrives when there
-// is none left. A tenant could mark all its orders so, and must not stop others' altogether by that.
+// is none left. A tenant could mark all its orders so, and must not stop others' for good.
 bool FileDispatcher::has_room_for_bequests(const User& user) {
   const size_t own = user.closer().shared();
   if (own == 0) return true;
