@@ -23,6 +23,12 @@ constexpr int kPacketsInCalmSteering = 112;
 // Each host's weights stray by chance, and the more hosts share a link, the more of that cancels.
 constexpr double kImbalancePerNeighbour = 0.02;
 
+// On slow links a round trip is only a few packets, fewer than meet in a queue by chance.
+constexpr int kPacketsBeyondChance = 32;
+
+// Where feedback is slow, probes take no more of a link than this: see Prober::cost_of.
+constexpr double kShareOfProbes = 0.1;
+
 // Ninety-nine sleeping processes in a hundred wake within a fifth of this.
 constexpr Duration kUsualHostStall = 1ms;
 
@@ -51,8 +57,7 @@ void Timing::set_round_trip(Duration measured, Duration deviation) {
   probe_window = static_cast<int>(
       std::clamp<int64_t>(std::min(full_queue / 4, probe_return / 9) / packet, 4, 64));
 
-  // On slow links a round trip is only a few packets, fewer than meet in a queue by chance.
-  feedback = std::max(round_trip, 32 * packet);
+  feedback = std::max(round_trip, kPacketsBeyondChance * packet);
   queue_unit = std::min(feedback, longest_unit);
 
   // Two periods fit in the longest overload. A pause is of use only if the sender has heard its
@@ -79,6 +84,10 @@ void Timing::set_harmless_loads() {
   // chance alone, a packet may find one from each neighbour ahead of it.
   harmless_queue = std::max(scaled(kLongestOverload / 8, 1 / caution), neighbours * packet);
   harmless_imbalance = std::max(1 / sluggishness(), 1 + kImbalancePerNeighbour * neighbours);
+
+  // Where chance alone can last as long as the promise allows, a margin would only cost time.
+  const bool is_beyond_chance = kPacketsBeyondChance * whole_link_packet_ <= kLongestOverload;
+  last_hop_share = sluggishness() > 1 && is_beyond_chance ? 1 - kShareOfProbes : 1;
 }
 
 Timing Timing::for_lane(const Settings& settings, Timing& whole_link) {
@@ -94,6 +103,7 @@ Timing::Timing(const Settings& settings, int lanes)
       batch(scaled(packet, settings.tuning.ack_every)),
       full_queue(settings.link_rate.time_for(settings.buffer_bytes)),
       longest_unit(scaled(full_queue, settings.tuning.buffer_part)),
+      whole_link_packet_(settings.packet_time()),
       stall_allowance_(settings.stall_allowance),
       configured_round_trip_(settings.base_round_trip() + batch) {
   set_round_trip(configured_round_trip_, 0s);

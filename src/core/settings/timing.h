@@ -66,6 +66,10 @@ struct Timing {
   Duration harmless_queue;    // A standing queue. [250 us, 1 ms]
   double harmless_imbalance;  // The busiest path's load over the mean. [50, 1.14]
 
+  // The part of a receiver's link that data may take. The rest is for its probes, which return on
+  // top of data, wherever senders would hear of that too late. [1, 1; 0.9 at 600 Mb/s]
+  double last_hop_share = 1;
+
   Duration probe_return;    // After this a probe or a message is probably lost...
   Duration probe_patience;  // ...and after this, surely enough to blame a link. [100 us, 150 ms]
   Duration probe_burst;     // For how long probes may take all of a link. [10 us, 135 us]
@@ -82,6 +86,7 @@ struct Timing {
   void set_harmless_loads();
 
   Timing* whole_link_ = nullptr;
+  Duration whole_link_packet_;
   Duration stall_allowance_;
   Duration configured_round_trip_;
 };

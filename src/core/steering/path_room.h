@@ -10,6 +10,9 @@ struct PathRoom {
 
   // The mean load of the paths in use, as a part of the busiest one's.
   double evenness = 1;
+
+  // The most of its link's rate that the receiver should be offered: see Timing::last_hop_share.
+  double last_hop = 1;
 };
 
 }  // namespace weft

@@ -52,6 +52,7 @@ void Pacer::packet_sent(double length, PathRoom room, Instant start) {
   evenness_ = std::min(room.evenness * timing_.harmless_imbalance, 1.0);
   fair_share_ = std::min(room.share * evenness_, 1.0);
   rate_ = std::max(fair_share_ * (1 - drain_), allowed_ * evenness_);
+  if (room.last_hop < 1) rate_ = std::min(rate_, room.last_hop);
   if (rate_ >= 1) return;
   opens_at_ = std::max(opens_at_, start - scaled(timing_.packet, kPacketsOfSlack)) +
               scaled(timing_.packet, length / rate_);

@@ -200,7 +200,9 @@ class BareHosts : private Observer {
   void transmit(Machine& machine) {
     machine.bytes_ahead = std::max(0, machine.bytes_ahead - machine.bytes_per_tick.value_or(0));
     while (!machine.bytes_per_tick || machine.bytes_ahead < *machine.bytes_per_tick) {
-      std::optional<Packet> packet = machine.host->transmit(now_);
+      // A limited link has a clock, as a driver's does. Else a pacer would pass one packet a tick.
+      const Duration ahead = settings_.link_rate.time_for(machine.bytes_ahead);
+      std::optional<Packet> packet = machine.host->transmit(now_, now_ + ahead);
       if (!packet) return;
       if (machine.bytes_per_tick) machine.bytes_ahead += packet->link_bytes();
       put_on_wire(std::move(*packet));

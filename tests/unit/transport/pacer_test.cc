@@ -18,7 +18,7 @@ class PacerTest : public testing::Test {
     const Instant began = now_;
     int packets = 0;
     for (; now_ < began + round_trips * timing_.feedback; ++packets) {
-      pacer_.packet_sent(1, {fair_share, evenness_}, now_);
+      pacer_.packet_sent(1, {fair_share, evenness_, last_hop_}, now_);
       arrival_ = std::max(now_, arrival_ + scaled(timing_.packet, 1 / capacity));
       if (++unacknowledged_ == 8) {
         pacer_.packets_delivered(std::exchange(unacknowledged_, 0), queue_, arrival_);
@@ -33,6 +33,7 @@ class PacerTest : public testing::Test {
     queue_ = scaled(timing_.harmless_queue, harmless_queues);
   }
   void use_paths_unevenly(double evenness) { evenness_ = evenness; }
+  void spare_last_hop() { last_hop_ = timing_.last_hop_share; }
 
  private:
   // Its round trip is about as long as the longest overload that is promised.
@@ -50,11 +51,30 @@ class PacerTest : public testing::Test {
   Instant arrival_;
   Duration queue_{};
   double evenness_ = 1;
+  double last_hop_ = 1;
   int unacknowledged_ = 0;
 };
 
 TEST_F(PacerTest, DoesNothingWhileNoPathIsMissing) {
   EXPECT_DOUBLE_EQ(send(10, 1, 0.5), 1);
+}
+
+TEST_F(PacerTest, LeavesRoomForTheReceiversProbesAndNoMore) {
+  spare_last_hop();
+  EXPECT_NEAR(send(100, 1, 1), 0.9, 0.001);
+  pause();
+  EXPECT_NEAR(send(100, 0.5, 0.5), 0.51, 0.005);
+}
+
+TEST(LastHopTest, IsSparedOnlyWhereThatKeepsAPromise) {
+  const auto share_at = [](int64_t bits_per_second) {
+    Settings settings = example_fabric();
+    settings.link_rate = Rate::from_bits_per_second(bits_per_second);
+    return Timing(settings).last_hop_share;
+  };
+  EXPECT_EQ(share_at(250'000'000), 1);
+  EXPECT_LT(share_at(1'000'000'000), 1);
+  EXPECT_EQ(share_at(10'000'000'000), 1);
 }
 
 TEST_F(PacerTest, StaysJustAboveWhatTheFabricDelivers) {
