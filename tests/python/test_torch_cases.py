@@ -44,6 +44,7 @@ def succeed(job):
     ("different_types_in_messages_and_lists", [0, 0]),
     ("all_to_all_with_any_splits", [0, 2, 0]),
     ("what_gloo_takes", [0, 2]),
+    ("the_scripts_draws_are_its_own", [0, 2]),
     ("nothing_keeps_a_tensor", [0, 2]),
     ("sends_long_before_their_receives", [0, 2]),
     ("sends_long_before_their_receives", [0, 0]),

@@ -22,6 +22,9 @@ _GRACE_SECONDS = 2
 # An operation that waits for a silent daemon has its own timeout, which ours must not cut short.
 _LONGEST_TIMEOUT_SECONDS = 40 * 24 * 3600
 
+# The module's own generator belongs to the script, whose ranks may count on drawing alike from it.
+_draws = random.SystemRandom()
+
 
 class Watcher:
     """A thread that finds the sends for receives which nobody waits for yet, and passes on losses.
@@ -115,7 +118,7 @@ class Watcher:
         try:
             if ask_after_all is not None:
                 ask_after_all()  # Raises if no other rank is left.
-            asked = random.sample(unknown, min(len(unknown), _MOST_RANKS_ASKED_AFTER))
+            asked = _draws.sample(unknown, min(len(unknown), _MOST_RANKS_ASKED_AFTER))
             self._departed.update(filter(has_left, asked))
             for rank in sorted(awaited & self._departed)[:1]:
                 # If it had joined, only its daemon can tell whether it has done its part.

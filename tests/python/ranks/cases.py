@@ -822,4 +822,12 @@ def others_go_on_after_a_rank_has_left():
     dist.send(torch.ones(1), 0, tag=1) if RANK else dist.recv(torch.ones(1), 1, tag=1)
 
 
+def the_scripts_draws_are_its_own():
+    before = random.getstate()
+    if RANK == 1:
+        time.sleep(1)  # Long enough for the other to ask whether this one is gone.
+    dist.send(torch.ones(1), 0, tag=1) if RANK else dist.recv(torch.ones(1), 1, tag=1)
+    assert random.getstate() == before
+
+
 globals()[CASE]()
