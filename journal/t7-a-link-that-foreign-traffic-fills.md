@@ -31,7 +31,7 @@ which is 10 ms for eight paths at 100 Gb/s. That would be seconds on slow links,
 - Pacing by the caps: no gain.
 
 **Still open.** With a buffer well under a round trip, overloads of 2 to 4 ms remain. In `tests/open_bugs/nearly_full_link_overflows.py` they come on most seeds at 95%, and on one of five at 85%.
-With a buffer of one round trip, one seed of eight has 2.2 ms (`tests/open_bugs/crowded_link_overflows.py`).
+With a buffer of one round trip, 11 seeds of 32 have 2.1 to 4 ms in 0.3.2 (`tests/open_bugs/crowded_link_overflows.py`).
 Each new sender must lose a few packets to learn. And the drops set off probes, which take 2.3% of that very link. Next to try: no probes for drops on a path that is capped.
 
 **A second tester** ran 40 all-to-alls on a sound fabric with 64 KiB buffers at 100 Gb/s. The first took 1.21 times its ideal and the last ten 1.65, where 0.3.1 has 1.22: drops by chance wore the caps down.

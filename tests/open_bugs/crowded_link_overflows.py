@@ -53,7 +53,7 @@ kind = "blackhole"
 link = "spine0>leaf1"
 at = "0us"
 """
-SEEDS = range(1, 4 + 1)
+SEEDS = 16, 20, 22, 25  # About a third of all seeds miss.
 LIMIT_MS = 2
 
 
