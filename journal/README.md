@@ -181,6 +181,7 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 | [n-an-error-and-an-overwritten-input](n-an-error-and-an-overwritten-input.md) | Results that may yet be refused wait in stand-ins. |
 | [n-a-long-gather](n-a-long-gather.md) | Its messages were no progress for a rank that had gone on, so the ranks now end it together. |
 | [n-the-built-in-fp16-hook](n-the-built-in-fp16-hook.md) | It cannot read a future from Python, so its Python form is registered instead. |
+| [n-the-scripts-own-draws](n-the-scripts-own-draws.md) | Ranks with one seed shuffled differently, with no error |
 | [n-a-forked-rank-that-returned](n-a-forked-rank-that-returned.md) | A child of multiprocessing runs no exit handler, and so counted as dead. |
 | [n-a-receive-that-aborted-a-collective](n-a-receive-that-aborted-a-collective.md) | When its peers had left, an `irecv` aborted a group whose last collective was still finishing. |
 | [n-the-timeout-of-an-earlier-call](n-the-timeout-of-an-earlier-call.md) | An even all-to-all took the timeout that an earlier call had left in its channel. |
@@ -243,6 +244,12 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 | [n-a-trace-without-telemetry](n-a-trace-without-telemetry.md) | A trace asks for telemetry if nobody is gathering it. |
 | [n-saved-by-equal-bytes](n-saved-by-equal-bytes.md) | A send that was saved by finding its bytes under the name kept no earlier send out. |
 | [n-an-update-that-was-not-applied](n-an-update-that-was-not-applied.md) | The launcher waits only for hosts that are in force, and restarts a host as itself. |
+| [n-a-purge-took-received-files](n-a-purge-took-received-files.md) | A fabric without `--state-root` kept them in `/etc/weft` |
+| [n-the-salt-was-not-listed](n-the-salt-was-not-listed.md) | A new fabric that was set up by the documents obeyed an earlier one's drains |
+| [n-a-dead-standby-went-unnamed](n-a-dead-standby-went-unnamed.md) | `weft status` exited 0 with a standby that was dead or without etcd |
+| [n-names-from-the-wrong-cabling](n-names-from-the-wrong-cabling.md) | `trace` followed another host, `drain` refused a spine, and a renamed host could not send |
+| [n-a-bundle-unpacked-anew](n-a-bundle-unpacked-anew.md) | Its launcher then ran the loader in place of the program |
+| [n-two-bad-options](n-two-bad-options.md) | `--payload 4GiB` crashed `weft init`, and an empty `--id` was called cancelled |
 | [n-a-first-plan-cut-the-controller-off](n-a-first-plan-cut-the-controller-off.md) | A first cabling plan gave running hosts a port on which they did not listen |
 
 **Names, secrets and tenants**

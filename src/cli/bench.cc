@@ -8,6 +8,7 @@
 #include "cli/allreduce_bench.h"
 #include "cli/command.h"
 #include "cli/fabric_option.h"
+#include "config/node_directory.h"
 #include "config/units.h"
 #include "core/base/invalid.h"
 #include "core/collective/collective.h"
@@ -57,7 +58,7 @@ Result<std::vector<AllReduceBench::Place>> places_of_ranks(const Options& option
     }
     has_one_here |= is_here;
     places.insert(places.end(), options.ranks_per_host,
-                  {host, is_here ? cluster.client_socket(host) : ""});
+                  {host, is_here ? find_client_socket(cluster, host) : ""});
   }
   if (!has_one_here) return invalid("none of those hosts is on this machine; run this on theirs");
   return places;

@@ -26,6 +26,14 @@ Status apply(const std::optional<std::string>& text, Parser parse, Value& target
   return {};
 }
 
+Result<int64_t> parse_payload(const std::string& text) {
+  Result<int64_t> size = parse_size(text);
+  if (!size || (*size >= kLeastPayload && *size <= kMostPayload)) return size;
+  return Error{ErrorCode::kInvalid,
+               fmt::format("--payload: write a size from {} to {}", format_size(kLeastPayload),
+                           format_size(kMostPayload))};
+}
+
 // "node7", "10.0.0.7:17000", "fd00::7" or "[fd00::7]:17000".
 Result<Address> parse_machine(std::string text, int port) {
   const size_t colon = text.rfind(':');
@@ -153,7 +161,7 @@ Result<ClusterPlan> PlanOptions::plan(const std::vector<std::string>& machines) 
   Status status = override_scenario(scenario, policy_, std::nullopt);
   if (status) status = choose_switches(scenario.switches, machines.empty());
   if (status) status = apply(link_rate_, parse_rate, settings.link_rate);
-  if (status) status = apply(payload_, parse_size, settings.payload_bytes);
+  if (status) status = apply(payload_, parse_payload, settings.payload_bytes);
   if (!status) return status.error();
   const Result<Cabling> cabling = choose_cabling(settings.shape, scenario.switches);
   if (!cabling) return cabling.error();

@@ -11,6 +11,7 @@
 #include "cli/command.h"
 #include "cli/fabric_option.h"
 #include "client/status.h"
+#include "config/node_directory.h"
 #include "config/units.h"
 #include "core/files/file_request.h"
 #include "core/topology/names.h"
@@ -57,8 +58,8 @@ Result<Route> route_in_fabric(const SendOptions& options) {
   const Result<HostId> to = parse_host(options.to, cluster->settings().shape);
   // With a plan, the receiver may be newer than this machine's copy of it.
   if (!to && !cluster->plan().cabling.is_planned()) return to.error();
-  return Route{cluster->client_socket(*from),
-               to ? cluster->state_directory(NodeId::host(*to)) / kReceivedFolder : ""};
+  return Route{find_client_socket(*cluster, *from),
+               to ? find_state_directory(*cluster, *to) / kReceivedFolder : ""};
 }
 
 Result<Transfer> prepare(const SendOptions& options) {
@@ -166,6 +167,9 @@ ExitStatus send(const SendOptions& options) {
   if (options.file.empty() && !options.ask && !options.cancel) {
     return report(
         {ErrorCode::kInvalid, "name the file to send, or give --id with --ask or --cancel"});
+  }
+  if (options.identity.empty() && (options.ask || options.cancel)) {
+    return report({ErrorCode::kInvalid, "--id is empty; give the one that the send had"});
   }
   const Result<Transfer> transfer = prepare(options);
   if (!transfer) return report(transfer.error());

@@ -173,12 +173,12 @@ Result<ClusterPlan> parse_cluster_file(std::string_view text, std::string_view f
 std::string format_cluster_file(const ClusterPlan& plan) {
   const Settings& settings = plan.settings;
   const Shape& shape = settings.shape;
-  std::string text = "# A Weft fabric. Every machine needs this file, `key` and `token`.\n";
+  std::string text = "# A Weft fabric. Every machine needs this file, `key`, `token` and `salt`.\n";
   if (plan.cabling.is_planned()) {
     text += "# The three sizes below are room to grow into. What exists is in cabling.toml.\n";
   }
   if (!plan.state_root.empty()) text += "state_root = " + quoted(plan.state_root.string()) + "\n";
-  if (plan.is_shared) text += "shared = true  # Hosts serve every user. They need `salt` too.\n";
+  if (plan.is_shared) text += "shared = true  # Hosts serve every user.\n";
   text += "\n";
   text +=
       fmt::format(kSettingsText, shape.leaves, shape.spines, shape.hosts_per_leaf,

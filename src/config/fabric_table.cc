@@ -6,8 +6,6 @@
 namespace weft {
 namespace {
 
-constexpr int64_t kLeastPayload = 256;
-constexpr int64_t kMostPayload = 32 << 10;
 constexpr int kMostSharedCores = 4096;
 
 }  // namespace

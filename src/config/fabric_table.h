@@ -10,6 +10,9 @@
 // The keys that scenarios and cluster files have in common.
 namespace weft {
 
+inline constexpr int64_t kLeastPayload = 256;
+inline constexpr int64_t kMostPayload = 32 << 10;
+
 using TuningValues = std::vector<std::pair<std::string, double>>;
 
 // What forwards a fabric's packets.

@@ -134,6 +134,19 @@ Status link_to_earlier_directory(const Cluster& cluster, NodeId host) {
   return {};
 }
 
+fs::path find_host_directory(const Cluster& cluster, HostId host) {
+  const NodeId node = NodeId::host(host);
+  fs::path present = cluster.node_directory(node);
+  std::error_code error;
+  if (!cluster.plan().cabling.is_planned() || fs::exists(present, error)) return present;
+  for (const auto& name :
+       earlier_names(cluster.plan().cabling, cluster.topology().label_of(node))) {
+    if (fs::exists(cluster.state_root() / name / "state", error))
+      return cluster.state_root() / name;
+  }
+  return present;
+}
+
 }  // namespace
 
 Status prepare_state_root(const Cluster& cluster) {
@@ -166,6 +179,15 @@ Status prepare_node_directory(const Cluster& cluster, NodeId node) {
 Status prepare_state_directory(const Cluster& cluster, NodeId node) {
   return make_own_folder(cluster.state_directory(node), owner_of(cluster),
                          forbidden_modes(cluster, node));
+}
+
+fs::path find_client_socket(const Cluster& cluster, HostId host) {
+  return find_host_directory(cluster, host) / cluster.client_socket(host).filename();
+}
+
+fs::path find_state_directory(const Cluster& cluster, HostId host) {
+  return find_host_directory(cluster, host) /
+         cluster.state_directory(NodeId::host(host)).filename();
 }
 
 }  // namespace weft

@@ -12,6 +12,11 @@ Status prepare_state_root(const Cluster& cluster);
 // A host that has been renamed gets the directory that it had under an earlier name.
 Status prepare_node_directory(const Cluster& cluster, NodeId node);
 
+// For clients: a daemon that has not restarted since its host was renamed has these under an
+// earlier name alone.
+std::filesystem::path find_client_socket(const Cluster& cluster, HostId host);
+std::filesystem::path find_state_directory(const Cluster& cluster, HostId host);
+
 // The same for the state directory inside it, which may be on a disk of its own that hangs.
 Status prepare_state_directory(const Cluster& cluster, NodeId node);
 

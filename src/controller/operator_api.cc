@@ -24,6 +24,19 @@ std::vector<std::string> hosts_behind(const LeaderTerm& term, uint64_t version) 
   return names;
 }
 
+using Ends = std::pair<HostId, HostId>;
+
+Result<Ends> parse_ends(const std::string& from, const std::string& to, const Shape& shape) {
+  const Result<HostId> source = parse_host(from, shape);
+  const Result<HostId> destination = parse_host(to, shape);
+  if (!source) return source.error();
+  if (!destination) return destination.error();
+  if (*source == *destination) {
+    return Error{ErrorCode::kInvalid, "a host has no path to itself. Name two different hosts"};
+  }
+  return Ends(*source, *destination);
+}
+
 }  // namespace
 
 Status OperatorApi::with_term(const Task& task) {
@@ -136,14 +149,8 @@ Result<json> OperatorApi::cable(const std::string& name) {
 }
 
 Result<json> OperatorApi::trace(const std::string& from, const std::string& to, Asker asker) {
-  const Shape& shape = settings().shape;
-  const Result<HostId> source = parse_host(from, shape);
-  const Result<HostId> destination = parse_host(to, shape);
-  if (!source) return source.error();
-  if (!destination) return destination.error();
-  if (*source == *destination) {
-    return Error{ErrorCode::kInvalid, "a host has no path to itself. Name two different hosts"};
-  }
+  const auto parse = [&] { return parse_ends(from, to, settings().shape); };
+  if (const Result<Ends> ends = parse(); !ends) return ends.error();
 
   if (asker == Asker::kStranger) strangers_traces_.wait_for_turn();
   // The states of the links, the hosts' own cables among them, come only with telemetry.
@@ -153,21 +160,25 @@ Result<json> OperatorApi::trace(const std::string& from, const std::string& to, 
   }
 
   // The question is put again if another operator's has taken its place.
-  const NodeId host = NodeId::host(*source);
   const Instant asked = clock_now();
   std::optional<json> view;
   while (!view && clock_now() < asked + kAnswerTimeout) {
     const Status leads = with_term([&](LeaderTerm& term, Instant now) {
+      // The hosts may meanwhile have told of a later cabling, in which the names have moved.
+      const Result<Ends> ends = parse();
+      if (!ends) return Status(ends.error());
+      const auto [source, destination] = *ends;
+      const NodeId host = NodeId::host(source);
       const Topology& topology = term.topology();
-      if (!topology.contains(host) || !topology.contains(NodeId::host(*destination))) {
+      if (!topology.contains(host) || !topology.contains(NodeId::host(destination))) {
         return Status(Error{ErrorCode::kInvalid, "one of those hosts has no cable in this fabric"});
       }
-      const LeafId leaf = topology.leaf_of(*destination).index();
+      const LeafId leaf = topology.leaf_of(destination).index();
       const NodeView& seen = term.telemetry().node(host);
       if (seen.traced > asked && seen.trace.leaf() == leaf) {
-        view = trace_view(term, *source, *destination);
+        view = trace_view(term, source, destination);
       } else if (!term.poller().state_of(host).trace_to_leaf) {
-        term.ask_for_trace(*source, leaf, now);
+        term.ask_for_trace(source, leaf, now);
       }
       return Status();
     });

@@ -166,12 +166,16 @@ void name_unfit_standbys(const Cluster& cluster, const json& leader, json& probl
   if (cluster.settings().controllers == 1 || !cluster.read_token()) return;
   for (const auto& [name, summary] : ask_each_controller(cluster)) {
     name_unproven(name, summary, problems);
-    if (share_a_key(leader.value("keys", ""), summary.value("keys", ""))) continue;
-    problems.push_back(
-        {{"kind", "idle_controller"},
-         {"subject", name},
-         {"text",
-          name + " could not take over: it holds another key. Copy the right `key` file to it"}});
+    if (name == leader.value("name", "")) continue;
+    std::string why = summary.value("store_error", "");
+    if (summary.empty()) why = "it does not answer. Check that it is running";
+    if (!share_a_key(leader.value("keys", ""), summary.value("keys", ""))) {
+      why = "it holds another key. Copy the right `key` file to it";
+    }
+    if (why.empty()) continue;
+    problems.push_back({{"kind", "idle_controller"},
+                        {"subject", name},
+                        {"text", fmt::format("{} could not take over: {}", name, why)}});
   }
 }
 
@@ -235,8 +239,11 @@ Result<json> fetch_trace(const Cluster& cluster, const std::string& from, const 
 }
 
 Result<json> send_drain(const Cluster& cluster, const DrainRequest& request) {
+  // This machine's cabling may not be the one in force, so a controller has the last word on names.
   const Result<std::vector<Drain>> drains = Drain::parse(request.target, cluster.settings().shape);
-  if (!drains) return drains.error();
+  if (!drains && !(cluster.plan().cabling.is_planned() && find_leader(cluster))) {
+    return drains.error();
+  }
   return send_change(cluster, request.drained ? "/api/drain" : "/api/undrain",
                      {{"target", request.target}, {"force", request.force}}, request.timeout);
 }

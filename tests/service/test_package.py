@@ -118,6 +118,15 @@ def test_root_rotates_the_key_of_daemons_without_privilege(cluster):
     assert "denied" in cluster.head.run("cat /etc/weft/key", USER, status=1)
 
 
+def test_a_purge_keeps_files_that_were_received_in_the_fabrics_own_folder(cluster):
+    cluster.node0.run("""unshare --mount sh -ec '
+        mount -t tmpfs none /etc/weft
+        mkdir -p /etc/weft/host0/state/received
+        touch /etc/weft/key /etc/weft/host0/state/received/kept
+        /var/lib/dpkg/info/weft.postrm purge
+        test ! -e /etc/weft/key -a -e /etc/weft/host0/state/received/kept'""")
+
+
 def test_a_purge_stops_the_daemon_and_keeps_received_files(cluster):
     cluster.node1.run("weft send /etc/hostname --to host0 --as kept", USER)
     cluster.node0.run("""dpkg --purge weft

@@ -1,12 +1,16 @@
 """The mistakes that a new user makes with the weft command, and what it answers."""
+import contextlib
+import os
 import re
+import shutil
+import signal
 import subprocess
 import tomllib
 from pathlib import Path
 
 import pytest
 
-from fabrics import wait_for
+from fabrics import Fabric, wait_for
 
 ROOT = Path(__file__).resolve().parents[2]
 
@@ -50,3 +54,21 @@ def test_a_step_bound_by_latency_is_not_compared_with_the_ideal(fabric):
 
     assert "too small to compare" in last_step_after("8B")
     assert "times the ideal" in last_step_after("1MiB")
+
+
+def test_a_launcher_restarts_nodes_after_its_bundle_was_unpacked_anew(program, tmp_path):
+    """A bundle's programs are run through a loader of its own, as here."""
+    libraries = run("ldd", program).stdout
+    if re.search(r"lib[at]san", libraries):
+        pytest.skip("a bundle has no sanitizer, whose runtime must be started by the system's loader")
+    loader, command = re.search(r"/\S*ld-linux\S*", libraries)[0], tmp_path / "command"
+    shutil.copy(loader, tmp_path / "ld.so")
+    (tmp_path / "weft").symlink_to(program)
+    command.write_text(f'#!/bin/sh\nexec {tmp_path}/ld.so {tmp_path}/weft "$@"\n')
+    command.chmod(0o755)
+    with contextlib.closing(Fabric(command, tmp_path / "fabric")) as fabric:
+        fabric.up("--leaves", 2, "--spines", 2, "--hosts-per-leaf", 1)
+        (tmp_path / "ld.so").unlink()
+        shutil.copy(loader, tmp_path / "ld.so")
+        os.kill(fabric.pid("host1"), signal.SIGKILL)
+        fabric.send_file(command, 0, 1)

@@ -204,6 +204,25 @@ def test_a_standby_with_another_key_is_named(etcd, make_fabric):
                                                    for problem in status["problems"]), "its name")
 
 
+@pytest.mark.parametrize("runs, reason", [(False, "does not answer"), (True, "etcd")])
+def test_a_standby_that_is_dead_or_without_etcd_is_named(etcd, make_fabric, runs, reason):
+    fabric = make_fabric("--controllers", 2, "--etcd", etcd.url)
+    standby = ({"controller", "controller1"} - {status_of(fabric)["controller"]["name"]}).pop()
+    fabric.run("fault", "kill", standby)
+    other = fabric.directory.with_name("other")
+    other.mkdir(0o700)
+    for name in "cluster.toml", "token", "key":
+        shutil.copy2(fabric.directory / name, other)
+    settings = other / "cluster.toml"
+    settings.write_text(settings.read_text().replace(etcd.url, f"http://{free_address()}"))
+    with contextlib.closing(Fabric(fabric.program, other)) as elsewhere:
+        if runs:
+            elsewhere.spawn(fabric.program.with_name("weft-controller"), standby, stderr=None)
+        wait_for_status(fabric, lambda status: any(problem["subject"] == standby and reason in problem["text"]
+                                                   for problem in status["problems"]), "its name")
+        fabric.run("status", status=1)
+
+
 def test_orders_that_wait_for_a_dead_host_hold_up_nothing(make_fabric):
     fabric = make_fabric()
     fabric.run("fault", "kill", "host3")

@@ -17,3 +17,17 @@ def test_hosts_take_the_first_machines_and_standbys_the_last(program, tmp_path, 
                *(f"10.0.0.{number}" for number in range(1, 8)))
     assert re.findall(r'nodes = "(.*)"', (fabric.directory / "cluster.toml").read_text()) == [
         "host0", "host1", "host2", "host3", "controller2", "controller1", "controller"]
+
+
+@pytest.mark.parametrize("size", ["0B", "4GiB"])
+def test_a_payload_that_no_packet_can_have_is_refused(program, tmp_path, size):
+    refusal = Fabric(program, tmp_path / "fabric").run("init", "--payload", size, "--unshaped", "127.0.0.1", status=2)
+    assert "write a size from" in refusal.stderr
+
+
+def test_the_cluster_file_names_every_secret_that_a_machine_needs(program, tmp_path):
+    """Without `salt` a new fabric takes what an earlier one left on the disks for its own."""
+    fabric = Fabric(program, tmp_path / "fabric")
+    fabric.run("init", "127.0.0.1")
+    named = re.findall(r"`(\w+)`", (fabric.directory / "cluster.toml").read_text().splitlines()[0])
+    assert {*named, "cluster.toml", "new-fabric"} == {path.name for path in fabric.directory.iterdir()}

@@ -30,7 +30,7 @@ class Site(Hall):
         self.run("init", "--cabling", self.write_hosts(numbers, {}), *SMALL_ROOM, "--port", 17000, loopback())
         split_off_switches(self)
         self.start("start", "--machine", 0, stderr=None)
-        start(self, "weft-controller")
+        self.controller = start(self, "weft-controller")
         self.daemons = {}
         self.version = 1
         self.start_hosts()
@@ -225,3 +225,25 @@ def test_a_name_means_the_host_that_has_it_now_whatever_this_machines_files_say(
     site.run("send", weights, "--to", "newcomer", env=environment)
     assert site.consume("newcomer") == ["weights"]
     assert "trainer does not know nobody" in site.run("send", weights, "--to", "nobody", env=environment, status=1).stderr
+
+
+def test_a_renamed_host_serves_the_commands_before_it_restarts(site, tmp_path):
+    site.run("cabling", "update", site.write_hosts({"store": 0, "spare": 1, "learner": 3}, {"learner": "trainer"}))
+    site.apply()
+    (tmp_path / "weights").write_text("1")
+    site.run("send", tmp_path / "weights", "--from", "learner", "--to", "store")
+    saved = site.run("send", tmp_path / "weights", "--from", "store", "--to", "learner").stdout.split(": ")[-1].strip()
+    assert os.path.exists(saved)
+
+
+def test_a_trace_goes_by_the_cabling_in_force(site):
+    site.change(store=0, spare=1, trainer=2, newcomer=3)
+    stop(site.controller)
+    trace = site.run("trace", "store", "trainer", "--fabric", site.directory.with_name("old"), status=None)
+    assert "leaf-a" in trace.stdout and "leaf-b" not in trace.stdout
+
+
+def test_a_drain_goes_by_the_cabling_in_force(site):
+    site.update([cable.replace("spine-x", "spine-y") for cable in UPLINKS] +
+                ["leaf-a:swp0 store:eth1", "leaf-a:swp1 spare:eth1", "leaf-b:swp3 trainer:eth1"])
+    assert site.json("drain", "spine-x", "--force")["drains"] == ["spine-x"]

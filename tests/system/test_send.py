@@ -172,6 +172,10 @@ def test_a_sender_can_cancel_and_is_told_if_that_is_too_late(fabric, source):
     assert fabric.received(3, "weights").read_bytes() == source.read_bytes()
 
 
+def test_an_empty_identity_is_not_called_cancelled(fabric):
+    assert "--id is empty" in fabric.run("send", "--cancel", "--id", "", "--from", "host0", "--to", "host1", status=2).stderr
+
+
 def test_a_send_and_its_cancellation_agree(fabric, library, source):
     """The daemon reads both at once, before it has opened the source, and the file is saved."""
     os.truncate(source, 1000)

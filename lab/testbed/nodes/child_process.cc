@@ -31,12 +31,15 @@ EventLoop& parent_thread() {
 }
 
 std::vector<std::string> own_command() {
-  // Our own name shows in `ps`. But if the file has been replaced, children must be as we are.
   std::error_code error;
   const std::filesystem::path path = std::filesystem::read_symlink(kThisProgram, error);
+  // A bundle is run through the loader that it carries, which is then all that kThisProgram keeps.
+  // So once it has been unpacked anew, children can only be as the new one is.
+  if (path.filename() == "ld.so" || path.filename() == "ld.so (deleted)") {
+    return {path.parent_path() / "ld.so", path.parent_path() / "weft"};
+  }
+  // Our own name shows in `ps`. But if the file has been replaced, children must be as we are.
   if (!std::filesystem::equivalent(path, kThisProgram, error)) return {kThisProgram};
-  // A bundle is run through the loader that it carries.
-  if (path.filename() == "ld.so") return {path, path.parent_path() / "weft"};
   return {path};
 }
 
