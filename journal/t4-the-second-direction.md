@@ -28,3 +28,4 @@ To ask for any report of lost data mended that for one lossy link, but a second 
 With the first rule above those runs were clean, but 2 of 560 drawn fabrics still idled a sound link. The second rule, and a shorter test after a heavy loss, mended those.
 
 **Still open.** A second direction that has lost little data, or only data that another lossy link explains, waits for its own verdict: `tests/open_bugs/second_direction_stays_in_use.py`.
+So can one that loses in bursts. With bursts of 20 us both ways, in 80 drawn fabrics of 12 hosts, data stayed for over 5 ms in 24 at 0.3.2. That was measured, and no mend was tried.

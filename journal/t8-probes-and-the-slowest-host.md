@@ -11,5 +11,6 @@
 
 **Why it was left out.** Where both cannot be had, 1.3 should win. But this mends only the slower links, and it about doubled the drawn worlds that miss a limit, while few of them miss 1.3 without it.
 Sharing one test among a leaf's hosts might keep both, and has not been tried.
+Nor has a sixth with fewer probes round the control loop, which should be as quick, but would more often blame a link for the prober's own cable.
 
 **The test** is `tests/open_bugs/probes_cost_the_promise.py`, which is expected to fail.
