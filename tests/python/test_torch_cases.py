@@ -49,6 +49,7 @@ def succeed(job):
     ("sends_long_before_their_receives", [0, 2]),
     ("sends_long_before_their_receives", [0, 0]),
     ("sends_time_out_however_they_are_asked", [0, 2]),
+    ("message_that_stalls_beyond_the_window", [0, 1, 2]),
     ("timeouts_of_one_call", [0, 2]),
     ("short_timeout_behind_a_gather_that_waits", [0, 2]),
     ("every_step_has_the_timeout_of_its_call", [0]),
@@ -81,6 +82,11 @@ def test_exchanges_wait_for_ranks_that_are_still_in_a_broadcast(make_fabric, tmp
     fabric = make_fabric("--link-rate", "200Mbps")
     fabric.run("fault", "degrade", "host2-leaf1", "--share", "0.05")
     succeed(start(fabric, tmp_path, case, [0, 1, 2]))
+
+
+def test_a_gather_advances_while_some_ranks_wait_beyond_the_roots_window(make_fabric, tmp_path):
+    fabric = make_fabric("--link-rate", "20Mbps")
+    succeed(start(fabric, tmp_path, "gather_beyond_the_window", [0, 1, 2, 3]))
 
 
 def test_a_rank_that_exits_with_stuck_work_holds_nobody(fabric, tmp_path):

@@ -55,6 +55,17 @@ class Kind(enum.Enum):
 _KINDS_OF_MESSAGES = {"weft_send": Kind.SEND, "weft_receive": Kind.RECEIVE}
 
 
+class Voting(enum.Enum):
+    """The votes that all ranks of a group know for an exchange (see steps.py), the newest first.
+
+    As they meet, a rank's number begins with the value of its own, and rank 0 answers with theirs.
+    """
+
+    ON_DISTANCE = "votes-distance-"
+    ON_END = "votes-"  # Since 0.3.2.
+    NONE = ""
+
+
 class Queue:
     """Calls that must start in order: a group's collectives, or its messages to or from one peer."""
 
@@ -263,8 +274,7 @@ class Channel:
         self.is_closed = False
         #: Whether its messages are the script's own, and not the steps of collectives.
         self.has_inbox = False
-        #: Whether every rank knows the votes that end an exchange. Those of 0.3.1 do not.
-        self.ends_exchanges_together = False
+        self.voting = Voting.NONE
         #: Why the group is aborted, if this process knows a better reason than the abort gives.
         self.cause: Error | None = None
         self._queues: dict[tuple[str, int] | None, Queue] = {}
@@ -337,8 +347,11 @@ class Call:
         self._place = 0  # In its queue, if its timeout is held.
 
     def hold_timeout(self) -> None:
-        """For a send that has not been started. Its timeout then runs only from ask()."""
+        """For a message that has not been started. Its timeout then awaits ask() or end_hold()."""
         self._is_held = True
+
+    def end_hold(self) -> None:
+        self.channel.room.end_holds(self.queue, self._place)
 
     def take_place(self) -> None:
         """Only for the room, so that the sends of several threads are in the daemon's order."""

@@ -5,6 +5,8 @@ A group's finisher runs them one at a time, so all ranks start the same calls in
 """
 
 import collections
+import contextlib
+import math
 import time
 from typing import Callable, Iterator
 
@@ -12,9 +14,9 @@ import numpy
 import torch
 from torch import Tensor
 
-from .. import MismatchError
+from .. import Error, MismatchError
 from .._arrays import Array
-from .calls import Call, Channel
+from .calls import Call, Channel, Voting
 from .tensors import fill, view_of
 
 # A quarter of the requests that a client may have. The rest are left to the application.
@@ -40,6 +42,46 @@ class Pause:
 Steps = Iterator[Call | Pause]
 
 
+class Front:
+    """How far the ranks have come in an exchange: the least distance of an unfinished message.
+
+    A message far beyond it may lie outside its peer's window, and nothing that advances meanwhile
+    counts as its progress. So its timeout is held until the votes show that the front is near. That
+    of the message at the front always runs.
+    """
+
+    def __init__(self, channel: Channel) -> None:
+        #: Of this rank's messages alone. The size of the group once they have all ended.
+        self.own = 1
+        self._size = channel.size
+        self._is_voted_on = channel.voting is Voting.ON_DISTANCE
+        # Every window covers so many distances, since each has a send and a receive at most.
+        self._reach = MOST_MESSAGES_IN_FLIGHT // 2 if self._is_voted_on else math.inf
+        self._of_all = 1
+        self._held: collections.deque[tuple[int, Call]] = collections.deque()
+
+    def start(self, distance: int, call: Call) -> Call:
+        if distance >= self._of_all + self._reach:
+            call.hold_timeout()
+            self._held.append((distance, call))
+        return call.start()
+
+    def ballot(self) -> Array:
+        if self._is_voted_on:
+            return numpy.array([self.own], numpy.int32)
+        return numpy.array([self.own == self._size], numpy.uint8)
+
+    def count(self, vote: Call) -> bool:
+        """Only once the vote has ended. Returns whether the messages of every rank have."""
+        least = int(vote.wait()[0])
+        if not self._is_voted_on:
+            return bool(least)
+        self._of_all = least
+        while self._held and self._held[0][0] < least + self._reach:
+            self._held.popleft()[1].end_hold()
+        return least == self._size
+
+
 def exchange(
     channel: Channel,
     roll_call: Call,
@@ -55,8 +97,9 @@ def exchange(
     arrived = dict(received)
     if in_place:
         arrived = {peer: numpy.empty(part.shape, part.dtype) for peer, part in received.items()}
-    calls = _pass_messages(channel, sent, arrived)
-    yield from _end_together(channel, calls) if channel.ends_exchanges_together else calls
+    front = Front(channel)
+    calls = _pass_messages(channel, front, sent, arrived)
+    yield from calls if channel.voting is Voting.NONE else _end_together(channel, front, calls)
     if channel.rank in sent:
         fill(arrived[channel.rank], sent[channel.rank])
     for peer, part in received.items():
@@ -70,7 +113,7 @@ def _await_all_ranks(roll_call: Call) -> Iterator[Call]:
 
 
 def _pass_messages(
-    channel: Channel, sent: dict[int, Array], received: dict[int, Array]
+    channel: Channel, front: Front, sent: dict[int, Array], received: dict[int, Array]
 ) -> Iterator[Call]:
     """With the other ranks, a window at a time. Raises if any has failed, once all have ended.
 
@@ -83,34 +126,39 @@ def _pass_messages(
     messages += [
         ((rank - peer) % size, channel.receive, array, peer) for peer, array in received.items()
     ]
-    window: collections.deque[Call] = collections.deque()
+    window: collections.deque[tuple[int, Call]] = collections.deque()
     try:
         for distance, prepare, array, peer in sorted(messages, key=lambda message: message[0]):
             if len(window) == MOST_MESSAGES_IN_FLIGHT:
-                yield window[0]
-                window.popleft().wait()
+                front.own, first = window[0]
+                yield first
+                window.popleft()
+                first.wait()
             if distance != 0:
-                window.append(prepare(array, peer).start())
+                window.append((distance, front.start(distance, prepare(array, peer))))
     except Exception as error:
         channel.group.abort(f"it raised {error!r}")
-        yield from window  # They may still write to the caller's tensors.
+        yield from (call for _, call in window)  # They may still write to the caller's tensors.
         raise
-    yield from window
-    for call in window:
+    for distance, call in window:
+        front.own = distance
+        yield call
+    for _, call in window:
         call.wait()
+    front.own = size
 
 
-def _end_together(channel: Channel, calls: Iterator[Call]) -> Steps:
+def _end_together(channel: Channel, front: Front, calls: Iterator[Call]) -> Steps:
     """Ends when the calls of every rank have.
 
     A rank that went on alone would time out in its next collective, for which the others' messages
-    are no progress. So all vote on whether they are done, until they are. A rank that is not still
+    are no progress. So all vote on how far they are, until all are done. A rank that is not still
     votes several times in a timeout, and its messages time out if they stall.
     """
     period = min(channel.timeout / 8, _LONGEST_VOTING_PERIOD_SECONDS)
 
-    def cast(is_done: bool) -> Call:
-        vote = channel.allreduce(numpy.array([is_done], numpy.uint8), op="min")
+    def cast() -> Call:
+        vote = channel.allreduce(front.ballot(), op="min")
         vote.timeout += 2 * period  # The others' votes may come this long after their calls.
         return vote.start()
 
@@ -120,18 +168,22 @@ def _end_together(channel: Channel, calls: Iterator[Call]) -> Steps:
             while not call.done():
                 if time.monotonic() >= due:
                     due = time.monotonic() + period
-                    if vote is None or vote.done():
-                        vote = cast(False)
+                    if vote is None:
+                        vote = cast()
+                    elif vote.done():
+                        with contextlib.suppress(Error):  # The messages fail with their group.
+                            front.count(vote)
+                        vote = cast()
                 yield Pause(call, due)
             yield call
     except Exception:
         if vote is not None:
             yield vote  # Or it would keep its room.
         raise
-    vote = vote or cast(True)
+    vote = vote or cast()
     yield vote
-    while not vote.wait()[0]:
-        vote = cast(True)
+    while not front.count(vote):
+        vote = cast()
         yield vote
 
 

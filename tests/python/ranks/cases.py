@@ -478,6 +478,27 @@ def exchange_that_outlasts_the_timeout():
     assert tensor.equal(torch.arange(float(SIZE)).repeat_interleave(torch.tensor(splits)))
 
 
+def gather_beyond_the_window():
+    """Rank 1 waits for 6 s, on links of 20 Mb/s, until the root has room for its message."""
+    from weft.torch_backend import steps
+    steps.MOST_MESSAGES_IN_FLIGHT = 2
+    group = group_with(4 * SHORT)
+    gathered = torch.empty(SIZE, 1_800_000)
+    dist.gather(torch.full([1_800_000], float(RANK)), list(gathered) if RANK == 0 else None, 0, group)
+    assert RANK > 0 or (gathered == torch.arange(float(SIZE))[:, None]).all()
+
+
+def message_that_stalls_beyond_the_window():
+    """Rank 2 sends to rank 1, which expects nothing. Only that message's timeout can end this."""
+    from weft.torch_backend import steps
+    steps.MOST_MESSAGES_IN_FLIGHT = 2
+    group, pass_messages = group_with(4 * SHORT), steps._pass_messages
+    steps._pass_messages = lambda channel, front, sent, _: pass_messages(
+        channel, front, sent if RANK == 2 else {}, {})
+    with pytest.raises((weft.TimedOutError, weft.AbortedError), match="from rank 2 to rank 1"):
+        dist.gather(ones(), parts() if RANK == 1 else None, 1, group)
+
+
 def exchanges_after_a_long_broadcast():
     """The root has done its part at once, and the others take 6 s over a cable of 10 Mb/s."""
     group = group_with(4 * SHORT)
