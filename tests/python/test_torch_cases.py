@@ -51,6 +51,7 @@ def succeed(job):
     ("sends_time_out_however_they_are_asked", [0, 2]),
     ("message_that_stalls_beyond_the_window", [0, 1, 2]),
     ("timeouts_of_one_call", [0, 2]),
+    ("waits_after_polls", [0, 2]),
     ("short_timeout_behind_a_gather_that_waits", [0, 2]),
     ("every_step_has_the_timeout_of_its_call", [0]),
     ("many_groups", [0, 0]),

@@ -345,6 +345,8 @@ class Call:
         self._outcome: Request | Error | None = None
         self._is_held = False
         self._place = 0  # In its queue, if its timeout is held.
+        self._has_been_given_a_time = False
+        self._extended_until: float | None = None
 
     def hold_timeout(self) -> None:
         """For a message that has not been started. Its timeout then awaits ask() or end_hold()."""
@@ -364,6 +366,14 @@ class Call:
         questions = self.queue.questions
         if self._is_held and (self._place not in questions or seconds > self.timeout):
             questions[self._place] = time.monotonic() + seconds - self.timeout
+        self.extend_timeout(seconds)
+
+    def extend_timeout(self, seconds: float) -> None:
+        """To that of the first wait(timeout), even if a poll has already set it running."""
+        if seconds > 0 and not self._has_been_given_a_time:
+            self._has_been_given_a_time = True
+            if seconds > self.timeout:
+                self._extended_until = time.monotonic() + seconds - self.timeout
 
     def end_hold_if_asked_for(self) -> None:
         if self._is_held and self._place <= self.queue.asked_for:
@@ -412,6 +422,7 @@ class Call:
         if self._outcome is None:
             time.sleep(seconds)
             return False
+        self._hold_while_extended()
         if isinstance(self._outcome, Request) and not self._outcome.done(seconds):
             return False
         self._is_held = False
@@ -433,6 +444,14 @@ class Call:
             if self.queue.peer is None:
                 self.queue.failure = error
             raise self.channel.explain(error) from None
+
+    def _hold_while_extended(self) -> None:
+        if self._extended_until is None or self._place > self.queue.asked_for:
+            return
+        if time.monotonic() >= self._extended_until:
+            self._extended_until = None
+        if isinstance(self._outcome, Request):
+            self._outcome._hold_timeout(self._extended_until is not None)
 
     def _act_on_questions(self) -> None:
         """For the whole queue, since only the first of its calls is ever looked at."""

@@ -146,6 +146,8 @@ class Receive:
             self.timeout = max(seconds, self._inbox.channel.timeout)
             self.deadline = time.monotonic() + self.timeout
             self._inbox.hasten(self)
+        if isinstance(self._outcome, Call):
+            self._outcome.extend_timeout(seconds)
 
     def settle(self, outcome: Call | Error) -> None:
         self._outcome = outcome

@@ -3,6 +3,7 @@
 Ranks wait for one another, and for the test, through files in the folder that the second names.
 """
 import atexit
+import contextlib
 import faulthandler
 import gc
 import os
@@ -569,6 +570,31 @@ def timeouts_of_one_call():
         with pytest.raises(weft.TimedOutError, match="not every rank came"):
             dist.new_group(timeout=SHORT)
     dist.barrier()
+
+
+def waits_after_polls():
+    """The first wait's timeout counts, and no later one's."""
+    for start, meet in (dist.irecv, dist.send), (dist.isend, dist.recv):
+        group = group_with(LONG if RANK else 2 * SHORT)
+        if RANK == 1:
+            hear(start.__name__)
+            time.sleep(3.5)
+            meet(ones(), 0, group)
+            continue
+        work = start(ones(), 1, group)
+        work.is_completed()
+        time.sleep(0.05)
+        tell(start.__name__)
+        work.wait(LONG)
+
+        work = start(ones(), 1, group)
+        work.is_completed()
+        with pytest.raises(weft.TimedOutError):
+            with contextlib.suppress(weft.StillPendingError):
+                work.wait(2.5 * SHORT)
+            work.wait(LONG)
+        tell(f"{start.__name__} has timed out")
+    hear("isend has timed out")
 
 
 def every_step_has_the_timeout_of_its_call():
