@@ -31,6 +31,7 @@ def succeed(job):
     ("all_buckets_in_flight", [0, 2]),
     ("every_way_of_asking", [0, 2]),
     ("more_than_fit_in_flight", [0, 2]),
+    ("groups_share_the_requests_of_one_client", [0, 2]),
     ("more_tags_than_fit_in_flight", [0, 2]),
     ("one_kind_of_call_takes_all_it_can", [0, 2]),
     ("messages_behind_all_that_fit", [0, 2]),

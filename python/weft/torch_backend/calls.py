@@ -34,6 +34,10 @@ _ANNOUNCEMENT_SECONDS = 1
 _MOST_IN_FLIGHT_FOR_BUSY_QUEUES = MOST_REQUESTS // 2
 _MOST_BYTES_FOR_BUSY_QUEUES = SHARED_BYTES // 2
 
+# A tenant's ranks on a host share the requests of eight clients, so a process's connections keep to
+# that number together. But each queue may always have twice the 16 calls that a daemon runs at once.
+_FEWEST_IN_FLIGHT_FOR_A_BUSY_QUEUE = 32
+
 # Only the library knows whether a call fits in the gaps that others have left. While calls need less
 # than this in all, they leave a gap, and a refusal has another cause.
 _BYTES_THAT_ALWAYS_FIT = SHARED_BYTES // 4
@@ -111,7 +115,8 @@ class Queue:
 class Room:
     """Shares out one client's requests and memory."""
 
-    def __init__(self) -> None:
+    def __init__(self, rooms_of_process: Callable[[], Iterable["Room"]]) -> None:
+        self._rooms_of_process = rooms_of_process
         self._lock = threading.RLock()
         self._is_starting = False
         self._in_flight: set[Call] = set()
@@ -234,6 +239,10 @@ class Room:
         # No more than it leaves for the others.
         if len(queue.in_flight) >= _MOST_IN_FLIGHT_FOR_BUSY_QUEUES - len(self._in_flight):
             return False
+        if len(queue.in_flight) >= _FEWEST_IN_FLIGHT_FOR_A_BUSY_QUEUE:
+            in_process = sum(len(room._in_flight) for room in self._rooms_of_process())
+            if in_process >= _MOST_IN_FLIGHT_FOR_BUSY_QUEUES:
+                return False
         return not call.bytes or self._bytes_with(call) <= _MOST_BYTES_FOR_BUSY_QUEUES
 
     def _bytes_with(self, call: "Call") -> int:

@@ -26,7 +26,7 @@ class Connection:
     def __init__(self, client: Client, socket: str, listed_in: list["Connection"]) -> None:
         self.socket = socket
         self.client = client
-        self.room = Room()
+        self.room = Room(lambda: [each.room for each in list(listed_in)])
         self.users = 1
         self._listed_in = listed_in
         # Its groups release it at exit. The client's own handler could come before one of theirs.

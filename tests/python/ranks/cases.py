@@ -185,6 +185,19 @@ def more_than_fit_in_flight():
     assert received.equal(torch.arange(count))
 
 
+def groups_share_the_requests_of_one_client():
+    """Or eight ranks on a host would take more than a tenant has."""
+    groups, tensors = [group_with(LONG) for _ in range(5)], torch.ones(5, 300, 4)
+    hear("started") if RANK else None
+    works = [dist.all_reduce(row, group=group, async_op=True)
+             for group, rows in zip(groups, tensors) for row in rows]
+    assert RANK or sum(type(each) is weft.Request and not each.done() for each in gc.get_objects()) < 1024
+    tell("started")
+    for work in works:
+        work.wait()
+    assert (tensors == SIZE).all()
+
+
 def more_tags_than_fit_in_flight():
     """All sends come first, and the last of them is received first."""
     tags = range(1, 1101)
