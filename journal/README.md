@@ -184,6 +184,9 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 | [n-the-scripts-own-draws](n-the-scripts-own-draws.md) | Ranks with one seed shuffled differently, with no error |
 | [n-a-forked-rank-that-returned](n-a-forked-rank-that-returned.md) | A child of multiprocessing runs no exit handler, and so counted as dead. |
 | [n-a-receive-that-aborted-a-collective](n-a-receive-that-aborted-a-collective.md) | When its peers had left, an `irecv` aborted a group whose last collective was still finishing. |
+| [n-a-gather-beyond-the-window](n-a-gather-beyond-the-window.md) | Ranks that the root's window had not reached timed out while it advanced. |
+| [n-a-wait-after-a-poll](n-a-wait-after-a-poll.md) | After `is_completed()`, a message's first wait did not get its timeout. |
+| [f27-a-tenants-ranks-run-out-of-requests](f27-a-tenants-ranks-run-out-of-requests.md) | Eight busy ranks now fit in a tenant's requests. Open: many more do not. |
 | [n-the-timeout-of-an-earlier-call](n-the-timeout-of-an-earlier-call.md) | An even all-to-all took the timeout that an earlier call had left in its channel. |
 | [n-files-that-never-left-the-library](n-files-that-never-left-the-library.md) | Sends of files were dropped if their client disconnected while its daemon was down or frozen. |
 | [n-a-host-that-sends-too-many-files](n-a-host-that-sends-too-many-files.md) | A send beyond the 1,024th was refused, and now waits its turn in its client. |
