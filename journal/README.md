@@ -203,6 +203,7 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 | [f1-slow-and-busy-disks](f1-slow-and-busy-disks.md) | Files timed out on slow and busy disks and while they were hashed, and a hung source outlasted its timeout |
 | [h7-one-timeout-for-all-callers](h7-one-timeout-for-all-callers.md) | A call about a file obeyed another call's timeout, or was given an old failure |
 | [f7-offers-crowd-out-files](f7-offers-crowd-out-files.md) | Many senders' offers crowded out their files |
+| [n-a-hello-that-was-never-sent](n-a-hello-that-was-never-sent.md) | A client whose user had too many descriptors in flight never reconnected |
 | [n-a-source-rewritten-early](n-a-source-rewritten-early.md) | A source that was rewritten before a daemon looked at it was saved with the new bytes |
 | [n-closed-standard-descriptors](n-closed-standard-descriptors.md) | A process whose standard output was closed printed into its buffers |
 | [n-a-request-that-failed-once](n-a-request-that-failed-once.md) | A C++ request threw once, and then said that it had ended well |

@@ -36,3 +36,13 @@ A send that timed out on a full host is not among them: Python cannot tell it fr
 
 **What held.** A client that was not being read went on with its group afterwards, outlived a kill of the daemon, and had its departure heard once there was room. The daemon did not spin meanwhile.
 A library of 0.3.2 with this daemon, and the reverse, lost nothing. As the cost above says, a question that timed out behind such a socket failed that client's 250 sends, each with an error.
+
+## A flushed send was taken back
+
+**How it showed.** A tester of the core paused a daemon for 3 s. Its client had a barrier with a timeout of 2 s, and a send with one of 600 s. `weft_flush_files` said OK, and the file never came.
+
+**Cause.** The barrier made the library give up on the daemon, and it took back every request, also those that the flush had left to the daemon.
+
+**Fix.** It leaves those pending. The first wait for such a request takes it back and gives the error, because whoever hears of a failure may send a newer file, which the older must not overtake.
+
+**Test.** `test_a_flushed_send_outlasts_the_librarys_giving_up_unless_its_request_says_so`. It costs nothing. As for a client that has left, the send is lost if the frozen daemon is killed before the receiver has answered.

@@ -15,3 +15,19 @@ A file system whose stamps are coarser than the kernel's tick can still hide a r
 
 **A second tester** found no fault. 150 files, some by hard links, were each sent three times under one identity while daemons were killed, and all were saved. All of 100 rewrites of the same size gave an error.
 By reading, a forged version gains a tenant nothing, since a daemon opens by path only what that tenant owns.
+
+## Changed through a mapping
+
+**How it showed.** A tester of the core wrote a checkpoint through `mmap`, sent it, and changed its last page. The send succeeded with the changed bytes, 4 times of 4, with no fault.
+
+**The cause.** The kernel stamps a file when a store faults. A store to a page that is already dirty does not, and on tmpfs none need.
+
+**The fix.** On a disk the library syncs the file, which makes its pages fault again. It skips that if it is granted a lease for reading, which proves that nobody has the file open or mapped for writing.
+Under overlayfs a lease overlooks a mapping whose descriptor is closed, so there it always syncs. For a file in memory it takes a digest, which the daemon compares with its own. Later changes fail the receiver's check, as before.
+
+**The test** is `test_nor_is_one_that_is_changed_through_a_mapping`, on disk and on tmpfs.
+
+**The cost.** The call lasts as long as that sync or that reading. A writer that opens the file within the microseconds of the lease waits for it, or is refused if it must not block, and the sender gets a `SIGURG`, which is ignored by default.
+The digest lies in a word of the slot that was unused until the outcome, and in a new field of the sender's journal. A daemon of 0.3.2 ignores both.
+
+**Not chosen.** A digest of every source would read each file once more within the call. `sync_file_range` does not reach the file under an overlay.

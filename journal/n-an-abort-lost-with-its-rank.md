@@ -10,3 +10,14 @@
 
 **Cost.** Each restart announces again the failures among the groups that a client left last. A client that disconnects before a daemon is back can still give no reason.
 A second tester measured the first: with 256 such groups of 16 hosts at 10 Mb/s, a sound group waited 0.85 s for a restart, and 0.22 s in 0.3.1. The fix held with daemons of 0.3.1.
+
+## Disconnecting before the daemon is back
+
+**How it showed.** A tester of the core aborted and disconnected while the daemon was down for 1 s. The group did not fail.
+
+**Fix.** Disconnecting waits for a daemon that is down, until 5 s after the abort or the group's timeout, whichever is less. The test is `test_so_it_does_if_the_rank_disconnects_before_the_daemon_is_back`.
+
+**Cost.** A process that aborts with no daemon exits up to 5 s later.
+
+**Still open (F26).** A longer outage loses the abort. Waiting for the whole timeout would keep a crashed PyTorch job on a host without a daemon for half an hour.
+It is lost too if the daemon has read it while cut off, and restarts before its cable is back, since its reminders live in memory.

@@ -53,7 +53,8 @@ WEFT_API weft_status weft_connect(const char* socket_path, weft_client** client)
 /* Destroys the client's groups, requests and buffers too. NULL is allowed. Sends of files go on: if
  * the daemon is down or frozen, this first waits as weft_flush_files does, with no limit. A send
  * that has failed before the daemon took it over is named on standard error, unless its request or
- * weft_flush_files has told of that. */
+ * weft_flush_files has told of that. For up to 5 s after weft_group_abort, this also waits for a
+ * daemon that is down, so that the other ranks hear of the abort. */
 WEFT_API void weft_disconnect(weft_client* client);
 
 /* For a process that may end without weft_disconnect, because another thread is still in a call or
@@ -283,6 +284,9 @@ WEFT_API weft_status weft_offer_send(weft_group* group, int to_rank, int announc
  * receiver has answered, they also carry on across their own restarts. Before then, a restart of
  * this host's daemon loses the send unless this client is still connected. Only the request tells
  * of a failure.
+ *
+ * A later change of the file gives an error, never other bytes. For that, this call first syncs a
+ * file that may be open for writing, and reads through one that lies in memory (tmpfs).
  *
  * Of sends to one name, the one that reaches the receiver last wins. An earlier one, such as one
  * that failed and is resumed, never appears after it, and ends with WEFT_ABORTED instead. If the

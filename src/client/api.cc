@@ -532,9 +532,9 @@ weft_status weft_send_file(weft_client* owner, const char* identity, int to_host
     if (!source.is_open()) {
       return system_error(std::string("cannot read ") + path, ErrorCode::kInvalid);
     }
-    const Result<uint64_t> version = settled_version_of(source.get());
-    if (!version) return version.error();
-    return hand_over(client, client.order_file(*order, name, std::move(source), *version), request);
+    const Result<SourceStamp> stamp = stamp_of_source(source.get());
+    if (!stamp) return stamp.error();
+    return hand_over(client, client.order_file(*order, name, std::move(source), *stamp), request);
   });
 }
 

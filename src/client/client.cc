@@ -240,7 +240,13 @@ void Client::set_timeout(Membership& membership, Duration timeout) {
 }
 
 void Client::abort(Membership& membership, const Error& error) {
+  // Long enough for a restart, and short enough for a process that wants to exit.
+  constexpr Duration kLongestWaitToTell = 5s;
   const std::lock_guard lock(mutex_);
+  if (!membership.failure) {
+    const Instant until = clock_now() + std::min(membership.timeout, kLongestWaitToTell);
+    aborts_matter_until_ = std::max(aborts_matter_until_, until);
+  }
   fail(membership, error);
 }
 
@@ -414,12 +420,13 @@ Result<Operation*> Client::submit(const std::shared_ptr<Membership>& membership,
 }
 
 Result<Operation*> Client::order_file(FileOrder order, std::string_view name, Descriptor source,
-                                      uint64_t source_version) {
+                                      SourceStamp stamp) {
   const std::lock_guard lock(mutex_);
   const Result<Operation*> taken = take_slot(std::chrono::milliseconds(order.timeout_ms));
   if (!taken) return taken;
   order.slot = (*taken)->slot;
-  slot_of(**taken).set_source_version(source_version);
+  slot_of(**taken).set_source_version(stamp.version);
+  slot_of(**taken).set_source_digest(stamp.digest);
   if (const auto found = keys_of_hosts_found_.find(order.receiver);
       found != keys_of_hosts_found_.end()) {
     slot_of(**taken).set_receiver_key(found->second);
@@ -501,6 +508,7 @@ bool Client::wait(Operation& operation, Instant deadline) {
   if (operation.sends_file()) {
     const std::lock_guard lock(mutex_);
     operation.awaited_until = std::max({operation.awaited_until, deadline, clock_now()});
+    if (broken_) take_back(operation, *broken_);  // give_up() has left it to the daemon.
   }
   Slot& slot = slot_of(operation);
   while (!slot.is_concluded()) {

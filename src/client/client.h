@@ -10,6 +10,7 @@
 
 #include "client/named_types.h"
 #include "client/operation.h"
+#include "io/file_version.h"
 
 namespace weft::clients {
 
@@ -63,7 +64,7 @@ class Client {
   };
   Result<Operation*> start(const std::shared_ptr<Membership>& membership, const Call& call);
   Result<Operation*> order_file(FileOrder order, std::string_view name, Descriptor source,
-                                uint64_t source_version = 0);
+                                SourceStamp stamp = {});
 
   // Returns whether every send of a file has ended, or goes on without this client.
   bool await_delivery_of_files(Instant deadline);
@@ -121,7 +122,8 @@ class Client {
   void note_daemons_release();
   void reintroduce();
   void watch_silence(Instant now);
-  void give_up(const Error& error);
+  void give_up(const Error& error, bool daemon_may_wake);
+  void await_daemon_for_aborts();
   void drain_backlog();
   void bequeath_backlog();
   uint64_t messages_unread() const;
@@ -173,6 +175,7 @@ class Client {
   Duration retry_delay_{};
   std::optional<Instant> silent_since_;
   std::optional<Instant> lost_at_;  // The daemon, and none that has come since has answered.
+  Instant aborts_matter_until_{};   // Until then, disconnecting waits for a daemon that is down.
   uint64_t heartbeat_ = 0;
   uint64_t messages_read_ = 0;
   uint64_t read_before_welcome_ = 0;  // By earlier daemons.

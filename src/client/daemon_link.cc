@@ -5,6 +5,7 @@
 #include <pthread.h>
 
 #include <array>
+#include <cerrno>
 #include <mutex>
 #include <set>
 
@@ -69,8 +70,8 @@ Status DaemonLink::open() {
   socket_ = std::move(*socket);
   open_sockets().numbers.insert(socket_.get());
   show_presence();
-  // If this fails, read() finds out why.
-  send_message(socket_.get(), encode(Hello{}, encode(presence_)), memory_->get());
+  backlog_.push_back({encode(Hello{}, encode(presence_)), memory_});
+  flush();
   return {};
 }
 
@@ -105,6 +106,11 @@ void DaemonLink::close() {
   is_up_ = false;
   backlog_.clear();
   messages_sent_ = 0;
+}
+
+bool DaemonLink::is_hung_up() const {
+  pollfd state{socket_.get(), 0, 0};
+  return ::poll(&state, 1, 0) > 0;
 }
 
 Result<std::optional<Welcome>> DaemonLink::read() {
@@ -156,16 +162,21 @@ bool DaemonLink::withdraw(const Descriptor& attachment) {
 void DaemonLink::flush() {
   for (; !backlog_.empty(); backlog_.pop_front()) {
     const auto& [bytes, attachment] = backlog_.front();
+    const Transfer sent = send_message(socket_.get(), bytes, attachment ? attachment->get() : -1);
+    was_refused_ = sent == Transfer::kLater && errno != EAGAIN;
     // A closed socket is left for read() to find.
-    if (send_message(socket_.get(), bytes, attachment ? attachment->get() : -1) !=
-        Transfer::kDone) {
-      return;
-    }
+    if (sent != Transfer::kDone) return;
   }
 }
 
 pollfd DaemonLink::awaited() const {
-  return {socket_.get(), static_cast<short>(has_backlog() ? POLLIN | POLLOUT : POLLIN), 0};
+  const bool awaits_room = has_backlog() && !was_refused_;
+  return {socket_.get(), static_cast<short>(awaits_room ? POLLIN | POLLOUT : POLLIN), 0};
+}
+
+Duration DaemonLink::longest_pause() const {
+  constexpr Duration kRetryDelay = 5ms;
+  return has_backlog() && was_refused_ ? kRetryDelay : Duration::max();
 }
 
 }  // namespace weft::clients

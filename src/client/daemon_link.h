@@ -13,6 +13,7 @@
 
 #include "client_protocol/presence.h"
 #include "client_protocol/protocol.h"
+#include "core/base/time.h"
 #include "io/descriptor.h"
 
 namespace weft::clients {
@@ -32,7 +33,8 @@ class DaemonLink {
 
   const std::filesystem::path& path() const { return path_; }
 
-  // Connects and says hello. The link is up once read() has returned the daemon's welcome.
+  // Connects and says hello, which may have to wait in the backlog like any message. The link is
+  // up once read() has returned the daemon's welcome.
   Status open();
   void close();
   void close_for_good();  // Any later daemon then knows that this client will not come back.
@@ -40,6 +42,7 @@ class DaemonLink {
   bool is_same_user() const { return geteuid() == own_user_; }
   bool is_open() const { return socket_.is_open(); }
   bool is_up() const { return is_up_; }
+  bool is_hung_up() const;  // The daemon has gone, and read() has yet to find that.
 
   // Closes the link on an error, which includes the daemon having gone.
   Result<std::optional<Welcome>> read();
@@ -58,7 +61,9 @@ class DaemonLink {
   // Since the welcome, with those in the backlog.
   uint64_t messages_sent() const { return messages_sent_; }
 
+  // Call flush() and read() once that is ready, or after that pause.
   pollfd awaited() const;
+  Duration longest_pause() const;
 
   // Grows in the child at each fork(), which also closes the child's copies of all links: they
   // would hide the death of its parent.
@@ -76,6 +81,9 @@ class DaemonLink {
   const uid_t own_user_ = geteuid();
   bool is_up_ = false;
   std::deque<Outgoing> backlog_;
+  // The kernel has put off the last message though the socket has room, so no poll() tells when to
+  // try again. It does so while this user has more descriptors in flight than `ulimit -n`.
+  bool was_refused_ = false;
   uint64_t messages_sent_ = 0;
 };
 

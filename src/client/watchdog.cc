@@ -81,6 +81,7 @@ Client::~Client() {
   }
   lock.unlock();
   await_delivery_of_files(kNever);
+  await_daemon_for_aborts();
   lock.lock();
   is_stopping_ = true;
   wake_keeper();
@@ -111,7 +112,8 @@ Status Client::meet_daemon() {
   const Instant deadline = clock_now() + kLongestGreeting;
   for (Instant now = clock_now(); now < deadline; now = clock_now()) {
     std::array awaited{link_.awaited()};
-    await(awaited, deadline - now);
+    await(awaited, std::min(deadline - now, link_.longest_pause()));
+    link_.flush();
     const Result<std::optional<Welcome>> welcome = link_.read();
     if (!welcome) return welcome.error();
     if (*welcome) {
@@ -187,6 +189,17 @@ bool Client::await_delivery_of_files(Instant deadline) {
   return true;
 }
 
+// The watchdog repeats them to the next daemon. Otherwise that would take their ranks for orderly
+// leavers, and the groups would not fail.
+void Client::await_daemon_for_aborts() {
+  std::unique_lock lock(mutex_);
+  while (!broken_ && clock_now() < aborts_matter_until_ && (!link_.is_up() || link_.is_hung_up())) {
+    lock.unlock();
+    std::this_thread::sleep_for(kPartingGlance);
+    lock.lock();
+  }
+}
+
 // Whether it has failed before the daemon took it over, and nobody has waited for its request.
 bool Client::is_lost_send(const Operation& operation) const {
   const Slot& slot = slot_of(operation);
@@ -222,10 +235,11 @@ void Client::report_lost_sends() const {
 
 // The daemon takes a rank for dead unless it hears that it has left.
 void Client::drain_backlog() {
+  if (!link_.is_up()) return;
   const Instant deadline = clock_now() + kLongestParting;
   for (Instant now = clock_now(); link_.has_backlog() && now < deadline; now = clock_now()) {
     std::array awaited{link_.awaited()};
-    await(awaited, deadline - now);
+    await(awaited, std::min(deadline - now, link_.longest_pause()));
     if (link_.read()) link_.flush();
   }
   if (link_.has_backlog()) bequeath_backlog();
@@ -262,6 +276,7 @@ void Client::run_watchdog() {
   while (!is_stopping_ && !broken_) {
     std::array awaited{link_.awaited(), pollfd{doorbell_.get(), POLLIN, 0}};
     Duration pause = link_.is_open() ? tick_ : std::min(tick_, retry_delay_);
+    pause = std::min(pause, link_.longest_pause());
     if (awaits_places_) pause = std::min(pause, kPlaceGlance);
     lock.unlock();
     await(awaited, pause);
@@ -304,7 +319,8 @@ void Client::tend_link(Instant now) {
   } else {
     give_up({ErrorCode::kUnavailable,
              fmt::format("{} now belongs to another host or fabric: connect again",
-                         link_.path().string())});
+                         link_.path().string())},
+            /*daemon_may_wake=*/false);
   }
 }
 
@@ -416,7 +432,7 @@ void Client::watch_silence(Instant now) {
     // An order that this daemon will never see can fail alone.
     const bool is_withdrawn =
         operation->sends_file() && link_.withdraw(*operation->message.attachment);
-    if (link_.is_up() && !is_withdrawn) return give_up(error);
+    if (link_.is_up() && !is_withdrawn) return give_up(error, /*daemon_may_wake=*/true);
     if (operation->membership != nullptr) {
       fail(*operation->membership, error);
     } else {
@@ -427,10 +443,15 @@ void Client::watch_silence(Instant now) {
 
 // The outcomes are decided first. Whatever the daemon has won was then complete while the memory
 // was still shared, and it can win nothing afterwards.
-void Client::give_up(const Error& error) {
+//
+// A send of which a flush has said that it goes on stays the daemon's, until somebody waits for its
+// request. Whoever is told that it failed may send a newer file, which it must then not overtake.
+void Client::give_up(const Error& error, bool daemon_may_wake) {
   broken_ = error;
   Arena::InUse in_use;
+  const Instant now = clock_now();
   for (Operation* operation : unfinished()) {
+    if (daemon_may_wake && operation->is_left_to_daemon && operation->awaited_until < now) continue;
     if (take_back(*operation, error)) operation->loan.add_buffers_to(in_use);
   }
   arena_.withdraw(in_use);

@@ -92,7 +92,7 @@ class Slot {
   // A host for FindCaller and FindHost, a rank for FindSender, or -1. For a send of a file, it is
   // a FilePlace.
   std::atomic<int32_t> found;
-  enum class FileState : uint32_t { kUnknown, kPartial, kSaved, kCancelled };
+  enum class FileState : uint32_t { kUnknown, kPartial, kSaved, kCancelled, kDigested };
   FileState file_state;
   uint64_t file_bytes_saved;  // Until the request ends, the furthest that any daemon has come.
   uint64_t file_bytes_in_all;
@@ -106,6 +106,16 @@ class Slot {
   // Libraries up to 0.3.1 leave it zero. A file has no plans, and every library clears that word.
   uint64_t source_version() const { return plans; }
   void set_source_version(uint64_t version) { plans = version; }
+
+  // SourceStamp::digest, or 0. It lies where the outcome will, and is marked, since libraries up to
+  // 0.3.2 leave an earlier outcome there.
+  uint64_t source_digest() const {
+    return file_state == FileState::kDigested ? file_bytes_in_all : 0;
+  }
+  void set_source_digest(uint64_t digest) {
+    file_state = digest != 0 ? FileState::kDigested : FileState::kUnknown;
+    file_bytes_in_all = digest;
+  }
 
  private:
   static constexpr uint32_t kPending = 0;

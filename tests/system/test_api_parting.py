@@ -83,6 +83,30 @@ def test_a_send_that_was_left_to_a_frozen_daemon_times_out_for_whoever_waits(fab
     fabric.run("fault", "heal")
 
 
+@pytest.mark.parametrize("is_told", [False, True])
+def test_a_flushed_send_outlasts_the_librarys_giving_up_unless_its_request_says_so(fabric, library, tmp_path, is_told):
+    """A send whose failure has been told of must not come after the next one to its name."""
+    (source := tmp_path / "source").write_bytes(b"x")
+    client = library.connect(fabric.socket(0))
+    rank = client.join(client.draw_id(), 0, [0, 1])
+    library.call("group_set_timeout", rank.handle, 8.0)
+    fabric.run("fault", "pause", "host0")
+    first = client.send_file("first", 2, source, "first", timeout=1800)
+    client.send_file("second", 2, source, "0", timeout=1800)
+    barrier = rank.barrier()
+    library.call("flush_files", client.handle, -1.0)
+    assert "frozen" in str(failure_of(barrier.wait))
+    if is_told:
+        assert "frozen" in str(failure_of(first.wait))
+    client.close()
+    fabric.run("fault", "heal")
+    await_files(fabric, 1)
+    if is_told:
+        assert library.connect(fabric.socket(0)).ask_file("first", 2).state == FILE_UNKNOWN
+    else:
+        wait_for(fabric.received(2, "first").exists, "the first file")
+
+
 def test_disconnecting_names_the_sends_whose_failure_nobody_has_heard_of(fabric, library, tmp_path, capfd):
     (source := tmp_path / "source").write_bytes(b"x")
     client = library.connect(fabric.socket(0))

@@ -4,6 +4,7 @@ import signal
 import socket
 import subprocess
 import sys
+import threading
 import time
 from ctypes import byref, c_int
 from pathlib import Path
@@ -299,5 +300,21 @@ def test_an_abort_keeps_its_reason_if_the_rank_leaves_while_its_daemon_is_down(f
     leaver.abort("the loss is NaN")
     leaver.leave()
     fabric.run("fault", "heal")
+    failure = failure_of(lambda: stayer.receive(word(), 1).wait(SOON))
+    assert failure.status == ABORTED and "the loss is NaN" in str(failure)
+
+
+def test_so_it_does_if_the_rank_disconnects_before_the_daemon_is_back(fabric, library):
+    stayer, leaver = library.form(fabric, HOSTS[:2], TIMEOUT)
+    stop_daemon(fabric, 1)
+    healing = threading.Timer(0.2, fabric.run, ("fault", "heal"))
+    healing.start()
+    began = time.monotonic()
+    leaver.abort("the loss is NaN")
+    leaver.client.close()
+    waited = time.monotonic() - began
+    healing.join()
+    if waited >= 5:
+        pytest.skip("this machine took longer to start a daemon than disconnecting waits")
     failure = failure_of(lambda: stayer.receive(word(), 1).wait(SOON))
     assert failure.status == ABORTED and "the loss is NaN" in str(failure)

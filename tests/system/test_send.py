@@ -1,10 +1,12 @@
 """`weft send`: durable files between real daemons, on real disks."""
+import mmap
 import os
 import random
 import resource
 import shutil
 import signal
 import subprocess
+import tempfile
 import threading
 import time
 
@@ -86,6 +88,26 @@ def test_a_source_that_is_rewritten_before_a_daemon_looks_is_not_saved(fabric, l
     fabric.run("fault", "heal")
     assert failure_of(sending.wait).status == STORAGE
     assert not fabric.received(3, "step1").exists()
+
+
+@pytest.mark.parametrize("place", ["disk", "memory"])
+def test_nor_is_one_that_is_changed_through_a_mapping(fabric, library, tmp_path, place):
+    """The kernel stamps no store to a page that is dirty already."""
+    client, size = library.connect(fabric.socket(0)), 300_001
+    with tempfile.NamedTemporaryFile(dir=tmp_path if place == "disk" else "/dev/shm") as file:
+        file.truncate(size)
+        view = mmap.mmap(file.fileno(), size)
+        view[:] = content = random.randbytes(size)
+        client.send_file("step1", 3, file.name.encode(), "step1").wait()
+        assert fabric.received(3, "step1").read_bytes() == content
+
+        view[:] = b"2" * size
+        fabric.run("fault", "pause", "host0")
+        sending = client.send_file("step2", 3, file.name.encode(), "step2")
+        view[-1:] = b"3"
+        fabric.run("fault", "heal")
+        assert failure_of(sending.wait).status == STORAGE
+        assert not fabric.received(3, "step2").exists()
 
 
 def test_nothing_is_printed_into_shared_memory(fabric, program, source):

@@ -27,16 +27,23 @@ files::SenderJournal journal_of(const FileRequest& request) {
   journal.set_receiver(request.receiver);
   journal.set_source(request.source);
   journal.set_source_version(request.source_version);
+  journal.set_source_digest(request.source_digest);
   journal.set_source_device(request.source_device);
   journal.set_timeout_ticks(request.timeout.count());
   journal.mutable_manifest()->set_name(full_name_of(request.user, request.name));
   return journal;
 }
 
+// Zero stands for a digest that was not taken.
+bool may_be_same(uint64_t digest, uint64_t other) {
+  return digest == 0 || other == 0 || digest == other;
+}
+
 // A file loses its path when a folder above it is renamed, and may lose its device's number when
 // the machine restarts. One of them must remain, since versions are unique only within a file
 // system.
 bool has_source_of(const files::SenderJournal& journal, const FileRequest& request) {
+  if (!may_be_same(request.source_digest, journal.source_digest())) return false;
   const bool has_path = request.source == journal.source();
   if (request.source_version == 0) return has_path;
   const bool has_device =
@@ -315,6 +322,7 @@ void OutgoingFile::open_source(Instant now) {
 void OutgoingFile::hash(Instant now) {
   source_step_.await(source_->digest(now), [this](Digest digest, Instant then) {
     source_step_.await(source_->confirm(then), [this, digest](std::monostate, Instant) {
+      if (!may_be_same(digest.low, journal_.source_digest())) return Status(source_->change());
       note_digest(digest);
       return Status();
     });

@@ -68,6 +68,10 @@ DiskTaskOf<std::monostate> SourceFile::confirm(Instant now) const {
                                [source = *this](Sources&) { return source.check_unchanged(); });
 }
 
+Error SourceFile::change() const {
+  return changed(path_);
+}
+
 Status SourceFile::check_unchanged() const {
   const Result<FileFacts> facts = file_->facts();
   if (!facts) return facts.error();

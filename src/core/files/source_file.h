@@ -35,6 +35,9 @@ class SourceFile {
   DigestTask digest(Instant now) const { return file_->digest(now); }
   DiskTaskOf<std::monostate> confirm(Instant now) const;
 
+  // The error for a change that only the digest shows.
+  Error change() const;
+
  private:
   SourceFile(Disk& disk, std::string path, std::shared_ptr<File> file, FileFacts facts)
       : disk_(&disk), path_(std::move(path)), file_(std::move(file)), facts_(facts) {}

@@ -83,6 +83,7 @@ FileRequest request_of(const User& user, const FileOrder& order, std::string_vie
     return slot->is_concluded();
   };
   request.source_version = reply.slot().source_version();
+  request.source_digest = reply.slot().source_digest();
   request.receiver_key = reply.slot().receiver_key();
   request.note_receiver_key = [memory = reply.account().memory, slot = &reply.slot()](HostKey key) {
     slot->set_receiver_key(key);
