@@ -155,6 +155,7 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 | [n-a-failed-group-that-came-back](n-a-failed-group-that-came-back.md) | Only a failed operation carried a group's failure over a restart of the daemon. |
 | [n-a-failure-during-an-outage](n-a-failure-during-an-outage.md) | A failure was announced for a few round trips, and is now repeated until each host has heard. |
 | [n-a-queue-at-its-second-restart](n-a-queue-at-its-second-restart.md) | A new daemon forgot a queue's progress if its first operation ended before the next was read. |
+| [n-an-outage-that-never-ended](n-an-outage-that-never-ended.md) | An idle client counted its daemon's next outage from the last one. |
 | [n-an-abort-lost-with-its-rank](n-an-abort-lost-with-its-rank.md) | The library kept only the successes of a group that it had left. |
 | [n-a-question-that-failed-the-send](n-a-question-that-failed-the-send.md) | `weft send` asked after its progress with a timeout of 1 s, which a pause of the daemon turned into a failure. |
 | [n-a-short-timeout-behind-a-long-one](n-a-short-timeout-behind-a-long-one.md) | A host's operation had the timeout of its first rank, and a call that was not running had none. |
@@ -246,6 +247,7 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 | [n-two-leaders-after-a-key-by-hand](n-two-leaders-after-a-key-by-hand.md) | A controller follows the fabric to its new name in etcd. |
 | [n-orders-that-outlived-their-commands](n-orders-that-outlived-their-commands.md) | Orders have threads of their own, and stop waiting when nobody listens. |
 | [n-a-trace-without-telemetry](n-a-trace-without-telemetry.md) | A trace asks for telemetry if nobody is gathering it. |
+| [n-a-verdict-on-no-path](n-a-verdict-on-no-path.md) | A link that no host probes any more was reported as failed for ever. |
 | [n-saved-by-equal-bytes](n-saved-by-equal-bytes.md) | A send that was saved by finding its bytes under the name kept no earlier send out. |
 | [n-an-update-that-was-not-applied](n-an-update-that-was-not-applied.md) | The launcher waits only for hosts that are in force, and restarts a host as itself. |
 | [n-a-purge-took-received-files](n-a-purge-took-received-files.md) | A fabric without `--state-root` kept them in `/etc/weft` |
@@ -268,6 +270,9 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 | [s7-descriptors-that-never-close](s7-descriptors-that-never-close.md) | Tenants' descriptors are closed on their own account, and last by another process. |
 | [s10-a-tenant-takes-the-link](s10-a-tenant-takes-the-link.md) | Packets out of turn and control packets were on nobody's account. |
 | [s11-many-user-ids](s11-many-user-ids.md) | One user's many ids have one share, and newcomers have a reserve. |
+| [n-turned-away-after-a-restart](n-turned-away-after-a-restart.md) | A new daemon keeps the places that each user had. |
+| [n-dropped-for-recalling-too-much](n-dropped-for-recalling-too-much.md) | Successes beyond the budget are forgotten, and their client stays. |
+| [f35-a-restore-without-access-lists](f35-a-restore-without-access-lists.md) | Open: a tenant is locked out of its old subfolders. |
 | [s12-forged-lines-of-status](s12-forged-lines-of-status.md) | A tenant's words become one line without control characters. |
 | [s9-memory-charged-to-the-daemon](s9-memory-charged-to-the-daemon.md) | A check for holes would not be enough, so the daemon counts those that it fills. |
 

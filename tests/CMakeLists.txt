@@ -11,6 +11,7 @@ foreach(layer IN LISTS layers)
   target_link_libraries(${layer}_test PRIVATE weft_${layer} weft_sim GTest::gmock_main)
   gtest_discover_tests(${layer}_test TEST_PREFIX ${layer}. DISCOVERY_MODE PRE_TEST)
 endforeach()
+target_sources(daemon_test PRIVATE fuzz/tiny_fabric.cc)
 
 # weftd and weft-controller as a release that speaks other protocols would build them.
 add_library(other_release OBJECT system/other_release.cc)

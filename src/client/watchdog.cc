@@ -398,6 +398,8 @@ void Client::reintroduce() {
     }
     link_.send(operation->message);
   }
+  // Its answer ends the outage. Otherwise an idle client would count the next one from this one.
+  link_.send({encode(Ping{})});
 }
 
 // Operations are timed out by the daemon, so this must catch a daemon that no longer answers.

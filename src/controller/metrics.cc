@@ -78,11 +78,12 @@ void write_traffic(Exposition& out, const LeaderTerm& term) {
 
 void write_links(Exposition& out, const LeaderTerm& term) {
   const TelemetryStore& telemetry = term.telemetry();
+  const std::map<Link, LinkView> verdicts = verdicts_on_paths(term);
   out.family("link_speed_ratio", "True over nominal rate, for links that are slow.");
   for (const Link link : telemetry.measured_links()) {
     if (telemetry.port(link)->is_slow()) out.sample(labels_of(link), telemetry.port(link)->speed);
   }
-  for (const auto& [link, seen] : telemetry.links()) {
+  for (const auto& [link, seen] : verdicts) {
     const Condition condition = seen.state.condition;
     const bool is_slow = condition == Condition::kSlow || condition == Condition::kTooSlow;
     const PortView* port = telemetry.port(link);
@@ -91,19 +92,19 @@ void write_links(Exposition& out, const LeaderTerm& term) {
     }
   }
   out.family("link_failed", "1 while hosts avoid a link. Only for links that have ever failed.");
-  for (const auto& [link, seen] : telemetry.links()) {
+  for (const auto& [link, seen] : verdicts) {
     out.sample(labels_of(link), seen.state.failed());
   }
   out.family("link_loss_ratio",
              "The share of packets that a link loses, whether failed or in use.");
-  for (const auto& [link, seen] : telemetry.links()) {
+  for (const auto& [link, seen] : verdicts) {
     if (seen.state.condition == Condition::kHealthy) continue;
     out.sample(labels_of(link), seen.state.loss_in_ten_thousand / 1e4);
   }
   out.family("link_dark", "1 for each link that a switch reports as having no light.");
   for (const Link link : telemetry.dark_links()) out.sample(labels_of(link), 1);
   out.family("link_relapses", "How often a link has failed soon after coming back.");
-  for (const auto& [link, seen] : telemetry.links()) {
+  for (const auto& [link, seen] : verdicts) {
     out.sample(labels_of(link), seen.state.relapses);
   }
   out.family("drained", "1 for each link or spine that an operator has drained.");
@@ -119,7 +120,7 @@ void write_failed_switches(Exposition& out, const LeaderTerm& term, Instant now)
     out.sample(labels_of(node), failed.contains(node));
   }
   out.family("link_of_failed_switch", "1 while a failed switch explains a link's failure.");
-  for (const auto& [link, seen] : term.telemetry().links()) {
+  for (const auto& [link, seen] : verdicts_on_paths(term)) {
     out.sample(labels_of(link), failed.contains(link.from) || failed.contains(link.to));
   }
 }

@@ -34,9 +34,9 @@ json problems_view(const LeaderTerm& term, Instant now) {
   return list;
 }
 
-json failed_links_view(const TelemetryStore& telemetry) {
+json failed_links_view(const LeaderTerm& term) {
   json list = json::array();
-  for (const auto& [link, seen] : telemetry.links()) {
+  for (const auto& [link, seen] : verdicts_on_paths(term)) {
     if (!seen.state.failed()) continue;
     list.push_back({{"link", link.name()},
                     {"condition", name_of(seen.state.condition)},
@@ -249,7 +249,7 @@ json status_view(const LeaderTerm& term, const Settings& settings, Instant now) 
   return {{"time", unix_time(now)},
           {"fabric", fabric_view(term, settings, now)},
           {"problems", problems_view(term, now)},
-          {"failed_links", failed_links_view(term.telemetry())},
+          {"failed_links", failed_links_view(term)},
           {"drains", drains_view(term.config())},
           {"discards", discards_view(term)},
           {"keys", hosts_by(&pb::Telemetry::keys, term, now)},

@@ -96,6 +96,8 @@ Result<std::unique_ptr<HostDaemon>> HostDaemon::start(EventLoop& loop, const Clu
   if (salt) {
     daemon->clients_->keep_fills_in(
         map_notes(directory / "fills", clients::HoleFiller::words_for_notes()));
+    daemon->clients_->keep_seats_in(
+        map_notes(directory / "seats", clients::ClientServer::words_for_seats()));
   }
   daemon->clients_->keep_failures_in(
       {map_notes(directory / "failures", clients::FailureLog::kWords), self});

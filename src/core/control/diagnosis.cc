@@ -103,13 +103,14 @@ Problem unwell_link(const TelemetryStore& telemetry, const LinkView& seen, bool 
 
 // Hosts say which links are unwell. A switch's light adds the cause, and shows a cable that has
 // been pulled while no host was using it.
-void find_unwell_links(const TelemetryStore& telemetry, const std::map<NodeId, Instant>& failed,
+void find_unwell_links(const LeaderTerm& term, const std::map<NodeId, Instant>& failed,
                        std::vector<Problem>& problems) {
+  const TelemetryStore& telemetry = term.telemetry();
   const auto is_explained = [&](Link link) {
     return failed.contains(link.from) || failed.contains(link.to);
   };
   std::set<Link> dark = telemetry.dark_links();
-  for (const auto& [link, seen] : telemetry.links()) {
+  for (const auto& [link, seen] : verdicts_on_paths(term)) {
     if (seen.state.condition == Condition::kHealthy || is_explained(link)) continue;
     if (seen.state.is_slow_host_cable()) continue;
     problems.push_back(unwell_link(telemetry, seen, dark.erase(link) > 0));
@@ -283,9 +284,22 @@ std::string_view name_of(WaitReason reason) {
   return kNames[static_cast<int>(reason)];
 }
 
+std::map<Link, LinkView> verdicts_on_paths(const LeaderTerm& term) {
+  const Topology& topology = term.topology();
+  std::map<Link, LinkView> verdicts = term.telemetry().links();
+  std::erase_if(verdicts, [&](const auto& entry) {
+    const Link link = entry.first;
+    if (link.touches_host()) return false;
+    const auto [leaf, spine] = link.from.is_leaf() ? link : link.reversed();
+    return topology.neighbours(spine).size() < 2 ||
+           std::ranges::none_of(topology.neighbours(leaf), &NodeId::is_host);
+  });
+  return verdicts;
+}
+
 std::map<NodeId, Instant> failed_switches(const LeaderTerm& term, Instant now) {
   std::map<NodeId, DeadCables> dead_cables;
-  for (const auto& [link, seen] : term.telemetry().links()) {
+  for (const auto& [link, seen] : verdicts_on_paths(term)) {
     if (!carries_nothing(seen.state)) continue;
     dead_cables[link.from][link.to] = dead_cables[link.to][link.from] = seen.since;
   }
@@ -324,7 +338,7 @@ std::vector<Problem> diagnose(const LeaderTerm& term, Instant now) {
   }
   find_mismatches(term, now, problems);
   find_silent_nodes(term, switches, now, problems);
-  find_unwell_links(telemetry, switches, problems);
+  find_unwell_links(term, switches, problems);
   find_silent_paths(term, now, problems);
   find_slow_links(telemetry, problems);
   find_slow_host_cables(telemetry, problems);

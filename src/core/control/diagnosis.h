@@ -33,6 +33,10 @@ struct Problem {
   std::optional<Instant> since;
 };
 
+// The hosts' verdicts, without those on cables that a change of cabling has left on no path. No
+// host probes such a cable, so its last verdict would stand for ever.
+std::map<Link, LinkView> verdicts_on_paths(const LeaderTerm& term);
+
 // Hosts know only of links. A switch counts as failed if it has not answered its last poll, and
 // hosts have given up on most of its cables to other switches, or on most of those to themselves.
 // Once it has long been silent, one dead cable to another switch is enough.

@@ -24,6 +24,9 @@ constexpr size_t kLeastReservedClients = 128;
 constexpr size_t kFirstClients = 8;
 constexpr size_t kOperatorsClients = 16;
 
+// After a restart. Clients try every 50 ms, so this is ample even on a machine that is overloaded.
+constexpr Duration kLongestKeptSeat = 30s;
+
 // Two for each client, and as many again are left for files.
 constexpr size_t kDescriptorsPerPlace = 4;
 
@@ -81,6 +84,7 @@ ClientServer::ClientServer(EventLoop& loop, const Daemon& daemon, std::filesyste
       listener_rest_(loop, [this] { listener_watch_.change(EPOLLIN); }),
       resumption_(loop, [this] { resume_clients(); }),
       salt_(salt),
+      end_of_kept_seats_(loop, [this] { seats_.stop_keeping(); }),
       door_(loop, path_),
       groups_(daemon_),
       files_(loop, daemon_),
@@ -112,6 +116,15 @@ void ClientServer::keep_failures_in(FailureLog log) {
 void ClientServer::keep_ranks_in(RankLedger ledger) {
   groups_.keep_ranks_in(std::move(ledger));
   expire();
+}
+
+void ClientServer::keep_seats_in(std::span<uint64_t> words) {
+  seats_ = SeatNotes(words);
+  if (seats_.vacant() > 0) end_of_kept_seats_.set(loop_.refresh_now() + kLongestKeptSeat);
+}
+
+size_t ClientServer::words_for_seats() {
+  return kMostClients + kMostReservedClients;
 }
 
 void ClientServer::deliver_completions(Instant now) {
@@ -158,6 +171,7 @@ bool ClientServer::accept_client() {
     if (user && (*user)->is_tenant()) door_.bar_if_stuck(**user);
     return false;
   }
+  seats_.note_arrival((*user)->share_id());
   Connection& connection = connections_[socket.get()];
   if ((*user)->is_tenant()) connection.kept = Kept((*user)->id(), socket, Kept::Kind::kOwnSocket);
   connection.session = std::make_unique<Session>(
@@ -190,8 +204,10 @@ std::shared_ptr<Share> ClientServer::share_of(UserId tenant) {
 }
 
 Status ClientServer::check_room_for(const User& user) const {
+  if (user.seats() < seats_.kept_for(user.share_id())) return {};
+  const size_t taken = connections_.size() + seats_.vacant();
   const auto fits_in = [&](size_t places) {
-    return is_within_share(user.id(), user.seats(), places - std::min(places, connections_.size()));
+    return is_within_share(user.id(), user.seats(), places - std::min(places, taken));
   };
   if (fits_in(kMostClients)) return {};
   if (salt_) {
@@ -281,6 +297,7 @@ void ClientServer::resume_clients() {
 
 void ClientServer::drop(Session& session) {
   session.close(loop_.now());
+  seats_.note_departure(session.user().share_id());
   Descriptor socket = session.take_socket();
   auto connection = connections_.extract(socket.get());
   connection.mapped().watch.reset();

@@ -6,6 +6,7 @@
 
 #include "daemon/clients/door.h"
 #include "daemon/clients/keeper.h"
+#include "daemon/clients/seat_notes.h"
 #include "daemon/clients/session.h"
 #include "io/event_loop.h"
 #include "io/subordinate_ids.h"
@@ -33,6 +34,10 @@ class ClientServer {
   void keep_fills_in(std::span<uint64_t> words) {
     if (holes_ != nullptr) holes_->keep_notes_in(words);
   }
+
+  // The same for its count of each user's clients. Only before any has connected.
+  void keep_seats_in(std::span<uint64_t> words);
+  static size_t words_for_seats();
 
   void deliver_completions(Instant now);
 
@@ -80,6 +85,8 @@ class ClientServer {
   std::map<UserId, User> users_;
   std::map<UserId, std::shared_ptr<Share>> shares_;
   std::shared_ptr<SubordinateIds> subordinate_ids_;  // The host's file service has it too.
+  SeatNotes seats_;
+  Timer end_of_kept_seats_;
   Door door_;
   Closer sockets_;                     // For connections that are no tenant's.
   std::unique_ptr<HoleFiller> holes_;  // Null if no tenant is served, or the system forbids it.

@@ -169,11 +169,13 @@ Instant GroupTable::add(LocalGroup& group, const Submit& submit, Finish finish, 
   return group.add(submit, finish, std::move(part), now);
 }
 
+void GroupTable::keep_recalled(const User& user, const Recall& recall) {
+  daemon_.host.recall_completed(user.group_id(recall.key), recall.incarnation,
+                                recall.first_sequence, recall.last_sequence);
+}
+
 void GroupTable::recall(const User& user, const Recall& recall, Instant now) {
-  const GroupId id = user.group_id(recall.key);
-  daemon_.host.recall_completed(id, recall.incarnation, recall.first_sequence,
-                                recall.last_sequence);
-  if (const auto entry = groups_.find(id); entry != groups_.end()) {
+  if (const auto entry = groups_.find(user.group_id(recall.key)); entry != groups_.end()) {
     entry->second.group->recall(recall, now);
   }
 }

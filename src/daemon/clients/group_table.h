@@ -35,6 +35,9 @@ class GroupTable : public RankDirectory {
 
   // Like complete(), this returns when expire() is next due.
   Instant add(LocalGroup& group, const Submit& submit, Finish finish, Part part, Instant now);
+
+  // The first keeps a success for the ranks that ask later. The second ends what waits for it now.
+  void keep_recalled(const User& user, const Recall& recall);
   void recall(const User& user, const Recall& recall, Instant now);
   Instant complete(const Completion& completion, Instant now);
 

@@ -1,6 +1,7 @@
 #include "daemon/clients/session.h"
 
 #include <fmt/core.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <cctype>
@@ -12,6 +13,9 @@ namespace weft::clients {
 namespace {
 
 constexpr size_t kLongestReason = 500;
+
+// Twice what 256 clients remember, so that departures are heard however many successes came first.
+constexpr int64_t kSpareRecallsForDepartures = 1 << 17;
 static_assert(sizeof(Abort) + kLongestReason <= kUnsentAbortBytes);
 
 Error out_of_descriptors(const Daemon& daemon) {
@@ -219,9 +223,13 @@ void Session::note_failure(MemberNumber number, const Error& error) {
 
 bool Session::recall(std::string_view message, Instant now) {
   const std::optional<Recall> recall = take<Recall>(message);
-  if (!recall || recall->first_sequence > recall->last_sequence ||
-      --account_->budget->recalls < 0) {
-    return false;
+  if (!recall || recall->first_sequence > recall->last_sequence) return false;
+  // An honest client can pass the budget too. What is not kept can only turn an answer into a
+  // timeout, for an operation that the restart caught between its ranks' ends.
+  int64_t& room = account_->budget->recalls;
+  if (room > 0) {
+    services_.groups.keep_recalled(user_, *recall);
+    if (--room == 0) spdlog::warn("event=recalls_exhausted user={}", user_.id());
   }
   services_.groups.recall(user_, *recall, now);
   return true;
@@ -292,7 +300,8 @@ bool Session::leave(std::string_view message, Instant now) {
     refund(member.mapped());
     services_.groups.leave(*member.mapped().group, member.mapped().rank, now);
   } else if (const std::optional<FormerMember> former = take<FormerMember>(message)) {
-    if (former->rank < 0 || former->rank >= kMostRanks || --account_->budget->recalls < 0) {
+    if (former->rank < 0 || former->rank >= kMostRanks ||
+        --account_->budget->recalls < -kSpareRecallsForDepartures) {
       return false;
     }
     services_.groups.miss({user_.group_id(former->key), static_cast<int>(former->rank)}, now);

@@ -57,6 +57,12 @@ class DiagnosisTest : public testing::Test {
     state.set_prober(NodeId::host(0).bits());
   }
 
+  void recable(Topology next) {
+    next.set_version({.number = 1});
+    ASSERT_TRUE(network.term().set_topology(next, /*force=*/true, network.now));
+    refresh();
+  }
+
   std::vector<std::string> events() {
     refresh();
     std::vector<std::string> texts;
@@ -112,6 +118,24 @@ TEST_F(DiagnosisTest, BlamesNoNodeForTheControllersOwnStall) {
   network.paused = {NodeId::controller()};
   network.run_for(5s);
   EXPECT_EQ(problems(), 0);
+}
+
+TEST_F(DiagnosisTest, ReportsNoVerdictOnALinkWhoseSpineLeadsNowhereElse) {
+  report_dead({NodeId::leaf(0), NodeId::spine(1)});
+  EXPECT_THAT(sentences(), ElementsAre(StartsWith("leaf0>spine1 loses")));
+  Topology next = network.topology;
+  next.remove_cable(NodeId::leaf(1), NodeId::spine(1));
+  recable(next);
+  EXPECT_THAT(sentences(), ElementsAre());
+}
+
+TEST_F(DiagnosisTest, ReportsNoVerdictOnALinkWhoseLeafHasNoHostsLeft) {
+  report_dead({NodeId::spine(1), NodeId::leaf(1)});
+  EXPECT_THAT(sentences(), ElementsAre(StartsWith("spine1>leaf1 loses")));
+  Topology next = network.topology;
+  for (const NodeId host : next.hosts_on(NodeId::leaf(1))) next.remove_node(host);
+  recable(next);
+  EXPECT_THAT(sentences(), ElementsAre());
 }
 
 TEST_F(DiagnosisTest, OneStallDoesNotMakeALinkSlow) {

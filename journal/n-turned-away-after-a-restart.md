@@ -1,0 +1,15 @@
+# Turned away after a restart
+
+**How it showed.** A tester of the clients gave one tenant 112 clients and then another 64, and restarted their daemon. 9 to 15 of the first never got back in, and its job failed.
+
+**The cause.** A share depends on who came first. With the second tenant back first, the other's was only 96.
+
+**The fix.** A shared daemon notes how many clients each share has, in the file `seats` beside its socket. The next keeps those places for 30 s: their user gets them without question, and
+for all others they count as taken. So nobody can hold what it could not have held without the restart. To believe a client that says it is returning would have given any tenant 128.
+
+**The test** is `test_tenants_get_what_they_had_in_whatever_order_they_return`.
+
+**The cost.** For those 30 s, the places of clients that have ended still make others' shares smaller. The reserve for a tenant's first 8 remains.
+
+**Where it stops.** Places are kept for a user, not for a client. A user at its limit, on a private daemon too, can lose one to a newcomer of its own. A client that is stopped for over 30 s returns
+as a newcomer. A daemon of 0.3.2 leaves no notes, so the restart that upgrades it has none.

@@ -1,0 +1,81 @@
+"""A daemon that restarts takes back the clients that it had, and their shares stay what they were."""
+import os
+import socket
+import struct
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+import local_protocol as protocol
+from fabrics import PATIENCE, wait_for
+from test_api_faults import restart
+from test_tenants import ALICE, MALLORY, PING, fabric, folder  # Fixtures.
+from test_tenants_places import connection_of, many_descriptors  # A fixture too.
+
+pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="only root can act as another user")
+
+NEWCOMER = 2003
+
+
+def admitted(fabric, user):
+    """As many connections to host1 as the user can get. They are accepted in order, and stay silent if admitted."""
+    connections = [connection_of(user, fabric, 1) for _ in range(130)]
+    assert b"its share" in connections[-1].recv(1024)
+
+    def is_admitted(connection):
+        connection.setblocking(False)
+        try:
+            connection.recv(1024)
+        except BlockingIOError:
+            return True
+        return False
+
+    return [each for each in connections[:-1] if is_admitted(each)]
+
+
+def restart_host1(fabric):
+    restart(fabric, 1)
+    wait_for(lambda: welcome_of_host1(fabric), "the new daemon to listen")
+
+
+def welcome_of_host1(fabric):
+    """Empty if none comes. The last daemon's keeper may still hold its listener, which then accepts nobody."""
+    try:
+        with connection_of(0, fabric, 1) as connection, protocol.make_memory() as memory:
+            socket.send_fds(connection, [struct.pack("II", protocol.HELLO, 3)], [memory.fileno()])
+            return connection.recv(1024)
+    except OSError:
+        return b""
+
+
+@pytest.mark.parametrize("restarts", [1, 2])
+def test_tenants_get_what_they_had_in_whatever_order_they_return(fabric, restarts):
+    before = {user: admitted(fabric, user) for user in (ALICE, MALLORY)}
+    assert [len(before[ALICE]), len(before[MALLORY])] == [128, 64]
+    for _ in range(restarts):
+        restart_host1(fabric)
+    after = {user: admitted(fabric, user) for user in (NEWCOMER, MALLORY, ALICE)}
+    assert [len(after[ALICE]), len(after[MALLORY])] == [128, 64] and len(after[NEWCOMER]) <= 32
+
+
+def test_an_idle_client_asks_a_new_daemon_for_the_answer_that_ends_the_outage(fabric, library, folder):
+    """Without it, the client would count the next outage from this one. The test plays both daemons."""
+    welcome = welcome_of_host1(fabric)
+
+    def greet():
+        connection, _ = listener.accept()
+        connection.settimeout(PATIENCE)
+        connection.recv(1024)
+        connection.send(welcome)
+        return connection
+
+    with socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET) as listener, ThreadPoolExecutor() as pool:
+        listener.bind(str(folder / "socket"))
+        listener.listen()
+        listener.settimeout(PATIENCE)
+        first = pool.submit(greet)
+        library.connect(folder / "socket")
+        first.result().close()
+        with greet() as second:
+            while (message := second.recv(1024)) != PING:
+                assert message

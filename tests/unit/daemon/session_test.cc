@@ -1,0 +1,61 @@
+#include "daemon/clients/session.h"
+
+#include <fcntl.h>
+#include <gtest/gtest.h>
+#include <sys/mman.h>
+#include <sys/socket.h>
+
+#include "fuzz/tiny_fabric.h"
+
+namespace weft::clients {
+namespace {
+
+constexpr UserId kTenant = 2001;
+constexpr GroupKey kKey{1, 2};
+
+class SessionTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    std::array<int, 2> ends{};
+    ASSERT_EQ(socketpair(AF_UNIX, SOCK_SEQPACKET, 0, ends.data()), 0);
+    client = Descriptor(ends[0]);
+    session =
+        std::make_unique<Session>(Descriptor(ends[1]), user,
+                                  Session::Services{daemon, groups, files, reclaimer, next_expiry});
+    Descriptor memory(memfd_create("client", MFD_ALLOW_SEALING));
+    ASSERT_EQ(ftruncate(memory.get(), kClientMemoryBytes), 0);
+    ASSERT_EQ(fcntl(memory.get(), F_ADD_SEALS, F_SEAL_SHRINK), 0);
+    ASSERT_TRUE(say(encode(Hello{}), std::move(memory)));
+  }
+
+  bool say(const std::string& message, Descriptor attachment = {}) {
+    Received received{Transfer::kDone, message, std::move(attachment)};
+    return session->handle(received, fabric.now());
+  }
+
+  TinyFabric fabric;
+  Daemon daemon{fabric.host(0), fabric.settings(), 0};
+  std::shared_ptr<Share> share = std::make_shared<Share>(kTenant);
+  User user{kTenant, FabricKey(), share};
+  Reclaimer reclaimer;
+  GroupTable groups{daemon};
+  EventLoop loop;
+  FileDispatcher files{loop, daemon};
+  Instant next_expiry = kNever;
+  Descriptor client;
+  std::unique_ptr<Session> session;
+};
+
+TEST_F(SessionTest, RecallsBeyondTheBudgetAreNotKeptButTheirClientIs) {
+  share->budget->recalls = 2;
+  for (uint64_t sequence = 0; sequence < 4; ++sequence) {
+    EXPECT_TRUE(say(encode(Recall{
+        .key = kKey, .incarnation = 1, .first_sequence = sequence, .last_sequence = sequence})));
+    const auto kept = daemon.host.outcomes().succeeded_for({user.group_id(kKey), sequence});
+    EXPECT_EQ(kept.has_value(), sequence < 2);
+  }
+  EXPECT_TRUE(say(encode(Leave{.member = 7}, encode(FormerMember{.key = kKey}))));
+}
+
+}  // namespace
+}  // namespace weft::clients
