@@ -20,4 +20,3 @@ A second tester measured the first: with 256 such groups of 16 hosts at 10 Mb/s,
 **Cost.** A process that aborts with no daemon exits up to 5 s later.
 
 **Still open (F26).** A longer outage loses the abort. Waiting for the whole timeout would keep a crashed PyTorch job on a host without a daemon for half an hour.
-It is lost too if the daemon has read it while cut off, and restarts before its cable is back, since its reminders live in memory.
