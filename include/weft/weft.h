@@ -173,6 +173,10 @@ WEFT_API weft_status weft_wait(weft_request* request, double seconds);
 /* weft_wait for no time. */
 WEFT_API weft_status weft_test(weft_request* request);
 
+/* WEFT_PENDING while the operation goes on, and WEFT_OK once it has ended, well or badly. Unlike
+ * weft_test, it copies no output and does not release the request. */
+WEFT_API weft_status weft_peek(weft_request* request);
+
 /* For a send or a receive that is started long before it is needed. It goes on as ever, but its
  * timeout stands still, as does that of those queued behind it. Once it is let go, the timeout
  * runs from the beginning, within a second. A timeout of less than a second is never held, nor is

@@ -77,6 +77,18 @@ class Request(Generic[Result]):
     # A signal handler can run, and raise, after any call. So a call whose result must not be lost is
     # made by map() inside a list's extend(), which run no Python until the result is stored.
 
+    def _is_under_way(self) -> bool:
+        """Unlike done(), it leaves the output alone. Also true while another thread waits for it."""
+        locked: list[bool] = []
+        try:
+            locked.extend(map(self._lock.acquire, [False]))
+            if self._status:
+                return False
+            return locked != [True] or PENDING in map(library().weft_peek, self._handle)
+        finally:
+            if locked == [True]:
+                self._lock.release()
+
     def _advance_unless_busy(self, seconds: float) -> None:
         locked: list[bool] = []
         try:

@@ -422,6 +422,18 @@ weft_status weft_test(weft_request* request) {
   return weft_wait(request, 0);
 }
 
+weft_status weft_peek(weft_request* request) {
+  const Operation* const operation = reinterpret_cast<Operation*>(request);
+  bool has_ended = true;
+  const weft_status status = with_client(
+      operation != nullptr ? operation->client : nullptr, [&](Client& client) -> Status {
+        if (!operation->is_active) return invalid("this request has already been released");
+        has_ended = client.slot_of(*operation).is_concluded();
+        return {};
+      });
+  return has_ended ? status : WEFT_PENDING;
+}
+
 weft_status weft_hold_timeout(weft_request* request, int is_held) {
   const Operation* const operation = reinterpret_cast<Operation*>(request);
   return with_client(operation != nullptr ? operation->client : nullptr,

@@ -54,6 +54,7 @@ def succeed(job):
     ("timeouts_of_one_call", [0, 2]),
     ("waits_after_polls", [0, 2]),
     ("short_timeout_behind_a_gather_that_waits", [0, 2]),
+    ("results_land_in_order_before_a_gather", [0, 2]),
     ("every_step_has_the_timeout_of_its_call", [0]),
     ("many_groups", [0, 0]),
     ("last_work_before_destroying", [0, 2]),

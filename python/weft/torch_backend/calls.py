@@ -422,7 +422,8 @@ class Call:
         return isinstance(self._outcome, Request) and self._outcome.done()
 
     def is_under_way(self) -> bool:
-        return isinstance(self._outcome, Request) and not self._outcome.done()
+        """Delivers no result, since only the finisher does that in the order of the calls."""
+        return isinstance(self._outcome, Request) and self._outcome._is_under_way()
 
     def done(self, seconds: float = 0) -> bool:
         self.channel.room.advance()

@@ -546,6 +546,16 @@ def short_timeout_behind_a_gather_that_waits():
     dist.barrier()
 
 
+def results_land_in_order_before_a_gather():
+    for _ in range(30):
+        whole = torch.zeros(SIZE * SIZE)
+        works = [dist.all_gather_into_tensor(whole, step * ones(), async_op=True) for step in range(12)]
+        works.append(dist.gather(ones(), parts() if RANK == 0 else None, 0, async_op=True))
+        for work in works:
+            work.wait()
+        assert (whole == 11).all()
+
+
 def all_gather_in_place_behind_another():
     for place in RANK, 0:
         tensor = torch.full([SIZE], float(RANK))
