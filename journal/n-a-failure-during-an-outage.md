@@ -28,3 +28,6 @@ The fix's author had noted that reminders ended with their daemon. A living rank
 **Cost.** 512 KiB for each daemon. After a restart, hosts that had heard are reminded once more.
 
 **Limits.** The file holds about 5,000 failures of small groups, of all users together, and starts again when it is full. A rank whose record is lost, by that or with the disk, counts as having died while its daemon was down.
+
+**A second tester** restarted a shared daemon with 3,000 unheard failures of a tenant, and all were told; of 7,000, the 1,959 since the file had started again. A killed rank and a damaged or unusable file held too.
+The file outlives `weft down`, so for up to an hour an id that is wrongly used again in a new fabric in the same folder gets the old failure.

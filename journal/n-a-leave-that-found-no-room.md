@@ -19,6 +19,7 @@ To disconnect with an operation unfinished is such an abort. The fix's author ha
 If they cannot be copied, or outnumber the ranks that the daemon knows, the ranks count as dead, as they do for a daemon of 0.3.2.
 
 **Test.** `test_an_abort_that_found_no_room_keeps_its_reason_and_fails_no_other_group`.
+A second tester forged the two words and their records from 200 connections of a tenant, which harmed nobody else. With 0.3.2 on either side the rank counts as dead.
 
 ## A Python script that never disconnected
 

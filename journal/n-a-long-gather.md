@@ -25,6 +25,10 @@ A sparse all-reduce has later steps too, and does the same. Nothing changes betw
 
 **Tests.** `gather_behind_a_long_broadcast`, and `short_timeout_behind_a_gather_that_waits` for what follows.
 
+**A second tester** found that the fix let results land out of order. It asked whether an earlier call had ended with `done()`, which also copies the output, and did so in any order and in the script's thread.
+Of several all-gathers into one tensor an older result could stay. It now asks with the new `weft_peek`, which copies nothing; the test is `results_land_in_order_before_a_gather`.
+Random asynchronous collectives held, and so did aborts, signals, mismatches and destroying the group while a roll call waited.
+
 **Cost.** Collectives that are started behind such a call do not overlap with those before it.
 
 **Still open.** The calls behind the roll call are held back too, and no timeout runs before its call has started. So the roll call waits only for collectives whose timeout is no longer than that of any call that is held.

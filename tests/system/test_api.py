@@ -4,6 +4,7 @@ import pytest
 
 from c_api import (AUTO, AVERAGE, HALVING_DOUBLING, MAX, MIN, OK, PENDING, PRODUCT, RING, SUM, TYPES,
                    check_sum, wait_all)
+from fabrics import wait_for
 
 # Uneven, and with a host's ranks not side by side.
 HOSTS = [0, 3, 0, 1, 2, 3, 0, 1]
@@ -146,3 +147,14 @@ def test_the_bench_prints_its_table(fabric):
     refused = fabric.run("bench", "allreduce", "--hosts", "0-2", "--algorithm", "halving-doubling",
                          status=2)
     assert "power of two" in refused.stderr
+
+
+def test_a_peek_copies_nothing_and_keeps_the_request(fabric, library):
+    sender, receiver = library.form(fabric, [0, 2])
+    received = np.zeros(8)
+    request = receiver.receive(received, 0)
+    assert library.call("peek", request.handle) == PENDING
+    sender.send(np.ones(8), 1).wait()
+    wait_for(lambda: library.call("peek", request.handle) == OK)
+    assert not received.any()
+    assert request.wait() == OK and received.all()
