@@ -67,3 +67,8 @@ It stops answering when those have stood still for half the timeout, so that its
 
 **Still open.** Operations that several hosts have can take that eighth too, and then wait for a third host, or for each other: `tests/open_bugs/tenants_full_schedules_time_out.py`. The bound must stay hard.
 A fix would take the plan from an operation that only waits, and resume that later from its workspace, as after a restart. It was not tried: a mistake there could give a wrong sum, where the bug gives an error.
+
+**A tester of that fix** had two hosts start 200 such calls each, and then each other's. All 400 timed out, in waves, since an end counts as progress for those that wait: after four timeouts and a half, against three and a half in 0.3.2.
+
+**A test that starved cores can fail.** Under ThreadSanitizer, `test_what_two_hosts_have_goes_on_while_a_users_share_only_waits[both are]` must end before its waiting calls time out, after 100 s.
+A daemon needs about 40 s of processor time for it. On a machine that was loaded five- to tenfold it took 42 to 60 s in four runs, and 83 s with the code before. It is unchanged.

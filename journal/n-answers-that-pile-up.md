@@ -22,4 +22,8 @@ and a saturated thread sends only a few packets in each turn of its loop.
 
 **The test** is `FileEnding.AnswersToOneTenantDoNotWaitForThoseToAnother`.
 
-**The cost.** A tenant's answers no longer go before the operator's data. They share the link as its offers do.
+**That brought a bug,** which a second tester found before the release. A tenant's answers now waited behind its other control packets, for the little of the link that heavy groups leave it.
+On a link of 20 Mb/s, beside eight groups of the greatest weight, all of 300 small files timed out after 5 s, and all of 5 if 500 of the tenant's barriers waited there. 0.3.2 saved them in under 2 s.
+
+**The second fix.** Each tenant has a queue for its answers alone. Those take turns in the common outbox, where together they get every other turn at least. So answers go before data again, as in 0.3.2.
+The files now take under a second, and the test under ThreadSanitizer took 9 and 13 s. The new test is `FileEnding.AnAnswerDoesNotWaitForItsTenantsTurns`. No cost was seen.

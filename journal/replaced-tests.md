@@ -458,3 +458,11 @@ A second tester read [these changes](the-soaks-excuses.md), and found them due. 
 **Scripts of open bugs, in 0.3.3.** `crowded_link_overflows.py` and `steps_miss_their_ideal.py` had stopped showing their bugs, though these were not mended. They now have seeds that do.
 
 **`gather_behind_an_async_broadcast.py`, in 0.3.3,** now adds a call with a shorter timeout, which is what remains of F25. A second tester found that due and as strict: its old case is the ordinary test `gather_behind_a_long_broadcast`, which also checks the results.
+## Full schedules, and a restart's share
+
+A second tester read both changes.
+
+| change | verdict |
+|---|---|
+| `tests/open_bugs/tenants_full_schedules_time_out.py` now shows an all-to-all, beside schedules that two hosts have. | Due: the old script passes, and `test_tenants_schedules.py` holds its case. The new one demands the same of a call whose ranks have all come, and has a control. |
+| In `test_tenants_memory.py`, `MOST` fell from 24 to 20 MB, and one copy that must fail grew to four shares. | Due, and as strict about what they test. A second client needs room to connect, and 20 MB still fits in an empty share, but not twice. The larger copy only makes the overdraft that the test then sees forgiven. |

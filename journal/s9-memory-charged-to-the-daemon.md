@@ -69,3 +69,6 @@ The file takes 1 MB for each 128 GiB of the machine. 0.3.2 ignores it.
 
 **Left.** `systemctl stop` removes the runtime directory, and the count with it. Without `userfaultfd` nothing is counted: `tests/open_bugs/holes_without_userfaultfd.py`.
 No fix for that was built. A check by `mincore` is undone by punching afterwards, and a thread's count of page faults does not say whose they were.
+
+**A third tester** ran jobs with the library of 0.3.1 across restarts. Busy or idle, they counted once, and no longer than they lived. No tenant can read or replace `fills`.
+Memory that ended while the daemon was down also makes the other tenants' shares smaller. And if the operator then lowers the daemon's limit to less than twice that memory, its tenant is turned away even with a new library, until `fills` is removed.

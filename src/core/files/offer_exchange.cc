@@ -51,8 +51,12 @@ void send_datagram(FileContext& context, HostId peer, const files::Datagram& dat
       datagram.has_answer()
           ? OperationId{answer.id(), mix(answer.nonce().session(), answer.state())}
           : OperationId{datagram.offer().id(), datagram.offer().nonce().session()};
-  context.transport.send_message(peer, std::as_bytes(std::span(bytes)), is_repeat, subject,
-                                 context.share_of(user), now);
+  const std::span<const std::byte> body = std::as_bytes(std::span(bytes));
+  if (datagram.has_answer()) {
+    context.transport.send_answer(peer, body, is_repeat, subject, context.share_of(user), now);
+  } else {
+    context.transport.send_message(peer, body, is_repeat, subject, context.share_of(user), now);
+  }
 }
 
 Status check_file_name(const std::string& name) {

@@ -22,7 +22,7 @@ inline constexpr Duration kRarestOffers = 4s;
 // What a receiver of so many files asks of each sender, to keep its link free for their bytes.
 Duration offer_gap_among(int files, const Settings& settings);
 
-// It leaves in the turns of `user`, so that one tenant's many files hold up nobody else's.
+// It queues with those of `user`, so that one tenant's many files hold up nobody else's.
 void send_datagram(FileContext& context, HostId peer, const files::Datagram& datagram, UserId user,
                    bool is_repeat, Instant now);
 

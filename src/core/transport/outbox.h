@@ -58,6 +58,13 @@ class Outbox {
     if (found != positions_.end()) hurried_.insert(found->second);
   }
 
+  // Gives the packets of `other`, which has just ceased to be empty, turns among the hurried ones
+  // until it is empty again.
+  void serve(Outbox& other) {
+    hurried_.insert(packets_popped_ + packets_.size());
+    append({.stands_for = &other});
+  }
+
   void arrange_ack(Receiver& receiver, AckNeed need, Instant now) {
     if (need <= receiver.arranged || receiver.stream_id() == 0) return;
     receiver.arranged = need;
@@ -135,7 +142,8 @@ class Outbox {
   struct Queued {
     Packet packet;
     std::optional<Topic> topic;
-    bool has_left = false;  // Out of turn. Never true of the first.
+    bool has_left = false;         // Out of turn. Never true of the first.
+    Outbox* stands_for = nullptr;  // Then the next packet of that one leaves instead.
   };
 
   // The end of the queue as it was at some time.
@@ -158,15 +166,24 @@ class Outbox {
 
   std::optional<Packet> pop_packet() {
     if (packets_.empty()) return std::nullopt;
+    Queued next = take_next();
+    if (next.stands_for == nullptr) return std::move(next.packet);
+    Outbox& other = *next.stands_for;
+    Queued served = other.take_next();
+    if (!other.empty()) serve(other);
+    return std::move(served.packet);
+  }
+
+  Queued take_next() {
     hurried_was_last_ = !hurried_was_last_ && !hurried_.empty();
     const uint64_t position = hurried_was_last_ ? *hurried_.begin() : packets_popped_;
     hurried_.erase(position);
     Queued& next = packets_[position - packets_popped_];
     if (next.topic) positions_.erase(*next.topic);
     next.has_left = true;
-    Packet packet = std::move(next.packet);
+    Queued taken{.packet = std::move(next.packet), .stands_for = next.stands_for};
     for (; !packets_.empty() && packets_.front().has_left; ++packets_popped_) packets_.pop();
-    return packet;
+    return taken;
   }
 
   // Most delayed acknowledgements go early, with a full batch. Forgetting them saves a wake-up.

@@ -22,6 +22,14 @@ void date_query(Packet& packet, Instant now) {
   packet.payload = query->to_packet().payload;
 }
 
+Packet message_of(std::span<const std::byte> body) {
+  Packet packet;
+  packet.kind = PacketKind::kMessage;
+  packet.length = static_cast<uint16_t>(body.size());
+  packet.payload = Payload::copy_of(body);
+  return packet;
+}
+
 }  // namespace
 
 Transport::Transport(const Settings& settings, Timing& timing, HostId self, uint64_t seed,
@@ -293,11 +301,23 @@ PathId Transport::send(Packet packet, HostId destination, std::optional<Operatio
 
 void Transport::send_message(HostId destination, std::span<const std::byte> body, bool is_repeat,
                              std::optional<OperationId> subject, UserId user, Instant now) {
-  Packet packet;
-  packet.kind = PacketKind::kMessage;
-  packet.length = static_cast<uint16_t>(body.size());
-  packet.payload = Payload::copy_of(body);
-  const PathId path = send(std::move(packet), destination, subject, user);
+  const PathId path = send(message_of(body), destination, subject, user);
+  if (is_repeat) context_.steering.report_unanswered(destination, path, now);
+}
+
+// In a tenant's turns it would wait behind that tenant's other control packets, and beside heavy
+// groups those can take longer than any timeout. In the common queue, the answers to one tenant's
+// many files would hold up everybody else's. So tenants take turns there.
+void Transport::send_answer(HostId destination, std::span<const std::byte> body, bool is_repeat,
+                            const OperationId& subject, UserId user, Instant now) {
+  if (user == kOperator) return send_message(destination, body, is_repeat, subject, user, now);
+  if (destination >= context_.settings.shape.hosts()) return;
+  Packet packet = message_of(body);
+  context_.steering.paths().address_control(packet, destination);
+  const PathId path = packet.path;
+  const auto ask_for_turns = [this, user] { outbox_.serve(tenants_answers_.at(user)); };
+  Outbox& answers = tenants_answers_.try_emplace(user, outbox_, ask_for_turns).first->second;
+  answers.push_latest(std::move(packet), subject);
   if (is_repeat) context_.steering.report_unanswered(destination, path, now);
 }
 

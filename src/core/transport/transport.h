@@ -133,6 +133,10 @@ class Transport {
   void send_message(HostId destination, std::span<const std::byte> body, bool is_repeat,
                     std::optional<OperationId> subject, UserId user, Instant now);
 
+  // The same for one that answers another. It leaves before any data, whoever its user is.
+  void send_answer(HostId destination, std::span<const std::byte> body, bool is_repeat,
+                   const OperationId& subject, UserId user, Instant now);
+
   // Everything that concerns a stream, an operation or a group.
   void receive(const Packet& packet, Instant now, Instant arrived_at);
   std::optional<Packet> transmit(Instant now, Instant start);
@@ -227,6 +231,7 @@ class Transport {
   StreamTable streams_;
   Outbox outbox_;
   std::map<UserId, Outbox> tenants_outboxes_;
+  std::map<UserId, Outbox> tenants_answers_;  // To offers of files. `outbox_` serves them.
   Outcomes outcomes_;
   SuccessLog success_log_;
   std::vector<std::pair<OperationId, Incarnation>> unshared_successes_;  // With the side lanes.

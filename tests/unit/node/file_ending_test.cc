@@ -107,6 +107,28 @@ TEST_F(FileEnding, AnswersToOneTenantDoNotWaitForThoseToAnother) {
   EXPECT_THAT(std::span(answered).first(4), testing::Contains(kAlices));
 }
 
+// Beside heavy groups, a tenant's turns may come too seldom for any timeout.
+TEST_F(FileEnding, AnAnswerDoesNotWaitForItsTenantsTurns) {
+  ask();  // The hosts have now met.
+  FileRequest question{.receiver = kSender, .action = FileAction::kQuery};
+  question.user = 2001;
+  for (question.id = 1; question.id <= 100; ++question.id) {
+    ASSERT_TRUE(host(kReceiver).files().send(question, now_));
+  }
+  question.receiver = kReceiver;
+  ASSERT_TRUE(sender().send(question, now_));
+  while (const std::optional<Packet> packet = host(kSender).transmit(now_)) deliver(*packet);
+  std::vector<bool> are_answers;
+  while (const std::optional<Packet> packet = host(kReceiver).transmit(now_)) {
+    if (packet->kind != PacketKind::kMessage) continue;
+    files::Datagram datagram;
+    ASSERT_TRUE(datagram.ParseFromArray(packet->body().data(), packet->length));
+    are_answers.push_back(datagram.has_answer());
+  }
+  ASSERT_EQ(are_answers.size(), 101);
+  EXPECT_TRUE(are_answers.front());
+}
+
 TEST_F(FileEnding, ACancellationWithoutAnAnswerFailsButStopsTheSender) {
   begin(40 * kMegabyte);
   run_until_saved(kMegabyte);
