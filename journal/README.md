@@ -281,6 +281,7 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 | | |
 |---|---|
 | [t4-the-second-direction](t4-the-second-direction.md) | Data avoids a direction that is in doubt. Open: where another lossy link explains its losses |
+| [n-a-file-got-one-lanes-share](n-a-file-got-one-lanes-share.md) | The tenth that is left to probes paced each lane to its own part of the link. |
 | [t9-overload-on-processes](t9-overload-on-processes.md) | Open: the commit that was suspected is innocent, and no one gain explains it. |
 | [Stamps before the sort](t2-stamps-before-the-sort.md) | The native NIC sorted a batch after stamping it, so a sender herded onto one spine |
 | [An interface with a new index](f14-interface-with-a-new-index.md) | A daemon never used an interface again that came back with another index |

@@ -67,3 +67,5 @@ To do so only if that path is labelled too slow keeps seed 3486, but leaves 15.
 **Still open.** On processes the sum timed out in 1 run of 9. Their round trip is longer, and so is the patience. Simulated with their settings, 11 of 180 seeds time out, and 113 did in 0.3.2
 (`tests/open_bugs/crawling_last_path_beside_a_wrong_mtu.py`). The likely cause, by reading: the crawling link is labelled failed, and a search may take such a path only after 192 round trips, which there is more than the timeout.
 To hold probes from 6 round trips on left 2 of the 180, and from 3 on left 1. But a crawling link beside a sound one then mostly had no verdict after 12 s, so that was not kept.
+
+**A second tester** slowed a link to 1, 2 and 4% on processes, with three spines at 40 Mb/s. No step failed, and both the verdict and the link's return came within a second of 0.3.2's.

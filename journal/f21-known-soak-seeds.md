@@ -117,6 +117,7 @@ The half timeout keeps out ranks that are only reconnecting.
 
 **Cost.** In such a group, a small packet to each host four times in a timeout. A warning has a new fixed text, which a host of 0.3.2 takes for an ordinary symptom.
 A rank that stays away for over half a timeout and then returns can be named for half a timeout more.
+A second tester saw that on processes, and the late rank named again afterwards. Unequal timeouts changed nothing, and a host of 0.3.2 that was told named the lost host too.
 
 **What failed.** To use only what the host that gives up knows itself: in this seed neither it nor the peer that it waits for sends to host0.
 To end the operation a timeout after the loss was not tried, since that could fail a job whose rank is only slow to come back.

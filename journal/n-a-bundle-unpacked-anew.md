@@ -6,3 +6,4 @@
 
 **The mend.** It runs the loader and the program that are now in the bundle. **Test:** `test_a_launcher_restarts_nodes_after_its_bundle_was_unpacked_anew`.
 **The cost:** such a node is of the new release, and its launcher of the old.
+A second tester ran the first case again, and it held.

@@ -6,3 +6,4 @@
 
 **The mend.** One that does not answer, or reports an error of its store, is a problem. **Test:** `test_a_standby_that_is_dead_or_without_etcd_is_named`.
 **The cost:** `weft status` exits 1 on a machine that cannot reach a standby's port.
+A second tester ran the first case again, and it held.

@@ -6,3 +6,4 @@
 
 **The mend.** It removes the folder's files, and leaves its folders. The document gives `--state-root`.
 **Test:** `test_a_purge_keeps_files_that_were_received_in_the_fabrics_own_folder`. **The cost:** a folder that an operator has made there outlasts a purge.
+A second tester ran the first case again, and it held.

@@ -9,3 +9,4 @@ A tester of the operator's tools found all three. The tests are the last three o
 | After a rename, and until that daemon restarted, `weft send --from` and `weft bench` found no daemon, and "saved on" gave a path that did not exist. | The link from the new name is made as the daemon starts. | Clients look under the earlier names if the new one has no folder. |
 
 **The cost:** none.
+A second tester ran all three cases again, and they held.

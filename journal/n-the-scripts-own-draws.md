@@ -5,3 +5,4 @@
 **The cause.** The watcher's thread chose the ranks to ask after with `random.sample`, which advances the generator that the script uses.
 
 **The mend.** It has a generator of its own. Nothing else in the package draws. **Test:** the case `the_scripts_draws_are_its_own` in `tests/python`. **The cost:** none.
+A second tester ran the first case again, and no sample went unused.

@@ -453,7 +453,9 @@ A second tester read [these changes](the-soaks-excuses.md), and found them due. 
 | change | why |
 |---|---|
 | `test_a_daemon_stops_cleanly_while_a_send_waits_for_its_turn` starts a daemon again after its last check. | Its client [waited 100 s for one](h50-sends-left-to-a-frozen-daemon.md) as it disconnected. A second tester found it due and as strict: the workload and every check come before the new line and are the same. |
+
 **`bare_hosts.h`, in 0.3.3.** A limited link now tells its host when each packet starts, as every driver does. Before, all of a tick's packets started at once, so that the pacer, which [now acts at 1 Gb/s](t9-overload-on-processes.md), passed one a tick and three tests of `TenantsLink` failed. No test's limit or workload has changed.
+A second tester read it, and found it due and as strict: links without a limit are as before, a limited one passes as many bytes in a tick, and a tenant must still get as large a part of them.
 
 **Scripts of open bugs, in 0.3.3.** `crowded_link_overflows.py` and `steps_miss_their_ideal.py` had stopped showing their bugs, though these were not mended. They now have seeds that do.
 

@@ -86,8 +86,12 @@ void Timing::set_harmless_loads() {
   harmless_imbalance = std::max(1 / sluggishness(), 1 + kImbalancePerNeighbour * neighbours);
 
   // Where chance alone can last as long as the promise allows, a margin would only cost time.
-  const bool is_beyond_chance = kPacketsBeyondChance * whole_link_packet_ <= kLongestOverload;
-  last_hop_share = sluggishness() > 1 && is_beyond_chance ? 1 - kShareOfProbes : 1;
+  const bool is_beyond_chance = kPacketsBeyondChance * packet <= kLongestOverload;
+  // One of several lanes would be held to a share of its own part, even while the others are idle,
+  // as they are for files and small operations.
+  const bool has_whole_link = packet == whole_link_packet_;
+  const bool is_spared = sluggishness() > 1 && is_beyond_chance && has_whole_link;
+  last_hop_share = is_spared ? 1 - kShareOfProbes : 1;
 }
 
 Timing Timing::for_lane(const Settings& settings, Timing& whole_link) {

@@ -14,6 +14,13 @@ TEST(Lanes, FillTheLinkBetweenThem) {
   EXPECT_LT(slowdown_of(on_lanes(4, ring_job(2))), 1.03 * slowdown_of(on_lanes(1, ring_job(2))));
 }
 
+TEST(Lanes, LeaveTheLinkToAFileWhereFeedbackIsSlow) {
+  EXPECT_LT(slowdown_of(simulate(R"(
+    fabric = {leaves = 2, spines = 2, hosts_per_leaf = 1, link_rate = '1Gbps', lanes = 4}
+    job = [{kind = 'transfers', count = 1, size = '8MiB', min_size = '8MiB', durable = true}])")),
+            1.3);
+}
+
 TEST(Lanes, ShareTheAllowanceForAnIncast) {
   const std::string incast = "job = [{name = 'a', kind = 'incast', size = '4MiB'}]";
   const ScenarioResult on_one = on_lanes(1, incast);
