@@ -46,3 +46,6 @@ A library of 0.3.2 with this daemon, and the reverse, lost nothing. As the cost 
 **Fix.** It leaves those pending. The first wait for such a request takes it back and gives the error, because whoever hears of a failure may send a newer file, which the older must not overtake.
 
 **Test.** `test_a_flushed_send_outlasts_the_librarys_giving_up_unless_its_request_says_so`. It costs nothing. As for a client that has left, the send is lost if the frozen daemon is killed before the receiver has answered.
+
+**A third tester** had one tenant take half of 4,400 descriptors. Another's ordinary sends were not held up. Of 600 that it left to the frozen daemon, 342 waited for 30 s, until its one send
+to a paused host had timed out, and then all arrived. So a user who always has some file in the daemon can be held up for as long as others keep the half. With the service's 65,536 descriptors that takes eight tenants.

@@ -8,3 +8,5 @@
 Hosts and the controller keep the verdict, so it counts again if a later cabling puts the link on a path, until probes clear it.
 
 **The tests** are `DiagnosisTest.ReportsNoVerdictOnALinkWhose*`.
+
+**A second tester** put such a link back on a path. It was reported again if it was still broken, and cleared if not. Dead switches and a fabric of one leaf are reported as by 0.3.2.

@@ -9,3 +9,5 @@
 **The test** is `SessionTest.RecallsBeyondTheBudgetAreNotKeptButTheirClientIs`. A first one sent a million recalls through a socket, and took a minute.
 
 **Where it stops.** By reading, an operation beyond the budget can time out, if the restart came after one of its ranks had finished and before another had. Nothing that is forgotten gives a wrong answer: see `Outcomes`.
+
+**A second tester** twice used up a tenant's budget before its ranks came back, and removed the file `successes`. Their sums and messages went on, and none was wrong or came twice.

@@ -13,3 +13,6 @@ for all others they count as taken. So nobody can hold what it could not have he
 
 **Where it stops.** Places are kept for a user, not for a client. A user at its limit, on a private daemon too, can lose one to a newcomer of its own. A client that is stopped for over 30 s returns
 as a newcomer. A daemon of 0.3.2 leaves no notes, so the restart that upgrades it has none.
+
+**A second tester** restarted a daemon nine times under three tenants' jobs, of 206 ranks there, and none failed. Subordinate ids, a full disk and a damaged file did no lasting harm.
+The cost is real: after `weft down` and `weft up` of a host whose 256 places were all taken, a newcomer got 8 for 30 s, and then 128. Each restart begins those 30 s anew.

@@ -468,3 +468,9 @@ A second tester read both changes.
 |---|---|
 | `tests/open_bugs/tenants_full_schedules_time_out.py` now shows an all-to-all, beside schedules that two hosts have. | Due: the old script passes, and `test_tenants_schedules.py` holds its case. The new one demands the same of a call whose ranks have all come, and has a control. |
 | In `test_tenants_memory.py`, `MOST` fell from 24 to 20 MB, and one copy that must fail grew to four shares. | Due, and as strict about what they test. A second client needs room to connect, and 20 MB still fits in an empty share, but not twice. The larger copy only makes the overdraft that the test then sees forgiven. |
+
+## A test of bequests that shares its steps
+
+| change | why |
+|---|---|
+| `test_bequeathed_sends_for_which_there_is_no_room_wait_in_their_sockets` has its steps in two functions, and raises its own limit on descriptors. | A new test uses them too. A third tester found it as strict: the workload, the daemon's limits and the checks are the same. |
