@@ -12,3 +12,5 @@
 
 **Still open.** A process cannot see what the others have in flight. So about 15 busy ranks on a host still pass the limit, and fewer do with hundreds of tags or peers each.
 The daemon would have to hand a request back, to be given again in order, which changes its protocol with the library. That was not tried. The script is `tenants_ranks_run_out_of_requests.py`.
+
+**A second tester** ran hundreds of messages, gathers and all-reduces in one group while 1,200 calls of other groups were stuck, and found no deadlock.

@@ -11,3 +11,5 @@ To hold all but the root's would need no new vote. But a send whose acknowledgem
 
 **Cost.** In a group of more than 129 ranks, a message that stalls far ahead is timed only once the others have caught up. A vote has four bytes in place of one.
 The ranks agree on that as they form a group. With a rank of 0.3.2 among them they vote as before, and the bug remains, as it does under a timeout of less than a second, which is never held.
+
+**A second tester** stopped and killed ranks, cut a cable and gave it a wrong MTU during exchanges with held messages: every rank got its error in time. A daemon's restart and a rank of 0.3.2 did no harm.

@@ -32,3 +32,5 @@ A second tester forged the two words and their records from 200 connections of a
 **Test.** `test_a_script_ends_under_a_frozen_daemon_and_never_disconnects`.
 
 **Cost.** One more function in the C API. `close()` waits 2 s longer if an abort finds no room in the socket.
+
+**A second tester** closed clients beside threads that were sending messages and files, and before a daemon's restart. Nothing was lost, and no rank was called dead.

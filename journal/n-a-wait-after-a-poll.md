@@ -9,3 +9,5 @@
 **Test.** `waits_after_polls`.
 
 **Cost.** None. A timeout of less than a second cannot be held, so a poll still sets that running for good.
+
+**A second tester** found that a later message to or from the same peer, awaited by another thread, times out only when that first wait has run out.
