@@ -28,4 +28,7 @@ To ask for any report of lost data mended that for one lossy link, but a second 
 With the first rule above those runs were clean, but 2 of 560 drawn fabrics still idled a sound link. The second rule, and a shorter test after a heavy loss, mended those.
 
 **Still open.** A second direction that has lost little data, or only data that another lossy link explains, waits for its own verdict: `tests/open_bugs/second_direction_stays_in_use.py`.
-So can one that loses in bursts. With bursts of 20 us both ways, in 80 drawn fabrics of 12 hosts, data stayed for over 5 ms in 24 at 0.3.2. That was measured, and no mend was tried.
+
+**Bursts.** With bursts of 20 us both ways, in 80 drawn fabrics of 12 hosts, data stayed for over 5 ms in 24 at 0.3.2. The 400 probes that clear the second direction take a fraction of a millisecond on a fast link, and fit between two bursts.
+Now the test lasts 20 ms if the prober has met a burst. That leaves 3 of those 80, and 2 of 80 others that were not debugged on, against 13. With bursts in one direction no sound link was blamed in 80 runs, and steps took 0.002 more.
+The first form crashed a host that took over a doubt, since it asked a detector that was not yet made. The test is `LinkTrouble.DataLeavesBothDirectionsWithin5MsIfTheyLoseInBursts`.

@@ -28,6 +28,10 @@ constexpr double kUsualLoss = 0.02;
 // The reverse of a lossy link has the benefit of the doubt after so many probes without a verdict.
 constexpr int kMostProbesInDoubt = 4000;
 
+// On a fast link those fit between two bursts of loss. If the lossy direction loses in bursts, the
+// test lasts for as long as a verdict may take.
+constexpr Duration kWaitForBursts = 20ms;
+
 // A fault of both directions is taken to lose at least one part in so many as much in the second.
 constexpr int kMostAsymmetry = 4;
 
@@ -160,10 +164,12 @@ void CableMonitor::test_reverse_of(Direction lossy, Instant now) {
   const LinkState& state = links_[lossy].state;
   if (state.condition != Condition::kLossy || reverse_of(lossy).state.failed()) return;
   if (!loops_.has_detours() && !state.doubts_reverse) return;
+  const bool has_bursts = !detectors_.empty() && detectors_[kSmall].has_met_burst();
   reverse_test_ = {.direction = Loops::reverse_of(lossy),
                    .size = state.spares_small_packets ? kFull : kSmall,
                    .losses_since = fresh_since(now),
                    .doubt_at = state.doubts_reverse ? kNever : now + timing_.before_doubt(),
+                   .lasts_until = has_bursts ? now + kWaitForBursts : now,
                    .probes_left = loops_.has_detours() ? kMostProbesInDoubt : 0};
 }
 
@@ -202,8 +208,10 @@ std::optional<CableMonitor::Doubt> CableMonitor::review_doubt(Instant now) {
   // Full-size probes are too dear to rule out more than a like fault. Small ones must meet bursts.
   const double like = reverse_of(test.direction).state.loss_in_ten_thousand / 10'000.0 / 2;
   const double loss = test.size == kFull ? std::max(like, kUsualLoss) : kUsualLoss;
-  if (detours.returned_in_a_row() * loss >= kLossesToRuleOut ||
-      ((test.probes_left <= 0 || is_groundless) && link.phase != LinkPhase::kConfirming)) {
+  const bool has_lasted = now >= test.lasts_until;
+  const bool is_spent = (has_lasted && test.probes_left <= 0) || is_groundless;
+  if ((has_lasted && detours.returned_in_a_row() * loss >= kLossesToRuleOut) ||
+      (is_spent && link.phase != LinkPhase::kConfirming)) {
     reverse_test_.reset();
     return Doubt{link.state.link, false};
   }

@@ -94,6 +94,7 @@ class CableMonitor {
     Size size;             // That found the reverse.
     Instant losses_since;  // Older reports are no cause for a doubt.
     Instant doubt_at;      // Never, once it is in doubt.
+    Instant lasts_until;   // At least, however many probes return.
     int probes_left;
   };
   enum class LostData : uint8_t { kNone, kExplained, kUnexplained };

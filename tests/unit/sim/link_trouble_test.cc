@@ -36,6 +36,19 @@ TEST(LinkTrouble, DataLeavesBothDirectionsOfALossyCableWithin5MsOfTheFirstVerdic
   }
 }
 
+TEST(LinkTrouble, DataLeavesBothDirectionsWithin5MsIfTheyLoseInBursts) {
+  for (const int seed : {1, 2, 3, 4, 5, 6}) {
+    const ScenarioResult result = simulate(fmt::format("seed = {}", seed) + R"(
+      fabric = {leaves = 6, spines = 8, hosts_per_leaf = 2, link_rate = '25Gbps'}
+      job = [{kind = 'allreduce', algorithm = 'ring', placement = 'striped', size = '8MiB', steps = 4}]
+      fault = [{kind = 'loss', link = 'leaf3-spine1', share = 0.05, burst = '20us'}])");
+    expect_every_step_ok(result);
+    const auto& fault = result["faults"][0];
+    EXPECT_LE(fault["last_packet_s"].get<double>() - fault["detected_s"].get<double>(), 0.005)
+        << seed;
+  }
+}
+
 TEST(LinkTrouble, DataLeavesBothDirectionsWithin5MsOnSlowLinksToo) {
   for (const int seed : {1, 2, 3, 4}) {
     const ScenarioResult result = simulate(fmt::format("seed = {}", seed) + R"(
