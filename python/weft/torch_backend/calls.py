@@ -82,6 +82,7 @@ class Queue:
         self.waiting: collections.deque[Call] = collections.deque()
         self.in_flight: set[Call] = set()
         self.shortest_timeout = math.inf  # Of the calls that have come since none was waiting.
+        self._added = 0
         self.failure: Error | None = None
         # Of the sends whose timeouts are held. To ask for one is to ask for all before it.
         self.posted = 0
@@ -109,6 +110,8 @@ class Queue:
     def add(self, call: "Call") -> None:
         so_far = self.shortest_timeout if self.waiting else math.inf
         self.shortest_timeout = min(so_far, call.timeout)
+        self._added += 1
+        call.serial = self._added
         self.waiting.append(call)
 
 
@@ -258,8 +261,11 @@ class Room:
 
     def _release_what_has_ended(self) -> None:
         """Their work may be in line behind the very call that needs their memory."""
-        for call in list(self._large_in_flight):
-            if call.has_ended():
+        for queue in {call.queue for call in list(self._large_in_flight)}:
+            # To end a call delivers its result, which must not be overwritten by an earlier one's.
+            for call in sorted(list(queue.in_flight), key=lambda each: each.serial):
+                if call.is_running():
+                    break
                 self.release(call)
 
 
@@ -344,6 +350,8 @@ class Call:
         self.queue = queue
         self.timeout = channel.timeout
         self.bytes = 0
+        #: Rises in the order in which its queue's calls start.
+        self.serial = 0
         #: Whether its peer was found to wait for it, while it had no room.
         self.is_awaited = False
         #: Whether it starts only when those before it in its queue have ended on this rank.
@@ -418,8 +426,9 @@ class Call:
                 raise
         return True
 
-    def has_ended(self) -> bool:
-        return isinstance(self._outcome, Request) and self._outcome.done()
+    def is_running(self) -> bool:
+        """Delivers its result if it has ended."""
+        return isinstance(self._outcome, Request) and not self._outcome.done()
 
     def is_under_way(self) -> bool:
         """Delivers no result, since only the finisher does that in the order of the calls."""
