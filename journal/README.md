@@ -182,6 +182,7 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 | [n-an-error-and-an-overwritten-input](n-an-error-and-an-overwritten-input.md) | Results that may yet be refused wait in stand-ins. |
 | [n-a-long-gather](n-a-long-gather.md) | Its messages were no progress for a rank that had gone on, so the ranks now end it together. |
 | [n-the-built-in-fp16-hook](n-the-built-in-fp16-hook.md) | It cannot read a future from Python, so its Python form is registered instead. |
+| [n-results-out-of-order-for-want-of-memory](n-results-out-of-order-for-want-of-memory.md) | Calls that are ended to make room are now ended in order |
 | [n-the-scripts-own-draws](n-the-scripts-own-draws.md) | Ranks with one seed shuffled differently, with no error |
 | [n-a-forked-rank-that-returned](n-a-forked-rank-that-returned.md) | A child of multiprocessing runs no exit handler, and so counted as dead. |
 | [n-a-receive-that-aborted-a-collective](n-a-receive-that-aborted-a-collective.md) | When its peers had left, an `irecv` aborted a group whose last collective was still finishing. |
@@ -282,7 +283,7 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 |---|---|
 | [t4-the-second-direction](t4-the-second-direction.md) | Data avoids a direction that is in doubt. Open: where another lossy link explains its losses |
 | [n-a-file-got-one-lanes-share](n-a-file-got-one-lanes-share.md) | The tenth that is left to probes paced each lane to its own part of the link. |
-| [t9-overload-on-processes](t9-overload-on-processes.md) | Open: the commit that was suspected is innocent, and no one gain explains it. |
+| [t9-overload-on-processes](t9-overload-on-processes.md) | Data kept the last hop full, and probes came on top. Now it leaves them a tenth |
 | [Stamps before the sort](t2-stamps-before-the-sort.md) | The native NIC sorted a batch after stamping it, so a sender herded onto one spine |
 | [An interface with a new index](f14-interface-with-a-new-index.md) | A daemon never used an interface again that came back with another index |
 | [Trains that shapers pass whole](t16-trains-that-shapers-pass-whole.md) | On kernel switches a cable that crawled both ways was not found |
@@ -300,6 +301,8 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 | [The contenders of a leaf](t1-contenders-of-a-leaf.md) | An all-to-all overloaded the links that a leaf had left |
 | [A link that foreign traffic fills](t7-a-link-that-foreign-traffic-fills.md) | Drops were ignored while all queues were long. Open: behind very shallow buffers, overloads of 2 to 4 ms remain |
 | [Probes and the slowest host](t8-probes-and-the-slowest-host.md) | Open: probes take a quarter of one host's link, which alone breaks 1.3 |
+| [Many hosts on one machine](t10-many-hosts-on-one-machine.md) | Open: at 4 Mb/s one packet outlasts the 5 ms |
+| [Simulated steps over the limit](t11-simulated-steps-over-the-limit.md) | Open: five cases in which a step takes over 1.3 |
 | [Gray for a full queue](n-gray-for-a-full-queue.md) | Probes that a full priority queue dropped got a sound cable marked gray |
 | [The ninth detour](n-the-ninth-detour.md) | A sound direction was called blackholed, because its only sound detour was never tried |
 | [A bunched detour](n-a-bunched-detour.md) | A direction that no train had measured was called too slow for what its reverse explained |

@@ -1,4 +1,4 @@
-# Slow and busy disks failed files, and a hung one did not
+# F1, F2, H8: slow and busy disks failed files, and a hung one did not
 
 **How it showed.** 90 MB to a disk of 4 MB/s was saved over 30 Mb/s and failed over 200 Mb/s. A file of 1 kB timed out during a checkpoint. 48 files that were hashed at once all timed out.
 And a source that hung during hashing held its send for a second for each 10 MB. Soak seeds 960009872 and 960040769 were the first two, and the soak had stopped drawing slow disks after they failed it.

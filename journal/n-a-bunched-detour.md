@@ -11,4 +11,4 @@ would hide a link at 5% behind a reverse at 70%.
 **Test.** `Soak.CallsNoLinkSlowThatNoTrainHasMeasured`. **The cost.** A direction that really is up to twice as slow as its reverse goes unmarked until a train crosses it.
 
 **A second reader** showed that this can hide a link that is too slow to use: one at 9%, whose reverse runs at 15% and whose detours are all dead, is never failed. Steps took 1.11, against 1.09 before.
-The trains look the same there as in the seed, so no margin can tell the two apart. We kept the mend, since failing a sound link is worse. `tests/open_bugs/slow_reverse_hides_a_slower_link.py` shows what is left.
+The trains look the same there as in the seed, so no margin can tell the two apart. We kept the mend, since failing a sound link is worse. `tests/open_bugs/slow_reverse_hides_a_slower_link.py` shows what is left, with the reverse at 13%: since 0.3.2 the case at 15% is found. With the reverse at 11%, the sound `leaf0>spine1` was blamed instead, as in [T18](t18-verdicts-among-many-faults.md).

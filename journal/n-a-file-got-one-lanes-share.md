@@ -8,4 +8,4 @@ Simulated with eight lanes, files and small operations took up to nine times as 
 **The mend.** Only a daemon with one lane leaves the tenth. **Test:** `Lanes.LeaveTheLinkToAFileWhereFeedbackIsSlow`. **The cost:** with several lanes, last hops are as full as in 0.3.2.
 
 **What held.** With one lane, sums and files on processes took about a tenth longer, also with kernel switches and with a tick of 1 ms. In simulation two jobs shared a host as before, and no sound link was blamed.
-But at 10 Gb/s with 80 us on each cable, the tenth takes a ring from 1.26 times its ideal to 1.36.
+But at 10 Gb/s with 80 us on each cable, the tenth takes a ring from 1.26 times its ideal to 1.36. So the tenth now goes by the link's rate alone, and not by the round trip.

@@ -1,4 +1,4 @@
-# T9: `run-timing` overloads a link for over 2 ms (open)
+# T9: `run-timing` overloads a link for over 2 ms
 
 **How it shows.** On a quiet machine of 32 cores, about half of the runs of `9d21989` overload a link for 2.3 to 3.6 ms. At `8f8b5cc` it was 1 run of 20. The review of 9d21989 found it.
 Runs of the commits between pointed at `8a7478b`, which made the weights' leak follow the buffer, and let a drop lower a path's weight.
@@ -29,6 +29,21 @@ Halving the second kind as well gave 2 of 16. With tracing built in the two gave
 
 **In 0.3.2,** with no further mend aimed at it, 8 of 18 runs were over 2 ms, the longest 3.2. `9d21989` had 9 of 18 on the same machine, so the gain above may have been chance.
 
-**What to try next.** Do not test a cable whose traffic is only as slow as its host's pacer makes it. The third kind needs a slower start.
+**The mend, in 0.3.3.** All those tries shaved one of the things that come on top of a last hop that data keeps full. Now data does not fill it: between leaves it takes nine tenths at most, and the tenth is what probes may take.
+This holds where 32 packets last between 0.5 and 2 ms, which with full-size packets is from about 0.55 to 2 Gb/s. On faster links feedback ends an overload in time, and on slower ones 2 ms are too few packets for any margin.
+On a quiet machine, 18 runs of each but the last, each run with a seed of its own:
 
-**Test.** `tests/open_bugs/overload_on_processes.py`, which is expected to fail.
+| the most that data may take | runs over 2 ms | longest, ms | worst step |
+|---|---|---|---|
+| all | 6 | 3.2 | 1.09 |
+| 0.93 | 1 | 2.3 | 1.17 |
+| 0.93, also of a host's share of the uplinks, with `pacing_gain = 1.005` | 3 | 2.3 | 1.16 |
+| the same with `pacing_gain = 1` | 1 | 4.5 | 1.18 |
+| 0.87 | 0 | 1.8 | 1.20 |
+| **0.9, as it ships, in 24 runs** | **0** | 1.8 | 1.16 |
+
+**The cost.** Steps at those rates take 1.16 in place of 1.08, which misses the scenario's aim of 1.12. Fast links with long round trips, traffic within a leaf, and [daemons with several lanes](n-a-file-got-one-lanes-share.md) get no margin.
+
+**Tests.** `PacerTest.LeavesRoomForTheReceiversProbesAndNoMore` and `LastHopTest.IsSparedOnlyWhereThatKeepsAPromise` hold the mechanism. The overload itself needs a quiet machine of 32 cores:
+
+    tools/judge.py build/weft scenarios/run-timing.toml --seed 7

@@ -32,6 +32,14 @@ constexpr double kShareOfProbes = 0.1;
 // Ninety-nine sleeping processes in a hundred wake within a fifth of this.
 constexpr Duration kUsualHostStall = 1ms;
 
+// Whether packets are so long that feedback must come too late to end an overload. Where chance
+// alone can last as long as the promise allows, a margin would only cost time. So it would where
+// the round trip is to blame, since steps then have none to spare.
+bool needs_margin(Duration packet) {
+  const Duration chance = kPacketsBeyondChance * packet;
+  return chance <= kLongestOverload && kRoundTripsToCorrect * chance > kLongestOverload;
+}
+
 }  // namespace
 
 double Timing::sluggishness() const {
@@ -84,14 +92,6 @@ void Timing::set_harmless_loads() {
   // chance alone, a packet may find one from each neighbour ahead of it.
   harmless_queue = std::max(scaled(kLongestOverload / 8, 1 / caution), neighbours * packet);
   harmless_imbalance = std::max(1 / sluggishness(), 1 + kImbalancePerNeighbour * neighbours);
-
-  // Where chance alone can last as long as the promise allows, a margin would only cost time.
-  const bool is_beyond_chance = kPacketsBeyondChance * packet <= kLongestOverload;
-  // One of several lanes would be held to a share of its own part, even while the others are idle,
-  // as they are for files and small operations.
-  const bool has_whole_link = packet == whole_link_packet_;
-  const bool is_spared = sluggishness() > 1 && is_beyond_chance && has_whole_link;
-  last_hop_share = is_spared ? 1 - kShareOfProbes : 1;
 }
 
 Timing Timing::for_lane(const Settings& settings, Timing& whole_link) {
@@ -107,7 +107,6 @@ Timing::Timing(const Settings& settings, int lanes)
       batch(scaled(packet, settings.tuning.ack_every)),
       full_queue(settings.link_rate.time_for(settings.buffer_bytes)),
       longest_unit(scaled(full_queue, settings.tuning.buffer_part)),
-      whole_link_packet_(settings.packet_time()),
       stall_allowance_(settings.stall_allowance),
       configured_round_trip_(settings.base_round_trip() + batch) {
   set_round_trip(configured_round_trip_, 0s);
@@ -117,6 +116,9 @@ Timing::Timing(const Settings& settings, int lanes)
   probe_burst = std::max(scaled(burst, 1 / std::max(sluggishness(), 1.0)), packet);
   probe_train =
       std::min(probe_window, static_cast<int>(std::clamp<int64_t>(probe_burst / packet, 4, 24)));
+  // One of several lanes would be held to a share of its own part, even while the others are idle,
+  // as they are for files and small operations.
+  if (lanes == 1 && needs_margin(packet)) last_hop_share = 1 - kShareOfProbes;
   idle_check = std::max<Duration>(1s, 100 * round_trip);
   packet_lifetime = std::max<Duration>(1s, 100 * round_trip);
 }

@@ -67,7 +67,7 @@ struct Timing {
   double harmless_imbalance;  // The busiest path's load over the mean. [50, 1.14]
 
   // The part of a receiver's link that data may take. The rest is for its probes, which return on
-  // top of data, wherever senders would hear of that too late. [1, 1; 0.9 at 600 Mb/s]
+  // top of data, where slow links would tell senders too late. [1, 1; 0.9 at 600 Mb/s]
   double last_hop_share = 1;
 
   Duration probe_return;    // After this a probe or a message is probably lost...
@@ -86,7 +86,6 @@ struct Timing {
   void set_harmless_loads();
 
   Timing* whole_link_ = nullptr;
-  Duration whole_link_packet_;
   Duration stall_allowance_;
   Duration configured_round_trip_;
 };

@@ -67,14 +67,16 @@ TEST_F(PacerTest, LeavesRoomForTheReceiversProbesAndNoMore) {
 }
 
 TEST(LastHopTest, IsSparedOnlyWhereThatKeepsAPromise) {
-  const auto share_at = [](int64_t bits_per_second) {
+  const auto share_at = [](int64_t bits_per_second, Duration hop_delay = 1us) {
     Settings settings = example_fabric();
+    settings.hop_delay = hop_delay;
     settings.link_rate = Rate::from_bits_per_second(bits_per_second);
     return Timing(settings).last_hop_share;
   };
   EXPECT_EQ(share_at(250'000'000), 1);
   EXPECT_LT(share_at(1'000'000'000), 1);
   EXPECT_EQ(share_at(10'000'000'000), 1);
+  EXPECT_EQ(share_at(10'000'000'000, 80us), 1);
 }
 
 TEST_F(PacerTest, StaysJustAboveWhatTheFabricDelivers) {
