@@ -474,3 +474,5 @@ A second tester read both changes.
 | change | why |
 |---|---|
 | `test_bequeathed_sends_for_which_there_is_no_room_wait_in_their_sockets` has its steps in two functions, and raises its own limit on descriptors. | A new test uses them too. A third tester found it as strict: the workload, the daemon's limits and the checks are the same. |
+
+**`test_every_lane_of_an_idle_daemon_without_privilege_follows_the_interface`** failed on a bare Debian with two cores, where `weft init` gives one lane, in waiting for several. It now asks for the four that it has on eight cores or more. Its checks are the same.

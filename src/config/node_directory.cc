@@ -141,8 +141,9 @@ fs::path find_host_directory(const Cluster& cluster, HostId host) {
   if (!cluster.plan().cabling.is_planned() || fs::exists(present, error)) return present;
   for (const auto& name :
        earlier_names(cluster.plan().cabling, cluster.topology().label_of(node))) {
-    if (fs::exists(cluster.state_root() / name / "state", error))
+    if (fs::exists(cluster.state_root() / name / "state", error)) {
       return cluster.state_root() / name;
+    }
   }
   return present;
 }

@@ -1,4 +1,5 @@
 """A host's interface that goes away and comes back, as when its driver is reloaded."""
+import re
 import shutil
 
 from fabrics import wait_for
@@ -39,6 +40,8 @@ def test_every_lane_of_an_idle_daemon_without_privilege_follows_the_interface(de
         return [line.split()[3].split("%")[1].split(":")[0] for line in machine.run("ss -Huln").splitlines()
                 if "fcbb" in line]
 
+    settings = described.directory / "cluster.toml"  # On a small machine `weft init` gives one lane.
+    settings.write_text(re.sub(r"(?m)^lanes = \d+", "lanes = 4", settings.read_text()))
     set_up(described, machine)
     daemon = start_daemon(described, machine)
     wait_for(described.socket(2).exists, "the daemon")
