@@ -41,6 +41,9 @@ Without that load those two parts gave 1.20 and 33 to 38%, so starved cores are 
 **A sixth,** on seed 70701 with 0.3.1, broke the same two. **A seventh,** on seed 70702 at `833e6ae`, came after all but one of the mends of 0.3.2. 83 held, those two among them.
 P5 broke, by one step of ten that took 1.76. The machine had two other loads meanwhile, so starved cores are the likely cause. It was not run again.
 
+**An eighth,** on seed 80801 with 0.3.2, ran under a load of 70 to 170 on 32 cores. 82 held. P6 broke, with 2.26 ms, which is [T9](t9-overload-on-processes.md).
+So did P11, with a share of 42%. Under that load `herding` was over its 40% in 7 runs of 18, and with 0.3.1 in 2 of 10. The cause was not traced; [T2's entry](t2-stamps-before-the-sort.md) has a lead.
+
 ## Checking the check
 
 - Each new episode was run on `9d21989`. Those aimed at a bug of that commit broke a promise there, with two exceptions. `herding` saw a share of 34%, under

@@ -1,0 +1,39 @@
+# Where each bug stands, at 0.3.3
+
+[The journal's index](README.md#the-bugs-of-9d21989) has each bug's entry, and [the README](../README.md#known-issues) says how those that are open show.
+
+## The 90 of `9d21989`
+
+**Mended, 76:** W1 to W19; H1 to H11 and H13 to H20; S1 to S5, S7 and S10 to S12; F1, F2, F4 to F15, F17 to F20, F22 and F23; T1 to T3, T5, T9, T12 to T14 and T16.
+
+Fourteen are open, wholly or in part:
+
+| | what is mended | what is left | that part was |
+|---|---|---|---|
+| [H12](h12-nccl-and-a-peer-that-is-gone.md) | the reported cases | departures that a host has forgotten | argued impossible with bounded memory; no code was tried |
+| [S6](s6-tenant-hangs-the-disk.md) | the reported case | a folder's lock, held through FUSE | argued impossible without privilege |
+| [S8](s8-tenants-share-of-the-disk.md) | the reported case | one more share for each restart | tried outside the daemon, where the idea fell short |
+| [S9](s9-memory-charged-to-the-daemon.md) | both reported cases, and restarts | no bound where `userfaultfd` is forbidden | not reached |
+| [F3](f3-waiting-for-room.md) | the reported cases | a tenant's schedules that never advance | tried twice, and narrowed |
+| [F16](f16-probes-fill-the-last-path.md) | the reported case | a last path at 2% beside a wrong MTU, one time in ten | tried, and narrowed |
+| [F21](f21-known-soak-seeds.md) | most seeds | a few in 100,000 | tried and failed for three; one is argued impossible; the rest not reached |
+| [T4](t4-the-second-direction.md) | the reported case, and most bursts | a second direction that has lost little | tried three times, and narrowed |
+| [T6](queues-that-creep.md) | most seeds | one seed in 20 of the worst case | tried, and narrowed |
+| [T7](t7-a-link-that-foreign-traffic-fills.md) | long overloads | 2 to 4 ms behind shallow buffers | tried and failed |
+| [T8](t8-probes-and-the-slowest-host.md) | nothing | all | tried and failed: the mend doubled the worlds that miss |
+| [T10](t10-many-hosts-on-one-machine.md) | nothing | all | the 5 ms is impossible at 4 Mb/s; the 1.3 was not reached |
+| [T11](t11-simulated-steps-over-the-limit.md) | nothing | all | not reached |
+| [T15](t15-mild-loss-both-ways.md) | mild loss both ways, and behind a slow link | repeats, short packets, a slow reverse | not reached |
+
+## Found since
+
+About seventy have an entry that is marked **N**, and are mended, as are H21, H50 and F24. Some of those entries name a remainder, which the README lists after its tables. These are open:
+
+| | what is left | it was |
+|---|---|---|
+| [W20](n-a-backup-erased-a-drain.md) | rival cablings after everything was restored from a backup | argued impossible to prevent; it is now reported |
+| [F25](n-a-long-gather.md) | a gather behind a broadcast with a longer timeout | tried, and narrowed |
+| [F26](n-an-abort-lost-with-its-rank.md) | an abort whose daemon stays down for over 5 s | tried, and narrowed |
+| [F27](f27-a-tenants-ranks-run-out-of-requests.md) | about 15 busy PyTorch ranks of a tenant on one host | tried, and narrowed |
+| [F35](f35-a-restore-without-access-lists.md) | a restore that drops access lists | not tried: the plain mend would be unsafe |
+| [T18](t18-verdicts-among-many-faults.md) | verdicts among many lasting faults | tried and failed: the mend broke another seed |
