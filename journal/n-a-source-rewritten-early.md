@@ -31,3 +31,12 @@ Under overlayfs a lease overlooks a mapping whose descriptor is closed, so there
 The digest lies in a word of the slot that was unused until the outcome, and in a new field of the sender's journal. A daemon of 0.3.2 ignores both.
 
 **Not chosen.** A digest of every source would read each file once more within the call. `sync_file_range` does not reach the file under an overlay.
+
+**A second tester** found two faults. Under an overlay that writes to tmpfs the change was still saved, since the overlay hides what lies under it and the sync does nothing there.
+Now a file under an overlay gets a digest too, unless `FIEMAP` shows that it is on a disk. That costs one more reading on layers without it, such as ZFS. The same test has the case.
+
+**Still open (H51).** The sync has no timeout, so the call hangs with the source's disk, where 0.3.2 timed out by name. A plain limit would fail the long sync of a large checkpoint on a sound disk,
+and a sync in pieces does not reach under an overlay. The fix stays, since it prevents wrong bytes.
+
+**What held.** Unchanged sources of 0 bytes to 70 MB on disk, on tmpfs and in a memfd, sparse ones and a tenant's, sent again under one identity and across kills, also with 0.3.2 on either side.
+A writer that opened the source 96,000 times during 129,000 sends waited at most 7 ms, was refused in 1% of the opens that must not block, and caused no `SIGIO`.

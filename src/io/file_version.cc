@@ -1,7 +1,10 @@
 #include "io/file_version.h"
 
 #include <fcntl.h>
+#include <linux/fiemap.h>
+#include <linux/fs.h>
 #include <linux/magic.h>
+#include <sys/ioctl.h>
 #include <sys/vfs.h>
 #include <unistd.h>
 
@@ -48,6 +51,14 @@ Result<uint64_t> settled_version_of(int file) {
 bool is_in_memory(const struct statfs& system) {
   const auto type = static_cast<uint32_t>(system.f_type);
   return type == TMPFS_MAGIC || type == RAMFS_MAGIC || type == HUGETLBFS_MAGIC;
+}
+
+// An overlay does not say what lies under it, but a file that has extents is on a disk.
+bool may_be_in_memory(int file, const struct statfs& system) {
+  if (system.f_type != OVERLAYFS_SUPER_MAGIC) return is_in_memory(system);
+  fiemap extents{};
+  extents.fm_length = 1;
+  return ::ioctl(file, FS_IOC_FIEMAP, &extents) != 0;
 }
 
 // The kernel grants a lease for reading only if nobody has the file open or mapped for writing.
@@ -106,7 +117,7 @@ Result<SourceStamp> stamp_of_source(int file) {
   const Result<uint64_t> version = settled_version_of(file);
   if (!version) return version.error();
   if (Status synced = protect_pages(file, system); !synced) return synced.error();
-  if (!is_in_memory(system)) return SourceStamp{*version};
+  if (!may_be_in_memory(file, system)) return SourceStamp{*version};
   const Result<uint64_t> digest = digest_of(file, facts.st_size);
   if (!digest) return digest.error();
   return SourceStamp{*version, *digest};

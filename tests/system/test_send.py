@@ -90,11 +90,23 @@ def test_a_source_that_is_rewritten_before_a_daemon_looks_is_not_saved(fabric, l
     assert not fabric.received(3, "step1").exists()
 
 
-@pytest.mark.parametrize("place", ["disk", "memory"])
+def overlay_on_memory(fabric, folder):
+    """As in a container that writes to tmpfs. The mounts go when the process that has them does."""
+    folder.mkdir()
+    script = ('mount -t tmpfs memory "$0" && cd "$0" && mkdir lower upper work merged && '
+              'mount -t overlay overlay -o lowerdir=lower,upperdir=upper,workdir=work merged && echo mounted && exec cat')
+    holder = fabric.spawn("unshare", "--mount", "sh", "-c", script, folder, stdin=subprocess.PIPE)
+    if holder.stdout.readline() != "mounted\n":
+        pytest.skip("this user cannot mount an overlay")
+    return f"/proc/{holder.pid}/cwd/merged"
+
+
+@pytest.mark.parametrize("place", ["disk", "memory", "overlay"])
 def test_nor_is_one_that_is_changed_through_a_mapping(fabric, library, tmp_path, place):
     """The kernel stamps no store to a page that is dirty already."""
     client, size = library.connect(fabric.socket(0)), 300_001
-    with tempfile.NamedTemporaryFile(dir=tmp_path if place == "disk" else "/dev/shm") as file:
+    folder = {"disk": tmp_path, "memory": "/dev/shm"}.get(place) or overlay_on_memory(fabric, tmp_path / "mounts")
+    with tempfile.NamedTemporaryFile(dir=folder) as file:
         file.truncate(size)
         view = mmap.mmap(file.fileno(), size)
         view[:] = content = random.randbytes(size)
