@@ -50,4 +50,4 @@ A library of 0.3.2 with this daemon, and the reverse, lost nothing. As the cost 
 **A third tester** had one tenant take half of 4,400 descriptors. Another's ordinary sends were not held up. Of 600 that it left to the frozen daemon, 342 waited for 30 s, until its one send
 to a paused host had timed out, and then all arrived. So a user who always has some file in the daemon can be held up for as long as others keep the half. With the service's 65,536 descriptors that takes eight tenants.
 
-**A second tester** found no fault, with daemons of 0.3.2 too. 250 flushed sends arrived after the library had given up, and none whose request had told of a failure replaced the next send to its name.
+**A tester of this fix** found no fault, with daemons of 0.3.2 too. 250 flushed sends arrived after the library had given up, and none whose request had told of a failure replaced the next send to its name.

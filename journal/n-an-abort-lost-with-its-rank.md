@@ -20,3 +20,6 @@ A second tester measured the first: with 256 such groups of 16 hosts at 10 Mb/s,
 **Cost.** A process that aborts with no daemon exits up to 5 s later.
 
 **Still open (F26).** A longer outage loses the abort. Waiting for the whole timeout would keep a crashed PyTorch job on a host without a daemon for half an hour.
+
+**A second tester** found that a Python script that keeps a shared array still lost its abort in an outage of 1 s, since it never disconnects.
+Now `weft_prepare_exit` waits likewise. The test is `test_a_process_that_ends_without_disconnecting_waits_as_long_for_its_abort`.

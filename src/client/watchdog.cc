@@ -98,6 +98,9 @@ void Client::prepare_exit() {
   for (const Operation* operation : unfinished()) {
     if (operation->sequence) abort_for_leaving(*operation->membership);
   }
+  lock.unlock();
+  await_daemon_for_aborts();
+  lock.lock();
   const Instant deadline = clock_now() + kLongestParting;
   while (!link_.in_backlog(MessageKind::kAbort).empty() && clock_now() < deadline) {
     lock.unlock();

@@ -318,3 +318,14 @@ def test_so_it_does_if_the_rank_disconnects_before_the_daemon_is_back(fabric, li
         pytest.skip("this machine took longer to start a daemon than disconnecting waits")
     failure = failure_of(lambda: stayer.receive(word(), 1).wait(SOON))
     assert failure.status == ABORTED and "the loss is NaN" in str(failure)
+
+
+def test_a_process_that_ends_without_disconnecting_waits_as_long_for_its_abort(fabric, library):
+    """So does a Python script that keeps a shared array."""
+    _, leaver = library.form(fabric, HOSTS[:2], TIMEOUT)
+    library.call("group_set_timeout", leaver.handle, 1.0)  # It waits no longer than that.
+    stop_daemon(fabric, 1)
+    began = time.monotonic()
+    leaver.abort("the loss is NaN")
+    library.call("prepare_exit", leaver.client.handle)
+    assert time.monotonic() - began >= 1
