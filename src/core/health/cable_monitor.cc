@@ -194,8 +194,9 @@ CableMonitor::LostData CableMonitor::data_lost_in(const ReverseTest& test) const
 }
 
 bool CableMonitor::is_testing_reverse() const {
-  return reverse_test_ && (reverse_test_->doubt_at == kNever ||
-                           data_lost_in(*reverse_test_) == LostData::kUnexplained);
+  if (!reverse_test_) return false;
+  if (reverse_test_->doubt_at == kNever) return true;
+  return !reverse_test_->is_resting && data_lost_in(*reverse_test_) == LostData::kUnexplained;
 }
 
 std::optional<CableMonitor::Doubt> CableMonitor::review_doubt(Instant now) {
@@ -208,10 +209,11 @@ std::optional<CableMonitor::Doubt> CableMonitor::review_doubt(Instant now) {
   // Full-size probes are too dear to rule out more than a like fault. Small ones must meet bursts.
   const double like = reverse_of(test.direction).state.loss_in_ten_thousand / 10'000.0 / 2;
   const double loss = test.size == kFull ? std::max(like, kUsualLoss) : kUsualLoss;
-  const bool has_lasted = now >= test.lasts_until;
-  const bool is_spent = (has_lasted && test.probes_left <= 0) || is_groundless;
-  if ((has_lasted && detours.returned_in_a_row() * loss >= kLossesToRuleOut) ||
-      (is_spent && link.phase != LinkPhase::kConfirming)) {
+  const bool is_confirming = link.phase == LinkPhase::kConfirming;
+  const bool seems_sound = detours.returned_in_a_row() * loss >= kLossesToRuleOut ||
+                           (test.probes_left <= 0 && !is_confirming);
+  test.is_resting |= seems_sound;
+  if ((seems_sound && now >= test.lasts_until) || (is_groundless && !is_confirming)) {
     reverse_test_.reset();
     return Doubt{link.state.link, false};
   }

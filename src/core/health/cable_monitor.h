@@ -96,6 +96,8 @@ class CableMonitor {
     Instant doubt_at;      // Never, once it is in doubt.
     Instant lasts_until;   // At least, however many probes return.
     int probes_left;
+    bool is_resting =
+        false;  // They would have cleared it, so it asks for none until it is in doubt.
   };
   enum class LostData : uint8_t { kNone, kExplained, kUnexplained };
 
