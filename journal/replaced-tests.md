@@ -458,6 +458,7 @@ A second tester read [these changes](the-soaks-excuses.md), and found them due. 
 A second tester read it, and found it due and as strict: links without a limit are as before, a limited one passes as many bytes in a tick, and a tenant must still get as large a part of them.
 
 **Scripts of open bugs, in 0.3.3.** `crowded_link_overflows.py` and `steps_miss_their_ideal.py` had stopped showing their bugs, though these were not mended. They now have seeds that do, and `slow_reverse_hides_a_slower_link.py` a rate that does.
+A second tester found that due and as strict: all three show their bugs, with the same limits and passing controls. `second_direction_stays_in_use.py` had stopped showing its bug too, and now has a seed that does, as 3 of 32 do.
 
 **`gather_behind_an_async_broadcast.py`, in 0.3.3,** now adds a call with a shorter timeout, which is what remains of F25. A second tester found that due and as strict: its old case is the ordinary test `gather_behind_a_long_broadcast`, which also checks the results.
 ## Full schedules, and a restart's share

@@ -33,3 +33,8 @@ With the first rule above those runs were clean, but 2 of 560 drawn fabrics stil
 Now the test lasts 20 ms if the prober has met a burst. That leaves 3 of those 80, and 2 of 80 others that were not debugged on, against 13. With bursts in one direction no sound link was blamed in 80 runs, and steps took as long as before.
 To keep probing at full pace for all that time put off the verdict in world 53, from 1.3 ms to 10. So a test that has had its 400 probes back asks for no more until the doubt begins.
 The first form crashed a host that took over a doubt, since it asked a detector that was not yet made. The test is `LinkTrouble.DataLeavesBothDirectionsWithin5MsIfTheyLoseInBursts`.
+
+**That brought a bug,** which a second tester found before the release. A heavy steady loss also takes three probes in a row, which counted as a burst. If a gray link had put the sound reverse in doubt, it was idle for 20 ms, and steps took up to 2.2 in place of 1.2.
+With two links that lose one way and a gray cable, at 100 Gb/s, 13 of 100 drawn runs had a step over 1.3, against 4 before. A bound on the measured loss did not help, since probes from before the fault dilute it.
+Now the long test also needs a lull: 64 returns in a row after the burst. That leaves 4 of those 100. Of 100 cables with bursts of 20 to 100 us, data stayed too long on 11, against 10 without the lull and 45 without the long test.
+The test is `LinkTrouble.AHeavySteadyLossDoesNotIdleItsReverseToWaitForBursts`. **The cost that remains:** real bursts in one direction can idle the sound reverse for 20 ms, if a gray link takes some of its data.

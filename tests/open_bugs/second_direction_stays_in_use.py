@@ -14,7 +14,7 @@ FAINT = "{kind = 'loss', link = 'spine0>leaf1', share = 0.003, by_size = true}"
 
 def reaction_ms(*faults):
     fault = result_of(f"""
-        seed = 129
+        seed = 138
         fabric = {{leaves = 3, spines = 4, hosts_per_leaf = 3, link_rate = '1Gbps', link_delay = '20us'}}
         job = [{{kind = 'allreduce', algorithm = 'ring', placement = 'striped', size = '4MiB', steps = 12}}]
         fault = [{", ".join(faults)}]""")["faults"][0]

@@ -164,7 +164,7 @@ void CableMonitor::test_reverse_of(Direction lossy, Instant now) {
   const LinkState& state = links_[lossy].state;
   if (state.condition != Condition::kLossy || reverse_of(lossy).state.failed()) return;
   if (!loops_.has_detours() && !state.doubts_reverse) return;
-  const bool has_bursts = !detectors_.empty() && detectors_[kSmall].has_met_burst();
+  const bool has_bursts = !detectors_.empty() && detectors_[kSmall].has_met_lull();
   reverse_test_ = {.direction = Loops::reverse_of(lossy),
                    .size = state.spares_small_packets ? kFull : kSmall,
                    .losses_since = fresh_since(now),

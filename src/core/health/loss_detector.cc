@@ -17,6 +17,7 @@ constexpr int kLossesPerControlLoss = 4;
 constexpr int kMostExcess = 24;
 
 constexpr int kLossesInABurst = 3;
+constexpr int kReturnsInALull = 64;
 constexpr int kLossesInAnOutage = 8;
 
 // The cable's own loop returns so often amid an outage of the detours only if that lies elsewhere.
@@ -114,6 +115,7 @@ void LossDetector::count(const Probe& probe, Instant now) {
     ++sent_;
     lost_ += !probe.has_returned;
     has_met_burst_ |= loop.evidence.lost_in_a_row() >= kLossesInABurst;
+    has_met_lull_ |= has_met_burst_ && loop.evidence.returned_in_a_row() >= kReturnsInALull;
   }
   if (probe.has_returned) {
     loop.returned_sent_at = probe.sent_at;

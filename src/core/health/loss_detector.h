@@ -83,6 +83,9 @@ class LossDetector {
   double loss() const { return lost_ / std::max<double>(sent_, 1); }
   bool has_met_burst() const { return has_met_burst_; }
 
+  // Whether many have returned in a row since. A steady loss that is heavy leaves no such lull.
+  bool has_met_lull() const { return has_met_lull_; }
+
   // By how much the probes on either side of the latest lost one were slower than the quickest.
   Duration queueing_at_loss() const { return trip_at_loss_ - std::min(quickest_, trip_at_loss_); }
 
@@ -147,6 +150,7 @@ class LossDetector {
   Duration trip_at_loss_{};
   std::optional<Duration> least_trip_at_loss_;
   bool has_met_burst_ = false;
+  bool has_met_lull_ = false;
   bool has_outlived_outage_ = false;
 };
 

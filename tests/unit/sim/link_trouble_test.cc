@@ -49,6 +49,23 @@ TEST(LinkTrouble, DataLeavesBothDirectionsWithin5MsIfTheyLoseInBursts) {
   }
 }
 
+// It takes several probes in a row too, and the gray cables put its reverse in doubt.
+TEST(LinkTrouble, AHeavySteadyLossDoesNotIdleItsReverseToWaitForBursts) {
+  const ScenarioResult result = simulate(R"(
+    seed = 1063
+    fabric = {leaves = 3, spines = 4, hosts_per_leaf = 2, link_rate = '100Gbps'}
+    job = [{kind = 'allreduce', algorithm = 'ring', placement = 'striped', size = '8MiB', steps = 8}]
+    fault = [
+      {kind = 'loss', link = 'spine1>leaf2', share = 0.3, at = '1297us', burst = '200us'},
+      {kind = 'loss', link = 'spine3>leaf2', share = 0.9, at = '1910us'},
+      {kind = 'loss', link = 'leaf2>spine0', share = 0.6, at = '1725us'},
+      {kind = 'loss', link = 'leaf1-spine2', share = 0.003},
+      {kind = 'loss', link = 'leaf2-spine0', share = 0.003},
+    ])");
+  expect_every_step_ok(result);
+  EXPECT_LE(result["jobs"][0]["p99_slowdown"].get<double>(), 1.3);
+}
+
 TEST(LinkTrouble, DataLeavesBothDirectionsWithin5MsOnSlowLinksToo) {
   for (const int seed : {1, 2, 3, 4}) {
     const ScenarioResult result = simulate(fmt::format("seed = {}", seed) + R"(
