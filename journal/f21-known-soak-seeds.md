@@ -121,3 +121,20 @@ A second tester saw that on processes, and the late rank named again afterwards.
 
 **What failed.** To use only what the host that gives up knows itself: in this seed neither it nor the peer that it waits for sends to host0.
 To end the operation a timeout after the loss was not tried, since that could fail a job whose rank is only slow to come back.
+
+## 200,000 fresh seeds
+
+They ran at `e9e6336`, shortly before 0.3.3: 138,000 plain, 20,000 with three lanes, 2,000 of `--survivor`, and 8,000 of each other mode in the tier. None gave a wrong answer, and 22 failed.
+
+| broke | seeds, each after 441 |
+|---|---|
+| *completion*, by a needless timeout | 302686, 500773, 846455, 849085 |
+| *completion*, by naming the wrong host | 305250, 505869, 817584, 821968 |
+| *healing* | 204289, 600794, 600830, 601390, 701822, 729812, 866026, 867409 |
+| *just blame* | 600591, 754520, 810630, 817582 |
+| a limit on waiting | 759383, 502767 |
+
+Those from 600000 to 601999 are of `--survivor`, and belong to [T18](t18-verdicts-among-many-faults.md). Only the last two were looked into, by lifting the checker's limit in a scratch build. Neither waits for ever, and both stay failures:
+
+- **441759383** times out 78 round trips after the last progress that the checker saw, where the timeout is 65 and it allows 75. By reading, an acknowledgement that left late over a choked cable counted as progress.
+- **441502767** is saved 87 round trips after the checker's limit, having waited behind other files on a slow disk that kept working.

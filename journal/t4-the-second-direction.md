@@ -30,7 +30,7 @@ With the first rule above those runs were clean, but 2 of 560 drawn fabrics stil
 **Still open.** A second direction that has lost little data, or only data that another lossy link explains, waits for its own verdict: `tests/open_bugs/second_direction_stays_in_use.py`.
 
 **Bursts.** With bursts of 20 us both ways, in 80 drawn fabrics of 12 hosts, data stayed for over 5 ms in 24 at 0.3.2. The 400 probes that clear the second direction take a fraction of a millisecond on a fast link, and fit between two bursts.
-Now the test lasts 20 ms if the prober has met a burst. That leaves 3 of those 80, and 2 of 80 others that were not debugged on, against 13. With bursts in one direction no sound link was blamed in 80 runs, and steps took as long as before.
+Now the test lasts 20 ms if the prober has met a burst. That leaves 3 of those 80, and 4 of 80 others that were not debugged on, against 13. With bursts in one direction no sound link was blamed in 80 runs, and steps took as long as before.
 To keep probing at full pace for all that time put off the verdict in world 53, from 1.3 ms to 10. So a test that has had its 400 probes back asks for no more until the doubt begins.
 The first form crashed a host that took over a doubt, since it asked a detector that was not yet made. The test is `LinkTrouble.DataLeavesBothDirectionsWithin5MsIfTheyLoseInBursts`.
 
