@@ -477,3 +477,6 @@ A second tester read both changes.
 | `test_bequeathed_sends_for_which_there_is_no_room_wait_in_their_sockets` has its steps in two functions, and raises its own limit on descriptors. | A new test uses them too. A third tester found it as strict: the workload, the daemon's limits and the checks are the same. |
 
 **`test_every_lane_of_an_idle_daemon_without_privilege_follows_the_interface`** failed on a bare Debian with two cores, where `weft init` gives one lane, in waiting for several. It now asks for the four that it has on eight cores or more. Its checks are the same.
+
+**`test_one_user_gets_half_of_a_receivers_places_from_however_many_hosts`** counted 513 partial files once, in a run of 39 s under TSan on an overloaded machine. It took partial files for places, but a transfer that has stalled,
+or has just been saved, has a partial file and no place. Which of the two it was is not known. Its sends now have a timeout under which none counts as stalled, and it allows for saved files, eight at most. While none is saved the limit is 512, as before.

@@ -19,3 +19,14 @@ A tenant who may use FUSE can make any close of its file wait, not only the last
 
 **A second reader** killed the keeper, and the daemon went on serving tenants. The keeper ended with its daemon, whether that was killed or stopped. A tenant that connects and disconnects 3,000 times without a pause
 is often told that it has its share, on a loaded machine, but so it was by 0.2.0.
+
+## The keeper let go too soon
+
+**How it showed.** `test_a_descriptor_that_never_closes_does_not_outlive_the_daemon_with_its_ports[unread]` failed once under ASan: the killed daemon never ended. About 2,700 repeats passed.
+With up to 25 such connections at once it came back within 170 kills, and the daemon's last thread was in `pipe_release`.
+
+**The cause,** by reasoning. The keeper let go as soon as the dying daemon's lines closed. But the kernel, in taking down the daemon's epoll, holds each watched socket once more for a moment, and that hold could be the last.
+A first guess, that a dying process closes its descriptors one by one, was wrong: a trial showed that it drops them all before any is released.
+
+**The mend.** Once the daemon has begun to end, the keeper still hangs up on its clients at once, but closes nothing until the daemon is gone. **Test:** `test_the_keeper_lets_go_of_nothing_until_the_daemon_has_ended`.
+**The cost:** the keeper reads `/proc` at each close.

@@ -26,8 +26,22 @@ The same was done for `85d616c`, which is release 0.3.2 but for two small mends:
 
 So steps on processes are as before, simulated ones take 0.01 more, and all take about 7% more processor time.
 
+And for `8df2bd8`, which is release 0.3.3 but for one mend:
+
+| | `9d21989` | `8df2bd8` |
+|---|---|---|
+| `run-four-faults`, three runs | 1.122, 1.145, 1.147 | 1.140, 1.213, 1.187 |
+| the same, ten more on another VM: the median and the range | 1.121, 1.10 to 1.15 | 1.129, 1.09 to 1.15 |
+| `run-timing`, the median and the worst of 12 runs | 1.085, 1.106 | 1.158, 1.162 |
+| those of the 12 that overload a link for over 2 ms | 5 | 0 |
+| `sim-controller-lost`, simulated | 1.051 | 1.060 |
+| processor time of all but the ten, in s | 855, 967, 844 | 905, 926, 909 |
+
+So `run-timing` [pays 0.07 for keeping the 2 ms](t9-overload-on-processes.md). The first three runs of `run-four-faults` suggested a cost, which the next ten did not bear out.
+
 Each bug's entry has its own costs. Those that a user is likeliest to notice:
 
+- `weft_send_file` [syncs a source that may be open for writing](n-a-source-rewritten-early.md), and reads through one on tmpfs: 0.1 s for 256 MiB.
 - Under a communication hook of PyTorch, and under torchft, [one bucket is in flight at a time](w4-the-order-of-callbacks.md). That was not timed.
 - [Only 16 operations of a queue run at once](h4-many-operations-swamp-a-daemon.md), which may slow a stream of tiny messages. That was not timed either.
 - A tenant's job [allocates all that it lends](s9-memory-charged-to-the-daemon.md): 193 MB in place of 64 for an all-reduce of 32 MB.

@@ -357,11 +357,15 @@ def test_one_user_gets_half_of_a_receivers_places_from_however_many_hosts(fabric
     for host in 0, 1, 3:
         client = connect(MALLORY, host)
         for number in range(400):
-            client.send_file(str(number), 2, source, f"{host}-{number}")
+            # A transfer that stalls for a quarter of this gives up its place, but keeps its partial file.
+            client.send_file(str(number), 2, source, f"{host}-{number}", timeout=3600)
     partial = fabric.directory / "host2/state/transfers/partial"
     wait_for(lambda: partial.exists() and len(os.listdir(partial)) >= 500, "Mallory's files to begin")
     check_alice_is_served(fabric, connect, folder)
-    assert len(os.listdir(partial)) <= 512
+    begun = len(os.listdir(partial))
+    # One that has just been saved has no place either, though its folder may still be there.
+    saved = len(list(received(fabric, MALLORY, "").glob("*-*")))
+    assert begun <= 512 + min(saved, 8)
 
 
 def test_deep_names_use_up_none_of_a_receivers_descriptors(fabric, connect, folder):

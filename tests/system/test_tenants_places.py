@@ -2,6 +2,7 @@
 import contextlib
 import os
 import resource
+import select
 import signal
 import socket
 import threading
@@ -105,6 +106,19 @@ def test_a_descriptor_that_never_closes_does_not_outlive_the_daemon_with_its_por
         assert bystander.is_dropped()
         wait_for(lambda: not Path(f"/proc/{old}").exists(), "the daemon to end")
         wait_for(lambda: fabric.pid("host1") not in (None, old), "a new daemon")
+
+
+def test_the_keeper_lets_go_of_nothing_until_the_daemon_has_ended(fabric):
+    """Or the last close could be the daemon's. Here the operator, whom nothing keeps, makes its end last."""
+    old, operator, client = fabric.pid("host1"), raw_client(fabric, 0, 1), raw_client(fabric, host=1)
+    reader, writer = os.pipe()
+    with locked_pipe() as ends, stopped(old):
+        pass_last_reference(operator.socket, ends)
+        pass_last_reference(client.socket, [writer])
+        os.kill(old, signal.SIGKILL)
+        assert not select.select([reader], [], [], 0.5)[0]
+    assert select.select([reader], [], [], PATIENCE)[0]
+    os.close(reader)
 
 
 def take_places(fabric, users):

@@ -3,10 +3,15 @@
 #include <poll.h>
 #include <sys/prctl.h>
 #include <sys/socket.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
 #include <array>
 #include <csignal>
+#include <fstream>
 #include <map>
+#include <sstream>
+#include <string>
 
 #include "client_protocol/protocol.h"
 #include "daemon/clients/closer.h"
@@ -30,14 +35,45 @@ std::array<Descriptor, 2> make_line() {
   return {Descriptor(ends[0]), Descriptor(ends[1])};
 }
 
+// A process that is ending takes hold again, for a moment, of each descriptor that its event loop
+// watched. If the keeper let go just then, the last close would be the daemon's after all.
+class DaemonsEnd {
+ public:
+  explicit DaemonsEnd(pid_t daemon)
+      : daemon_(daemon), process_(static_cast<int>(syscall(SYS_pidfd_open, daemon, 0))) {}
+
+  void await() const {
+    pollfd end{.fd = process_.get(), .events = POLLIN};
+    while (process_.is_open() && poll(&end, 1, -1) < 0 && errno == EINTR) continue;
+  }
+
+  bool has_begun() const {
+    constexpr uint64_t kExiting = 4;  // The kernel's PF_EXITING.
+    constexpr int kFieldsBeforeFlags = 6;
+    std::string text;
+    std::getline(std::ifstream("/proc/" + std::to_string(daemon_) + "/stat"), text);
+    std::istringstream fields(text.substr(text.rfind(')') + 1));
+    for (int count = 0; count < kFieldsBeforeFlags; ++count) fields >> text;
+    uint64_t flags = 0;
+    return fields >> flags && (flags & kExiting) != 0;
+  }
+
+ private:
+  pid_t daemon_;
+  Descriptor process_;
+};
+
 class Keeper {
  public:
-  explicit Keeper(int orders)
-      : orders_(orders), watch_(loop_, orders, [this](uint32_t) { take_order(); }) {}
+  Keeper(int orders, pid_t daemon)
+      : orders_(orders),
+        daemons_end_(daemon),
+        watch_(loop_, orders, [this](uint32_t) { take_order(); }) {}
 
   [[noreturn]] void run() {
     loop_.run();
     for (const auto& [line, held] : held_) hang_up(held);
+    daemons_end_.await();
     _exit(0);
   }
 
@@ -75,7 +111,8 @@ class Keeper {
     hang_up(held);
     const ThreadPool& threads =
         threads_.try_emplace(held.order.user, 1, kMostClosingThreads).first->second;
-    threads.add([descriptor = held.descriptor.release(), line = held.line.release()] {
+    threads.add([this, descriptor = held.descriptor.release(), line = held.line.release()] {
+      if (daemons_end_.has_begun()) daemons_end_.await();
       close_without_lingering(descriptor);
       ::close(line);
       return true;
@@ -83,6 +120,7 @@ class Keeper {
   }
 
   int orders_;
+  DaemonsEnd daemons_end_;
   EventLoop loop_;
   Watch watch_;
   std::map<int, Held> held_;
@@ -90,12 +128,12 @@ class Keeper {
 };
 
 // It may outlive the daemon by any time, so it keeps nothing of the daemon's open, not even a log.
-[[noreturn]] void become_keeper(int orders) {
+[[noreturn]] void become_keeper(int orders, pid_t daemon) {
   prctl(PR_SET_NAME, "weft-keeper");
   for (const int signal : {SIGTERM, SIGINT, SIGHUP, SIGPIPE}) std::signal(signal, SIG_IGN);
   if (orders > 0) close_range(0, orders - 1, 0);
   close_range(orders + 1, ~0U, 0);
-  Keeper(orders).run();
+  Keeper(orders, daemon).run();
 }
 
 }  // namespace
@@ -106,10 +144,11 @@ void start_keeper() {
   if (!ends[0].is_open()) return;
   const int room = 4 << 20;  // For a burst of orders, as far as the system allows.
   setsockopt(ends[0].get(), SOL_SOCKET, SO_SNDBUF, &room, sizeof room);
+  const pid_t daemon = getpid();
   const pid_t child = fork();
   if (child == 0) {
     ends[0] = Descriptor();
-    become_keeper(ends[1].get());
+    become_keeper(ends[1].get(), daemon);
   }
   if (child > 0) orders_to_keeper = ends[0].release();
 }
