@@ -478,5 +478,6 @@ A second tester read both changes.
 
 **`test_every_lane_of_an_idle_daemon_without_privilege_follows_the_interface`** failed on a bare Debian with two cores, where `weft init` gives one lane, in waiting for several. It now asks for the four that it has on eight cores or more. Its checks are the same.
 
-**`test_one_user_gets_half_of_a_receivers_places_from_however_many_hosts`** counted 513 partial files once, in a run of 39 s under TSan on an overloaded machine. It took partial files for places, but a transfer that has stalled,
-or has just been saved, has a partial file and no place. Which of the two it was is not known. Its sends now have a timeout under which none counts as stalled, and it allows for saved files, eight at most. While none is saved the limit is 512, as before.
+**`test_one_user_gets_half_of_a_receivers_places_from_however_many_hosts`** counted 513 partial files once, in a run of 39 s under TSan on an overloaded machine. It took partial files for places, but a transfer that has stalled for 25 s gives up its place and keeps its file.
+That is the likely cause, and is not proved. Its sends now have a timeout under which none counts as stalled, and it counts the names that are in two listings. The limit is still 512.
+A second reader found the old test wrong, and a first replacement, which allowed for saved files, too loose; this form is that reader's. The same reader found the change to the test of lanes due and as strict.

@@ -30,3 +30,4 @@ A first guess, that a dying process closes its descriptors one by one, was wrong
 
 **The mend.** Once the daemon has begun to end, the keeper still hangs up on its clients at once, but closes nothing until the daemon is gone. **Test:** `test_the_keeper_lets_go_of_nothing_until_the_daemon_has_ended`.
 **The cost:** the keeper reads `/proc` at each close.
+A second tester stopped and killed daemons with tenants, and found no break. Where `pidfd_open` or `/proc` is denied, the race remains.

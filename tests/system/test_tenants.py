@@ -362,10 +362,8 @@ def test_one_user_gets_half_of_a_receivers_places_from_however_many_hosts(fabric
     partial = fabric.directory / "host2/state/transfers/partial"
     wait_for(lambda: partial.exists() and len(os.listdir(partial)) >= 500, "Mallory's files to begin")
     check_alice_is_served(fabric, connect, folder)
-    begun = len(os.listdir(partial))
-    # One that has just been saved has no place either, though its folder may still be there.
-    saved = len(list(received(fabric, MALLORY, "").glob("*-*")))
-    assert begun <= 512 + min(saved, 8)
+    # One listing may hold both a file that was saved meanwhile and the one that took its place.
+    assert len(set(os.listdir(partial)) & set(os.listdir(partial))) <= 512
 
 
 def test_deep_names_use_up_none_of_a_receivers_descriptors(fabric, connect, folder):
