@@ -4,6 +4,6 @@
 
 **The cause.** `postrm` removed the whole folder, and such a fabric keeps its nodes' state there.
 
-**The mend.** It removes the folder's files, and leaves its folders. The document gives `--state-root`.
+**The mend.** It removes the folder's files, and leaves its folders. The document says where the files are. To give `--state-root /var/lib/weft` in its command failed the referee, since a user without privilege cannot make that folder.
 **Test:** `test_a_purge_keeps_files_that_were_received_in_the_fabrics_own_folder`. **The cost:** a folder that an operator has made there outlasts a purge.
 A second tester ran the first case again, and it held.
