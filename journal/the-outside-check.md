@@ -44,6 +44,8 @@ P5 broke, by one step of ten that took 1.76. The machine had two other loads mea
 **An eighth,** on seed 80801 with 0.3.2, ran under a load of 70 to 170 on 32 cores. 82 held. P6 broke, with 2.26 ms, which is [T9](t9-overload-on-processes.md).
 So did P11, with a share of 42%. Under that load `herding` was over its 40% in 7 runs of 18, and with 0.3.1 in 2 of 10. The cause was not traced; [T2's entry](t2-stamps-before-the-sort.md) has a lead.
 
+**A ninth,** on seed 80802 with the code of 0.3.3, had the machine nearly to itself. All 84 held, and the busiest spine's share was 28%. The check does not draw the cases that the README lists as open.
+
 ## Checking the check
 
 - Each new episode was run on `9d21989`. Those aimed at a bug of that commit broke a promise there, with two exceptions. `herding` saw a share of 34%, under
