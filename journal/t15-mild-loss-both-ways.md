@@ -21,3 +21,5 @@
 **The fix.** If the cable's own loop has overtaken a late detour, the delay was elsewhere, and only that direction's detours are counted anew. No seed takes over 20 ms now, though one takes 19.4. The median fell from 13 ms to 6.
 
 **The test** is `LinkTrouble.AVerySlowLinkDoesNotHideALossyOne`. No cost was measured.
+
+With 0.3.3 one seed of the 24 takes 22.3 ms, where 0.3.2 has none over 20. That was not traced: `tests/open_bugs/slow_link_hides_a_lossy_one.py`.

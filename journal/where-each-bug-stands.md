@@ -23,7 +23,7 @@ Fourteen are open, wholly or in part:
 | [T8](t8-probes-and-the-slowest-host.md) | nothing | all | tried and failed: the mend doubled the worlds that miss |
 | [T10](t10-many-hosts-on-one-machine.md) | nothing | all | the 5 ms is impossible at 4 Mb/s; the 1.3 was not reached |
 | [T11](t11-simulated-steps-over-the-limit.md) | nothing | all | not reached |
-| [T15](t15-mild-loss-both-ways.md) | mild loss both ways, and behind a slow link | repeats, short packets, a slow reverse | not reached |
+| [T15](t15-mild-loss-both-ways.md) | mild loss both ways, and most seeds behind a slow link | repeats, short packets, a slow reverse, one seed in 24 behind a slow link | not reached |
 
 ## Found since
 
