@@ -103,7 +103,10 @@ Json describe_job(const Workload& workload, const JobRecord& record, const Ideal
                     {"p50_slowdown", or_null(by_nearest_rank(slowdowns, 50))},
                     {"p75_slowdown", or_null(by_nearest_rank(slowdowns, 75))},
                     {"p99_slowdown", or_null(by_nearest_rank(slowdowns, 99))}};
-  if (job.kind == JobKind::kAllReduce) described["algorithm"] = name_of(job.algorithm);
+  if (job.kind == JobKind::kAllReduce) {
+    described["algorithm"] = name_of(job.algorithm);
+    described["type"] = name_of(job.type);
+  }
   return described;
 }
 

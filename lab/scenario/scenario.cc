@@ -16,6 +16,8 @@ namespace {
 constexpr std::string_view kJobKinds[] = {"allreduce", "alltoall", "permutation", "incast",
                                           "transfers"};
 constexpr std::string_view kPlacements[] = {"packed", "striped", "random"};
+constexpr std::string_view kTypeNames[] = {"float32", "bfloat16"};
+constexpr Element kTypes[] = {Element::kFloat32, Element::kBfloat16};
 constexpr std::string_view kDiskFates[] = {"kept", "empty", "old"};
 
 constexpr int kMostRanksPerHost = 64;
@@ -49,6 +51,9 @@ void read_fabric(TableReader& table, Scenario& scenario) {
 
 void read_all_reduce(TableReader& table, Job& job) {
   table.choice("algorithm", job.algorithm, kAlgorithmNames);
+  size_t type = 0;
+  table.choice("type", type, kTypeNames);
+  job.type = kTypes[type];
   table.integer("ranks_per_host", job.ranks_per_host, 1, kMostRanksPerHost);
   table.integer("regroup_at", job.regroup_at, 1, kMostSteps);
   if (job.algorithm == Algorithm::kHalvingDoubling && !std::has_single_bit(job.hosts.size())) {
@@ -56,7 +61,10 @@ void read_all_reduce(TableReader& table, Job& job) {
                                         "change the hosts, or write \"ring\" or \"auto\"",
                                         job.hosts.size()));
   }
-  if (job.size % 4 != 0) table.fail("size", "a tensor holds float32; write a multiple of 4B");
+  if (job.size % size_of(job.type) != 0) {
+    table.fail("size", fmt::format("a tensor holds {}; write a multiple of {}B", name_of(job.type),
+                                   size_of(job.type)));
+  }
 }
 
 void read_transfers(TableReader& table, Job& job) {

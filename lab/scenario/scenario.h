@@ -27,9 +27,10 @@ struct Job {
   std::vector<HostId> hosts;  // In rising order; at least two.
   Placement placement = Placement::kPacked;
   Algorithm algorithm = Algorithm::kAuto;
+  Element type = Element::kFloat32;  // Or kBfloat16.
   int ranks_per_host = 1;
   int regroup_at = 0;  // Simulated only: the step before which its ranks form a new group, if any.
-  int64_t size = 0;    // For an all-reduce, a whole number of float32.
+  int64_t size = 0;    // For an all-reduce, a whole number of elements.
   int steps = 1;
   Duration start{};
   Duration gap{};

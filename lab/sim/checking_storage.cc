@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <climits>
 #include <cstring>
 
 #include "core/base/random.h"
@@ -21,6 +22,17 @@ uint64_t hash_of(const Range& range) {
     hash = mix(hash ^ word) + 1;
   }
   return hash;
+}
+
+// Terms that are each rounded n times give a sum whose RMS error is the square root of n times that
+// of one rounding. So `auto` may round 16-bit floats four times, and a named algorithm as often as
+// a balanced tree does.
+int most_roundings(const Task& task) {
+  const Collective& call = task.collective;
+  const bool is_sum = call.reduction == Reduction::kSum || call.reduction == Reduction::kAverage;
+  if (size_of(call.element) != 2 || !is_sum) return INT_MAX;
+  if (call.algorithm == Algorithm::kAuto || call.algorithm == Algorithm::kAutoFixed) return 4;
+  return std::max<int>(4, std::bit_width(task.roster->ranks() - 1u));
 }
 
 }  // namespace
@@ -67,7 +79,8 @@ CheckingStorage::Piece CheckingStorage::first_piece(Place place, uint64_t length
   if (place.buffer == Buffer::kInput) {
     const bool is_all = place.rank == Place::kEveryRank || local_ranks_.size() == 1;
     const uint64_t signature = is_all ? local_signature_ : signature_of(local_ranks_[place.rank]);
-    return {Provenance::of(signature, place.offset), length};
+    const Provenance input = Provenance::of(signature, place.offset);
+    return {is_all && local_ranks_.size() > 1 ? input.rounded() : input, length};
   }
   const uint64_t address = address_of(place);
   const ProvenanceMap::Run* run = memory_.find(address, cursor);
@@ -110,7 +123,7 @@ CheckingStorage::Pieces CheckingStorage::reduced(const Pieces& arrived, Place wi
   Pieces sums;
   for (Piece piece : arrived) {
     for (const Piece& other : pieces_of(with, piece.length)) {
-      sums.push_back({piece.provenance.reduced_with(other.provenance), other.length});
+      sums.push_back({piece.provenance.reduced_with(other.provenance).rounded(), other.length});
       piece.provenance = piece.provenance + other.length;
     }
     with = with + piece.length;
@@ -156,7 +169,7 @@ void CheckingStorage::write(const Range& range, uint64_t at, int length, const P
     if (range.with.is_none()) return;
     const Piece other = first_piece(range.with + at, bytes, with_cursor_);
     if (other.length == bytes) {
-      slot->provenance = slot->provenance.reduced_with(other.provenance);
+      slot->provenance = slot->provenance.reduced_with(other.provenance).rounded();
       return;
     }
     pieces.push_back({slot->provenance, bytes});
@@ -224,8 +237,13 @@ std::optional<std::string> CheckingStorage::find_flaw_in_output(uint64_t local) 
     for (uint64_t at = 0; at < part.length;) {
       const ProvenanceMap::Run* run = memory_.find(first + at, cursor);
       if (run == nullptr) return fmt::format("output byte {} was never written", part.offset + at);
-      if (run->at(first + at) != Provenance::of(signature, part.source_offset + at)) {
+      const Provenance found = run->at(first + at);
+      if (found.with_roundings(0) != Provenance::of(signature, part.source_offset + at)) {
         return fmt::format("output byte {} has the wrong contributions", part.offset + at);
+      }
+      if (found.roundings() > most_roundings(task_)) {
+        return fmt::format("output byte {} has terms that were rounded more than {} times",
+                           part.offset + at, most_roundings(task_));
       }
       at = run->end - first;
     }

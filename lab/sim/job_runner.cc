@@ -20,7 +20,7 @@ Collective collective_of(const Workload& workload) {
   };
   switch (job.kind) {
     case JobKind::kAllReduce:
-      return {.algorithm = job.algorithm, .count = bytes / sizeof(float)};
+      return {.algorithm = job.algorithm, .element = job.type, .count = bytes / size_of(job.type)};
     case JobKind::kAllToAll:
       return of_bytes(CollectiveKind::kAllToAll, workload.part_bytes());
     case JobKind::kPermutation:

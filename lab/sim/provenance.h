@@ -1,43 +1,60 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <set>
 
 namespace weft::sim {
 
-// What a stretch of bytes is, without the bytes: whose inputs were added up in it, and from which
-// offset in them. It fits in the word that stands in for a payload.
+// What a stretch of bytes is, without the bytes: whose inputs were added up in it, from which
+// offset in them, and how often they were rounded. It fits in the word that stands in for a
+// payload.
 //
 // Each rank has a random odd signature, and a sum has the sum of its terms' signatures. A term that
-// is missing or repeated always changes that; several mistakes cancel once in 2^27.
+// is missing or repeated always changes that; several mistakes cancel once in 2^22.
 class Provenance {
  public:
   constexpr Provenance() = default;
 
   static constexpr Provenance from_word(uint64_t word) { return Provenance(word); }
   static constexpr Provenance of(uint64_t signature, uint64_t offset) {
-    return Provenance(offset << kSignatureBits | (signature & kSignatureMask));
+    return Provenance(offset << kOffsetShift | (signature & kSignatureMask));
   }
 
   constexpr uint64_t word() const { return word_; }
-  constexpr uint64_t offset() const { return word_ >> kSignatureBits; }  // Modulo 64 GiB.
+  constexpr uint64_t offset() const { return word_ >> kOffsetShift; }  // Modulo 64 GiB.
   constexpr uint64_t signature() const { return word_ & kSignatureMask; }
+
+  // The most roundings that any one term has been through. The count stops at kMostRoundings.
+  constexpr int roundings() const {
+    return static_cast<int>(word_ >> kSignatureBits & kMostRoundings);
+  }
+  constexpr Provenance rounded() const {
+    return with_roundings(std::min(roundings() + 1, kMostRoundings));
+  }
+  constexpr Provenance with_roundings(int count) const {
+    return Provenance(of(signature(), offset()).word_ | static_cast<uint64_t>(count)
+                                                            << kSignatureBits);
+  }
 
   // That of the bytes so much further on.
   constexpr Provenance operator+(uint64_t bytes) const {
-    return Provenance(word_ + (bytes << kSignatureBits));
+    return Provenance(word_ + (bytes << kOffsetShift));
   }
 
   // Adding bytes from different offsets gives nonsense, which no expected result equals.
   constexpr Provenance reduced_with(Provenance other) const {
     const uint64_t nonsense = offset() == other.offset() ? 0 : 0x5bd1e99 + 2 * other.offset();
-    return of(signature() + other.signature() + nonsense, offset());
+    return of(signature() + other.signature() + nonsense, offset())
+        .with_roundings(std::max(roundings(), other.roundings()));
   }
 
   constexpr bool operator==(const Provenance&) const = default;
 
  private:
-  static constexpr int kSignatureBits = 28;
+  static constexpr int kSignatureBits = 23;
+  static constexpr int kOffsetShift = 28;
+  static constexpr int kMostRoundings = (1 << (kOffsetShift - kSignatureBits)) - 1;
   static constexpr uint64_t kSignatureMask = (uint64_t{1} << kSignatureBits) - 1;
 
   explicit constexpr Provenance(uint64_t word) : word_(word) {}

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "lab/scenario/normal_tensors.h"
+
 namespace weft::testbed {
 
 void merge_into(Ended& all, const Ended& part) {
@@ -18,6 +20,24 @@ void merge_into(Ended& all, const Ended& part) {
   *all.mutable_failure() = part.failure();
   all.set_failure_was_injected(part.failure_was_injected());
   all.set_time(part.time());
+}
+
+void merge_into(Prepared& all, const Prepared& part) {
+  all.set_wrong(all.wrong() + part.wrong());
+  for (const auto& [group, digest] : part.digests()) {
+    const auto known = all.mutable_digests()->insert({group, digest}).first;
+    if (known->second != digest) all.set_wrong(all.wrong() + 1);
+  }
+  all.set_elements(all.elements() + part.elements());
+  all.set_squares(all.squares() + part.squares());
+  all.set_squares_of_one_rounding(all.squares_of_one_rounding() + part.squares_of_one_rounding());
+}
+
+uint64_t wrong_results(const Prepared& all) {
+  const SumError error{.elements = all.elements(),
+                       .squares = all.squares(),
+                       .squares_of_one_rounding = all.squares_of_one_rounding()};
+  return all.wrong() + (error.has_excess_rms() ? 1 : 0);
 }
 
 }  // namespace weft::testbed

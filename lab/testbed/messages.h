@@ -35,4 +35,10 @@ inline AgentReply reply_of(const Error& error) {
 // latest of them. Otherwise it ended with the earliest failure.
 void merge_into(Ended& all, const Ended& part);
 
+// Combines the checks of one step by different ranks. Digests that differ count as a wrong result.
+void merge_into(Prepared& all, const Prepared& part);
+
+// For when every rank's check has been merged.
+uint64_t wrong_results(const Prepared& all);
+
 }  // namespace weft::testbed

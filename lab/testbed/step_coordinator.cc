@@ -44,8 +44,10 @@ void StepCoordinator::on_report(int machine, const AgentReply& report) {
   if (index < 0 || index >= std::ssize(jobs_) || !agents_.has_hosts(machine)) return;
   JobState& job = jobs_[index];
   if (report.has_prepared() && job.phase == Phase::kPreparing) {
-    job.steps.note_wrong_results(report.prepared().wrong());
+    merge_into(job.prepared, report.prepared());
     if (--job.reports_pending > 0) return;
+    job.steps.note_wrong_results(wrong_results(job.prepared));
+    job.prepared.Clear();
     job.phase = job.steps.is_over() ? Phase::kDone : Phase::kWaiting;
   } else if (report.has_ended() && job.phase == Phase::kRunning) {
     const auto to_ours = [&](int64_t ticks) {

@@ -37,7 +37,8 @@ class StepCoordinator {
     StepSequencer steps;
     Phase phase = Phase::kPreparing;
     int reports_pending = 0;
-    Ended ended;  // The reports so far, merged, with their times on our own clock.
+    Ended ended;        // The reports so far, merged, with their times on our own clock.
+    Prepared prepared;  // Merged likewise.
   };
 
   void on_report(int machine, const AgentReply& report);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <condition_variable>
 #include <cstdlib>
+#include <cstring>
 #include <future>
 #include <mutex>
 
@@ -10,6 +11,7 @@
 #include "core/base/hash.h"
 #include "core/base/random.h"
 #include "io/clock.h"
+#include "lab/scenario/normal_tensors.h"
 
 namespace weft::cli {
 namespace {
@@ -33,6 +35,7 @@ float pattern_at(uint64_t seed, uint64_t index) {
 struct AllReduceBench::Record {
   Status status;
   uint64_t wrong = 0;
+  SumError error;
 };
 
 // Lines the ranks up, asleep, and times them from the start to the last one's finish.
@@ -104,9 +107,9 @@ Status AllReduceBench::form_group(const std::vector<Place>& place_of_rank, const
     if (place_of_rank[rank].socket.empty()) continue;
     weft_client* const client = clients_[place_of_rank[rank].socket].get();
     if (std::getenv("WEFT_JOB") == nullptr) weft_name_job(client, "weft-bench");
-    const Result<float*> input = allocate(client, most_bytes);
+    const Result<void*> input = allocate(client, most_bytes);
     if (!input) return input.error();
-    const Result<float*> output = allocate(client, most_bytes);
+    const Result<void*> output = allocate(client, most_bytes);
     if (!output) return output.error();
     ranks_.push_back({rank, nullptr, *input, *output});
     status = status_of(weft_group_create(client, &*id, rank, group_size_, hosts.data(), timeout,
@@ -115,17 +118,17 @@ Status AllReduceBench::form_group(const std::vector<Place>& place_of_rank, const
   return status;
 }
 
-Result<float*> AllReduceBench::allocate(weft_client* client, uint64_t bytes) {
+Result<void*> AllReduceBench::allocate(weft_client* client, uint64_t bytes) {
   if (method_.ordinary_memory) {
-    float* const buffer = new (std::nothrow) float[bytes / sizeof(float)];
+    std::byte* const buffer = new (std::nothrow) std::byte[bytes];
     if (buffer == nullptr) {
       return Error{ErrorCode::kUnavailable, "out of memory: use smaller sizes"};
     }
-    return ordinary_buffers_.emplace_back(buffer).get();
+    return static_cast<void*>(ordinary_buffers_.emplace_back(buffer).get());
   }
   void* buffer = nullptr;
   if (Status status = status_of(weft_alloc(client, bytes, &buffer)); !status) return status.error();
-  return static_cast<float*>(buffer);
+  return buffer;
 }
 
 Result<AllReduceBench::Measure> AllReduceBench::measure(uint64_t count, bool in_place) {
@@ -137,45 +140,76 @@ Result<AllReduceBench::Measure> AllReduceBench::measure(uint64_t count, bool in_
         std::async(std::launch::async, [&] { return play(rank, count, in_place, race); }));
   }
   Measure measure;
+  SumError error;
   for (std::future<Record>& player : players) {
     const Record record = player.get();
     if (!record.status) return record.status.error();
     measure.wrong += record.wrong;
+    error += record.error;
   }
+  measure.wrong += error.has_excess_rms() ? error.elements : error.outliers;
   measure.seconds = to_seconds(race.total()) / method_.iterations;
   return measure;
 }
 
 AllReduceBench::Record AllReduceBench::play(const Rank& own, uint64_t count, bool in_place,
                                             Race& race) const {
-  const int rank = own.number;
-  float* const output = in_place ? own.input : own.output;
-  float weights = 0;
-  for (int other = 0; other < group_size_; ++other) weights += weight_of(other);
-  const auto odd_ranks = static_cast<float>(group_size_ >> 1);
-
+  void* const output = in_place ? own.input : own.output;
   Record record;
   for (int run = -method_.warmups; run < method_.iterations; ++run) {
     const uint64_t seed = mix(measures_, run);
-    std::fill_n(output, count, -1.0f);
-    for (uint64_t index = 0; index < count; ++index) {
-      own.input[index] = weight_of(rank) * pattern_at(seed, index) + static_cast<float>(rank % 2);
-    }
+    std::memset(output, 0xff, count * size_of(method_.type));  // NaN.
+    fill_input(own, count, seed);
     if (record.status && group_size_ > std::ssize(ranks_)) {
       record.status = status_of(weft_barrier(own.group, nullptr));
     }
     race.start();
     // A rank that has failed still lines up, or the others would wait for it for ever.
     if (record.status) {
-      record.status = status_of(weft_allreduce(own.group, own.input, output, count, WEFT_FLOAT32,
-                                               WEFT_SUM, method_.algorithm, nullptr));
+      record.status = status_of(weft_allreduce(own.group, own.input, output, count,
+                                               static_cast<weft_type>(method_.type), WEFT_SUM,
+                                               method_.algorithm, nullptr));
     }
     race.finish(run >= 0);
-    for (uint64_t index = 0; index < count; ++index) {
-      record.wrong += output[index] != weights * pattern_at(seed, index) + odd_ranks;
+    if (!record.status) continue;
+    if (method_.type == Element::kBfloat16) {
+      check_inexact(own, {static_cast<const uint16_t*>(output), count}, seed, record);
+    } else {
+      check_exact({static_cast<const float*>(output), count}, seed, record);
     }
   }
   return record;
+}
+
+void AllReduceBench::fill_input(const Rank& own, uint64_t count, uint64_t seed) const {
+  const int rank = own.number;
+  if (method_.type == Element::kBfloat16) {
+    return NormalTensors(seed, group_size_)
+        .fill_input({static_cast<uint16_t*>(own.input), count}, rank);
+  }
+  auto* const input = static_cast<float*>(own.input);
+  for (uint64_t index = 0; index < count; ++index) {
+    input[index] = weight_of(rank) * pattern_at(seed, index) + static_cast<float>(rank % 2);
+  }
+}
+
+void AllReduceBench::check_exact(std::span<const float> sum, uint64_t seed, Record& record) const {
+  float weights = 0;
+  for (int other = 0; other < group_size_; ++other) weights += weight_of(other);
+  const auto odd_ranks = static_cast<float>(group_size_ >> 1);
+  for (uint64_t index = 0; index < sum.size(); ++index) {
+    record.wrong += sum[index] != weights * pattern_at(seed, index) + odd_ranks;
+  }
+}
+
+void AllReduceBench::check_inexact(const Rank& own, std::span<const uint16_t> sum, uint64_t seed,
+                                   Record& record) const {
+  record.error += NormalTensors(seed, group_size_).error_in_share(sum, own.number);
+  const uint64_t digest = NormalTensors::digest_of(sum);
+  uint64_t greatest = 0;
+  record.status = status_of(
+      weft_allreduce(own.group, &digest, &greatest, 1, WEFT_INT64, WEFT_MAX, WEFT_AUTO, nullptr));
+  if (digest != greatest) record.wrong += sum.size();
 }
 
 }  // namespace weft::cli

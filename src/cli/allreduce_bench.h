@@ -3,10 +3,12 @@
 #include <cstdint>
 #include <map>
 #include <memory>
+#include <span>
 #include <string>
 #include <vector>
 
 #include "core/base/result.h"
+#include "core/collective/reduction.h"
 #include "weft/weft.h"
 
 namespace weft::cli {
@@ -16,6 +18,7 @@ class AllReduceBench {
  public:
   struct Method {
     weft_algorithm algorithm = WEFT_AUTO;
+    Element type = Element::kFloat32;  // Or kBfloat16.
     int warmups = 1;
     int iterations = 5;
     bool ordinary_memory = false;
@@ -42,18 +45,22 @@ class AllReduceBench {
   struct Rank {
     int number = 0;
     weft_group* group = nullptr;
-    float* input = nullptr;
-    float* output = nullptr;
+    void* input = nullptr;
+    void* output = nullptr;
   };
   struct Record;
   class Race;
 
-  Result<float*> allocate(weft_client* client, uint64_t bytes);
+  Result<void*> allocate(weft_client* client, uint64_t bytes);
   Result<weft_group_id> choose_group_id(const std::string& job) const;
   Record play(const Rank& own, uint64_t count, bool in_place, Race& race) const;
+  void fill_input(const Rank& own, uint64_t count, uint64_t seed) const;
+  void check_exact(std::span<const float> sum, uint64_t seed, Record& record) const;
+  void check_inexact(const Rank& own, std::span<const uint16_t> sum, uint64_t seed,
+                     Record& record) const;
 
   Method method_;
-  std::vector<std::unique_ptr<float[]>> ordinary_buffers_;
+  std::vector<std::unique_ptr<std::byte[]>> ordinary_buffers_;
   std::map<std::string, std::shared_ptr<weft_client>> clients_;
   std::vector<Rank> ranks_;  // Those on this machine.
   int group_size_ = 0;

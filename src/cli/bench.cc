@@ -84,8 +84,8 @@ Result<std::vector<int64_t>> sizes_of(const Options& options, const Settings& se
 }
 
 void print_heading(const Options& options, const Settings& settings, size_t ranks) {
-  fmt::print("# float32 sum over {} ranks, {} on each host; {}; links of {}; mean of {} runs\n#\n",
-             ranks, options.ranks_per_host,
+  fmt::print("# {} sum over {} ranks, {} on each host; {}; links of {}; mean of {} runs\n#\n",
+             name_of(options.method.type), ranks, options.ranks_per_host,
              name_of(static_cast<Algorithm>(options.method.algorithm)),
              format_rate(settings.link_rate), options.method.iterations);
   fmt::print("#{:24}{:^38}{:^38}\n", "", "out-of-place", "in-place");
@@ -134,9 +134,10 @@ ExitStatus bench_allreduce(const Options& options) {
   nlohmann::ordered_json rows;
   uint64_t wrong = 0;
   for (const int64_t bytes : *sizes) {
-    nlohmann::ordered_json row{{"size", bytes}, {"count", bytes / 4}};
+    const int64_t count = bytes / size_of(options.method.type);
+    nlohmann::ordered_json row{{"size", bytes}, {"count", count}};
     for (const bool in_place : {false, true}) {
-      const Result<AllReduceBench::Measure> measure = bench.measure(bytes / 4, in_place);
+      const Result<AllReduceBench::Measure> measure = bench.measure(count, in_place);
       if (!measure) return report(measure.error());
       row[in_place ? "in_place" : "out_of_place"] = cell_of(*measure, bytes, places->size());
       wrong += measure->wrong;
@@ -183,6 +184,13 @@ Action declare(CLI::App& bench) {
           },
           "(default auto)")
       ->check(CLI::IsMember(algorithms));
+  const std::map<std::string, Element> types{{"float32", Element::kFloat32},
+                                             {"bfloat16", Element::kBfloat16}};
+  command
+      .add_option_function<std::string>(
+          "--type", [&method, types](const std::string& name) { method.type = types.at(name); },
+          "(default float32)")
+      ->check(CLI::IsMember(types));
   command.add_flag("--ordinary-memory", method.ordinary_memory,
                    "Use malloc's memory, which is copied, and not the library's");
   command.add_flag("--json", options->json, "Print the rows as JSON");

@@ -4,7 +4,7 @@ import pytest
 
 from c_api import (AUTO, AVERAGE, HALVING_DOUBLING, MAX, MIN, OK, PENDING, PRODUCT, RING, SUM, TYPES,
                    check_sum, wait_all)
-from fabrics import wait_for
+from fabrics import Fabric, wait_for
 
 # Uneven, and with a host's ranks not side by side.
 HOSTS = [0, 3, 0, 1, 2, 3, 0, 1]
@@ -147,6 +147,11 @@ def test_the_bench_prints_its_table(fabric):
     refused = fabric.run("bench", "allreduce", "--hosts", "0-2", "--algorithm", "halving-doubling",
                          status=2)
     assert "power of two" in refused.stderr
+
+
+def test_the_bench_takes_a_type(fabric: Fabric) -> None:
+    [row] = fabric.json("bench", "allreduce", "--type", "bfloat16", "-b", "64KiB", "-e", "64KiB", "-n", "1")
+    assert (row["count"], row["in_place"]["wrong"], row["out_of_place"]["wrong"]) == (32768, 0, 0)
 
 
 def test_a_peek_copies_nothing_and_keeps_the_request(fabric, library):

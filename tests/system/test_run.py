@@ -23,6 +23,7 @@ def run(program, tmp_path):
                  marks=pytest.mark.sanitized),
     {"kind": "allreduce", "ranks_per_host": 3, "hosts": "0-2", "size": "100004B"},
     {"kind": "allreduce", "algorithm": "ring", "size": "4B", "skew": "20ms", "gap": "10ms"},
+    {"kind": "allreduce", "type": "bfloat16", "hosts": "0-2", "size": "100002B"},
     {"kind": "alltoall", "size": "100001B"},
     {"kind": "permutation", "placement": "striped"},
     {"kind": "incast"},

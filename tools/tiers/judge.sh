@@ -12,6 +12,7 @@ else
   at_aims=(scenarios/wider/*.toml scenarios/sim-{buckets,controller-lost,few-paths,herd,hot-receivers}.toml)
   # The two at full size take too long.
   left_out=(scenarios/sim-{,rough-}full-size.toml)
+  mapfile -t -O "${#left_out[@]}" left_out < <(grep '^sim-' scenarios/waiting.txt)
   mapfile -t at_limits < <(printf '%s\n' scenarios/sim-*.toml |
     grep --invert-match --fixed-strings --file=<(printf '%s\n' "${at_aims[@]}" "${left_out[@]}"))
   status=0

@@ -114,8 +114,8 @@ void LocalRanks::take_answer(Child& child, const AgentReply& answer) {
   if (answer.has_prepared()) {
     // A confirmed file that is gone is a wrong answer, unless a fault took the whole disk.
     const uint64_t missing = child.lost_disk ? 0 : answer.prepared().missing_files();
-    answers_.mutable_prepared()->set_wrong(answers_.prepared().wrong() + answer.prepared().wrong() +
-                                           missing);
+    answers_.mutable_prepared()->set_wrong(answers_.prepared().wrong() + missing);
+    merge_into(*answers_.mutable_prepared(), answer.prepared());
   }
   report_if_all_answered();
 }

@@ -1,9 +1,21 @@
 #include "core/base/random.h"
+#include "lab/scenario/normal_tensors.h"
 #include "lab/testbed/rank/task.h"
 #include "lab/testbed/test_data.h"
 
 namespace weft::testbed {
 namespace {
+
+Prepared verdict(bool is_right) {
+  Prepared prepared;
+  prepared.set_wrong(is_right ? 0 : 1);
+  return prepared;
+}
+
+template <typename Stored>
+std::span<Stored> elements(std::span<std::byte> bytes) {
+  return {reinterpret_cast<Stored*>(bytes.data()), bytes.size() / sizeof(Stored)};
+}
 
 // One call, from the first half of the rank's memory into the second.
 class CollectiveTask : public RankTask {
@@ -16,15 +28,13 @@ class CollectiveTask : public RankTask {
     return ended_now(status);
   }
 
-  Prepared check(int step, bool /*step_failed*/) override {
-    Prepared prepared;
-    prepared.set_wrong(!(succeeded_ ? is_output_right(step) : is_input_intact(step)));
-    return prepared;
+  Prepared check(int step, bool step_failed) override {
+    return succeeded_ ? check_output(step, step_failed) : verdict(is_input_intact(step));
   }
 
  protected:
   virtual weft_status call() = 0;
-  virtual bool is_output_right(int step) const = 0;
+  virtual Prepared check_output(int step, bool step_failed) const = 0;
   virtual bool is_input_intact(int step) const = 0;
 
   std::span<std::byte> input() const { return rank_.memory.first(memory_needed() / 2); }
@@ -36,6 +46,7 @@ class CollectiveTask : public RankTask {
   bool succeeded_ = false;
 };
 
+template <typename Data, typename Stored>
 class AllReduceTask : public CollectiveTask {
  public:
   using CollectiveTask::CollectiveTask;
@@ -43,27 +54,56 @@ class AllReduceTask : public CollectiveTask {
   size_t memory_needed() const override { return 2 * rank_.job().size; }
 
   Status prepare(int step) override {
-    tensors(step).fill_input(floats(input()), rank_.role.rank());
+    tensors(step).fill_input(elements<Stored>(input()), rank_.role.rank());
     return {};
   }
 
+ protected:
+  Data tensors(int step) const { return {rank_.workload.step_seed(step), rank_.count()}; }
+  std::span<const Stored> sum() const { return elements<Stored>(output()); }
+
  private:
   weft_status call() override {
-    return weft_allreduce(rank_.group, input().data(), output().data(), floats(input()).size(),
-                          WEFT_FLOAT32, WEFT_SUM,
+    return weft_allreduce(rank_.group, input().data(), output().data(), sum().size(),
+                          static_cast<weft_type>(rank_.job().type), WEFT_SUM,
                           static_cast<weft_algorithm>(rank_.job().algorithm), nullptr);
   }
 
-  bool is_output_right(int step) const override { return tensors(step).is_sum(floats(output())); }
-
   bool is_input_intact(int step) const override {
-    return tensors(step).is_input(floats(input()), rank_.role.rank());
+    return tensors(step).is_input(elements<Stored>(input()), rank_.role.rank());
   }
+};
 
-  Tensors tensors(int step) const { return {rank_.workload.step_seed(step), rank_.count()}; }
+class ExactSumTask : public AllReduceTask<Tensors, float> {
+ public:
+  using AllReduceTask::AllReduceTask;
 
-  static std::span<float> floats(std::span<std::byte> bytes) {
-    return {reinterpret_cast<float*>(bytes.data()), bytes.size() / sizeof(float)};
+ private:
+  Prepared check_output(int step, bool /*step_failed*/) const override {
+    return verdict(tensors(step).is_sum(sum()));
+  }
+};
+
+class InexactSumTask : public AllReduceTask<NormalTensors, uint16_t> {
+ public:
+  using AllReduceTask::AllReduceTask;
+
+ private:
+  Prepared check_output(int step, bool step_failed) const override {
+    SumError error;
+    for (int rank = 0; rank < rank_.count(); ++rank) {
+      // Ranks that have failed check no share.
+      if (rank == rank_.role.rank() || step_failed) {
+        error += tensors(step).error_in_share(sum(), rank);
+      }
+    }
+    Prepared prepared = verdict(error.outliers == 0 && !(step_failed && error.has_excess_rms()));
+    (*prepared.mutable_digests())[0] = NormalTensors::digest_of(sum());
+    if (step_failed) return prepared;
+    prepared.set_elements(error.elements);
+    prepared.set_squares(error.squares);
+    prepared.set_squares_of_one_rounding(error.squares_of_one_rounding);
+    return prepared;
   }
 };
 
@@ -86,13 +126,13 @@ class AllToAllTask : public CollectiveTask {
                          nullptr);
   }
 
-  bool is_output_right(int step) const override {
+  Prepared check_output(int step, bool /*step_failed*/) const override {
     for (int other = 0; other < rank_.count(); ++other) {
       if (!holds_bytes(part(output(), other), seed_of(step, other, rank_.role.rank()))) {
-        return false;
+        return verdict(false);
       }
     }
-    return true;
+    return verdict(true);
   }
 
   bool is_input_intact(int step) const override {
@@ -116,7 +156,8 @@ class AllToAllTask : public CollectiveTask {
 }  // namespace
 
 std::unique_ptr<RankTask> make_all_reduce_task(Rank& rank) {
-  return std::make_unique<AllReduceTask>(rank);
+  if (rank.job().type == Element::kBfloat16) return std::make_unique<InexactSumTask>(rank);
+  return std::make_unique<ExactSumTask>(rank);
 }
 
 std::unique_ptr<RankTask> make_all_to_all_task(Rank& rank) {

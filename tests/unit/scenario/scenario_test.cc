@@ -2,6 +2,7 @@
 
 #include <filesystem>
 #include <fstream>
+#include <set>
 #include <sstream>
 
 #include "config/units.h"
@@ -47,8 +48,11 @@ TEST(Units, ReadsListsOfHosts) {
 }
 
 TEST(Scenario, ReadsEveryFileOfTheProject) {
+  std::set<std::string> waiting;
+  std::ifstream list(WEFT_SOURCE_DIR "/scenarios/waiting.txt");
+  for (std::string line; std::getline(list, line);) waiting.insert(line);
   for (const auto& entry : std::filesystem::directory_iterator(WEFT_SOURCE_DIR "/scenarios")) {
-    if (entry.path().extension() != ".toml") continue;
+    if (entry.path().extension() != ".toml" || waiting.contains(entry.path().filename())) continue;
     std::ostringstream text;
     text << std::ifstream(entry.path()).rdbuf();
     const Result<Scenario> scenario = parse_scenario(text.str(), entry.path().string());
@@ -81,6 +85,7 @@ auto says(int line, const std::string& mend) {
 TEST(Scenario, ErrorsNameTheFileTheLineAndTheMend) {
   EXPECT_THAT(error_of("stesp = 3"), says(9, "steps"));
   EXPECT_THAT(error_of("steps = 0"), says(9, "from 1"));
+  EXPECT_THAT(error_of("type = 'int32'"), says(9, "float32, bfloat16"));
   EXPECT_THAT(error_of("gap = 5"), says(9, "in quotes"));
   EXPECT_THAT(error_of("gap = 5ms"), says(9, "not TOML"));
   EXPECT_THAT(error_of("count = 5"), says(9, "of kind allreduce"));

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <numeric>
+
 #include "core/base/random.h"
 
 namespace weft::sim {
@@ -131,6 +133,37 @@ TEST(ProvenanceMap, AgreesWithAWordForEachByte) {
       ASSERT_EQ(run ? std::optional(run->at(byte)) : std::nullopt, model[byte]);
     }
   }
+}
+
+// Each host adds its tensor to what the one before has sent, and rounds the sum, as in a flat ring.
+std::optional<std::string> flaw_after_chain(int hosts, Element element, Algorithm algorithm) {
+  std::vector<HostId> ranks(hosts);
+  std::iota(ranks.begin(), ranks.end(), 0);
+  const Task task{.collective = {.algorithm = algorithm,
+                                 .element = element,
+                                 .count = static_cast<uint64_t>(kSlot / size_of(element))},
+                  .roster = std::make_shared<Roster>(*Roster::make(ranks, Shape{1, 1, hosts}))};
+  const Range incoming{.length = kSlot, .with = kInput, .to = kOutput};
+  Payload sum = CheckingStorage(task, 0, kSlot).read(Range{.from = kInput}, 0, kSlot);
+  std::optional<std::string> flaw;
+  for (HostId host = 1; host < ranks.size(); ++host) {
+    CheckingStorage storage(task, host, kSlot);
+    storage.attach({.incoming = {{.ranges = {incoming}}}});
+    storage.write(incoming, 0, kSlot, sum);
+    storage.save(0, kSlot);
+    sum = storage.read(Range{.from = kOutput}, 0, kSlot);
+    flaw = storage.find_flaw();
+  }
+  return flaw;
+}
+
+TEST(Roundings, OfShortFloatsAreLimitedToFourOrToABalancedTree) {
+  EXPECT_EQ(flaw_after_chain(5, Element::kBfloat16, Algorithm::kAuto), std::nullopt);
+  EXPECT_THAT(flaw_after_chain(6, Element::kBfloat16, Algorithm::kAuto),
+              Optional(HasSubstr("rounded more than 4 times")));
+  EXPECT_THAT(flaw_after_chain(321, Element::kFloat16, Algorithm::kRing),
+              Optional(HasSubstr("rounded more than 9 times")));
+  EXPECT_EQ(flaw_after_chain(321, Element::kInt32, Algorithm::kAuto), std::nullopt);
 }
 
 }  // namespace
