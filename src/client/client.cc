@@ -419,26 +419,6 @@ Result<Operation*> Client::submit(const std::shared_ptr<Membership>& membership,
   return &operation;
 }
 
-Result<Operation*> Client::order_file(FileOrder order, std::string_view name, Descriptor source,
-                                      SourceStamp stamp) {
-  const std::lock_guard lock(mutex_);
-  const Result<Operation*> taken = take_slot(std::chrono::milliseconds(order.timeout_ms));
-  if (!taken) return taken;
-  order.slot = (*taken)->slot;
-  slot_of(**taken).set_source_version(stamp.version);
-  slot_of(**taken).set_source_digest(stamp.digest);
-  if (const auto found = keys_of_hosts_found_.find(order.receiver);
-      found != keys_of_hosts_found_.end()) {
-    slot_of(**taken).set_receiver_key(found->second);
-  }
-  if (source.is_open()) {
-    slot_of(**taken).found = kPlaceWanted;
-    if (!std::exchange(awaits_places_, true)) wake_keeper();
-  }
-  launch(**taken, {encode(order, name), std::make_shared<Descriptor>(std::move(source))});
-  return taken;
-}
-
 template <typename Question>
 Result<int> Client::ask(Question question, Duration timeout, std::string_view tail,
                         Knowledge needed) {

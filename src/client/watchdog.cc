@@ -5,13 +5,11 @@
 
 #include <algorithm>
 #include <array>
-#include <cstdio>
 #include <cstdlib>
 #include <future>
 #include <thread>
 
 #include "client/client.h"
-#include "core/base/text.h"
 #include "io/clock.h"
 #include "io/thread.h"
 
@@ -141,57 +139,6 @@ bool Client::is_about_to_give_up(Instant now) {
          });
 }
 
-// A send goes on without us once the daemon has a place for it. An order in a frozen daemon's
-// socket is rather bequeathed to that daemon than waited for until the watchdog takes it back.
-bool Client::needs_this_client(const Operation& operation, bool may_bequeath) {
-  if (!link_.is_up()) return true;
-  if (daemons_knowledge_ < Knowledge::kWaitingTurns) return false;
-  int32_t place = slot_of(operation).found;
-  if (place == kPlaceTaken || place == kPlaceBequeathed) return false;
-  if (place == kPlaceAwaited || place == kPlaceOffered || !may_bequeath) return true;
-  return !slot_of(operation).found.compare_exchange_strong(place, kPlaceBequeathed);
-}
-
-// Gives again the orders for which the daemon now has places.
-void Client::claim_places() {
-  awaits_places_ = false;
-  for (const Operation* operation : unfinished()) {
-    if (!operation->sends_file()) continue;
-    std::atomic<int32_t>& place = slot_of(*operation).found;
-    awaits_places_ |= place != kPlaceTaken && daemons_knowledge_ >= Knowledge::kWaitingTurns;
-    if (place != kPlaceOffered || !link_.is_up()) continue;
-    place = kPlaceClaimed;
-    link_.send(operation->message);
-  }
-}
-
-// Returns whether no send needs this client any more.
-bool Client::hand_over_files() {
-  const bool may_bequeath = is_about_to_give_up(clock_now());
-  const std::set<const Descriptor*> unsent = link_.attachments_in_backlog();
-  bool is_done = true;
-  for (Operation* operation : unfinished()) {
-    if (!operation->sends_file()) continue;
-    const bool is_needed = unsent.contains(operation->message.attachment.get()) ||
-                           needs_this_client(*operation, may_bequeath);
-    operation->is_left_to_daemon = !is_needed;
-    is_done &= !is_needed;
-  }
-  return is_done;
-}
-
-// If the daemon stays down or frozen, the watchdog ends each send at its timeout.
-bool Client::await_delivery_of_files(Instant deadline) {
-  std::unique_lock lock(mutex_);
-  while (!broken_ && !hand_over_files()) {
-    if (clock_now() >= deadline) return false;
-    lock.unlock();
-    std::this_thread::sleep_for(kPartingGlance);
-    lock.lock();
-  }
-  return true;
-}
-
 // The watchdog repeats them to the next daemon. Otherwise that would take their ranks for orderly
 // leavers, and the groups would not fail.
 void Client::await_daemon_for_aborts() {
@@ -200,39 +147,6 @@ void Client::await_daemon_for_aborts() {
     lock.unlock();
     std::this_thread::sleep_for(kPartingGlance);
     lock.lock();
-  }
-}
-
-// Whether it has failed before the daemon took it over, and nobody has waited for its request.
-bool Client::is_lost_send(const Operation& operation) const {
-  const Slot& slot = slot_of(operation);
-  if (!operation.is_active || !operation.sends_file() || !slot.is_concluded()) return false;
-  const bool was_taken_over =
-      slot.found == kPlaceTaken || daemons_knowledge_ < Knowledge::kWaitingTurns;
-  if (was_taken_over && !operation.taken_back) return false;
-  // Whoever has cancelled a send knows of it.
-  const Status outcome = outcome_of(operation);
-  return !outcome && outcome.error().code != ErrorCode::kAborted;
-}
-
-Status Client::check_delivery_of_files() {
-  const std::lock_guard lock(mutex_);
-  Status first;
-  for (Operation& operation : operations_) {
-    if (!is_lost_send(operation)) continue;
-    operation.is_loss_reported = true;
-    if (first) first = outcome_of(operation);
-  }
-  return first;
-}
-
-// Disconnecting returns nothing and destroys the requests, so there is no other way left to tell.
-void Client::report_lost_sends() const {
-  for (const Operation& operation : operations_) {
-    if (operation.is_loss_reported || !is_lost_send(operation)) continue;
-    const std::string name = as_one_line(operation.message.bytes.substr(sizeof(FileOrder)));
-    std::fprintf(stderr, "weft: the send of %s has failed: %s\n", name.c_str(),
-                 outcome_of(operation).error().message.c_str());
   }
 }
 
