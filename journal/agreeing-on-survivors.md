@@ -1,0 +1,50 @@
+# Agreeing on the survivors
+
+**The problem.** A dead host ends a job. To go on, the others must agree on who is left, without the controller, and no
+partition, pause or second death may give two answers. `src/core/membership/` is that agreement alone: one decree of Paxos,
+passive, with no encoding and no caller yet. Its value is the list of lost hosts, and the least step that a survivor holds.
+
+## Where it departs from plain Paxos, and why
+
+These were decided by argument. Each has a test in `tests/unit/membership/agreement_test.cc`; the rejected sides were not built.
+
+| choice | instead of | because |
+|---|---|---|
+| Waits are counted in the proposer's rounds | its clock | A proposer that was frozen would wake, find the grace over, and leave out sound hosts. |
+| Rounds count only while a majority answers | from the ballot's start | When a three-way partition heals, whoever answered just after the majority would be left out. |
+| A low ballot gets no refusal | a refusal, and a higher ballot | Two proposers that cannot hear each other would take turns for ever, and each turn starts the grace again. |
+| A proposer says whether it hears a majority | any message as a heartbeat | One that can send but not receive would hold all others back. |
+| Member i takes over after 3 + log2(i) periods | i periods | A dead first rack of 128 costs 11 periods, not 128. The 128 rivals ask in rising order, so they meet each other first and all but one stop. |
+| Only the first promise and its question are padded | every message | That is enough to leave out a host with a wrong MTU. A padded round to 16,384 hosts takes 0.7 ms at 800 Gb/s, and there are three. |
+
+**A wrong guess.** A proposer that learnt of another's decision just stopped, since its followers would ask in their turn. But a minority
+that is cut off for a second runs through so many ballots that its members wait 64 times as long. It now passes the decision on.
+
+## Figures
+
+On the tests' model (5 us one way, senders at 800 Gb/s, no switches and no time to compute), 16,384 hosts agree on a lost rank within 1 ms, in five messages a host.
+With the first 128 silent and a grace of 2 ms, they take under 13 ms. Neither is a figure of the simulator.
+
+## The walk of all states
+
+`every_order_test.cc` runs the real class. Any message that was ever sent may arrive at any time, so loss, repeats and reordering are unbounded. Timers and faults are bounded:
+
+| hosts | timers | restarts | lost ranks | states | successors reached, of all possible |
+|---|---|---|---|---|---|
+| 2 | 3 | 2 | 1 | 300,787 | 2 of 2 |
+| 3 | 3 | 0 | 0 | 695,954 | 4 of 4 |
+| 3 | 1 | 1 | 1 | 494,870 | 4 of 4 |
+| 4 | 1 | 0 | 0 | 16,181 | 7 of 8 |
+| 5 | 0 | 0 | 2 | 46,795 | 11 of 16 |
+
+With four or five hosts these bounds reach no history in which a rival decides without the first member; 5,000 random histories of up to nine hosts do.
+Leaving out the news of a decision, and merging all hosts that have decided, cut the states by 3 to 70 times.
+
+Of five bugs planted by editing the source or the walk, it found three at once: a forgotten vote, an accepted value that is ignored, and a wrong majority.
+It did not find the other two in 100 s: taking the first accepted value and not the latest, and answering a ballot below the promise. Each has a direct test now.
+
+## Left for those who build on it
+
+- The encoding. A list of lost hosts is short as a rule, but a bitmap of 16,384 has 2 KB, more than an MTU of 1,500 holds.
+- Two hosts that lose only each other both stay if the proposer hears both. Promises must then name the peer that each waited for.
+- Newcomers, in the same value.

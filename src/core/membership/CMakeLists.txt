@@ -1,0 +1,1 @@
+weft_layer(membership weft_base)

@@ -1,0 +1,123 @@
+#include "core/membership/agreement.h"
+
+#include <algorithm>
+#include <bit>
+#include <utility>
+
+#include "core/base/check.h"
+
+namespace weft::membership {
+
+using Kind = Message::Kind;
+
+Agreement::Agreement(const Terms& terms, Vote saved) : terms_(terms), vote_(std::move(saved)) {
+  WEFT_CHECK(terms.self < terms.members && terms.period > 0s && terms.silent_rounds > 0);
+}
+
+void Agreement::go_on(uint64_t held, Instant now) {
+  if (ranks_ != Ranks::kAwaited) return;
+  ranks_ = Ranks::kGoingOn;
+  held_ = held;
+  if (terms_.self == 0 && vote_.promised.proposer == 0) {
+    wake(now);
+  } else {
+    wait_for_a_proposer(now);
+  }
+}
+
+void Agreement::withdraw() {
+  ranks_ = Ranks::kLost;
+  proposer_.reset();
+  deadline_ = kNever;
+}
+
+std::optional<Message> Agreement::receive(Member from, const Message& message, Instant now) {
+  if (from >= terms_.members || from == terms_.self) return std::nullopt;
+  switch (message.kind) {
+    case Kind::kPrepare:
+    case Kind::kAccept:
+      follow(message, now);
+      return answer(message);
+    case Kind::kDecided:
+      if (proposer_ && !vote_.decided) proposer_->announce(message.proposal);
+      return answer(message);
+    case Kind::kPromise:
+    case Kind::kWait:
+    case Kind::kGone:
+    case Kind::kAccepted:
+      if (proposer_) {
+        proposer_->receive(from, message);
+        ask_self();
+      }
+  }
+  return std::nullopt;
+}
+
+std::optional<Outgoing> Agreement::transmit() {
+  return proposer_ ? proposer_->transmit() : std::nullopt;
+}
+
+void Agreement::wake(Instant now) {
+  if (!may_propose()) return;
+  deadline_ = now + terms_.period;
+  if (proposer_) {
+    proposer_->end_round();
+  } else {
+    // The member's own promise is saved, so no restart uses a ballot twice.
+    proposer_.emplace(terms_, Ballot{vote_.promised.number + 1, terms_.self});
+  }
+  ask_self();
+}
+
+// A ballot that is too low gets no refusal. A proposer that cannot hear its rival would answer one
+// with a higher ballot, and the two would take turns for ever.
+std::optional<Message> Agreement::answer(const Message& question) {
+  if (question.kind == Kind::kDecided) {
+    if (!vote_.decided) vote_ = {vote_.promised, question.proposal, true};
+    deadline_ = kNever;
+    return std::nullopt;
+  }
+  if (vote_.decided) return Message{.kind = Kind::kDecided, .proposal = vote_.accepted};
+  if (ranks_ == Ranks::kLost) return Message{.kind = Kind::kGone, .ballot = question.ballot};
+  if (question.ballot < vote_.promised) return std::nullopt;
+
+  vote_.promised = question.ballot;
+  if (question.kind == Kind::kAccept) {
+    vote_.accepted = question.proposal;
+    return Message{.kind = Kind::kAccepted, .ballot = question.ballot};
+  }
+  if (ranks_ == Ranks::kAwaited) return Message{.kind = Kind::kWait, .ballot = question.ballot};
+  return Message{.kind = Kind::kPromise,
+                 .ballot = question.ballot,
+                 .proposal = vote_.accepted,
+                 .held = held_,
+                 .full_size = question.full_size};
+}
+
+// A proposer that can send but not hear has no quorum, and so holds the others back only once.
+void Agreement::follow(const Message& question, Instant now) {
+  if (vote_.decided || question.ballot < vote_.promised) return;
+  proposer_.reset();
+  if (question.ballot > vote_.promised || question.has_quorum) wait_for_a_proposer(now);
+}
+
+// Each period doubles the number of members that may take over, so a dead rack at the head of the
+// group costs a few periods. Each ballot lengthens the wait, in case the period is too short for
+// the network as it now is.
+void Agreement::wait_for_a_proposer(Instant now) {
+  if (!may_propose()) return;
+  constexpr int64_t kMostBackoff = 64;
+  const int64_t backoff = std::clamp<int64_t>(vote_.promised.number, 1, kMostBackoff);
+  deadline_ = now + (kRecentRounds + std::bit_width(terms_.self)) * backoff * terms_.period;
+}
+
+// The member's own answer can complete a phase, which puts the next question.
+void Agreement::ask_self() {
+  for (std::optional<Kind> asked;;) {
+    const Message question = proposer_->question_for(terms_.self);
+    if (std::exchange(asked, question.kind) == question.kind) return;
+    if (const auto own = answer(question)) proposer_->receive(terms_.self, *own);
+  }
+}
+
+}  // namespace weft::membership
