@@ -222,7 +222,10 @@ void Applications::complete(const Completion& completion, Instant now) {
 void Applications::end(Running& running, Status status, Instant now) {
   if (std::exchange(running.has_ended, true)) return;
   Ending ending{running.task, self_, now, std::move(status)};
-  if (ending.status && running.memory) ending.flaw = running.memory->find_flaw();
+  if (ending.status && running.memory) {
+    ending.flaw = running.memory->find_flaw();
+    ending.inexact_outputs = running.memory->inexact_outputs();
+  }
   if (ending.flaw) ending.flaw = fmt::format("host{}: {}", self_, *ending.flaw);
   endings_.push_back(std::move(ending));
 }

@@ -22,6 +22,7 @@ struct Ending {
   Status status;
   std::optional<std::string> flaw;        // It was reported as good, and is not.
   FilePhase phase = FilePhase::kUnknown;  // What the receiver has said of a file.
+  OutputsByRank inexact_outputs;
 };
 
 // Nodes that one thread runs together: the hosts of one leaf, a switch, or the controller.

@@ -6,6 +6,7 @@
 #include <cstring>
 
 #include "core/base/random.h"
+#include "lab/sim/inexact_data.h"
 
 namespace weft::sim {
 namespace {
@@ -26,7 +27,11 @@ RealMemory::RealMemory(const Task& task, HostId host, int slot_bytes)
     const BufferSizes sizes = buffer_sizes(task.collective, *task.roster, rank);
     ranks_.push_back({rank, std::vector<std::byte>(sizes.input_bytes),
                       std::vector<std::byte>(sizes.output_bytes, kUnwritten)});
-    fill(ranks_.back().input, rank, 0, first_editions());
+    if (is_inexact()) {
+      InexactData(task.collective.element, task.data_seed).fill(ranks_.back().input, rank);
+    } else {
+      fill(ranks_.back().input, rank, 0, first_editions());
+    }
   }
 }
 
@@ -79,7 +84,15 @@ bool RealMemory::advance(Editions& editions) const {
   return false;
 }
 
+OutputsByRank RealMemory::inexact_outputs() const {
+  if (!is_inexact()) return {};
+  OutputsByRank outputs;
+  for (const Rank& rank : ranks_) outputs[rank.rank] = rank.output;
+  return outputs;
+}
+
 std::optional<std::string> RealMemory::find_flaw() const {
+  if (is_inexact()) return std::nullopt;
   Editions editions = first_editions();
   std::optional<std::string> flaw = find_flaw(editions);
   while (flaw && advance(editions)) {

@@ -13,6 +13,7 @@ class RealMemory final : public TaskMemory {
   Storage& attach(const Schedule& schedule) override;
   void forget_progress() override { progress_.clear(); }
   std::optional<std::string> find_flaw() const override;
+  OutputsByRank inexact_outputs() const override;
 
  private:
   struct Rank {
@@ -23,6 +24,7 @@ class RealMemory final : public TaskMemory {
 
   using Editions = std::vector<int>;  // Of the input of each member.
 
+  bool is_inexact() const { return task_.has_inexact_data && reduces(task_.collective); }
   void fill(std::span<std::byte> bytes, int rank, uint64_t offset, const Editions& editions) const;
   Editions first_editions() const;
   bool advance(Editions& editions) const;

@@ -6,6 +6,10 @@
 
 namespace weft::sim {
 
+bool reduces(const Collective& call) {
+  return call.kind == CollectiveKind::kAllReduce || call.kind == CollectiveKind::kReduceScatter;
+}
+
 bool takes_part(const Task& task, HostId host) {
   const Collective& call = task.collective;
   if (call.kind != CollectiveKind::kSend) return task.roster->member_at(host) != Roster::kNoMember;

@@ -20,6 +20,7 @@ struct Task {
   Collective collective;
   std::shared_ptr<const Roster> roster;
   uint64_t data_seed = 0;
+  bool has_inexact_data = false;  // If it reduces: InexactData, in place of whole numbers.
   Duration timeout{};
   bool durable = false;  // A file from rank 0 to rank 1.
   std::string name;      // Of that file at its receiver. If empty, it is named after its identity.
@@ -37,6 +38,8 @@ struct Task {
   // What some hosts plan by, in place of the fabric's settings.
   std::map<HostId, Settings> other_settings;
 };
+
+bool reduces(const Collective& call);
 
 // A send involves the hosts of two ranks, and anything else the whole group.
 bool takes_part(const Task& task, HostId host);
@@ -65,6 +68,8 @@ struct Expectation {
 // Follows from what the collective means, not from how it was planned.
 std::vector<Expectation> expected_output(const Task& task, int rank);
 
+using OutputsByRank = std::map<int, std::vector<std::byte>>;
+
 // The memory of one host's applications for one task. It outlives the daemon.
 class TaskMemory {
  public:
@@ -78,6 +83,9 @@ class TaskMemory {
 
   // What is wrong with a result that was reported as good.
   virtual std::optional<std::string> find_flaw() const = 0;
+
+  // Sums of inexact data, which are judged together with those of the other hosts.
+  virtual OutputsByRank inexact_outputs() const { return {}; }
 };
 
 }  // namespace weft::sim

@@ -69,6 +69,16 @@ void draw_faults_in_dispute(Plan& plan, Random& random, const Session& session) 
 
 }  // namespace
 
+void draw_work_around(Plan& plan, Random& random, Session (*draw_session)(const Plan&, Random&)) {
+  draw_work(plan, random);
+  std::erase_if(plan.fault_phase, [](const Session& session) { return !session.is_file(); });
+  plan.fault_phase.push_back(draw_session(plan, random));
+  draw_faults_in_dispute(plan, random, plan.fault_phase.back());
+  draw_faults(plan, random);
+  draw_group_behaviour(plan);
+  draw_rough_world(plan);
+}
+
 Plan draw_disputed_plan(uint64_t seed, int lanes) {
   Plan plan;
   Random random(mix(seed, 5));
@@ -78,13 +88,7 @@ Plan draw_disputed_plan(uint64_t seed, int lanes) {
     set_lanes(plan, lanes);
     draw_fabric(plan, random);
   }
-  draw_work(plan, random);
-  std::erase_if(plan.fault_phase, [](const Session& session) { return !session.is_file(); });
-  plan.fault_phase.push_back(draw_disputing_group(plan, random));
-  draw_faults_in_dispute(plan, random, plan.fault_phase.back());
-  draw_faults(plan, random);
-  draw_group_behaviour(plan);
-  draw_rough_world(plan);
+  draw_work_around(plan, random, draw_disputing_group);
   // With no roll calls, ranks that come back get as far as disputing, and so test the sponsors.
   return plan;
 }

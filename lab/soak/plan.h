@@ -113,6 +113,10 @@ Plan draw_repetitive_plan(uint64_t seed);
 // Repeated calls or disputes, where `auto` charges for packets and goes by a drawn round trip.
 Plan draw_plan_with_small_costs(uint64_t seed);
 
+// Sums and averages of every type, which are not exact in it: large ones, small ones and disputed
+// ones.
+Plan draw_inexact_plan(uint64_t seed);
+
 // Groups in which some hosts plan by other settings than the rest.
 Plan draw_plan_with_mixed_settings(uint64_t seed, int lanes = 1);
 
@@ -142,6 +146,10 @@ void set_lanes(Plan& plan, int lanes);
 void draw_fabric(Plan& plan, Random& random);
 void draw_work(Plan& plan, Random& random);
 void draw_faults(Plan& plan, Random& random);
+
+// Gives a fabric its work and faults, but with only one group in the fault phase, at which restarts
+// and slow cables are aimed.
+void draw_work_around(Plan& plan, Random& random, Session (*draw_session)(const Plan&, Random&));
 
 // Adds shared names to some plans, with faults that are aimed at them and may lengthen the fault
 // phase. It has a random stream of its own, and so leaves the rest of a seed's plan alone.

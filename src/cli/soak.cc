@@ -29,6 +29,7 @@ struct SoakOptions {
   bool disputes = false;
   bool repeats = false;
   bool small = false;
+  bool inexact = false;
   bool mixed = false;
   bool slow_disks = false;
   bool survivor = false;
@@ -41,6 +42,7 @@ struct SoakOptions {
     if (survivor) return soak::draw_plan_with_one_survivor(seed, lanes, exact_verdicts);
     if (lossy) return soak::draw_plan_with_a_lossy_link(seed);
     if (small) return soak::draw_plan_with_small_costs(seed);
+    if (inexact) return soak::draw_inexact_plan(seed);
     if (repeats) return soak::draw_repetitive_plan(seed);
     return disputes ? soak::draw_disputed_plan(seed, lanes) : soak::draw_plan(seed, lanes);
   }
@@ -152,6 +154,8 @@ Action declare(CLI::App& command) {
   command.add_flag("--repeats", options->repeats, "Draw groups that repeat small calls");
   command.add_flag("--small", options->small,
                    "Draw what packets and round trips cost a small all-reduce");
+  command.add_flag("--inexact", options->inexact,
+                   "Draw sums and averages that their types cannot hold exactly");
   command.add_flag("--mixed", options->mixed, "Draw groups whose hosts plan by different settings");
   command.add_flag("--slow-disks", options->slow_disks, "Draw disks that are sound but very slow");
   command.add_flag("--survivor", options->survivor,
