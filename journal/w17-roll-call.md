@@ -24,7 +24,7 @@ Summing what each rank believes of the others lets all hosts see a conflict at o
 **The cost.** Groups on two hosts now pay one small all-reduce, once, and their first collective counts as two requests. The roll has 8 bytes for each rank, and above 512 ranks it takes twice the barrier's rounds.
 The effect on a first step was not measured. The library needs a daemon of its own release, and all ranks of a group need libraries of one release. A daemon still serves the older library, with the older guarantee.
 
-**A second reader** ran libraries and daemons of both releases together. Groups with libraries of both kinds on several hosts always failed with a mismatch, and never gave a result. Two things broke, and `test_older_release.py` has both:
+**A second reader** ran libraries and daemons of both releases together. Groups with libraries of both kinds on several hosts always failed with a mismatch, and never gave a result. Two things broke, and a test had both until 0.4.0 refused older peers:
 
 - The daemon added the barrier's streams to the older library's first broadcast too, which a daemon of 0.2.0 does not. So a job that formed a group during an upgrade failed. The library now asks for them with its call.
 - A daemon of 0.2.0 dropped the new library, whose error then said to form a new group. The daemon now notes in the client's memory that it takes roll calls, and without that note the group fails with the remedy.

@@ -20,7 +20,7 @@ A sibling was mended with it: one rank's input and output could be of two types 
 
 **Tests.** `different_types` and `different_types_in_messages_and_lists` in `test_torch_cases.py`, and `test_types_of_one_size_are_told_apart` in `test_numpy.py`.
 
-**The cost.** One more call of the library for each operation on such a type, which was not timed. An array of int8 no longer meets `WEFT_BYTES`. A daemon of 0.3.0 would ignore the name, so the library refuses it such an operation (`test_older_release.py`).
+**The cost.** One more call of the library for each operation on such a type, which was not timed. An array of int8 no longer meets `WEFT_BYTES`. A daemon of 0.3.0 would ignore the name, so the library refuses it such an operation.
 `dist.broadcast` views 8-bit floats as `uint8` before any backend sees them, and a script may do the same on purpose, so Weft is there asked for bytes, and moves them.
 
 **A second tester** sent messages between the packages of 0.3.0 and 0.3.1, on daemons of either. Byte orders and long names were told apart, and an older daemon was refused. An older package's int8 is still bytes, and so meets uint8.

@@ -120,7 +120,6 @@ Arena::Arena(Descriptor file, std::shared_ptr<ClientMemory> memory)
       never_overcommits_(never_overcommits()) {
   blocks_[0] = {kTableBytes};
   blocks_[kFailureNotesOffset] = {kFailureNotesBytes};
-  table().wants_failure_notes = 1;
 }
 
 Result<void*> Arena::allocate(uint64_t bytes) {

@@ -87,12 +87,6 @@ uint32_t to_milliseconds(Duration duration) {
   return static_cast<uint32_t>(std::chrono::ceil<std::chrono::milliseconds>(duration).count());
 }
 
-Knowledge knowledge_for(const Client::Call& call) {
-  if (!call.type_name.empty()) return Knowledge::kNamedTypes;
-  const bool is_roll_call = call.collective.kind == CollectiveKind::kRollCall;
-  return is_roll_call ? Knowledge::kRollCalls : Knowledge::kBasic;
-}
-
 Result<BufferSizes> check(const Client::Call& call, const Membership& membership) {
   const Collective& collective = call.collective;
   if (Status valid = validate(collective, membership.roster); !valid) return valid.error();
@@ -355,14 +349,6 @@ Status Client::open_group(const std::shared_ptr<Membership>& membership, const C
   return {};
 }
 
-Error Client::daemon_is_too_old() const {
-  return {ErrorCode::kUnavailable,
-          fmt::format("the daemon of {} is older than this library, and cannot begin its "
-                      "collectives or tell its types apart: upgrade that daemon, or use the "
-                      "library that came with it",
-                      name_)};
-}
-
 // No application waits for them. One that has failed has failed its group.
 void Client::release_roll_calls() {
   std::erase_if(roll_calls_, [this](Operation* roll_call) {
@@ -379,7 +365,6 @@ Result<Operation*> Client::submit(const std::shared_ptr<Membership>& membership,
   const Collective& collective = call.collective;
   // A rank's sends to itself and its receives from itself are counted apart.
   uint64_t& started = membership->operations_started[sequence_of(collective, call.receives)];
-  if (status && knowledge_for(call) > daemons_knowledge_) fail(*membership, daemon_is_too_old());
   if (status && membership->failure) status = *membership->failure;
   if (status && is_exiting_) status = Error{ErrorCode::kInvalid, "the client has been closed"};
   if (status && started == most_operations(collective)) {
@@ -405,7 +390,6 @@ Result<Operation*> Client::submit(const std::shared_ptr<Membership>& membership,
                        .weight = membership->weight};
   operation.membership = membership;
   operation.sequence = sequence_of(collective, message.number);
-  operation.needed = knowledge_for(call);
   operation.loan = loan;
   const Finish finish = finish_after_opening(*operation.sequence);
   // Even for want of memory no number may be skipped: a retry would meet the others' next call.
@@ -420,15 +404,12 @@ Result<Operation*> Client::submit(const std::shared_ptr<Membership>& membership,
 }
 
 template <typename Question>
-Result<int> Client::ask(Question question, Duration timeout, std::string_view tail,
-                        Knowledge needed) {
+Result<int> Client::ask(Question question, Duration timeout, std::string_view tail) {
   std::unique_lock lock(mutex_);
-  if (needed > daemons_knowledge_) return -1;
   const Result<Operation*> taken = take_slot(timeout);
   if (!taken) return taken.error();
   Operation& operation = **taken;
   question.slot = operation.slot;
-  operation.needed = needed;
   launch(operation, {encode(question, tail)});
   lock.unlock();
 
@@ -479,7 +460,7 @@ Result<bool> Client::offer_send(Membership& membership, int receiver, bool annou
                         .announces = announces};
   lock.unlock();
   if (offer.number == most_operations(send)) return true;  // To start it gives the reason.
-  const Result<int> answer = ask(offer, timeout_of(membership), {}, Knowledge::kWaitingTurns);
+  const Result<int> answer = ask(offer, timeout_of(membership));
   if (!answer) return answer.error();
   return *answer == 1;
 }

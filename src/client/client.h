@@ -88,13 +88,11 @@ class Client {
   Client(Arena arena, const std::filesystem::path& socket);
 
   template <typename Question>
-  Result<int> ask(Question question, Duration timeout, std::string_view tail = {},
-                  Knowledge needed = Knowledge::kBasic);
+  Result<int> ask(Question question, Duration timeout, std::string_view tail = {});
 
   // All of these need the lock.
   Status arrange(Loan& loan, const Membership& membership, const Call& call, BufferSizes sizes);
   Status open_group(const std::shared_ptr<Membership>& membership, const Call& call);
-  Error daemon_is_too_old() const;
   void release_roll_calls();
   Result<Operation*> submit(const std::shared_ptr<Membership>& membership, const Call& call,
                             Loan& loan, Status status);
@@ -119,7 +117,6 @@ class Client {
   void run_watchdog();
   void wake_keeper();
   void tend_link(Instant now);
-  void note_daemons_release();
   void reintroduce();
   void watch_silence(Instant now);
   void give_up(const Error& error, bool daemon_may_wake);
@@ -139,7 +136,6 @@ class Client {
   DaemonLink link_;
   Welcome welcome_;
   Duration round_trip_{};
-  Knowledge daemons_knowledge_ = Knowledge::kBasic;
   std::string name_;
   int fork_depth_ = DaemonLink::fork_depth();
   std::optional<Error> broken_;

@@ -119,15 +119,20 @@ Result<std::optional<Welcome>> DaemonLink::read() {
   // A daemon that closes with our hello unread resets the socket, and its reason comes after that.
   if (received.transfer == Transfer::kClosed) received = receive_message(socket_.get(), buffer);
   if (received.transfer == Transfer::kLater) return std::optional<Welcome>();
-  const std::optional<Welcome> welcome = take<Welcome>(received.message);
-  if (welcome && welcome->kind == MessageKind::kWelcome && received.message.empty() && !is_up_) {
+  std::string_view rest = received.message;
+  const std::optional<Welcome> welcome = take<Welcome>(rest);
+  refusal_.reset();
+  if (welcome && welcome->kind == MessageKind::kWelcome && rest.empty() && !is_up_) {
     is_up_ = true;
     return welcome;
   }
   close();
-  return Error{ErrorCode::kUnavailable,
-               fmt::format("the daemon at {} turned this client away: {}", path_.string(),
-                           welcome ? received.message : "it closed the connection")};
+  const bool has_reason = take<Refusal>(received.message).has_value();
+  const std::string message =
+      fmt::format("the daemon at {} turned this client away: {}", path_.string(),
+                  has_reason ? received.message : "it closed the connection");
+  if (has_reason) refusal_ = message;
+  return Error{ErrorCode::kUnavailable, message};
 }
 
 void DaemonLink::send(Outgoing message) {

@@ -46,6 +46,8 @@ class DaemonLink {
 
   // Closes the link on an error, which includes the daemon having gone.
   Result<std::optional<Welcome>> read();
+  // Why the last daemon that answered has turned this client away, if it has.
+  const std::optional<std::string>& refusal() const { return refusal_; }
 
   // Dropped unless the link is up: all that matters is said again to the next daemon. The backlog
   // is bounded by the client's slots and groups.
@@ -80,6 +82,7 @@ class DaemonLink {
   std::optional<uid_t> daemon_user_;
   const uid_t own_user_ = geteuid();
   bool is_up_ = false;
+  std::optional<std::string> refusal_;
   std::deque<Outgoing> backlog_;
   // The kernel has put off the last message though the socket has room, so no poll() tells when to
   // try again. It does so while this user has more descriptors in flight than `ulimit -n`.

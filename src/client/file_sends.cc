@@ -38,7 +38,6 @@ Result<Operation*> Client::order_file(FileOrder order, std::string_view name, De
 // socket is rather bequeathed to that daemon than waited for until the watchdog takes it back.
 bool Client::needs_this_client(const Operation& operation, bool may_bequeath) {
   if (!link_.is_up()) return true;
-  if (daemons_knowledge_ < Knowledge::kWaitingTurns) return false;
   int32_t place = slot_of(operation).found;
   if (place == kPlaceTaken || place == kPlaceBequeathed) return false;
   if (place == kPlaceAwaited || place == kPlaceOffered || !may_bequeath) return true;
@@ -51,7 +50,7 @@ void Client::claim_places() {
   for (const Operation* operation : unfinished()) {
     if (!operation->sends_file()) continue;
     std::atomic<int32_t>& place = slot_of(*operation).found;
-    awaits_places_ |= place != kPlaceTaken && daemons_knowledge_ >= Knowledge::kWaitingTurns;
+    awaits_places_ |= place != kPlaceTaken;
     if (place != kPlaceOffered || !link_.is_up()) continue;
     place = kPlaceClaimed;
     link_.send(operation->message);
@@ -89,9 +88,7 @@ bool Client::await_delivery_of_files(Instant deadline) {
 bool Client::is_lost_send(const Operation& operation) const {
   const Slot& slot = slot_of(operation);
   if (!operation.is_active || !operation.sends_file() || !slot.is_concluded()) return false;
-  const bool was_taken_over =
-      slot.found == kPlaceTaken || daemons_knowledge_ < Knowledge::kWaitingTurns;
-  if (was_taken_over && !operation.taken_back) return false;
+  if (slot.found == kPlaceTaken && !operation.taken_back) return false;
   // Whoever has cancelled a send knows of it.
   const Status outcome = outcome_of(operation);
   return !outcome && outcome.error().code != ErrorCode::kAborted;

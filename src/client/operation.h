@@ -61,7 +61,6 @@ struct Operation {
 
   std::shared_ptr<Membership> membership;  // None for a file or a question.
   std::optional<uint64_t> sequence;        // None for a join.
-  Knowledge needed = Knowledge::kBasic;    // A daemon with less would refuse it, or misread it.
   Loan loan;
 
   std::optional<Error> taken_back;  // Why the library, and not the daemon, has ended it.

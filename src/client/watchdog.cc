@@ -39,9 +39,10 @@ void take_heap_for_this_thread() {
   std::free(block);
 }
 
-const char* remedy(const DaemonLink& silent) {
+std::string remedy(const DaemonLink& silent) {
   if (silent.is_up()) return "wake or restart it, and connect again";
   if (!silent.is_same_user()) return "this process has changed its user, so it must connect again";
+  if (silent.refusal()) return *silent.refusal();
   return "start it again, and form a new group";
 }
 
@@ -122,7 +123,6 @@ Status Client::meet_daemon() {
       round_trip_ = arena_.table().round_trip;
       const auto& name = arena_.table().host_name;
       name_.assign(name.begin(), std::ranges::find(name, '\0'));
-      note_daemons_release();
       return {};
     }
   }
@@ -178,9 +178,7 @@ void Client::bequeath_backlog() {
   arena_.table().unsent_aborts = aborts.size();
 }
 
-// A daemon of 0.3.1 does not say what it has read, and is taken to have read all.
 uint64_t Client::messages_unread() const {
-  if (daemons_knowledge_ < Knowledge::kWaitingTurns) return 0;
   return link_.messages_sent() - (arena_.table().messages_read - read_before_welcome_);
 }
 
@@ -231,32 +229,13 @@ void Client::tend_link(Instant now) {
     link_.flush();
   } else if ((*welcome)->host == host() && (*welcome)->shape == shape()) {
     silent_since_.reset();
-    note_daemons_release();
+    read_before_welcome_ = arena_.table().messages_read;
     reintroduce();
   } else {
     give_up({ErrorCode::kUnavailable,
              fmt::format("{} now belongs to another host or fabric: connect again",
                          link_.path().string())},
             /*daemon_may_wake=*/false);
-  }
-}
-
-// After each welcome, before the daemon is given any operation. One that does not know the roll
-// call would drop this client for it, again and again. One that knows no named types would ignore
-// the name.
-void Client::note_daemons_release() {
-  daemons_knowledge_ = std::exchange(arena_.table().knowledge, Knowledge::kBasic);
-  read_before_welcome_ = arena_.table().messages_read;
-  for (const Operation* operation : unfinished()) {
-    if (operation->needed <= daemons_knowledge_ || slot_of(*operation).is_claimed()) continue;
-    if (operation->membership == nullptr) {  // A question, to which it has no answer.
-      slot_of(*operation).found = -1;
-      slot_of(*operation).conclude({});
-      continue;
-    }
-    Membership& membership = *operation->membership;
-    if (!membership.failure) membership.failure = daemon_is_too_old();
-    fail_unfinished(membership, *membership.failure);
   }
 }
 

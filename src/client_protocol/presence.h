@@ -14,7 +14,7 @@ namespace weft::clients {
 
 inline constexpr char kPresenceFile[] = "presence";
 
-// The tail of a Hello. The library of 0.3.0 sends none, and a daemon of 0.3.0 ignores it.
+// The tail of a Hello.
 struct Presence {
   uint64_t file = 0;  // Its identity. A client may see another file than the daemon, or none.
   uint64_t byte = 0;  // Never 0.

@@ -21,7 +21,7 @@
 // A message is one of the structures below, then a tail whose meaning each describes.
 namespace weft::clients {
 
-inline constexpr uint32_t kProtocolVersion = 3;
+inline constexpr uint32_t kProtocolVersion = 4;
 inline constexpr int kMostRanks = 1 << kRankBits;
 inline constexpr size_t kLongestMessage = kMostRanks * sizeof(HostId) + 256;
 inline constexpr size_t kLongestJobName = 64;
@@ -34,7 +34,7 @@ inline constexpr char kServiceSocket[] = "/run/weft/socket";
 
 enum class MessageKind : uint32_t {
   kHello = 0x77656674,
-  kWelcome,
+  kRefusal,
   kPing,
   kJoin,
   kRecall,
@@ -48,6 +48,7 @@ enum class MessageKind : uint32_t {
   kNameJob,
   kFindHost,
   kOfferSend,
+  kWelcome = kHello - 1,
 };
 
 // The secret that admits to a group. The GroupId, which operators and the wire see, is its hash.
@@ -68,7 +69,14 @@ struct Hello {
   uint32_t version = kProtocolVersion;
 };
 
-// The answer. A tail is the reason why the client is turned away.
+// Turns a client away. Tail: the reason. This and the start of Hello are the same in every version
+// of the protocol, so that a library of any release can say why it is refused.
+struct Refusal {
+  MessageKind kind = MessageKind::kRefusal;
+  std::array<std::byte, 44> unused{};
+};
+
+// The answer to a client that is admitted.
 struct Welcome {
   MessageKind kind = MessageKind::kWelcome;
   int host = 0;
@@ -174,8 +182,7 @@ struct FindSender {
   MemberNumber member = 0;
 };
 
-// As the tail of FindSender, asks instead whether this rank has left. A daemon of 0.2.0 ignores a
-// tail, and none of its answers is kHasLeft.
+// As the tail of FindSender, asks instead whether this rank has left.
 struct AskAfter {
   static constexpr int32_t kHasLeft = -2;
 
@@ -183,7 +190,7 @@ struct AskAfter {
 };
 
 // Asks whether the receive has begun that will meet a send which the member has yet to start. The
-// answer is 1 or 0. Only for a daemon with Knowledge::kWaitingTurns.
+// answer is 1 or 0.
 struct OfferSend {
   MessageKind kind = MessageKind::kOfferSend;
   uint32_t slot = 0;

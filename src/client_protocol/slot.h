@@ -80,7 +80,7 @@ class Slot {
   void set_lost_peer(std::optional<uint16_t> peer) { found = peer ? kLostPeerMark + *peer : -1; }
 
   // By the library. While a message's timeout is held it does not run, and once it is let go it
-  // runs from the beginning. A daemon of 0.3.0 ignores this.
+  // runs from the beginning.
   void hold_timeout() { hold_ = kHeld; }
   void let_timeout_run();
 
@@ -124,7 +124,6 @@ class Slot {
   static constexpr uint32_t kClaimed = 0x100;
   static constexpr uint32_t kTakenBack = 0x101;
 
-  // No text reads as these. A daemon of 0.3.0 may have left the end of a long message in `hold_`.
   static constexpr uint32_t kHeld = 1;
   static constexpr uint32_t kHoldEnded = 2;
 
@@ -146,27 +145,21 @@ class Slot {
 
 inline constexpr uint32_t kSlots = 1024;
 
-// What a daemon knows of the protocol. Each value includes those before it.
-enum class Knowledge : uint64_t { kBasic, kRollCalls, kNamedTypes, kWaitingTurns };
-
 // The start of a client's shared memory. All zeros at first.
 struct SlotTable {
   std::atomic<uint64_t> heartbeat;
   std::array<Slot, kSlots> slots;
   std::array<char, 64> host_name;  // For messages. The daemon writes it before its welcome.
   Duration round_trip;             // Likewise. For the ids that the client draws: see group_key.h.
-  Knowledge knowledge;             // Likewise. A daemon of 0.2.0 leaves it alone.
-  // By the library, as 1. Those up to 0.3.0 may keep buffers where the FailureNotes would be.
-  std::atomic<uint64_t> wants_failure_notes;
-  // By the daemon, as 1, before its welcome to a tenant: see HoleFiller. 0.3.1 knows nothing of it.
+  // By the daemon, as 1, before its welcome to a tenant: see HoleFiller.
   std::atomic<uint64_t> must_allocate_loans;
-  // By the daemon. It shows life while a ping waits behind other messages. Up to 0.3.1 it stays 0.
+  // By the daemon. It shows life while a ping waits behind other messages.
   std::atomic<uint64_t> messages_read;
   // By the library, as 1, if it disconnects before its socket has taken every Leave. Its ranks have
-  // then left, and have not died. 0.3.1 knows nothing of it.
+  // then left, and have not died.
   std::atomic<uint64_t> has_left_all;
   // By the library, in place of that word, if Aborts are unsent too: where it has put them, and how
-  // many they are. Its ranks have left once those are heard. 0.3.2 knows nothing of them.
+  // many they are. Its ranks have left once those are heard.
   std::atomic<uint64_t> unsent_aborts_offset;
   std::atomic<uint64_t> unsent_aborts;
 };

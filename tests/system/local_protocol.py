@@ -7,8 +7,8 @@ import struct
 
 from fabrics import PATIENCE, wait_for
 
-HELLO, WELCOME, PING, JOIN, RECALL, SUBMIT, ABORT, LEAVE, FILE, FIND_CALLER = range(
-    0x77656674, 0x77656674 + 10)
+WELCOME, HELLO, REFUSAL, PING, JOIN, RECALL, SUBMIT, ABORT, LEAVE, FILE, FIND_CALLER = range(
+    0x77656674 - 1, 0x77656674 + 10)
 NO_SLOT = 0xffffffff
 INCARNATION, WEIGHT = 0x1234567890, 16
 MEMORY_BYTES = 64 << 30
@@ -48,16 +48,17 @@ class Memory:
     def mark_succeeded(self, slot):
         self.conclude(slot, CLAIMED)
 
-    def set_knowledge(self, knowledge):
-        """What a daemon writes before its welcome, after the slots, its name and a round trip."""
-        struct.pack_into("Q", self.bytes, self._slot(1024) + 64 + 8, knowledge)
-
 
 def make_memory(size=MEMORY_BYTES, seals=fcntl.F_SEAL_SHRINK):
     descriptor = os.memfd_create("test", os.MFD_ALLOW_SEALING | os.MFD_CLOEXEC)
     os.ftruncate(descriptor, size)
     fcntl.fcntl(descriptor, fcntl.F_ADD_SEALS, seals)
     return os.fdopen(descriptor, "rb")
+
+
+def welcome() -> bytes:
+    """From the daemon of a fabric's only host."""
+    return struct.pack("IiiiiddQ", WELCOME, 0, 1, 1, 1, 1e9, 128, 0)
 
 
 def join(key, rank, hosts, slot=0, member=1):
@@ -76,7 +77,7 @@ def file_order(receiver, name, slot=1):
 
 
 class RawClient:
-    def __init__(self, path, file=None, version=3):
+    def __init__(self, path, file=None, version=4):
         self.file = file or make_memory()
         self.socket = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET)
         self.socket.connect(str(path))

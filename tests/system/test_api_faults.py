@@ -128,7 +128,7 @@ def test_a_rank_that_was_not_told_needs_nobody_else(library, tmp_path):
     def greet():
         connection = listener.accept()[0]
         memory = protocol.Memory(socket.recv_fds(connection, 64, 1)[1][0])
-        connection.send(struct.pack("IiiiiddQ", protocol.WELCOME, 0, 1, 1, 1, 1e9, 128, 0))
+        connection.send(protocol.welcome())
         return connection, memory
 
     def next_of(connection, kind):

@@ -262,7 +262,7 @@ void ConfigPublisher::stamp_drains() {
 }
 
 void ConfigPublisher::raise_protocol(uint8_t version) {
-  if (version <= draft_.protocol) return;
+  if (version <= draft_.protocol || version < kFirstRollingProtocol) return;
   draft_.protocol = version;
   has_changes_ = true;
 }

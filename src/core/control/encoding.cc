@@ -244,6 +244,7 @@ std::optional<SavedRecord> read_record(std::string_view bytes, const Shape& shap
   if (!record) return std::nullopt;
   std::optional<FabricConfig> config = read_config(record->config(), shape);
   if (!config) return std::nullopt;
+  if (config->protocol < kFirstRollingProtocol) config->protocol = 0;
   return SavedRecord{std::move(*config), record->plan()};
 }
 

@@ -22,6 +22,10 @@ inline NodeId read_node(uint32_t bits) {
   return NodeId::from_bits(static_cast<int>(bits & 0xffff));
 }
 
+// A fabric of an earlier protocol is stopped to be upgraded. So a config that names one says
+// nothing of what the fabric speaks now, while its drains, members and cabling still hold.
+inline constexpr uint8_t kFirstRollingProtocol = 4;
+
 void write_protocols(ProtocolRange range, pb::ProtocolRange& out);
 ProtocolRange read_protocols(const pb::ProtocolRange& in);
 

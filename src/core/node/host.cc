@@ -135,8 +135,9 @@ std::optional<Completion> Host::take_completion() {
   while (completion && files_.claim(*completion, last_event_)) {
     completion = transport_.take_completion();
   }
-  // The transport knows only that no path set came.
-  if (completion && !completion->status && !is_ready() && !admissibility()) {
+  // The transport knows only that no path set came or, if it has one from the disk, no answer.
+  if (completion && !completion->status && !admissibility() &&
+      (!is_ready() || completion->status.error().code == ErrorCode::kTimedOut)) {
     completion->status = admissibility();
   }
   if (completion && !completion->superseded_by) log_.end(*completion, last_event_);

@@ -34,7 +34,7 @@ Error unknown_rank(const Daemon& daemon) {
 }  // namespace
 
 void turn_away(int socket, std::string_view reason) {
-  send_message(socket, encode(Welcome{}, reason));
+  send_message(socket, encode(Refusal{}, reason));
 }
 
 bool Session::handle(Received& received, Instant now) {
@@ -158,7 +158,6 @@ bool Session::greet(const Received& received) {
   auto& host_name = account_->memory->table().host_name;
   services_.daemon.name().copy(host_name.data(), host_name.size());
   account_->memory->table().round_trip = services_.daemon.host.round_trip_for_new_group();
-  account_->memory->table().knowledge = Knowledge::kWaitingTurns;
   account_->memory->table().must_allocate_loans = user_.is_tenant() ? 1 : 0;
   const Welcome welcome = make_welcome(services_.daemon.self, services_.daemon.settings);
   return send_message(socket(), encode(welcome)) == Transfer::kDone;
@@ -214,7 +213,6 @@ Status Session::admit(const Join& join, std::span<const HostId> hosts, Instant n
 }
 
 void Session::note_failure(MemberNumber number, const Error& error) {
-  if (account_->memory->table().wants_failure_notes == 0) return;
   if (spare_notes_.empty()) spare_notes_.push_back(notes_made_++);
   members_.at(number).failure_note = spare_notes_.back();
   account_->memory->failure_notes().write(spare_notes_.back(), number, error);

@@ -1,0 +1,36 @@
+// A sender's journal knows its source by path, device, inode and time of change, and no archive can
+// hold those. Preloaded, this makes them the same everywhere for a file named "source" that lies in
+// the working directory.
+#define _GNU_SOURCE
+#include <fcntl.h>
+#include <limits.h>
+#include <stdio.h>
+#include <string.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+static const char kPath[] = "/proc/self/cwd/source";
+
+static int leads_to_source(const char* link) {
+  char target[PATH_MAX] = "";
+  if (readlinkat(AT_FDCWD, link, target, sizeof target - 1) < 0) return 0;
+  return strcmp(basename(target), "source") == 0;
+}
+
+ssize_t readlink(const char* link, char* target, size_t room) {
+  if (!leads_to_source(link)) return readlinkat(AT_FDCWD, link, target, room);
+  const size_t size = strnlen(kPath, room);
+  memcpy(target, kPath, size);
+  return (ssize_t)size;
+}
+
+int fstat(int file, struct stat* facts) {
+  if (fstatat(file, "", facts, AT_EMPTY_PATH) != 0) return -1;
+  char link[32];
+  snprintf(link, sizeof link, "/proc/self/fd/%d", file);
+  if (leads_to_source(link)) {
+    facts->st_dev = facts->st_ino = 1;
+    facts->st_ctim = facts->st_mtim = (struct timespec){1, 0};
+  }
+  return 0;
+}

@@ -1,0 +1,58 @@
+"""What earlier releases stored opens whole. They wrote the states themselves: see stored_states.py."""
+import contextlib
+import re
+import subprocess
+from pathlib import Path
+from typing import Iterator
+
+import pytest
+
+from fabrics import PATIENCE, wait_for
+from halls import loopback, wait_for_hosts
+from operating import Job, path_states, status_of
+from stored_states import LONG, RELEASES, WHOLE, StoredFabric
+
+
+@pytest.fixture(params=["0.1", "0.3"])
+def stored(request: pytest.FixtureRequest, program: Path, tmp_path: Path) -> Iterator[StoredFabric]:
+    """As if the release had just been stopped. Only the address is new, so that tests can run side by side."""
+    subprocess.run(["tar", "--extract", "--touch", "--no-same-owner", "--same-permissions", "--directory", tmp_path,
+                    "--file", RELEASES / f"{request.param}-state.tar.xz"], check=True)
+    (tmp_path / "source").write_bytes(LONG)
+    cluster = tmp_path / "fabric/cluster.toml"
+    cluster.write_text(re.sub(r"127(\.\d+){3}", loopback(), cluster.read_text()))
+    with contextlib.closing(StoredFabric(program, tmp_path, request.param)) as fabric:
+        yield fabric
+
+
+def test_transfers_keep_their_outcomes_and_half_sent_files_resume(stored: StoredFabric) -> None:
+    stored.up()
+    wait_for((stored.inbox / "resumes").exists, "the send that no application waits for")
+    assert stored.is_half_sent("sent-again")
+    assert stored.send("sent-again", LONG).wait(PATIENCE) == 0
+
+    for name in "kept", "consumed", "archived":
+        assert stored.ask(name).startswith("saved")
+        assert stored.send(name, WHOLE).wait(PATIENCE) == 0
+    assert stored.ask("cancelled").startswith("cancelled")
+    assert stored.send("cancelled", WHOLE).wait(PATIENCE) == 1
+    assert {file.name: file.read_bytes() for file in stored.inbox.iterdir()} == {
+        "kept": WHOLE, "resumes": LONG, "sent-again": LONG}
+
+
+@pytest.mark.parametrize("lost", ["controller/state/*", "*/state/path-set*"], ids=["hosts", "controller"])
+def test_drains_cabling_and_keys_hold_by_either_record_alone(stored: StoredFabric, lost: str) -> None:
+    key = (stored.directory / "key").read_text()
+    others = list(stored.directory.glob(lost))
+    assert others
+    for record in others:
+        record.unlink()
+    stored.up()
+    wait_for_hosts(stored, 2)
+    status = status_of(stored)
+    assert sorted(status["drains"]) == sorted(stored.drains)
+    assert (status["fabric"]["spines"], status["fabric"]["cabling_version"]) == (3, 2 if stored.has_plan else 0)
+    wait_for(lambda: list(path_states(stored, stored.sender, stored.receiver).values()).count("drained") == 2, "the drains")
+    with Job(stored, [stored.sender, stored.receiver], count=1024):
+        stored.run("key")
+    assert (stored.directory / "key").read_text() == key
