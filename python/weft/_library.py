@@ -69,8 +69,6 @@ def load(path: Path | str) -> ctypes.CDLL:
     """The bare functions, which check nothing but the types of their arguments."""
     loaded = ctypes.CDLL(str(path))
     for name, (result, *arguments) in _SIGNATURES.items():
-        if not hasattr(loaded, name):
-            continue  # The library of an earlier release, which tests compare with this one.
         function = getattr(loaded, name)
         function.restype = result
         function.argtypes = arguments

@@ -127,7 +127,6 @@ class ProcessGroupWeft(ProcessGroupWrapper):
 
         own = _own_host()
         roll_call.add("failures", int(self._follows_failure))
-        roll_call.add("can exchange", 1)  # Replicas of release 0.3.1 cannot.
         hosts = gather("hosts", own)
         tried = _spread(sorted({host for each in hosts for host in each}))
         reached = own and sorted(_reach(set(tried) - set(own)) | (set(tried) & set(own)))
@@ -138,8 +137,7 @@ class ProcessGroupWeft(ProcessGroupWrapper):
 
         self._exchanges = [each for each in self._exchanges if not each.close_if_over()]
         has_failed = roll_call.add("failures", 0) > 0
-        can_exchange = roll_call.add("can exchange", 0) == world_size
-        if not absent and len(tried) > 2 and has_failed and can_exchange:
+        if not absent and len(tried) > 2 and has_failed:
             exchanges = Exchanges(rank, [host for host, in hosts], tried, _LONGEST_ABSENCE_SECONDS)
             self._exchanges.append(exchanges)
             exchanges.start(gather("group ids", exchanges.draw_ids()))

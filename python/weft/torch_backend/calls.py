@@ -59,17 +59,6 @@ class Kind(enum.Enum):
 _KINDS_OF_MESSAGES = {"weft_send": Kind.SEND, "weft_receive": Kind.RECEIVE}
 
 
-class Voting(enum.Enum):
-    """The votes that all ranks of a group know for an exchange (see steps.py), the newest first.
-
-    As they meet, a rank's number begins with the value of its own, and rank 0 answers with theirs.
-    """
-
-    ON_DISTANCE = "votes-distance-"
-    ON_END = "votes-"  # Since 0.3.2.
-    NONE = ""
-
-
 class Queue:
     """Calls that must start in order: a group's collectives, or its messages to or from one peer."""
 
@@ -289,7 +278,6 @@ class Channel:
         self.is_closed = False
         #: Whether its messages are the script's own, and not the steps of collectives.
         self.has_inbox = False
-        self.voting = Voting.NONE
         #: Why the group is aborted, if this process knows a better reason than the abort gives.
         self.cause: Error | None = None
         self._queues: dict[tuple[str, int] | None, Queue] = {}

@@ -44,12 +44,11 @@ class Channels:
         self._connection_for_tags = self._connection
         self._tags_on_it = 1
         try:
-            self._id, self._hosts, voting = meet(self._connection.client, store, rank, size, timeout)
+            self._id, self._hosts = meet(self._connection.client, store, rank, size, timeout)
             #: For collectives, and for messages with tag 0.
             self.main = self._join("main", timeout)
             #: For the later steps of collectives that take several.
             self.steps = self._join("steps", timeout)
-            self.steps.voting = voting
             self._watcher = Watcher(self._join("presence", timeout))
         except BaseException:
             self.close()

@@ -6,7 +6,6 @@ A group's finisher runs them one at a time, so all ranks start the same calls in
 
 import collections
 import contextlib
-import math
 import time
 from typing import Callable, Iterator
 
@@ -16,7 +15,7 @@ from torch import Tensor
 
 from .. import Error, MismatchError
 from .._arrays import Array
-from .calls import Call, Channel, Voting
+from .calls import Call, Channel
 from .tensors import fill, view_of
 
 # A quarter of the requests that a client may have. The rest are left to the application.
@@ -54,9 +53,8 @@ class Front:
         #: Of this rank's messages alone. The size of the group once they have all ended.
         self.own = 1
         self._size = channel.size
-        self._is_voted_on = channel.voting is Voting.ON_DISTANCE
         # Every window covers so many distances, since each has a send and a receive at most.
-        self._reach = MOST_MESSAGES_IN_FLIGHT // 2 if self._is_voted_on else math.inf
+        self._reach = MOST_MESSAGES_IN_FLIGHT // 2
         self._of_all = 1
         self._held: collections.deque[tuple[int, Call]] = collections.deque()
 
@@ -67,15 +65,11 @@ class Front:
         return call.start()
 
     def ballot(self) -> Array:
-        if self._is_voted_on:
-            return numpy.array([self.own], numpy.int32)
-        return numpy.array([self.own == self._size], numpy.uint8)
+        return numpy.array([self.own], numpy.int32)
 
     def count(self, vote: Call) -> bool:
         """Only once the vote has ended. Returns whether the messages of every rank have."""
         least = int(vote.wait()[0])
-        if not self._is_voted_on:
-            return bool(least)
         self._of_all = least
         while self._held and self._held[0][0] < least + self._reach:
             self._held.popleft()[1].end_hold()
@@ -98,8 +92,7 @@ def exchange(
     if in_place:
         arrived = {peer: numpy.empty(part.shape, part.dtype) for peer, part in received.items()}
     front = Front(channel)
-    calls = _pass_messages(channel, front, sent, arrived)
-    yield from calls if channel.voting is Voting.NONE else _end_together(channel, front, calls)
+    yield from _end_together(channel, front, _pass_messages(channel, front, sent, arrived))
     if channel.rank in sent:
         fill(arrived[channel.rank], sent[channel.rank])
     for peer, part in received.items():
