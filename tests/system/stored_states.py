@@ -26,7 +26,8 @@ class StoredFabric(Hall):
     def __init__(self, program: Path, folder: Path, release: str) -> None:
         super().__init__(program, folder / "fabric")
         self.has_plan = release != "0.1"
-        self.sender, self.receiver = ("gpu-a", "gpu-b") if self.has_plan else ("host0", "host1")
+        self.hosts = {0: "gpu-a", 3: "gpu-b"} if self.has_plan else {0: "host0", 1: "host1"}
+        self.sender, self.receiver = self.hosts.values()
         self.drains = ["spine-x", "leaf-a>spine-y"] if self.has_plan else ["spine0", "leaf0>spine1"]
         self.inbox = self.directory / self.receiver / "state/received"
         self._shim = folder / "same_source.so"
@@ -35,6 +36,9 @@ class StoredFabric(Hall):
     def start(self, *arguments: object, **options: object) -> subprocess.Popen[str]:
         return super().start(*arguments, **options, cwd=self.directory.parent,
                              env=self.environment() | {"LD_PRELOAD": str(self._shim)})
+
+    def socket(self, host: int) -> Path:
+        return super().socket(self.hosts[host])
 
     def transfer(self, name: str) -> list[str]:
         return ["send", "--id", name, "--from", self.sender, "--to", self.receiver, "--timeout", "100s"]

@@ -53,6 +53,6 @@ def test_drains_cabling_and_keys_hold_by_either_record_alone(stored: StoredFabri
     assert sorted(status["drains"]) == sorted(stored.drains)
     assert (status["fabric"]["spines"], status["fabric"]["cabling_version"]) == (3, 2 if stored.has_plan else 0)
     wait_for(lambda: list(path_states(stored, stored.sender, stored.receiver).values()).count("drained") == 2, "the drains")
-    with Job(stored, [stored.sender, stored.receiver], count=1024):
+    with Job(stored, list(stored.hosts), count=1024):
         stored.run("key")
     assert (stored.directory / "key").read_text() == key
