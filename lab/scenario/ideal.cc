@@ -31,7 +31,7 @@ class Traffic {
   }
 
   // By leaves, since there are four million pairs of hosts at full size.
-  void add_all_to_all(const std::vector<HostId>& hosts, double size) {
+  void add_all_to_all(std::span<const HostId> hosts, double size) {
     std::map<LeafId, double> hosts_on;
     for (HostId host : hosts) {
       add_on_host_links(host, host, size);
@@ -45,7 +45,7 @@ class Traffic {
     }
   }
 
-  void add_all_reduce(const std::vector<HostId>& ranks, Algorithm algorithm, double size) {
+  void add_all_reduce(std::span<const HostId> ranks, Algorithm algorithm, double size) {
     const size_t count = ranks.size();
     const double sent = 2 * size * static_cast<double>(count - 1) / static_cast<double>(count);
     for (size_t rank = 0; rank < count; ++rank) {
@@ -102,40 +102,73 @@ Ideal::Loads Ideal::loads(const Workload& workload, int step) const {
   const bool has_fixed_pairs =
       job.algorithm == Algorithm::kRing || job.algorithm == Algorithm::kHalvingDoubling;
   if (job.kind == JobKind::kAllReduce && !has_fixed_pairs) {
-    return loads_of_any_all_reduce(workload.ranks(), size);
+    return loads_of_any_all_reduce(workload);
   }
   Traffic traffic(shape_);
-  if (job.kind == JobKind::kAllToAll) traffic.add_all_to_all(workload.ranks(), size);
-  if (job.kind == JobKind::kAllReduce) {
-    traffic.add_all_reduce(workload.ranks(), job.algorithm, size);
+  for (int group = 0; group < job.groups; ++group) {
+    if (job.kind == JobKind::kAllToAll) traffic.add_all_to_all(workload.group(group), size);
+    if (job.kind == JobKind::kAllReduce) {
+      traffic.add_all_reduce(workload.group(group), job.algorithm, size);
+    }
   }
   for (const Transfer& transfer : workload.transfers(step)) {
     traffic.add(transfer.from, transfer.to, static_cast<double>(transfer.bytes));
   }
   Loads loads;
   for (const auto& [cut, bytes] : traffic.cuts()) {
-    double& most =
-        loads[cut.touches_host() ? profile_of({{cut}}) : profile_between(cut.from, cut.to)];
+    double& most = loads[profile_of_cut(cut)];
     most = std::max(most, bytes);
   }
   return loads;
 }
 
-// Whatever the algorithm, each of N hosts sends and receives the tensor once, and all together do
-// so 2(N-1) times.
-Ideal::Loads Ideal::loads_of_any_all_reduce(const std::vector<HostId>& hosts, double size) const {
+// Whatever the algorithm, each of a group's N hosts sends and receives the tensor once, and all
+// together do so 2(N-1) times. So do the leaves that it spans, whose uplinks all groups share.
+Ideal::Loads Ideal::loads_of_any_all_reduce(const Workload& workload) const {
+  const auto size = static_cast<double>(workload.job().size);
   Loads loads;
+  Parties leaves;
+  for (int group = 0; group < workload.job().groups; ++group) {
+    std::set<NodeId> own_hosts;
+    std::set<NodeId> own_leaves;
+    for (const HostId host : workload.group(group)) {
+      own_hosts.insert(NodeId::host(host));
+      own_leaves.insert(NodeId::leaf(shape_.leaf_of(host)));
+    }
+    Parties hosts;
+    hosts.add(own_hosts, size);
+    add_loads(loads, hosts);
+    leaves.add(own_leaves, size);
+  }
+  if (leaves.together > 0) add_loads(loads, leaves);
+  return loads;
+}
+
+void Ideal::Parties::add(const std::set<NodeId>& group, double size) {
+  if (group.size() < 2) return;
+  for (const NodeId node : group) each[node] += size;
+  together += 2 * size * static_cast<double>(group.size() - 1);
+}
+
+void Ideal::add_loads(Loads& loads, const Parties& parties) const {
+  const auto add = [&loads](const Profile& profile, double bytes) {
+    double& most = loads[profile];
+    most = std::max(most, bytes);
+  };
   for (const bool is_sending : {true, false}) {
     Profile together(changes_.size() - 1);
-    for (const HostId host : hosts) {
-      const Link up = shape_.link_from(NodeId::host(host), 0);
-      const Profile profile = profile_of({{is_sending ? up : up.reversed()}});
+    for (const auto& [node, bytes] : parties.each) {
+      const Link up = node.is_host() ? shape_.link_from(node, 0) : Link{node, NodeId()};
+      const Profile profile = profile_of_cut(is_sending ? up : up.reversed());
       std::ranges::transform(together, profile, together.begin(), std::plus());
-      loads.emplace(profile, size);
+      add(profile, bytes);
     }
-    loads[together] = 2 * size * static_cast<double>(hosts.size() - 1);
+    add(together, parties.together);
   }
-  return loads;
+}
+
+Ideal::Profile Ideal::profile_of_cut(Link cut) const {
+  return cut.touches_host() ? profile_of({{cut}}) : profile_between(cut.from, cut.to);
 }
 
 double Ideal::seconds(const Loads& loads, Duration start) const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <vector>
 
 #include "lab/scenario/scenario.h"
@@ -35,7 +36,17 @@ class Ideal {
   };
   using Route = std::vector<Link>;
 
-  Loads loads_of_any_all_reduce(const std::vector<HostId>& hosts, double size) const;
+  // Hosts or leaves, and the least that all-reduces make them carry each way.
+  struct Parties {
+    std::map<NodeId, double> each;
+    double together = 0;
+
+    void add(const std::set<NodeId>& group, double size);
+  };
+
+  Loads loads_of_any_all_reduce(const Workload& workload) const;
+  void add_loads(Loads& loads, const Parties& parties) const;
+  Profile profile_of_cut(Link cut) const;
   Profile profile_of(const std::vector<Route>& routes) const;
   Profile profile_between(NodeId from_leaf, NodeId to_leaf) const;
 

@@ -49,6 +49,17 @@ void read_fabric(TableReader& table, Scenario& scenario) {
   settings.hop_delay = delays.link_delay;
 }
 
+void read_groups(TableReader& table, Job& job) {
+  int groups = 1;
+  table.integer("groups", groups, 1, std::max<int64_t>(1, std::ssize(job.hosts) / 2));
+  if (job.hosts.size() % groups != 0) {
+    return table.fail("groups",
+                      fmt::format("the groups must be equal; write a divisor of the job's {} hosts",
+                                  job.hosts.size()));
+  }
+  job.groups = groups;
+}
+
 void read_all_reduce(TableReader& table, Job& job) {
   table.choice("algorithm", job.algorithm, kAlgorithmNames);
   size_t type = 0;
@@ -56,10 +67,11 @@ void read_all_reduce(TableReader& table, Job& job) {
   job.type = kTypes[type];
   table.integer("ranks_per_host", job.ranks_per_host, 1, kMostRanksPerHost);
   table.integer("regroup_at", job.regroup_at, 1, kMostSteps);
-  if (job.algorithm == Algorithm::kHalvingDoubling && !std::has_single_bit(job.hosts.size())) {
+  if (job.algorithm == Algorithm::kHalvingDoubling &&
+      !std::has_single_bit<unsigned>(job.hosts_per_group())) {
     table.fail("algorithm", fmt::format("halving-doubling needs a power of two of hosts, not {}; "
                                         "change the hosts, or write \"ring\" or \"auto\"",
-                                        job.hosts.size()));
+                                        job.hosts_per_group()));
   }
   if (job.size % size_of(job.type) != 0) {
     table.fail("size", fmt::format("a tensor holds {}; write a multiple of {}B", name_of(job.type),
@@ -106,6 +118,7 @@ Job read_job(TableReader& table, const Scenario& scenario) {
   table.parsed("timeout", job.timeout, parse_duration);
   if (job.timeout == 0s) table.fail("timeout", "every step would fail; write a longer time");
 
+  if (job.kind != JobKind::kTransfers) read_groups(table, job);
   if (job.kind == JobKind::kAllReduce) read_all_reduce(table, job);
   if (job.kind == JobKind::kTransfers) read_transfers(table, job);
   return job;

@@ -26,6 +26,7 @@ struct Job {
   JobKind kind = JobKind::kAllReduce;
   std::vector<HostId> hosts;  // In rising order; at least two.
   Placement placement = Placement::kPacked;
+  int groups = 1;  // Equal runs of the hosts in rank order, which each do the job by themselves.
   Algorithm algorithm = Algorithm::kAuto;
   Element type = Element::kFloat32;  // Or kBfloat16.
   int ranks_per_host = 1;
@@ -42,6 +43,8 @@ struct Job {
   double zipf = 0;
   int64_t min_size = 0;
   bool durable = false;
+
+  int hosts_per_group() const { return static_cast<int>(hosts.size()) / groups; }
 };
 
 // The delays that only a simulated fabric can be given.

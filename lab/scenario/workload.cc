@@ -67,23 +67,26 @@ std::vector<Transfer> Workload::transfers(int step) const {
     return draw_transfers(job_, ranks_, Random(seed_for(seed_, kTransfers, step)));
   }
   std::vector<Transfer> transfers;
-  for (size_t rank = 0; rank < ranks_.size(); ++rank) {
-    if (job_.kind == JobKind::kPermutation) {
-      transfers.push_back({ranks_[rank], ranks_[(rank + 1) % ranks_.size()], job_.size});
-    } else if (job_.kind == JobKind::kIncast && rank > 0) {
-      transfers.push_back({ranks_[rank], ranks_[0], job_.size});
+  for (int index = 0; index < job_.groups; ++index) {
+    const std::span<const HostId> hosts = group(index);
+    for (size_t rank = 0; rank < hosts.size(); ++rank) {
+      if (job_.kind == JobKind::kPermutation) {
+        transfers.push_back({hosts[rank], hosts[(rank + 1) % hosts.size()], job_.size});
+      } else if (job_.kind == JobKind::kIncast && rank > 0) {
+        transfers.push_back({hosts[rank], hosts[0], job_.size});
+      }
     }
   }
   return transfers;
 }
 
 int64_t Workload::part_bytes() const {
-  const int64_t others = static_cast<int64_t>(ranks_.size()) - 1;
+  const int64_t others = job_.hosts_per_group() - 1;
   return (job_.size + others - 1) / others;
 }
 
-uint64_t Workload::step_seed(int step) const {
-  return seed_for(seed_, kData, step);
+uint64_t Workload::step_seed(int step, int group) const {
+  return seed_for(seed_, kData, step) + mix(group);
 }
 
 }  // namespace weft

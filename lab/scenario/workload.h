@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 #include <vector>
 
 #include "lab/scenario/scenario.h"
@@ -26,6 +27,12 @@ class Workload {
   // The job's hosts in rank order.
   const std::vector<HostId>& ranks() const { return ranks_; }
 
+  // Those of one of its groups.
+  std::span<const HostId> group(int index) const {
+    return std::span(ranks_).subspan(static_cast<size_t>(index) * job_.hosts_per_group(),
+                                     job_.hosts_per_group());
+  }
+
   // How long after a step's release the host at `rank` enters it.
   Duration lateness(int step, int rank) const;
 
@@ -36,11 +43,12 @@ class Workload {
   // others.
   std::vector<Transfer> transfers(int step) const;
 
-  // What a host of an all-to-all sends to each other one: size / (hosts - 1), rounded up.
+  // What a host of an all-to-all sends to each other one of its group: size / (hosts - 1), rounded
+  // up.
   int64_t part_bytes() const;
 
-  // Differs for every scenario seed, job and step: for the step's data.
-  uint64_t step_seed(int step) const;
+  // Differs for every scenario seed, job, step and group: for the step's data.
+  uint64_t step_seed(int step, int group = 0) const;
 
  private:
   Job job_;

@@ -5,7 +5,7 @@
 namespace weft::sim {
 namespace {
 
-std::shared_ptr<const Roster> roster_of(const std::vector<HostId>& hosts, int ranks_per_host,
+std::shared_ptr<const Roster> roster_of(std::span<const HostId> hosts, int ranks_per_host,
                                         const Shape& shape, Duration round_trip = 0s) {
   std::vector<HostId> host_of_rank;
   for (const HostId host : hosts) host_of_rank.insert(host_of_rank.end(), ranks_per_host, host);
@@ -40,39 +40,46 @@ JobRunner::JobRunner(const Scenario& scenario, int index, Fabric& fabric, Instan
       steps_(scenario, index),
       fabric_(fabric),
       origin_(origin),
-      group_(mix(scenario.seed, index)),
-      roster_(
-          roster_of(workload_.ranks(), workload_.job().ranks_per_host, scenario.settings.shape)),
       rank_of_host_(scenario.settings.shape.hosts()) {
   for (int rank = 0; rank < std::ssize(workload_.ranks()); ++rank) {
     rank_of_host_[workload_.ranks()[rank]] = rank;
   }
+  for (int group = 0; group < workload_.job().groups; ++group) {
+    groups_.push_back({mix(scenario.seed, index) + mix(group),
+                       roster_of(workload_.group(group), workload_.job().ranks_per_host,
+                                 scenario.settings.shape)});
+  }
   release();
 }
 
-Task JobRunner::common_task(int step) const {
+Task JobRunner::task_of(int step, int group) const {
   return {.job = index_,
-          .id = {group_, static_cast<uint64_t>(step - first_step_of_group_)},
+          .id = {groups_[group].id, static_cast<uint64_t>(step - first_step_of_group_)},
           .collective = collective_of(workload_),
-          .roster = roster_,
-          .data_seed = workload_.step_seed(step),
+          .roster = groups_[group].roster,
+          .data_seed = workload_.step_seed(step, group),
           .timeout = workload_.job().timeout,
           .durable = workload_.job().durable};
 }
 
 std::vector<std::shared_ptr<const Task>> JobRunner::tasks_of(int step) const {
-  const Task common = common_task(step);
-  if (workload_.job().kind != JobKind::kTransfers) return {std::make_shared<const Task>(common)};
+  std::vector<std::shared_ptr<const Task>> tasks;
+  if (workload_.job().kind != JobKind::kTransfers) {
+    for (int group = 0; group < std::ssize(groups_); ++group) {
+      tasks.push_back(std::make_shared<const Task>(task_of(step, group)));
+    }
+    return tasks;
+  }
 
   // Each transfer is a group of its own, so that one's failure leaves the others alone.
-  std::vector<std::shared_ptr<const Task>> tasks;
+  const Task common = task_of(step, 0);
   for (const Transfer& transfer : workload_.transfers(step)) {
     Task task = common;
     task.transfer = static_cast<int>(tasks.size());
     task.data_seed = mix(common.data_seed, task.transfer);
     task.id = {task.data_seed, 0};
     task.collective.count = transfer.bytes;
-    task.roster = roster_of({transfer.from, transfer.to}, 1, scenario_.settings.shape);
+    task.roster = roster_of({{transfer.from, transfer.to}}, 1, scenario_.settings.shape);
     tasks.push_back(std::make_shared<const Task>(std::move(task)));
   }
   return tasks;
@@ -80,11 +87,14 @@ std::vector<std::shared_ptr<const Task>> JobRunner::tasks_of(int step) const {
 
 // Rank 0 draws the id, and with it hands round what its host has measured.
 void JobRunner::regroup() {
-  const Host* first = fabric_.host(roster_->host_of(0)).machine();
-  roster_ = roster_of(workload_.ranks(), workload_.job().ranks_per_host, scenario_.settings.shape,
-                      first != nullptr ? first->round_trip_for_new_group() : 0s);
   first_step_of_group_ = steps_.step();
-  group_ = mix(group_, first_step_of_group_);
+  for (int group = 0; group < std::ssize(groups_); ++group) {
+    const std::span<const HostId> hosts = workload_.group(group);
+    const Host* first = fabric_.host(hosts.front()).machine();
+    groups_[group] = {mix(groups_[group].id, first_step_of_group_),
+                      roster_of(hosts, workload_.job().ranks_per_host, scenario_.settings.shape,
+                                first != nullptr ? first->round_trip_for_new_group() : 0s)};
+  }
 }
 
 void JobRunner::release() {

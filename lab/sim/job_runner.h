@@ -24,10 +24,15 @@ class JobRunner {
   bool is_over() const { return steps_.is_over(); }
 
  private:
+  struct Group {
+    GroupId id = 0;
+    std::shared_ptr<const Roster> roster;
+  };
+
   void regroup();
   void release();
   std::vector<std::shared_ptr<const Task>> tasks_of(int step) const;
-  Task common_task(int step) const;
+  Task task_of(int step, int group) const;
 
   const Scenario& scenario_;
   int index_;
@@ -35,9 +40,8 @@ class JobRunner {
   const Workload& workload_ = steps_.workload();
   Fabric& fabric_;
   Instant origin_;
-  GroupId group_;
+  std::vector<Group> groups_;
   int first_step_of_group_ = 0;
-  std::shared_ptr<const Roster> roster_;
   std::vector<int> rank_of_host_;
   int64_t endings_left_ = 0;
 };

@@ -22,8 +22,14 @@ FAULTS = [{"kind": "down", "link": "leaf1-spine0", "at": "300us"},
     {"kind": "allreduce", "algorithm": "halving-doubling", "placement": "random"},
     {"kind": "allreduce", "algorithm": "auto"},
     {"kind": "alltoall"},
+    {"kind": "allreduce", "placement": "striped", "groups": 8},
+    {"kind": "allreduce", "placement": "random", "groups": 4, "regroup_at": 1},
+    {"kind": "allreduce", "algorithm": "ring", "placement": "random", "groups": 2},
+    {"kind": "alltoall", "placement": "random", "groups": 2},
+    {"kind": "permutation", "placement": "striped", "groups": 4},
+    {"kind": "incast", "placement": "random", "groups": 4},
     {"kind": "transfers", "count": 40, "zipf": 1.0, "min_size": "1MB"},
-], ids=lambda job: job.get("algorithm", job["kind"]))
+], ids=lambda job: job.get("algorithm", job["kind"]) + "-groups" * ("groups" in job))
 def test_the_judge_agrees_with_the_ideal_and_the_blame(program, tmp_path, job):
     job = {"name": "job", "size": "8MiB", "steps": 3} | job
     scenario = write_scenario(tmp_path, [job], FAULTS, **FABRIC).rename(tmp_path / "sim-it.toml")

@@ -54,12 +54,14 @@ class AllReduceTask : public CollectiveTask {
   size_t memory_needed() const override { return 2 * rank_.job().size; }
 
   Status prepare(int step) override {
-    tensors(step).fill_input(elements<Stored>(input()), rank_.role.rank());
+    tensors(step).fill_input(elements<Stored>(input()), rank_.number());
     return {};
   }
 
  protected:
-  Data tensors(int step) const { return {rank_.workload.step_seed(step), rank_.count()}; }
+  Data tensors(int step) const {
+    return {rank_.workload.step_seed(step, rank_.group_index()), rank_.count()};
+  }
   std::span<const Stored> sum() const { return elements<Stored>(output()); }
 
  private:
@@ -70,7 +72,7 @@ class AllReduceTask : public CollectiveTask {
   }
 
   bool is_input_intact(int step) const override {
-    return tensors(step).is_input(elements<Stored>(input()), rank_.role.rank());
+    return tensors(step).is_input(elements<Stored>(input()), rank_.number());
   }
 };
 
@@ -93,12 +95,12 @@ class InexactSumTask : public AllReduceTask<NormalTensors, uint16_t> {
     SumError error;
     for (int rank = 0; rank < rank_.count(); ++rank) {
       // Ranks that have failed check no share.
-      if (rank == rank_.role.rank() || step_failed) {
+      if (rank == rank_.number() || step_failed) {
         error += tensors(step).error_in_share(sum(), rank);
       }
     }
     Prepared prepared = verdict(error.outliers == 0 && !(step_failed && error.has_excess_rms()));
-    (*prepared.mutable_digests())[0] = NormalTensors::digest_of(sum());
+    (*prepared.mutable_digests())[rank_.group_index()] = NormalTensors::digest_of(sum());
     if (step_failed) return prepared;
     prepared.set_elements(error.elements);
     prepared.set_squares(error.squares);
@@ -115,7 +117,7 @@ class AllToAllTask : public CollectiveTask {
 
   Status prepare(int step) override {
     for (int other = 0; other < rank_.count(); ++other) {
-      fill_bytes(part(input(), other), seed_of(step, rank_.role.rank(), other));
+      fill_bytes(part(input(), other), seed_of(step, rank_.number(), other));
     }
     return {};
   }
@@ -128,7 +130,7 @@ class AllToAllTask : public CollectiveTask {
 
   Prepared check_output(int step, bool /*step_failed*/) const override {
     for (int other = 0; other < rank_.count(); ++other) {
-      if (!holds_bytes(part(output(), other), seed_of(step, other, rank_.role.rank()))) {
+      if (!holds_bytes(part(output(), other), seed_of(step, other, rank_.number()))) {
         return verdict(false);
       }
     }
@@ -137,7 +139,7 @@ class AllToAllTask : public CollectiveTask {
 
   bool is_input_intact(int step) const override {
     for (int other = 0; other < rank_.count(); ++other) {
-      if (!holds_bytes(part(input(), other), seed_of(step, rank_.role.rank(), other))) return false;
+      if (!holds_bytes(part(input(), other), seed_of(step, rank_.number(), other))) return false;
     }
     return true;
   }
@@ -149,7 +151,7 @@ class AllToAllTask : public CollectiveTask {
   }
 
   uint64_t seed_of(int step, int from, int to) const {
-    return mix(mix(rank_.workload.step_seed(step), from), to);
+    return mix(mix(rank_.workload.step_seed(step, rank_.group_index()), from), to);
   }
 };
 

@@ -79,13 +79,15 @@ class RankProcess {
 
   Status form_group() {
     std::vector<int> hosts;
-    for (HostId host : rank_->workload.ranks()) {
+    for (HostId host : rank_->workload.group(rank_->group_index())) {
       hosts.insert(hosts.end(), rank_->job().ranks_per_host, host);
     }
     weft_group_id id{};
     const std::string& bytes = rank_->role.run().group_ids(rank_->role.job());
     std::memcpy(id.bytes, bytes.data(), std::min(bytes.size(), sizeof(id.bytes)));
-    return status_of(weft_group_create(rank_->client, &id, rank_->role.rank(), rank_->count(),
+    const int group = rank_->group_index();  // The job's groups share the rest of its id.
+    std::memcpy(id.bytes, &group, sizeof group);
+    return status_of(weft_group_create(rank_->client, &id, rank_->number(), rank_->count(),
                                        hosts.data(), to_seconds(rank_->job().timeout),
                                        &rank_->group));
   }

@@ -20,9 +20,13 @@ struct Rank {
   std::span<std::byte> memory;  // Shared with the daemon.
 
   const Job& job() const { return workload.job(); }
-  int count() const { return static_cast<int>(job().hosts.size()) * job().ranks_per_host; }
   int host_rank() const { return role.rank() / job().ranks_per_host; }
   HostId host() const { return workload.ranks()[host_rank()]; }
+
+  // Which of the job's groups it is in, how many ranks that has, and its own number there.
+  int group_index() const { return role.rank() / count(); }
+  int count() const { return job().hosts_per_group() * job().ranks_per_host; }
+  int number() const { return role.rank() % count(); }
 };
 
 // What one rank does in each step of a job. There is one implementation for each kind of job.

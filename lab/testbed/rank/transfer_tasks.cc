@@ -84,7 +84,7 @@ class MessageTask : public RankTask {
  public:
   explicit MessageTask(Rank& rank) : rank_(rank) {
     for (int index = 0; index < rank.count(); ++index) {
-      rank_of_[rank.workload.ranks()[index]] = index;
+      rank_of_[rank.workload.group(rank.group_index())[index]] = index;
     }
   }
 

@@ -86,6 +86,7 @@ TEST(Scenario, ErrorsNameTheFileTheLineAndTheMend) {
   EXPECT_THAT(error_of("stesp = 3"), says(9, "steps"));
   EXPECT_THAT(error_of("steps = 0"), says(9, "from 1"));
   EXPECT_THAT(error_of("type = 'int32'"), says(9, "float32, bfloat16"));
+  EXPECT_THAT(error_of("groups = 4"), says(9, "to 2"));
   EXPECT_THAT(error_of("gap = 5"), says(9, "in quotes"));
   EXPECT_THAT(error_of("gap = 5ms"), says(9, "not TOML"));
   EXPECT_THAT(error_of("count = 5"), says(9, "of kind allreduce"));
