@@ -34,6 +34,7 @@ void Authenticator::set_keys(const KeyRing& keys) {
     const std::optional<FabricKey>& key = keys.accepted[number];
     if (key == keys_.accepted[number]) continue;
     derivers_[number].reset();
+    closed_[number] = {};
     if (key) derivers_[number].emplace(key->derive("packets").bytes);
     std::erase_if(by_id_, [&](const auto& each) { return each.first.key_number == number; });
     sessions_.remove_if([&](const Session& each) { return each.key.id.key_number == number; });
@@ -91,19 +92,31 @@ Authenticator::Finding Authenticator::verify(const Tag& tag, const TagParameters
   if (!are_equal(tag, gmac.tag(nonce_of(source, self_, parameters.counter), header, body))) {
     return Finding::kBadTag;
   }
-  const auto session = is_known ? known->second : keep_candidate();
+  // A replay reopens no window, so a recording of old sessions cannot push the live ones out.
+  const std::optional<uint32_t> highest_seen =
+      is_known ? std::nullopt : closed_[id.key_number].highest_counter(source, id.session);
+  if (highest_seen && parameters.counter <= *highest_seen) return Finding::kReplayed;
+  const auto session = is_known ? known->second : keep_candidate(highest_seen);
   if (!session->window.admit(parameters.counter)) return Finding::kReplayed;
   sessions_.splice(sessions_.begin(), sessions_, session);
   return Finding::kNew;
 }
 
-std::list<Authenticator::Session>::iterator Authenticator::keep_candidate() {
-  if (sessions_.size() == kMostSessions) {
-    by_id_.erase(sessions_.back().key.id);
-    sessions_.pop_back();
-  }
-  sessions_.push_front({.key = std::exchange(candidate_, SessionKey())});
+std::list<Authenticator::Session>::iterator Authenticator::keep_candidate(
+    std::optional<uint32_t> highest_seen) {
+  sources_heard_.insert(candidate_.id.source.bits());
+  if (sessions_.size() == sources_heard_.size() + kSpareSessions) close_longest_idle();
+  sessions_.push_front(
+      {.key = std::exchange(candidate_, SessionKey()),
+       .window = highest_seen ? ReplayWindow::above(*highest_seen) : ReplayWindow()});
   return by_id_[sessions_.front().key.id] = sessions_.begin();
+}
+
+void Authenticator::close_longest_idle() {
+  const auto& [key, window] = sessions_.back();
+  closed_[key.id.key_number].add(key.id.source, key.id.session, window.highest());
+  by_id_.erase(key.id);
+  sessions_.pop_back();
 }
 
 }  // namespace weft

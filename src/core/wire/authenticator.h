@@ -5,10 +5,12 @@
 #include <list>
 #include <optional>
 #include <unordered_map>
+#include <unordered_set>
 #include <vector>
 
 #include "core/base/random.h"
 #include "core/topology/node_id.h"
+#include "core/wire/closed_windows.h"
 #include "core/wire/key_ring.h"
 #include "core/wire/mac.h"
 #include "core/wire/replay_window.h"
@@ -53,10 +55,10 @@ class Authenticator {
   uint64_t keys_derived() const { return keys_derived_; }
 
  private:
-  // Of all sources together, so that one may have several at once: a session for each lane, or an
-  // old and a new one. They take about 3 KB each. Only a holder of the key can make a session, so
-  // to have a live one forgotten a stranger must have recorded this many others.
-  static constexpr size_t kMostSessions = 8192;
+  // There is a key and a window, about 3 KB, for each host that has been heard and this many more,
+  // since a host may have several sessions at once: one for each lane, or an old and a new one.
+  // Beyond that the longest idle is closed, which can lose only its packets that were overtaken.
+  static constexpr size_t kSpareSessions = 8192;
 
   struct SessionId {
     NodeId source;
@@ -78,7 +80,8 @@ class Authenticator {
   };
 
   void derive(SessionKey& key, const SessionId& id);
-  std::list<Session>::iterator keep_candidate();
+  std::list<Session>::iterator keep_candidate(std::optional<uint32_t> highest_seen);
+  void close_longest_idle();
 
   NodeId self_;
   KeyRing keys_;
@@ -91,7 +94,9 @@ class Authenticator {
 
   std::list<Session> sessions_;  // That which last had a new packet comes first.
   std::unordered_map<SessionId, std::list<Session>::iterator, Hash> by_id_;
-  SessionKey candidate_;  // Derived, and not yet proved by a packet.
+  std::unordered_set<uint16_t> sources_heard_;
+  std::array<ClosedWindows, KeyRing::kNumbers> closed_;  // By key number.
+  SessionKey candidate_;                                 // Derived, and not yet proved by a packet.
   uint64_t keys_derived_ = 0;
 };
 

@@ -14,6 +14,17 @@ class ReplayWindow {
   // 1.4 ms of data to one host at 400 Gb/s, where a full queue delays a packet by 21 us.
   static constexpr uint32_t kWidth = 16384 - 64;
 
+  // A window that takes every counter up to this one for a replay.
+  static ReplayWindow above(uint32_t highest) {
+    ReplayWindow window;
+    window.highest_ = highest;
+    window.seen_.fill(UINT64_MAX);
+    window.word_of(highest) >>= 63 - highest % 64;
+    return window;
+  }
+
+  uint32_t highest() const { return highest_; }
+
   // Whether the counter is new. It must come from a packet whose tag has been checked.
   bool admit(uint32_t counter) {
     if (counter > highest_) {

@@ -311,6 +311,62 @@ TEST_F(CodecTest, ABusySessionOutlastsAnyNumberOfOldOnes) {
   EXPECT_EQ(decode(first), Decoded::kReplayed);
 }
 
+TEST_F(CodecTest, AnIdleSessionIsNeitherReplayedNorShutOutAfterAnyNumberOfOthers) {
+  std::vector<Bytes> accepted;
+  for (uint64_t round = 0; round < 2; ++round) {
+    for (int count = 0; count < 100; ++count) {
+      ASSERT_EQ(decode(accepted.emplace_back(encode(data_packet(8)))), Decoded::kAccepted);
+    }
+    for (uint64_t other = 0; other < 10'000; ++other) {
+      const auto bytes =
+          Codec(test_keys(), kSender, mix(other, round)).encode_header(data_packet(0));
+      ASSERT_EQ(decode(accepted.emplace_back(bytes.begin(), bytes.end())), Decoded::kAccepted);
+    }
+    for (const Bytes& bytes : accepted) ASSERT_EQ(decode(bytes), Decoded::kReplayed);
+  }
+}
+
+TEST_F(CodecTest, PacketsOf16384HostsMayAllBeOutOfOrderAtOnce) {
+  std::vector<HeaderBytes> overtaken;
+  Packet packet = data_packet(0);
+  for (int host = 0; host < 16'384; ++host) {
+    packet.source = NodeId::host(host);
+    Codec sender(test_keys(), packet.source, mix(host));
+    overtaken.push_back(sender.encode_header(packet));
+    ASSERT_EQ(decode(sender.encode_header(packet)), Decoded::kAccepted);
+  }
+  for (const Decoded outcome : {Decoded::kAccepted, Decoded::kReplayed}) {
+    for (const HeaderBytes& bytes : overtaken) ASSERT_EQ(decode(bytes), outcome);
+  }
+}
+
+TEST(ClosedWindowsTest, OneEntryCoversAllSessionsOfOneStartAndNoOthers) {
+  constexpr uint64_t kFirst = 1'000'000, kLast = kFirst + 300'000;
+  ClosedWindows closed;
+  for (uint64_t session = kFirst; session <= kLast; session += 3) closed.add(kSender, session, 7);
+  closed.add(kSender, kFirst + 1, 9);
+  EXPECT_EQ(closed.entries(), 1);
+  closed.add(kSender, 2 * kLast, 8);
+  closed.add(kReceiver, 2 * kLast + 2, 8);
+
+  EXPECT_EQ(closed.highest_counter(kSender, kFirst), UINT32_MAX);
+  EXPECT_EQ(closed.highest_counter(kSender, kLast), 7);
+  EXPECT_EQ(closed.highest_counter(kSender, 2 * kLast), 8);
+  for (const uint64_t session : {kFirst - 1, kLast + 1, 2 * kLast + 2}) {
+    EXPECT_FALSE(closed.highest_counter(kSender, session)) << session;
+  }
+  EXPECT_FALSE(closed.highest_counter(kReceiver, kLast));
+}
+
+TEST(ReplayWindowTest, OnceReopenedLetsInOnlyWhatIsAboveItsHighest) {
+  for (const uint32_t highest : {0U, 63U, 64U, 100U, 100'000U}) {
+    ReplayWindow window = ReplayWindow::above(highest);
+    for (uint32_t counter = highest + 200; counter-- > 0;) {
+      ASSERT_EQ(window.admit(counter), counter > highest) << counter << " after " << highest;
+    }
+  }
+}
+
 TEST(ReplayWindowTest, AgreesWithASetOfAllCounters) {
   Random random(1);
   for (const uint32_t first : {0U, UINT32_MAX - 3'000'000}) {
