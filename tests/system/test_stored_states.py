@@ -13,7 +13,7 @@ from operating import Job, path_states, status_of
 from stored_states import LONG, RELEASES, WHOLE, StoredFabric
 
 
-@pytest.fixture(params=["0.1", "0.3"])
+@pytest.fixture(params=["0.1", "0.2", "0.3"])
 def stored(request: pytest.FixtureRequest, program: Path, tmp_path: Path) -> Iterator[StoredFabric]:
     """As if the release had just been stopped. Only the address is new, so that tests can run side by side."""
     subprocess.run(["tar", "--extract", "--touch", "--no-same-owner", "--same-permissions", "--directory", tmp_path,
