@@ -1,14 +1,9 @@
 """Files that a client has begun to send go on after it disconnects, whatever its daemon is doing."""
-import os
 import re
 import resource
-import signal
-import socket
-import struct
 
 import pytest
 
-import local_protocol as protocol
 from c_api import ABORTED, FILE_CANCELLED, FILE_UNKNOWN, PENDING, TIMED_OUT, failure_of
 from fabrics import PATIENCE, wait_for
 
@@ -163,38 +158,3 @@ def test_a_send_that_waits_for_a_place_times_out_or_is_cancelled(fabric, library
     assert failure_of(lambda: library.call("flush_files", client.handle, -1.0)).status == TIMED_OUT
     failure = failure_of(lambda: hasty.wait(PATIENCE))
     assert failure.status == TIMED_OUT and "no room" in str(failure), failure
-
-
-def test_orders_that_an_older_library_repeats_take_no_further_places(fabric, tmp_path):
-    """It repeats them after a restart, and is refused if it finds no place."""
-    (source := tmp_path / "source").write_bytes(b"x")
-    fabric.run("fault", "pause", "host3")
-    first, second = [protocol.RawClient(fabric.socket(0)) for _ in range(2)]
-
-    def order(client, slot, transfer, receiver):
-        message = struct.pack("IIQII", protocol.FILE, slot, transfer, receiver, 1_800_000) + b"%d" % transfer
-        with open(source, "rb") as file:
-            socket.send_fds(client.socket, [message], [file.fileno()])
-
-    for number in range(1020):
-        order(first, number, number, 3)
-    order(first, 1020, 1020, 2)
-    assert wait_for(lambda: first.memory.outcome(1020), "an outcome") == protocol.SUCCEEDED
-    os.kill(daemon := fabric.pid("host0"), signal.SIGSTOP)  # So that it reads these in one turn.
-    for number in range(12):
-        order(second, number, number, 3)
-    order(second, 12, 1021, 2)
-    os.kill(daemon, signal.SIGCONT)
-    assert wait_for(lambda: second.memory.outcome(12), "an outcome") == protocol.SUCCEEDED
-
-
-def test_an_older_librarys_send_waits_for_a_place_too(fabric, library, tmp_path):
-    """After a restart, transfers that were reported already can take the places for a while."""
-    fill_host(fabric, library, source := tmp_path / "source")
-    client = protocol.RawClient(fabric.socket(0))
-    with open(source, "rb") as file:
-        socket.send_fds(client.socket, [protocol.file_order(2, b"0")], [file.fileno()])
-    wait_for(lambda: client.memory.has_started(1), "the order to be read")
-    assert library.connect(fabric.socket(0)).ask_file("none", 2).state == FILE_UNKNOWN
-    fabric.run("fault", "heal")
-    assert wait_for(lambda: client.memory.outcome(1), "an outcome") == protocol.SUCCEEDED

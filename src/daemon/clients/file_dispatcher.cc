@@ -30,11 +30,6 @@ bool fits(const User& user, size_t own, size_t used) {
   return is_within_share(user.id(), own, kPlaces - std::min(kPlaces, used));
 }
 
-// Whether the library that left this with an order knows of FilePlace. Those up to 0.3.1 do not.
-bool knows_places(int32_t place) {
-  return place == kPlaceWanted || place == kPlaceClaimed || place == kPlaceBequeathed;
-}
-
 uint64_t owner_of(TransferId id) {
   return mix(id, kFileSequence) | 1;
 }
@@ -134,23 +129,12 @@ void FileDispatcher::order(const User& user, const FileOrder& order, std::string
     return submit(request, std::move(reply), true, now);
   }
   const int32_t place = reply.slot().found;
-  // An older library cannot give an order again, so the operator's waits here with its descriptor.
-  // For a tenant's the file service counts the places. It does so exactly, while here an order that
-  // is repeated after a restart counts beside its own transfer.
-  const bool can_wait = knows_places(place) || (!user.is_tenant() && has_room_for_bequests(user));
-  request.has_place = can_wait;  // By the time that the file service sees it.
-  if (can_wait) {
-    const bool is_newcomer = place != kPlaceClaimed && place != kPlaceBequeathed;
-    const bool must_queue =
-        is_newcomer && !line_.empty() && !daemon_.host.files().progress(request.id);
-    if (must_queue || !has_place_for(user, request)) {
-      return join_line(user, std::move(request), source, std::move(reply), now);
-    }
-  } else if (descriptors_left_to(user) == 0) {
-    return reply.slot().conclude(
-        Error{ErrorCode::kUnavailable,
-              fmt::format("{} holds {} files of this user already; wait for one to finish",
-                          daemon_.name(), user.closer().shared())});
+  request.has_place = true;  // By the time that the file service sees it.
+  const bool is_newcomer = place != kPlaceClaimed && place != kPlaceBequeathed;
+  const bool must_queue =
+      is_newcomer && !line_.empty() && !daemon_.host.files().progress(request.id);
+  if (must_queue || !has_place_for(user, request)) {
+    return join_line(user, std::move(request), source, std::move(reply), now);
   }
   take_place(
       {std::move(request), std::move(reply), user, now, user.closer().share(std::move(source))},
@@ -184,12 +168,6 @@ bool FileDispatcher::has_place_for(const User& user, const FileRequest& request)
 void FileDispatcher::join_line(const User& user, FileRequest request, Descriptor& source,
                                Reply reply, Instant now) {
   if (line_.empty()) line_timer_.set(now + kLineCheckPeriod);
-  // An older library never clears that word, and its next order would be misread.
-  if (!knows_places(reply.slot().found)) {
-    line_.push_back(
-        {std::move(request), std::move(reply), user, now, user.closer().share(std::move(source))});
-    return;
-  }
   const int32_t place = reply.slot().found.exchange(kPlaceAwaited);
   std::shared_ptr<Descriptor> kept;
   if (place == kPlaceBequeathed) {
