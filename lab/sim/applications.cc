@@ -26,6 +26,7 @@ void Applications::add(std::shared_ptr<const Task> task) {
   const int slot_bytes = context_.settings.slot_bytes();
   Running& running = running_[task->id] = {};
   std::erase(unsubmitted_, task->id);  // A file may be sent again under its old identity.
+  running.call = ++calls_;
   if (!task->durable) running.member = join(*task);
   if (task->durable) {
     const std::string path = source_path(*task);
@@ -104,7 +105,7 @@ void Applications::submit_to(Host& host, Instant now) {
 
 void Applications::submit(Running& running, Host& host, Instant now) {
   const Task& task = *running.task;
-  if (task.durable) return send_file(task, host, now);
+  if (task.durable) return send_file(running, host, now);
   ++submissions_;
   const Settings& settings = settings_for(task);
   const auto advise_relief = [this, &task, &host, has_resumed = running.relief.has_value()](
@@ -171,20 +172,30 @@ void Applications::replan(const OperationId& id, const Relief& relief, Host& hos
   submit(running, host, now);
 }
 
-void Applications::send_file(const Task& task, Host& host, Instant now) {
+void Applications::send_file(Running& running, Host& host, Instant now) {
+  const Task& task = *running.task;
   const FileAction action = task.id.sequence == kSendFile     ? FileAction::kSend
                             : task.id.sequence == kCancelFile ? FileAction::kCancel
                                                               : FileAction::kQuery;
-  const FileRequest request{.id = task.id.group,
-                            .receiver = task.roster->host_of(1),
-                            .source = action == FileAction::kSend ? source_path(task) : "",
-                            .name = file_name(task),
-                            .timeout = task.timeout,
-                            .action = action,
-                            .was_given_up = [this, id = task.id] {
-                              const auto found = running_.find(id);
-                              return found == running_.end() || found->second.has_ended;
-                            }};
+  FileRequest request{.id = task.id.group,
+                      .receiver = task.roster->host_of(1),
+                      .source = action == FileAction::kSend ? source_path(task) : "",
+                      .name = file_name(task),
+                      .timeout = task.timeout,
+                      .action = action,
+                      .was_given_up = [this, id = task.id] {
+                        const auto found = running_.find(id);
+                        return found == running_.end() || found->second.has_ended;
+                      }};
+  const auto keep_in = [this, id = task.id](auto field) {
+    return [this, id, field](const auto& value) {
+      if (running_.contains(id)) running_.at(id).*field = value;
+    };
+  };
+  request.receiver_key = running.receiver_key;
+  request.note_receiver_key = keep_in(&Running::receiver_key);
+  request.turn = running.turn;
+  request.note_turn = keep_in(&Running::turn);
   const Status taken = host.files().send(request, clock_.read(now));
   if (!taken) complete(FileCompletion{request.id, taken, action}, now);
 }
@@ -234,6 +245,19 @@ void Applications::daemon_died() {
   must_replay_successes_ = true;
   unsubmitted_.clear();
   for (const auto& [id, running] : running_) unsubmitted_.push_back(id);
+  // The library repeats requests in the order of their calls, which matters among those to one
+  // name.
+  for (auto one = unsubmitted_.begin(); one != unsubmitted_.end(); ++one) {
+    if (!running_.at(*one).task->durable) continue;
+    for (auto other = one + 1; other != unsubmitted_.end(); ++other) {
+      const Running& first = running_.at(*one);
+      const Running& second = running_.at(*other);
+      if (second.task->durable && second.call < first.call &&
+          file_name(*second.task) == file_name(*first.task)) {
+        std::iter_swap(one, other);
+      }
+    }
+  }
 }
 
 void Applications::lose_memory(Instant now) {
@@ -241,6 +265,7 @@ void Applications::lose_memory(Instant now) {
                     fmt::format("host{} lost power, and with it its ranks' memory", self_), self_};
   for (auto& [id, running] : running_) {
     if (!running.task->durable) end(running, error, now);
+    running.turn.clear();
   }
   members_.clear();
 }

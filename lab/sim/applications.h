@@ -64,6 +64,9 @@ class Applications {
     std::unique_ptr<Participants> participants;
     std::optional<Relief> relief;  // Chosen once, and kept through restarts of the daemon.
     std::optional<LastProgress> last_progress;  // On the daemon's clock, once it has had the task.
+    uint64_t call = 0;                          // Counts this host's tasks.
+    std::optional<HostKey> receiver_key;        // These two as in FileRequest.
+    std::string turn;
     bool has_restarted_again = false;
     Requesters* requesters = nullptr;
     Instant waiting_since = kNever;  // Set once the daemon is found to be away.
@@ -77,7 +80,7 @@ class Applications {
   const Settings& settings_for(const Task& task) const;
   Relief advise(const Task& task, const Host& host, bool has_resumed, const Relief& in_force,
                 double part_left);
-  void send_file(const Task& task, Host& host, Instant now);
+  void send_file(Running& running, Host& host, Instant now);
   void end(Running& running, Status status, Instant now);
 
   const Context& context_;
@@ -87,6 +90,7 @@ class Applications {
   std::vector<Ending>& endings_;
   std::map<OperationId, Running> running_;
   std::vector<OperationId> unsubmitted_;
+  uint64_t calls_ = 0;
   std::map<GroupId, std::shared_ptr<Member>> members_;
   uint64_t members_made_ = 0;
   uint64_t submissions_ = 0;

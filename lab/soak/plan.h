@@ -124,6 +124,9 @@ Plan draw_plan_with_mixed_settings(uint64_t seed, int lanes = 1);
 // timeout.
 Plan draw_plan_with_slow_disks(uint64_t seed);
 
+// A seed's usual plan, in which a client also sends several files to one name without waiting.
+Plan draw_plan_with_overlapping_sends(uint64_t seed);
+
 // Lasting faults on many links at once, of kinds that mislead probes, with one spine left.
 // Exact verdicts are not yet kept to in such plans: see T18 in the README's known issues.
 Plan draw_plan_with_one_survivor(uint64_t seed, int lanes = 1, bool exact_verdicts = false);

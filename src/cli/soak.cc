@@ -32,6 +32,7 @@ struct SoakOptions {
   bool inexact = false;
   bool mixed = false;
   bool slow_disks = false;
+  bool overlaps = false;
   bool survivor = false;
   bool exact_verdicts = false;
   bool lossy = false;
@@ -39,6 +40,7 @@ struct SoakOptions {
   soak::Plan draw(uint64_t seed) const {
     if (mixed) return soak::draw_plan_with_mixed_settings(seed, lanes);
     if (slow_disks) return soak::draw_plan_with_slow_disks(seed);
+    if (overlaps) return soak::draw_plan_with_overlapping_sends(seed);
     if (survivor) return soak::draw_plan_with_one_survivor(seed, lanes, exact_verdicts);
     if (lossy) return soak::draw_plan_with_a_lossy_link(seed);
     if (small) return soak::draw_plan_with_small_costs(seed);
@@ -158,6 +160,7 @@ Action declare(CLI::App& command) {
                    "Draw sums and averages that their types cannot hold exactly");
   command.add_flag("--mixed", options->mixed, "Draw groups whose hosts plan by different settings");
   command.add_flag("--slow-disks", options->slow_disks, "Draw disks that are sound but very slow");
+  command.add_flag("--overlaps", options->overlaps, "Draw sends to one name that overlap");
   command.add_flag("--survivor", options->survivor,
                    "Draw lasting faults on the links of all spines but one");
   command

@@ -547,6 +547,7 @@ Result<Operation*> Client::take_slot(Duration timeout) {
   Operation& operation = operations_[free_slots_.back()];
   free_slots_.pop_back();
   slot_of(operation).clear();
+  arena_.table().sends[operation.slot].clear();
   operation.is_active = true;
   operation.started = clock_now();
   operation.timeout = timeout;

@@ -18,6 +18,7 @@ void Slot::clear() {
   progress_owner_ = 0;
   receiver_key_ = 0;
   hold_ = 0;
+  found = -1;
   state_ = kPending;
 }
 
@@ -93,6 +94,15 @@ Status Slot::outcome() const {
   if (outcome == kSuccess) return {};
   return Error{static_cast<ErrorCode>(outcome - kFirstError),
                std::string(message_.data(), strnlen(message_.data(), message_.size()))};
+}
+
+std::string SendNotes::turn() const {
+  return {turn_.data(), std::min<size_t>(turn_length_, kTurnBytes)};
+}
+
+// A send never has a second turn, so a daemon that dies here tears nothing.
+void SendNotes::set_turn(std::string_view turn) {
+  if (turn_length_ == 0) turn_length_ = turn.copy(turn_.data(), kTurnBytes);
 }
 
 }  // namespace weft::clients

@@ -4,6 +4,8 @@
 #include <atomic>
 #include <cstdint>
 #include <optional>
+#include <string>
+#include <string_view>
 
 #include "core/base/last_progress.h"
 #include "core/base/result.h"
@@ -143,6 +145,23 @@ class Slot {
   std::atomic<uint64_t> receiver_key_;  // Plus one, so that zero is none.
 };
 
+// What a send of a file keeps beside its slot.
+class SendNotes {
+ public:
+  static constexpr size_t kTurnBytes = 120;
+
+  // By the client, with the slot.
+  void clear() { turn_length_ = 0; }
+
+  // By the daemon, for the next one: see FileRequest::turn.
+  std::string turn() const;
+  void set_turn(std::string_view turn);
+
+ private:
+  std::atomic<uint32_t> turn_length_;  // Written last.
+  std::array<char, kTurnBytes> turn_;
+};
+
 inline constexpr uint32_t kSlots = 1024;
 
 // The start of a client's shared memory. All zeros at first.
@@ -162,6 +181,7 @@ struct SlotTable {
   // many they are. Its ranks have left once those are heard.
   std::atomic<uint64_t> unsent_aborts_offset;
   std::atomic<uint64_t> unsent_aborts;
+  std::array<SendNotes, kSlots> sends;
 };
 
 // Each is the message with its reason, cut or filled with zeros to this size.

@@ -14,6 +14,8 @@ constexpr int kLongestTransfer = 2000;
 struct Version {
   Instant first_sent = kNever;
   Instant failed_at = kNever;  // If its latest send was reported as failed.
+  int first_call = 0;          // Both count the sends to the name, from 1.
+  int last_call = 0;
   bool may_be_cancelled = false;
   bool has_appeared = false;  // On any of the disks that the receiver has had.
 
@@ -26,6 +28,7 @@ struct Version {
 struct History {
   std::vector<Version> versions;
   std::optional<int> durable;  // The version that a power cut would leave under the name.
+  int calls = 0;
   uint64_t disks_replaced = 0;
   bool was_disturbed = false;  // By an operator.
   bool was_receiver_killed = false;
@@ -40,6 +43,8 @@ struct History {
 // - No version is delivered twice, unless its record or the disk was taken away.
 // - A send that was reported as failed never replaces a version that was first sent after that,
 //   unless its application sends it again. Nor does it follow one that has been moved away.
+// - One client's sends take effect in the order of their calls: none appears after one that was
+// called later, and the last is not refused for an earlier one's sake.
 // - "Cancelled" is said only of a version that has not been delivered, and never will be.
 // - Once the faults are over, the name can be used again.
 class SharedNames final : public Checker {
@@ -63,6 +68,8 @@ class SharedNames final : public Checker {
       Version& version = history.versions[step.version];
       version.first_sent = std::min(version.first_sent, now);
       version.failed_at = kNever;
+      version.last_call = ++history.calls;
+      if (version.first_call == 0) version.first_call = version.last_call;
     } else if (step.kind == FileStep::kCancel) {
       for_identity(name, step.version, [](Version& version) { version.may_be_cancelled = true; });
     } else if (step.kind == FileStep::kMoveAway || step.kind == FileStep::kBlock) {
@@ -87,7 +94,9 @@ class SharedNames final : public Checker {
       if (wait.disks_replaced == history_of(name).disks_replaced) note_cancelled(name, step);
     } else if (step.kind == FileStep::kSend) {
       history_of(name).versions[step.version].failed_at = ending.time;
-      if (state_.is_recovery_phase && must_succeed(name, step)) {
+      const bool is_refused = ending.status.error().code == ErrorCode::kAborted;
+      if ((state_.is_recovery_phase && must_succeed(name, step)) ||
+          (is_refused && is_surely_newest(name, step.version))) {
         report_violation("{} failed for no good reason: {}", label(name, step.version),
                          ending.status.error().message);
       }
@@ -139,6 +148,7 @@ class SharedNames final : public Checker {
       report_violation("{} was called cancelled, and has now been delivered", label(name, index));
     }
     if (!replaced && !history.has_lost_notes) check_none_was_later(name, index);
+    check_order_of_calls(name, index, replaced);
     if (!replaced || history.versions[*replaced].first_sent < version.failed_at) return;
     report_violation(
         "{}, which was reported as failed at {:.1f}, has replaced the newer version {}",
@@ -153,6 +163,40 @@ class SharedNames final : public Checker {
       report_violation("{}, which was reported as failed at {:.1f}, has followed a newer version",
                        label(name, index), state_.in_round_trips(failed_at));
     }
+  }
+
+  void check_order_of_calls(const SharedName& name, int index, std::optional<int> replaced) {
+    const History& history = history_of(name);
+    for (int other = 0; other < std::ssize(name.versions); ++other) {
+      const bool was_moved_away =
+          !replaced && !history.has_lost_notes && history.versions[other].deliveries > 0;
+      if ((other == replaced || was_moved_away) && was_called_before(name, index, other)) {
+        report_violation("{} has appeared after version {}, which its client sent later",
+                         label(name, index), other);
+      }
+    }
+  }
+
+  // By one client. An application that loses power comes back as another, and calls again.
+  bool was_called_before(const SharedName& name, int one, int other) {
+    const auto cuts_power = [sender = NodeId::host(name.sender_of(one))](const Fault& fault) {
+      return fault.node == sender && fault.application;
+    };
+    const std::vector<Version>& versions = history_of(name).versions;
+    return name.sender_of(one) == name.sender_of(other) &&
+           versions[one].last_call < versions[other].first_call &&
+           std::ranges::none_of(state_.plan.scenario.faults, cuts_power);
+  }
+
+  // Whether no receiver has a reason to say that a newer file has the name.
+  bool is_surely_newest(const SharedName& name, int index) {
+    const History& history = history_of(name);
+    if (history.was_disturbed || history.disks_replaced > 0) return false;
+    for (int other = 0; other < std::ssize(name.versions); ++other) {
+      if (other == index || history.versions[other].first_call == 0) continue;
+      if (!was_called_before(name, other, index)) return false;
+    }
+    return !history.versions[index].may_be_cancelled;
   }
 
   void note_delivery(const SharedName& name, int index) {

@@ -55,6 +55,34 @@ class SharedNameDrawer {
     return std::move(name_);
   }
 
+  // One client does not wait between its sends, while either daemon stops again and again.
+  SharedName draw_overlapping(HostId receiver) {
+    name_.receiver = receiver;
+    name_.name = "overlapping";
+    only_sender_ = any_sender();
+    Duration called_at = start_;
+    for (int count = between(random_, 2, 6); count > 0; --count) {
+      name_.fault_phase.push_back({request(kSend, add_version(/*may_reuse_identity=*/false))});
+      name_.fault_phase.back().front().pause = called_at;
+      if (random_.chance(0.5)) called_at += pause() / 2;
+    }
+    for (const HostId host : {receiver, *only_sender_}) {
+      Duration at = start_ - up_to(random_, std::min(start_, transfer_time_ / 4));
+      for (int count = between(random_, 0, 3); count > 0; --count) {
+        at += up_to(random_, transfer_time_ / 2);
+        const Duration length = pause();
+        add_stop(host, at, length);
+        at += length;
+      }
+    }
+    if (random_.chance(0.3)) {
+      name_.fault_phase.push_back(
+          {{.kind = kMoveAway, .pause = start_ + up_to(random_, 2 * transfer_time_)}});
+    }
+    add_recovery_phase();
+    return std::move(name_);
+  }
+
   SharedName draw(HostId receiver, int number) {
     name_.receiver = receiver;
     name_.name = fmt::format("{}latest{}", random_.chance(0.3) ? "run/" : "", number);
@@ -186,8 +214,7 @@ class SharedNameDrawer {
   }
 
   int add_version(bool may_reuse_identity = true) {
-    const int hosts = plan_.shape().hosts();
-    HostId sender = (name_.receiver + between(random_, 1, hosts - 1)) % hosts;
+    HostId sender = only_sender_ ? *only_sender_ : any_sender();
     GroupId id = random_.next();
     const bool is_first = name_.versions.empty();
     if (!is_first && random_.chance(0.25)) sender = name_.sender_of(any_version());
@@ -252,6 +279,10 @@ class SharedNameDrawer {
             .share = random_.unit()};
   }
 
+  HostId any_sender() {
+    const int hosts = plan_.shape().hosts();
+    return (name_.receiver + between(random_, 1, hosts - 1)) % hosts;
+  }
   int any_version() { return static_cast<int>(random_.below(name_.versions.size())); }
   Duration pause() { return spread_up_to(random_, transfer_time_); }
   Duration short_timeout() { return transfer_time_ / 2 + up_to(random_, transfer_time_); }
@@ -260,6 +291,7 @@ class SharedNameDrawer {
   Random& random_;
   Duration transfer_time_;  // Roughly, for a small file on a sound fabric.
   Duration start_;
+  std::optional<HostId> only_sender_;
   SharedName name_;
 };
 
@@ -282,6 +314,16 @@ void draw_shared_names(Plan& plan) {
   if (plan.disks.access > plan.round_trip / 8 && random.chance(0.3)) {
     plan.shared_names.push_back(SharedNameDrawer(plan, random).draw_cancelled(receiver));
   }
+}
+
+Plan draw_plan_with_overlapping_sends(uint64_t seed) {
+  Random random(mix(seed, 0x0e71a9));
+  // On slow disks a large file is still being hashed when a later, small one has been saved.
+  Plan plan = random.chance(0.25) ? draw_plan_with_slow_disks(seed) : draw_plan(seed);
+  const HostId receiver = random.below(plan.shape().hosts());
+  plan.shared_names.push_back(SharedNameDrawer(plan, random).draw_overlapping(receiver));
+  if (random.chance(0.3)) plan.scenario.settings.incoming_files = between(random, 2, 4);
+  return plan;
 }
 
 }  // namespace weft::soak

@@ -10,6 +10,7 @@
 #include "core/files/buffer_budget.h"
 #include "core/files/name_locks.h"
 #include "core/files/rename_memory.h"
+#include "core/files/send_order.h"
 #include "core/settings/settings.h"
 #include "core/topology/labels.h"
 #include "core/transport/request.h"
@@ -36,6 +37,7 @@ struct FileContext {
   BufferBudget buffers;
   NameLocks name_locks;
   RenameMemory renames;
+  SendOrder send_order;
 
   // Disk jobs whose result nobody needs, oldest first. They are held here because a disk may skip a
   // job whose task has been dropped.

@@ -25,6 +25,7 @@ inline constexpr CallerId kNoCaller = 0;
 inline constexpr char kReceivedFolder[] = "received";
 inline constexpr char kTenantsFolder[] = "users";  // It has a folder for each, named by its UserId.
 inline constexpr size_t kLongestFileName = 255;
+inline constexpr size_t kLongestTurn = 120;  // In bytes, once serialized.
 
 enum class FileAction : uint8_t {
   kSend,
@@ -65,6 +66,11 @@ struct FileRequest {
   // one can know it from `note_receiver_key`, which is called before any receiver acts.
   std::optional<HostKey> receiver_key;
   std::function<void(HostKey)> note_receiver_key;
+
+  // Likewise the send's turn, serialized. With a second one it would overtake the sends that were
+  // called after it, and the journal may be gone or not yet written when the daemon stops.
+  std::string turn;
+  std::function<void(const std::string&)> note_turn;
 
   CallerId caller = kNoCaller;
   HeadwayWatcher note_headway;  // Called only while `caller` waits.

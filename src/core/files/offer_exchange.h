@@ -52,8 +52,8 @@ class OfferExchange {
   // Offers at once and resets the backoff, because the receiver's answer is about to change.
   void offer_now(Instant now);
 
-  // Makes no offer until the next offer_now().
-  void pause() { next_offer_ = kNever; }
+  // Makes no offer before then, unless offer_now() is called.
+  void pause(Instant until = kNever) { next_offer_ = until; }
 
   // `content` is empty for a query. Fails if the receiver is not a member of the fabric, or if
   // another host has its number.

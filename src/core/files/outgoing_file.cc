@@ -21,6 +21,10 @@ constexpr double kStreamsShareOfTimeout = 0.9;
 // with nothing saved. Otherwise a receiver that dies at every sync would hold its sender for ever.
 constexpr int kMostRedos = 4;
 
+// A send behind others asks the receiver nothing unless they have got no turn for this part of its
+// timeout. Then it does, to find out for itself whether it should time out, and whom to blame.
+constexpr int kQuietPartOfTimeout = 8;
+
 files::SenderJournal journal_of(const FileRequest& request) {
   files::SenderJournal journal;
   journal.set_id(request.id);
@@ -82,10 +86,13 @@ OutgoingFile::OutgoingFile(FileContext& context, files::SenderJournal journal, D
       record_(std::move(record)),
       exchange_(context, journal_.id(), split_full_name(journal_.manifest().name()).first,
                 journal_.receiver(), Duration(journal_.timeout_ticks()), receiver_key_in(journal_)),
+      position_(context.send_order, context.needs_advancing, receiver(), journal_.manifest().name(),
+                now),
       last_progress_(now),
       last_answer_(now),
       stream_(context, FileStream::End::kSender, journal_.receiver(), *this) {
   progress_.bytes_in_all = journal_.manifest().size();
+  if (journal_.has_turn()) position_.note_taken(journal_.turn(), now);
 }
 
 std::unique_ptr<OutgoingFile> OutgoingFile::resume(FileContext& context, TransferId id,
@@ -118,8 +125,12 @@ bool OutgoingFile::join(const FileRequest& request, Instant now) {
   receivers_work_.forget_attempts();
   if (journal_.has_turn()) {
     exchange_.begin_new_session(now);
+    if (request.note_turn) request.note_turn(journal_.turn().SerializeAsString());
+  } else if (files::Turn kept;
+             !request.turn.empty() && request.receiver_key && kept.ParseFromString(request.turn)) {
+    keep_turn(kept, now);
   } else {
-    were_given_up_.emplace(request.caller, request.was_given_up);
+    turn_watchers_.push_back({request.caller, request.was_given_up, request.note_turn});
   }
   return true;
 }
@@ -251,6 +262,7 @@ Status OutgoingFile::step(Instant now) {
     enter(journal_.has_turn() ? FilePhase::kOffering : FilePhase::kAwaitingTurn, now);
   }
   note_disk_work(own_disks_progress(now));
+  follow_earlier_sends(now);
   if (Status awaited = fail_lapsed_callers(now); !awaited) return awaited;
   report_headway(now);
   return offer_if_due(now);
@@ -275,24 +287,47 @@ Status OutgoingFile::offer_if_due(Instant now) {
   return exchange_.offer(std::move(content), now);
 }
 
+void OutgoingFile::follow_earlier_sends(Instant now) {
+  if (!waits_for_earlier_sends_ || journal_.has_turn()) return;
+  if (journal_.is_hashed()) note_disk_work(position_.moved_at());
+  if (position_.is_next()) {
+    waits_for_earlier_sends_ = false;
+    return exchange_.begin_new_session(now);  // A turn that is on its way may be too early.
+  }
+  const Instant quiet_until = position_.moved_at() + timeout() / kQuietPartOfTimeout;
+  if (now < quiet_until) exchange_.pause(quiet_until);
+}
+
 // The turn was issued before this moment. So if an application still waits, the turn comes before
 // that of every send that begins after the application hears of a failure.
-Status OutgoingFile::take_turn(const files::Turn& turn, Instant now) {
+Status OutgoingFile::take_turn(files::Turn turn, Instant now) {
   if (journal_.has_turn()) return {};
-  const auto holds = [](const auto& entry) {
-    const std::function<bool()>& condition = entry.second;
-    return condition && condition();
+  if (waits_for_earlier_sends_) {
+    if (journal_.is_hashed()) note_disk_work(last_answer_);  // They will get theirs too.
+    return {};
+  }
+  const auto was_given_up = [](const TurnWatcher& each) {
+    return each.was_given_up && each.was_given_up();
   };
-  if (std::ranges::all_of(std::exchange(were_given_up_, {}), holds)) {
+  if (std::ranges::all_of(turn_watchers_, was_given_up)) {
     return local_trouble({ErrorCode::kAborted, "its application has given up waiting"});
   }
+  position_.add_earlier_incarnations(turn);
+  keep_turn(turn, now);
+  return {};
+}
+
+void OutgoingFile::keep_turn(const files::Turn& turn, Instant now) {
+  for (const TurnWatcher& each : std::exchange(turn_watchers_, {})) {
+    if (each.note_turn) each.note_turn(turn.SerializeAsString());
+  }
+  position_.note_taken(turn, now);
   *journal_.mutable_turn() = turn;
   journal_.set_fabric_id(context_.settings.fabric_id);
   journal_.set_sender_key(context_.key);
   journal_.set_receiver_key(*exchange_.receiver_key());
   record_.store(journal_.SerializeAsString());
   if (progress_.phase == FilePhase::kAwaitingTurn) enter(FilePhase::kOffering, now);
-  return {};
 }
 
 void OutgoingFile::enter(FilePhase phase, Instant now) {
@@ -438,8 +473,8 @@ Status OutgoingFile::fail_lapsed_callers(Instant now) {
     if (callers_.is_empty()) return error;
     lapses_.push_back(
         {journal_.id(), std::move(error), FileAction::kSend, progress_, lapse->caller});
-    std::erase_if(were_given_up_,
-                  [this](const auto& entry) { return !callers_.contains(entry.first); });
+    std::erase_if(turn_watchers_,
+                  [this](const TurnWatcher& each) { return !callers_.contains(each.caller); });
     follow_callers();
   }
   return {};

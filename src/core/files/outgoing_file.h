@@ -54,6 +54,12 @@ class OutgoingFile final : private Storage {
   std::vector<FileCompletion> take_lapses() { return std::exchange(lapses_, {}); }
 
  private:
+  struct TurnWatcher {
+    CallerId caller = kNoCaller;
+    std::function<bool()> was_given_up;
+    std::function<void(const std::string&)> note_turn;
+  };
+
   OutgoingFile(FileContext& context, files::SenderJournal journal, DurableValue record,
                Instant now);
 
@@ -70,7 +76,9 @@ class OutgoingFile final : private Storage {
   void open_source(Instant now);
   void hash(Instant now);
   void note_digest(Digest digest);
-  Status take_turn(const files::Turn& turn, Instant now);
+  void follow_earlier_sends(Instant now);
+  Status take_turn(files::Turn turn, Instant now);
+  void keep_turn(const files::Turn& turn, Instant now);
   void enter(FilePhase phase, Instant now);
   Status offer_if_due(Instant now);
   void wait_for_place(const files::Answer& answer);
@@ -94,8 +102,9 @@ class OutgoingFile final : private Storage {
   OfferExchange exchange_;
   Callers callers_;
   std::vector<FileCompletion> lapses_;
-  // Of each request, until there is a turn.
-  std::multimap<CallerId, std::function<bool()>> were_given_up_;
+  std::vector<TurnWatcher> turn_watchers_;  // One for each request, until there is a turn.
+  SendOrder::Position position_;
+  bool waits_for_earlier_sends_ = !position_.is_next();
   std::shared_ptr<File> opened_;    // FileRequest::opened. None in a later incarnation, at first.
   bool needs_application_ = false;  // To open the source for this daemon.
   std::optional<SourceFile> source_;

@@ -383,7 +383,10 @@ Status PartialFile::publish(Instant now) {
 }
 
 Status PartialFile::follow_placement(const Result<PlaceResult>& placement, Instant now) {
-  name_.release();
+  // A placed file keeps the name's lock until it is synced. Otherwise a power cut could keep the
+  // next send's note and undo this rename, and no later send could account for the file under the
+  // name.
+  if (!placement || *placement != PlaceResult::kPlaced) name_.release();
   if (!placement) return unseal(placement.error(), now);
   if (*placement == PlaceResult::kSuperseded) return look_under_name(Journal::SUPERSEDED, now);
   if (*placement == PlaceResult::kDisturbed) return recover_checked_file(now);

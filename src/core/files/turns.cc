@@ -1,5 +1,7 @@
 #include "core/files/turns.h"
 
+#include <algorithm>
+
 #include "core/base/random.h"
 #include "core/files/receiver_layout.h"
 
@@ -20,10 +22,12 @@ Result<uint64_t> fingerprint_under(Directory& directory, const std::string& name
 }
 
 // The present incarnation comes after all others. Two past incarnations cannot be ordered without
-// trusting the disk, which may be an old one, so a turn of one is later only than what it saw.
+// trusting the disk, which may be an old one, so a turn of one is later only than what it saw, or
+// what its sender knew.
 bool is_no_earlier(const files::Turn& turn, const TurnNote& note, uint64_t incarnation) {
   if (note.incarnation == turn.incarnation()) return turn.serial() >= note.serial;
-  return turn.incarnation() == incarnation || turn.follows() == note.turn_hash();
+  return turn.incarnation() == incarnation || turn.follows() == note.turn_hash() ||
+         std::ranges::count(turn.earlier_incarnations(), note.incarnation) > 0;
 }
 
 Result<bool> allows(Directory& directory, const std::string& name, uint64_t present,

@@ -16,6 +16,8 @@ namespace {
 // daemons that never live to finish it would hold the request for ever.
 constexpr uint64_t kMostFreshStarts = 4;
 
+static_assert(kLongestTurn <= SendNotes::kTurnBytes);
+
 constexpr Duration kLineCheckPeriod = 20ms;
 constexpr int kNotesPerTimeout = 64;  // Of a waiting order's progress, in its slot.
 
@@ -83,6 +85,11 @@ FileRequest request_of(const User& user, const FileOrder& order, std::string_vie
   request.note_receiver_key = [memory = reply.account().memory, slot = &reply.slot()](HostKey key) {
     slot->set_receiver_key(key);
   };
+  SendNotes& notes = reply.account().memory->table().sends[order.slot];
+  request.turn = notes.turn();
+  request.note_turn = [memory = reply.account().memory, &notes](const std::string& turn) {
+    notes.set_turn(turn);
+  };
   return request;
 }
 
@@ -108,6 +115,7 @@ bool FileDispatcher::has_room_for_bequests(const User& user) {
 void FileDispatcher::order(const User& user, const FileOrder& order, std::string_view name,
                            Descriptor& source, Reply reply, Instant now) {
   FileRequest request = request_of(user, order, name, reply);
+  const auto offer = offered_.extract(&reply.slot());
   if (!survives_arrival(reply.slot(), request, now)) {
     return reply.slot().conclude(
         Error{ErrorCode::kTimedOut,
@@ -121,20 +129,21 @@ void FileDispatcher::order(const User& user, const FileOrder& order, std::string
       each.is_cancelled |=
           each.request.id == request.id && each.request.receiver == request.receiver;
     };
-    std::ranges::for_each(unproven_, mark);
+    for (auto& [number, each] : unproven_) mark(each);
     std::ranges::for_each(line_, mark);
   }
   // A timeout of 0 is refused by the file service, which says why.
   if (request.action == FileAction::kCancel || !source.is_open() || request.timeout == 0s) {
     return submit(request, std::move(reply), true, now);
   }
-  const int32_t place = reply.slot().found;
   request.has_place = true;  // By the time that the file service sees it.
-  const bool is_newcomer = place != kPlaceClaimed && place != kPlaceBequeathed;
+  const bool was_offered =
+      offer && offer.mapped().id == request.id && reply.slot().found != kPlaceWanted;
+  const bool is_newcomer = !was_offered && !daemon_.host.files().progress(request.id);
   const bool must_queue =
-      is_newcomer && !line_.empty() && !daemon_.host.files().progress(request.id);
+      is_newcomer && (!line_.empty() || offered_sequences().contains(sequence_of(request, reply)));
   if (must_queue || !has_place_for(user, request)) {
-    return join_line(user, std::move(request), source, std::move(reply), now);
+    return join_line(user, std::move(request), source, std::move(reply), was_offered, now);
   }
   take_place(
       {std::move(request), std::move(reply), user, now, user.closer().share(std::move(source))},
@@ -146,8 +155,9 @@ void FileDispatcher::take_place(InLine order, Instant now) {
   DiskTaskOf<ProvenSource> proof = run_on<ProvenSource>(
       file_threads(), [file = order.source] { return prove_source(file); }, now);
   proof_timer_.set(proof->deadline());
-  unproven_.push_back({std::move(order.request), std::move(order.reply), std::move(proof),
-                       order.user.share_id(), order.is_awaited, order.is_cancelled});
+  unproven_.emplace(++places_given_,
+                    Unproven{std::move(order.request), std::move(order.reply), std::move(proof),
+                             now, order.user.share_id(), order.is_awaited, order.is_cancelled});
 }
 
 size_t FileDispatcher::places_used() const {
@@ -157,7 +167,8 @@ size_t FileDispatcher::places_used() const {
 size_t FileDispatcher::places_used_by(const User& user) const {
   if (!user.is_tenant()) return 0;  // The operator has no share to keep to.
   return daemon_.host.files().places_used_by(user.id()) +
-         std::ranges::count(unproven_, user.share_id(), &Unproven::share);
+         std::ranges::count(unproven_, user.share_id(),
+                            [](const auto& entry) { return entry.second.share; });
 }
 
 bool FileDispatcher::has_place_for(const User& user, const FileRequest& request) const {
@@ -166,7 +177,7 @@ bool FileDispatcher::has_place_for(const User& user, const FileRequest& request)
 }
 
 void FileDispatcher::join_line(const User& user, FileRequest request, Descriptor& source,
-                               Reply reply, Instant now) {
+                               Reply reply, bool was_offered, Instant now) {
   if (line_.empty()) line_timer_.set(now + kLineCheckPeriod);
   const int32_t place = reply.slot().found.exchange(kPlaceAwaited);
   std::shared_ptr<Descriptor> kept;
@@ -176,7 +187,7 @@ void FileDispatcher::join_line(const User& user, FileRequest request, Descriptor
     reply.slot().found = kPlaceBequeathed;
   }
   // One that was offered a place, and found it taken, keeps its turn.
-  line_.insert(place == kPlaceClaimed ? line_.begin() : line_.end(),
+  line_.insert(was_offered ? line_.begin() : line_.end(),
                {std::move(request), std::move(reply), user, now, std::move(kept)});
 }
 
@@ -184,7 +195,7 @@ void FileDispatcher::join_line(const User& user, FileRequest request, Descriptor
 void FileDispatcher::follow_line(Instant now) {
   offer_places(now);
   Instant ahead = std::max(daemon_.host.files().last_progress(), send_ended_at_);
-  for (const Unproven& order : unproven_) ahead = std::max(ahead, order.proof->last_progress(now));
+  for (const auto& [number, order] : unproven_) ahead = std::max(ahead, order.advanced_at);
   line_.remove_if([&](InLine& order) {
     const Duration timeout = order.request.timeout;
     if (ahead > order.advanced_at + timeout / kNotesPerTimeout ||
@@ -204,6 +215,21 @@ void FileDispatcher::follow_line(Instant now) {
   if (!line_.empty()) line_timer_.set(now + kLineCheckPeriod);
 }
 
+// The library may have ended an order meanwhile, and then never gives it again.
+std::set<FileDispatcher::Sequence> FileDispatcher::offered_sequences() {
+  std::set<Sequence> sequences;
+  std::erase_if(offered_, [&](const auto& entry) {
+    const auto& [slot, offer] = entry;
+    const int32_t place = slot->found;
+    const bool is_open =
+        !slot->is_concluded() &&
+        (place == kPlaceOffered || place == kPlaceClaimed || place == kPlaceBequeathed);
+    if (is_open) sequences.insert(offer.sequence);
+    return !is_open;
+  });
+  return sequences;
+}
+
 // No place is kept for them, since a client that is stopped would never claim it.
 void FileDispatcher::offer_places(Instant now) {
   struct Usage {
@@ -211,13 +237,20 @@ void FileDispatcher::offer_places(Instant now) {
     size_t descriptors_left = 0;
   };
   std::map<UserId, Usage> shares;
+  const std::set<Sequence> unclaimed = offered_sequences();
+  std::set<Sequence> held_up = unclaimed;
   size_t used = places_used();
   for (auto order = line_.begin(); order != line_.end() && used < FileService::kMostTransfers;) {
     const User& user = order->user;
     const auto [share, is_new] = shares.try_emplace(user.share_id());
     Usage& usage = share->second;
     if (is_new) usage = {places_used_by(user), descriptors_left_to(user)};
-    if ((usage.descriptors_left == 0 && !order->source) || !fits(user, usage.places, used)) {
+    const Sequence sequence = sequence_of(order->request, order->reply);
+    // It waits only for its own client, which may be stopped.
+    if (unclaimed.contains(sequence)) order->advanced_at = now;
+    if (held_up.contains(sequence) || (usage.descriptors_left == 0 && !order->source) ||
+        !fits(user, usage.places, used)) {
+      held_up.insert(sequence);
       ++order;
       continue;
     }
@@ -230,44 +263,58 @@ void FileDispatcher::offer_places(Instant now) {
       Slot& slot = order->reply.slot();
       slot.incarnation = 0;  // Its coming again is no sign of a restart.
       slot.found = kPlaceOffered;
+      offered_[&slot] = {sequence, order->request.id};
+      held_up.insert(sequence);
     }
     order = line_.erase(order);
   }
 }
 
 void FileDispatcher::follow_proofs(Instant now) {
-  // An order leaves the list while it is settled, since that may end others in it.
-  for (size_t left = unproven_.size(); left > 0 && !unproven_.empty(); --left) {
-    std::list<Unproven> taken;
-    taken.splice(taken.end(), unproven_, unproven_.begin());
-    if (!settle(taken.front(), now)) unproven_.splice(unproven_.end(), taken);
-  }
+  // For each name, the first order that stays.
+  std::map<std::tuple<UserId, HostId, std::string>, uint64_t> firsts;
   Instant next = kNever;
-  for (const Unproven& order : unproven_) next = std::min(next, order.proof->deadline());
+  // Each is looked up afresh, since passing one on may end others.
+  for (uint64_t number = 0; unproven_.upper_bound(number) != unproven_.end();) {
+    number = unproven_.upper_bound(number)->first;
+    Unproven& order = unproven_.at(number);
+    const FileRequest& request = order.request;
+    uint64_t& first = firsts[{request.user, request.receiver, request.name}];
+    const Unproven* const earlier = unproven_.contains(first) ? &unproven_.at(first) : nullptr;
+    if (const Status status = follow_proof(order, earlier, now); !status) {
+      order.reply.slot().conclude(status);
+      unproven_.erase(number);
+    } else if (order.proof != nullptr || first != 0) {
+      if (first == 0) first = number;
+      next = std::min(next, order.proof ? order.proof->deadline() : now + kLineCheckPeriod);
+    } else {
+      Unproven proven = std::move(unproven_.extract(number).mapped());
+      submit(std::move(proven.request), std::move(proven.reply), proven.is_awaited, now);
+    }
+  }
   proof_timer_.set(next);
 }
 
-// Returns whether the order has been passed on or has failed.
-bool FileDispatcher::settle(Unproven& order, Instant now) {
-  const std::optional<Result<ProvenSource>> proven = order.proof->poll(now);
-  if (proven && proven->ok()) {
-    order.request.action = FileAction::kSend;
-    order.request.source = (*proven)->path;
-    if (order.request.source_version == 0) order.request.source_version = (*proven)->version;
-    order.request.source_device = (*proven)->device;
-    order.request.opened = (*proven)->file;
-    submit(order.request, std::move(order.reply), order.is_awaited, now);
-  } else if (proven) {
-    order.reply.slot().conclude(proven->error());
-  } else if (now >= order.proof->last_progress(now) + order.request.timeout) {
-    order.reply.slot().conclude(
-        Error{ErrorCode::kTimedOut,
-              fmt::format("{} cannot send {}: the disk that holds it does not respond",
-                          daemon_.name(), order.request.name)});
-  } else {
-    return false;
+// `earlier` is the first order for the same name, if that is another.
+Status FileDispatcher::follow_proof(Unproven& order, const Unproven* earlier, Instant now) const {
+  FileRequest& request = order.request;
+  if (const std::optional<Result<ProvenSource>> proven = take_outcome(order.proof, now)) {
+    if (!proven->ok()) return proven->error();
+    request.action = FileAction::kSend;
+    request.source = (*proven)->path;
+    if (request.source_version == 0) request.source_version = (*proven)->version;
+    request.source_device = (*proven)->device;
+    request.opened = (*proven)->file;
+    order.advanced_at = now;
   }
-  return true;
+  if (order.proof == nullptr && earlier == nullptr) return {};
+  order.advanced_at = std::max(
+      order.advanced_at, order.proof ? order.proof->last_progress(now) : earlier->advanced_at);
+  if (now < order.advanced_at + request.timeout) return {};
+  return Error{
+      ErrorCode::kTimedOut,
+      fmt::format("{} cannot send {}: the disk that holds {} does not respond", daemon_.name(),
+                  request.name, order.proof ? "it" : "an earlier file for that name")};
 }
 
 // The file may have been saved under an earlier order, or by an earlier daemon. Then these orders
@@ -282,7 +329,9 @@ void FileDispatcher::cancel_unbegun(const FileCompletion& cancellation) {
         error_of_cancelled_send(daemon_.self, order.request.name, cancellation.status));
     return true;
   };
-  unproven_.remove_if(cancel);
+  for (auto order = unproven_.begin(); order != unproven_.end();) {
+    order = cancel(order->second) ? unproven_.erase(order) : std::next(order);
+  }
   line_.remove_if(cancel);
 }
 
@@ -324,7 +373,10 @@ void FileDispatcher::complete(const FileCompletion& completion) {
 }
 
 void FileDispatcher::forget(const Account& account) {
-  for (Unproven& order : unproven_) order.is_awaited &= &order.reply.account() != &account;
+  std::erase_if(offered_, [&](const auto& entry) {
+    return std::get<const Account*>(entry.second.sequence) == &account;
+  });
+  for (auto& [number, order] : unproven_) order.is_awaited &= &order.reply.account() != &account;
   for (InLine& order : line_) order.is_awaited &= &order.reply.account() != &account;
   line_.remove_if([](const InLine& order) { return !order.is_awaited && !order.source; });
   std::erase_if(waiters_, [&](const auto& entry) {

@@ -2,7 +2,9 @@
 
 #include <list>
 #include <map>
+#include <set>
 #include <string_view>
+#include <tuple>
 
 #include "core/files/file_request.h"
 #include "daemon/clients/local_group.h"
@@ -14,6 +16,7 @@
 namespace weft::clients {
 
 // Hands clients' orders to the host's file service, and its completions to whoever still waits.
+// A client's sends to one name reach the service in the order in which they came.
 class FileDispatcher {
  public:
   FileDispatcher(EventLoop& loop, const Daemon& daemon)
@@ -44,7 +47,8 @@ class FileDispatcher {
   struct Unproven {
     FileRequest request;
     Reply reply;
-    DiskTaskOf<ProvenSource> proof;
+    DiskTaskOf<ProvenSource> proof;  // Null once it waits only for earlier sends to its name.
+    Instant advanced_at;
     UserId share = kOperator;
     bool is_awaited = true;
     bool is_cancelled = false;  // The receiver has yet to say whether that was in time.
@@ -61,17 +65,31 @@ class FileDispatcher {
     bool is_cancelled = false;
   };
 
+  // One client's sends to one name.
+  using Sequence = std::tuple<const Account*, HostId, std::string>;
+
+  // An order that has been offered a place, and that its client has yet to give again.
+  struct Offered {
+    Sequence sequence;
+    TransferId id = 0;
+  };
+
+  static Sequence sequence_of(const FileRequest& request, const Reply& reply) {
+    return {&reply.account(), request.receiver, request.name};
+  }
+  std::set<Sequence> offered_sequences();
+
   // Of the host's places for sends, or of a user's.
   size_t places_used() const;
   size_t places_used_by(const User& user) const;
   bool has_place_for(const User& user, const FileRequest& request) const;
   void join_line(const User& user, FileRequest request, Descriptor& source, Reply reply,
-                 Instant now);
+                 bool was_offered, Instant now);
   void follow_line(Instant now);
   void offer_places(Instant now);
   void take_place(InLine order, Instant now);
   void follow_proofs(Instant now);
-  bool settle(Unproven& order, Instant now);
+  Status follow_proof(Unproven& order, const Unproven* earlier, Instant now) const;
   void cancel_unbegun(const FileCompletion& cancellation);
   void submit(FileRequest request, Reply reply, bool is_awaited, Instant now);
   void complete(const FileCompletion& completion);
@@ -79,9 +97,11 @@ class FileDispatcher {
   const Daemon& daemon_;
   std::multimap<TransferId, Waiter> waiters_;
   CallerId last_caller_ = kNoCaller;
-  std::list<Unproven> unproven_;
+  std::map<uint64_t, Unproven> unproven_;  // In the order in which they got their places.
+  uint64_t places_given_ = 0;
   Timer proof_timer_;
   std::list<InLine> line_;  // Bounded by the clients' requests.
+  std::map<const Slot*, Offered> offered_;
   Instant send_ended_at_;
   Timer line_timer_;
 };

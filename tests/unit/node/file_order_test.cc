@@ -62,6 +62,51 @@ class FileOrder : public FileTransfer {
   }
 };
 
+TEST_F(FileOrder, SendsThatWaitForTheReceiverTogetherKeepTheOrderOfTheirCalls) {
+  for (Duration apart{}; apart < 2ms; apart += 170us) {
+    kill(kReceiver);
+    const TransferId last = request_.id += 2;
+    ASSERT_TRUE(sender().send(another(last + 1, 1000), now_));
+    run_for(apart);
+    ASSERT_TRUE(sender().send(another(last, 1000), now_));
+    run_for(3ms);
+    start(kReceiver);
+    for (const FileCompletion& each : {finish(), finish()})
+      EXPECT_TRUE(each.status || each.id != last);
+    ASSERT_TRUE(holds(last)) << to_seconds(apart) << " s apart";
+  }
+}
+
+TEST_F(FileOrder, ASendThatIsRepeatedToADaemonWithoutItsJournalKeepsItsTurn) {
+  FileRequest first = another(1, 40 * kMegabyte);
+  first.note_receiver_key = [&](HostKey key) { first.receiver_key = key; };
+  first.note_turn = [&](const std::string& turn) { first.turn = turn; };
+  ASSERT_TRUE(sender().send(first, now_));
+  run_until([&] { return !first.turn.empty(); });
+  lose_the_sender();
+  ASSERT_TRUE(send(another(2, 1000)).status);
+  EXPECT_FALSE(send(first).status);
+  EXPECT_TRUE(holds(2));
+}
+
+TEST_F(FileOrder, TheLaterOfTwoIsSavedHoweverOftenTheReceiverRestarts) {
+  for (const TransferId id : {1, 2}) {
+    ASSERT_TRUE(sender().send(another(id, id * 40 * kMegabyte), now_));
+    run_until([&] { return sender().progress(id)->phase == FilePhase::kSending; });
+    restart(kReceiver);
+  }
+  for (const FileCompletion& each : {finish(), finish()}) EXPECT_TRUE(each.status) << each.id;
+  EXPECT_TRUE(holds(2));
+}
+
+TEST_F(FileOrder, SendsBehindOthersTimeOutTogetherAndNameTheReceiver) {
+  kill(kReceiver);
+  const Instant began = now_;
+  for (const TransferId id : {1, 2, 3}) ASSERT_TRUE(sender().send(another(id, 1000), now_));
+  for (int count = 0; count < 3; ++count) EXPECT_EQ(finish().status.error().culprit, kReceiver);
+  EXPECT_LT(now_ - began, request_.timeout * 5 / 4);
+}
+
 TEST_F(FileOrder, ASenderThatComesBackLeavesANewerFileAlone) {
   for (Duration after{}; after < 1500us; after += 50us) {
     request_.id += 2;

@@ -21,6 +21,14 @@ TEST(SharedNames, KeepEveryPromiseOnSeedsThatOnceBrokeOne) {
   }
 }
 
+TEST(SharedNames, OverlappingSendsTakeEffectInTheOrderOfTheirCalls) {
+  for (uint64_t seed = 1; seed <= 20; ++seed) {
+    const std::optional<Violation> violation =
+        run_plan(draw_plan_with_overlapping_sends(seed)).violation;
+    EXPECT_FALSE(violation) << "weft soak --overlaps --replay " << seed << ": " << violation->what;
+  }
+}
+
 TEST(SharedNames, EveryKindOfStepIsDrawn) {
   std::set<FileStep::Kind> kinds;
   for (uint64_t seed = 1; seed <= 300; ++seed) {
