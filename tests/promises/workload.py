@@ -6,6 +6,7 @@ A record's kind is its `e`, its time `t`, its group `g`, its operation `k` and i
 
 import glob
 import json
+import math
 import os
 import random
 import signal
@@ -18,6 +19,7 @@ from api import AUTO, AVERAGE, Client, FIXED, HALVING, MAX, MIN, PRODUCT, RING, 
 from fabric import look
 
 PATIENT = 30
+MOST_RANKS = 12
 GUARD, POISON = 0xC3, 0x5A
 
 
@@ -84,6 +86,10 @@ def values(seed, op, rank, n):
         return (g.random(count, np.float32) + 1).astype(dt)
     if op["dt"] == "uint16":
         return g.integers(-8, 8, count, dtype=np.int32).astype(np.float32)
+    if dt.kind == "f" and op["red"] == AVERAGE and op["kind"] in ("allreduce", "reduce_scatter"):
+        # The mean of any of the ranks is whole too, so the result is exact whether means or sums are passed on.
+        most = 400 if dt == np.float32 else 100000
+        return (g.integers(-most, most, count) * math.lcm(*range(1, MOST_RANKS + 1))).astype(dt)
     if dt.kind == "f":
         return g.integers(*((-60, 60) if dt.itemsize == 2 else (-100000, 100000)), count, dtype=np.int32).astype(dt)
     return np.frombuffer(g.bytes(count * dt.itemsize), dt)
@@ -208,7 +214,7 @@ def job_main(job):
 
     while now() < job["until"]:
         members = rng.sample(range(job["hosts"]), min(job["hosts"], rng.choice([1, 2, 3, 3, 4, 4, 5, 6, 7, 99])))
-        hosts = [host_number for host_number in members for _ in range(rng.choice([1, 1, 1, 1, 2, 3]))][:12]
+        hosts = [host_number for host_number in members for _ in range(rng.choice([1, 1, 1, 1, 2, 3]))][:MOST_RANKS]
         rng.shuffle(hosts)
         g = dict(
             g=rng.getrandbits(40),
