@@ -31,7 +31,7 @@ with tempfile.TemporaryDirectory(dir="/dev/shm") as folder:
     try:
         fabric.up("--leaves", 2, "--spines", 2, "--hosts-per-leaf", 1, "--link-rate", "1Gbps")
         client = library.connect(fabric.socket(0))
-        requests = collections.deque()
+        requests: collections.deque = collections.deque()
         print(f"{'files':>8} {'sender KiB':>12} {'receiver KiB':>12}")
         for number in range(files + 1):
             if len(requests) == AT_ONCE:

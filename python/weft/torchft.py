@@ -239,7 +239,7 @@ def _gather(
     store: Store, topic: str, rank: int, size: int, own: Sequence[int], timeout: timedelta
 ) -> list[list[int]]:
     """Returns every replica's numbers, in the order of their ranks."""
-    store.append(topic, " ".join(map(str, [rank, *own])) + "\n")
+    store.append(topic, " ".join(map(str, [rank, *own])) + "\n")  # type: ignore[attr-defined]
     if store.add(f"{topic}/count", 1) == size:
         store.set(f"{topic}/complete", "")
     store.wait([f"{topic}/complete"], timeout + timedelta(seconds=_ANSWER_SECONDS))

@@ -43,7 +43,7 @@ class _NamedGroup(dist.ProcessGroup):
         return "weft"
 
 
-class WeftProcessGroup(Collectives, dist.ProcessGroup):
+class WeftProcessGroup(Collectives, dist.ProcessGroup):  # type: ignore[misc]
     """Takes the place of a whole process group, for torchft and for older versions of PyTorch.
 
     Whatever in PyTorch looks for the backends inside a group finds none in this one.
@@ -71,7 +71,7 @@ class WeftProcessGroup(Collectives, dist.ProcessGroup):
     group_name = property(getGroupName)
     group_desc = property(getGroupDesc)
     _set_group_name = setGroupName
-    _set_group_desc = setGroupDesc
+    _set_group_desc = setGroupDesc  # type: ignore[assignment]
 
-    def _get_backend(self, device: torch.device) -> "WeftProcessGroup":
+    def _get_backend(self, device: torch.device) -> "WeftProcessGroup":  # type: ignore[override]
         return self

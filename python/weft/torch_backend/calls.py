@@ -5,7 +5,7 @@ import enum
 import math
 import threading
 import time
-from typing import Callable, Iterable
+from typing import Callable, Concatenate, Iterable, ParamSpec, cast
 
 import numpy
 
@@ -258,17 +258,27 @@ class Room:
                 self.release(call)
 
 
+_Arguments = ParamSpec("_Arguments")
+
+
+def _unstarted(
+    method: Callable[Concatenate[Group, _Arguments], Request],
+) -> Callable[Concatenate["Channel", _Arguments], "Call"]:
+    """A method of Group returns what _start() does, and so a Call once Channel has borrowed it."""
+    return cast(Callable, method)
+
+
 class Channel:
     """A Weft group whose operations, having checked their arguments, return a Call unstarted."""
 
-    allreduce = Group.allreduce
-    reduce_scatter = Group.reduce_scatter
-    allgather = Group.allgather
-    broadcast = Group.broadcast
-    alltoall = Group.alltoall
-    barrier = Group.barrier
-    send = Group.send
-    receive = Group.receive
+    allreduce = _unstarted(Group.allreduce)
+    reduce_scatter = _unstarted(Group.reduce_scatter)
+    allgather = _unstarted(Group.allgather)
+    broadcast = _unstarted(Group.broadcast)
+    alltoall = _unstarted(Group.alltoall)
+    barrier = _unstarted(Group.barrier)
+    send = _unstarted(Group.send)
+    receive = _unstarted(Group.receive)
 
     def __init__(self, group: Group, room: Room, timeout: float) -> None:
         self.group = group
@@ -280,7 +290,7 @@ class Channel:
         self.has_inbox = False
         #: Why the group is aborted, if this process knows a better reason than the abort gives.
         self.cause: Error | None = None
-        self._queues: dict[tuple[str, int] | None, Queue] = {}
+        self._queues: dict[tuple[str, int | None] | None, Queue] = {}
 
     def peers_awaited(self) -> set[int]:
         queues = list(self._queues.values())
@@ -293,7 +303,7 @@ class Channel:
                 return self._queues.get(("weft_receive", self.group.find_sender()))
             if announces := time.monotonic() >= queue.next_announcement:
                 queue.next_announcement = time.monotonic() + _ANNOUNCEMENT_SECONDS
-            return queue if self.group._offer_send(queue.peer, announces) else None
+            return queue if self.group._offer_send(cast(int, queue.peer), announces) else None
         except InvalidError:
             return None
         except Error:
@@ -408,7 +418,7 @@ class Call:
             # The other ranks have started theirs, which would meet this rank's next call instead.
             is_failure = isinstance(error, Error) and not isinstance(error, InvalidError)
             failure = error if is_failure else AbortedError(f"it could not be started: {error!r}")
-            self._outcome = self._outcome or failure
+            self._outcome = self._outcome or cast(Error, failure)
             group.abort(f"it could not start an operation: {error!r}")
             if not isinstance(error, Exception):
                 raise
@@ -446,7 +456,7 @@ class Call:
                 raise self.queue.failure
             if isinstance(self._outcome, Error):
                 raise self._outcome
-            return self._outcome.wait()
+            return cast(Request, self._outcome).wait()
         except Error as error:
             if self.queue.peer is None:
                 self.queue.failure = error

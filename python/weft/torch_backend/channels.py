@@ -3,6 +3,7 @@
 import contextlib
 import hashlib
 import threading
+from typing import cast
 
 from torch.distributed import Store
 
@@ -64,7 +65,7 @@ class Channels:
             channel.cause = loss  # Another rank may have aborted the group for it already.
         except Error:
             pass
-        self._watcher.watch(channel)
+        cast(Watcher, self._watcher).watch(channel)
         return channel
 
     def inbox(self, tag: int) -> Inbox:
@@ -73,7 +74,7 @@ class Channels:
                 self._make_room_for_a_tag()
                 channel = self.join_late(f"tag {tag}", self.timeout, self._connection_for_tags)
                 self._tags_on_it += 1
-                self._inboxes[tag] = Inbox(channel, self._watcher.attend_to)
+                self._inboxes[tag] = Inbox(channel, cast(Watcher, self._watcher).attend_to)
             return self._inboxes[tag]
 
     def set_timeout(self, timeout: float) -> None:

@@ -7,7 +7,7 @@ import sys
 import traceback
 from datetime import timedelta
 from types import FrameType
-from typing import Callable, Iterator, Sequence
+from typing import TYPE_CHECKING, Callable, Iterator, Sequence
 
 import numpy
 import torch
@@ -52,6 +52,11 @@ class Collectives:
     Each collective prepares all its calls, which checks them, before it starts any. So one that
     raises InvalidError has done nothing.
     """
+
+    if TYPE_CHECKING:
+
+        def rank(self) -> int: ...
+        def size(self) -> int: ...
 
     def __init__(self, store: dist.Store, rank: int, size: int, timeout: timedelta) -> None:
         make_failures_visible()

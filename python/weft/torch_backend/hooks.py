@@ -23,7 +23,8 @@ def replace_built_in_hooks() -> None:
 
         model.register_comm_hook(model.process_group, fp16_compress_hook)
 
-    torch.nn.parallel.DistributedDataParallel._register_builtin_comm_hook = register_for_any_backend
+    ddp = torch.nn.parallel.DistributedDataParallel
+    ddp._register_builtin_comm_hook = register_for_any_backend  # type: ignore[method-assign]
 
 
 def _is_over_weft(model: torch.nn.parallel.DistributedDataParallel) -> bool:

@@ -3,7 +3,7 @@
 import collections
 import threading
 import time
-from typing import Callable
+from typing import Callable, cast
 
 from .. import AbortedError, Error, InvalidError, PeerLostError, TimedOutError
 from .._arrays import Array
@@ -50,7 +50,7 @@ class Inbox:
                 if each.sender == receive.sender:
                     each.timeout, each.deadline = receive.timeout, receive.deadline
                     if not is_held_back:
-                        self._start(each, each.sender)
+                        self._start(each, cast(int, each.sender))
 
     def match(self) -> bool:
         """Starts the receives for which a send waits. Returns whether others remain."""
@@ -162,10 +162,10 @@ class Receive:
                 error = TimedOutError(f"no rank has sent anything to rank {channel.rank}")
                 self._inbox.withdraw(self, error)
             return False
-        return isinstance(self._outcome, Error) or self._outcome.done(seconds)
+        return isinstance(self._outcome, Error) or cast(Call, self._outcome).done(seconds)
 
     def wait(self) -> None:
         """Only once it is done."""
         if isinstance(self._outcome, Error):
             raise self._outcome
-        self._outcome.wait()
+        cast(Call, self._outcome).wait()

@@ -49,7 +49,8 @@ def _make_offer(client: Client, store: Store, size: int, deadline: float) -> tup
     answers = [store.get(key).decode().split() for key in keys]
     hosts = [client.host] + [int(host) for host, _ in answers]
     # Every rank reads this list, so its size counts 16,384 times in a job of as many ranks.
-    store.set(f"{offer}/hosts", zlib.compress(numpy.array(hosts, "<i4").tobytes()))
+    packed = zlib.compress(numpy.array(hosts, "<i4").tobytes())
+    store.set(f"{offer}/hosts", packed)  # type: ignore[arg-type]  # It takes bytes too.
     for _, number in answers:
         store.set(f"{offer}/accepted/{number}", "")
     # The store may live in this process, which must not end while others still read from it.

@@ -7,7 +7,6 @@ called anything else meets it with another operation, and all get a MismatchErro
 
 import numpy
 
-from .. import Group
 from .calls import Call, Channel
 
 _MARKS_OF_COLLECTIVES = {
@@ -19,7 +18,7 @@ _MARKS_OF_COLLECTIVES = {
 }
 
 
-def roll_call(channel: Channel | Group, collective: str, root: int = 0) -> Call:
+def roll_call(channel: Channel, collective: str, root: int = 0) -> Call:
     return channel.broadcast(numpy.empty(0, _MARKS_OF_COLLECTIVES[collective]), root)
 
 

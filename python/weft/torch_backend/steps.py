@@ -115,7 +115,9 @@ def _pass_messages(
     of its ends, and the exchange cannot deadlock.
     """
     rank, size = channel.rank, channel.size
-    messages = [((peer - rank) % size, channel.send, array, peer) for peer, array in sent.items()]
+    messages: list[tuple[int, Callable[[Array, int], Call], Array, int]] = [
+        ((peer - rank) % size, channel.send, array, peer) for peer, array in sent.items()
+    ]
     messages += [
         ((rank - peer) % size, channel.receive, array, peer) for peer, array in received.items()
     ]
@@ -190,7 +192,7 @@ def exchange_with_all(
     yield from _await_all_ranks(roll_call)
     vote = channel.allreduce(numpy.array([evenly is not None], numpy.uint8), op="min").start()
     yield vote
-    if vote.wait()[0]:
+    if vote.wait()[0] and evenly is not None:
         yield evenly.start()
     else:
         yield from unevenly()

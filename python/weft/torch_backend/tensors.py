@@ -4,12 +4,13 @@ from typing import Sequence
 
 import numpy
 import torch
+from numpy.typing import DTypeLike
 from torch.distributed import ReduceOp
 
 from .. import InvalidError, Reduction, bfloat16
 from .._arrays import Array, Memory, standing_for
 
-_DTYPES = {
+_DTYPES: dict[torch.dtype, DTypeLike] = {
     torch.float32: numpy.float32,
     torch.float64: numpy.float64,
     torch.bfloat16: bfloat16,

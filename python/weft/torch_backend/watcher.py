@@ -78,7 +78,10 @@ class Watcher:
     def _take_news(self, seconds: float) -> None:
         try:
             while (news := self._news.get(timeout=seconds)) is not None:
-                (self._inboxes if isinstance(news, Inbox) else self._channels).add(news)
+                if isinstance(news, Inbox):
+                    self._inboxes.add(news)
+                else:
+                    self._channels.add(news)
                 seconds = 0
         except queue.Empty:
             pass

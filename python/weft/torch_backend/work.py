@@ -2,7 +2,7 @@
 
 import functools
 from datetime import timedelta
-from typing import Callable, Iterable, Sequence
+from typing import Any, Callable, Iterable, Sequence, cast
 
 import torch
 import torch.distributed as dist
@@ -92,7 +92,7 @@ class Work(dist.Work):
         if self.receive is None:
             raise ValueError("only a receive has a source rank")
         self.wait()
-        return self.receive.sender
+        return cast(int, self.receive.sender)
 
     _source_rank = source_rank
 
@@ -187,5 +187,6 @@ def make_failures_visible() -> None:
     answers from a field that Python cannot set, so that they would always say that all went well.
     """
     is_success, exception = dist.Work.is_success, dist.Work.exception
-    dist.Work.is_success = lambda work: _failure_of(work) is None and is_success(work)
-    dist.Work.exception = lambda work: _failure_of(work) or exception(work)
+    wrapper: Any = dist.Work
+    wrapper.is_success = lambda work: _failure_of(work) is None and is_success(work)
+    wrapper.exception = lambda work: _failure_of(work) or exception(work)
