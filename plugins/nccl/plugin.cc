@@ -78,8 +78,9 @@ std::shared_ptr<Client> client_with_room() {
       lock.lock();
       return plugin.clients.emplace_back(std::move(client));
     } catch (const Failure& failure) {
-      if (failure.status() != WEFT_UNAVAILABLE || std::chrono::steady_clock::now() > deadline)
+      if (failure.status() != WEFT_UNAVAILABLE || std::chrono::steady_clock::now() > deadline) {
         throw;
+      }
     }
     std::this_thread::sleep_for(kPauseBetweenConnects);
   }

@@ -1,8 +1,8 @@
 """A shared host's state is restored by plain `tar`, which keeps no access lists. A tenant's NEW file, into a subfolder that it had before, is called saved, but the tenant
 can neither read nor remove it. Control: restored by `cp -a`. Needs root."""
-import sys
+import os, shutil, subprocess, sys
 sys.path.insert(0, sys.argv[1] + "/tests/open_bugs")
-from wlib import *
+from wlib import Fabric
 def case(restore):
     with Fabric(sys.argv[1], 2, 2, 1, extra=["--shared"]) as f:
         os.chmod(f.root, 0o755); shutil.copy(f.weft, f.root + "/weft")

@@ -271,7 +271,7 @@ def judge_file(event, tally, faults, during, brief):
 
     index = {body: i for i, body in bodies.items()}
     saved, taken, cancelled, acknowledged, has_seen, failed_cancel = -1, -1, False, 0, set(), False
-    for step, after in zip(event["steps"], event["steps"][1:] + [{}]):
+    for step in event["steps"]:
         if step["what"] == "error":
             tally.hold(24, False, text("no connection"))
         if step["what"] == "consume":

@@ -383,7 +383,7 @@ def rolling_restart(checkout, rng, tally):
                 tally.hold(72, until(lambda: fabric.pid(node) not in (None, pid), 10), f"{node} did not stop")
                 time.sleep(1)
         changes = dict(
-            key=lambda text: re.sub("[0-9a-f]{32}", "ab" * 16, text, 1),
+            key=lambda text: re.sub("[0-9a-f]{32}", "ab" * 16, text, count=1),
             cluster=lambda text: text.replace('buffer = "1MiB"', 'buffer = "2MiB"'),
         )
         for word, name in ("key", "key"), ("cluster", "cluster.toml"):

@@ -15,7 +15,7 @@ from pathlib import Path
 os.environ.setdefault("WORLD_SIZE", "3")  # As in PyTorch's own CI.
 os.environ["CUDA_VISIBLE_DEVICES"] = ""
 
-import torch.distributed as dist  # noqa: E402
+import torch.distributed  # noqa: E402, F401
 from torch.testing._internal.common_distributed import DistTestCases  # noqa: E402
 
 BACKEND = os.environ["BACKEND"]

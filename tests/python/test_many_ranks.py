@@ -18,7 +18,7 @@ from fabrics import wait_for
 from weft.torch_backend.channels import derived_id
 from weft.torch_backend.roll_calls import roll_call
 
-RANKS = int(os.environ.get("WEFT_TEST_RANKS", 2048))
+RANKS = int(os.environ.get("WEFT_TEST_RANKS", "2048"))
 HOSTS = [rank // 512 for rank in range(RANKS)]
 RANKS_PER_CLIENT = 64
 SECONDS = 600

@@ -27,7 +27,7 @@ class Machine:
         self._holder = subprocess.Popen(
             ["setpriv", "--pdeathsig", "KILL", "unshare", "--kill-child", "--mount", "--pid", "--net",
              "--uts", "--ipc", "--cgroup", HERE / "boot.sh", system, folder / name, name, *shares],
-            env=ENVIRONMENT, stdin=subprocess.DEVNULL, preexec_fn=lambda: self._join(self._group))
+            env=ENVIRONMENT, stdin=subprocess.DEVNULL, preexec_fn=lambda: self._join(self._group))  # noqa: PLW1509
         self.pid = wait_for(self._systemd, f"systemd on {name}")
         wait_for(lambda: self.run("systemctl is-system-running", status=None).strip()
                  in ("running", "degraded"), f"{name} to boot")

@@ -783,7 +783,7 @@ def destroyed_on_the_way_out_of_an_error():
     with pytest.raises(ZeroDivisionError):
         try:
             dist.barrier(async_op=True)
-            1 / 0
+            _ = 1 / 0
         finally:
             dist.destroy_process_group()
     tell("destroyed")

@@ -111,7 +111,8 @@ class GossipNetwork {
 
 inline bool crosses(const Packet& packet, Link link) {
   const std::array ends{link.from, link.to};
-  return !std::ranges::search(packet.segments.nodes, ends).empty();
+  const auto& nodes = packet.segments.nodes;
+  return std::search(nodes.begin(), nodes.end(), std::begin(ends), std::end(ends)) != nodes.end();
 }
 
 }  // namespace weft
