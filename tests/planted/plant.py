@@ -1,10 +1,13 @@
 #!/usr/bin/env python3
 """Tests the checkers of `weft soak`: builds the program once with each bug of bugs.toml.
 
-Usage: tests/planted/plant.py BUILD_FOLDER [BUG ...]
+Usage: tests/planted/plant.py BUILD_FOLDER [--remember] [BUG ...]
 
 The sources are never touched. One file is copied, changed and compiled, and its object is linked
 ahead of the library that holds the right one.
+
+The seed that last caught a bug is tried first, and all the others if it no longer does. With
+--remember, those that caught them this time are written to seeds.json.
 """
 import json
 import os
@@ -13,12 +16,14 @@ import subprocess
 import sys
 import tempfile
 import tomllib
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[2]
 BUGS = tomllib.loads(Path(__file__).with_name("bugs.toml").read_text())
 SEEDS = 10_000
+LAST_SEEDS = Path(__file__).with_name("seeds.json")
 
 
 def build_with(bug, build, folder):
@@ -42,31 +47,49 @@ def build_with(bug, build, folder):
     return program
 
 
-def first_catch(program, promise, rarity, options):
-    """The soak's first complaint about that promise, or None."""
-    command = [program, "soak", f"--threads={rarity ** 2}", f"--seeds={SEEDS * rarity}",
-               f"--stop-after={SEEDS}", *options]
+def first_catch(program: Path, promise: str, options: list[str]) -> str | None:
+    """The soak's first complaint about that promise."""
+    command = [str(program), "soak", f"--stop-after={SEEDS}", *options]
     with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL,
                           text=True) as soak:
-        catch = next((line for line in soak.stdout if f'broke "{promise}"' in line), None)
+        catch = next((line for line in soak.stdout or () if f'broke "{promise}"' in line), None)
         soak.kill()
     return catch
 
 
-def is_caught(name, build):
+def searches_for(bug: dict, last_seed: int | None) -> Iterator[list[str]]:
+    options, rarity = bug.get("options", []), bug.get("rarity", 1)
+    if last_seed is not None:
+        yield [f"--first={last_seed}", "--seeds=1",
+               *(option for option in options if not option.startswith("--first="))]
+    yield [f"--threads={rarity ** 2}", f"--seeds={SEEDS * rarity}", *options]
+
+
+def seed_that_catches(name: str, build: Path, last_seed: int | None) -> int | None:
     bug = BUGS[name]
     with tempfile.TemporaryDirectory() as folder:
-        catch = first_catch(build_with(bug, build, Path(folder)), bug["breaks"],
-                            bug.get("rarity", 1), bug.get("options", []))
-    print(f"{name:36} {catch.strip()[:120] if catch else 'NOT CAUGHT'}", flush=True)
-    return catch is not None
+        program = build_with(bug, build, Path(folder))
+        for options in searches_for(bug, last_seed):
+            if catch := first_catch(program, bug["breaks"], options):
+                print(f"{name:36} {catch.strip()[:120]}", flush=True)
+                return int(catch.split()[1])
+    print(f"{name:36} NOT CAUGHT", flush=True)
+    return None
 
 
-def main(build, *names):
+def main(build: str, *arguments: str) -> int:
+    names = [name for name in arguments if name != "--remember"] or list(BUGS)
+    last_seeds = json.loads(LAST_SEEDS.read_text())
     with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as pool:
-        caught = list(pool.map(lambda name: is_caught(name, Path(build).resolve()), names or BUGS))
-    print(f"{sum(caught)} of {len(caught)} planted bugs were caught")
-    return 0 if all(caught) else 1
+        seeds = pool.map(lambda name: seed_that_catches(name, Path(build).resolve(), last_seeds.get(name)), names)
+        caught = {name: seed for name, seed in zip(names, seeds) if seed is not None}
+    if "--remember" in arguments:
+        kept = {name: seed for name, seed in (last_seeds | caught).items() if name in BUGS}
+        LAST_SEEDS.write_text(json.dumps(kept, indent=2, sort_keys=True) + "\n")
+    elif searched := [name for name in caught if caught[name] != last_seeds.get(name)]:
+        print("To spare the next run its search: ./dev planted --remember", *searched)
+    print(f"{len(caught)} of {len(names)} planted bugs were caught")
+    return 0 if caught.keys() == set(names) else 1
 
 
 if __name__ == "__main__":
