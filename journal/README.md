@@ -107,6 +107,7 @@ and commits, why one won, and what we guessed wrong. If you read three, read the
 | [replaced-tests](replaced-tests.md) | A second reader compared each changed fault test with the old one, and tightened those that had weakened. |
 | [a-newcomers-reading](a-newcomers-reading.md) | What somebody who had seen only the listing and one page got wrong. |
 | [fuzzing](fuzzing.md) | Fuzzing a protocol whose packets are signed. |
+| [ci-side-by-side](ci-side-by-side.md) | Tests on real processes mostly wait, so simulations now run beside them, on whatever cores are idle. |
 
 ## The bugs of 9d21989
 

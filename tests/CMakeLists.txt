@@ -9,7 +9,8 @@ foreach(layer IN LISTS layers)
   target_include_directories(${layer}_test PRIVATE ${CMAKE_CURRENT_SOURCE_DIR})
   target_compile_definitions(${layer}_test PRIVATE WEFT_SOURCE_DIR="${PROJECT_SOURCE_DIR}")
   target_link_libraries(${layer}_test PRIVATE weft_${layer} weft_sim GTest::gmock_main)
-  gtest_discover_tests(${layer}_test TEST_PREFIX ${layer}. DISCOVERY_MODE PRE_TEST)
+  gtest_discover_tests(${layer}_test TEST_PREFIX ${layer}. DISCOVERY_MODE PRE_TEST
+                       DISCOVERY_TIMEOUT 120)
 endforeach()
 target_sources(daemon_test PRIVATE fuzz/tiny_fabric.cc)
 

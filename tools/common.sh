@@ -2,7 +2,14 @@
 # What ./dev and its tiers share. The working directory is the root of the checkout.
 
 CACHE=${XDG_CACHE_HOME:-$HOME/.cache}/weft
-CORES=$(nproc)
+CORES=$(env --unset=OMP_NUM_THREADS --unset=OMP_THREAD_LIMIT nproc)
+
+# CORES decides how much runs at once. How much a tier does goes by the whole machine, so that
+# confining it to a few cores makes it slower, but no weaker.
+MACHINE_CORES=${WEFT_MACHINE_CORES:-$(grep --count '^cpu[0-9]' /proc/stat)}
+is_large_machine() { ((MACHINE_CORES >= 16)); }
+
+tiers() { basename --suffix=.sh tools/tiers/*.sh; }
 
 say() { printf '==> %s\n' "$*" >&2; }
 
@@ -21,6 +28,18 @@ as_root() {
   fi
 }
 
+# Runs a command while holding the lock FILE, for what tiers that run side by side share.
+locked() {
+  mkdir -p "$(dirname "$1")"
+  {
+    flock 9
+    "${@:2}" 9>&-
+  } 9>"$1"
+}
+
+# A tier calls this with its arguments, once it has downloaded and built what it needs.
+end_of_preparation() { [[ ${1-} != --prepare ]] || exit 0; }
+
 # Installs whatever is missing from the named groups of tools/packages.txt.
 need() {
   local group packages package missing=()
@@ -36,7 +55,7 @@ need() {
   ((${#missing[@]} > 0)) || return 0
   if command -v apt-get >/dev/null; then
     say "Installing ${missing[*]}"
-    as_root tools/install-packages "${missing[@]}"
+    locked "$CACHE/apt.lock" as_root tools/install-packages "${missing[@]}"
   else
     say "This is not Debian. Assuming that you have the equivalents of: ${missing[*]}"
   fi
@@ -65,13 +84,17 @@ use_python() {
   export VIRTUAL_ENV=$environment PATH=$environment/bin:$PATH
 }
 
-# A compiler can take 1.5 GiB, so a machine may have more cores than it can use.
-build_jobs() {
+free_kibibytes() {
   local kibibytes limit
   kibibytes=$(awk '/^MemAvailable:/ { print $2 }' /proc/meminfo)
   limit=$(cat /sys/fs/cgroup/memory.max 2>/dev/null || true)
   if [[ $limit =~ ^[0-9]+$ ]] && ((limit / 1024 < kibibytes)); then kibibytes=$((limit / 1024)); fi
-  local jobs=$((kibibytes / 1500000))
+  echo "$kibibytes"
+}
+
+# A compiler can take 1.5 GiB, so a machine may have more cores than it can use.
+build_jobs() {
+  local jobs=$(($(free_kibibytes) / 1500000))
   echo $((jobs < 1 ? 1 : jobs > CORES ? CORES : jobs))
 }
 
@@ -79,37 +102,55 @@ build_jobs() {
 build_in() {
   local folder=$1 target=$2
   need build
-  cmake -S . -B "$folder" -G Ninja --log-level=WARNING "${@:3}" >/dev/null
-  cmake --build "$folder" --parallel "$(build_jobs)" --target "$target" >&2
+  locked "$folder/lock" cmake -S . -B "$folder" -G Ninja --log-level=WARNING "${@:3}" >/dev/null
+  locked "$folder/lock" cmake --build "$folder" --parallel "$(build_jobs)" --target "$target" >&2
+}
+
+# Calls the function MAKE, unless the files that match PATTERN were made from the present sources.
+unless_made() {
+  local pattern=$1 make=$2 stamp=build/$2.sources present
+  present=$(sources . | xargs --delimiter='\n' sha256sum | sha256sum) || present=$(date +%s%N) # No git.
+  if compgen -G "$pattern" >/dev/null && [[ -e $stamp && $(<"$stamp") == "$present" ]]; then return; fi
+  rm -f "$stamp"
+  "$make"
+  echo "$present" >"$stamp"
 }
 
 make_package() {
   need package
   build_in build programs
-  rm -f build/weft_*.deb
-  (cd build && cpack >&2)
+  rm -f build/weft_*.deb build/make_package.sources
+  locked build/lock env --chdir=build cpack >&2
 }
 
 # Installs the Python package in build/python, for the environment that has PyTorch. Not into the
 # environment itself, which other checkouts share. It is built beside build/, so that ccache sees
 # the same paths and compiler, and compiles nothing twice.
-use_weft_with_torch() {
-  use_python torch tests/requirements.txt tests/python/requirements.txt
-  export PYTHONPATH=$PWD/build/python
-  rm -rf "$PYTHONPATH"
+install_wheel() {
+  rm -rf build/python
   CXX=${CXX:-c++} CMAKE_BUILD_PARALLEL_LEVEL=$(build_jobs) pip install --quiet --disable-pip-version-check \
-    --root-user-action=ignore --no-deps --target "$PYTHONPATH" \
+    --root-user-action=ignore --no-deps --target build/python \
     --config-settings=build-dir=build-wheel .
 }
 
+use_torch() { use_python torch tests/requirements.txt tests/python/requirements.txt; }
+
+use_weft_with_torch() {
+  use_torch
+  build_in build programs
+  locked build/python.lock unless_made build/python/weft install_wheel
+  export PYTHONPATH=$PWD/build/python
+}
+
+# They fill every core, so they give way to any test on real processes that runs beside them.
 unit_tests() {
-  ctest --test-dir "$1" --parallel "$CORES" --timeout 900 --output-on-failure --no-tests=error \
-    --progress "${@:2}"
+  nice -n 15 ctest --test-dir "$1" --parallel "$CORES" --timeout 900 --output-on-failure \
+    --no-tests=error --progress "${@:2}"
 }
 
 # Runs pytest on the program in FOLDER. A test starts a dozen processes, so each gets a few cores.
 system_tests() {
-  need test
+  need test bundle
   use_python tests tests/requirements.txt
   # Tests load libweft.so into Python, where a sanitizer's runtime must then come first.
   local runtimes
@@ -117,6 +158,9 @@ system_tests() {
   LD_PRELOAD=${runtimes//$'\n'/:} LSAN_OPTIONS=detect_leaks=0 \
     pytest --weft="$1/weft" --numprocesses $((CORES < 8 ? 0 : CORES / 4)) "${@:2}"
 }
+
+# Whether a scenario asks for what Weft cannot do yet.
+is_waiting() { grep --quiet --line-regexp --fixed-strings "${1#scenarios/}" scenarios/waiting.txt; }
 
 check_promises() {
   PATH=$PATH:/usr/sbin:/sbin OPENBLAS_NUM_THREADS=1 python tests/promises/check.py "$@"

@@ -16,7 +16,7 @@ import supervise
 
 HERE = Path(__file__).resolve().parent
 SCRIPTS = tomllib.loads((HERE / "bugs.toml").read_text())
-TIER_SECONDS = 230
+SECONDS = 230  # For each script, or on a small machine for all together.
 USUAL_CORES = 4
 
 
@@ -62,13 +62,14 @@ def run(name, checkout, cores, seconds):
 def outcomes(request, program):
     """Of all the selected scripts, which run side by side."""
     names = [item.callspec.params["name"] for item in request.session.items if "outcomes" in item.fixturenames]
-    cores, deadline = Cores(), time.monotonic() + TIER_SECONDS
+    cores, deadline = Cores(), time.monotonic() + SECONDS
+    is_hurried = request.config.getoption("--hurry")
     # Where there is time for all, the long ones should start first. Elsewhere as many as possible should run.
-    names.sort(key=lambda name: SCRIPTS[name]["seconds"], reverse=cores.count >= 16)
+    names.sort(key=lambda name: SCRIPTS[name]["seconds"], reverse=not is_hurried)
 
     def run_on(taken, name):
         with cores.giving_back(taken):
-            return run(name, program.parents[1], taken, deadline - time.monotonic())
+            return run(name, program.parents[1], taken, deadline - time.monotonic() if is_hurried else SECONDS)
 
     with ThreadPoolExecutor(len(names)) as pool:
         return {name: pool.submit(run_on, cores.take(SCRIPTS[name].get("cores", USUAL_CORES)), name) for name in names}

@@ -6,7 +6,7 @@ use_python tests tests/requirements.txt
 audit() { PYTHONPATH=tests/system OPENBLAS_NUM_THREADS=1 python tests/audit/audit.py "$@"; }
 
 # Even seeds have several lanes. With cores to spare, one of them runs beside the first.
-if (($# > 0 || CORES < 16)); then
+if (($# > 0)) || ! is_large_machine; then
   audit "$@"
 else
   audit 2 >build/audit.log &

@@ -1,22 +1,33 @@
 # shellcheck shell=bash
-# Holds simulated scenarios to their limits: as many as fit the machine, or the files given.
+# Holds simulated scenarios to their limits: all but those at full size, or the files given.
 build_in build weft
 need python
-if (($# > 0)); then
-  python3 tools/judge.py build/weft "$@" --aims
-elif ((CORES < 16)); then
-  python3 tools/judge.py --aims build/weft \
-    scenarios/wider/sim-{odd-shape,one-pair,two-paths,big-incast,slow-links,flapping}.toml
-else
-  # These have met their aims too, and are held to them.
-  at_aims=(scenarios/wider/*.toml scenarios/sim-{buckets,controller-lost,few-paths,herd,hot-receivers}.toml)
-  # The two at full size take too long.
-  left_out=(scenarios/sim-{,rough-}full-size.toml)
-  mapfile -t -O "${#left_out[@]}" left_out < <(grep '^sim-' scenarios/waiting.txt)
-  mapfile -t at_limits < <(printf '%s\n' scenarios/sim-*.toml |
-    grep --invert-match --fixed-strings --file=<(printf '%s\n' "${at_aims[@]}" "${left_out[@]}"))
-  status=0
-  python3 tools/judge.py build/weft "${at_aims[@]}" --aims || status=1
-  python3 tools/judge.py build/weft "${at_limits[@]}" || status=1
-  exit "$status"
-fi
+(($# == 0)) || exec python3 tools/judge.py build/weft "$@" --aims
+
+# Prints the judge's arguments for each scenario. The large ones come first.
+cases() {
+  local file
+  if ! is_large_machine; then
+    printf '%s --aims\n' scenarios/wider/sim-{odd-shape,one-pair,two-paths,big-incast,slow-links,flapping}.toml
+    return
+  fi
+  for file in scenarios/sim-*.toml scenarios/wider/*.toml; do
+    case $file in
+      *-full-size.toml) ;;
+      # These have met their aims too, and are held to them.
+      */wider/* | */sim-buckets.* | */sim-controller-lost.* | */sim-few-paths.* | */sim-herd.* | */sim-hot-receivers.*)
+        echo "$file --aims"
+        ;;
+      *) is_waiting "$file" || echo "$file" ;;
+    esac
+  done
+}
+
+# A simulation's threads wait for each other, so few each waste least. The judge has no such option.
+cat >build/weft-on-few-threads <<'END'
+#!/bin/sh
+exec "$(dirname "$0")/weft" "$@" --threads 4
+END
+chmod +x build/weft-on-few-threads
+cases | xargs --max-lines=1 --max-procs=$(((CORES + 3) / 4)) python3 tools/judge.py build/weft-on-few-threads
+echo "All $(cases | wc --lines) scenarios kept their limits."

@@ -3,4 +3,5 @@
 build_in build programs
 need test
 use_python tests tests/requirements.txt
+is_large_machine || set -- --hurry "$@"
 pytest tests/open_bugs "$@"

@@ -37,6 +37,7 @@ guest=$CACHE/guest
   /sbin/depmod --basedir "$guest" "$(ls "$guest/lib/modules")"
   touch "$guest/is-whole"
 ) 9>"$guest.lock"
+end_of_preparation "$@"
 
 in_guest() {
   tests/referee/in-guest.sh "$guest" "$VIRTUAL_ENV/bin/pytest" --color=no \
@@ -44,7 +45,7 @@ in_guest() {
 }
 
 # With cores to spare, each file of tests gets a machine of its own.
-if (($# > 0 || $(nproc) < 8)); then
+if (($# > 0 || CORES < 8)); then
   in_guest tests/referee "$@"
 else
   in_guest tests/referee/test_bring_up.py >build/referee.log &

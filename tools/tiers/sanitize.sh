@@ -12,11 +12,16 @@ export TSAN_OPTIONS=log_path=$reports/tsan
 declare -A sanitizers=([address]="address,undefined" [thread]=thread)
 declare -A unit_filter=([address]=. [thread]='^(io|testbed|client)\.|[Tt]hread')
 
-status=0
-(($# > 0)) || set -- address thread
-for kind in "$@"; do
+kinds=("$@")
+[[ ${1:---prepare} != --prepare ]] || kinds=(address thread)
+for kind in "${kinds[@]}"; do
   [[ -v sanitizers[$kind] ]] || fail "name 'address' or 'thread', not '$kind'."
   build_in "build-$kind" all "-DWEFT_SANITIZE=${sanitizers[$kind]}"
+done
+end_of_preparation "$@"
+
+status=0
+for kind in "${kinds[@]}"; do
   unit_tests "build-$kind" --tests-regex "${unit_filter[$kind]}" || status=1
   system_tests "build-$kind" -m sanitized || status=1
 done

@@ -1,7 +1,7 @@
 # shellcheck shell=bash
 # Installs the Debian package on fresh systems, under systemd and Slurm. Arguments go to pytest.
 need service
-make_package
+unless_made 'build/weft_*.deb' make_package
 use_weft_with_torch
 
 # Makes a fresh Debian in the cache, with the named groups of packages.txt, and prints its path.
@@ -26,5 +26,6 @@ make_system() {
 
 bare=$(make_system bare)
 slurm=$(make_system bare slurm)
+end_of_preparation "$@"
 as_root env WEFT_BARE_SYSTEM="$bare" WEFT_SLURM_SYSTEM="$slurm" \
   "$VIRTUAL_ENV/bin/pytest" tests/service -p no:cacheprovider -p no:xdist "$@"

@@ -3,5 +3,5 @@
 build_in build weft
 need python
 # A world takes ten seconds of a core. In a small sample each miss weighs more.
-python3 tools/worlds.py build/weft "${1:-0}" "${2:-$((CORES < 16 ? 20 : 256))}" \
-  --least "$( ((CORES < 16)) && echo 0.9 || echo 0.99)"
+if is_large_machine; then count=256 least=0.99; else count=20 least=0.9; fi
+python3 tools/worlds.py build/weft "${1:-0}" "${2:-$count}" --least "$least"
