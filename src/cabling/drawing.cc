@@ -4,12 +4,12 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <fstream>
 #include <memory>
 #include <set>
-#include <sstream>
 
+#include "cabling/dot_syntax.h"
 #include "cabling/line_finder.h"
+#include "config/text_file.h"
 #include "core/base/invalid.h"
 #include "core/base/text.h"
 
@@ -60,8 +60,11 @@ std::optional<Role> role_of(std::string name, const std::string& function) {
 
 class Reader {
  public:
-  Reader(const std::string& text, const std::string& path)
-      : lines_(text), mistakes_(path), drawing_{.file_name = path} {}
+  Reader(std::span<const Token> tokens, const std::string& path)
+      : is_strict_(is_strict(tokens)),
+        lines_(tokens),
+        mistakes_(path),
+        drawing_{.file_name = path} {}
 
   Result<Drawing> read(Agraph_t* graph) {
     std::map<uint64_t, Agedge_t*> edges;  // In the order of the file.
@@ -93,9 +96,10 @@ class Reader {
     }
     node.role = *role;
     if (!is_plain_name(name) || NodeId::parse_numbered(name).value_or(NodeId()).is_controller()) {
-      mistakes_.add(node.line, fmt::format("\"{}\" cannot be a name; use up to 63 letters, digits, "
-                                           "dots and dashes, and not \"controller\"",
-                                           name));
+      mistakes_.add(node.line,
+                    fmt::format("\"{}\" cannot be a name{}; use up to 63 letters, digits, "
+                                "dots and dashes, and not \"controller\"",
+                                name, note_on_characters(name)));
     }
     if (node.role == Role::kHost) node.former_name = attribute(read, "formerly");
     if (!node.former_name.empty() && !is_plain_name(node.former_name)) {
@@ -118,6 +122,9 @@ class Reader {
     Drawing::Node& one = drawing_.nodes[cable.one.node];
     Drawing::Node& other = drawing_.nodes[cable.other.node];
     cable.line = lines_.find({one.name, other.name, cable.one.port, cable.other.port});
+    const std::set ends{std::pair(cable.one.node, cable.one.port),
+                        std::pair(cable.other.node, cable.other.port)};
+    if (is_strict_ && !listed_cables_.insert(ends).second) return;
     check_port(cable.one, cable.line);
     check_port(cable.other, cable.line);
     if ((one.role == Role::kLeaf) == (other.role == Role::kLeaf)) {
@@ -151,7 +158,8 @@ class Reader {
     if (end.port.empty()) return;
     const auto [first, is_new] = line_of_port_.try_emplace({end.node, end.port}, line);
     if (!is_plain_port(end.port)) {
-      mistakes_.add(line, fmt::format("\"{}\" cannot be the name of a port of {}", end.port, name));
+      mistakes_.add(line, fmt::format("\"{}\" cannot be the name of a port of {}{}", end.port, name,
+                                      note_on_characters(end.port)));
     } else if (!is_new) {
       mistakes_.add(
           line, fmt::format("{}:{} is already in use, on line {}", name, end.port, first->second));
@@ -197,6 +205,8 @@ class Reader {
     }
   }
 
+  bool is_strict_;  // Such a graph may list one cable twice, as from each of its ends.
+  std::set<std::set<std::pair<int, std::string>>> listed_cables_;
   LineFinder lines_;
   Mistakes mistakes_;
   Drawing drawing_;
@@ -206,6 +216,13 @@ class Reader {
 };
 
 }  // namespace
+
+void Mistakes::add(int line, std::string text) {
+  const auto [first, last] = by_line_.equal_range(line);
+  if (std::none_of(first, last, [&](const auto& known) { return known.second == text; })) {
+    by_line_.emplace(line, std::move(text));
+  }
+}
 
 Status Mistakes::status() const {
   if (by_line_.empty()) return {};
@@ -221,12 +238,15 @@ Status Mistakes::status() const {
 }
 
 Result<Drawing> read_drawing(const std::string& path) {
-  const std::ifstream file(path);
-  if (!file) return invalid("cannot read the cabling plan {}", path);
-  const std::string text = (std::ostringstream() << file.rdbuf()).str();
-  const Result<Graph> graph = parse(text, path);
+  const Result<std::string> text = read_text_file(path);
+  if (!text) return text.error();
+  const std::vector<Token> tokens = tokens_of(*text);
+  Mistakes mistakes(path);
+  check_syntax(tokens, mistakes);
+  if (const Status status = mistakes.status(); !status) return status.error();
+  const Result<Graph> graph = parse(without_merging(*text, tokens), path);
   if (!graph) return graph.error();
-  return Reader(text, path).read(graph->get());
+  return Reader(tokens, path).read(graph->get());
 }
 
 std::string format_drawing(const Cabling& cabling) {

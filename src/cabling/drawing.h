@@ -43,7 +43,7 @@ struct Drawing {
 class Mistakes {
  public:
   explicit Mistakes(std::string file_name) : file_name_(std::move(file_name)) {}
-  void add(int line, std::string text) { by_line_.emplace(line, std::move(text)); }
+  void add(int line, std::string text);
   Status status() const;
 
  private:

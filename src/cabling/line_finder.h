@@ -2,8 +2,11 @@
 
 #include <map>
 #include <set>
+#include <span>
 #include <string>
 #include <vector>
+
+#include "cabling/tokens.h"
 
 namespace weft::cabling {
 
@@ -11,7 +14,7 @@ namespace weft::cabling {
 // that.
 class LineFinder {
  public:
-  explicit LineFinder(const std::string& text);
+  explicit LineFinder(std::span<const Token> tokens);
 
   // The first line that has all these names outside comments, or else the first that has the first.
   // Asked the same again, it gives the next such line, since a cable may be listed twice.

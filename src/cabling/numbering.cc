@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "cabling/dot_syntax.h"
 #include "io/address.h"
 
 namespace weft::cabling {
@@ -129,8 +130,8 @@ Result<std::vector<std::string>> find_addresses(const Drawing& drawing) {
     const Result<Address> address = Address::resolve(written.substr(0, written.find('/')));
     if (!address) {
       mistakes.add(node.line,
-                   fmt::format("cannot find the address of {}; write \"{}\" [mgmt_ip=\"10.0.0.7\"]",
-                               written, node.name));
+                   fmt::format("{}, as in \"{}\" [mgmt_ip=\"10.0.0.7\"]{}", address.error().message,
+                               node.name, note_on_characters(written)));
       continue;
     }
     ip = address->ip();

@@ -1,10 +1,13 @@
 #include "cli/plan_options.h"
 
 #include <algorithm>
+#include <set>
 
 #include "cabling/numbering.h"
 #include "cli/scenario_options.h"
 #include "config/units.h"
+#include "core/base/invalid.h"
+#include "core/base/text.h"
 #include "daemon/udp/link_socket.h"
 #include "io/clock.h"
 #include "lab/scenario/scenario.h"
@@ -38,7 +41,9 @@ Result<int64_t> parse_payload(const std::string& text) {
 Result<Address> parse_machine(std::string text, int port) {
   const size_t colon = text.rfind(':');
   if (colon != std::string::npos && (colon == text.find(':') || text[colon - 1] == ']')) {
-    if (!CLI::detail::lexical_cast(text.substr(colon + 1), port) || port < 1 || port > 65535) {
+    std::string_view digits = std::string_view(text).substr(colon + 1);
+    port = take_number(digits, "").value_or(0);
+    if (!digits.empty() || port < 1 || port > 65535) {
       return Error{ErrorCode::kInvalid, text + " has no valid port; write it as 10.0.0.7:17000"};
     }
     text.resize(colon);
@@ -168,9 +173,13 @@ Result<ClusterPlan> PlanOptions::plan(const std::vector<std::string>& machines) 
   settings.planned_spines = static_cast<int>(cabling->topology.spines().size());
 
   std::vector<Address> addresses;
+  std::set<std::string> listed;
   for (const std::string& machine : machines) {
     const Result<Address> address = parse_machine(machine, port_.value_or(kDefaultPort));
     if (!address) return address.error();
+    if (!listed.insert(address->text()).second) {
+      return invalid("{} is listed twice, as {}; name each machine once", machine, address->text());
+    }
     addresses.push_back(*address);
   }
   if (machines.empty()) addresses = {draw_loopback_address(port_.value_or(kDefaultPort))};

@@ -8,9 +8,9 @@
 #include <filesystem>
 #include <fstream>
 #include <nlohmann/json.hpp>
-#include <sstream>
 
 #include "cli/report_page.h"
+#include "config/text_file.h"
 #include "lab/scenario/link_load.h"
 
 namespace weft::cli {
@@ -45,16 +45,10 @@ void ScenarioOptions::declare(CLI::App& command) {
 }
 
 Result<std::string> ScenarioOptions::read() const {
-  std::ifstream file(path);
-  std::error_code ignored;
-  if (!file || std::filesystem::is_directory(path, ignored)) {
-    return Error{ErrorCode::kInvalid,
-                 fmt::format("cannot read {}: {}; name a scenario file, such as one in scenarios/",
-                             path, std::strerror(file ? EISDIR : errno))};
-  }
-  std::ostringstream text;
-  text << file.rdbuf();
-  return text.str();
+  Result<std::string> text = read_text_file(path);
+  if (text) return text;
+  return Error{ErrorCode::kInvalid,
+               text.error().message + "; name a scenario file, such as one in scenarios/"};
 }
 
 Result<Scenario> ScenarioOptions::load() const {

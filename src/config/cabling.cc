@@ -70,7 +70,7 @@ std::string format_ancestor(uint32_t number, uint64_t fingerprint) {
 }
 
 std::map<uint32_t, uint64_t> read_ancestors(std::string_view text) {
-  static const std::regex kLine(R"(# follows version (\d{1,9}) ([0-9a-f]{16})\s?)");
+  static const std::regex kLine(R"(# follows version (\d{1,9}) ([0-9a-f]{16})\s{0,80})");
   std::map<uint32_t, uint64_t> ancestors;
   std::istringstream lines{std::string(text)};
   for (std::string line; std::getline(lines, line);) {

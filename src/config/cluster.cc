@@ -1,16 +1,16 @@
 #include "config/cluster.h"
 
-#include <fcntl.h>
 #include <fmt/core.h>
 #include <sys/stat.h>
 
 #include <algorithm>
-#include <fstream>
+#include <boost/algorithm/string/trim.hpp>
 #include <functional>
-#include <sstream>
 
 #include "config/cluster_file.h"
+#include "config/text_file.h"
 #include "config/version.h"
+#include "core/base/invalid.h"
 #include "io/clock.h"
 #include "io/udp_socket.h"
 
@@ -26,34 +26,8 @@ int ports_of(NodeId node, const Shape& shape) {
   return node.is_controller() ? 1 : 1 + shape.ports(node);
 }
 
-std::optional<std::string> read_file(const fs::path& path) {
-  const std::ifstream file(path);
-  if (!file) return std::nullopt;
-  return (std::ostringstream() << file.rdbuf()).str();
-}
-
-Status write_private_file(const fs::path& path, const std::string& text) {
-  unlink(path.c_str());  // An old one may be readable by others.
-  const Descriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
-  if (!file.is_open() || write(file.get(), text.data(), text.size()) != std::ssize(text) ||
-      fsync(file.get()) != 0) {
-    return system_error("cannot write " + path.string(), ErrorCode::kStorage);
-  }
-  return {};
-}
-
-// In one step, since a node may read it at any moment. It gets the owner of `model`: root may write
-// it for nodes that run as another user.
-Status replace_private_file(const fs::path& path, const std::string& text, const fs::path& model) {
-  const fs::path draft = path.string() + ".new";
-  if (Status written = write_private_file(draft, text); !written) return written;
-  struct stat old {};
-  const Descriptor folder(open(path.parent_path().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (stat(model.c_str(), &old) != 0 || lchown(draft.c_str(), old.st_uid, old.st_gid) != 0 ||
-      rename(draft.c_str(), path.c_str()) != 0 || fsync(folder.get()) != 0) {
-    return system_error("cannot replace " + path.string(), ErrorCode::kStorage);
-  }
-  return {};
+bool is_missing(const fs::path& path) {
+  return access(path.c_str(), F_OK) != 0 && (errno == ENOENT || errno == ENOTDIR);
 }
 
 std::string new_secret() {
@@ -64,13 +38,15 @@ std::string new_secret() {
 
 template <typename Secret = FabricKey>
 Result<Secret> read_secret(const fs::path& path) {
-  const std::optional<Secret> secret = Secret::parse(read_file(path).value_or(""));
+  const Result<std::string> text = read_text_file(path);
+  if (!text) return invalid("{}. Copy it from where `weft init` wrote it", text.error().message);
+  const std::optional<Secret> secret = Secret::parse(boost::trim_copy(*text));
   struct stat file {};
   if (!secret || stat(path.c_str(), &file) != 0) {
-    return Error{ErrorCode::kInvalid,
-                 fmt::format("{} is missing, unreadable or damaged; copy it from where `weft init` "
-                             "wrote it",
-                             path.string())};
+    return invalid(
+        "{} is damaged: a secret is 64 hexadecimal digits, with no quotes or comments. Copy it "
+        "from where `weft init` wrote it",
+        path.string());
   }
   if ((file.st_mode & (S_IRWXG | S_IRWXO)) != 0) {
     return Error{
@@ -211,13 +187,14 @@ Status Cluster::copy_cabling_to(const fs::path& directory) const {
 
 Result<Cluster> Cluster::load(const fs::path& directory, const fs::path& cabling_directory) {
   const fs::path path = directory / kClusterFile;
-  const std::optional<std::string> text = read_file(path);
-  if (!text) {
+  if (is_missing(path)) {
     return Error{ErrorCode::kInvalid,
                  fmt::format("there is no fabric in {}; start one with `weft up`, or name its "
                              "directory with --fabric",
                              directory.string())};
   }
+  const Result<std::string> text = read_text_file(path);
+  if (!text) return text.error();
   Result<ClusterPlan> plan = parse_cluster_file(*text, path.string());
   if (!plan) return plan.error();
   Result<Cabling> cabling =
@@ -233,9 +210,10 @@ Result<Cluster> Cluster::load(const fs::path& directory, const fs::path& cabling
 
 Result<Cabling> Cluster::read_cabling(const fs::path& directory, const Shape& shape) {
   const fs::path path = directory / kCablingFile;
-  if (const auto text = read_file(path)) return parse_cabling_file(*text, path.string(), shape);
-  if (errno == ENOENT) return Cabling();
-  return system_error("cannot read " + path.string(), ErrorCode::kInvalid);
+  if (is_missing(path)) return Cabling();
+  const Result<std::string> text = read_text_file(path);
+  if (!text) return text.error();
+  return parse_cabling_file(*text, path.string(), shape);
 }
 
 Result<Cluster> Cluster::arrange(const fs::path& directory, ClusterPlan plan) {

@@ -1,5 +1,6 @@
 #include "io/address.h"
 
+#include <arpa/inet.h>
 #include <fmt/core.h>
 #include <netdb.h>
 
@@ -9,6 +10,17 @@
 namespace weft {
 
 Result<Address> Address::resolve(const std::string& name, int port) {
+  // getaddrinfo would read 10.0.0.010 as 10.0.0.8, and 10.1 as 10.0.0.1.
+  in_addr parsed{};
+  const bool is_numeric =
+      inet_aton(name.c_str(), &parsed) != 0 ||
+      (!name.empty() && name.find_first_not_of("0123456789.") == std::string::npos);
+  if (is_numeric && inet_pton(AF_INET, name.c_str(), &parsed) != 1) {
+    return Error{ErrorCode::kInvalid,
+                 fmt::format("the address \"{}\" is ambiguous; write four decimal numbers, with no "
+                             "leading zeros or spaces",
+                             name)};
+  }
   const addrinfo wanted{.ai_socktype = SOCK_DGRAM};
   addrinfo* found = nullptr;
   if (const int code = getaddrinfo(name.c_str(), nullptr, &wanted, &found); code != 0) {
