@@ -122,6 +122,7 @@ void Cabling::succeed(const Cabling& before) {
   const CablingVersion last = before.topology.version();
   topology.set_version({last.origin, last.number + 1});
   ancestors = before.ancestors;
+  fabric = before.fabric;
   if (before.is_planned()) ancestors[last.number] = fingerprint_of(before.topology);
 }
 
@@ -165,6 +166,12 @@ bool is_plain_port(std::string_view name) {
   });
 }
 
+std::string read_fabric_id(TableReader& table, std::string_view key) {
+  const std::optional<std::string> id = table.text(key);
+  if (id && !is_plain_name(*id)) table.fail(key, "write it as `weft init` did");
+  return id.value_or("");
+}
+
 Result<Cabling> parse_cabling_file(std::string_view text, std::string_view file_name,
                                    const Shape& shape) {
   const Result<toml::table> document = TableReader::parse(text, file_name);
@@ -174,12 +181,13 @@ Result<Cabling> parse_cabling_file(std::string_view text, std::string_view file_
   top.require("version", "1");
   top.integer("version", version.number, 1, UINT32_MAX);
   top.integer("origin", version.origin, 0, UINT32_MAX);
+  const std::string fabric = read_fabric_id(top, "fabric");
   const auto parts = {std::pair(top.tables("cables"), &read_cable),
                       {top.tables("nodes"), &read_node},
                       {top.tables("past_names"), &read_past_name}};
   if (const Status status = top.finish(); !status) return status.error();
 
-  Cabling cabling{.ancestors = read_ancestors(text)};
+  Cabling cabling{.ancestors = read_ancestors(text), .fabric = fabric};
   cabling.topology.set_version(version);
   for (const auto& [entries, read] : parts) {
     for (const toml::table* entry : entries) {
@@ -195,8 +203,10 @@ std::string format_cabling_file(const Cabling& cabling) {
   const Topology& topology = cabling.topology;
   std::string text = fmt::format(
       "# How a Weft fabric is cabled. To change it, use `weft cabling update`.\n"
-      "version = {}\norigin = {}\n\nnodes = [\n",
+      "version = {}\norigin = {}\n",
       topology.version().number, topology.version().origin);
+  if (!cabling.fabric.empty()) text += fmt::format("fabric = \"{}\"\n", cabling.fabric);
+  text += "\nnodes = [\n";
   for (const auto& [node, label] : topology.labels()) {
     text += fmt::format(R"(  {{number = "{}", name = "{}")", node.numbered_name(), label.name);
     if (!label.address.empty()) text += fmt::format(R"(, address = "{}")", label.address);

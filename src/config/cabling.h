@@ -25,6 +25,8 @@ struct Cabling {
   // Numbers alone cannot tell the cabling in force from another that a stale copy has led to.
   std::map<uint32_t, uint64_t> ancestors;
 
+  std::string fabric;  // The ClusterPlan::id of the fabric that it was made for.
+
   // Makes it the version after `before`.
   void succeed(const Cabling& before);
 
@@ -47,6 +49,11 @@ std::vector<std::string> describe_changes(const Topology& before, const Topology
 
 // Interfaces' names end up in scripts that root runs.
 bool is_plain_port(std::string_view name);
+
+class TableReader;
+
+// A fabric's id, as both of its files give it. Empty if the key is missing.
+std::string read_fabric_id(TableReader& table, std::string_view key);
 
 // The text of cabling.toml.
 Result<Cabling> parse_cabling_file(std::string_view text, std::string_view file_name,

@@ -30,10 +30,23 @@ bool is_missing(const fs::path& path) {
   return access(path.c_str(), F_OK) != 0 && (errno == ENOENT || errno == ENOTDIR);
 }
 
-std::string new_secret() {
+FabricKey draw_secret() {
   FabricKey secret;
   fill_with_entropy(secret.bytes);
-  return secret.to_text() + "\n";
+  return secret;
+}
+
+Status write_secret(const fs::path& path, const FabricKey& secret = draw_secret()) {
+  return write_private_file(path, secret.to_text() + "\n");
+}
+
+std::string id_drawn_with(const FabricKey& salt) {
+  return fmt::format("{:016x}", salt.hash("id"));
+}
+
+// Without an `id`, this is what release 0.3 put in its records.
+uint64_t fabric_id_of(const ClusterPlan& plan, const FabricKey& salt) {
+  return salt.hash("fabric" + plan.id);
 }
 
 template <typename Secret = FabricKey>
@@ -107,7 +120,7 @@ Status add_hosts_of_cabling(ClusterPlan& plan) {
 Status follow_cabling(ClusterPlan& plan) {
   Settings& settings = plan.settings;
   if (!plan.cabling.is_planned()) {
-    plan.cabling = {Topology::fully_cabled(settings.shape)};
+    plan.cabling = {.topology = Topology::fully_cabled(settings.shape), .fabric = plan.id};
     return {};
   }
   settings.planned_hosts.assign(settings.shape.hosts(), false);
@@ -143,19 +156,23 @@ fs::path Cluster::default_directory() {
   return fmt::format("/tmp/weft-{}", geteuid());
 }
 
-Result<Cluster> Cluster::create(const fs::path& directory, const ClusterPlan& plan) {
+Result<Cluster> Cluster::create(const fs::path& directory, ClusterPlan plan) {
+  const FabricKey salt = draw_secret();
+  plan.id = plan.cabling.fabric = id_drawn_with(salt);
   // Through the text, so that the caller sees what every node will.
   const std::string text = format_cluster_file(plan);
   Result<ClusterPlan> parsed = parse_cluster_file(text, "");
   if (!parsed) return parsed.error();
   parsed->cabling = plan.cabling;
+  parsed->settings.fabric_id = fabric_id_of(plan, salt);
   Result<Cluster> cluster = arrange(directory, std::move(*parsed));
   if (!cluster) return cluster;
+  cluster->salts_id_ = plan.id;
 
   Status status = make_own_directory(cluster->directory_);
-  if (status) status = write_private_file(directory / "key", new_secret());
-  if (status) status = write_private_file(directory / "token", new_secret());
-  if (status) status = write_private_file(directory / "salt", new_secret());
+  if (status) status = write_secret(directory / "key");
+  if (status) status = write_secret(directory / "token");
+  if (status) status = write_secret(directory / "salt", salt);
   // Hosts' sockets may lie inside. Each file there is private by its own mode.
   if (status && plan.is_shared && chmod(directory.c_str(), 0711) != 0) {
     status = system_error("cannot share " + directory.string(), ErrorCode::kStorage);
@@ -197,23 +214,32 @@ Result<Cluster> Cluster::load(const fs::path& directory, const fs::path& cabling
   if (!text) return text.error();
   Result<ClusterPlan> plan = parse_cluster_file(*text, path.string());
   if (!plan) return plan.error();
+  const Result<FabricKey> salt = read_secret(directory / "salt");  // A command needs none.
+  if (salt) plan->settings.fabric_id = fabric_id_of(*plan, *salt);
+  const std::string salts_id = salt ? id_drawn_with(*salt) : plan->id;
   Result<Cabling> cabling =
-      read_cabling(cabling_directory.empty() ? directory : cabling_directory, plan->settings.shape);
+      read_cabling(cabling_directory.empty() ? directory : cabling_directory, *plan, salts_id);
   if (!cabling) return cabling.error();
   plan->cabling = std::move(*cabling);
   use_names(plan->cabling.topology.labels());
-  // Of the fabric's secrets, the salt alone is never replaced.
-  const Result<FabricKey> salt = read_secret(directory / "salt");
-  if (salt) plan->settings.fabric_id = salt->hash("fabric");
-  return arrange(directory, std::move(*plan));
+  Result<Cluster> cluster = arrange(directory, std::move(*plan));
+  if (cluster) cluster->salts_id_ = salts_id;
+  return cluster;
 }
 
-Result<Cabling> Cluster::read_cabling(const fs::path& directory, const Shape& shape) {
+Result<Cabling> Cluster::read_cabling(const fs::path& directory, const ClusterPlan& plan,
+                                      const std::string& salts_id) {
   const fs::path path = directory / kCablingFile;
   if (is_missing(path)) return Cabling();
   const Result<std::string> text = read_text_file(path);
   if (!text) return text.error();
-  return parse_cabling_file(*text, path.string(), shape);
+  Result<Cabling> cabling = parse_cabling_file(*text, path.string(), plan.settings.shape);
+  // An operator may keep a cluster.toml of their own, and take all the rest from `weft init`.
+  if (!cabling || cabling->fabric == plan.id || cabling->fabric == salts_id) return cabling;
+  return invalid(
+      "{} is another fabric's: its `fabric` is not the `id` in cluster.toml. Copy this fabric's "
+      "over it, or move it away if this one has none",
+      path.string());
 }
 
 Result<Cluster> Cluster::arrange(const fs::path& directory, ClusterPlan plan) {
@@ -268,6 +294,9 @@ Result<Cluster> Cluster::arrange(const fs::path& directory, ClusterPlan plan) {
   plan.settings.rate_is_nominal = !plan.network.shaped;
   plan.settings.management_stall = 100ms;  // Daemons and controllers share cores on any network.
   cluster.plan_ = std::move(plan);
+  if (cluster.settings().fabric_id != 0) {
+    cluster.plan_.settings.as_written["the digest of `id` and `salt`"] = cluster.fabric_name();
+  }
   return cluster;
 }
 
@@ -281,6 +310,28 @@ Status Cluster::write_keys(const KeyRing& keys) const {
 
 Result<FabricKey> Cluster::read_salt() const {
   return read_secret(directory_ / "salt");
+}
+
+Status Cluster::check_salt() const {
+  if (settings().fabric_id != 0) return {};
+  const Result<FabricKey> salt = read_salt();
+  return invalid("a node needs the fabric's salt, to tell its records from another fabric's: {}",
+                 salt ? "start it again" : salt.error().message);
+}
+
+std::string Cluster::fabric_name() const {
+  return fmt::format("{:016x}", settings().fabric_id);
+}
+
+Status Cluster::keep_files() const {
+  const fs::path folder = directory_ / (".fabric-" + fabric_name());
+  Status status = make_own_directory(folder);
+  for (const char* name : {kClusterFile, kCablingFile, "key", "token", "salt"}) {
+    if (!status || is_missing(directory_ / name)) continue;
+    const Result<std::string> text = read_text_file(directory_ / name);
+    status = text ? write_private_file(folder / name, *text) : text.error();
+  }
+  return status;
 }
 
 Result<std::string> Cluster::read_token() const {

@@ -55,6 +55,9 @@ struct NetworkOptions {
 
 // What a cluster file says: a fabric's settings, and which nodes run on which machines.
 struct ClusterPlan {
+  // Drawn with the fabric. Empty in a file that was written by hand, or by a release up to 0.3.
+  std::string id;
+
   Settings settings;
   std::vector<std::pair<std::string, double>> tuning;  // Applied to `settings` on loading.
   SwitchKind switches = SwitchKind::kProcess;
@@ -108,15 +111,15 @@ class Cluster {
   // The fabric that commands use when not given --fabric: $WEFT_FABRIC, or one for each user.
   static std::filesystem::path default_directory();
 
-  // Writes the directory, with a new key and token that only their owner can read.
-  static Result<Cluster> create(const std::filesystem::path& directory, const ClusterPlan& plan);
+  // Writes the directory, with a new id, and new secrets that only their owner can read.
+  static Result<Cluster> create(const std::filesystem::path& directory, ClusterPlan plan);
 
   // Also puts the cabling plan's names in use, throughout the process.
   static Result<Cluster> load(const std::filesystem::path& directory,
                               const std::filesystem::path& cabling_directory = {});
 
   // What cabling.toml says now. If there is none, the result is not planned.
-  Result<Cabling> read_cabling() const { return read_cabling(directory_, settings().shape); }
+  Result<Cabling> read_cabling() const { return read_cabling(directory_, plan_, salts_id_); }
 
   // Replaces cabling.toml, if the rest of the fabric agrees with it. This object stays as it was.
   Status save_cabling(const Cabling& cabling) const;
@@ -138,8 +141,18 @@ class Cluster {
   Status write_keys(const KeyRing& keys) const;
   std::filesystem::path key_file() const { return directory() / "key"; }
 
-  // Of a shared fabric. Unlike the key it never changes, since tenants' names depend on it.
+  // Unlike the key it never changes, since tenants' names and fabric_name() depend on it.
   Result<FabricKey> read_salt() const;
+
+  // Fails if this was loaded without the salt.
+  Status check_salt() const;
+
+  // What its records are kept under: a digest of `id` and the salt, so either makes a fabric new.
+  std::string fabric_name() const;
+
+  // Copies the files that make this fabric what it is to .fabric-NAME, before a new one's replace
+  // them.
+  Status keep_files() const;
 
   // A file that exists until a controller has saved its first record.
   std::filesystem::path new_fabric_mark() const { return directory() / "new-fabric"; }
@@ -177,11 +190,13 @@ class Cluster {
     int first_port = 0;
   };
 
-  static Result<Cabling> read_cabling(const std::filesystem::path& directory, const Shape& shape);
+  static Result<Cabling> read_cabling(const std::filesystem::path& directory,
+                                      const ClusterPlan& plan, const std::string& salts_id);
   static Result<Cluster> arrange(const std::filesystem::path& directory, ClusterPlan plan);
 
   std::filesystem::path directory_;
   ClusterPlan plan_;
+  std::string salts_id_;  // The `id` that was drawn with the salt.
   std::map<NodeId, Place> places_;
   std::map<NodeId, Address> addresses_before_plan_;
 };

@@ -144,6 +144,7 @@ Result<ClusterPlan> parse_cluster_file(std::string_view text, std::string_view f
   ClusterPlan plan;
   TableReader top(*document, file_name, "the file");
   top.require("fabric", "a [fabric] table");
+  plan.id = read_fabric_id(top, "id");
   plan.state_root = top.text("state_root").value_or("");
   top.boolean("shared", plan.is_shared);
 
@@ -176,6 +177,10 @@ std::string format_cluster_file(const ClusterPlan& plan) {
   std::string text = "# A Weft fabric. Every machine needs this file, `key`, `token` and `salt`.\n";
   if (plan.cabling.is_planned()) {
     text += "# The three sizes below are room to grow into. What exists is in cabling.toml.\n";
+  }
+  if (!plan.id.empty()) {
+    text +=
+        "id = " + quoted(plan.id) + "  # Never change it: all that nodes store is tied to it.\n";
   }
   if (!plan.state_root.empty()) text += "state_root = " + quoted(plan.state_root.string()) + "\n";
   if (plan.is_shared) text += "shared = true  # Hosts serve every user.\n";

@@ -6,6 +6,7 @@
 #include <CLI/CLI.hpp>
 #include <csignal>
 
+#include "config/disk_claim.h"
 #include "config/key_watch.h"
 #include "config/node_directory.h"
 #include "config/version.h"
@@ -64,6 +65,8 @@ Status run_as_node(const Cluster& cluster, NodeId self, NodeBody body) {
   spdlog::info("event=started pid={} address={}", getpid(),
                cluster.management_address(self).text());
   if (self.is_switch()) return body(cluster, self);
+  if (Status salted = cluster.check_salt(); !salted && !cluster.plan().id.empty()) return salted;
+  if (Status claimed = claim_node_directory(cluster, self); !claimed) return claimed;
   const Result<KeyWatch> keys = KeyWatch::start(cluster, self);
   return keys ? body(cluster, self) : keys.error();
 }

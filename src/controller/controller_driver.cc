@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 #include <spdlog/spdlog.h>
 
+#include "config/disk_claim.h"
 #include "controller/etcd_store.h"
 #include "controller/new_fabric_mark.h"
 #include "controller/sqlite_store.h"
@@ -13,8 +14,8 @@
 namespace weft {
 namespace {
 
-std::string etcd_prefix(const FabricKey& secret) {
-  return "weft/" + secret.derive("name in etcd").to_text().substr(0, 16);
+std::string etcd_prefix(const FabricKey& secret, const std::string& id = "") {
+  return "weft/" + secret.derive("name in etcd" + id).to_text().substr(0, 16);
 }
 
 // Release 0.1.0 took the name from the fabric's first key. Empty once that has been retired.
@@ -35,11 +36,15 @@ Result<std::unique_ptr<ControlStore>> open_store(const Cluster& cluster, NodeId 
                    "standby controllers need etcd to agree on a leader. Name its endpoints in the "
                    "cluster file, or keep to one controller"};
     }
+    if (const Status claimed = claim_state_directory(cluster, self); !claimed) {
+      return claimed.error();
+    }
     return open_sqlite_store(cluster.state_directory(self) / "controller.sqlite");
   }
   // Fabrics that share an etcd are kept apart by a name, which a rotation must not change.
-  return make_etcd_store(cluster.plan().etcd, etcd_prefix(keys.switch_secret),
-                         former_etcd_prefix(keys), self);
+  const std::string& id = cluster.plan().id;
+  return make_etcd_store(cluster.plan().etcd, etcd_prefix(keys.switch_secret, id),
+                         id.empty() ? former_etcd_prefix(keys) : "", self);
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
 #include "daemon/sharing.h"
 
+#include "config/disk_claim.h"
 #include "config/node_directory.h"
 #include "core/files/receiver_layout.h"
 #include "daemon/clients/keeper.h"
@@ -40,6 +41,7 @@ Status share_state_directory(const fs::path& state) {
 Result<std::unique_ptr<Disk>> open_disk_of(const Cluster& cluster, NodeId host) {
   return open_directory_disk(cluster.state_directory(host), [&cluster, host] {
     Status prepared = prepare_state_directory(cluster, host);
+    if (prepared) prepared = claim_state_directory(cluster, host);
     if (!prepared || !cluster.plan().is_shared) return prepared;
     return share_state_directory(cluster.state_directory(host));
   });

@@ -1,6 +1,7 @@
 """Drives a fabric of real processes as a user would: through the weft program."""
 import json
 import os
+import re
 import signal
 import subprocess
 import time
@@ -24,6 +25,14 @@ def place_nodes(directory, machines):
     path = directory / "cluster.toml"
     path.write_text(path.read_text().split("[[machine]]")[0] + "".join(
         f'[[machine]]\naddress = "{address}"\nnodes = "{nodes}"\n' for address, nodes in machines))
+
+
+def make_like_an_old_release(directory: Path) -> None:
+    """Takes out of a stopped fabric what releases up to 0.3 did not write: its id, and its marks on the disks."""
+    for path in directory.glob("*.toml"):
+        path.write_text(re.sub(r'(?m)^(id|fabric) = ".*\n', "", path.read_text()))
+    for mark in directory.rglob("fabric-*"):
+        mark.unlink()
 
 
 class Fabric:

@@ -4,12 +4,14 @@ import hmac
 import json
 import shutil
 import signal
+import subprocess
 import threading
+from collections.abc import Callable
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
 
-from fabrics import wait_for
+from fabrics import Fabric, make_like_an_old_release, wait_for
 from operating import free_address, request, status_of
 from test_controller import etcd  # noqa: F401
 from test_hung_disks import disks, shim  # noqa: F401
@@ -75,10 +77,23 @@ def test_status_names_an_etcd_that_hangs(etcd, make_fabric):
         etcd.send_signal(signal.SIGCONT)
 
 
+def test_a_new_fabric_that_is_given_the_last_ones_key_has_its_own_record(etcd: subprocess.Popen,
+                                                                        make_fabric: Callable[..., Fabric]) -> None:
+    earlier = make_fabric("--etcd", etcd.url)
+    earlier.run("drain", "spine1")
+    earlier.run("down")
+    fabric = make_fabric("--etcd", etcd.url)
+    fabric.run("down")
+    shutil.copy(earlier.directory / "key", fabric.directory)
+    fabric.up()
+    assert status_of(fabric)["drains"] == []
+
+
 def test_the_record_and_the_lead_are_taken_over_from_the_first_release(etcd, make_fabric):
     fabric = make_fabric("--etcd", etcd.url)
     fabric.run("drain", "spine1")
     fabric.run("down")
+    make_like_an_old_release(fabric.directory)
     key = bytes.fromhex((fabric.directory / "key").read_text())
     former = "weft/" + hmac.digest(key, b"name in etcd", "sha256").hex()[:16]
     [record] = [entry for name, entry in entries(etcd).items() if name.endswith("/config")]

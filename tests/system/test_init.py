@@ -26,7 +26,6 @@ def test_a_payload_that_no_packet_can_have_is_refused(program, tmp_path, size):
 
 
 def test_the_cluster_file_names_every_secret_that_a_machine_needs(program, tmp_path):
-    """Without `salt` a new fabric takes what an earlier one left on the disks for its own."""
     fabric = Fabric(program, tmp_path / "fabric")
     fabric.run("init", "127.0.0.1")
     named = re.findall(r"`(\w+)`", (fabric.directory / "cluster.toml").read_text().splitlines()[0])
