@@ -174,7 +174,10 @@ Result<ClusterPlan> PlanOptions::plan(const std::vector<std::string>& machines) 
 
   std::vector<Address> addresses;
   std::set<std::string> listed;
-  for (const std::string& machine : machines) {
+  for (const std::string& word : machines) {
+    // $(cat FILE) leaves the carriage returns of a list that Windows saved.
+    const std::string machine = CLI::detail::trim_copy(word);
+    if (machine.empty() && !addresses.empty()) continue;
     const Result<Address> address = parse_machine(machine, port_.value_or(kDefaultPort));
     if (!address) return address.error();
     if (!listed.insert(address->text()).second) {

@@ -143,7 +143,7 @@ Result<ClusterPlan> parse_cluster_file(std::string_view text, std::string_view f
   if (!document) return document.error();
   ClusterPlan plan;
   TableReader top(*document, file_name, "the file");
-  top.require("fabric", "a [fabric] table");
+  top.require("fabric", "{leaves = 2, spines = 4, hosts_per_leaf = 4, link_rate = \"100Mbps\"}");
   plan.id = read_fabric_id(top, "id");
   plan.state_root = top.text("state_root").value_or("");
   top.boolean("shared", plan.is_shared);

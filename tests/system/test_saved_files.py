@@ -82,8 +82,8 @@ def test_a_bad_list_of_machines_is_refused(hall: Hall, machines: str, complaint:
     assert complaint in hall.run("init", machines, status=2).stderr
 
 
-def test_a_port_is_decimal(hall: Hall) -> None:
-    hall.run("init", "127.0.0.1:017000")
+def test_a_machine_may_have_a_padded_port_and_a_carriage_return(hall: Hall) -> None:
+    hall.run("init", "127.0.0.1:017000\r", "\r")
     assert "port = 17000" in (hall.directory / "cluster.toml").read_text()
 
 
