@@ -249,29 +249,4 @@ Result<Drawing> read_drawing(const std::string& path) {
   return Reader(tokens, path).read(graph->get());
 }
 
-std::string format_drawing(const Cabling& cabling) {
-  const Topology& topology = cabling.topology;
-  std::string text = fmt::format("// Version {}\ngraph weft {{\n", topology.version().number);
-  const std::vector<NodeId> nodes_by_role[] = {topology.hosts(), topology.leaves(),
-                                               topology.spines()};
-  for (const Role role : {Role::kSpine, Role::kLeaf, Role::kHost}) {
-    for (const NodeId node : nodes_by_role[static_cast<int>(role)]) {
-      const Label label = topology.label_of(node);
-      text += fmt::format("  \"{}\" [function=\"{}\" number={}{}{}]\n", label.name,
-                          kRoleNames[static_cast<int>(role)], node.index(),
-                          label.address.empty() ? "" : " mgmt_ip=\"" + label.address + "\"",
-                          label.first_name.empty() ? "" : " formerly=\"" + label.first_name + "\"");
-    }
-  }
-  const auto end = [&](Link link) {
-    const auto port = cabling.ports.find(link);
-    return fmt::format("\"{}\"{}", topology.label_of(link.from).name,
-                       port == cabling.ports.end() ? "" : ":\"" + port->second + "\"");
-  };
-  for (const Link cable : topology.cables()) {
-    text += fmt::format("  {} -- {}\n", end(cable), end(cable.reversed()));
-  }
-  return text + "}\n";
-}
-
 }  // namespace weft::cabling

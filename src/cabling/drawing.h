@@ -53,7 +53,4 @@ class Mistakes {
 
 Result<Drawing> read_drawing(const std::string& path);
 
-// A plan that reads back as the same cabling.
-std::string format_drawing(const Cabling& cabling);
-
 }  // namespace weft::cabling

@@ -15,6 +15,7 @@ using nlohmann::json;
 struct Options : OperatorOptions {
   std::string plan;
   bool force = false;
+  bool ignores_silent = false;
   std::string timeout = "10s";
 };
 
@@ -28,7 +29,7 @@ ExitStatus show(const Options& options) {
       cabling.topology.set_label(host, {host.name(), cluster->management_address(host).ip()});
     }
   }
-  fmt::print("{}", cabling::format_drawing(cabling));
+  fmt::print("{}", format_drawing(cabling));
   return kSucceeded;
 }
 
@@ -105,6 +106,7 @@ void print_applied(const json& outcome) {
 }
 
 ExitStatus apply(const Options& options) {
+  bool may_be_saved = false;
   const auto ask = [&](const Cluster& cluster) -> Result<json> {
     if (!cluster.plan().cabling.is_planned()) {
       return Error{ErrorCode::kInvalid,
@@ -112,10 +114,14 @@ ExitStatus apply(const Options& options) {
     }
     const Result<Duration> timeout = parse_duration(options.timeout);
     if (!timeout) return timeout.error();
-    return send_cabling(cluster, {cluster.plan().cabling.digest(), options.force, *timeout});
+    Result<json> outcome = send_cabling(cluster, {cluster.plan().cabling.digest(), options.force,
+                                                  options.ignores_silent, *timeout});
+    may_be_saved = outcome || outcome.error().code == ErrorCode::kPeerLost;
+    return outcome;
   };
-  return options.run(ask, print_applied,
-                     [](const json& outcome) -> bool { return outcome["confirmed"]; });
+  const ExitStatus status = options.run(
+      ask, print_applied, [](const json& outcome) -> bool { return outcome["confirmed"]; });
+  return status == kFailed && may_be_saved && !options.force ? kUnconfirmed : status;
 }
 
 Action declare(CLI::App& command) {
@@ -131,13 +137,20 @@ Action declare(CLI::App& command) {
 
   CLI::App& applying =
       *command.add_subcommand("apply", "Put that version in force, while jobs run");
-  applying.add_flag("--force", options->force, "Even if it removes a running host, or a last path");
-  applying.add_option("--timeout", options->timeout, "How long to wait for every host to confirm")
+  applying.add_flag("--force", options->force,
+                    "Even if it removes a running host or a last path, or hosts are silent");
+  applying.add_flag("--ignore-silent", options->ignores_silent,
+                    "Go on without hosts that do not answer. After a restore from a backup, this "
+                    "can undo a later cabling");
+  applying
+      .add_option("--timeout", options->timeout,
+                  "How long to wait for every host to answer and confirm")
       ->capture_default_str();
   options->declare(applying);
   applying.footer(
-      "Exit status: 0 once every host has confirmed; 1 if it was refused, no controller serves,\n"
-      "or a host has not confirmed; 2 for bad input.");
+      "Exit status: 0 once every host has confirmed; 1 if it is not in force, or was forced and "
+      "is\n"
+      "unconfirmed; 2 for bad input; 4 if it may be in force, but is unconfirmed: run it again.");
 
   return [=] {
     if (showing->parsed()) return show(*options);

@@ -7,7 +7,13 @@
 
 namespace weft::cli {
 
-enum ExitStatus : int { kSucceeded = 0, kFailed = 1, kBadInput = 2, kWrongAnswer = 3 };
+enum ExitStatus : int {
+  kSucceeded = 0,
+  kFailed = 1,
+  kBadInput = 2,
+  kWrongAnswer = 3,
+  kUnconfirmed = 4
+};
 
 // Runs a command whose options have been parsed.
 using Action = std::function<ExitStatus()>;

@@ -166,6 +166,31 @@ bool is_plain_port(std::string_view name) {
   });
 }
 
+std::string format_drawing(const Cabling& cabling) {
+  const Topology& topology = cabling.topology;
+  std::string text = fmt::format("// Version {}\ngraph weft {{\n", topology.version().number);
+  for (const auto& [function, nodes] : {std::pair("spine", topology.spines()),
+                                        {"leaf", topology.leaves()},
+                                        {"host", topology.hosts()}}) {
+    for (const NodeId node : nodes) {
+      const Label label = topology.label_of(node);
+      text += fmt::format("  \"{}\" [function=\"{}\" number={}{}{}]\n", label.name, function,
+                          node.index(),
+                          label.address.empty() ? "" : " mgmt_ip=\"" + label.address + "\"",
+                          label.first_name.empty() ? "" : " formerly=\"" + label.first_name + "\"");
+    }
+  }
+  const auto end = [&](Link link) {
+    const auto port = cabling.ports.find(link);
+    return fmt::format("\"{}\"{}", topology.label_of(link.from).name,
+                       port == cabling.ports.end() ? "" : ":\"" + port->second + "\"");
+  };
+  for (const Link cable : topology.cables()) {
+    text += fmt::format("  {} -- {}\n", end(cable), end(cable.reversed()));
+  }
+  return text + "}\n";
+}
+
 std::string read_fabric_id(TableReader& table, std::string_view key) {
   const std::optional<std::string> id = table.text(key);
   if (id && !is_plain_name(*id)) table.fail(key, "write it as `weft init` did");

@@ -50,6 +50,9 @@ std::vector<std::string> describe_changes(const Topology& before, const Topology
 // Interfaces' names end up in scripts that root runs.
 bool is_plain_port(std::string_view name);
 
+// A plan in Graphviz DOT, which reads back as the same cabling.
+std::string format_drawing(const Cabling& cabling);
+
 class TableReader;
 
 // A fabric's id, as both of its files give it. Empty if the key is missing.

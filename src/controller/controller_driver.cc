@@ -5,7 +5,7 @@
 
 #include "config/disk_claim.h"
 #include "controller/etcd_store.h"
-#include "controller/new_fabric_mark.h"
+#include "controller/local_files.h"
 #include "controller/sqlite_store.h"
 #include "controller/views.h"
 #include "core/control/leader_term.h"
@@ -80,7 +80,8 @@ Status ControllerDriver::open() {
   if (self_ != kReadOnlyController) {
     // In etcd each fabric has a place of its own.
     const uint64_t fabric_id = cluster_.plan().etcd.empty() ? settings.fabric_id : 0;
-    *store = with_new_fabric_mark(std::move(*store), cluster_.new_fabric_mark(), fabric_id);
+    *store = with_local_files(std::move(*store), cluster_.new_fabric_mark(),
+                              cluster_.state_directory(self_), fabric_id);
   }
   const Duration period = self_ == kReadOnlyController ? 0s : cluster_.plan().telemetry_period;
   controller_ = std::make_unique<Controller>(settings, cluster_.topology(), self_, fresh_seed(),

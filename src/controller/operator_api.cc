@@ -240,7 +240,18 @@ Result<json> OperatorApi::apply_cabling(const CablingRequest& request) {
                              driver_.self().name(), driver_.cluster().directory().string())};
   }
   // Which hosts are running, and which paths remain, must be known afresh.
+  const Instant limit = clock_now() + request.timeout;
   if (!request.force) refresh();
+  if (!request.force && !request.ignores_silent) {
+    bool is_abandoned = false;
+    wait_until(limit - clock_now(), [&](const LeaderTerm& term, Instant now) {
+      if (term.hosts_awaited_by(cabling->topology, now).empty()) return true;
+      return is_abandoned = request.is_abandoned && request.is_abandoned();
+    });
+    if (is_abandoned) {
+      return Error{ErrorCode::kRefused, "the command has gone. Nothing was changed"};
+    }
+  }
 
   Order order{.frees_links = true};
   uint64_t plan_digest = 0;
@@ -248,7 +259,9 @@ Result<json> OperatorApi::apply_cabling(const CablingRequest& request) {
   const Status ordered = with_term([&](LeaderTerm& term, Instant now) {
     view["changes"] = describe_changes(term.topology(), cabling->topology);
     Status status = cabling->check_descends_from(term.topology());
-    if (status) status = term.set_topology(cabling->topology, request.force, now);
+    if (status) {
+      status = term.set_topology(cabling->topology, request.force, now, request.ignores_silent);
+    }
     order.version = term.config().version;
     plan_digest = term.plan_digest();
     return status;
@@ -262,7 +275,9 @@ Result<json> OperatorApi::apply_cabling(const CablingRequest& request) {
                              "confirming it. What this one removes may be in use: unplug nothing",
                              term.topology().version().number)};
   };
-  const Status held = await_confirmation(order, request.timeout, request.is_abandoned, view);
+  // A host that answered at the last moment still gets time to confirm.
+  const Duration left = std::max(limit - clock_now(), std::min(request.timeout, kAnswerTimeout));
+  const Status held = await_confirmation(order, left, request.is_abandoned, view);
   if (!held) return held.error();
   return view;
 }

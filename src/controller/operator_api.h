@@ -34,6 +34,7 @@ struct DrainRequest {
 struct CablingRequest {
   uint64_t digest = 0;  // Of the operator's cabling.toml, which the controller's must equal.
   bool force = false;
+  bool ignores_silent = false;
   Duration timeout = 10s;
   IsAbandoned is_abandoned;
 };

@@ -37,7 +37,8 @@ class Contact {
     is_proven_ |= is_signed;
     json body = response ? json::parse(response->body, nullptr, false) : json();
     if (!body.is_object() || is_signed != is_proven_) {
-      return Error{ErrorCode::kUnavailable,
+      // An order that is not answered may have been carried out.
+      return Error{request.method == "POST" ? ErrorCode::kPeerLost : ErrorCode::kUnavailable,
                    fmt::format("the controller at {} gave no answer. See where things stand with "
                                "`weft status`",
                                address_.text())};
@@ -250,7 +251,10 @@ Result<json> send_drain(const Cluster& cluster, const DrainRequest& request) {
 
 Result<json> send_cabling(const Cluster& cluster, const CablingRequest& request) {
   return send_change(cluster, "/api/cabling",
-                     {{"digest", request.digest}, {"force", request.force}}, request.timeout);
+                     {{"digest", request.digest},
+                      {"force", request.force},
+                      {"ignore_silent", request.ignores_silent}},
+                     request.timeout);
 }
 
 Result<json> send_turn(const Cluster& cluster, const TurnRequest& request, Duration timeout) {

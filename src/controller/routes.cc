@@ -34,8 +34,8 @@ Result<json> order_cabling(OperatorApi& api, const http::Request& request) {
   CablingRequest order;
   try {
     const json fields = json::parse(request.body);
-    order = {fields.at("digest").get<uint64_t>(), fields.value("force", false), timeout_in(fields),
-             request.is_abandoned};
+    order = {fields.at("digest").get<uint64_t>(), fields.value("force", false),
+             fields.value("ignore_silent", false), timeout_in(fields), request.is_abandoned};
   } catch (const json::exception&) {
     return Error{ErrorCode::kInvalid, "use `weft cabling apply`, which knows the file's digest"};
   }

@@ -91,19 +91,44 @@ bool ConfigPublisher::yields_to(const FabricConfig& copy) const {
   return is_only_planned_ && (draft_.cabling.is_after(copy.cabling) || are_namesakes(copy, draft_));
 }
 
-// Nobody but this term can have built on a cabling that it applied.
 bool ConfigPublisher::has_rival_cabling(const FabricConfig& copy) const {
   if (is_only_planned_ || copy.cabling.origin != draft_.cabling.origin) return false;
   if (are_namesakes(copy, draft_)) return true;
-  if (applied_.empty() || copy.cabling.number < applied_.begin()->first) return false;
-  const auto own = applied_.find(copy.cabling.number);
-  return own == applied_.end() || own->second != copy.plan_digest;
+  // Nobody but this term can have built on a cabling that it applied.
+  if (copy.cabling.number > draft_.cabling.number) return has_applied_cabling_;
+  const auto& applied = cablings_.applied;
+  if (applied.empty() || copy.cabling.number < applied.begin()->first) return false;
+  const auto own = applied.find(copy.cabling.number);
+  return own == applied.end() || own->second != copy.plan_digest;
+}
+
+Status ConfigPublisher::keep_losers() {
+  for (; !losers_.empty(); losers_.erase(losers_.begin())) {
+    const Loser& loser = losers_.begin()->second;
+    const Result<std::string> place = store_.keep_displaced(loser.topology);
+    if (!loser.is_rival) continue;  // A mere precaution must not hold up the fabric.
+    if (!place) return place.error();
+    cablings_.displaced.insert(*place);
+  }
+  return {};
+}
+
+void ConfigPublisher::restore(SavedRecord record) {
+  if (learn(record.config, record.plan) && draft_.plan_digest == record.config.plan_digest) {
+    cablings_ = std::move(record.cablings);
+  }
 }
 
 bool ConfigPublisher::learn(const FabricConfig& copy, const std::string& plan) {
   if (copy == published_) return true;
   raise_protocol(copy.protocol);
-  has_displaced_a_cabling_ |= has_rival_cabling(copy);
+  const bool is_rival = has_rival_cabling(copy);
+  if (is_rival && !yields_to(copy)) {
+    const std::optional<PathPlan> rival = plan_of(copy, plan, shape_);
+    if (!rival) return false;
+    losers_[copy.plan_digest] = {rival->topology(), is_rival};
+    has_changes_ = true;
+  }
   const bool has_news = !knows_drains_of(draft_, copy);
   const std::set<Drain> presumed_seen = drains_presumed_seen(draft_, copy);
   const bool has_other_numbers = draft_.has_later_cabling_than(copy) || are_namesakes(copy, draft_);
@@ -111,6 +136,11 @@ bool ConfigPublisher::learn(const FabricConfig& copy, const std::string& plan) {
     std::optional<PathPlan> newer = plan_of(copy, plan, shape_);
     if (!newer) return false;
     const Topology before = topology_;
+    if (!is_only_planned_ && !before.version().is_first()) {
+      losers_[draft_.plan_digest] = {before, is_rival};
+    }
+    cablings_.applied.clear();
+    has_applied_cabling_ = false;
     use_plan(std::move(*newer), plan);
     learn_drains(copy, nullptr, &before);
   } else if (has_news && has_other_numbers && !copy.drains.empty()) {
@@ -287,11 +317,12 @@ Status ConfigPublisher::publish() {
                              "Give the hosts shorter names",
                              plan_bytes_.size(), kLargestPlan)};
   }
+  if (Status kept = keep_losers(); !kept) return kept;
   // A version is never tried twice, since a save that seems to fail may have happened.
   draft_.version = needs_epoch_ ? (uint64_t{draft_.epoch() + 1} << 32) + 1 : draft_.version + 1;
   needs_epoch_ = false;
   if (drains_changed_) stamp_drains();
-  const Status saved = store_.save(write_record(draft_, plan_bytes_, fabric_id_));
+  const Status saved = store_.save(write_record(draft_, plan_bytes_, fabric_id_, cablings_));
   if (!saved) return saved;
   published_ = draft_;
   first_complete_version_ = std::min(first_complete_version_, published_.version);
@@ -313,7 +344,12 @@ Status ConfigPublisher::set_topology(const Topology& topology) {
   const Topology topology_before = topology_;
   const FabricConfig before = draft_;
   const std::map<Drain, bool> requests_before = drain_requests_;
+  const CablingHistory cablings_before = cablings_;
+  if (draft_.cabling.number > 0) cablings_.applied[draft_.cabling.number] = draft_.plan_digest;
+  // The rivals' copies are answered by this one.
+  if (!cablings_.displaced.empty()) cablings_ = {};
   use_topology(topology);
+  cablings_.applied[draft_.cabling.number] = draft_.plan_digest;
   // Or the next switch to be given one of these numbers would be drained from the start.
   draft_.drains.clear();
   draft_.drain_history->stamps.clear();
@@ -324,11 +360,10 @@ Status ConfigPublisher::set_topology(const Topology& topology) {
     take_back_orders(before);
     drain_requests_ = requests_before;
     draft_.members = before.members;
+    cablings_ = cablings_before;
     return status;
   }
-  // The rival's copies have been answered by this one.
-  if (std::exchange(has_displaced_a_cabling_, false)) applied_.clear();
-  applied_[draft_.cabling.number] = draft_.plan_digest;
+  has_applied_cabling_ = true;
   return {};
 }
 

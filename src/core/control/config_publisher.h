@@ -5,6 +5,7 @@
 
 #include "core/base/protocol.h"
 #include "core/control/drain_merge.h"
+#include "core/control/encoding.h"
 #include "core/control/fabric_config.h"
 #include "core/control/store.h"
 #include "core/settings/settings.h"
@@ -25,8 +26,11 @@ class ConfigPublisher {
   // Takes in a copy from the disk or from a node. The cabling that changed last wins, the drains
   // are merged, and all members that the cabling has are kept. It may come at any time: a node may
   // have been cut off. False, with nothing learnt, if `plan` is not the copy's plan and that is
-  // needed: because its cabling wins, or to tell which switches its drains mean.
+  // needed: because its cabling wins or is a rival, or to tell which switches its drains mean.
   bool learn(const FabricConfig& copy, const std::string& plan);
+
+  // The same for the store's record, which comes first.
+  void restore(SavedRecord record);
 
   // Says that no host has ever joined, so that all who will are known.
   void start_new_fabric() { draft_.may_lack_members = false; }
@@ -46,13 +50,15 @@ class ConfigPublisher {
   // Nothing yet shows that the draft's topology was ever in force.
   bool is_only_planned() const { return is_only_planned_; }
 
-  // Whether a copy has shown that two cablings were confirmed, neither with knowledge of the other.
-  // Only one can be in force. This holds until an operator applies another.
-  bool has_displaced_a_cabling() const { return has_displaced_a_cabling_; }
+  // Where the losers are kept, if copies have shown cablings that were applied without knowledge of
+  // each other. Only one can be in force. This holds until an operator applies another.
+  const std::set<std::string>& displaced_cablings() const { return cablings_.displaced; }
 
   // Those that this controller speaks. Until it is raised, a new fabric speaks the oldest.
   ProtocolRange protocols() const { return protocols_; }
   void raise_protocol(uint8_t version);
+
+  bool has_losers_to_keep() const { return !losers_.empty(); }
 
   // Whether there is something to publish.
   bool has_changes() const { return has_changes_; }
@@ -79,6 +85,7 @@ class ConfigPublisher {
   void use_topology(const Topology& topology);
   bool yields_to(const FabricConfig& copy) const;
   bool has_rival_cabling(const FabricConfig& copy) const;
+  Status keep_losers();
   bool learn_members(const FabricConfig& copy);
   void learn_drains(const FabricConfig& copy, const Topology* theirs, const Topology* ours);
   void keep_drains(const StampedDrains& drains, const Topology* numbered_by);
@@ -99,8 +106,15 @@ class ConfigPublisher {
   std::string plan_bytes_;
   Topology topology_;
   bool is_only_planned_ = true;
-  std::map<uint32_t, uint64_t> applied_;  // The digests of this term's cablings, by their numbers.
-  bool has_displaced_a_cabling_ = false;
+  CablingHistory cablings_;
+  bool has_applied_cabling_ = false;  // The draft's, in this term.
+
+  // By digest. They are kept before any host is told to replace its copy.
+  struct Loser {
+    Topology topology;
+    bool is_rival = false;  // If not, the winner has probably been updated from it.
+  };
+  std::map<uint64_t, Loser> losers_;
 
   FabricConfig draft_;  // Its version is the greatest ever seen or tried.
   FabricConfig published_;

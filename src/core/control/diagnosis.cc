@@ -328,13 +328,14 @@ std::vector<Problem> diagnose(const LeaderTerm& term, Instant now) {
     problems.push_back({ProblemKind::kFailedSwitch, node.name(),
                         describe_failed_switch(term.topology(), node), since});
   }
-  if (term.has_displaced_a_cabling()) {
+  for (const std::string& place : term.displaced_cablings()) {
     problems.push_back(
         {ProblemKind::kMismatch, "cabling",
-         fmt::format("two cablings were confirmed without knowledge of each other, as after a "
-                     "restore from a backup. Version {} is in force, and the other is lost. Check "
-                     "it, and apply a later one to clear this",
-                     term.topology().version().number)});
+         fmt::format("two cablings were applied without knowledge of each other, as after a "
+                     "restore from a backup. Version {} is in force, and the controller has kept "
+                     "the other in {}. Compare "
+                     "them, and apply a later one to clear this",
+                     term.topology().version().number, place)});
   }
   find_mismatches(term, now, problems);
   find_silent_nodes(term, switches, now, problems);

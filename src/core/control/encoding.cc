@@ -230,11 +230,18 @@ std::vector<pb::Envelope> plan_pages(const std::string& plan, const FabricConfig
   return pages;
 }
 
-std::string write_record(const FabricConfig& config, const std::string& plan, uint64_t fabric_id) {
+std::string write_record(const FabricConfig& config, const std::string& plan, uint64_t fabric_id,
+                         const CablingHistory& cablings) {
   pb::Record record;
   record.set_fabric_id(fabric_id);
   write_config(config, *record.mutable_config());
   record.set_plan(plan);
+  for (const auto& [number, digest] : cablings.applied) {
+    pb::Record::AppliedCabling& applied = *record.add_applied_cablings();
+    applied.set_number(number);
+    applied.set_plan_digest(digest);
+  }
+  for (const std::string& place : cablings.displaced) record.add_displaced_cablings(place);
   const std::string content = record.SerializeAsString();
   return checksum_of(content) + content;
 }
@@ -245,7 +252,12 @@ std::optional<SavedRecord> read_record(std::string_view bytes, const Shape& shap
   std::optional<FabricConfig> config = read_config(record->config(), shape);
   if (!config) return std::nullopt;
   if (config->protocol < kFirstRollingProtocol) config->protocol = 0;
-  return SavedRecord{std::move(*config), record->plan()};
+  CablingHistory cablings;
+  for (const auto& applied : record->applied_cablings()) {
+    cablings.applied[applied.number()] = applied.plan_digest();
+  }
+  for (const std::string& place : record->displaced_cablings()) cablings.displaced.insert(place);
+  return SavedRecord{std::move(*config), record->plan(), std::move(cablings)};
 }
 
 bool is_foreign_record(std::string_view bytes, uint64_t fabric_id) {

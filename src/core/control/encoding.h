@@ -40,12 +40,23 @@ inline constexpr size_t kLargestPlan = 1 << 20;
 std::vector<pb::Envelope> plan_pages(const std::string& plan, const FabricConfig& config,
                                      uint64_t receivers_incarnation);
 
+// What a controller remembers of cablings other than the one in force.
+struct CablingHistory {
+  // The latest that it has applied, with none missing between them: their digests, by number.
+  std::map<uint32_t, uint64_t> applied;
+
+  // Where it has kept those that lost to a rival since the last was applied.
+  std::set<std::string> displaced;
+};
+
 // What is kept on a disk.
 struct SavedRecord {
   FabricConfig config;
   std::string plan;
+  CablingHistory cablings;
 };
-std::string write_record(const FabricConfig& config, const std::string& plan, uint64_t fabric_id);
+std::string write_record(const FabricConfig& config, const std::string& plan, uint64_t fabric_id,
+                         const CablingHistory& cablings = {});
 std::optional<SavedRecord> read_record(std::string_view bytes, const Shape& shape);
 
 // Whether it is known to have been left on the disk by another fabric than this.

@@ -120,9 +120,7 @@ LeaderTerm::LeaderTerm(const Settings& settings, const Topology& topology, NodeI
       next_publication_(now),
       next_sweep_(telemetry_period > 0s ? now + telemetry_period : kNever) {
   if (is_new_fabric_) publisher_.start_new_fabric();
-  if (const auto record = read_record(saved, shape_)) {
-    publisher_.learn(record->config, record->plan);
-  }
+  if (auto record = read_record(saved, shape_)) publisher_.restore(std::move(*record));
   follow_topology(now);
 }
 
@@ -287,17 +285,36 @@ Status LeaderTerm::check_serving() const {
                "the controller is still catching up with the fabric. Try again in a moment"};
 }
 
-// Two cablings cannot be merged, so a new one must follow the latest that any host holds.
-Status LeaderTerm::check_cabling_is_known() const {
-  const auto members =
-      std::ranges::count_if(poller_.hosts(), [this](NodeId host) { return may_be_member(host); });
-  if (has_heard_everyone() || 2 * int64_t{poller_.copies_found()} > members) return {};
-  return Error{ErrorCode::kRefused,
-               "since the controller started, too few hosts have shown it which cabling is in "
-               "force, so this one might undo a later one. Start the other hosts, or add --force"};
+// Two cablings cannot be merged, so a new one must follow the latest that any host holds. No
+// majority shows that, since most disks may have been restored from one backup. Nor do all members:
+// a host that joined after the backup looks like one that never has.
+std::vector<NodeId> LeaderTerm::hosts_awaited_by(const Topology& next, Instant now) const {
+  if (!next.version().is_after(topology().version())) return {};
+  std::vector<NodeId> hosts = poller_.hosts();
+  std::erase_if(hosts, [&](NodeId host) {
+    const PollState& state = poller_.state_of(host);
+    // One that gets another number or address may answer only there.
+    const bool must_confirm = may_be_member(host) && next.has_same_node(topology(), host) &&
+                              next.label_of(host).address == topology().label_of(host).address;
+    const bool can_confirm = state.heard && state.liveness.answers(now) && poller_.can_join(host);
+    return (state.has_shown_config || has_heard_whole_plan_) && (can_confirm || !must_confirm);
+  });
+  return hosts;
 }
 
-Status LeaderTerm::set_topology(const Topology& next, bool force, Instant now) {
+Status LeaderTerm::check_hosts_answer(const Topology& next, Instant now) const {
+  const std::vector<NodeId> awaited = hosts_awaited_by(next, now);
+  if (awaited.empty()) return {};
+  return Error{
+      ErrorCode::kRefused,
+      fmt::format("too few hosts answer: {} did not, such as {}. They could not confirm this "
+                  "cabling, and may hold a later one. Nothing was changed. Start them, or "
+                  "add --ignore-silent",
+                  awaited.size(), awaited.front().name())};
+}
+
+Status LeaderTerm::set_topology(const Topology& next, bool force, Instant now,
+                                bool ignores_silent) {
   if (Status serving = check_serving(); !serving) return serving;
   if (next == topology() && config().cabling == next.version()) return {};
   if (!next.version().is_after(topology().version())) {
@@ -308,7 +325,7 @@ Status LeaderTerm::set_topology(const Topology& next, bool force, Instant now) {
   }
   // A controller that restarted would wait for ever for a host to answer.
   if (next.hosts().empty()) return Error{ErrorCode::kInvalid, "a cabling must have a host"};
-  Status status = force ? Status() : check_cabling_is_known();
+  Status status = force || ignores_silent ? Status() : check_hosts_answer(next, now);
   if (status && !force) status = check_hosts_remain(next, now);
   if (status && !force) {
     const PathPlan plan = make_plan(next, shape_);
@@ -318,6 +335,7 @@ Status LeaderTerm::set_topology(const Topology& next, bool force, Instant now) {
   publisher_.set_heard_everyone(has_heard_everyone());
   if (status) status = publisher_.set_topology(next);
   if (!status) return status;
+  has_heard_whole_plan_ |= !force && !ignores_silent;
   follow_topology(now);
   telemetry_.note(
       fmt::format("an operator applied version {} of the cabling", next.version().number), now);

@@ -36,8 +36,12 @@ class LeaderTerm {
   Status set_drained(std::span<const Drain> drains, bool drained, bool force, Instant now);
 
   // Puts a newer cabling in force. Unless forced, it refuses one that takes away a host that is
-  // running, or the last path between two leaves.
-  Status set_topology(const Topology& next, bool force, Instant now);
+  // running, or the last path between two leaves, and one that has hosts_awaited_by() it.
+  Status set_topology(const Topology& next, bool force, Instant now, bool ignores_silent = false);
+
+  // The hosts that must answer before this cabling is saved: those that may hold one which it would
+  // undo, and those that could not confirm it.
+  std::vector<NodeId> hosts_awaited_by(const Topology& next, Instant now) const;
 
   bool may_be_member(NodeId host) const;
 
@@ -72,7 +76,9 @@ class LeaderTerm {
   const Poller& poller() const { return poller_; }
   const TelemetryStore& telemetry() const { return telemetry_; }
   const std::deque<LinkLoads>& load_history() const { return load_history_; }
-  bool has_displaced_a_cabling() const { return publisher_.has_displaced_a_cabling(); }
+  const std::set<std::string>& displaced_cablings() const {
+    return publisher_.displaced_cablings();
+  }
   const Status& last_save() const { return last_save_; }
 
  private:
@@ -84,7 +90,7 @@ class LeaderTerm {
   void sweep(Instant now);
   void follow_topology(Instant now);
   Status check_serving() const;
-  Status check_cabling_is_known() const;
+  Status check_hosts_answer(const Topology& next, Instant now) const;
   Status check_paths_remain(const PathPlan& next, const std::set<Drain>& next_drains,
                             Instant now) const;
   Status check_drains_hold(const PathPlan& plan, const Topology& next) const;
@@ -105,6 +111,9 @@ class LeaderTerm {
   std::deque<LinkLoads> load_history_;  // One for each recent sweep, the oldest first.
   LoadRelay loads_;
   Topology followed_;  // What the pollers and the telemetry go by.
+
+  // The hosts that this term has added since then can hold no later cabling.
+  bool has_heard_whole_plan_ = false;
 
   Instant last_heard_;
   Instant next_publication_;

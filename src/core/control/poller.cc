@@ -172,7 +172,8 @@ bool Poller::can_update(NodeId node) const {
   const FabricConfig& config = publisher_.published();
   const PollState& state = states_[node.index()];
   return state.heard && can_join(node) && config.version != 0 && state.version <= config.version &&
-         config.has_member(node.index()) && config.plan_digest == publisher_.draft().plan_digest;
+         config.has_member(node.index()) && config.plan_digest == publisher_.draft().plan_digest &&
+         !publisher_.has_losers_to_keep();
 }
 
 bool Poller::needs_poll(NodeId node) const {

@@ -8,6 +8,8 @@
 
 namespace weft {
 
+class Topology;
+
 // Where a controller keeps its one small record, and how it learns whether it is the one that
 // leads. Calls may block: the controller is off the data path.
 class ControlStore {
@@ -29,6 +31,10 @@ class ControlStore {
 
   // Durable once it has returned. Must fail if another controller has led since claim().
   virtual Status save(const std::string& record) = 0;
+
+  // Keeps, for operators, a cabling that is about to lose to another. Returns where, or nothing if
+  // this store has no place that they could look in.
+  virtual Result<std::string> keep_displaced(const Topology& /*topology*/) { return std::string(); }
 };
 
 // For a lone controller in simulated time. An old disk is an earlier copy of this object, and an

@@ -231,6 +231,32 @@ TEST(PartedCablingsTest, TheOneThatIsDisplacedIsReportedUntilAnotherIsApplied) {
   }
 }
 
+TEST(PartedCablingsTest, NoneIsAppliedWhileAHostOfThePlanIsUnheard) {
+  Fabric fabric;
+  fabric.back_up_and_grow();
+  fabric.apply(cabling(2, "wxya"));
+  fabric.restore();
+  EXPECT_FALSE(
+      fabric.network.term().set_topology(cabling(2, "wxyb"), /*force=*/false, fabric.network.now));
+  fabric.reunite();
+  EXPECT_EQ(fabric.network.term().topology(), cabling(2, "wxya"));
+  EXPECT_THAT(fabric.network.term().displaced_cablings(), IsEmpty());
+}
+
+TEST(PartedCablingsTest, ARivalIsFoundAndRememberedAcrossRestarts) {
+  for (const uint32_t forced_version : {2, 3}) {
+    Fabric fabric;
+    fabric.back_up_and_grow();
+    fabric.apply(cabling(2, "wxya"));
+    fabric.restore();
+    fabric.apply(cabling(forced_version, "wxyb"));
+    fabric.restart_controller();
+    fabric.reunite();
+    fabric.restart_controller();
+    EXPECT_EQ(fabric.network.term().displaced_cablings().size(), 1) << forced_version;
+  }
+}
+
 TEST_P(PartedHistoriesTest, HostsThatRestartDoNotTradeTheirHistoryForAPeers) {
   begin_lost_history();
   confirm("x", true);

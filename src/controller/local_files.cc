@@ -1,14 +1,23 @@
-#include "controller/new_fabric_mark.h"
+#include "controller/local_files.h"
 
+#include <spdlog/spdlog.h>
+
+#include "config/cabling.h"
+#include "config/text_file.h"
+#include "core/base/hash.h"
 #include "core/control/encoding.h"
 
 namespace weft {
 namespace {
 
-class MarkedStore final : public ControlStore {
+class StoreWithFiles final : public ControlStore {
  public:
-  MarkedStore(std::unique_ptr<ControlStore> store, std::filesystem::path mark, uint64_t fabric_id)
-      : store_(std::move(store)), mark_(std::move(mark)), fabric_id_(fabric_id) {}
+  StoreWithFiles(std::unique_ptr<ControlStore> store, std::filesystem::path mark,
+                 std::filesystem::path folder, uint64_t fabric_id)
+      : store_(std::move(store)),
+        mark_(std::move(mark)),
+        folder_(std::move(folder)),
+        fabric_id_(fabric_id) {}
 
   // A standby saves nothing, and its mark must not outlive the leader's.
   Result<Duration> claim() override {
@@ -31,6 +40,18 @@ class MarkedStore final : public ControlStore {
     return saved;
   }
 
+  Result<std::string> keep_displaced(const Topology& topology) override {
+    const std::string text = format_drawing({.topology = topology});
+    const std::filesystem::path path =
+        folder_ /
+        fmt::format("displaced-cabling-{}-{:016x}.dot", topology.version().number, hash_of(text));
+    if (const Status written = replace_private_file(path, text, folder_); !written) {
+      return written.error();
+    }
+    spdlog::warn("event=cabling_displaced file={:?}", path.string());
+    return path.string();
+  }
+
  private:
   Result<std::string> load_own() {
     Result<std::string> record = store_->load();
@@ -51,6 +72,7 @@ class MarkedStore final : public ControlStore {
 
   std::unique_ptr<ControlStore> store_;
   std::filesystem::path mark_;
+  std::filesystem::path folder_;
   uint64_t fabric_id_;
 
   // The mark may be on a shared disk that hangs, so a lease must not depend on looking for it.
@@ -59,9 +81,11 @@ class MarkedStore final : public ControlStore {
 
 }  // namespace
 
-std::unique_ptr<ControlStore> with_new_fabric_mark(std::unique_ptr<ControlStore> store,
-                                                   std::filesystem::path mark, uint64_t fabric_id) {
-  return std::make_unique<MarkedStore>(std::move(store), std::move(mark), fabric_id);
+std::unique_ptr<ControlStore> with_local_files(std::unique_ptr<ControlStore> store,
+                                               std::filesystem::path mark,
+                                               std::filesystem::path folder, uint64_t fabric_id) {
+  return std::make_unique<StoreWithFiles>(std::move(store), std::move(mark), std::move(folder),
+                                          fabric_id);
 }
 
 }  // namespace weft
