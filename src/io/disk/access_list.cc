@@ -1,5 +1,6 @@
 #include "io/disk/access_list.h"
 
+#include <acl/libacl.h>
 #include <sys/acl.h>
 
 #include "io/disk/whole_io.h"
@@ -23,6 +24,10 @@ Status set_access_list(const std::filesystem::path& path, const std::string& lis
 
 Status set_default_access_list(const std::filesystem::path& folder, const std::string& list) {
   return set_list(folder, ACL_TYPE_DEFAULT, list);
+}
+
+bool has_access_list(const std::filesystem::path& path) {
+  return acl_extended_file(path.c_str()) == 1;
 }
 
 }  // namespace weft

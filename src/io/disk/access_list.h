@@ -13,4 +13,7 @@ Status set_access_list(const std::filesystem::path& path, const std::string& lis
 // The list that whatever is made inside a folder begins with.
 Status set_default_access_list(const std::filesystem::path& folder, const std::string& list);
 
+// Whether it has entries beyond those of its mode.
+bool has_access_list(const std::filesystem::path& path);
+
 }  // namespace weft

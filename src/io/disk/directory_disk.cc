@@ -196,6 +196,7 @@ class RealDirectory final : public Directory {
     fs::create_directories(directory_, reported_below);
     *root_ = Descriptor(::open(directory_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
     if (!root_->is_open()) usable_ = disk_error("open the state directory", directory_);
+    if (usable_) tenants_.restore_access_lists("users");
     return usable_;
   }
 

@@ -1,11 +1,13 @@
 #include "io/disk/tenant_folders.h"
 
 #include <fmt/core.h>
+#include <spdlog/spdlog.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
 #include "io/clock.h"
 #include "io/disk/access_list.h"
+#include "io/disk/tenant_access.h"
 #include "io/disk/whole_io.h"
 
 namespace weft {
@@ -26,16 +28,6 @@ constexpr int kDeepestCounted = 128;  // No name goes deeper, and each level tak
 
 // The ledger is counted again at this length, to forget the files that have arrived.
 constexpr size_t kUsualMostArriving = 4096;
-
-// The tenant may remove and rename what is there. The list is inherited by folders made inside it,
-// and names the daemon's user so that it can enter those that the tenant makes.
-Status make_folder(const fs::path& path, UserId tenant) {
-  if (mkdir(path.c_str(), 0700) != 0 && errno != EEXIST) return disk_error("make", path);
-  const std::string list =
-      fmt::format("u::rwx,u:{}:rwx,u:{}:rwx,g::---,m::rwx,o::---", geteuid(), tenant);
-  const Status status = set_default_access_list(path, list);
-  return status ? set_access_list(path, list) : status;
-}
 
 uint64_t bytes_missing(const struct stat& facts, uint64_t size) {
   return size - std::min<uint64_t>(size, facts.st_blocks * 512);
@@ -83,9 +75,21 @@ Status TenantFolders::assign(const std::string& file, UserId tenant, const std::
     ledger.promised_bytes += missing + kBytesBesideFile;
   }
 
-  if (Status made = make_folder(state_ / folder, tenant); !made) return made;
-  return set_access_list(state_ / file,
-                         fmt::format("u::rw-,u:{}:r--,g::---,m::r--,o::---", tenant));
+  const Status given = give_folder_to_tenant(state_ / folder, links_of(tenant), tenant);
+  return given ? let_tenant_read(state_ / file, tenant) : given;
+}
+
+void TenantFolders::restore_access_lists(const std::string& parent) {
+  for (const UserId tenant : held_.tenants()) {
+    const fs::path folder = state_ / parent / std::to_string(tenant);
+    if (access(folder.c_str(), F_OK) != 0 || has_access_list(folder)) continue;
+    const Status given = give_folder_to_tenant(folder, links_of(tenant), tenant);
+    if (!given) spdlog::error("event=tenant_locked_out error={:?}", given.error().message);
+  }
+}
+
+fs::path TenantFolders::links_of(UserId tenant) const {
+  return state_ / kHeldFolder / std::to_string(tenant);
 }
 
 UserId TenantFolders::share_of(UserId tenant) {

@@ -24,13 +24,18 @@ namespace weft {
 class TenantFolders {
  public:
   explicit TenantFolders(std::filesystem::path state)
-      : state_(std::move(state)), held_(state_ / "transfers/held") {}
+      : state_(std::move(state)), held_(state_ / kHeldFolder) {}
 
   // See Directory::assign. It blocks. The error is kUnavailable until the tenant's folder has been
   // walked once, since only that finds the files which an earlier daemon kept no link to.
   Status assign(const std::string& file, UserId tenant, const std::string& folder, uint64_t size);
 
+  // For a daemon's start: a copy of the state may have lost them. `parent` holds tenants' folders.
+  void restore_access_lists(const std::string& parent);
+
  private:
+  static constexpr char kHeldFolder[] = "transfers/held";
+
   using Clock = std::chrono::steady_clock;
 
   // Of one share. Between two counts its figures only rise, which errs on the safe side.
@@ -50,6 +55,7 @@ class TenantFolders {
     void take_walk(Clock::duration patience);
   };
 
+  std::filesystem::path links_of(UserId tenant) const;
   UserId share_of(UserId tenant);
   Status admit(UserId tenant, Ledger& own, const std::string& folder, uint64_t size,
                uint64_t missing);
