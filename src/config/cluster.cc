@@ -10,6 +10,7 @@
 #include "config/cluster_file.h"
 #include "config/text_file.h"
 #include "config/version.h"
+#include "core/base/hash.h"
 #include "core/base/invalid.h"
 #include "io/clock.h"
 #include "io/udp_socket.h"
@@ -44,9 +45,9 @@ std::string id_drawn_with(const FabricKey& salt) {
   return fmt::format("{:016x}", salt.hash("id"));
 }
 
-// Without an `id`, this is what release 0.3 put in its records.
-uint64_t fabric_id_of(const ClusterPlan& plan, const FabricKey& salt) {
-  return salt.hash("fabric" + plan.id);
+// A salt that was drawn with another id makes another fabric, as it did before there were ids.
+uint64_t fabric_id_of(const std::string& id, const std::string& salts_id) {
+  return hash_of(id + " " + salts_id);
 }
 
 template <typename Secret = FabricKey>
@@ -164,7 +165,7 @@ Result<Cluster> Cluster::create(const fs::path& directory, ClusterPlan plan) {
   Result<ClusterPlan> parsed = parse_cluster_file(text, "");
   if (!parsed) return parsed.error();
   parsed->cabling = plan.cabling;
-  parsed->settings.fabric_id = fabric_id_of(plan, salt);
+  parsed->settings.fabric_id = fabric_id_of(plan.id, plan.id);
   Result<Cluster> cluster = arrange(directory, std::move(*parsed));
   if (!cluster) return cluster;
   cluster->salts_id_ = plan.id;
@@ -214,9 +215,13 @@ Result<Cluster> Cluster::load(const fs::path& directory, const fs::path& cabling
   if (!text) return text.error();
   Result<ClusterPlan> plan = parse_cluster_file(*text, path.string());
   if (!plan) return plan.error();
-  const Result<FabricKey> salt = read_secret(directory / "salt");  // A command needs none.
-  if (salt) plan->settings.fabric_id = fabric_id_of(*plan, *salt);
+  const Result<FabricKey> salt = read_secret(directory / "salt");
   const std::string salts_id = salt ? id_drawn_with(*salt) : plan->id;
+  if (!plan->id.empty()) {
+    plan->settings.fabric_id = fabric_id_of(plan->id, salts_id);
+  } else if (salt) {
+    plan->settings.fabric_id = salt->hash("fabric");  // As in the records of release 0.3.
+  }
   Result<Cabling> cabling =
       read_cabling(cabling_directory.empty() ? directory : cabling_directory, *plan, salts_id);
   if (!cabling) return cabling.error();
@@ -313,10 +318,9 @@ Result<FabricKey> Cluster::read_salt() const {
 }
 
 Status Cluster::check_salt() const {
-  if (settings().fabric_id != 0) return {};
   const Result<FabricKey> salt = read_salt();
-  return invalid("a node needs the fabric's salt, to tell its records from another fabric's: {}",
-                 salt ? "start it again" : salt.error().message);
+  if (salt || plan_.id.empty() || is_missing(directory_ / "salt")) return {};
+  return salt.error();
 }
 
 std::string Cluster::fabric_name() const {

@@ -144,7 +144,7 @@ class Cluster {
   // Unlike the key it never changes, since tenants' names and fabric_name() depend on it.
   Result<FabricKey> read_salt() const;
 
-  // Fails if this was loaded without the salt.
+  // Fails if a salt that cannot be read leaves fabric_name() in doubt.
   Status check_salt() const;
 
   // What its records are kept under: a digest of `id` and the salt, so either makes a fabric new.

@@ -81,8 +81,13 @@ class Claim {
           "{} holds the records of two fabrics, {} and {}; restore a copy into an empty folder",
           folder_.string(), marked[0], marked[1]);
     }
-    if (cluster_.settings().fabric_id == 0)
-      return marked.empty() ? Status() : cluster_.check_salt();
+    if (cluster_.settings().fabric_id == 0) {
+      if (marked.empty()) return {};
+      return invalid(
+          "cannot tell whether {} holds this fabric's records, since cluster.toml has no `id` and "
+          "`salt` cannot be read; copy both from another machine",
+          folder_.string());
+    }
     if (marked.empty()) {
       mark_unmarked();
     } else if (marked.front() != self_) {

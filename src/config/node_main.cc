@@ -65,7 +65,7 @@ Status run_as_node(const Cluster& cluster, NodeId self, NodeBody body) {
   spdlog::info("event=started pid={} address={}", getpid(),
                cluster.management_address(self).text());
   if (self.is_switch()) return body(cluster, self);
-  if (Status salted = cluster.check_salt(); !salted && !cluster.plan().id.empty()) return salted;
+  if (Status salted = cluster.check_salt(); !salted) return salted;
   if (Status claimed = claim_node_directory(cluster, self); !claimed) return claimed;
   const Result<KeyWatch> keys = KeyWatch::start(cluster, self);
   return keys ? body(cluster, self) : keys.error();

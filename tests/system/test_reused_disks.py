@@ -6,6 +6,7 @@ from pathlib import Path
 import pytest
 
 from fabrics import Fabric, make_like_an_old_release
+from halls import loopback
 from operating import status_of
 
 SHAPE = ["--leaves", 2, "--spines", 2, "--hosts-per-leaf", 1]
@@ -70,13 +71,21 @@ def test_a_crash_while_entries_are_set_aside_loses_none(used: Fabric) -> None:
     check_remembers(used)
 
 
-def test_a_node_that_has_lost_the_salt_does_not_start(used: Fabric) -> None:
-    check_remembers(used)
+def test_a_new_fabric_starts_afresh_without_its_salt(used: Fabric) -> None:
+    used.run("init", "--force", *SHAPE, loopback())
+    (used.directory / "salt").unlink()
+    used.up()
+    assert status_of(used)["drains"] == []
+
+
+def test_a_node_that_cannot_tell_whose_its_disk_is_does_not_start(used: Fabric) -> None:
+    make_like_an_old_release(used.directory)
+    used.up()
     used.run("down")
     (used.directory / "salt").unlink()
     for program, node in ("weftd", "host1"), ("weft-controller", "controller"):
         refused = used.spawn(used.program.with_name(program), node)
-        assert "needs the fabric's salt" in refused.communicate(timeout=60)[1]
+        assert "`salt` cannot be read" in refused.communicate(timeout=60)[1]
 
 
 def test_a_fabric_that_never_had_a_salt_needs_none(used: Fabric) -> None:
