@@ -18,7 +18,7 @@ using nlohmann::json;
 constexpr size_t kMostProblems = 10;
 constexpr size_t kMostOperations = 4;
 
-// Errors quote tenants' words, such as the names of files, and may come from an older daemon.
+// Errors quote tenants' words, such as the names of files.
 std::string text_of(const json& value) {
   return as_one_line(value.get<std::string>());
 }
@@ -86,7 +86,7 @@ void print_last_step(const json& steps) {
 // Only during an upgrade is there anything to say.
 void print_releases(const json& status) {
   std::vector<std::string> parts;
-  const json releases = status.value("releases", json::object());
+  const json& releases = status.at("releases");
   for (const auto& [release, hosts] : releases.items()) {
     if (release != kUnknown) parts.push_back(fmt::format("{} on {}", release, hosts.size()));
   }
@@ -130,7 +130,7 @@ void print(const json& status) {
     fmt::print("Drained     {}\n",
                fmt::join(status["drains"].get<std::vector<std::string>>(), " "));
   }
-  print_discards(status.value("discards", json::object()));
+  print_discards(status.at("discards"));
   const json& problems = status["problems"];
   fmt::print("\n{}\n", problems.empty() ? "No link or host is failed or slow." : "Problems");
   for (size_t index = 0; index < std::min(problems.size(), kMostProblems); ++index) {

@@ -64,7 +64,7 @@ uint64_t fingerprint_of(const Topology& topology) {
   return hash_of(text);
 }
 
-// To TOML it is a comment, because release 0.2.0 refuses a file with a key that it does not know.
+// To TOML it is a comment, as in the files that earlier releases have written.
 std::string format_ancestor(uint32_t number, uint64_t fingerprint) {
   return fmt::format("# follows version {} {:016x}", number, fingerprint);
 }
@@ -148,7 +148,7 @@ Status Cabling::check_descends_from(const Topology& in_force) const {
                            number, format_ancestor(number, fingerprint_of(in_force)))};
 }
 
-// Without the ancestors, so that every release agrees on it.
+// Without the ancestors, which an operator may have mended on the controller's machine alone.
 uint64_t Cabling::digest() const {
   Cabling content = *this;
   content.ancestors.clear();

@@ -100,8 +100,7 @@ class EtcdStore : public ControlStore {
                                  {"target", "MOD"},
                                  {"mod_revision", revision.empty() ? "0" : revision}};
       const json entry = {{"key", record_key_}, {"value", to_base64(record)}};
-      const Result<bool> saved =
-          put_if(std::vector<json>{still_leads, is_unchanged}, std::vector<json>(1, entry));
+      const Result<bool> saved = put_if(std::vector<json>{still_leads, is_unchanged}, entry);
       if (!saved) return saved.error();
       if (*saved) return {};
     }
@@ -121,21 +120,12 @@ class EtcdStore : public ControlStore {
   }
 
   Result<Duration> take_lead() {
-    const Result<std::string> former_record = read_former_record();
-    if (!former_record) return former_record.error();
     const Result<json> granted = post("lease/grant", {{"TTL", kLeaseSeconds}});
     if (!granted) return granted.error();
     lease_ = text_at(*granted, "/ID");
     const json is_vacant = {{"key", leader_key_}, {"target", "CREATE"}, {"create_revision", "0"}};
-    std::vector<json> entries;
-    entries.push_back({{"key", leader_key_}, {"value", name_}, {"lease", lease_}});
-    if (!former_record->empty()) {
-      // Not under our name, since a controller revokes a lease that it finds under its own.
-      entries.push_back({{"key", to_base64(former_prefix_ + "/leader")},
-                         {"value", to_base64("a later release")},
-                         {"lease", lease_}});
-    }
-    const Result<bool> won = put_if(std::vector<json>(1, is_vacant), entries);
+    const json entry = {{"key", leader_key_}, {"value", name_}, {"lease", lease_}};
+    const Result<bool> won = put_if(std::vector<json>(1, is_vacant), entry);
     if (!won) return won.error();
     return *won ? kTrustedLease : Duration::zero();
   }
@@ -146,9 +136,8 @@ class EtcdStore : public ControlStore {
     return text_at(*renewed, "/result/TTL").empty() ? Duration::zero() : kTrustedLease;
   }
 
-  Result<bool> put_if(const std::vector<json>& conditions, const std::vector<json>& entries) {
-    json puts = json::array();
-    for (const json& entry : entries) puts.push_back({{"request_put", entry}});
+  Result<bool> put_if(const std::vector<json>& conditions, const json& entry) {
+    const json puts = json::array({json::object({{"request_put", entry}})});
     const Result<json> reply = post("kv/txn", {{"compare", conditions}, {"success", puts}});
     if (!reply) return reply.error();
     return reply->contains("succeeded") && reply->at("succeeded") == true;

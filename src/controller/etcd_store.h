@@ -17,8 +17,7 @@ namespace weft {
 // over.
 //
 // `former_prefix`, unless empty, is where release 0.1.0 would have kept this fabric. If there is a
-// record there, it is read while there is none under `prefix`, and the leader also holds the lead
-// there, so that a controller of that release which is still running stands by.
+// record there, it is read while there is none under `prefix`.
 std::unique_ptr<ControlStore> make_etcd_store(const std::vector<std::string>& endpoints,
                                               const std::string& prefix,
                                               const std::string& former_prefix, NodeId self);

@@ -120,7 +120,7 @@ Result<json> send_change(const Cluster& cluster, const char* path, json body, Du
     return Error{ErrorCode::kRefused,
                  fmt::format("what listens at {} has not shown that it holds this machine's token. "
                              "Nothing was changed. Check that it is the controller, and has the "
-                             "same `token` file. One of release 0.2.0 needs that release's `weft`",
+                             "same `token` file",
                              leader->address().text())};
   }
   body["timeout_s"] = to_seconds(timeout);
@@ -152,8 +152,7 @@ void name_unproven(const std::string& name, const json& summary, json& problems)
       {{"kind", "unproven_controller"},
        {"subject", name},
        {"text", fmt::format("what listens at {} has not shown that it is {}. Check that it is, and "
-                            "has this machine's `token` file. If it is of an earlier release, "
-                            "upgrade it, or use that release's `weft`",
+                            "has this machine's `token` file",
                             summary.value("unproven", ""), name)}});
 }
 

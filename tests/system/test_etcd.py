@@ -89,7 +89,7 @@ def test_a_new_fabric_that_is_given_the_last_ones_key_has_its_own_record(etcd: s
     assert status_of(fabric)["drains"] == []
 
 
-def test_the_record_and_the_lead_are_taken_over_from_the_first_release(etcd, make_fabric):
+def test_the_record_is_taken_over_from_the_first_release(etcd, make_fabric):
     fabric = make_fabric("--etcd", etcd.url)
     fabric.run("drain", "spine1")
     fabric.run("down")
@@ -99,14 +99,11 @@ def test_the_record_and_the_lead_are_taken_over_from_the_first_release(etcd, mak
     [record] = [entry for name, entry in entries(etcd).items() if name.endswith("/config")]
     call(etcd, "kv/deleterange", key=record["key"])
     call(etcd, "kv/put", key=encode(former + "/config"), value=record["value"])
-    forgotten = call(etcd, "lease/grant", TTL=600)["ID"]
-    call(etcd, "kv/put", key=encode(former + "/leader"), value=encode("controller1"), lease=forgotten)
     for state in fabric.directory.glob("host*/state"):
         shutil.rmtree(state)
 
     fabric.up()
     assert status_of(fabric)["drains"] == ["spine1"]
-    assert wait_for(lambda: entries(etcd).get(former + "/leader"), "a leader")["lease"] != forgotten
 
 
 def test_a_leader_does_not_need_the_fabrics_directory(etcd, shim, disks, make_fabric, monkeypatch):

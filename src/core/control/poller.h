@@ -23,7 +23,7 @@ struct PollState {
   uint64_t version = 0;
   bool has_plan = false;
   ProtocolRange protocols;     // That it speaks.
-  std::optional<HostKey> key;  // Who it says that it is. Release 0.3.0 does not say.
+  std::optional<HostKey> key;  // Who it says that it is, once it has said.
   Liveness liveness;
 
   bool owed_config = false;        // It has said hello, and will go on until it is sent one.
