@@ -56,6 +56,10 @@ and commits, why one won, and what we guessed wrong. If you read three, read the
 | [files-off-the-packet-thread](files-off-the-packet-thread.md) | Blocking code travels to the disk as jobs, and a slow disk holds its stream back. |
 | [paths-as-data](paths-as-data.md) | Paths are data, and switches remember nothing. |
 | [cabling-versions](cabling-versions.md) | Numbers with room keep tables still while the cabling changes, and no file can undo a change. |
+| [w20-no-cabling-without-every-host](w20-no-cabling-without-every-host.md) | No majority can show which cabling is the latest, so `apply` hears the whole plan first. |
+| [w35-a-fabric-claims-its-disks](w35-a-fabric-claims-its-disks.md) | A mark in each folder, and not an id in each record. |
+| [w36-files-as-people-save-them](w36-files-as-people-save-them.md) | What Graphviz and `getaddrinfo` misread in silence. |
+| [n-the-control-planes-limits](n-the-control-planes-limits.md) | Which limits could let a wrong result, a loss or a leak pass. |
 | [numbers-are-addresses](numbers-are-addresses.md) | What must last is kept under a host's first name, since its number can change and be reused. |
 | [checking-a-network](checking-a-network.md) | One-way probes between daemons, and blame only where every other step is proven. |
 | [controller-memory](controller-memory.md) | The fabric remembers, and the controller asks. |

@@ -1,0 +1,23 @@
+# W35: a fabric claims its disks
+
+**The problem.** On reused disks a new fabric answered "saved" from the earlier one's receipts, and with no `salt` also obeyed its drains. Only configs and senders' journals named their fabric.
+Reading found three more of the kind: the notes of successes and failures beside the socket, a `cabling.toml` that is left in the directory, and etcd's record if the key is reused.
+
+| option | |
+|---|---|
+| An id in every record | An archived receipt has 32 bytes and no room. Each later kind of record would have to remember it, and a foreign record is overwritten, which destroys it |
+| A folder for each fabric | Changes the documented paths of received files, and needs a migration |
+| Refuse to start on a foreign disk | Safe, but `weft up` with options is documented to work there |
+| A mark in the folder, and foreign entries moved aside | Chosen. No stored format changes, and a start with the wrong files is undone by a start with the right ones |
+
+The mark is a file's name, so no damage to contents can change it, and one rename switches it. Received files move too: otherwise a new fabric's send would replace one, and its tenant of the same number could read it.
+
+**What failed.** First every node of a fabric with an `id` needed the salt. Many of our own tests run machines without one, so users do too. Now the id is drawn from the salt, and stands in for a missing one.
+A salt that was drawn with another id still makes another fabric, as in 0.3, since an operator may keep `cluster.toml` and replace only the secrets.
+
+**Tests.** `tests/system/test_reused_disks.py`, and `test_a_new_fabric_that_is_given_the_last_ones_key_has_its_own_record`.
+
+**The cost.** Two empty files for each node, and two listings of small folders at each start. Folders are synced only when entries move.
+
+**Where it stops.** Two fabrics that both lack an `id` cannot be told apart on a disk that 0.4 has never marked. Their configs and sends are, by the salt, as in 0.3; their receipts are not.
+Retired keys stay in place, since a new fabric that is given an earlier one's retired key should refuse it too.
