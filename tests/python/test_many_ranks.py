@@ -55,6 +55,14 @@ def play_the_others(groups, collective, sent, received):
             requests.append(steps.receive(received[rank].numpy(), 0))
     for request in requests:
         request.wait()
+    vote_until_all_are_done([steps for _, steps in groups.values()])
+
+
+def vote_until_all_are_done(groups: list[weft.Group]) -> None:
+    fronts = set()
+    while fronts != {RANKS}:
+        votes = [group.allreduce(numpy.array([RANKS], numpy.int32), op="min") for group in groups]
+        fronts = {int(vote.wait()[0]) for vote in votes}
 
 
 def test_a_rank_exchanges_with_thousands(make_fabric, monkeypatch):
