@@ -3,7 +3,10 @@
 namespace weft {
 
 Switch::Switch(const Settings& settings, NodeId self, Instant now)
-    : settings_(settings), self_(self), telemetry_(settings_.shape, self, now) {
+    : settings_(settings),
+      self_(self),
+      ports_(settings.shape.ports_of(self)),
+      telemetry_(settings_.shape, self, now) {
   for (Port port = 0; port < settings_.shape.ports(self); ++port) {
     queues_.emplace_back(settings_, pool_);
   }

@@ -26,7 +26,7 @@ class Switch {
   // A driver that lets links run lazily brings that port up to `now` first.
   Port egress_of(const Packet& packet) const {
     if (packet.segments.current() != self_ || packet.hop_limit <= 1) return kNoPort;
-    return settings_.shape.port_towards(self_, packet.segments.next());
+    return ports_.towards(packet.segments.next());
   }
   void receive(Packet&& packet, Instant now);
 
@@ -57,6 +57,7 @@ class Switch {
  private:
   const Settings settings_;
   const NodeId self_;
+  const SwitchPorts ports_;
   PortTelemetry telemetry_;
   PacketPool pool_;
   std::vector<EgressQueue> queues_;  // By port.

@@ -14,8 +14,8 @@ class Traffic {
   explicit Traffic(const Shape& shape) : shape_(shape) {}
 
   void add_on_host_links(HostId from, HostId to, double bytes) {
-    cuts_[{NodeId::host(from), NodeId::leaf(shape_.leaf_of(from))}] += bytes;
-    cuts_[{NodeId::leaf(shape_.leaf_of(to)), NodeId::host(to)}] += bytes;
+    cuts_[{NodeId::host(from), NodeId::leaf(shape_.leaf_of(from, kFirstPlane))}] += bytes;
+    cuts_[{NodeId::leaf(shape_.leaf_of(to, kFirstPlane)), NodeId::host(to)}] += bytes;
   }
 
   void add_between_leaves(LeafId from, LeafId to, double bytes) {
@@ -27,7 +27,7 @@ class Traffic {
 
   void add(HostId from, HostId to, double bytes) {
     add_on_host_links(from, to, bytes);
-    add_between_leaves(shape_.leaf_of(from), shape_.leaf_of(to), bytes);
+    add_between_leaves(shape_.rack_of(from), shape_.rack_of(to), bytes);
   }
 
   // By leaves, since there are four million pairs of hosts at full size.
@@ -35,7 +35,7 @@ class Traffic {
     std::map<LeafId, double> hosts_on;
     for (HostId host : hosts) {
       add_on_host_links(host, host, size);
-      ++hosts_on[shape_.leaf_of(host)];
+      ++hosts_on[shape_.rack_of(host)];
     }
     const double part = size / static_cast<double>(hosts.size() - 1);
     for (const auto& [from, senders] : hosts_on) {
@@ -133,7 +133,7 @@ Ideal::Loads Ideal::loads_of_any_all_reduce(const Workload& workload) const {
     std::set<NodeId> own_leaves;
     for (const HostId host : workload.group(group)) {
       own_hosts.insert(NodeId::host(host));
-      own_leaves.insert(NodeId::leaf(shape_.leaf_of(host)));
+      own_leaves.insert(NodeId::leaf(shape_.rack_of(host)));
     }
     Parties hosts;
     hosts.add(own_hosts, size);

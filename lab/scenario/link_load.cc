@@ -20,7 +20,7 @@ LeafId pictured_leaf(const Scenario& scenario) {
     }
   }
   if (scenario.jobs.empty()) return 0;
-  return scenario.settings.shape.leaf_of(scenario.jobs.front().hosts.front());
+  return scenario.settings.shape.leaf_of(scenario.jobs.front().hosts.front(), kFirstPlane);
 }
 
 Duration end_of(const Record& record) {

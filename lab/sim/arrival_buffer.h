@@ -4,17 +4,15 @@
 
 #include "core/base/time.h"
 #include "core/topology/shape.h"
-#include "core/wire/packet.h"
+#include "core/wire/arrival.h"
 
 namespace weft::sim {
 
-struct Arrival {
+struct Arrival : weft::Arrival {
   Arrival(Instant time, Port ingress, Packet&& packet)
-      : time(time), ingress(ingress), packet(std::move(packet)) {}
+      : weft::Arrival{time, std::move(packet)}, ingress(ingress) {}
 
-  Instant time;
   Port ingress;
-  Packet packet;
 };
 
 // The packets that a link has been given since its receiver last ran.

@@ -21,7 +21,7 @@ Fabric::Fabric(const Context& context, int threads) : context_(context) {
   }
   for (int host = 0; host < shape.hosts(); ++host) {
     nodes_.push_back(
-        &hosts_.emplace_back(context, NodeId::host(host), others_.groups[shape.leaf_of(host)]));
+        &hosts_.emplace_back(context, NodeId::host(host), others_.groups[shape.rack_of(host)]));
   }
   connect_nodes();
   controller_ =

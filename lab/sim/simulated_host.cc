@@ -52,16 +52,21 @@ void SimulatedHost::handle(Arrival& arrival) {
 }
 
 Instant SimulatedHost::next_work() const {
-  return may_have_packet_ ? std::min(deadline_, links_.port(0).free_at()) : deadline_;
+  return may_have_packet_ ? std::min(deadline_, links_.port(kFirstPlane).free_at()) : deadline_;
 }
 
 void SimulatedHost::work() {
   if (deadline_ <= now_) expire(*host_);
   may_have_packet_ = true;
-  if (links_.port(0).free_at() <= now_) {
-    std::optional<Packet> packet = host_->transmit(own_now());
-    may_have_packet_ = packet.has_value();
-    if (packet) send(0, std::move(*packet), now_);
+  if (links_.port(kFirstPlane).free_at() <= now_) {
+    Burst burst;
+    const Instant now = own_now();
+    may_have_packet_ = host_->transmit(kFirstPlane, now, now, burst);
+    if (may_have_packet_) {
+      burst.give_each_packet([&](Packet&& packet) {
+        send(kFirstPlane, std::move(packet), std::max(now_, links_.port(kFirstPlane).free_at()));
+      });
+    }
   }
   while (const auto completion = host_->take_completion()) {
     if (completion->superseded_by) {
@@ -83,7 +88,9 @@ void SimulatedHost::work() {
 
 void SimulatedHost::receive(Arrival& arrival) {
   if (!accept(arrival.packet)) return;
-  host_->receive(arrival.packet, own_now());
+  const weft::Arrival& accepted = arrival;
+  const Instant now = arrival.time = own_now();  // Its adapter has no clock of its own.
+  host_->receive(arrival.ingress, {&accepted, 1}, now);
 }
 
 void SimulatedHost::receive_control(const ControlMessage& message) {

@@ -242,7 +242,7 @@ class BehaviourDrawer {
     return session.hosts()[random_.below(session.hosts().size())];
   }
   Link link_from(HostId host) const {
-    return {NodeId::host(host), NodeId::leaf(plan_.shape().leaf_of(host))};
+    return {NodeId::host(host), NodeId::leaf(plan_.shape().leaf_of(host, kFirstPlane))};
   }
   uint64_t bytes_of(double packets) const {
     return static_cast<uint64_t>(packets * plan_.scenario.settings.slot_bytes());

@@ -26,8 +26,8 @@ class Damage {
   bool cuts(HostId from, HostId to, std::set<NodeId>& culprits) const {
     const bool is_sender_away = is_away(from, culprits);
     if (is_away(to, culprits) || is_sender_away) return true;
-    const LeafId near = shape_.leaf_of(from);
-    const LeafId far = shape_.leaf_of(to);
+    const LeafId near = shape_.leaf_of(from, kFirstPlane);
+    const LeafId far = shape_.leaf_of(to, kFirstPlane);
     if (near == far) return false;
     for (int spine = 0; spine < shape_.spines; ++spine) {
       if (!is_cut(Link::up(near, spine)) && !is_cut(Link::down(spine, far))) return false;
@@ -38,7 +38,7 @@ class Damage {
 
  private:
   bool is_away(HostId host, std::set<NodeId>& culprits) const {
-    const Link link{NodeId::host(host), NodeId::leaf(shape_.leaf_of(host))};
+    const Link link{NodeId::host(host), NodeId::leaf(shape_.leaf_of(host, kFirstPlane))};
     if (is_cut(link) || is_cut(link.reversed())) {
       culprits.insert({link.from, link.to});
       return true;

@@ -29,7 +29,7 @@ class Client {
 
   HostId host() const { return static_cast<HostId>(welcome_.host); }
   const std::string& name() const { return name_; }  // That host's.
-  const Shape& shape() const { return welcome_.shape; }
+  Shape shape() const { return welcome_.shape_of_plane(); }
   double link_rate() const { return welcome_.link_rate.bits_per_second(); }
 
   Duration round_trip() const { return round_trip_; }  // For new groups, as of connecting.

@@ -227,7 +227,7 @@ void Client::tend_link(Instant now) {
     }
   } else if (!*welcome) {
     link_.flush();
-  } else if ((*welcome)->host == host() && (*welcome)->shape == shape()) {
+  } else if ((*welcome)->host == host() && (*welcome)->shape_of_plane() == shape()) {
     silent_since_.reset();
     read_before_welcome_ = arena_.table().messages_read;
     reintroduce();

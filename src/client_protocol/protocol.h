@@ -80,15 +80,21 @@ struct Refusal {
 struct Welcome {
   MessageKind kind = MessageKind::kWelcome;
   int host = 0;
-  Shape shape;
+  int racks = 0;
+  int spines = 0;  // In each plane.
+  int hosts_per_rack = 0;
   Rate link_rate;
   uint64_t round_trip_bytes = 0;  // What a link carries in a round trip.
+
+  Shape shape_of_plane() const { return {racks, spines, hosts_per_rack}; }
 };
 
 inline Welcome make_welcome(HostId host, const Settings& settings) {
   const double bytes = settings.link_rate.bytes_in(settings.base_round_trip());
   return {.host = host,
-          .shape = settings.shape,
+          .racks = settings.shape.leaves,
+          .spines = settings.shape.spines,
+          .hosts_per_rack = settings.shape.hosts_per_leaf,
           .link_rate = settings.link_rate,
           .round_trip_bytes = static_cast<uint64_t>(bytes)};
 }

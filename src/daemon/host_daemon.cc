@@ -103,7 +103,7 @@ Result<std::unique_ptr<HostDaemon>> HostDaemon::start(EventLoop& loop, const Clu
       {map_notes(directory / "failures", clients::FailureLog::kWords), self});
   host.set_rank_directory(&daemon->clients_->groups());
 
-  const LaneNicOpener& open_nic = daemon->devices_.open_lane_nic;
+  const Nic::LaneOpener open_nic = daemon->devices_.nic.lane_opener(cluster);
   for (int lane = 1; open_nic && lane < cluster.settings().lanes; ++lane) {
     auto thread = LaneThread::start(
         loop, host, lane, cores_of_lane(cluster.plan(), NodeId::host(self), lane), open_nic);
@@ -119,11 +119,11 @@ HostDaemon::HostDaemon(EventLoop& loop, const Settings& settings, HostId self, D
       devices_(std::move(devices)),
       host_(settings, self, fresh_seed(), devices_.observer, devices_.disk, loop.refresh_now(),
             read_calendar()),
-      link_(loop, devices_.nic, host_) {}
+      link_(loop, devices_.nic, host_, kFirstPlane) {}
 
 Instant HostDaemon::poll() {
   link_.poll(clients_->last_served());
-  if (devices_.nic.is_backed_up()) host_.note_link_backed_up(loop_.now());
+  if (devices_.nic.is_backed_up()) host_.note_link_backed_up(kFirstPlane, loop_.now());
   clients_->deliver_completions(loop_.now());
   while (const auto message = host_.take_control()) devices_.send_control(*message);
   return link_.deadline();

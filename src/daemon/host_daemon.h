@@ -23,9 +23,6 @@ class HostDaemon {
     Observer& observer;
     std::function<void(const ControlMessage&)> send_control;  // To the management network.
     check::Responder* responder = nullptr;  // For `weft check`, if the NIC is a real one.
-
-    // Without it, all lanes share `nic` and the daemon's own thread.
-    LaneNicOpener open_lane_nic;
   };
 
   // The calling thread is the first lane's. If others have threads, it is confined to some cores.

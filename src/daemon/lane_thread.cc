@@ -17,7 +17,7 @@ constexpr Duration kRoutineNewsPeriod = 2ms;
 
 Result<std::unique_ptr<LaneThread>> LaneThread::start(EventLoop& host_loop, Host& host, int lane,
                                                       CoreShare cores,
-                                                      const LaneNicOpener& open_nic) {
+                                                      const Nic::LaneOpener& open_nic) {
   std::unique_ptr<LaneThread> self(new LaneThread(host_loop, host));
   Result<std::unique_ptr<Nic>> nic = open_nic(self->loop_, lane);
   if (!nic) return nic.error();
@@ -48,7 +48,7 @@ void LaneThread::unlock() {
 }
 
 void LaneThread::run(SideLane& lane) {
-  LinkDriver link(loop_, *nic_, lane);
+  LinkDriver link(loop_, *nic_, lane, kFirstPlane);
   while (!loop_.is_stopped()) {
     std::unique_lock turn(mutex_);
     link.poll(loop_.refresh_now());

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <atomic>
-#include <functional>
 #include <memory>
 #include <thread>
 
@@ -10,9 +9,6 @@
 #include "io/cores.h"
 
 namespace weft {
-
-// Opens the NIC of a side lane, to be watched by that lane's loop.
-using LaneNicOpener = std::function<Result<std::unique_ptr<Nic>>(EventLoop& loop, int lane)>;
 
 // Runs one of a host's side lanes on a thread of its own, with its own loop and NIC.
 //
@@ -23,7 +19,8 @@ class LaneThread final : private LaneLock {
  public:
   // `host_loop` must not be run again once this is destroyed, nor `host` be called.
   static Result<std::unique_ptr<LaneThread>> start(EventLoop& host_loop, Host& host, int lane,
-                                                   CoreShare cores, const LaneNicOpener& open_nic);
+                                                   CoreShare cores,
+                                                   const Nic::LaneOpener& open_nic);
   ~LaneThread() override;
 
   Discards discards();

@@ -1,22 +1,26 @@
 #pragma once
 
 #include <algorithm>
-#include <optional>
 #include <utility>
 
+#include "core/topology/shape.h"
 #include "daemon/nic.h"
 #include "daemon/run_governor.h"
 #include "io/event_loop.h"
 
 namespace weft {
 
-// Moves packets between a NIC and a passive state machine that has Host's calls for the link and
-// for time.
+// Moves packets between a NIC and one port of a passive state machine that has Host's calls for
+// links and for time.
 template <typename Machine>
 class LinkDriver {
  public:
-  LinkDriver(EventLoop& loop, Nic& nic, Machine& machine)
-      : loop_(loop), nic_(nic), machine_(machine), governor_(nic.packets_per_message()) {}
+  LinkDriver(EventLoop& loop, Nic& nic, Machine& machine, Port port)
+      : loop_(loop),
+        nic_(nic),
+        machine_(machine),
+        port_(port),
+        governor_(nic.packets_per_message()) {}
 
   // Does all that is due. `last_served` is when the machine was last given work from elsewhere.
   // Afterwards the NIC points into no application's memory.
@@ -33,7 +37,9 @@ class LinkDriver {
     }
     if (machine_.deadline() <= loop_.refresh_now()) machine_.expire(loop_.now());
     const int packets = transmit(std::max(last_arrival, last_served));
-    next_flush_ = nic_.flush();
+    do {
+      next_flush_ = nic_.flush();
+    } while (nic_.is_borrowing());
     governor_.note_turn(began, clock_now(), packets);
     machine_.set_run_length(run_length());
   }
@@ -66,40 +72,44 @@ class LinkDriver {
     Instant last_arrival = loop_.now();
     bool may_have_more = true;
     for (int reads = 0; reads < most_reads && std::exchange(may_have_more, false); ++reads) {
-      nic_.receive([&](const Packet& packet, Instant arrived_at) {
-        machine_.receive(packet, loop_.now(), arrived_at);
-        last_arrival = arrived_at;
+      nic_.receive([&](std::span<const Arrival> batch) {
+        machine_.receive(port_, batch, loop_.now());
+        last_arrival = batch.back().time;
         may_have_more = true;
       });
     }
     return last_arrival;
   }
 
-  // The machine is asked for a packet only when the link is free, so each path is chosen at the
+  // The machine is asked for a burst only when the link is free, so each path is chosen at the
   // last moment. `woken_at` is the time of the latest event that may have given it something to
-  // send. Returns how many it sent.
+  // send. Returns how many packets it sent.
   int transmit(Instant woken_at) {
     const Instant now = loop_.now();
     ready_at_ = std::min(ready_at_, woken_at);
     // The end of a batch cuts a run in two, and runs make packets cheap enough for a longer one.
     const int most = std::max(kMostPacketsPerPoll, kRunsPerPoll * run_length());
     int sent = 0;
-    for (int count = 0; count < most; ++count) {
+    for (int refusals = 0; sent + refusals < most;) {
       const Instant start = next_start();
       if (start > now) break;
-      if (const std::optional<Packet> packet = machine_.transmit(now, start)) {
-        nic_.send(*packet, start);
-        ++sent;
+      if (machine_.transmit(port_, now, start, burst_)) {
+        nic_.send(burst_, start);
+        sent += burst_.size();
       } else {
+        ++refusals;
         ready_at_ = machine_.paced_until();
       }
     }
+    burst_.clear();  // Lets go of its payloads.
     return sent;
   }
 
   EventLoop& loop_;
   Nic& nic_;
   Machine& machine_;
+  Port port_;
+  Burst burst_;  // Kept for the room that it has grown.
   RunGovernor governor_;
   Instant ready_at_ = kNever;  // Since when the machine has had a packet to send, or when it will.
   Instant next_flush_ = kNever;

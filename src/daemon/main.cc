@@ -11,23 +11,9 @@
 namespace weft {
 namespace {
 
-Result<std::unique_ptr<Nic>> as_nic(Result<std::unique_ptr<NativeNic>> nic) {
-  if (!nic) return nic.error();
-  return std::unique_ptr<Nic>(std::move(*nic));
-}
-
 Result<std::unique_ptr<Nic>> open_nic(EventLoop& loop, const Cluster& cluster, NodeId self) {
   if (!cluster.plan().is_native()) return open_udp_nic(loop, cluster, self);
   return as_nic(NativeNic::open(loop, cluster, self));
-}
-
-// A tunnel to a switch process has one socket for all lanes.
-LaneNicOpener lanes_beside(const Nic& first, const Cluster& cluster) {
-  const auto* native = dynamic_cast<const NativeNic*>(&first);
-  if (native == nullptr) return {};
-  return [native, &cluster](EventLoop& loop, int lane) {
-    return as_nic(native->open_lane(loop, cluster, lane));
-  };
 }
 
 // Under systemd, gives the socket and the received files names that are the same on every host.
@@ -77,9 +63,8 @@ Status run_daemon(const Cluster& cluster, NodeId self) {
 
   CablingFollower observer(**management);
   const auto send_control = [&](const ControlMessage& message) { (*management)->send(message); };
-  const auto daemon = HostDaemon::start(
-      loop, cluster, self.index(),
-      {**nic, **disk, observer, send_control, responder->get(), lanes_beside(**nic, cluster)});
+  const auto daemon = HostDaemon::start(loop, cluster, self.index(),
+                                        {**nic, **disk, observer, send_control, responder->get()});
   if (!daemon) return daemon.error();
   receiver = daemon->get();
 

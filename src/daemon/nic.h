@@ -1,42 +1,62 @@
 #pragma once
 
 #include <functional>
+#include <memory>
+#include <span>
 
+#include "core/base/result.h"
 #include "core/base/time.h"
+#include "core/wire/arrival.h"
+#include "core/wire/burst.h"
 #include "core/wire/discards.h"
-#include "core/wire/packet.h"
 
 namespace weft {
+
+class Cluster;
+class EventLoop;
 
 // A NIC drops data that it has held for longer than this, as it may if the process was frozen.
 // That data's path may have failed since it was chosen, and its sender will send it again.
 inline constexpr Duration kLongestHold = 100ms;
 
-// A host's network interface: all that the daemon knows of how packets reach its leaf.
+// One port of a host, as one lane uses it: all that the daemon knows of how packets reach the leaf.
 //
 // Times are on the daemon's clock, and say when a packet is on the link, not when the process
-// handles it. An implementation watches its own descriptors in the daemon's event loop, so that an
-// arriving packet wakes the daemon.
+// handles it. So that an arriving packet wakes the daemon, an implementation either watches its own
+// descriptors in the lane's event loop, or asks to be polled: see flush().
 class Nic {
  public:
-  using Receiver = std::function<void(const Packet& packet, Instant arrived_at)>;
+  // The batch, and any payload that it borrows, lasts only for the call. It is never empty.
+  using Receiver = std::function<void(std::span<const Arrival> batch)>;
+
+  // Opens the same port for a side lane, which has a loop and a thread of its own.
+  using LaneOpener = std::function<Result<std::unique_ptr<Nic>>(EventLoop& loop, int lane)>;
 
   virtual ~Nic() = default;
+
+  // Asked of the first lane's NIC, which must outlive the result, as must the cluster. Empty if all
+  // lanes have to share this NIC, and so its thread.
+  virtual LaneOpener lane_opener(const Cluster& /*cluster*/) const { return {}; }
 
   // Hands over the authentic packets that have arrived, oldest first and each only once. Under a
   // flood it may leave some for the next call.
   virtual void receive(const Receiver& receiver) = 0;
 
-  // When the link is free for a packet that has been ready since `ready_at`; kNever if it cannot
+  // When the link is free for a burst that has been ready since `ready_at`; kNever if it cannot
   // tell yet. It may name a time in the past, to make up for a late wake.
   virtual Instant next_start(Instant ready_at) const = 0;
 
   // `start` is what next_start() has just said, and is not in the future. A borrowed payload must
-  // last until the next flush().
-  virtual void send(const Packet& packet, Instant start) = 0;
+  // last until a flush() after which is_borrowing() is false.
+  virtual void send(const Burst& burst, Instant start) = 0;
 
-  // Ends a batch of send() calls. Returns when to call it again even if nothing more is sent.
+  // Ends a batch of send() calls. Returns when the NIC is to be polled again, by receive() and
+  // flush(), even if nothing wakes the loop. A time that has come keeps the loop from sleeping.
   virtual Instant flush() = 0;
+
+  // Whether it may still read a borrowed payload, as an adapter does for a while. The daemon calls
+  // flush() until it no longer may, so a NIC must copy or drop what its link does not take.
+  virtual bool is_borrowing() const { return false; }
 
   // Whether the link took less than the last flush() offered, and so is slower than its rate.
   virtual bool is_backed_up() const { return false; }

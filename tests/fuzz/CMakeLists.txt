@@ -2,6 +2,7 @@
 # replays seeds/NAME/, which holds examples and every input that once failed.
 add_custom_target(fuzzers)
 add_library(fuzz_support STATIC tiny_fabric.cc)
+target_include_directories(fuzz_support PUBLIC ..)
 target_link_libraries(fuzz_support PUBLIC weft_testbed weft_sim)
 if(WEFT_SANITIZE MATCHES fuzzer)
   target_sources(fuzz_support INTERFACE entry.cc)

@@ -3,6 +3,7 @@
 // cost the work, but must not crash or hang anybody.
 #include "core/base/check.h"
 #include "core/wire/health_messages.h"
+#include "single_packets.h"
 #include "tiny_fabric.h"
 
 namespace weft {
@@ -91,7 +92,7 @@ void tell_a_lie(TinyFabric& fabric, Input& input) {
     packet.offset = past.packet.offset;
     packet.sent_at = past.packet.sent_at;
   }
-  fabric.host(packet.destination.index()).receive(packet, fabric.now());
+  hand_in(fabric.host(packet.destination.index()), packet, fabric.now());
 }
 
 }  // namespace

@@ -4,6 +4,7 @@
 
 #include "core/collective/rank_records.h"
 #include "core/files/file_service.h"
+#include "single_packets.h"
 
 namespace weft {
 namespace {
@@ -133,8 +134,9 @@ void TinyFabric::attend(Node& node) {
 void TinyFabric::serve(HostId host) {
   Machine& machine = machines_[host];
   attend(*machine.daemon);
-  if (std::optional packet = machine.daemon->transmit(now_)) {
-    send(NodeId::host(host), 0, std::move(*packet));
+  if (Burst burst; machine.daemon->transmit(kFirstPlane, now_, now_, burst)) {
+    burst.for_each_packet(
+        [&](const Packet& packet) { send(NodeId::host(host), kFirstPlane, packet); });
   }
   while (const std::optional completion = machine.daemon->take_completion()) {
     if (completion->id.group != kGroup) {
@@ -168,7 +170,7 @@ void TinyFabric::send(NodeId node, Port port, Packet packet) {
 
 void TinyFabric::deliver(Crossing crossing) {
   const auto [from, to] = crossing.link;
-  if (to.is_host()) return machines_[to.index()].daemon->receive(crossing.packet, now_);
+  if (to.is_host()) return hand_in(*machines_[to.index()].daemon, crossing.packet, now_);
   switches_[to]->receive(std::move(crossing.packet), now_);
 }
 

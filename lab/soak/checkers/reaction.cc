@@ -144,7 +144,7 @@ class Reaction final : public Checker {
   }
 
   NodeId leaf_of(NodeId host) const {
-    return NodeId::leaf(state_.plan.shape().leaf_of(host.index()));
+    return NodeId::leaf(state_.plan.shape().leaf_of(host.index(), kFirstPlane));
   }
 
   std::vector<Link> known_to_all_but(NodeId newcomer) {

@@ -34,15 +34,12 @@ class NicOpener {
         if (!responder) return responder.error();
         responder_ = std::move(*responder);
       }
-      nic = std::make_unique<MeteredNic>(std::move(*native), node_.ports(), meters_);
+      nic = std::make_unique<MeteredNic>(
+          std::move(*native), std::bind_front(&NicOpener::open, this), node_.ports(), meters_);
       return {};
     });
     if (!status) return status.error();
     return nic;
-  }
-
-  LaneNicOpener for_side_lanes() {
-    return first_ != nullptr ? std::bind_front(&NicOpener::open, this) : LaneNicOpener();
   }
 
   check::Responder* responder() const { return responder_.get(); }  // If the NIC is a real one.
@@ -88,9 +85,9 @@ Status run_host(const Cluster& cluster, NodeId self) {
   const Result<std::unique_ptr<Nic>> nic = nics.open(node.loop(), 0);
   if (!nic) return nic.error();
   const auto send_control = [&](const ControlMessage& message) { node.send_control(message); };
-  const auto started = HostDaemon::start(
-      node.loop(), cluster, self.index(),
-      {**nic, *disk, node.recorder(), send_control, nics.responder(), nics.for_side_lanes()});
+  const auto started =
+      HostDaemon::start(node.loop(), cluster, self.index(),
+                        {**nic, *disk, node.recorder(), send_control, nics.responder()});
   if (!started) return started.error();
   HostDaemon& daemon = **started;
   const Host& host = daemon.host();

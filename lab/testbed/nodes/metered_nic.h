@@ -15,18 +15,22 @@ namespace weft {
 // meters in `ports` must hold `meters`.
 class MeteredNic final : public Nic {
  public:
-  MeteredNic(std::unique_ptr<NativeNic> nic, Ports& ports, std::mutex& meters)
-      : nic_(std::move(nic)), ports_(ports), meters_(meters) {}
+  MeteredNic(std::unique_ptr<NativeNic> nic, LaneOpener open_lane, Ports& ports, std::mutex& meters)
+      : nic_(std::move(nic)), open_lane_(std::move(open_lane)), ports_(ports), meters_(meters) {}
 
+  LaneOpener lane_opener(const Cluster&) const override { return open_lane_; }
   void receive(const Receiver& receiver) override { nic_->receive(receiver); }
   Instant next_start(Instant ready_at) const override { return nic_->next_start(ready_at); }
+  bool is_borrowing() const override { return nic_->is_borrowing(); }
   bool is_backed_up() const override { return nic_->is_backed_up(); }
   int packets_per_message() const override { return nic_->packets_per_message(); }
   int fixed_run_length() const override { return nic_->fixed_run_length(); }
 
-  void send(const Packet& packet, Instant start) override {
-    departures_.emplace_back(packet, nic_->next_departure());
-    nic_->send(packet, start);
+  void send(const Burst& burst, Instant start) override {
+    const Instant departure = nic_->next_departure();
+    burst.for_each_packet(
+        [&](const Packet& packet) { departures_.emplace_back(packet, departure); });
+    nic_->send(burst, start);
   }
 
   Instant flush() override {
@@ -42,6 +46,7 @@ class MeteredNic final : public Nic {
 
  private:
   std::unique_ptr<NativeNic> nic_;
+  LaneOpener open_lane_;
   Ports& ports_;
   std::mutex& meters_;
   std::vector<std::pair<Packet, Instant>> departures_;

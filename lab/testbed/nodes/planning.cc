@@ -50,8 +50,8 @@ size_t place(NodeId node, const Settings& settings, int machines) {
   if (node.is_host() && hosts_apart) {
     return machine_for(node.index(), shape.hosts(), switches, machines - switches);
   }
-  const int leaf = node.is_host() ? shape.leaf_of(node.index()) : node.index();
-  return machine_for(leaf, shape.leaves, 0, for_leaves);
+  const int rack = node.is_host() ? shape.rack_of(node.index()) : shape.rack_under(node);
+  return machine_for(rack, shape.leaves, 0, for_leaves);
 }
 
 Duration whole_microseconds(Duration duration) {

@@ -39,7 +39,7 @@ void Ports::expect(Port port) {
   if (!std::exchange(ends_[port].is_readable, true)) readable_.push_back(port);
 }
 
-bool Ports::receive(std::vector<Arrival>& arrivals) {
+bool Ports::receive(std::vector<PortArrival>& arrivals) {
   if (keys_) keys_->refresh(*codec_);
   std::erase_if(readable_, [&](Port port) {
     ends_[port].is_readable = receive_from(port, arrivals);
@@ -48,11 +48,11 @@ bool Ports::receive(std::vector<Arrival>& arrivals) {
   return !readable_.empty();
 }
 
-bool Ports::receive_from(Port port, std::vector<Arrival>& arrivals) {
+bool Ports::receive_from(Port port, std::vector<PortArrival>& arrivals) {
   return ends_[port].link.receive(loop_, pool_,
                                   [&](std::span<const std::byte> bytes, Instant time) {
                                     tap_.show(port, bytes, time);
-                                    Arrival& arrival = arrivals.emplace_back();
+                                    PortArrival& arrival = arrivals.emplace_back();
                                     arrival.time = time;
                                     arrival.port = port;
                                     if (!read(bytes, arrival.packet)) arrivals.pop_back();

@@ -5,16 +5,15 @@
 #include <vector>
 
 #include "config/key_watch.h"
+#include "core/wire/arrival.h"
 #include "daemon/udp/udp_link.h"
 #include "lab/network/node_links.h"
 #include "lab/testbed/nodes/capture/tap.h"
 
 namespace weft {
 
-struct Arrival {
-  Instant time;  // On the link: earlier than the clock, by as much as processes woke late.
+struct PortArrival : Arrival {
   Port port = 0;
-  Packet packet;
 };
 
 // All the cables of one host or switch: UDP links beneath, and shaping, faults, meters and capture
@@ -26,7 +25,7 @@ class Ports {
   Port count() const { return static_cast<Port>(ends_.size()); }
 
   // Reads once from each socket that has something, and returns whether any had.
-  bool receive(std::vector<Arrival>& arrivals);
+  bool receive(std::vector<PortArrival>& arrivals);
 
   // How often to call receive() before sending anything. Shaped links are read until they are
   // empty. Unshaped ones may never be, so their packets go on in batches that fit in the cache.
@@ -77,7 +76,7 @@ class Ports {
 
   Ports(EventLoop& loop, const Cluster& cluster, NodeId self);
 
-  bool receive_from(Port port, std::vector<Arrival>& arrivals);
+  bool receive_from(Port port, std::vector<PortArrival>& arrivals);
   bool read(std::span<const std::byte> bytes, Packet& packet);
   Frame encode(const Packet& packet, const Passage& passage);
   void meter_offers();

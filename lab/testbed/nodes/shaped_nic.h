@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <vector>
 
+#include "daemon/arrival_batch.h"
 #include "daemon/nic.h"
 #include "lab/testbed/nodes/ports.h"
 #include "lab/testbed/nodes/watermark.h"
@@ -21,8 +22,9 @@ class ShapedNic final : public Nic {
   void receive(const Receiver& receiver) override {
     ports_.expect(kCable);
     for (int reads = 0; reads < ports_.reads_per_wake() && ports_.receive(arrivals_); ++reads) {
-      for (const Arrival& arrival : arrivals_) receiver(arrival.packet, arrival.time);
+      for (Arrival& arrival : arrivals_) batch_.add(std::move(arrival));
       arrivals_.clear();
+      batch_.hand_to(receiver);
     }
   }
 
@@ -34,23 +36,27 @@ class ShapedNic final : public Nic {
     return ports_.next_start(kCable, ready_at);
   }
 
-  void send(const Packet& packet, Instant start) override {
-    if (!packet.is_urgent()) sent_data_at_ = loop_.now();
-    ports_.send(kCable, packet, start);
+  void send(const Burst& burst, Instant start) override {
+    burst.for_each_packet([&](const Packet& packet) {
+      if (!packet.is_urgent()) sent_data_at_ = loop_.now();
+      ports_.send(kCable, packet, start);
+      start = ports_.next_start(kCable, start);
+    });
   }
 
   Instant flush() override { return ports_.flush(); }
   Discards discards() const override { return ports_.discards(); }
 
  private:
-  static constexpr Port kCable = 0;
+  static constexpr Port kCable = kFirstPlane;
 
   EventLoop& loop_;
   Ports& ports_;
   Duration max_lag_;
   Duration idle_lag_;  // Too short for a burst, but lets an answer leave in the same wake.
   Instant sent_data_at_;
-  std::vector<Arrival> arrivals_;
+  std::vector<PortArrival> arrivals_;
+  ArrivalBatch batch_;
 };
 
 }  // namespace weft

@@ -68,12 +68,12 @@ class SwitchProcess {
     const size_t held = arrivals_.size();
     for (int reads = 0; reads < ports_.reads_per_wake() && ports_.receive(arrivals_); ++reads) {
     }
-    for (const Arrival& arrival : std::span(arrivals_).subspan(held)) {
+    for (const PortArrival& arrival : std::span(arrivals_).subspan(held)) {
       if (arrival.packet.is_urgent()) continue;
       direction_of(arrival.packet).watermark.note_data(arrival.port, arrival.time);
     }
     order_.clear();
-    for (Arrival& arrival : arrivals_) order_.emplace_back(arrival.time, &arrival);
+    for (PortArrival& arrival : arrivals_) order_.emplace_back(arrival.time, &arrival);
     std::ranges::sort(order_);
 
     const Instant now = node_.loop().now();
@@ -98,7 +98,7 @@ class SwitchProcess {
     std::swap(arrivals_, held_);
   }
 
-  void admit(Arrival& arrival) {
+  void admit(PortArrival& arrival) {
     const Port egress = switch_.egress_of(arrival.packet);
     if (egress == kNoPort) return switch_.receive(std::move(arrival.packet), node_.loop().now());
     ports_.offer(egress, arrival.packet, arrival.time);
@@ -170,10 +170,10 @@ class SwitchProcess {
   Switch switch_;
   Direction to_switches_;
   Direction to_hosts_;
-  std::vector<Egress> egresses_;   // By port.
-  std::vector<Arrival> arrivals_;  // Between wakes, those beyond the watermark.
-  std::vector<Arrival> held_;
-  std::vector<std::pair<Instant, Arrival*>> order_;
+  std::vector<Egress> egresses_;       // By port.
+  std::vector<PortArrival> arrivals_;  // Between wakes, those beyond the watermark.
+  std::vector<PortArrival> held_;
+  std::vector<std::pair<Instant, PortArrival*>> order_;
 };
 
 }  // namespace

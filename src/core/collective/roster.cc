@@ -42,8 +42,8 @@ Result<Roster> Roster::make(std::span<const HostId> host_of_rank, const Shape& s
 
   int last_leaf = -1;
   for (const auto& [host, member] : roster.member_at_host_) {
-    if (shape.leaf_of(host) != last_leaf) roster.by_leaf_.emplace_back();
-    last_leaf = shape.leaf_of(host);
+    if (shape.rack_of(host) != last_leaf) roster.by_leaf_.emplace_back();
+    last_leaf = shape.rack_of(host);
     roster.by_leaf_.back().push_back(member);
     roster.hash_of_leaves_ = mix(roster.hash_of_leaves_, roster.by_leaf_.size());
   }

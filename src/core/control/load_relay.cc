@@ -47,7 +47,7 @@ void LoadRelay::expire(const TelemetryStore& telemetry, Instant now, Ring<Contro
   pb::Envelope envelope;
   envelope.mutable_loads()->set_downlinks(downlinks);
   for (int host = 0; host < shape_.hosts(); ++host) {
-    envelope.mutable_loads()->set_uplinks(uplinks[shape_.leaf_of(host)]);
+    envelope.mutable_loads()->set_uplinks(uplinks[shape_.leaf_of(host, kFirstPlane)]);
     outbox.push(wrap(envelope, self_, NodeId::host(host)));
   }
 }

@@ -207,10 +207,11 @@ Error OfferExchange::silence(Instant now) const {
   if (std::optional<Error> error = absence.explain(context_.self, now)) return *error;
   if (was_cut_off()) {
     return {ErrorCode::kTimedOut,
-            fmt::format("{} could not reach {} in {:g} s, because it was itself cut off; "
-                        "check its link to {}, and that the controller runs, then try again",
-                        host_name(context_.self), host_name(receiver_), to_seconds(timeout_),
-                        NodeId::leaf(context_.settings.shape.leaf_of(context_.self)).name()),
+            fmt::format(
+                "{} could not reach {} in {:g} s, because it was itself cut off; "
+                "check its link to {}, and that the controller runs, then try again",
+                host_name(context_.self), host_name(receiver_), to_seconds(timeout_),
+                NodeId::leaf(context_.settings.shape.leaf_of(context_.self, kFirstPlane)).name()),
             context_.self};
   }
   return {ErrorCode::kTimedOut,

@@ -8,7 +8,7 @@ namespace weft {
 namespace {
 
 // A driver may take this many packets at once, so only longer runs tell the link's rate.
-constexpr uint64_t kLongestBurst = 32;
+constexpr uint64_t kLongestBatch = 32;
 
 // A link that is the limit backs up again within this time.
 constexpr Duration kBetweenBackUps = 100ms;
@@ -27,67 +27,94 @@ Host::Host(const Settings& settings, HostId self, uint64_t seed, Observer& obser
       lanes_(settings_, self, mix(seed, 7), transport_, steering_, freshness_, observer),
       files_(settings_, self, mix(seed, 4), transport_, disk, now),
       control_(settings_, self, mix(seed, 3), disk, now),
-      log_(settings_) {}
-
-void Host::receive(const Packet& packet, Instant now, Instant arrived_at) {
-  if (!packet.is_from_a_host_for(self_, settings_.shape.hosts())) return;
-  last_event_ = now;
-  control_.suggest_peer(packet.source.index());
-  if (Freshness::is_dated(packet.kind)) return receive_dated(packet, now, arrived_at);
-  dispatch(packet, now, arrived_at);
+      log_(settings_) {
+  WEFT_CHECK(settings.shape.planes == 1);  // It has one Steering, and each lane one Congestion.
 }
 
-void Host::receive_dated(const Packet& packet, Instant now, Instant arrived_at) {
-  const auto admit = [&](const Packet& fresh) {
-    observer_.packet_admitted(fresh);
-    dispatch(fresh, now, arrived_at);
+void Host::receive(Port port, std::span<const Arrival> arrivals, Instant now) {
+  const auto accept = [&](const Packet& packet) {
+    if (!packet.is_from_a_host_for(self_, settings_.shape.hosts())) return false;
+    last_event_ = now;
+    control_.suggest_peer(packet.source.index());
+    return true;
   };
-  const Freshness::Ruling ruling = freshness_.receive(packet, now);
-  if (ruling.is_fresh) admit(packet);
-  for (const Packet& released : ruling.released) admit(released);
+  while (!arrivals.empty()) {
+    const Packet& first = arrivals.front().packet;
+    const bool is_accepted = accept(first);
+    if (is_accepted && !Freshness::is_dated(first.kind)) {
+      const auto is_alike = [&](const Packet& next) {
+        return next.kind == first.kind && next.lane == first.lane && accept(next);
+      };
+      dispatch(port, take_batch(arrivals, is_alike), now);
+    } else {
+      if (is_accepted) receive_dated(port, arrivals.front(), now);
+      arrivals = arrivals.subspan(1);
+    }
+  }
+}
+
+void Host::receive_dated(Port port, const Arrival& arrival, Instant now) {
+  const auto admit = [&](const Arrival& fresh) {
+    observer_.packet_admitted(fresh.packet);
+    dispatch(port, {&fresh, 1}, now);
+  };
+  const Freshness::Ruling ruling = freshness_.receive(arrival.packet, now);
+  if (ruling.is_fresh) admit(arrival);
+  for (const Packet& released : ruling.released) admit({arrival.time, released});
   if (const auto& reply = ruling.reply) {
     steering_.send(reply->packet, reply->to, reply->takes_every_path);
   }
 }
 
-void Host::dispatch(const Packet& packet, Instant now, Instant arrived_at) {
-  if (packet.lane > 0) return lanes_.receive_aside(packet, now, arrived_at);
-  switch (packet.kind) {
+// All are of one kind, and for one lane.
+void Host::dispatch(Port port, std::span<const Arrival> arrivals, Instant now) {
+  if (arrivals.front().packet.lane > 0) return lanes_.receive_aside(port, arrivals, now);
+  switch (arrivals.front().packet.kind) {
     case PacketKind::kProbe:
     case PacketKind::kLossReport:
     case PacketKind::kNotice:
     case PacketKind::kPathCheck:
-      return steering_.receive(packet, now, arrived_at);
+      for (const auto& [time, packet] : arrivals) steering_.receive(packet, now, time);
+      return;
     case PacketKind::kMessage:
-      return files_.receive(packet.source.index(), packet.body(), now);
+      for (const auto& [time, packet] : arrivals) {
+        files_.receive(packet.source.index(), packet.body(), now);
+      }
+      return;
     default:
-      return transport_.receive(packet, now, arrived_at);
+      return transport_.receive(port, arrivals, now);
   }
 }
 
-std::optional<Packet> Host::transmit(Instant now, Instant start) {
+bool Host::transmit(Port port, Instant now, Instant start, Burst& burst) {
   steering_.note_link_free(start);
-  std::optional<Packet> packet = arbiter_.next([&] { return steering_.transmit(now); },
-                                               [&] { return lanes_.transmit(now, start); }, start,
-                                               steering_.is_timing_own_cable());
-  if (packet && Freshness::is_dated(packet->kind)) freshness_.stamp(*packet, now);
-  packets_in_a_row_ = packet ? packets_in_a_row_ + 1 : 0;
+  if (!arbiter_.next([&] { return burst.assign_if_any(steering_.transmit(now)); },
+                     [&] { return lanes_.transmit(port, now, start, burst); }, burst, start,
+                     steering_.is_timing_own_cable())) {
+    packets_in_a_row_ = 0;
+    return false;
+  }
+  if (Freshness::is_dated(burst.first().kind)) freshness_.stamp(burst.first(), now);
+  packets_in_a_row_ += burst.size();
   // A busy processor spaces packets out as a slow link does, and so do lanes that share the link
   // from other threads. So the link is timed only if it has backed up, or probes have found it
   // slow.
   const bool is_link_slow = backed_up_at_ > now - kBetweenBackUps ||
                             (!lanes_.has_lent() && steering_.own_cable_share() < 1);
-  const bool times_link = packets_in_a_row_ > kLongestBurst && is_link_slow;
-  if (packet) backlog_.count(packet->link_bytes(), times_link, now);
-  if (packet) traffic_.count(*packet);
-  return packet;
+  const bool times_link = packets_in_a_row_ > kLongestBatch && is_link_slow;
+  backlog_.count(burst.link_bytes(), times_link, now);
+  burst.for_each_packet([&](const Packet& packet) { traffic_.count(packet); });
+  return true;
 }
 
 void Host::hear_from_lane(int number, const LaneNews& news, Instant now) {
   last_event_ = now;
   const LanePass pass = begin_pass();
   lanes_.hear(number, news, now);
-  for (const Packet& packet : news.dated_packets) receive(packet, now);
+  for (const auto& [port, packet] : news.dated_packets) {
+    const Arrival arrival{now, packet};
+    receive(port, {&arrival, 1}, now);
+  }
 }
 
 void Host::receive_control(const ControlMessage& message, Instant now) {

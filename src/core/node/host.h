@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "core/control/durable_control_client.h"
@@ -37,17 +38,16 @@ class Host : private Reporter {
   Host(const Host&) = delete;
   Host& operator=(const Host&) = delete;
 
-  // The link. A driver hands in all that has arrived before it asks for a packet, and asks only
-  // when the link is free, so that each path is chosen at the last moment.
-  void receive(const Packet& packet, Instant now) { receive(packet, now, now); }
-  std::optional<Packet> transmit(Instant now) { return transmit(now, now); }
+  // The links, one at each port. A driver hands in all that has arrived before it asks for a burst,
+  // and asks only when that link is free, so that each path is chosen at the last moment.
+  //
+  // The burst begins to leave at `start`, which differs from `now` if the link has a clock of its
+  // own. Delays are measured by it. After a false, `burst` holds nothing of use.
+  void receive(Port port, std::span<const Arrival> arrivals, Instant now);
+  bool transmit(Port port, Instant now, Instant start, Burst& burst);
 
-  // For a driver whose link has a clock of its own, such as an adapter's timestamps: the packet
-  // crossed at `arrived_at`, or starts to leave at `start`. Delays are measured by these.
-  void receive(const Packet& packet, Instant now, Instant arrived_at);
-  std::optional<Packet> transmit(Instant now, Instant start);
-
-  // After transmit() has returned nothing: a later start at which it may have a packet, or kNever.
+  // Straight after transmit() has returned false: a later start at which it may have a burst for
+  // that port, or kNever.
   Instant paced_until() const { return lanes_.paced_until(); }
 
   // Lets a stream send this many packets in a row by one path. More than one spares a driver's
@@ -57,8 +57,8 @@ class Host : private Reporter {
     steering_.note_processor_busy(packets > 1);
   }
 
-  // The link has taken less than the driver offered it at the nominal rate.
-  void note_link_backed_up(Instant now) { backed_up_at_ = now; }
+  // A port's link has taken less than the driver offered it at the nominal rate.
+  void note_link_backed_up(Port /*port*/, Instant now) { backed_up_at_ = now; }
 
   // For a driver that gives lanes threads of their own. See LaneSet.
   SideLane& lend_lane(int number, LaneLock& lock) { return lanes_.lend(number, lock, traffic_); }
@@ -173,8 +173,8 @@ class Host : private Reporter {
   std::vector<LinkState> link_states() const { return steering_.links().states(); }
 
  private:
-  void receive_dated(const Packet& packet, Instant now, Instant arrived_at);
-  void dispatch(const Packet& packet, Instant now, Instant arrived_at);
+  void receive_dated(Port port, const Arrival& arrival, Instant now);
+  void dispatch(Port port, std::span<const Arrival> arrivals, Instant now);
   void report(pb::Telemetry& telemetry, Instant now) const override;
   void trace(LeafId leaf, pb::Trace& trace) const override;
 

@@ -74,48 +74,47 @@ void LaneSet::collect_news(Side& side, Instant now) {
   if (side.lane->has_news()) hear(side.lane->number(), side.lane->take_news(), now);
 }
 
-void LaneSet::receive_aside(const Packet& packet, Instant now, Instant arrived_at) {
-  if (packet.lane > sides_.size()) return;
-  Side& side = sides_[packet.lane - 1];
-  visit(side, [&](SideLane& lane) {
-    lane.transport().receive(packet, lane.advance_to(now), arrived_at);
-  });
+void LaneSet::receive_aside(Port port, std::span<const Arrival> arrivals, Instant now) {
+  const size_t number = arrivals.front().packet.lane;
+  if (number > sides_.size()) return;
+  Side& side = sides_[number - 1];
+  visit(side,
+        [&](SideLane& lane) { lane.transport().receive(port, arrivals, lane.advance_to(now)); });
   if (side.lock == nullptr) collect_news(side, now);
 }
 
 // The first lane's control packets speak for the whole host, so on a choked link they do not wait
 // for their turn. They may get no more than a full packet ahead of what the turns have sent.
-std::optional<Packet> LaneSet::transmit(Instant now, Instant start) {
+bool LaneSet::transmit(Port port, Instant now, Instant start, Burst& burst) {
   is_held_ = now > lease_;
-  if (is_held_) return std::nullopt;
-  if (sides_.empty()) return first_.transmit(now, start);
-  if (bytes_out_of_turn_ < turn_bytes_ && first_.has_control_waiting()) {
-    if (std::optional<Packet> packet = first_.transmit(now, start)) {
-      bytes_out_of_turn_ += packet->link_bytes();
-      return packet;
-    }
+  if (is_held_) return false;
+  if (sides_.empty()) return first_.transmit(port, now, start, burst);
+  if (bytes_out_of_turn_ < turn_bytes_ && first_.has_control_waiting() &&
+      first_.transmit(port, now, start, burst)) {
+    bytes_out_of_turn_ += burst.link_bytes();
+    return true;
   }
-  std::optional<Packet> packet = transmit_in_turn(now, start);
-  bytes_out_of_turn_ = packet ? std::max(bytes_out_of_turn_ - packet->link_bytes(), 0) : 0;
-  return packet;
+  const bool has_burst = transmit_in_turn(port, now, start, burst);
+  bytes_out_of_turn_ = has_burst ? std::max(bytes_out_of_turn_ - burst.link_bytes(), 0) : 0;
+  return has_burst;
 }
 
 // A turn is a full packet's worth of bytes. Were it one packet, each acknowledgement would wait for
 // a data packet of every other lane, which on a choked link outlasts its sender's patience.
-std::optional<Packet> LaneSet::transmit_in_turn(Instant now, Instant start) {
-  std::optional<Packet> packet;
-  for (size_t asked = 0; asked <= sides_.size() && !packet; ++asked) {
+bool LaneSet::transmit_in_turn(Port port, Instant now, Instant start, Burst& burst) {
+  bool has_burst = false;
+  for (size_t asked = 0; asked <= sides_.size() && !has_burst; ++asked) {
     if (turn_ == 0) {
-      packet = first_.transmit(now, start);
+      has_burst = first_.transmit(port, now, start, burst);
     } else if (Side& side = sides_[turn_ - 1]; side.lock == nullptr) {
-      packet = side.lane->transmit(now, start);
+      has_burst = side.lane->transmit(port, now, start, burst);
     }
-    bytes_in_turn_ += packet ? packet->link_bytes() : turn_bytes_;
+    bytes_in_turn_ += has_burst ? burst.link_bytes() : turn_bytes_;
     if (bytes_in_turn_ < turn_bytes_) continue;
     bytes_in_turn_ = 0;
     turn_ = (turn_ + 1) % (sides_.size() + 1);
   }
-  return packet;
+  return has_burst;
 }
 
 Instant LaneSet::paced_until() const {

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <memory>
-#include <optional>
 #include <vector>
 
 #include "core/node/side_lane.h"
@@ -35,11 +34,11 @@ class LaneSet final : private SideLanes {
   bool has_lent() const { return has_lent_; }
   void hear(int number, const LaneNews& news, Instant now);
 
-  // For a side lane. If it is dated, it has been found fresh.
-  void receive_aside(const Packet& packet, Instant now, Instant arrived_at);
+  // All are for one side lane. Any that is dated has been found fresh.
+  void receive_aside(Port port, std::span<const Arrival> arrivals, Instant now);
 
   // As in Host, for the lanes that have not been lent.
-  std::optional<Packet> transmit(Instant now, Instant start);
+  bool transmit(Port port, Instant now, Instant start, Burst& burst);
   Instant paced_until() const;
   Instant deadline() const;
   void expire(Instant now);
@@ -62,7 +61,7 @@ class LaneSet final : private SideLanes {
   void end_pass() override;
   static void release(Side& side);
   void visit(Side& side, const std::function<void(SideLane&)>& action);
-  std::optional<Packet> transmit_in_turn(Instant now, Instant start);
+  bool transmit_in_turn(Port port, Instant now, Instant start, Burst& burst);
   void collect_news(Side& side, Instant now);
 
   Transport& first_;

@@ -1,9 +1,7 @@
 #pragma once
 
-#include <optional>
-
 #include "core/settings/timing.h"
-#include "core/wire/packet.h"
+#include "core/wire/burst.h"
 
 namespace weft {
 
@@ -18,29 +16,27 @@ class LinkArbiter {
  public:
   explicit LinkArbiter(const Timing& timing) : timing_(timing) {}
 
-  // The first two arguments return that side's next packet, if it has one.
+  // The first two arguments put what that side has next in `burst`, and say whether it had any.
   template <typename FromSteering, typename FromTransport>
-  std::optional<Packet> next(FromSteering from_steering, FromTransport from_transport,
-                             Instant start, bool is_mid_train = false) {
+  bool next(FromSteering from_steering, FromTransport from_transport, const Burst& burst,
+            Instant start, bool is_mid_train = false) {
     const bool is_transports_turn =
         (packets_ >= kTrainsPerBurst * timing_.probe_train && !is_mid_train) ||
         (packets_ > 0 && !was_probe_ && start - burst_began_ > timing_.round_trip);
-    std::optional<Packet> packet = is_transports_turn ? from_transport() : std::nullopt;
     if (is_transports_turn) {
-      bytes_ -= packet ? packet->link_bytes() : bytes_;
+      const bool has_burst = from_transport();
+      bytes_ -= has_burst ? burst.link_bytes() : bytes_;
       if (bytes_ <= 0) packets_ = bytes_ = 0;
-      if (packet) return packet;
+      if (has_burst) return true;
     }
-    packet = from_steering();
-    if (packet) {
+    if (from_steering()) {
       if (packets_++ == 0) burst_began_ = start;
-      was_probe_ = packet->kind == PacketKind::kProbe;
-      bytes_ += kTransportsShare * packet->link_bytes();
-      return packet;
+      was_probe_ = burst.first().kind == PacketKind::kProbe;
+      bytes_ += kTransportsShare * burst.link_bytes();
+      return true;
     }
     packets_ = bytes_ = 0;
-    if (!is_transports_turn) packet = from_transport();
-    return packet;
+    return !is_transports_turn && from_transport();
   }
 
  private:

@@ -16,23 +16,32 @@ SideLane::SideLane(const Settings& settings, HostId self, int number, uint64_t s
       paths_(settings, link_timing_, self, links, random_),
       transport_(settings, timing_, self, mix(seed, 2), *this, *this) {}
 
-void SideLane::receive(const Packet& packet, Instant now, Instant arrived_at) {
-  if (packet.lane != number_ || !packet.is_from_a_host_for(self_, settings_.shape.hosts())) return;
-  if (Freshness::is_dated(packet.kind)) {
-    news_.dated_packets.push_back(packet.with_own_payload());
-  } else {
-    transport_.receive(packet, advance_to(now), arrived_at);
+void SideLane::receive(Port port, std::span<const Arrival> arrivals, Instant now) {
+  const auto is_ours = [&](const Packet& packet) {
+    return packet.lane == number_ && packet.is_from_a_host_for(self_, settings_.shape.hosts());
+  };
+  const auto is_for_transport = [&](const Packet& packet) {
+    return is_ours(packet) && !Freshness::is_dated(packet.kind);
+  };
+  while (!arrivals.empty()) {
+    const Packet& packet = arrivals.front().packet;
+    if (is_for_transport(packet)) {
+      transport_.receive(port, take_batch(arrivals, is_for_transport), advance_to(now));
+    } else {
+      if (is_ours(packet)) news_.dated_packets.push_back({port, packet.with_own_payload()});
+      arrivals = arrivals.subspan(1);
+    }
   }
 }
 
-std::optional<Packet> SideLane::transmit(Instant now, Instant start) {
-  if (advance_to(now) > lease_) return std::nullopt;
-  std::optional<Packet> packet = transport_.transmit(now_, start);
-  if (!packet) return packet;
-  packet->lane = static_cast<uint8_t>(number_);
-  if (traffic_ != nullptr) traffic_->count(*packet);
-  if (Freshness::is_dated(packet->kind)) freshness_.stamp(*packet, now_);
-  return packet;
+bool SideLane::transmit(Port port, Instant now, Instant start, Burst& burst) {
+  if (advance_to(now) > lease_ || !transport_.transmit(port, now_, start, burst)) return false;
+  burst.first().lane = static_cast<uint8_t>(number_);
+  if (traffic_ != nullptr) {
+    burst.for_each_packet([&](const Packet& packet) { traffic_->count(packet); });
+  }
+  if (Freshness::is_dated(burst.first().kind)) freshness_.stamp(burst.first(), now_);
+  return true;
 }
 
 bool SideLane::has_urgent_news() {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include <array>
-#include <optional>
+#include <span>
 #include <vector>
 
 #include "core/control/traffic.h"
@@ -12,6 +12,10 @@ namespace weft {
 
 // What a side lane has to tell its host.
 struct LaneNews {
+  struct DatedPacket {
+    Port port;
+    Packet packet;
+  };
   struct PathTrouble {
     void (LaneSteering::*report)(HostId, PathId, Instant);
     HostId peer;
@@ -24,7 +28,7 @@ struct LaneNews {
     uint64_t offset;
   };
 
-  std::vector<Packet> dated_packets;  // For the host to judge, and hand back if they are fresh.
+  std::vector<DatedPacket> dated_packets;  // For the host to judge, and hand back if fresh.
   std::vector<PathTrouble> troubles;
   std::vector<StreamEvent> stream_events;
   std::vector<Advance> advances;
@@ -46,8 +50,8 @@ class SideLane final : private LaneSteering, private Observer {
 
   int number() const { return number_; }
 
-  void receive(const Packet& packet, Instant now, Instant arrived_at);
-  std::optional<Packet> transmit(Instant now, Instant start);
+  void receive(Port port, std::span<const Arrival> arrivals, Instant now);
+  bool transmit(Port port, Instant now, Instant start, Burst& burst);
   Instant paced_until() const { return now_ > lease_ ? kNever : transport_.paced_until(); }
   void set_run_length(int packets) { transport_.set_run_length(packets); }
   Instant deadline() const { return transport_.deadline(); }

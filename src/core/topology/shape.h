@@ -6,30 +6,68 @@
 
 namespace weft {
 
-// A node's ports are numbered from 0. A host has one. A leaf has its hosts, then the spines.
-// A spine has the leaves.
+// A node's ports are numbered from 0. A host has one for each plane, with that plane's number. A
+// leaf has its hosts, then its plane's spines. A spine has its plane's leaves.
 using Port = int;
 inline constexpr Port kNoPort = -1;
+
+// Named by all code that takes a host to have only one port.
+inline constexpr int kFirstPlane = 0;
+
+// Which of a switch's ports leads to which neighbour. Those of one tier have consecutive numbers.
+struct SwitchPorts {
+  NodeId first_below;
+  int below = 0;
+  NodeId first_above;
+  int above = 0;
+
+  // kNoPort unless a cable leads there. `other` may come straight from a packet.
+  Port towards(NodeId other) const {
+    const int down = other.bits() - first_below.bits();
+    if (down >= 0 && down < below) return down;
+    const int up = other.bits() - first_above.bits();
+    return up >= 0 && up < above ? below + up : kNoPort;
+  }
+};
 
 // How a two-tier fabric numbers its nodes and ports: as if every leaf had all its hosts, and a
 // cable to every spine. Which of them exist is for a Topology to say, and may change while jobs
 // run. The shape never changes, so tables are sized by it, and a host's number always tells its
-// leaf.
+// rack.
+//
+// A plane is a leaf-spine network with no cable to any other. A rack is the hosts that share a
+// leaf, and is the same in every plane. Switches are numbered through all planes, one after
+// another.
 struct Shape {
-  int leaves = 0;
-  int spines = 0;
+  int leaves = 0;  // In each plane, so also the number of racks.
+  int spines = 0;  // In each plane.
   int hosts_per_leaf = 0;
+  int planes = 1;
 
   int hosts() const { return leaves * hosts_per_leaf; }
-  LeafId leaf_of(HostId host) const { return static_cast<LeafId>(host / hosts_per_leaf); }
+  int all_leaves() const { return planes * leaves; }
+  int all_spines() const { return planes * spines; }
+
+  int rack_of(HostId host) const { return host / hosts_per_leaf; }
+  LeafId leaf_of(HostId host, int plane) const { return leaf_at(plane, rack_of(host)); }
   int position_of(HostId host) const { return host % hosts_per_leaf; }
-  HostId host_at(int leaf, int position) const {
-    return static_cast<HostId>(leaf * hosts_per_leaf + position);
+
+  HostId host_at(int rack, int position) const {
+    return static_cast<HostId>(rack * hosts_per_leaf + position);
   }
+  LeafId leaf_at(int plane, int rack) const { return static_cast<LeafId>(plane * leaves + rack); }
+  SpineId spine_at(int plane, int position) const {
+    return static_cast<SpineId>(plane * spines + position);
+  }
+
+  int plane_of(NodeId a_switch) const {
+    return a_switch.index() / (a_switch.is_leaf() ? leaves : spines);
+  }
+  int rack_under(NodeId leaf) const { return leaf.index() % leaves; }
 
   bool contains(NodeId node) const {
     if (node.is_host()) return node.index() < hosts();
-    return node.is_switch() && node.index() < (node.is_leaf() ? leaves : spines);
+    return node.is_switch() && node.index() < (node.is_leaf() ? all_leaves() : all_spines());
   }
 
   bool contains(Link link) const {
@@ -37,15 +75,15 @@ struct Shape {
   }
 
   int ports(NodeId node) const {
-    if (node.is_host()) return 1;
+    if (node.is_host()) return planes;
     return node.is_leaf() ? hosts_per_leaf + spines : leaves;
   }
 
   NodeId neighbour(NodeId node, Port port) const {
-    if (node.is_host()) return NodeId::leaf(leaf_of(node.index()));
-    if (node.is_spine()) return NodeId::leaf(port);
-    return port < hosts_per_leaf ? NodeId::host(host_at(node.index(), port))
-                                 : NodeId::spine(port - hosts_per_leaf);
+    if (node.is_host()) return NodeId::leaf(leaf_of(node.index(), port));
+    if (node.is_spine()) return NodeId::leaf(leaf_at(plane_of(node), port));
+    return port < hosts_per_leaf ? NodeId::host(host_at(rack_under(node), port))
+                                 : NodeId::spine(spine_at(plane_of(node), port - hosts_per_leaf));
   }
 
   Link link_from(NodeId node, Port port) const { return {node, neighbour(node, port)}; }
@@ -56,13 +94,17 @@ struct Shape {
   // Every leaf, then every spine, then every host.
   std::vector<NodeId> nodes() const;
 
+  SwitchPorts ports_of(NodeId a_switch) const {
+    if (a_switch.is_spine()) return {neighbour(a_switch, 0), leaves};
+    return {neighbour(a_switch, 0), hosts_per_leaf, neighbour(a_switch, hosts_per_leaf), spines};
+  }
+
   // kNoPort unless a cable joins the two. `other` may come straight from a packet.
   Port port_towards(NodeId node, NodeId other) const {
-    if (node.is_host()) return other == neighbour(node, 0) ? 0 : kNoPort;
-    if (node.is_spine()) return other.is_leaf() && other.index() < leaves ? other.index() : kNoPort;
-    if (other.is_spine()) return other.index() < spines ? hosts_per_leaf + other.index() : kNoPort;
-    const int position = other.index() - node.index() * hosts_per_leaf;
-    return other.is_host() && position >= 0 && position < hosts_per_leaf ? position : kNoPort;
+    if (!node.is_host()) return ports_of(node).towards(other);
+    const bool is_own_leaf =
+        other.is_leaf() && contains(other) && rack_under(other) == rack_of(node.index());
+    return is_own_leaf ? plane_of(other) : kNoPort;
   }
 
   bool operator==(const Shape&) const = default;

@@ -348,7 +348,7 @@ void Operation::keep_in_turn(Sender& sender) {
   }
 }
 
-bool Operation::transmit(Packet& packet, Instant now, Instant& paced_until) {
+bool Operation::transmit(Port port, Instant now, Burst& burst, Instant& paced_until) {
   if (!strangers_.empty()) return false;
   if (pace_opens_at_ > context_.start) {
     paced_until = std::min(paced_until, pace_opens_at_);
@@ -357,11 +357,11 @@ bool Operation::transmit(Packet& packet, Instant now, Instant& paced_until) {
   for (const auto& each : senders_) {
     Sender& sender = *each;  // Opening more senders moves the list, and `each` with it.
     // While there are streams yet to open, nothing waits for the last packets of this one.
-    if (unopened_.empty() && sender.take_tail_probe(packet)) return true;
-    if (!sender.transmit(packet, now, paced_until)) continue;
+    if (unopened_.empty() && sender.take_tail_probe(burst.first())) return true;
+    if (!sender.transmit(port, now, burst, paced_until)) continue;
     deadline_ = std::min(deadline_, now + kRoundTripsUntilReview * context_.timing.round_trip);
     if (sender.slots_unsent() == 0) open_more_senders(now);
-    if (request_.schedule.pace < 1 && packet.kind == PacketKind::kData) {
+    if (request_.schedule.pace < 1 && burst.first().kind == PacketKind::kData) {
       // What probes or a late wake have held up is made up for, within a few round trips.
       pace_opens_at_ =
           std::max(pace_opens_at_, now - kRoundTripsMadeUp * context_.timing.round_trip) +

@@ -40,7 +40,7 @@ class Operation {
   void redeem(const Ticket& ticket);
   void storage_advanced(Instant now);
 
-  bool transmit(Packet& packet, Instant now, Instant& paced_until);
+  bool transmit(Port port, Instant now, Burst& burst, Instant& paced_until);
   Use why_it_declined(Instant now);
 
   Instant deadline() const { return deadline_; }

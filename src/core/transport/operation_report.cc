@@ -421,10 +421,11 @@ Error Operation::explain_timeout(const std::vector<Suspect>& suspects, Instant n
   }
   if (is_cut_off(now) && !is_silent_by_itself(suspects, now)) {
     return {ErrorCode::kTimedOut,
-            fmt::format("{}: {} hears neither {} nor its own echo; check its link to {}{}", stalled,
-                        host_name(context_.self), host_name(peer),
-                        NodeId::leaf(context_.settings.shape.leaf_of(context_.self)).name(),
-                        cut.empty() ? "" : "; also, " + cut),
+            fmt::format(
+                "{}: {} hears neither {} nor its own echo; check its link to {}{}", stalled,
+                host_name(context_.self), host_name(peer),
+                NodeId::leaf(context_.settings.shape.leaf_of(context_.self, kFirstPlane)).name(),
+                cut.empty() ? "" : "; also, " + cut),
             context_.self};
   }
   if (suspects.empty()) return explain_wait_for(peer, stalled, now);

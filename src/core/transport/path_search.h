@@ -3,6 +3,7 @@
 #include <map>
 #include <vector>
 
+#include "core/settings/timing.h"
 #include "core/steering/path_group.h"
 
 namespace weft {
@@ -17,6 +18,12 @@ class PathSearch {
   // What such a scout has for its `attempt`, which its receipt repeats. Other scouts have 0.
   enum Size : uint8_t { kSmall = 1, kFull = 2 };
 
+  // How long a path is given to deliver. The round trips are the configured ones, since a crawling
+  // path lengthens those that are measured.
+  static Duration least_patience(const Timing& timing) {
+    return kRoundTripsOfPatience * timing.configured_round_trip();
+  }
+
   Size size_for(PathId path) const { return crossings_.contains(path) ? kFull : kSmall; }
 
   void scout_arrived(PathId path, Size size) { crossings_[path] += size == kFull; }
@@ -25,6 +32,8 @@ class PathSearch {
   std::vector<PathId> best_paths(const PathGroup& paths, bool may_take_failed) const;
 
  private:
+  static constexpr int kRoundTripsOfPatience = 10;
+
   // Of full-size scouts, for each path that any scout has crossed.
   std::map<PathId, int> crossings_;
 };

@@ -2,7 +2,6 @@
 // that has lasted for a good part of the timeout.
 
 #include <algorithm>
-#include <utility>
 
 #include "core/transport/sender.h"
 
@@ -15,20 +14,6 @@ constexpr int kAnswersInAStall = 2;
 // A search for paths begins after this part of the timeout, and has at most so many rounds in one.
 constexpr int kPatiencesPerTimeout = 8;
 constexpr int kRoundsPerTimeout = 32;
-
-// Round trips here are the configured ones, since a crawling path lengthens those that are
-// measured.
-constexpr int kRoundTripsOfPatience = 10;
-
-// A fault that probes can find is labelled by then, and a short one is
-// over. Until then no search may put data on a path that is labelled failed.
-constexpr int kRoundTripsForVerdicts = 192;
-
-// A link that takes longer over a packet than this many times the usual is failed as too slow.
-constexpr int kSlowestUsableLink = 10;
-
-// Long waits for scouts take no more than one part in so many of the time.
-constexpr int kPausesPerLongWait = 16;
 
 constexpr int kUrgentCopiesPerTimeout = 4;
 
@@ -47,21 +32,27 @@ Duration Sender::part_of_timeout(int parts) const {
   return std::min(request_.timeout, longest) / parts;
 }
 
-// `slots` are those that this acknowledgement is the first to tell of.
-void Sender::watch_for_stall(const Ack& ack, uint64_t slots, Instant now) {
+void Sender::end_stall(Instant now) {
+  stall_ = {.since = now, .answered_serial = serial_};
+  way_.end_search();
+}
+
+// `slots` are those that this acknowledgement is the first to tell of. Returns whether any of them
+// came by the data class.
+bool Sender::watch_for_stall(const Ack& ack, uint64_t slots, Instant now) {
   // The arrival of an urgent copy says nothing of the data class, and so does not end a stall.
   const bool has_copy = stall_.copied_slot && scoreboard_.has_arrived(*stall_.copied_slot);
   if (has_copy) stall_.copied_slot.reset();
   if (slots > (has_copy ? 1 : 0)) {
-    stall_ = {.since = now, .answered_serial = serial_};
-    if (const auto silent = scout_watch_.take_silent_path(context_.timing, now)) {
-      paths_->note_silence(*silent, now);
-    }
-  } else if (ack.serial > stall_.answered_serial && has_data_outstanding()) {
+    end_stall(now);
+    return true;
+  }
+  if (ack.serial > stall_.answered_serial && has_data_outstanding()) {
     stall_.answered_serial = ack.serial;
     stall_.is_confirmed = ++stall_.answers >= kAnswersInAStall;
     stall_.owes_copy = stall_.is_confirmed && is_urgent_copy_due(now);
   }
+  return false;
 }
 
 void Sender::report_any_stall(Instant now) {
@@ -97,8 +88,7 @@ bool Sender::take_urgent_copy(Packet& packet, Instant now) {
   packet.offset = missing.slot * context_.slot_bytes;
   packet.length = static_cast<uint16_t>(piece.length);
   packet.payload = request_.storage->read(piece.range, piece.at, piece.length);
-  const PathId path = paths_ != nullptr ? paths_->choose_for_reference() : kNoPath;
-  context_.steering.paths().address(packet, peer(), path);
+  way_.address_urgent(packet);
   ++context_.counters.data_packets;
   ++context_.counters.retransmitted_packets;
   context_.counters.bytes_sent += piece.length;
@@ -108,81 +98,35 @@ bool Sender::take_urgent_copy(Packet& packet, Instant now) {
 // A search goes with opens. A crawling path makes those rare, by the long delays that are measured
 // on it, and a sender whose repeats wait for a window has no other cause to send one.
 Instant Sender::search_due_at() const {
-  if (!has_data_outstanding() || paths_ == nullptr || unanswered_opens_ > 0 || unknown_there_) {
+  if (!has_data_outstanding() || !way_.crosses_spines() || unanswered_opens_ > 0 ||
+      unknown_there_) {
     return kNever;
   }
-  const Duration least = kRoundTripsOfPatience * context_.timing.configured_round_trip();
+  const Duration least = PathSearch::least_patience(context_.timing);
   return std::max(stall_.since + std::max(part_of_timeout(kPatiencesPerTimeout), least),
                   open_sent_at_ + std::max(part_of_timeout(kRoundsPerTimeout), least));
 }
 
 std::vector<Packet> Sender::take_round_of_search(Instant now) {
-  // Of the streams to one host, the one that has begun to search goes on alone.
   const Duration patience = part_of_timeout(kPatiencesPerTimeout);
-  const Duration pause = stall_.search ? part_of_timeout(kRoundsPerTimeout) : patience;
-  if (!stall_.is_confirmed || !has_data_outstanding() || unknown_there_ || paths_ == nullptr ||
-      paths_->ids().size() < 2 ||
-      now - stall_.since <
-          std::max(patience, kRoundTripsOfPatience * context_.timing.configured_round_trip()) ||
-      now - pause < destination_.searched_at) {
+  if (!stall_.is_confirmed || !has_data_outstanding() || unknown_there_ ||
+      now - stall_.since < std::max(patience, PathSearch::least_patience(context_.timing))) {
     return {};
   }
-  stall_.is_confirmed = false;  // A receiver that has gone silent is for path checks.
-  destination_.searched_at = now;
-  if (!stall_.search) stall_.search.emplace();
-  std::vector<Packet> scouts;
-  for (const PathId path : paths_->ids()) {
-    scouts.push_back(make_search_scout(path, stall_.search->size_for(path), now));
-  }
+  // Of the streams to one host, the one that has begun to search goes on alone.
+  const Duration pause = way_.is_searching() ? part_of_timeout(kRoundsPerTimeout) : patience;
+  std::vector<Packet> scouts = way_.take_round_of_search(pause, now);
+  for (Packet& scout : scouts) scout.stream_id = receiver_id_;
+  // A receiver that has gone silent is for path checks.
+  if (!scouts.empty()) stall_.is_confirmed = false;
   return scouts;
-}
-
-Packet Sender::make_search_scout(PathId path, PathSearch::Size size, Instant now) const {
-  Packet scout{.kind = PacketKind::kScout,
-               .attempt = size,
-               .sent_at = Timestamp::of(now),
-               .stream_id = receiver_id_};
-  if (size == PathSearch::kFull) scout.pad_to(static_cast<uint16_t>(context_.slot_bytes));
-  context_.steering.paths().address(scout, peer(), path);
-  return scout;
-}
-
-// Each hop stores a full-size scout whole. A small packet would pass it, and end the stream that it
-// needs. While data has only failed paths, it is worth waiting for a path that is slow, and now and
-// then for one that delays packets.
-void Sender::wait_for_scout(PathId path, Instant now) {
-  const Timing& timing = context_.timing;
-  const bool is_urgent = paths_->uses_failed_paths();
-  const int hops = static_cast<int>(paths_->path(path).length()) + 1;
-  Duration wait = (hops + (is_urgent ? kSlowestUsableLink : 0)) * timing.packet;
-  const Duration delay = kRoundTripsOfPatience * timing.configured_round_trip();
-  const bool allows_delay =
-      is_urgent && now - kPausesPerLongWait * delay > destination_.waited_for_scout_at;
-  if (allows_delay) wait += delay;
-  if (std::cmp_greater_equal(slots_unsent(), wait / timing.packet)) return;
-  held_until_ = context_.start + wait;
-  if (allows_delay) destination_.waited_for_scout_at = now;
-}
-
-void Sender::learn_search_scout(const Receipt& receipt, Instant now) {
-  if (paths_ == nullptr) return;
-  const auto size = receipt.attempt == PathSearch::kFull ? PathSearch::kFull : PathSearch::kSmall;
-  if (!stall_.search) {
-    if (size == PathSearch::kFull) paths_->take_back(receipt.path);
-    return;
-  }
-  stall_.search->scout_arrived(receipt.path, size);
-  const bool may_take_failed =
-      now - stall_.since > kRoundTripsForVerdicts * context_.timing.configured_round_trip();
-  const std::vector<PathId> best = stall_.search->best_paths(*paths_, may_take_failed);
-  if (!best.empty()) paths_->keep_to(best);
 }
 
 // Neither a queue nor a crawling link lets an open be answered at once after others were not.
 void Sender::note_lost_opens(const Ack& ack, Instant now) {
   if (unanswered_opens_ > 1 && ack.serial == serial_ &&
       now - open_sent_at_ < context_.timing.probe_return) {
-    destination_.lost_open_at = now;
+    way_.note_lost_open(now);
   }
 }
 
@@ -190,9 +134,7 @@ Duration Sender::longest_between_opens() const {
   if (unanswered_opens_ == 0 && !has_data_outstanding()) return Duration::max();
   const Instant since = has_data_outstanding() ? stall_.since : asking_since_;
   if (open_sent_at_ - since <= part_of_timeout(kPatiencesPerTimeout)) return Duration::max();
-  // A path that loses most packets is often labelled blackholed.
-  const bool is_lossy = open_sent_at_ - request_.timeout < destination_.lost_open_at ||
-                        (paths_ != nullptr && paths_->loses_packets(open_path_));
+  const bool is_lossy = way_.may_lose_open(open_path_, open_sent_at_);
   return is_lossy ? part_of_timeout(kOpensPerTimeoutUnderLoss) : Duration::max();
 }
 

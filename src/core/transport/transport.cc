@@ -321,8 +321,14 @@ void Transport::send_answer(HostId destination, std::span<const std::byte> body,
   if (is_repeat) context_.steering.report_unanswered(destination, path, now);
 }
 
-void Transport::receive(const Packet& packet, Instant now, Instant arrived_at) {
-  context_.arrived_at = arrived_at;
+void Transport::receive(Port /*port*/, std::span<const Arrival> arrivals, Instant now) {
+  for (const auto& [time, packet] : arrivals) {
+    context_.arrived_at = time;
+    receive_packet(packet, now);
+  }
+}
+
+void Transport::receive_packet(const Packet& packet, Instant now) {
   const HostId source = packet.source.index();
   switch (packet.kind) {
     case PacketKind::kData:
@@ -399,65 +405,60 @@ void Transport::receive_ack(const Packet& packet, Instant now) {
 }
 
 // A packet for which there is no path, or none yet, is dropped here as a router would drop it.
-std::optional<Packet> Transport::transmit(Instant now, Instant start) {
-  while (true) {
-    std::optional<Packet> packet = next_packet(now, start);
-    if (!packet || !packet->segments.current().is_none()) return packet;
+bool Transport::transmit(Port port, Instant now, Instant start, Burst& burst) {
+  context_.start = start;
+  while (next_burst(port, now, burst)) {
+    if (!burst.first().segments.current().is_none()) return true;
   }
+  return false;
 }
 
-std::optional<Packet> Transport::next_packet(Instant now, Instant start) {
-  context_.start = start;
+bool Transport::next_burst(Port port, Instant now, Burst& burst) {
   // On a link so slow that control packets fill it, data gets half of the bytes. Only data is
   // progress, so they would otherwise run out the very timeout that they are sent to watch.
   if (!outbox_.is_backlogged(now)) bytes_owed_to_data_ = 0;
   const bool is_datas_turn = bytes_owed_to_data_ > 0;
-  if (std::optional<Packet> progress = is_datas_turn ? transmit_progress(now) : std::nullopt) {
+  Packet& packet = burst.first();
+  if (is_datas_turn && transmit_progress(port, now, burst)) {
     // A reference or a scout only precedes the data, which must not have to wait for another turn.
-    if (progress->kind == PacketKind::kData || progress->kind == PacketKind::kAck) {
-      bytes_owed_to_data_ -= progress->link_bytes();
+    if (packet.kind == PacketKind::kData || packet.kind == PacketKind::kAck) {
+      bytes_owed_to_data_ -= burst.link_bytes();
     }
-    return progress;
+    return true;
   }
-  if (std::optional<Packet> control = outbox_.pop(now)) {
-    bytes_owed_to_data_ = std::min(bytes_owed_to_data_, 0) + control->link_bytes();
-    if (control->kind == PacketKind::kProgressQuery) date_query(*control, now);
-    return control;
+  if (burst.assign_if_any(outbox_.pop(now))) {
+    bytes_owed_to_data_ = std::min(bytes_owed_to_data_, 0) + packet.link_bytes();
+    if (packet.kind == PacketKind::kProgressQuery) date_query(packet, now);
+    return true;
   }
-  return is_datas_turn ? std::nullopt : transmit_data(now);
+  return !is_datas_turn && transmit_data(port, now, burst);
 }
 
 // An acknowledgement of new data is progress for its sender, so the two take turns.
-std::optional<Packet> Transport::transmit_progress(Instant now) {
-  std::optional<Packet> news = news_was_last_ ? std::nullopt : outbox_.pop_news(now);
-  news_was_last_ = news.has_value();
-  return news ? std::move(news) : transmit_data(now);
+bool Transport::transmit_progress(Port port, Instant now, Burst& burst) {
+  news_was_last_ = !news_was_last_ && burst.assign_if_any(outbox_.pop_news(now));
+  return news_was_last_ || transmit_data(port, now, burst);
 }
 
-std::optional<Packet> Transport::transmit_data(Instant now) {
-  std::optional<Packet> packet;
+bool Transport::transmit_data(Port port, Instant now, Burst& burst) {
   paced_until_ = kNever;
-  if (turns_.empty()) return packet;
+  if (turns_.empty()) return false;
 
-  packet.emplace();
+  burst.clear();
   Instant paced_until = kNever;
   const auto transmit = [&](Operation& operation) {
-    if (!operation.transmit(*packet, now, paced_until)) return operation.why_it_declined(now);
+    if (!operation.transmit(port, now, burst, paced_until)) return operation.why_it_declined(now);
     set_timer(operation);
-    return packet->kind == PacketKind::kData ? Use::kSentData : Use::kMeasured;
+    return burst.first().kind == PacketKind::kData ? Use::kSentData : Use::kMeasured;
   };
   std::optional<double> control;
   const auto send_control = [&](UserId tenant) {
-    return control = transmit_control_of(tenant, *packet, now);
+    return control = transmit_control_of(tenant, burst.first(), now);
   };
-  const bool has_packet = turns_.offer(transmit, std::ref(send_control));
-  paced_until_ = has_packet ? kNever : paced_until;
-  if (!has_packet) {
-    packet.reset();
-  } else if (!control) {
-    context_.steering.count_traffic(HostCableMeter::kSent, now);
-  }
-  return packet;
+  const bool has_burst = turns_.offer(transmit, std::ref(send_control));
+  paced_until_ = has_burst ? kNever : paced_until;
+  if (has_burst && !control) context_.steering.count_traffic(HostCableMeter::kSent, now);
+  return has_burst;
 }
 
 std::optional<double> Transport::transmit_control_of(UserId tenant, Packet& packet, Instant now) {

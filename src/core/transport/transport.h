@@ -15,6 +15,8 @@
 #include "core/transport/queued_requests.h"
 #include "core/transport/success_log.h"
 #include "core/transport/turns.h"
+#include "core/wire/arrival.h"
+#include "core/wire/burst.h"
 
 namespace weft {
 
@@ -138,8 +140,8 @@ class Transport {
                    const OperationId& subject, UserId user, Instant now);
 
   // Everything that concerns a stream, an operation or a group.
-  void receive(const Packet& packet, Instant now, Instant arrived_at);
-  std::optional<Packet> transmit(Instant now, Instant start);
+  void receive(Port port, std::span<const Arrival> arrivals, Instant now);
+  bool transmit(Port port, Instant now, Instant start, Burst& burst);
   bool has_control_waiting() const { return !outbox_.empty(); }
   Instant paced_until() const { return paced_until_; }
   void set_run_length(int packets) { context_.run_length = packets; }
@@ -172,9 +174,10 @@ class Transport {
     Instant idle_since = Instant::min();
   };
 
-  std::optional<Packet> next_packet(Instant now, Instant start);
-  std::optional<Packet> transmit_progress(Instant now);
-  std::optional<Packet> transmit_data(Instant now);
+  bool next_burst(Port port, Instant now, Burst& burst);
+  bool transmit_progress(Port port, Instant now, Burst& burst);
+  bool transmit_data(Port port, Instant now, Burst& burst);
+  void receive_packet(const Packet& packet, Instant now);
   void receive_data(const Packet& packet, Instant now);
   void redeem(Ticket::Name name, Instant now);
   bool redeem_or_hold(const Packet& packet, Instant now);

@@ -80,6 +80,17 @@ Result<std::unique_ptr<NativeNic>> NativeNic::open_lane(EventLoop& loop, const C
   return nic;
 }
 
+Nic::LaneOpener NativeNic::lane_opener(const Cluster& cluster) const {
+  return [this, &cluster](EventLoop& loop, int lane) {
+    return as_nic(open_lane(loop, cluster, lane));
+  };
+}
+
+Result<std::unique_ptr<Nic>> as_nic(Result<std::unique_ptr<NativeNic>> nic) {
+  if (!nic) return nic.error();
+  return std::unique_ptr<Nic>(std::move(*nic));
+}
+
 // Each has its own Codec, and so a key session of its own: no two lanes can repeat a nonce.
 Result<std::unique_ptr<NativeNic>> NativeNic::open(EventLoop& loop, const Cluster& cluster,
                                                    NodeId self, int lane) {
@@ -126,12 +137,16 @@ void NativeNic::receive(const Receiver& receiver) {
   for (size_t packets = 0; packets < kMostPacketsAtOnce;) {
     const std::span messages = incoming_.read(socket_);
     if (!messages.empty()) loop_.refresh_now();
-    for (const ReceiveBatch::Message& message : messages) packets += deliver(message, receiver);
+    for (const ReceiveBatch::Message& message : messages) {
+      packets += decode(message);
+      if (arrivals_.is_full()) arrivals_.hand_to(receiver);
+    }
+    arrivals_.hand_to(receiver);  // The next read overwrites their payloads.
     if (messages.size() < ReceiveBatch::kMostMessages) return;
   }
 }
 
-size_t NativeNic::deliver(const ReceiveBatch::Message& message, const Receiver& receiver) {
+size_t NativeNic::decode(const ReceiveBatch::Message& message) {
   const std::optional<NodeId> source = srv6::node_at(message.from);
   // Packets that different processors took in may be stamped a little out of order.
   last_arrival_ = std::max(last_arrival_, message.arrived_at);
@@ -144,7 +159,7 @@ size_t NativeNic::deliver(const ReceiveBatch::Message& message, const Receiver& 
       ++from_strangers_;
     } else if (codec_.decode_datagram(*source, rest.first(size), packet) == Decoded::kAccepted) {
       // The port is outside the tag, so somebody may have moved a packet to another lane's.
-      if (packet.lane == lane_) receiver(packet, last_arrival_);
+      if (packet.lane == lane_) arrivals_.add({last_arrival_, std::move(packet)});
     }
     rest = rest.subspan(size);
     ++packets;
@@ -159,9 +174,11 @@ Instant NativeNic::next_start(Instant ready_at) const {
   return std::max({ready_at, last_start_, std::max(drained_at_, loop_.now()) - longest_queue_});
 }
 
-void NativeNic::send(const Packet& packet, Instant start) {
-  const Duration time = rate_ ? rate_->time_for(packet.link_bytes()) : Duration();
-  batch_.add(packet, rate_ ? take_link_for(time) : loop_.now(), time);
+void NativeNic::send(const Burst& burst, Instant start) {
+  burst.for_each_packet([&](const Packet& packet) {
+    const Duration time = rate_ ? rate_->time_for(packet.link_bytes()) : Duration();
+    batch_.add(packet, rate_ ? take_link_for(time) : loop_.now(), time);
+  });
   last_start_ = start;
 }
 

@@ -7,6 +7,7 @@
 
 #include "config/cluster.h"
 #include "config/key_watch.h"
+#include "daemon/arrival_batch.h"
 #include "daemon/native/receive_batch.h"
 #include "daemon/native/send_batch.h"
 #include "daemon/native/send_queue.h"
@@ -31,9 +32,10 @@ class NativeNic final : public Nic {
   Result<std::unique_ptr<NativeNic>> open_lane(EventLoop& loop, const Cluster& cluster,
                                                int lane) const;
 
+  LaneOpener lane_opener(const Cluster& cluster) const override;
   void receive(const Receiver& receiver) override;
   Instant next_start(Instant ready_at) const override;
-  void send(const Packet& packet, Instant start) override;
+  void send(const Burst& burst, Instant start) override;
   Instant flush() override;
   bool is_backed_up() const override { return is_blocked_; }
   int packets_per_message() const override { return packets_per_message_; }
@@ -60,7 +62,7 @@ class NativeNic final : public Nic {
   Instant take_link_for(Duration time);
   void encode_batch();
 
-  size_t deliver(const ReceiveBatch::Message& message, const Receiver& receiver);
+  size_t decode(const ReceiveBatch::Message& message);
   void complain(int refusal);
 
   EventLoop& loop_;
@@ -72,6 +74,7 @@ class NativeNic final : public Nic {
   srv6::InterfaceBinding binding_;
   Watch wake_on_arrival_;
   ReceiveBatch incoming_;
+  ArrivalBatch arrivals_;
   SendBatch batch_;
   SendQueue outgoing_;
   int packets_per_message_;
@@ -90,5 +93,7 @@ class NativeNic final : public Nic {
   Instant next_complaint_{};
   uint64_t from_strangers_ = 0;  // Packets from an address that is no node's.
 };
+
+Result<std::unique_ptr<Nic>> as_nic(Result<std::unique_ptr<NativeNic>> nic);
 
 }  // namespace weft

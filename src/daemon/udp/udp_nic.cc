@@ -1,6 +1,7 @@
 #include "daemon/udp/udp_nic.h"
 
 #include "config/key_watch.h"
+#include "daemon/arrival_batch.h"
 #include "daemon/udp/udp_link.h"
 #include "io/clock.h"
 
@@ -24,9 +25,10 @@ class UdpNic final : public Nic {
     const auto decode = [&](std::span<const std::byte> bytes, Instant arrived_at) {
       Packet packet;
       if (codec_.decode(bytes, pool_.block(), packet) != Decoded::kAccepted) return;
-      receiver(packet, arrived_at);
+      arrivals_.add({arrived_at, std::move(packet)});
     };
     for (int reads = 0; reads < kMostReadsAtOnce && link_.receive(loop_, pool_, decode); ++reads) {
+      arrivals_.hand_to(receiver);
     }
   }
 
@@ -34,8 +36,10 @@ class UdpNic final : public Nic {
     return link_.is_blocked() ? kNever : std::max(ready_at, loop_.now());
   }
 
-  void send(const Packet& packet, Instant start) override {
-    link_.enqueue(Frame::of(codec_.encode_header(packet), packet, start));
+  void send(const Burst& burst, Instant start) override {
+    burst.for_each_packet([&](const Packet& packet) {
+      link_.enqueue(Frame::of(codec_.encode_header(packet), packet, start));
+    });
   }
 
   Instant flush() override { return link_.flush(loop_.refresh_now()); }
@@ -47,6 +51,7 @@ class UdpNic final : public Nic {
   KeyWatch keys_;
   Codec codec_;
   ReceivePool pool_;
+  ArrivalBatch arrivals_;
   UdpLink link_;
   Watch wake_on_arrival_;
 };

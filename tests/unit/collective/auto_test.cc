@@ -182,9 +182,10 @@ TEST(ChooseRelief, RelievesOnlyHostsForWhichItPays) {
                           const Relief& in_force = {}) {
     std::vector<LinkState> links;
     for (const auto& [host, percent] : percents) {
-      links.push_back({.link = {NodeId::host(host), NodeId::leaf(settings.shape.leaf_of(host))},
-                       .condition = Condition::kSlow,
-                       .rate_in_percent = static_cast<uint8_t>(percent)});
+      links.push_back(
+          {.link = {NodeId::host(host), NodeId::leaf(settings.shape.leaf_of(host, kFirstPlane))},
+           .condition = Condition::kSlow,
+           .rate_in_percent = static_cast<uint8_t>(percent)});
     }
     return choose_relief({.count = 1 << 26}, roster, settings, links, part_left, in_force).hosts;
   };

@@ -210,7 +210,7 @@ TEST(Auto, StaysNearTheBoundAndOffTheSpinesWithLittleScratch) {
         uint64_t sent = 0;
         for (const Stream& stream : schedule.outgoing) {
           sent += bytes_in(stream);
-          if (settings.shape.leaf_of(stream.peer) != 2) on_spines += bytes_in(stream);
+          if (settings.shape.rack_of(stream.peer) != 2) on_spines += bytes_in(stream);
         }
         EXPECT_LT(sent, 2.02 * size);  // Rows of unequal length cost a little.
         EXPECT_LT(schedule.scratch_bytes, 100'000'000u);

@@ -5,33 +5,51 @@
 namespace weft {
 namespace {
 
-// Hands over one packet at a time.
+constexpr Port kPort = 3;
+
+// Hands over one packet at a time, and lets go of one at each flush.
 class BackloggedNic final : public Nic {
  public:
   void receive(const Receiver& receiver) override {
     if (waiting == 0) return;
     --waiting;
-    receiver({}, {});
+    const Arrival arrival;
+    receiver({&arrival, 1});
   }
   Instant next_start(Instant ready_at) const override { return ready_at; }
-  void send(const Packet&, Instant) override {}
-  Instant flush() override { return kNever; }
+  void send(const Burst& burst, Instant) override { borrowed += burst.size(); }
+  Instant flush() override {
+    borrowed = std::max(borrowed - 1, 0);
+    return poll_at;
+  }
+  bool is_borrowing() const override { return borrowed > 0; }
   Discards discards() const override { return {}; }
 
   int waiting = 0;
+  int borrowed = 0;
+  Instant poll_at = kNever;
 };
 
 struct CountingMachine {
-  void receive(const Packet&, Instant, Instant) { ++received; }
-  std::optional<Packet> transmit(Instant, Instant) {
+  void receive(Port port, std::span<const Arrival> batch, Instant) {
+    EXPECT_EQ(port, kPort);
+    received += static_cast<int>(batch.size());
+  }
+  bool transmit(Port port, Instant, Instant, Burst& burst) {
+    EXPECT_EQ(port, kPort);
     received_before_sending = received;
-    return std::nullopt;
+    burst.clear();
+    while (burst.size() < slots_in_burst) burst.add_slot({}, 0, {});
+    sent += slots_in_burst;
+    return slots_in_burst > 0;
   }
   static Instant paced_until() { return kNever; }
   static Instant deadline() { return kNever; }
   void expire(Instant) {}
   void set_run_length(int) {}
 
+  int slots_in_burst = 0;
+  int sent = 0;
   int received = 0;
   int received_before_sending = 0;
 };
@@ -40,7 +58,7 @@ int received_before_sending_after_a_stall(int waiting) {
   EventLoop loop;
   BackloggedNic nic;
   CountingMachine machine;
-  LinkDriver driver(loop, nic, machine);
+  LinkDriver driver(loop, nic, machine, kPort);
   driver.poll(loop.now());
   nic.waiting = waiting;
   for (const Instant end = clock_now() + 10ms; loop.refresh_now() < end;) loop.run_once(end);
@@ -55,6 +73,38 @@ TEST(LinkDriver, AfterAStallReadsAllThatHasArrivedBeforeItSends) {
 
 TEST(LinkDriver, AFloodDoesNotKeepItFromSending) {
   EXPECT_LT(received_before_sending_after_a_stall(1000), 1000);
+}
+
+class LinkDriverTurn : public testing::Test {
+ protected:
+  EventLoop loop_;
+  BackloggedNic nic_;
+  CountingMachine machine_;
+  LinkDriver<CountingMachine> driver_{loop_, nic_, machine_, kPort};
+};
+
+TEST_F(LinkDriverTurn, EndsOnlyOnceTheNicHasLetGoOfBorrowedMemory) {
+  machine_.slots_in_burst = 10;
+  driver_.poll(loop_.now());
+  EXPECT_GT(machine_.sent, 1);
+  EXPECT_EQ(nic_.borrowed, 0);
+}
+
+TEST_F(LinkDriverTurn, IsNoLongerForLongBursts) {
+  machine_.slots_in_burst = 1;
+  driver_.poll(loop_.now());
+  const int singly = std::exchange(machine_.sent, 0);
+  machine_.slots_in_burst = 10;
+  driver_.poll(loop_.now());
+  EXPECT_NEAR(machine_.sent, singly, 9);
+}
+
+TEST_F(LinkDriverTurn, IsDueAgainWhenTheNicAsksToBePolled) {
+  driver_.poll(loop_.now());
+  EXPECT_EQ(driver_.deadline(), kNever);
+  nic_.poll_at = loop_.now();
+  driver_.poll(loop_.now());
+  EXPECT_LE(driver_.deadline(), loop_.now());
 }
 
 }  // namespace

@@ -57,7 +57,7 @@ TEST(BacklogMeter, AHostTimesALinkThatBacksUpUntilItNoLongerDoes) {
   hosts.receive(0, 1, {1, kFirstSendSequence}, 10s, 1, /*slots=*/4000);
   hosts.send(0, 1, {1, kFirstSendSequence}, 10s, 1, /*slots=*/4000);
   hosts.run_for(100ms);
-  hosts.host(0).note_link_backed_up(hosts.now());
+  hosts.host(0).note_link_backed_up(kFirstPlane, hosts.now());
   hosts.run_for(200ms);
   const pb::Telemetry::Port before = cable_as_reported(hosts);
   EXPECT_GT(before.backlog_bytes(), 0);

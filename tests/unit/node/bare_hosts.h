@@ -14,6 +14,7 @@
 #include "core/node/host.h"
 #include "core/topology/planner.h"
 #include "lab/sim/memory_disk.h"
+#include "single_packets.h"
 
 namespace weft {
 
@@ -186,15 +187,15 @@ class BareHosts : private Observer {
     Machine& machine = machines_[packet.destination.index()];
     if (machine.is_frozen) return;
     if (packet.lane == 0) {
-      machine.host->receive(packet, now_);
+      hand_in(*machine.host, packet, now_);
     } else {
-      machine.lanes[packet.lane - 1]->receive(packet, now_, now_);
+      hand_in(*machine.lanes[packet.lane - 1], packet, now_);
     }
   }
 
-  void put_on_wire(Packet packet) {
-    ++packets_sent_[packet.kind];
-    in_flight_.push_back(std::move(packet));
+  void put_on_wire(const Burst& burst) {
+    packets_sent_[burst.first().kind] += burst.size();
+    burst.for_each_packet([&](const Packet& packet) { in_flight_.push_back(packet); });
   }
 
   void transmit(Machine& machine) {
@@ -202,10 +203,10 @@ class BareHosts : private Observer {
     while (!machine.bytes_per_tick || machine.bytes_ahead < *machine.bytes_per_tick) {
       // A limited link has a clock, as a driver's does. Else a pacer would pass one packet a tick.
       const Duration ahead = settings_.link_rate.time_for(machine.bytes_ahead);
-      std::optional<Packet> packet = machine.host->transmit(now_, now_ + ahead);
-      if (!packet) return;
-      if (machine.bytes_per_tick) machine.bytes_ahead += packet->link_bytes();
-      put_on_wire(std::move(*packet));
+      Burst burst;
+      if (!machine.host->transmit(kFirstPlane, now_, now_ + ahead, burst)) return;
+      if (machine.bytes_per_tick) machine.bytes_ahead += burst.link_bytes();
+      put_on_wire(burst);
     }
   }
 
@@ -214,7 +215,7 @@ class BareHosts : private Observer {
     Host& served = host(id);
     for (SideLane* lane : machines_[id].lanes) {
       if (lane->deadline() <= now_) lane->expire(now_);
-      while (auto packet = lane->transmit(now_, now_)) put_on_wire(std::move(*packet));
+      for (Burst burst; lane->transmit(kFirstPlane, now_, now_, burst);) put_on_wire(burst);
       if (lane->has_news()) served.hear_from_lane(lane->number(), lane->take_news(), now_);
     }
     if (served.deadline() <= now_) served.expire(now_);

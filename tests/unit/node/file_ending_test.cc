@@ -74,13 +74,13 @@ TEST_F(FileEnding, AReceiverThatIsBehindQueuesNoAnswerTwice) {
   int offers = 0;
   for (const Instant end = now_ + 40ms; now_ < end; now_ += settings_.packet_time()) {
     if (host(kSender).deadline() <= now_) host(kSender).expire(now_);
-    const std::optional<Packet> packet = host(kSender).transmit(now_);
+    const std::optional<Packet> packet = take_packet(host(kSender), now_);
     if (!packet) continue;
     offers += packet->kind == PacketKind::kMessage && packet->destination.index() == kReceiver;
     deliver(*packet);
   }
   int answers = 0;
-  while (const std::optional<Packet> packet = host(kReceiver).transmit(now_)) {
+  while (const std::optional<Packet> packet = take_packet(host(kReceiver), now_)) {
     answers += packet->kind == PacketKind::kMessage;
   }
   ASSERT_GT(offers, 10);
@@ -94,10 +94,10 @@ TEST_F(FileEnding, AnswersToOneTenantDoNotWaitForThoseToAnother) {
     FileRequest question{.id = id, .receiver = kReceiver, .action = FileAction::kQuery};
     question.user = id == kAlices ? 2001 : 2002;
     ASSERT_TRUE(sender().send(question, now_));
-    while (const std::optional<Packet> packet = host(kSender).transmit(now_)) deliver(*packet);
+    while (const std::optional<Packet> packet = take_packet(host(kSender), now_)) deliver(*packet);
   }
   std::vector<TransferId> answered;
-  while (const std::optional<Packet> packet = host(kReceiver).transmit(now_)) {
+  while (const std::optional<Packet> packet = take_packet(host(kReceiver), now_)) {
     if (packet->kind != PacketKind::kMessage) continue;
     files::Datagram datagram;
     ASSERT_TRUE(datagram.ParseFromArray(packet->body().data(), packet->length));
@@ -117,9 +117,9 @@ TEST_F(FileEnding, AnAnswerDoesNotWaitForItsTenantsTurns) {
   }
   question.receiver = kReceiver;
   ASSERT_TRUE(sender().send(question, now_));
-  while (const std::optional<Packet> packet = host(kSender).transmit(now_)) deliver(*packet);
+  while (const std::optional<Packet> packet = take_packet(host(kSender), now_)) deliver(*packet);
   std::vector<bool> are_answers;
-  while (const std::optional<Packet> packet = host(kReceiver).transmit(now_)) {
+  while (const std::optional<Packet> packet = take_packet(host(kReceiver), now_)) {
     if (packet->kind != PacketKind::kMessage) continue;
     files::Datagram datagram;
     ASSERT_TRUE(datagram.ParseFromArray(packet->body().data(), packet->length));

@@ -8,6 +8,7 @@
 #include "core/node/host.h"
 #include "core/topology/planner.h"
 #include "lab/sim/memory_disk.h"
+#include "single_packets.h"
 
 namespace weft {
 
@@ -85,7 +86,7 @@ class FileTransfer : public testing::Test, private Observer {
   void run_alone(HostId id, Duration duration) {
     for (const Instant end = now_ + duration; now_ < end; now_ += settings_.packet_time()) {
       if (host(id).deadline() <= now_) host(id).expire(now_);
-      std::ignore = host(id).transmit(now_);
+      std::ignore = take_packet(host(id), now_);
     }
   }
 
@@ -136,7 +137,7 @@ class FileTransfer : public testing::Test, private Observer {
 
   void deliver(const Packet& packet) {
     Host* host = ends_[packet.destination.index()].host.get();
-    if (host != nullptr) host->receive(packet, now_);
+    if (host != nullptr) hand_in(*host, packet, now_);
   }
 
  private:
@@ -156,7 +157,7 @@ class FileTransfer : public testing::Test, private Observer {
       if (!end.host) continue;
       if (end.host->deadline() <= now_) end.host->expire(now_);
       EXPECT_FALSE(end.host->take_completion());
-      const std::optional<Packet> packet = end.host->transmit(now_);
+      const std::optional<Packet> packet = take_packet(*end.host, now_);
       if (!packet) continue;
       if (packet->kind == PacketKind::kMessage && &end == &ends_[kSender]) {
         messages_.push_back(*packet);

@@ -9,18 +9,15 @@ const Settings kSettings{.link_rate = Rate::from_bits_per_second(400e9)};
 
 // How many of steering's packets leave before one of the transport's, when both always have one.
 int packets_ahead_of_transport(const Timing& timing, PacketKind kind, Duration each) {
-  const auto source_of = [](PacketKind of) {
-    return [of] {
-      Packet packet;
-      packet.kind = of;
-      return std::optional(packet);
-    };
+  Burst burst;
+  const auto source_of = [&](PacketKind of) {
+    return [&burst, of] { return burst.assign_if_any(Packet{.kind = of}); };
   };
   LinkArbiter arbiter(timing);
   int packets = 0;
   while (
-      arbiter.next(source_of(kind), source_of(PacketKind::kAck), Instant(packets * each))->kind ==
-      kind) {
+      arbiter.next(source_of(kind), source_of(PacketKind::kAck), burst, Instant(packets * each)) &&
+      burst.first().kind == kind) {
     ++packets;
   }
   return packets;

@@ -6,6 +6,7 @@
 #include "core/node/host.h"
 #include "core/topology/planner.h"
 #include "lab/sim/memory_disk.h"
+#include "single_packets.h"
 
 namespace weft {
 namespace {
@@ -71,15 +72,15 @@ class ResumedSlices : public testing::TestWithParam<bool>, private Observer, pri
   void run(bool with_first_lane) {
     for (const Instant end = now_ + 1ms; now_ < end; now_ += settings_.packet_time()) {
       sender_.expire(now_);
-      if (const auto packet = sender_.transmit(now_)) {
+      if (const auto packet = take_packet(sender_, now_)) {
         if (packet->lane == lane_.number()) {
-          lane_.receive(*packet, now_, now_);
+          hand_in(lane_, *packet, now_);
         } else if (with_first_lane) {
-          receiver_.receive(*packet, now_);
+          hand_in(receiver_, *packet, now_);
         }
       }
       lane_.expire(now_);
-      if (const auto packet = lane_.transmit(now_, now_)) sender_.receive(*packet, now_);
+      if (const auto packet = take_packet(lane_, now_)) hand_in(sender_, *packet, now_);
       if (const auto completion = sender_.take_completion()) {
         has_sent_ = completion->status.ok();
         EXPECT_EQ(receiving_.claims(), 1) << "the receive could still be given up";
@@ -87,7 +88,7 @@ class ResumedSlices : public testing::TestWithParam<bool>, private Observer, pri
       if (!with_first_lane) continue;
       receiver_.hear_from_lane(lane_.number(), lane_.take_news(), now_);
       receiver_.expire(now_);
-      if (const auto packet = receiver_.transmit(now_)) sender_.receive(*packet, now_);
+      if (const auto packet = take_packet(receiver_, now_)) hand_in(sender_, *packet, now_);
     }
   }
 

@@ -46,7 +46,7 @@ class PortsTest : public testing::TestWithParam<NetworkOptions> {
     }
     // The leaf passes damage on, so go on to do what the receiving host would.
     Codec codec(*cluster_.read_keys(), kReceiver, fresh_seed());
-    for (Arrival& arrival : std::exchange(arrivals_, {})) {
+    for (PortArrival& arrival : std::exchange(arrivals_, {})) {
       Packet& packet = arrival.packet;
       packet.segments.shift();
       if (codec.decode(header_in_transit(packet), packet.body(), packet) == Decoded::kAccepted) {
@@ -59,7 +59,7 @@ class PortsTest : public testing::TestWithParam<NetworkOptions> {
   Cluster cluster_;
   std::unique_ptr<Ports> host_;
   std::unique_ptr<Ports> leaf_;
-  std::vector<Arrival> arrivals_;
+  std::vector<PortArrival> arrivals_;
 };
 
 TEST_P(PortsTest, ALateSenderLosesNoLinkTimeAndNeverBeatsTheRate) {
@@ -109,7 +109,7 @@ TEST_P(PortsTest, ACorruptedPacketCostsNoneOfThoseBundledWithIt) {
     host_->send(0, numbered_packet(number, 0), start);
   }
   deliver(200);
-  const auto was_spared = [](const Arrival& arrival) { return arrival.packet.offset % 2 == 1; };
+  const auto was_spared = [](const PortArrival& arrival) { return arrival.packet.offset % 2 == 1; };
   EXPECT_EQ(std::ranges::count_if(arrivals_, was_spared), 100);
   EXPECT_LT(arrivals_.size(), 150);
 }

@@ -1,0 +1,366 @@
+#include "core/transport/way.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+namespace weft {
+namespace {
+
+// A stream's first references come this many times as often, to give it a base in one round trip.
+constexpr int kExtraReferencesAtFirst = 4;
+
+// However slow the stream. Clocks drift apart by a thousandth of a round trip in this time.
+constexpr int kRoundTripsBetweenReferences = 64;
+
+constexpr int kMostReferenceStretch = 4;
+
+// Lasting congestion would hide a lossy link for good, so one drop in this many is reported as a
+// possible fault all the same. Probes pass the queues, and cannot mistake one for the other.
+constexpr int kDropsPerLongShot = 32;
+
+// Runs are shortened so that even a small block is spread over this many paths.
+constexpr uint64_t kFewestRunsInRange = 4;
+
+// So many senders meet at a receiver when the rounds of a collective overlap. That is soon over,
+// and says nothing of the receiver's neighbours.
+constexpr int kMostStragglers = 4;
+
+// A fault that probes can find is labelled by then, and a short one is
+// over. Until then no search may put data on a path that is labelled failed.
+constexpr int kRoundTripsForVerdicts = 192;
+
+// A link that takes longer over a packet than this many times the usual is failed as too slow.
+constexpr int kSlowestUsableLink = 10;
+
+// Long waits for scouts take no more than one part in so many of the time.
+constexpr int kPausesPerLongWait = 16;
+
+}  // namespace
+
+Way::Way(Context& context, const Request& request, HostId peer, Port port, Instant now)
+    : context_(context),
+      request_(request),
+      peer_(peer),
+      port_(port),
+      paths_(context.steering.paths().to_host(peer)),
+      destination_(context.congestion.destination(peer, paths_ != nullptr)),
+      share_(destination_.shares.try_emplace(request.weight, 1).first->second),
+      echoed_at_(now) {}
+
+void Way::start_by_ticket(Instant now) {
+  if (destination_.window.is_idle() && is_reference_stale(now)) {
+    context_.congestion.start_measuring(destination_);
+  }
+}
+
+void Way::restart() {
+  release_windows();
+  scout_watch_ = {};
+  if (destination_.window.is_idle()) context_.congestion.start_measuring(destination_);
+}
+
+// Windows and the pacer open for one packet at a time.
+int Way::admit(Port port, Instant now, Instant& paced_until) {
+  if (port != port_) return 0;
+  if (!std::exchange(is_sending_, true) && destination_.window.is_idle()) {
+    destination_.window.start_among(contenders(), context_.random, now);
+  }
+  if (const Instant opens_at =
+          std::max({context_.congestion.opens_at(destination_), share_opens_at(), held_until_});
+      opens_at > now) {
+    paced_until = std::min(paced_until, opens_at);
+    return 0;
+  }
+  if (const Instant opens_at = context_.congestion.pacer().opens_at();
+      paths_ != nullptr && opens_at > context_.start) {
+    paced_until = std::min(paced_until, opens_at);
+    return 0;
+  }
+  return 1;
+}
+
+// The receiver counts the senders to its own link. But its neighbours may have as many, and all of
+// them share the links into its leaf, which may be fewer than its hosts.
+int Way::contenders() const {
+  const int at_last_hop = destination_.contenders;
+  if (paths_ == nullptr || at_last_hop <= kMostStragglers) return at_last_hop;
+  // In whole links, since every change of the count starts the window afresh.
+  const double links = std::max(std::round(paths_->open_links()), 1.0);
+  return static_cast<int>(at_last_hop *
+                          std::max(context_.timing.census.hosts_on_leaf / links, 1.0));
+}
+
+// Worked out afresh each time, since a wait of seconds must not outlast the share that caused it.
+Instant Way::share_opens_at() const {
+  if (share_ >= 1 || share_used_at_ == Instant::min()) return Instant::min();
+  return share_used_at_ + scaled(context_.timing.packet, 1.0 / share_);
+}
+
+void Way::send(Burst& burst, const Slots& slots, Instant now) {
+  const PathTable& table = context_.steering.paths();
+  burst.first().wants_ack = slots.are_repeats || destination_.window.is_small();
+  PathId last_path = kNoPath;
+  for (int index = 0, size = burst.size(); index < size; ++index) {
+    const PathId path = paths_ != nullptr ? choose_path(slots, now) : kNoPath;
+    if (index == 0) {
+      table.address(burst.first(), peer_, path);
+    } else if (path != last_path) {
+      Packet header;
+      table.address(header, peer_, path);
+      burst.begin_run({index, path, header.segments});
+    }
+    last_path = path;
+    destination_.uses_every_path = paths_ != nullptr && !paths_->has_spares();
+    context_.congestion.packet_sent(destination_, context_.random, now);
+    if (paths_ != nullptr) pace(burst.length_of(index));
+    --destination_.packets_until_reference;
+    ++charged_;
+    // A sender that wakes late may make up for a little of it.
+    if (share_ < 1) share_used_at_ = std::max(share_opens_at(), now - context_.timing.ack_delay);
+  }
+}
+
+// A run ends at once if its path may have left use, and a repeat never joins one: it could follow
+// the lost packet down the same path.
+PathId Way::choose_path(const Slots& slots, Instant now) {
+  // The paths in use may be dead and not yet labelled, if their prober is slow or cut off.
+  if (slots.are_repeats && now - slots.moved_at > request_.timeout / kWaitsPerTimeout) {
+    if (const std::optional<PathId> spare = paths_->choose_spare()) return *spare;
+  }
+  if (run_.left > 0 && !slots.are_repeats && run_.selection == paths_->selection()) {
+    --run_.left;
+    return run_.path;
+  }
+  const PathId path = paths_->choose_for_data(peer_, context_.start);
+  if (context_.run_length > 1 && !slots.are_repeats) {
+    const uint64_t fitting = slots.range_bytes / context_.slot_bytes / kFewestRunsInRange;
+    const auto length = static_cast<int>(std::min<uint64_t>(context_.run_length, fitting));
+    run_ = {path, length - 1, paths_->selection()};
+  }
+  return path;
+}
+
+void Way::pace(int bytes) {
+  if (context_.settings.rate_is_nominal) return;  // There is no rate to take a share of.
+  Pacer& pacer = context_.congestion.pacer();
+  PathRoom room = paths_->room();
+  // Runs wait for one another in their own host, which makes equal paths look unequal.
+  if (context_.run_length > 1) room.evenness = 1;
+  room.last_hop = context_.timing.last_hop_share;
+  if (room.share < std::exchange(destination_.fair_share, room.share)) pacer.forget();
+  const double length = static_cast<double>(bytes) / static_cast<double>(context_.slot_bytes);
+  pacer.packet_sent(length, room, context_.start);
+}
+
+void Way::address_urgent(Packet& packet) {
+  const PathId path = paths_ != nullptr ? paths_->choose_for_reference() : kNoPath;
+  context_.steering.paths().address(packet, peer_, path);
+}
+
+bool Way::is_reference_stale(Instant now) const {
+  return now - kRoundTripsBetweenReferences * context_.timing.feedback >
+         destination_.reference_sent_at;
+}
+
+bool Way::take_measuring_packet(Packet& packet, uint64_t slots_unsent, Instant now) {
+  // On a slow link a scout is due at every turn, so data must follow each.
+  if (std::exchange(has_just_scouted_, false)) return false;
+  if (destination_.packets_until_reference <= 0 || is_reference_stale(now)) {
+    // A reference costs a busy processor as much as a whole run of data.
+    const int spacing = static_cast<int>(context_.settings.tuning.reference_every) *
+                        std::min(context_.run_length, kMostReferenceStretch);
+    destination_.packets_until_reference =
+        destination_.delays.is_settled() ? spacing : spacing / kExtraReferencesAtFirst;
+    destination_.reference_sent_at = now;
+    packet.kind = PacketKind::kReference;
+    address_urgent(packet);
+    return true;
+  }
+  if (paths_ == nullptr) return false;
+  if (const std::optional<PathId> path = paths_->take_scout(now)) {
+    if (paths_->is_suspended(*path)) scout_watch_.scout_sent(*path, now);
+    packet.kind = PacketKind::kScout;
+    context_.steering.paths().address(packet, peer_, *path);
+  } else if (const std::optional<PathId> again = paths_->take_retry()) {
+    scout_watch_.scout_sent(*again, now);
+    packet = make_search_scout(*again, PathSearch::kFull, context_.start);
+    wait_for_scout(*again, slots_unsent, now);
+  } else {
+    return false;
+  }
+  return has_just_scouted_ = true;
+}
+
+std::vector<Packet> Way::take_round_of_search(Duration pause, Instant now) {
+  if (paths_ == nullptr || paths_->ids().size() < 2 || now - pause < destination_.searched_at) {
+    return {};
+  }
+  destination_.searched_at = now;
+  if (!search_) search_.emplace();
+  std::vector<Packet> scouts;
+  for (const PathId path : paths_->ids()) {
+    scouts.push_back(make_search_scout(path, search_->size_for(path), now));
+  }
+  return scouts;
+}
+
+Packet Way::make_search_scout(PathId path, PathSearch::Size size, Instant now) const {
+  Packet scout{.kind = PacketKind::kScout, .attempt = size, .sent_at = Timestamp::of(now)};
+  if (size == PathSearch::kFull) scout.pad_to(static_cast<uint16_t>(context_.slot_bytes));
+  context_.steering.paths().address(scout, peer_, path);
+  return scout;
+}
+
+// Each hop stores a full-size scout whole. A small packet would pass it, and end the stream that it
+// needs. While data has only failed paths, it is worth waiting for a path that is slow, and now and
+// then for one that delays packets.
+void Way::wait_for_scout(PathId path, uint64_t slots_unsent, Instant now) {
+  const Timing& timing = context_.timing;
+  const bool is_urgent = paths_->uses_failed_paths();
+  const int hops = static_cast<int>(paths_->path(path).length()) + 1;
+  Duration wait = (hops + (is_urgent ? kSlowestUsableLink : 0)) * timing.packet;
+  const Duration delay = PathSearch::least_patience(timing);
+  const bool allows_delay =
+      is_urgent && now - kPausesPerLongWait * delay > destination_.waited_for_scout_at;
+  if (allows_delay) wait += delay;
+  if (std::cmp_greater_equal(slots_unsent, wait / timing.packet)) return;
+  held_until_ = context_.start + wait;
+  if (allows_delay) destination_.waited_for_scout_at = now;
+}
+
+void Way::learn(const Ack& ack, const Outcome& outcome, Scoreboard& scoreboard, Instant now) {
+  destination_.contenders = std::max<int>(ack.contenders, 1);
+  destination_.is_crowded = ack.is_busy && ack.contenders > 1;
+  share_ = ack.share;
+  if (is_sending_ && !ack.receipts.empty()) destination_.window.follow_contenders(contenders());
+  if (outcome.has_data_arrived) {
+    if (const auto silent = scout_watch_.take_silent_path(context_.timing, now)) {
+      paths_->note_silence(*silent, now);
+    }
+  }
+  if (outcome.delivered > 0 && paths_ != nullptr) {
+    context_.congestion.learn_delivered(destination_, outcome.delivered, context_.arrived_at);
+  }
+  for (const Receipt& receipt : ack.receipts) learn_receipt(receipt, outcome.stalled_since, now);
+  if (ack.echo) learn_round_trip(*ack.echo, now);
+  find_losses(scoreboard, now);
+  charge_windows(scoreboard.in_flight());
+}
+
+void Way::learn_receipt(const Receipt& receipt, Instant stalled_since, Instant now) {
+  if (receipt.of == Receipt::Of::kTailProbe) return;
+  if (paths_ != nullptr && !paths_->contains(receipt.path)) return;
+  if (receipt.of == Receipt::Of::kScout) {
+    scout_watch_.scout_arrived(receipt.path);
+    if (receipt.attempt > 0) return learn_search_scout(receipt, now - stalled_since);
+  }
+  const Duration extra_length = paths_ != nullptr ? paths_->extra_length(receipt.path) : Duration();
+  if (receipt.of == Receipt::Of::kReference) return learn_reference(receipt, extra_length);
+  DelayMeter& delays = destination_.delays;
+  if (!delays.has_base()) return;
+
+  const Duration delay = delays.queueing_delay(receipt.one_way_delay, extra_length);
+  const Duration jump = delay - delays.latest_delay();
+  // A copy may be a replay of any age, and must not pass for a queue that all paths share.
+  if (receipt.of == Receipt::Of::kData) {
+    context_.congestion.learn_delay(destination_, std::max(delay, Duration()), now);
+  }
+  const PathSample sample{receipt.path,
+                          delay,
+                          delay - delays.mean_delay(),
+                          receipt.of == Receipt::Of::kScout,
+                          context_.timing.round_trip + delays.mean_delay(),
+                          jump};
+  if (paths_ != nullptr && paths_->learn(sample, now)) {
+    context_.steering.report_delay(peer_, sample.path, now);
+  }
+}
+
+void Way::learn_search_scout(const Receipt& receipt, Duration stalled_for) {
+  if (paths_ == nullptr) return;
+  const auto size = receipt.attempt == PathSearch::kFull ? PathSearch::kFull : PathSearch::kSmall;
+  if (!search_) {
+    if (size == PathSearch::kFull) paths_->take_back(receipt.path);
+    return;
+  }
+  search_->scout_arrived(receipt.path, size);
+  const bool may_take_failed =
+      stalled_for > kRoundTripsForVerdicts * context_.timing.configured_round_trip();
+  const std::vector<PathId> best = search_->best_paths(*paths_, may_take_failed);
+  if (!best.empty()) paths_->keep_to(best);
+}
+
+void Way::learn_reference(const Receipt& receipt, Duration extra_length) {
+  const bool was_settled = destination_.delays.is_settled();
+  const Duration error = destination_.delays.add_reference(receipt.one_way_delay, extra_length);
+  if (was_settled) context_.congestion.learn_noise(error);
+  if (paths_ != nullptr && was_settled) paths_->correct_length(receipt.path, error);
+}
+
+// Only an echo of a later reference than the last counts. Any other is of a repeated or replayed
+// packet, and would say that the round trip is as long as that packet is old.
+void Way::learn_round_trip(Timestamp echo, Instant now) {
+  const Duration sample = Timestamp::of(now).since(echo);
+  if (now - sample <= echoed_at_ + Timestamp::kUnit || sample <= 0s) return;
+  echoed_at_ = now - sample;
+  context_.congestion.learn_round_trip(destination_, sample);
+}
+
+// Delays are measured only while data arrives, so one that was long stays long once all that is in
+// flight has been lost. Waiting for such a queue must not use up much of the timeout, nor of that
+// of another stream in the same windows: beyond two buffers' worth, asking again is the quicker
+// way.
+Duration Way::allowance_for(Duration queueing_delay) const {
+  return std::clamp(2 * queueing_delay, Duration(),
+                    std::min(request_.timeout / kWaitsPerTimeout, 2 * context_.timing.full_queue));
+}
+
+void Way::find_losses(Scoreboard& scoreboard, Instant now) {
+  const Timing& timing = context_.timing;
+  const bool answers_count = !crawl_.is_draining(request_.timeout, now);
+  scoreboard.find_losses(
+      [&](PathId path) {
+        if (paths_ == nullptr) return timing.reordering;
+        // Another path may be empty. Beyond one buffer's worth, sending again is the quicker way.
+        return timing.reordering +
+               std::min(allowance_for(paths_->queueing_delay(path)), timing.full_queue);
+      },
+      answers_count ? queueing_allowance() : now - Instant(),
+      [&](PathId path, Duration overdue) { learn_loss(path, overdue > Duration(), now); });
+}
+
+// A loss among long delays is congestion, and one among short delays is a fault.
+void Way::learn_loss(PathId path, bool is_overdue, Instant now) {
+  context_.lost_at = now;
+  const bool all_are_long = context_.congestion.is_congested(destination_);
+  if (paths_ != nullptr && is_overdue && !all_are_long) paths_->suspend(path, now);
+  if (all_are_long ||
+      (paths_ != nullptr && paths_->queueing_delay(path) > context_.timing.full_queue / 2)) {
+    ++context_.counters.dropped_packets;
+    context_.congestion.learn_drop(destination_);
+    if (paths_ != nullptr) paths_->learn_drop(path, all_are_long, now);
+    if (destination_.is_crowded || context_.counters.dropped_packets % kDropsPerLongShot != 0) {
+      return context_.steering.report_delay(peer_, path, now);
+    }
+    context_.steering.report_loss(peer_, path, now);
+  } else if (is_overdue && paths_ != nullptr && paths_->is_slow(path)) {
+    // It is most likely still on its way, and probes would only make the link slower.
+    context_.steering.report_delay(peer_, path, now);
+  } else {
+    ++context_.counters.lost_packets;
+    context_.steering.report_loss(peer_, path, now);
+  }
+}
+
+void Way::charge_windows(int packets) {
+  context_.congestion.add_in_flight(destination_, packets - std::exchange(charged_, packets));
+}
+
+// A path that loses most packets is often labelled blackholed.
+bool Way::may_lose_open(PathId path, Instant sent_at) const {
+  return sent_at - request_.timeout < destination_.lost_open_at ||
+         (paths_ != nullptr && paths_->loses_packets(path));
+}
+
+}  // namespace weft

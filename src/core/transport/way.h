@@ -1,0 +1,137 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "core/transport/context.h"
+#include "core/transport/crawl_watch.h"
+#include "core/transport/path_search.h"
+#include "core/transport/scoreboard.h"
+#include "core/transport/scout_watch.h"
+#include "core/wire/burst.h"
+
+namespace weft {
+
+// A sender that hears nothing asks, and repeats what was lost, about this often before it gives up.
+inline constexpr int kWaitsPerTimeout = 16;
+
+// How one stream's packets reach its peer through one plane: their paths, the windows and the pace
+// that hold them back, and the references and scouts that measure for those. Which bytes go is for
+// the Sender to say.
+//
+// Data needs three calls: admit(), send() and learn().
+class Way {
+ public:
+  Way(Context& context, const Request& request, HostId peer, Port port, Instant now);
+  ~Way() { release_windows(); }
+  Way(const Way&) = delete;
+  Way& operator=(const Way&) = delete;
+
+  // How many slots may leave by `port` now. If none may and only time holds them back, brings
+  // `paced_until` forward to when it will not.
+  int admit(Port port, Instant now, Instant& paced_until);
+
+  // What the choice of paths must know of the slots in a burst.
+  struct Slots {
+    uint64_t range_bytes;  // The length of the range that they are part of.
+    bool are_repeats;
+    Instant moved_at;  // When the stream last got any further.
+  };
+  // These leave now. Gives them their paths, and counts them against the windows and the pace.
+  void send(Burst& burst, const Slots& slots, Instant now);
+
+  // What an acknowledgement has meant to the stream.
+  struct Outcome {
+    int delivered;          // Packets that were in flight until now.
+    bool has_data_arrived;  // By the data class.
+    Instant stalled_since;
+  };
+  // This is how they fared. `scoreboard` has applied `ack`, and is told what has been lost.
+  void learn(const Ack& ack, const Outcome& outcome, Scoreboard& scoreboard, Instant now);
+
+  // Must see each acknowledgement before the scoreboard does.
+  void watch_for_crawl(const Ack& ack, Scoreboard& scoreboard, Instant now) {
+    crawl_.receive(ack, destination_.delays, scoreboard, context_.timing.packet, now);
+  }
+
+  // A reference or a scout, if one is due ahead of the slots that have just been admitted.
+  bool take_measuring_packet(Packet& packet, uint64_t slots_unsent, Instant now);
+
+  // For a packet of the priority class, which no window counts.
+  void address_urgent(Packet& packet);
+
+  // The stream starts without a handshake, or its receiver has started or started again.
+  void start_by_ticket(Instant now);
+  void restart();
+
+  // What is in flight no longer counts against the windows.
+  void release_windows() { charge_windows(0); }
+
+  // Lets the next packet go without waiting for its share of the receiver's link.
+  void skip_wait() { share_used_at_ = Instant::min(); }
+
+  // A scout for every path, unless some stream to this peer has sent such a round within `pause`.
+  std::vector<Packet> take_round_of_search(Duration pause, Instant now);
+  void end_search() { search_.reset(); }
+  bool is_searching() const { return search_.has_value(); }
+
+  void note_lost_open(Instant now) { destination_.lost_open_at = now; }
+  bool may_lose_open(PathId path, Instant sent_at) const;
+
+  bool crosses_spines() const { return paths_ != nullptr; }
+  bool has_no_path() const { return paths_ != nullptr && !paths_->is_reachable(); }
+  bool is_blocked(Instant now) const {
+    return context_.congestion.opens_at(destination_) > now ||
+           (paths_ != nullptr && context_.congestion.pacer().opens_at() > context_.start);
+  }
+
+  // How much later than usual an answer may come because of queues.
+  Duration queueing_allowance() const {
+    return allowance_for(context_.congestion.expected_delay(destination_));
+  }
+
+ private:
+  int contenders() const;
+  Instant share_opens_at() const;
+  PathId choose_path(const Slots& slots, Instant now);
+  void pace(int bytes);
+  bool is_reference_stale(Instant now) const;
+  Packet make_search_scout(PathId path, PathSearch::Size size, Instant now) const;
+  void wait_for_scout(PathId path, uint64_t slots_unsent, Instant now);
+  void learn_receipt(const Receipt& receipt, Instant stalled_since, Instant now);
+  void learn_search_scout(const Receipt& receipt, Duration stalled_for);
+  void learn_reference(const Receipt& receipt, Duration extra_length);
+  void learn_round_trip(Timestamp echo, Instant now);
+  void learn_loss(PathId path, bool is_overdue, Instant now);
+  Duration allowance_for(Duration queueing_delay) const;
+  void find_losses(Scoreboard& scoreboard, Instant now);
+  void charge_windows(int packets);
+
+  Context& context_;
+  const Request& request_;
+  HostId peer_;
+  bool has_just_scouted_ = false;
+  bool is_sending_ = false;  // Whether the last-hop window has been set up for this stream.
+  Port port_;
+  PathGroup* paths_;  // Null within a rack.
+  Destination& destination_;
+  float& share_;  // In Destination::shares.
+  Instant share_used_at_ = Instant::min();
+  Instant held_until_ = Instant::min();  // For a full-size scout to get ahead.
+  Instant echoed_at_;                    // When the latest reference that has been echoed was sent.
+  int charged_ = 0;  // Of the packets in flight, those that count against the windows.
+
+  // Packets that follow one another down one path.
+  struct Run {
+    PathId path = kNoPath;
+    int left = 0;
+    uint32_t selection = 0;  // PathGroup::selection() when it began.
+  };
+  Run run_;
+
+  CrawlWatch crawl_;
+  ScoutWatch scout_watch_;
+  std::optional<PathSearch> search_;
+};
+
+}  // namespace weft
