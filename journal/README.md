@@ -54,6 +54,8 @@ and commits, why one won, and what we guessed wrong. If you read three, read the
 | [a-daemon-that-falls-behind](a-daemon-that-falls-behind.md) | Holding a late packet cost more than serving it, so a slow receiver never caught up. |
 | [saved-and-superseded](saved-and-superseded.md) | A missing file proves nothing, and a send takes its turn while its application still waits. |
 | [files-off-the-packet-thread](files-off-the-packet-thread.md) | Blocking code travels to the disk as jobs, and a slow disk holds its stream back. |
+| [w32-the-digest-is-taken-in-the-call](w32-the-digest-is-taken-in-the-call.md) | No stamp shows every change, so the library reads each source; in a process, since a stuck thread keeps its own from exiting. |
+| [w33-failures-that-nobody-saw](w33-failures-that-nobody-saw.md) | Six ways in which a failed send went unreported. |
 | [paths-as-data](paths-as-data.md) | Paths are data, and switches remember nothing. |
 | [cabling-versions](cabling-versions.md) | Numbers with room keep tables still while the cabling changes, and no file can undo a change. |
 | [w20-no-cabling-without-every-host](w20-no-cabling-without-every-host.md) | No majority can show which cabling is the latest, so `apply` hears the whole plan first. |

@@ -35,7 +35,7 @@ The digest lies in a word of the slot that was unused until the outcome, and in 
 **A second tester** found two faults. Under an overlay that writes to tmpfs the change was still saved, since the overlay hides what lies under it and the sync does nothing there.
 Now a file under an overlay gets a digest too, unless `FIEMAP` shows that it is on a disk. That costs one more reading on layers without it, such as ZFS. The same test has the case.
 
-**Still open (H51).** The sync has no timeout, so the call hangs with the source's disk, where 0.3.2 timed out by name. A plain limit would fail the long sync of a large checkpoint on a sound disk,
+**H51,** since [mended by replacing all of this](w32-the-digest-is-taken-in-the-call.md). The sync has no timeout, so the call hangs with the source's disk, where 0.3.2 timed out by name. A plain limit would fail the long sync of a large checkpoint on a sound disk,
 and a sync in pieces does not reach under an overlay. The fix stays, since it prevents wrong bytes.
 
 **What held.** Unchanged sources of 0 bytes to 70 MB on disk, on tmpfs and in a memfd, sparse ones and a tenant's, sent again under one identity and across kills, also with 0.3.2 on either side.

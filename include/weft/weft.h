@@ -52,8 +52,9 @@ WEFT_API weft_status weft_connect(const char* socket_path, weft_client** client)
 
 /* Destroys the client's groups, requests and buffers too. NULL is allowed. Sends of files go on: if
  * the daemon is down or frozen, this first waits as weft_flush_files does, with no limit. A send
- * that has failed before the daemon took it over is named on standard error, unless its request or
- * weft_flush_files has told of that. For up to 5 s after weft_group_abort, this also waits for a
+ * that has failed by then is named on standard error, unless its request or weft_flush_files has
+ * told of that. exit() does the same for a client that is still connected.
+ * For up to 5 s after weft_group_abort, this also waits for a
  * daemon that is down, so that the other ranks hear of the abort. */
 WEFT_API void weft_disconnect(weft_client* client);
 
@@ -174,6 +175,10 @@ WEFT_API weft_status weft_wait(weft_request* request, double seconds);
 /* weft_wait for no time. */
 WEFT_API weft_status weft_test(weft_request* request);
 
+/* Waits for the end and releases the request, for a caller who cannot use the outcome, such as a
+ * destructor. If a send of a file has failed, weft_flush_files or weft_disconnect tells of it. */
+WEFT_API void weft_discard(weft_request* request);
+
 /* WEFT_PENDING while the operation goes on, and WEFT_OK once it has ended, well or badly. Unlike
  * weft_test, it copies no output and does not release the request. */
 WEFT_API weft_status weft_peek(weft_request* request);
@@ -287,11 +292,11 @@ WEFT_API weft_status weft_offer_send(weft_group* group, int to_rank, int announc
  * down, frozen or far behind may not have been when this returns: see weft_flush_files. Nor is one
  * that is sending 1,024 files already: the send then waits its turn, while those advance. Once the
  * receiver has answered, they also carry on across their own restarts. Before then, a restart of
- * this host's daemon loses the send unless this client is still connected. Only the request tells
- * of a failure.
+ * this host's daemon loses the send unless this client is still connected.
  *
- * A later change of the file gives an error, never other bytes. For that, this call first syncs a
- * file that may be open for writing, and reads through one that lies in memory (tmpfs).
+ * What is saved is the file as it was at this call: a later change gives an error, never other
+ * bytes. For that, this call reads the whole file for its digest before it returns. It fails with
+ * WEFT_TIMED_OUT if the file system does not answer for the timeout, or 1 s if that is longer.
  *
  * Of sends to one name, the one that reaches the receiver last wins. An earlier one, such as one
  * that failed and is resumed, never appears after it, and ends with WEFT_ABORTED instead. If the
@@ -304,10 +309,17 @@ WEFT_API weft_status weft_send_file(weft_client* client, const char* identity, i
                                     const char* path, const char* name, double timeout_seconds,
                                     weft_request** request);
 
+/* weft_send_file, which calls `go_on(context)` on this thread every 20 ms or so while it reads the
+ * file. If that returns 0, nothing is sent, and the call fails with WEFT_ABORTED. */
+WEFT_API weft_status weft_send_file_while(weft_client* client, const char* identity, int to_host,
+                                          const char* path, const char* name,
+                                          double timeout_seconds, int (*go_on)(void* context),
+                                          void* context, weft_request** request);
+
 /* Sleeps until each of the client's sends of files has ended or been given to the daemon, or
- * returns WEFT_PENDING after `seconds`. Even with WEFT_FOREVER, their timeouts apply. If one has
- * failed before the daemon took it over, and nobody has waited for its request, this returns its
- * error. It does not tell how the others end. weft_disconnect waits too, but can only print. */
+ * returns WEFT_PENDING after `seconds`. Even with WEFT_FOREVER, their timeouts apply. If any have
+ * failed by then, and nobody has waited for their requests, this returns the status of one, and
+ * weft_last_error has a line for each. To know that a file is saved, wait for its request. */
 WEFT_API weft_status weft_flush_files(weft_client* client, double seconds);
 
 typedef enum weft_file_state {

@@ -51,7 +51,7 @@ template <>
 struct TypeOf<std::byte> : Type<WEFT_BYTES> {};
 
 // An operation in flight. Destroying it waits, since the operation uses the caller's memory, and
-// loses any error.
+// throws nothing. Client::flush_files, or else the client's end, tells of a file that has failed.
 class [[nodiscard]] Request {
  public:
   // `start` is a call of the C API that lacks only its last argument.
@@ -81,7 +81,7 @@ class [[nodiscard]] Request {
 
  private:
   struct Finish {
-    void operator()(weft_request* request) const { weft_wait(request, WEFT_FOREVER); }
+    void operator()(weft_request* request) const { weft_discard(request); }
   };
   std::unique_ptr<weft_request, Finish> handle_;
   std::optional<Failure> failure_;
@@ -202,6 +202,9 @@ class Client {
     return Request::of(weft_send_file, get(), identity.c_str(), to_host, path.c_str(), name.c_str(),
                        timeout_seconds);
   }
+
+  // Throws if sends have failed that nobody has waited for.
+  void flush_files() { check(weft_flush_files(get(), WEFT_FOREVER)); }
 
   weft_file_outcome ask_file(const std::string& identity, int to_host, double timeout_seconds = 0) {
     weft_file_outcome outcome;

@@ -1,6 +1,5 @@
 """The connection to a host's daemon."""
 
-import collections
 import ctypes
 import dataclasses
 import math
@@ -14,10 +13,11 @@ from numpy.typing import DTypeLike
 
 from . import _endings
 from ._arrays import Array, Memory
-from ._errors import OK, PENDING, Error, InvalidError, UnavailableError
+from ._errors import OK, PENDING, Error, InvalidError
 from ._group import Group
 from ._library import GROUP_ID_BYTES, RawFileOutcome, call, create, last_error, library, number, numbers, text
 from ._request import LONGEST_CALL_SECONDS, Request, check_process
+from ._sends import Send, Sends, print_failure, start_send
 
 FileState = Literal["unknown", "partial", "saved", "cancelled"]
 
@@ -58,9 +58,7 @@ class Client:
         self._connection: _Connection | None = connection
         self._process = os.getpid()
         self._groups: set[Group] = set()
-        self._file_transfers: set[Request] = set()
-        # Sends that failed for want of a daemon, and that send_file() has taken from the library.
-        self._lost_sends: collections.deque[Request] = collections.deque(maxlen=1024)
+        self._sends = Sends()
         #: The number of the daemon's host: 5 for host5.
         self.host: int = library().weft_host(connection)
         _endings.register(self._close_at_exit)
@@ -117,21 +115,21 @@ class Client:
         """Succeeds once the file is whole, checked and synced among the files `to_host` received.
 
         Sending again under the same identity resumes or confirms it, and never delivers twice.
+        This call reads the whole file for its digest, so a later change can only fail the send.
         """
         connection = self._open()
-        for transfer in list(self._file_transfers):  # Some may have been dropped unwaited.
-            if transfer.done() and isinstance(transfer._error, UnavailableError):
-                self._lost_sends.append(transfer)
-        handle = create(
-            "weft_send_file",
+        self._sends.reap()
+        name = os.path.basename(path) if name is None else name
+        handle = start_send(
             connection,
             text(identity.encode()),
             number(to_host),
             text(os.fsencode(path)),
-            text(os.fsencode(os.path.basename(path) if name is None else name)),
+            text(os.fsencode(name)),
             float(timeout),
         )
-        return Request(handle, lambda: None, connection, self._file_transfers)
+        self._sends.note_replacement(identity, to_host, name)
+        return Send(handle, connection, self._sends, (identity, to_host), name)
 
     def ask_file(self, identity: str, to_host: int, *, timeout: float = 10) -> FileOutcome:
         """Asks what became of a transfer from this host, whichever process began it."""
@@ -142,6 +140,7 @@ class Client:
 
         The state is "cancelled" if the file will never appear, and "saved" if it was too late.
         """
+        self._sends.note_cancellation(identity, to_host)
         return self._outcome_of("weft_cancel_file", identity, to_host, timeout)
 
     def _outcome_of(self, function: str, identity: str, to_host: int, timeout: float) -> FileOutcome:
@@ -155,30 +154,25 @@ class Client:
         """Closes the client's groups. Its arrays stay valid, and its file transfers go on.
 
         If the daemon is down or frozen, this waits until it has them, or until they time out.
-        It then raises the error of a send that has failed before the daemon took it over, unless
-        that request has been waited for. The client is closed all the same.
+        It then raises an error that names every send that has failed, unless its wait() has raised.
+        The client is closed all the same.
         """
-        status = OK
         connection = self._connection
         self._connection = None  # First, so that a group which is being joined sees it.
         for group in list(self._groups):
             group.close()
+        status = OK
         if connection is not None and os.getpid() == self._process:
             # Disconnecting does all this too, but never comes while the script keeps a request or an
             # array, or while another thread is in a call.
             library().weft_prepare_exit(connection)
-            status = PENDING if self._file_transfers else OK
+            status = PENDING
             while status == PENDING:
                 status = library().weft_flush_files(connection, LONGEST_CALL_SECONDS)
-        failure = None if status == OK else last_error(status)
-        if os.getpid() == self._process:
-            unheard = (send._error for send in list(self._lost_sends) if not send._has_raised)
-            failure = next(unheard, failure)
-        self._lost_sends.clear()
-        self._file_transfers.clear()
+        failures = self._sends.close() + ([] if status == OK else [last_error(status)])
         _endings.unregister(self._close_at_exit)
-        if failure is not None:
-            raise failure
+        if failures:
+            raise type(failures[0])("\n".join(map(str, failures)))
 
     def __enter__(self) -> "Client":
         return self
@@ -197,7 +191,7 @@ class Client:
         try:
             self.close()
         except Error as failure:
-            print(f"weft: a send of a file has failed: {failure}", file=sys.stderr)
+            print_failure(failure)
 
     def _close_at_exit(self) -> None:
         # Otherwise a script that simply ends would count as a dead rank.

@@ -19,6 +19,8 @@ class RawFileOutcome(ctypes.Structure):
     _fields_ = [("state", c_int), ("bytes_saved", c_uint64), ("bytes_in_all", c_uint64)]
 
 
+GoOn = ctypes.CFUNCTYPE(c_int, c_void_p)
+
 _HANDLE = _OUT = _ARRAY = c_void_p
 _ELEMENTS = [c_size_t, c_int]  # A count and a type.
 
@@ -59,6 +61,7 @@ _SIGNATURES: dict[str, list] = {
     "weft_receive": [c_int, _HANDLE, _ARRAY, *_ELEMENTS, c_int, _OUT],
     "weft_find_sender": [c_int, _HANDLE, _OUT],
     "weft_send_file": [c_int, _HANDLE, c_char_p, c_int, c_char_p, c_char_p, c_double, _OUT],
+    "weft_send_file_while": [c_int, _HANDLE, c_char_p, c_int, c_char_p, c_char_p, c_double, GoOn, c_void_p, _OUT],
     "weft_flush_files": [c_int, _HANDLE, c_double],
     "weft_cancel_file": [c_int, _HANDLE, c_char_p, c_int, c_double, _OUT],
     "weft_ask_file": [c_int, _HANDLE, c_char_p, c_int, c_double, _OUT],

@@ -39,7 +39,6 @@ class Request(Generic[Result]):
         self._status: list[int] = []  # Empty while it is pending.
         self._ended = False
         self._error: Error | None = None
-        self._has_raised = False
         self._result: Result
 
         # Being listed there keeps the arrays alive, even if the caller drops the request.
@@ -54,7 +53,7 @@ class Request(Generic[Result]):
         if not self.done(timeout):
             raise StillPendingError(f"the operation has not ended after {timeout} s, and goes on")
         if self._error is not None:
-            self._has_raised = True
+            self._note_failure_seen()
             raise self._error
         return self._result
 
@@ -68,6 +67,12 @@ class Request(Generic[Result]):
             if time.monotonic() >= deadline:
                 break
         return self._ended
+
+    def _note_failure(self, error: Error) -> None:
+        """For sends of files. Any other failure fails a group, and so cannot go unseen."""
+
+    def _note_failure_seen(self) -> None:
+        """wait() is about to raise it."""
 
     def _hold_timeout(self, is_held: bool) -> None:
         with self._lock:
@@ -110,6 +115,7 @@ class Request(Generic[Result]):
             self._result = self._finish()
         else:
             self._error = last_error(self._status[0])
+            self._note_failure(self._error)
         self._ended = True
         self._in_use = None
         self._unfinished.discard(self)

@@ -1,6 +1,5 @@
 // The C API: checks its arguments, and turns errors and exceptions into statuses.
 
-#include <fcntl.h>
 #include <fmt/core.h>
 
 #include <algorithm>
@@ -17,7 +16,6 @@
 #include "core/files/file_request.h"
 #include "core/topology/labels.h"
 #include "io/clock.h"
-#include "io/file_version.h"
 #include "weft/weft.h"
 
 using namespace weft;
@@ -75,6 +73,16 @@ weft_status with_client(Client* client, Work work) noexcept {
     if (client == nullptr) return invalid("a null client, group or request was given");
     if (client->is_inherited()) return invalid("handles do not survive fork(): connect again");
     return work(*client);
+  });
+}
+
+template <typename Work>
+weft_status with_request(weft_request* request, Work work) noexcept {
+  Operation* const operation = reinterpret_cast<Operation*>(request);
+  Client* const owner = operation != nullptr ? operation->client : nullptr;
+  return with_client(owner, [&](Client& client) -> Status {
+    if (!operation->is_active) return invalid("this request has already been released");
+    return work(client, *operation);
   });
 }
 
@@ -179,7 +187,7 @@ Status ask_about_file(Client& client, MessageKind kind, const char* identity, in
   Result<FileOrder> order = make_file_order(client, identity, receiver, timeout_seconds);
   if (!order) return order.error();
   order->kind = kind;
-  const Result<Operation*> question = client.order_file(*order, "", Descriptor());
+  const Result<Operation*> question = client.order_file(*order);
   if (!question) return question.error();
   client.wait(**question, kNever);
   const Slot& slot = client.slot_of(**question);
@@ -407,14 +415,11 @@ void weft_group_destroy(weft_group* group) {
 }
 
 weft_status weft_wait(weft_request* request, double seconds) {
-  Operation* const operation = reinterpret_cast<Operation*>(request);
   bool has_ended = true;
-  const weft_status status = with_client(
-      operation != nullptr ? operation->client : nullptr, [&](Client& client) -> Status {
-        if (!operation->is_active) return invalid("this request has already been released");
-        has_ended = client.wait(*operation, deadline_after(seconds));
-        return has_ended ? client.release(*operation) : Status();
-      });
+  const weft_status status = with_request(request, [&](Client& client, Operation& operation) {
+    has_ended = client.wait(operation, deadline_after(seconds));
+    return has_ended ? client.release(operation) : Status();
+  });
   return has_ended ? status : WEFT_PENDING;
 }
 
@@ -422,32 +427,32 @@ weft_status weft_test(weft_request* request) {
   return weft_wait(request, 0);
 }
 
+void weft_discard(weft_request* request) {
+  with_request(request, [](Client& client, Operation& operation) {
+    client.wait(operation, kNever);
+    client.discard(operation);
+    return Status();
+  });
+}
+
 weft_status weft_peek(weft_request* request) {
-  const Operation* const operation = reinterpret_cast<Operation*>(request);
   bool has_ended = true;
-  const weft_status status = with_client(
-      operation != nullptr ? operation->client : nullptr, [&](Client& client) -> Status {
-        if (!operation->is_active) return invalid("this request has already been released");
-        has_ended = client.slot_of(*operation).is_concluded();
-        return {};
-      });
+  const weft_status status = with_request(request, [&](Client& client, Operation& operation) {
+    has_ended = client.slot_of(operation).is_concluded();
+    return Status();
+  });
   return has_ended ? status : WEFT_PENDING;
 }
 
 weft_status weft_hold_timeout(weft_request* request, int is_held) {
-  const Operation* const operation = reinterpret_cast<Operation*>(request);
-  return with_client(operation != nullptr ? operation->client : nullptr,
-                     [&](Client& client) -> Status {
-                       if (!operation->is_active) {
-                         return invalid("this request has already been released");
-                       }
-                       if (operation->sequence.value_or(0) < kFirstSendSequence) {
-                         return invalid("only the timeout of a send or a receive can be held");
-                       }
-                       Slot& slot = client.slot_of(*operation);
-                       is_held != 0 ? slot.hold_timeout() : slot.let_timeout_run();
-                       return {};
-                     });
+  return with_request(request, [&](Client& client, Operation& operation) -> Status {
+    if (operation.sequence.value_or(0) < kFirstSendSequence) {
+      return invalid("only the timeout of a send or a receive can be held");
+    }
+    Slot& slot = client.slot_of(operation);
+    is_held != 0 ? slot.hold_timeout() : slot.let_timeout_run();
+    return {};
+  });
 }
 
 weft_status weft_name_type(weft_client* owner, weft_type base, const char* name, weft_type* type) {
@@ -533,20 +538,21 @@ weft_status weft_offer_send(weft_group* group, int to_rank, int announces, int* 
 
 weft_status weft_send_file(weft_client* owner, const char* identity, int to_host, const char* path,
                            const char* name, double timeout_seconds, weft_request** request) {
+  return weft_send_file_while(owner, identity, to_host, path, name, timeout_seconds, nullptr,
+                              nullptr, request);
+}
+
+weft_status weft_send_file_while(weft_client* owner, const char* identity, int to_host,
+                                 const char* path, const char* name, double timeout_seconds,
+                                 int (*go_on)(void*), void* context, weft_request** request) {
   return with_client(client_of(owner), [&](Client& client) -> Status {
     const Result<FileOrder> order = make_file_order(client, identity, to_host, timeout_seconds);
     if (!order) return order.error();
     if (path == nullptr || name == nullptr || std::strlen(name) > kLongestFileName) {
       return invalid("a file needs a path, and a name of at most {} bytes", kLongestFileName);
     }
-    // The descriptor shows the daemon that we may read it. Opening a pipe must not block.
-    Descriptor source(open(path, O_RDONLY | O_CLOEXEC | O_NONBLOCK));
-    if (!source.is_open()) {
-      return system_error(std::string("cannot read ") + path, ErrorCode::kInvalid);
-    }
-    const Result<SourceStamp> stamp = stamp_of_source(source.get());
-    if (!stamp) return stamp.error();
-    return hand_over(client, client.order_file(*order, name, std::move(source), *stamp), request);
+    const auto ask = [&] { return go_on == nullptr || go_on(context) != 0; };
+    return hand_over(client, client.send_file(*order, path, name, ask), request);
   });
 }
 

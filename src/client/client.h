@@ -2,15 +2,18 @@
 
 #include <deque>
 #include <filesystem>
+#include <functional>
+#include <list>
 #include <memory>
 #include <mutex>
 #include <set>
 #include <span>
 #include <thread>
 
+#include "client/at_exit.h"
 #include "client/named_types.h"
 #include "client/operation.h"
-#include "io/file_version.h"
+#include "client/source_reader.h"
 
 namespace weft::clients {
 
@@ -63,13 +66,18 @@ class Client {
     std::string_view type_name;
   };
   Result<Operation*> start(const std::shared_ptr<Membership>& membership, const Call& call);
-  Result<Operation*> order_file(FileOrder order, std::string_view name, Descriptor source,
-                                SourceStamp stamp = {});
+
+  // Reads the whole file first, and gives up if `go_on`, which it asks now and then, says no.
+  Result<Operation*> send_file(const FileOrder& order, const std::string& path,
+                               std::string_view name, const std::function<bool()>& go_on);
+  Result<Operation*> order_file(FileOrder order, std::string_view name = {}, Source source = {});
 
   // Returns whether every send of a file has ended, or goes on without this client.
   bool await_delivery_of_files(Instant deadline);
-  // Fails if a send, whose request is still held, has ended before the daemon took it over.
+  // Names every send that has failed, unless release() has told of that.
   Status check_delivery_of_files();
+  // As release(), for a caller who ignores the outcome.
+  void discard(Operation& operation);
 
   // These wait for the daemon's answer: a host or a rank, or -1 if there is none yet.
   Result<int> find_caller(const GroupKey& key, Duration timeout);
@@ -89,6 +97,15 @@ class Client {
 
   template <typename Question>
   Result<int> ask(Question question, Duration timeout, std::string_view tail = {});
+
+  // A call of send_file() that has yet to give its order.
+  struct UnorderedSend {
+    uint32_t receiver = 0;
+    std::string_view name;
+    SourceReader* reader = nullptr;
+  };
+  std::optional<uint64_t> await_reading(const UnorderedSend& send);
+  void report_lost_sends_at_exit();
 
   // All of these need the lock.
   Status arrange(Loan& loan, const Membership& membership, const Call& call, BufferSizes sizes);
@@ -127,8 +144,9 @@ class Client {
   bool is_about_to_give_up(Instant now);
   bool needs_this_client(const Operation& operation, bool may_bequeath);
   bool hand_over_files();
-  bool is_lost_send(const Operation& operation) const;
-  void report_lost_sends() const;
+  std::optional<Error> failure_of_send(const Operation& operation) const;
+  std::vector<Error> take_failures_of_sends(bool again);
+  void report_lost_sends();
   void claim_places();
 
   std::mutex mutex_;
@@ -151,6 +169,9 @@ class Client {
   // By number: which host find_host() last found there. A file call means that host, though the
   // number may be another's by the time that a daemon sees the call.
   std::map<uint32_t, uint64_t> keys_of_hosts_found_;
+
+  std::list<UnorderedSend> unordered_sends_;  // In the order of their calls.
+  std::vector<Error> discarded_failures_;     // Of sends of files, until they are reported.
 
   // The groups last left. A peer may yet ask a restarted daemon how their operations ended, or
   // wait for a rank whose leaving no daemon has heard of.
@@ -176,6 +197,7 @@ class Client {
   uint64_t messages_read_ = 0;
   uint64_t read_before_welcome_ = 0;  // By earlier daemons.
   std::thread watchdog_;
+  AtExit at_exit_{[this] { report_lost_sends_at_exit(); }};
 };
 
 std::string encode_join(const Membership& membership, uint32_t slot);

@@ -1,5 +1,8 @@
 // A client's sends of files: ordering them, handing them over to the daemon, reporting failures.
 
+#include <fmt/core.h>
+
+#include <algorithm>
 #include <cstdio>
 #include <thread>
 
@@ -11,26 +14,91 @@ namespace weft::clients {
 namespace {
 
 constexpr Duration kFlushGlance = 5ms;
+constexpr Duration kReadingGlance = 20ms;
+
+// On a busy machine, merely starting to read can take longer than a very short timeout.
+constexpr Duration kShortestHang = 1s;
+
+// A longer gap between two glances means that this process was stopped, perhaps with its reader.
+constexpr Duration kLongestGlance = 250ms;
+
+// Whether `later` cancels `send`, or sends another file in its place.
+bool overrides(const FileOrder& later, std::string_view later_name, const Operation& send) {
+  std::string_view name = send.message.bytes;
+  const std::optional<FileOrder> order = take<FileOrder>(name);
+  if (!send.sends_file() || !order || order->receiver != later.receiver) return false;
+  const bool is_same = order->transfer == later.transfer;
+  return later.kind == MessageKind::kCancelFile ? is_same : !is_same && name == later_name;
+}
 
 }  // namespace
 
-Result<Operation*> Client::order_file(FileOrder order, std::string_view name, Descriptor source,
-                                      SourceStamp stamp) {
+// No stamp shows every change of a file, so its digest is taken before the application goes on.
+Result<Operation*> Client::send_file(const FileOrder& order, const std::string& path,
+                                     std::string_view name, const std::function<bool()>& go_on) {
+  SourceReader reader(path);
+  std::unique_lock lock(mutex_);
+  const auto place =
+      unordered_sends_.insert(unordered_sends_.end(), {order.receiver, name, &reader});
+  lock.unlock();
+  const auto leave = [&](UnorderedSend*) {
+    const std::lock_guard relock(mutex_);
+    unordered_sends_.erase(place);
+  };
+  const std::unique_ptr<UnorderedSend, decltype(leave)> send(&*place, leave);
+
+  const Duration timeout = std::max<Duration>(order.timeout_ms * 1ms, kShortestHang);
+  Duration stalled{};
+  uint64_t last_steps = 0;
+  Instant last_glance = clock_now();
+  while (const std::optional<uint64_t> steps = await_reading(*send)) {
+    const Instant now = clock_now();
+    stalled += std::min(now - std::exchange(last_glance, now), kLongestGlance);
+    if (std::exchange(last_steps, *steps) != *steps) stalled = {};
+    if (stalled >= timeout) {
+      return Error{ErrorCode::kTimedOut,
+                   fmt::format("{} cannot send {}: the disk that holds {} does not respond", name_,
+                               path, reader.wait({}) ? "an earlier file for that name" : "it")};
+    }
+    if (!go_on()) return Error{ErrorCode::kAborted, "the application gave up sending " + path};
+  }
+  Result<Source> source = reader.take();
+  if (!source) return source.error();
+  return order_file(order, name, std::move(*source));
+}
+
+// Sends to one name take effect in the order of their calls, so one also waits for the readers of
+// earlier calls. If it must wait on after a moment, returns a number that changes with progress.
+std::optional<uint64_t> Client::await_reading(const UnorderedSend& send) {
+  if (!send.reader->wait(kReadingGlance)) return send.reader->steps();
+  std::unique_lock lock(mutex_);
+  const auto first = std::ranges::find_if(unordered_sends_, [&](const UnorderedSend& each) {
+    return each.receiver == send.receiver && each.name == send.name;
+  });
+  if (first->reader == send.reader) return std::nullopt;
+  // That another has become the first is progress too.
+  const uint64_t steps = first->reader->steps() + reinterpret_cast<uintptr_t>(first->reader);
+  lock.unlock();
+  std::this_thread::sleep_for(kFlushGlance);
+  return steps;
+}
+
+Result<Operation*> Client::order_file(FileOrder order, std::string_view name, Source source) {
   const std::lock_guard lock(mutex_);
   const Result<Operation*> taken = take_slot(std::chrono::milliseconds(order.timeout_ms));
   if (!taken) return taken;
   order.slot = (*taken)->slot;
-  slot_of(**taken).set_source_version(stamp.version);
-  slot_of(**taken).set_source_digest(stamp.digest);
+  slot_of(**taken).set_source(source.stamp);
   if (const auto found = keys_of_hosts_found_.find(order.receiver);
       found != keys_of_hosts_found_.end()) {
     slot_of(**taken).set_receiver_key(found->second);
   }
-  if (source.is_open()) {
+  for (Operation& each : operations_) each.is_overridden |= overrides(order, name, each);
+  if (source.file != nullptr) {
     slot_of(**taken).found = kPlaceWanted;
     if (!std::exchange(awaits_places_, true)) wake_keeper();
   }
-  launch(**taken, {encode(order, name), std::make_shared<Descriptor>(std::move(source))});
+  launch(**taken, {encode(order, name), std::move(source.file)});
   return taken;
 }
 
@@ -84,35 +152,60 @@ bool Client::await_delivery_of_files(Instant deadline) {
   return true;
 }
 
-// Whether it has failed before the daemon took it over, and nobody has waited for its request.
-bool Client::is_lost_send(const Operation& operation) const {
-  const Slot& slot = slot_of(operation);
-  if (!operation.is_active || !operation.sends_file() || !slot.is_concluded()) return false;
-  if (slot.found == kPlaceTaken && !operation.taken_back) return false;
-  // Whoever has cancelled a send knows of it.
+std::optional<Error> Client::failure_of_send(const Operation& operation) const {
+  if (!operation.sends_file() || !slot_of(operation).is_concluded()) return std::nullopt;
   const Status outcome = outcome_of(operation);
-  return !outcome && outcome.error().code != ErrorCode::kAborted;
+  if (outcome) return std::nullopt;
+  if (operation.is_overridden && outcome.error().code == ErrorCode::kAborted) return std::nullopt;
+  const std::string name = as_one_line(operation.message.bytes.substr(sizeof(FileOrder)));
+  return Error{outcome.error().code,
+               fmt::format("the send of {} has failed: {}", name, outcome.error().message)};
+}
+
+void Client::discard(Operation& operation) {
+  std::unique_lock lock(mutex_);
+  const std::optional<Error> failure = failure_of_send(operation);
+  if (failure && !operation.is_loss_reported) discarded_failures_.push_back(*failure);
+  lock.unlock();
+  std::ignore = release(operation);
+}
+
+// With `again`, also those that were reported before and whose requests are still held.
+std::vector<Error> Client::take_failures_of_sends(bool again) {
+  std::vector<Error> failures = std::exchange(discarded_failures_, {});
+  for (Operation& operation : operations_) {
+    const std::optional<Error> failure = failure_of_send(operation);
+    if (!failure || (operation.is_loss_reported && !again)) continue;
+    failures.push_back(*failure);
+    operation.is_loss_reported = true;
+  }
+  return failures;
 }
 
 Status Client::check_delivery_of_files() {
   const std::lock_guard lock(mutex_);
-  Status first;
-  for (Operation& operation : operations_) {
-    if (!is_lost_send(operation)) continue;
-    operation.is_loss_reported = true;
-    if (first) first = outcome_of(operation);
-  }
-  return first;
+  const std::vector<Error> failures = take_failures_of_sends(/*again=*/true);
+  if (failures.empty()) return {};
+  Error all = failures.front();
+  for (const Error& failure : std::span(failures).subspan(1)) all.message += '\n' + failure.message;
+  return all;
 }
 
 // Disconnecting returns nothing and destroys the requests, so there is no other way left to tell.
-void Client::report_lost_sends() const {
-  for (const Operation& operation : operations_) {
-    if (operation.is_loss_reported || !is_lost_send(operation)) continue;
-    const std::string name = as_one_line(operation.message.bytes.substr(sizeof(FileOrder)));
-    std::fprintf(stderr, "weft: the send of %s has failed: %s\n", name.c_str(),
-                 outcome_of(operation).error().message.c_str());
+void Client::report_lost_sends() {
+  for (const Error& failure : take_failures_of_sends(/*again=*/false)) {
+    std::fprintf(stderr, "weft: %s\n", failure.message.c_str());
   }
+}
+
+// The wait is bounded, since a signal handler may have called exit() on a thread that has the lock.
+void Client::report_lost_sends_at_exit() {
+  std::unique_lock lock(mutex_, std::defer_lock);
+  for (const Instant deadline = clock_now() + kShortestHang; !lock.try_lock();) {
+    if (clock_now() >= deadline) return;
+    std::this_thread::sleep_for(kFlushGlance);
+  }
+  report_lost_sends();
 }
 
 }  // namespace weft::clients

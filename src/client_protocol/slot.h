@@ -7,6 +7,7 @@
 #include <string>
 #include <string_view>
 
+#include "core/base/digest.h"
 #include "core/base/last_progress.h"
 #include "core/base/result.h"
 #include "core/base/time.h"
@@ -23,6 +24,14 @@ enum FilePlace : int32_t {
   kPlaceClaimed,        // By the library, as it does so.
   kPlaceTaken,          // By the daemon: the send goes on without the client.
   kPlaceBequeathed,     // By the library, to a frozen daemon: the order may not be given again.
+};
+
+// A file as it was when the application sent it. Only bytes with this digest are saved. The version
+// ends the send early after most changes.
+struct SourceStamp {
+  uint64_t version = 0;
+  uint64_t size = 0;
+  Digest digest;
 };
 
 // Where the daemon reports on one request. It lies in the client's memory, so it outlives the
@@ -94,7 +103,7 @@ class Slot {
   // A host for FindCaller and FindHost, a rank for FindSender, or -1. For a send of a file, it is
   // a FilePlace.
   std::atomic<int32_t> found;
-  enum class FileState : uint32_t { kUnknown, kPartial, kSaved, kCancelled, kDigested };
+  enum class FileState : uint32_t { kUnknown, kPartial, kSaved, kCancelled };
   FileState file_state;
   uint64_t file_bytes_saved;  // Until the request ends, the furthest that any daemon has come.
   uint64_t file_bytes_in_all;
@@ -104,20 +113,9 @@ class Slot {
   std::optional<uint64_t> receiver_key() const;
   void set_receiver_key(uint64_t key) { receiver_key_ = key + 1; }
 
-  // The version of a file as the application offered it, which may be long before a daemon looks.
-  // Libraries up to 0.3.1 leave it zero. A file has no plans, and every library clears that word.
-  uint64_t source_version() const { return plans; }
-  void set_source_version(uint64_t version) { plans = version; }
-
-  // SourceStamp::digest, or 0. It lies where the outcome will, and is marked, since libraries up to
-  // 0.3.2 leave an earlier outcome there.
-  uint64_t source_digest() const {
-    return file_state == FileState::kDigested ? file_bytes_in_all : 0;
-  }
-  void set_source_digest(uint64_t digest) {
-    file_state = digest != 0 ? FileState::kDigested : FileState::kUnknown;
-    file_bytes_in_all = digest;
-  }
+  // By the library, before it orders a send. A daemon may look at the file only long afterwards.
+  SourceStamp source() const { return source_; }
+  void set_source(const SourceStamp& stamp) { source_ = stamp; }
 
  private:
   static constexpr uint32_t kPending = 0;
@@ -135,8 +133,10 @@ class Slot {
   bool change(uint32_t from, uint32_t to) { return state_.compare_exchange_strong(from, to); }
 
   std::atomic<uint32_t> state_;    // A futex.
-  std::array<char, 944> message_;  // Only the daemon writes it, since it may do so before it loses.
+  std::array<char, 912> message_;  // Only the daemon writes it, since it may do so before it loses.
   std::atomic<uint32_t> hold_;
+
+  SourceStamp source_;
 
   std::atomic<uint64_t> progress_owner_;
   std::atomic<Instant> advanced_at_;

@@ -1,10 +1,12 @@
 """No signal, thread or order of closing crashes or hangs a user of the NumPy API."""
+import re
 import sys
 import textwrap
+from pathlib import Path
 
 import pytest
 
-from fabrics import PATIENCE, wait_for
+from fabrics import PATIENCE, Fabric, wait_for
 
 
 def run(fabric, script, *arguments):
@@ -188,6 +190,53 @@ def test_a_later_send_does_not_hide_that_error(fabric, program, tmp_path):
         first.close()
     """, program, source)
     fabric.run("fault", "heal")
+
+
+@pytest.mark.parametrize("ending, status", [("client.close()", 1), ("pass", 0)])
+def test_every_failure_that_nobody_has_seen_is_named_once(fabric: Fabric, ending: str, status: int) -> None:
+    script = textwrap.dedent("""
+        import sys, pytest, weft
+
+        client = weft.connect()
+        send = lambda name, host=0: client.send_file(name, host, weft.__file__, name, timeout=600)
+        pytest.raises(weft.InvalidError, send("awaited").wait)
+        send("polled").done(None)
+        send("dropped")
+        send("sound", 2).wait()
+    """) + ending
+    process = fabric.spawn(sys.executable, "-c", script, host=0)
+    _, errors = process.communicate(timeout=PATIENCE)
+    assert re.findall("the send of (.*) has failed", errors) == ["polled", "dropped"]
+    assert process.returncode == status
+
+
+def test_so_is_one_that_comes_after_closing(fabric: Fabric) -> None:
+    script = textwrap.dedent("""
+        import weft
+
+        with weft.connect() as client:
+            request = client.send_file("late", 2, weft.__file__, "late", timeout=1)
+        request.done(None)
+    """)
+    fabric.run("fault", "pause", "host2")
+    _, errors = fabric.spawn(sys.executable, "-c", script, host=0).communicate(timeout=PATIENCE)
+    assert re.findall("the send of (.*) has failed", errors) == ["late"]
+    fabric.run("fault", "heal")
+
+
+def test_a_signal_ends_the_reading_of_a_source(fabric: Fabric, tmp_path: Path) -> None:
+    with (source := tmp_path / "source").open("wb") as file:
+        file.truncate(1 << 42)
+    run(fabric, """
+        import signal, sys, pytest, weft
+
+        with weft.connect() as client:
+            signal.signal(signal.SIGALRM, signal.default_int_handler)
+            with pytest.raises(KeyboardInterrupt):
+                signal.setitimer(signal.ITIMER_REAL, 0.1)
+                client.send_file("vast", 2, sys.argv[1])
+            assert client.ask_file("vast", 2).state == "unknown"
+    """, source)
 
 
 def test_a_signal_ends_the_wait_for_a_daemon_that_is_down(fabric, program, tmp_path):

@@ -72,8 +72,8 @@ def submit(count, slot=1, member=1, number=0, kind=0, root=0, peer=0, receives=0
                        0, count, root, peer, *extents, PEERS, 1 << 19, INCARNATION, WEIGHT)
 
 
-def file_order(receiver, name, slot=1):
-    return struct.pack("IIQII", FILE, slot, 1, receiver, 100_000) + name
+def file_order(receiver, name, slot=1, timeout_ms=100_000):
+    return struct.pack("IIQII", FILE, slot, 1, receiver, timeout_ms) + name
 
 
 class RawClient:

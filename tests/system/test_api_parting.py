@@ -1,11 +1,13 @@
 """Files that a client has begun to send go on after it disconnects, whatever its daemon is doing."""
 import re
 import resource
+import subprocess
+from pathlib import Path
 
 import pytest
 
-from c_api import ABORTED, FILE_CANCELLED, FILE_UNKNOWN, PENDING, TIMED_OUT, failure_of
-from fabrics import PATIENCE, wait_for
+from c_api import ABORTED, FILE_CANCELLED, FILE_UNKNOWN, PENDING, TIMED_OUT, Library, Request, failure_of
+from fabrics import PATIENCE, Fabric, wait_for
 
 FILES = 400  # More than the daemon's socket holds.
 
@@ -113,6 +115,45 @@ def test_disconnecting_names_the_sends_whose_failure_nobody_has_heard_of(fabric,
     client.close()
     assert re.findall("the send of (.*) has failed: .* down", capfd.readouterr().err) == ["forgotten"]
     fabric.run("fault", "heal")
+
+
+def await_ends(library: Library, *requests: Request) -> None:
+    wait_for(lambda: all(library.call("peek", each.handle) != PENDING for each in requests), "the sends to end")
+
+
+def test_flushing_names_every_send_that_has_failed(fabric: Fabric, library: Library, tmp_path: Path, capfd: pytest.CaptureFixture[str]) -> None:
+    (source := tmp_path / "source").write_bytes(b"x")
+    (fabric.received(2, "taken") / "inside").mkdir(parents=True)
+    client, other = [library.connect(fabric.socket(0)) for _ in range(2)]
+    other.cancel_file("3", 2)
+    await_ends(library, client.send_file("1", 0, source, "to itself"), client.send_file("2", 2, source, "taken"),
+               client.send_file("3", 2, source, "cancelled by another"), client.send_file("4", 2, source, "sound"))
+    failure = failure_of(lambda: library.call("flush_files", client.handle, -1.0))
+    assert re.findall("the send of (.*) has failed", str(failure)) == ["to itself", "taken", "cancelled by another"]
+    client.close()
+    assert "has failed" not in capfd.readouterr().err
+
+
+def test_but_not_one_that_the_client_has_cancelled_or_replaced(fabric: Fabric, library: Library, tmp_path: Path) -> None:
+    with (source := tmp_path / "source").open("wb") as file:
+        file.truncate(1 << 28)  # Twenty seconds of sending.
+    (tmp_path / "earlier").write_bytes(bytes(8 << 20))
+    client = library.connect(fabric.socket(0))
+    send = client.send_file("1", 2, source, "cancelled")
+    assert client.cancel_file("1", 2).state == FILE_CANCELLED
+    replaced = client.send_file("2", 2, tmp_path / "earlier", "replaced")
+    client.send_file("3", 2, Path(__file__), "replaced").wait()
+    await_ends(library, send, replaced)
+    library.call("flush_files", client.handle, -1.0)
+
+
+def test_a_dropped_request_and_an_exit_without_disconnecting_hide_no_failure(fabric: Fabric, program: Path, tmp_path: Path) -> None:
+    here, binary = Path(__file__).parent, tmp_path / "careless_sender"
+    subprocess.run(["c++", "-std=c++17", here / "careless_sender.cc", f"-I{here.parents[1]}/include", "-o", binary,
+                    program.with_name("libweft.so"), f"-Wl,-rpath,{program.parent}"], check=True)
+    output, errors = fabric.spawn(binary, host=0).communicate(timeout=PATIENCE)
+    assert re.findall("the send of (.*) has failed", output) == ["flushed"]
+    assert re.findall("the send of (.*) has failed", errors) == ["dropped", "held"]
 
 
 def fill_host(fabric, library, source):

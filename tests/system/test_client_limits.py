@@ -208,6 +208,7 @@ def test_a_child_forms_groups_whatever_its_parents_threads_were_doing(fabric, pr
 FAILING_REQUEST = """
 #include <weft/weft.hpp>
 weft_status weft_wait(weft_request*, double) { return WEFT_PEER_LOST; }
+void weft_discard(weft_request*) {}
 const char* weft_last_error() { return "lost"; }
 int main() {
   int failures = 0;

@@ -12,19 +12,12 @@
 #include <utility>
 #include <vector>
 
+#include "core/base/digest.h"
 #include "core/base/result.h"
 #include "core/base/time.h"
 #include "core/base/users.h"
 
 namespace weft {
-
-// XXH3's 128 bits. It guards against accidents; the fabric's key guards against malice.
-struct Digest {
-  uint64_t low = 0;
-  uint64_t high = 0;
-
-  bool operator==(const Digest&) const = default;
-};
 
 // The last progress of work that there is none of.
 inline constexpr Instant kNoProgress = Instant::min();

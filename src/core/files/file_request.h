@@ -81,9 +81,9 @@ struct FileRequest {
   // A place has been kept for this send, so it is not refused for want of one.
   bool has_place = false;
 
-  // Digest::low of the source as the application offered it, if its version cannot show every
-  // change. 0 accepts any.
-  uint64_t source_digest = 0;
+  // Of the source as the application offered it. Without a digest, the send takes both itself.
+  Digest source_digest;
+  uint64_t source_size = 0;
 };
 
 enum class FilePhase : uint8_t {

@@ -25,16 +25,25 @@ constexpr int kMostRedos = 4;
 // timeout. Then it does, to find out for itself whether it should time out, and whom to blame.
 constexpr int kQuietPartOfTimeout = 8;
 
+void set_digest(files::SenderJournal& journal, Digest digest) {
+  journal.mutable_manifest()->set_digest_low(digest.low);
+  journal.mutable_manifest()->set_digest_high(digest.high);
+  journal.set_is_hashed(true);
+}
+
 files::SenderJournal journal_of(const FileRequest& request) {
   files::SenderJournal journal;
   journal.set_id(request.id);
   journal.set_receiver(request.receiver);
   journal.set_source(request.source);
   journal.set_source_version(request.source_version);
-  journal.set_source_digest(request.source_digest);
   journal.set_source_device(request.source_device);
   journal.set_timeout_ticks(request.timeout.count());
   journal.mutable_manifest()->set_name(full_name_of(request.user, request.name));
+  if (request.source_digest != Digest()) {
+    journal.mutable_manifest()->set_size(request.source_size);
+    set_digest(journal, request.source_digest);
+  }
   return journal;
 }
 
@@ -47,7 +56,9 @@ bool may_be_same(uint64_t digest, uint64_t other) {
 // the machine restarts. One of them must remain, since versions are unique only within a file
 // system.
 bool has_source_of(const files::SenderJournal& journal, const FileRequest& request) {
-  if (!may_be_same(request.source_digest, journal.source_digest())) return false;
+  const uint64_t digest =
+      journal.is_hashed() ? journal.manifest().digest_low() : journal.source_digest();
+  if (!may_be_same(request.source_digest.low, digest)) return false;
   const bool has_path = request.source == journal.source();
   if (request.source_version == 0) return has_path;
   const bool has_device =
@@ -136,6 +147,7 @@ bool OutgoingFile::join(const FileRequest& request, Instant now) {
 }
 
 void OutgoingFile::take_source(const FileRequest& request, Instant now) {
+  if (journal_.source_digest() == 0) journal_.set_source_digest(request.source_digest.low);
   if (request.source != journal_.source() || request.source_device != journal_.source_device()) {
     journal_.set_source(request.source);
     journal_.set_source_device(request.source_device);
@@ -343,6 +355,9 @@ void OutgoingFile::open_source(Instant now) {
       [this](std::optional<SourceFile> source, Instant then) {
         needs_application_ = !source;
         if (!source) return Status();
+        if (journal_.is_hashed() && source->size() != journal_.manifest().size()) {
+          return Status(source->change());
+        }
         journal_.set_source_version(source->version());
         journal_.mutable_manifest()->set_size(source->size());
         progress_.bytes_in_all = source->size();
@@ -366,9 +381,7 @@ void OutgoingFile::hash(Instant now) {
 }
 
 void OutgoingFile::note_digest(Digest digest) {
-  journal_.mutable_manifest()->set_digest_low(digest.low);
-  journal_.mutable_manifest()->set_digest_high(digest.high);
-  journal_.set_is_hashed(true);
+  set_digest(journal_, digest);
   if (journal_.has_turn()) record_.store(journal_.SerializeAsString());
 }
 

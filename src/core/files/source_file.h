@@ -11,7 +11,8 @@
 namespace weft {
 
 // An application's file that is being sent, in the one version that the request names. Every read
-// fails if the file has changed by the time it is done, so no other version's bytes are ever sent.
+// fails if the version has changed by the time it is done. A change that leaves the version as it
+// is fails the receiver's check of the digest.
 class SourceFile {
  public:
   // As in a FileRequest.
@@ -35,7 +36,7 @@ class SourceFile {
   DigestTask digest(Instant now) const { return file_->digest(now); }
   DiskTaskOf<std::monostate> confirm(Instant now) const;
 
-  // The error for a change that only the digest shows.
+  // The error for a change that the version does not show.
   Error change() const;
 
  private:

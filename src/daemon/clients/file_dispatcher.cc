@@ -79,8 +79,10 @@ FileRequest request_of(const User& user, const FileOrder& order, std::string_vie
   request.was_given_up = [memory = reply.account().memory, slot = &reply.slot()] {
     return slot->is_concluded();
   };
-  request.source_version = reply.slot().source_version();
-  request.source_digest = reply.slot().source_digest();
+  const SourceStamp source = reply.slot().source();
+  request.source_version = source.version;
+  request.source_size = source.size;
+  request.source_digest = source.digest;
   request.receiver_key = reply.slot().receiver_key();
   request.note_receiver_key = [memory = reply.account().memory, slot = &reply.slot()](HostKey key) {
     slot->set_receiver_key(key);

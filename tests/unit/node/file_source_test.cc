@@ -73,5 +73,44 @@ TEST_F(FileSource, MayBeOnADeviceThatHasANewNumber) {
   expect_delivery();
 }
 
+class DigestedSource : public FileTransfer {
+ protected:
+  void offer(const Contents& contents) {
+    request_.source_digest = contents.digest();
+    request_.source_size = contents.size();
+  }
+};
+
+TEST_F(DigestedSource, IsNotHashedAgainAndOutlastsAPowerCut) {
+  offer(Contents::patterned(40 * kMegabyte, 1));
+  begin(40 * kMegabyte);
+  EXPECT_EQ(sender().progress(request_.id)->phase, FilePhase::kAwaitingTurn);
+  run_until_saved(kMegabyte);
+  cut_power(kSender);
+  start(kSender);
+  expect_delivery();
+}
+
+TEST_F(DigestedSource, IsNeverSavedWithOtherBytesAfterARestart) {
+  offer(Contents::patterned(40 * kMegabyte, 2));
+  begin(40 * kMegabyte);
+  run_until_saved(kMegabyte);
+  restart(kSender);
+  const Status status = finish().status;
+  ASSERT_FALSE(status);
+  EXPECT_EQ(status.error().code, ErrorCode::kStorage);
+  EXPECT_FALSE(has_appeared());
+}
+
+TEST_F(DigestedSource, DoesNotJoinATransferOfOtherBytesWithTheSameVersion) {
+  begin(40 * kMegabyte);
+  run_until_saved(kMegabyte);
+  offer(Contents::patterned(40 * kMegabyte, 2));
+  EXPECT_FALSE(sender().send(request_, now_));
+  offer(contents_);
+  ASSERT_TRUE(sender().send(request_, now_));
+  expect_delivery();
+}
+
 }  // namespace
 }  // namespace weft

@@ -1,0 +1,32 @@
+# The digest is taken in the call, by a child process (W32, H51)
+
+**The problem.** 0.3.3 took a source's inode, size and time of change for its content, and patched [each known exception](n-a-source-rewritten-early.md): a wait for the clock's tick,
+a lease, two syncs, a digest on tmpfs, `FIEMAP` under an overlay. Stamps of whole seconds and writes into pinned pages still got other bytes saved, with success. And each patch was a call with no timeout.
+
+## What stands for the content
+
+| option | why not |
+|---|---|
+| A digest only if the stamp is fresh or the file is open for writing | Argued, not built. A checkpoint is sent when it is fresh, so the common case pays anyway. It stays wrong for a later mapping on tmpfs, a FUSE server with constant stamps, and cached attributes of a network's file system |
+| A lease, held while the daemon hashes | Not built. It needs the owner, misses other machines' writers and mappings under an overlay, and blocks the application's next `open` |
+| A reflink | Not built. ext4 has none, so it would be a second path beside another |
+| **Always a digest** | Chosen. The call lasts as long as one reading |
+
+The daemon takes the library's digest for its manifest and hashes nothing, so a file is still read twice at the sender, and once less on tmpfs.
+The version remains only to end a send early. The daemon still hashes for a journal of 0.3 that was not hashed yet, and in the simulator.
+
+## Where the reading runs
+
+A thread is the obvious place, and is not enough. Once a FUSE server has read a request, the kernel lets no signal end the wait, and a process with such a thread never finishes exiting.
+So it is a `clone` that shares memory, which costs the same however large the application is. It drops the application's descriptors, or a stuck one would keep its pipes and its daemon's socket open, and passes the source back over a socket.
+
+**A wrong guess:** that `CLOSE_RANGE_UNSHARE` over all descriptors copies none. It copies the lowest 64 and closes them, which calls their file systems, so one hung source failed a send from a sound disk
+(`test_a_hung_source_holds_up_no_other_send`). A child that has not begun in half a second is now replaced by one that shares the descriptors. So is one that cannot see its path (`/dev/fd/7`) or pass its file.
+
+**What is left.** Whoever closes a descriptor waits for FUSE's flush, and must share the table that it is in. A child does that too, so the application exits, but the table lives on.
+Keeping sources in flight in a socket would avoid it, but uses up the user's allowance of such descriptors for all its programs.
+
+## Tests
+
+`tests/system/test_sources.py`, and `DigestedSource` in `tests/unit/node/file_source_test.cc`.
+`test_a_file_times_out_if_no_daemon_lives_to_hash_it` now gives its order without the library, with the same file, timeout and restarts: the library's send has its digest, and rightly advances under each daemon.

@@ -1,0 +1,103 @@
+"""A client's sends of files, kept until their outcomes are known."""
+
+import ctypes
+import itertools
+import os
+import sys
+import threading
+from typing import Generator
+
+from ._errors import AbortedError, Error
+from ._library import GoOn, create
+from ._request import Request
+
+
+def print_failure(failure: Error) -> None:
+    for line in str(failure).splitlines():
+        print(f"weft: {line}", file=sys.stderr)
+
+
+class Sends:
+    """Once done() has taken an outcome from the library, only this knows that nobody has seen it."""
+
+    def __init__(self) -> None:
+        self.under_way: set = set()
+        self.unseen_failures: dict[int, Error] = {}
+        self.numbers = itertools.count()
+        self._process = os.getpid()
+
+    def reap(self) -> None:
+        """Frees the library's requests of those that have ended: the caller may have dropped them."""
+        for send in list(self.under_way):
+            send.done()
+
+    def note_cancellation(self, identity: str, to_host: int) -> None:
+        for send in list(self.under_way):
+            send._is_overridden |= send._transfer == (identity, to_host)
+
+    def note_replacement(self, identity: str, to_host: int, name: str) -> None:
+        for send in list(self.under_way):
+            its_identity, its_host = send._transfer
+            send._is_overridden |= (its_host, send._name) == (to_host, name) and its_identity != identity
+
+    def close(self) -> list[Error]:
+        """Returns the unseen failures so far. The library reports those that it still holds."""
+        self.under_way.clear()
+        failures, self.unseen_failures = self.unseen_failures, {}
+        return list(failures.values()) if os.getpid() == self._process else []
+
+    def __del__(self) -> None:
+        # A request may outlive the closing of its client.
+        if self.unseen_failures:
+            for failure in self.close():
+                print_failure(failure)
+
+
+class Send(Request[None]):
+    """A send of a file."""
+
+    def __init__(
+        self, handle: ctypes.c_void_p, connection: object, sends: Sends, transfer: tuple[str, int], name: str
+    ) -> None:
+        self._sends = sends
+        self._number = next(sends.numbers)
+        self._transfer = transfer
+        self._name = name
+        self._is_overridden = False  # This client has cancelled or replaced it.
+        super().__init__(handle, lambda: None, connection, sends.under_way)
+
+    def _note_failure(self, error: Error) -> None:
+        if not (self._is_overridden and isinstance(error, AbortedError)):
+            failure = type(error)(f"the send of {self._name} has failed: {error}")
+            self._sends.unseen_failures[self._number] = failure
+
+    def _note_failure_seen(self) -> None:
+        self._sends.unseen_failures.pop(self._number, None)
+
+
+def start_send(*arguments: object) -> ctypes.c_void_p:
+    """Calls weft_send_file, which reads the whole file, and lets signal handlers run meanwhile."""
+    if threading.current_thread() is not threading.main_thread():
+        return create("weft_send_file", *arguments)
+    raised: list[BaseException] = []
+
+    # ctypes would swallow what a handler raises. A function could be interrupted before its first
+    # line, but a generator resumes inside its try.
+    def answer() -> Generator[bool, None, None]:
+        try:
+            for _ in itertools.count():
+                yield True
+        except GeneratorExit:
+            raise
+        except BaseException as error:
+            raised.append(error)
+        yield False
+
+    answers = answer()
+    try:
+        if next(answers):
+            return create("weft_send_file_while", *arguments, GoOn(answers.send), None)
+    except AbortedError:
+        if not raised:
+            raise
+    raise raised.pop()

@@ -1,0 +1,84 @@
+#include "client/side_process.h"
+
+#include <sched.h>
+#include <sys/prctl.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <array>
+#include <csignal>
+#include <cstddef>
+
+#include "io/thread.h"
+
+namespace weft::clients {
+namespace {
+
+struct Child {
+  Descriptors descriptors = Descriptors::kShared;
+  bool dies_with_parent = true;
+  std::function<void()> job;
+  std::promise<void> started;
+  std::promise<void> ended;
+  alignas(std::max_align_t) std::array<std::byte, 256 << 10> stack;
+};
+
+int run_child(void* argument) {
+  const Child& child = *static_cast<Child*>(argument);
+  if (child.descriptors == Descriptors::kNone) close_range(0, ~0U, CLOSE_RANGE_UNSHARE);
+  if (child.dies_with_parent) prctl(PR_SET_PDEATHSIG, SIGKILL);
+  prctl(PR_SET_NAME, "weft-source");
+  child.job();
+  return 0;
+}
+
+// The child uses the thread-local storage of its parent, so that is a thread which only waits.
+void be_parent_of(Child& child) {
+#ifdef __SANITIZE_THREAD__
+  constexpr bool kMayClone = false;  // ThreadSanitizer takes every clone() for a fork().
+#else
+  constexpr bool kMayClone = true;
+#endif
+  std::byte* const top = child.stack.data() + child.stack.size();
+  const pid_t id = kMayClone ? clone(run_child, top, CLONE_VM | CLONE_FILES, &child) : -1;
+  child.started.set_value();
+  if (id < 0) child.job();  // A sandbox may allow only threads.
+  if (id > 0) TEMP_FAILURE_RETRY(waitpid(id, nullptr, __WALL));
+  child.job = nullptr;
+  child.ended.set_value();
+}
+
+// Returns once the child exists, so that it does its job even if the application exits at once.
+std::future<void> start(Descriptors descriptors, bool dies_with_parent, std::function<void()> job) {
+  auto child = std::make_unique_for_overwrite<Child>();
+  child->descriptors = descriptors;
+  child->dies_with_parent = dies_with_parent;
+  child->job = std::move(job);
+  const std::future<void> started = child->started.get_future();
+  std::future<void> ended = child->ended.get_future();
+  start_without_signals([child = std::move(child)] { be_parent_of(*child); }).detach();
+  started.wait();
+  return ended;
+}
+
+void close_aside(Descriptor* descriptor) {
+  const int number = std::unique_ptr<Descriptor>(descriptor)->release();
+  if (number < 0) return;
+  try {
+    start(Descriptors::kShared, /*dies_with_parent=*/false, [number] { close(number); });
+  } catch (const std::exception&) {  // No memory, or no thread.
+    close(number);
+  }
+}
+
+}  // namespace
+
+std::future<void> run_in_side_process(Descriptors descriptors, std::function<void()> job) {
+  return start(descriptors, /*dies_with_parent=*/true, std::move(job));
+}
+
+std::shared_ptr<Descriptor> make_descriptor_closed_aside() {
+  return {new Descriptor, close_aside};
+}
+
+}  // namespace weft::clients

@@ -1,0 +1,122 @@
+"""Whatever its file system does, a source is saved as it was at the call, or its send fails in time."""
+import os
+import sys
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+
+from c_api import STORAGE, TIMED_OUT, Library, failure_of
+from fabrics import PATIENCE, Fabric, wait_for
+
+SIZE = 300_001
+
+
+class FuseDisk:
+    """See fuse_disk.py."""
+
+    def __init__(self, fabric: Fabric, folder: Path) -> None:
+        self.folder = folder
+        self.fill(b"1")
+        self.hang("")
+        self.server = fabric.spawn("unshare", "--mount", sys.executable, Path(__file__).with_name("fuse_disk.py"), folder)
+        self.source = Path(f"/proc/{self.server.pid}/cwd/mounted/source")
+
+    def fill(self, byte: bytes) -> None:
+        self._write("content", byte * SIZE)
+
+    def hang(self, calls: str) -> None:
+        self._write("hung", calls.encode())
+
+    def wait_until_stuck(self) -> None:
+        wait_for((self.folder / "waiting").exists, "a call to hang")
+
+    def _write(self, name: str, content: bytes) -> None:
+        (self.folder / "next").write_bytes(content)
+        (self.folder / "next").rename(self.folder / name)
+
+
+@pytest.fixture
+def disk(fabric: Fabric, library: Library, tmp_path: Path) -> Iterator[FuseDisk]:
+    (folder := tmp_path / "fuse").mkdir()
+    disk = FuseDisk(fabric, folder)
+    if disk.server.stdout.readline() != "mounted\n":
+        pytest.skip("this user cannot mount a FUSE file system")
+    yield disk
+    disk.server.kill()
+
+
+@pytest.mark.parametrize("fault", ["pause", "kill"])
+def test_a_change_that_nothing_stamps_is_not_saved(fabric: Fabric, library: Library, disk: FuseDisk, fault: str) -> None:
+    client = library.connect(fabric.socket(0))
+    client.send_file("sound", 3, disk.source, "weights").wait()
+    disk.fill(b"2")
+    fabric.run("fault", fault, "host0")
+    sending = client.send_file("changed", 3, disk.source, "weights")
+    disk.fill(b"3")
+    fabric.run("fault", "heal")
+    assert failure_of(sending.wait).status == STORAGE
+    assert fabric.received(3, "weights").read_bytes() == b"1" * SIZE
+
+
+@pytest.mark.parametrize("call", ["lookup", "open", "getattr", "read", "flush"])
+def test_a_command_whose_source_hangs_fails_and_exits(fabric: Fabric, disk: FuseDisk, call: str) -> None:
+    disk.hang(call)
+    said = fabric.run("send", disk.source, "--from", "host0", "--to", "host3", "--timeout", "1s", status=1).stderr
+    assert "host0" in said and "does not respond" in said
+
+
+def test_so_does_one_whose_source_hangs_after_the_call(fabric: Fabric, disk: FuseDisk) -> None:
+    fabric.run("fault", "pause", "host3")
+    sending = fabric.start("send", disk.source, "--from", "host0", "--to", "host3", "--timeout", "3s")
+    assert "sending" in sending.stderr.readline()
+    disk.hang("lookup open getattr read flush")
+    assert sending.wait(PATIENCE) == 1
+
+
+def test_a_hung_source_holds_up_no_other_send(fabric: Fabric, library: Library, disk: FuseDisk) -> None:
+    client = library.connect(fabric.socket(0))
+    held = client.send_file("held", 3, disk.source, "held")
+    wait_for(fabric.received(3, "held").exists, "the file")
+    disk.hang("read flush")
+    assert failure_of(lambda: client.send_file("hung", 3, disk.source, "weights", timeout=1)).status == TIMED_OUT
+    client.send_file("sound", 3, Path(__file__), "weights").wait()
+    held.wait()
+    client.close()
+
+
+def test_a_call_that_is_slow_to_read_keeps_its_place(fabric: Fabric, library: Library, disk: FuseDisk) -> None:
+    client = library.connect(fabric.socket(0))
+    disk.hang("read")
+    with ThreadPoolExecutor() as threads:
+        earlier = threads.submit(client.send_file, "1", 3, disk.source, "weights")
+        try:
+            disk.wait_until_stuck()
+            later = threads.submit(client.send_file, "2", 3, Path(__file__), "weights")
+            hasty = failure_of(lambda: client.send_file("3", 3, Path(__file__), "weights", timeout=1))
+        finally:
+            disk.hang("")
+    assert hasty.status == TIMED_OUT
+    later.result().wait()
+    library.raw.weft_wait(earlier.result().handle, -1.0)  # It may have been overtaken.
+    assert fabric.received(3, "weights").read_bytes() == Path(__file__).read_bytes()
+
+
+def test_a_path_may_name_one_of_the_applications_descriptors(fabric: Fabric, library: Library) -> None:
+    with os.fdopen(os.memfd_create("weights"), "wb", buffering=0) as file:
+        file.write(b"in memory")
+        library.connect(fabric.socket(0)).send_file("1", 3, Path(f"/dev/fd/{file.fileno()}"), "weights").wait()
+    assert fabric.received(3, "weights").read_bytes() == b"in memory"
+
+
+def test_sends_leave_no_descriptor_or_thread_behind(fabric: Fabric, library: Library, tmp_path: Path) -> None:
+    def held() -> set[Path]:
+        return {*Path("/proc/self/task").iterdir(), *filter(Path.exists, list(Path("/proc/self/fd").iterdir()))}
+
+    client = library.connect(fabric.socket(0))
+    before = held()
+    for number in map(str, range(10)):
+        client.send_file(number, 3, Path(__file__), number).wait()
+        failure_of(lambda: client.send_file("missing", 3, tmp_path / "missing", "missing"))
+    wait_for(lambda: held() <= before, "all to be given back")
