@@ -24,3 +24,34 @@ Nothing stored held a `Shape` as bytes. `Welcome` did, and now has three numbers
   The scoreboard must then count packets in flight by plane.
 - **Bursts.** `Way::admit` answers 0 or 1, and `Sender::transmit` fills one slot. `Operation`, `Turns` and `Transport` charge one packet for a burst.
   `Way::send`, the lanes, the host, the drivers and the NICs take any number.
+
+## The same results, bit for bit
+
+`cd194cc7` and its parent ran the same inputs, and nothing differed.
+
+| what ran | what was compared |
+|---|---|
+| 15 scenarios of `scenarios/` and `scenarios/wider/`, and worlds 0 to 7: 145 million data packets | the whole JSON of `weft sim`, less the fields for wall time, processor time and memory |
+| 423 seeds of the soak: 180 plain, 120 with 3 lanes, 30 with 8, and 93 over seven other modes | all that `weft soak --replay SEED --packets` prints, which has every packet with its path: 8.7 million lines |
+
+The simulator sets no length of run, so runs, and the real NICs, rest on the system tests of lanes and of kernel switches.
+
+## The cost
+
+Instructions for each data packet, by `valgrind --tool=cachegrind`, in a simulated ring of 16 hosts that sums 16 MiB. The parent takes 7,250, with its switches and start-up.
+
+| | more instructions |
+|---|---|
+| `Sender` and `Way`: three calls into another file, and the loop over a burst | 115 |
+| `Host` and `Transport`: batches of one | 44 |
+| the simulated host | 32 |
+| the lab's switches | -75 |
+| in all | 115, or 1.6% |
+
+The first two are paid for each burst or batch, so longer ones will share them. The daemon's NICs were not counted.
+
+The first try cost 5.7%. `Shape::port_towards` had grown too large to be inlined, and switches called it twice at every hop: each now keeps its two ranges of neighbours (`SwitchPorts`).
+The rest was a copy of each packet out of its burst, and a blank packet that was built and then moved.
+
+**A trial of real bursts.** A throwaway patch of eight lines in `sender.cc` alone added up to two slots to each burst, without asking the windows. That ring then summed real payloads rightly with no packet sent again,
+and 22 of the 23 tests in `tests/system/test_lanes.py` were run and passed, on switch processes and on kernel switches.
