@@ -4,7 +4,6 @@ import ctypes
 import dataclasses
 import math
 import os
-import sys
 import weakref
 from typing import Callable, Literal, Sequence, get_args
 
