@@ -15,6 +15,14 @@ a lease, two syncs, a digest on tmpfs, `FIEMAP` under an overlay. Stamps of whol
 The daemon takes the library's digest for its manifest and hashes nothing, so a file is still read twice at the sender, and once less on tmpfs.
 The version remains only to end a send early. The daemon still hashes for a journal of 0.3 that was not hashed yet, and in the simulator.
 
+**The cost,** for a closed, cached source on ext4, by `getrusage` and `/proc/PID/io` on a busy machine. Wall times on a quiet one were not taken; `bench/file_sends.py` gives them.
+
+| | 0.3.3 | now |
+|---|---|---|
+| the application's CPU for 256 MiB, three runs | 1.0 to 1.6 ms | 73 to 88 ms, all before the call returns |
+| the same for 4 KiB, mean of 100 | 0.05 ms | 0.44 ms |
+| readings by the application, and by its daemon | 0 and 2 | 1 and 1 |
+
 ## Where the reading runs
 
 A thread is the obvious place, and is not enough. Once a FUSE server has read a request, the kernel lets no signal end the wait, and a process with such a thread never finishes exiting.

@@ -22,6 +22,10 @@ constexpr Duration kShortestHang = 1s;
 // A longer gap between two glances means that this process was stopped, perhaps with its reader.
 constexpr Duration kLongestGlance = 250ms;
 
+std::string name_of(const Operation& send) {
+  return as_one_line(send.message.bytes.substr(sizeof(FileOrder)));
+}
+
 // Whether `later` cancels `send`, or sends another file in its place.
 bool overrides(const FileOrder& later, std::string_view later_name, const Operation& send) {
   std::string_view name = send.message.bytes;
@@ -157,9 +161,8 @@ std::optional<Error> Client::failure_of_send(const Operation& operation) const {
   const Status outcome = outcome_of(operation);
   if (outcome) return std::nullopt;
   if (operation.is_overridden && outcome.error().code == ErrorCode::kAborted) return std::nullopt;
-  const std::string name = as_one_line(operation.message.bytes.substr(sizeof(FileOrder)));
-  return Error{outcome.error().code,
-               fmt::format("the send of {} has failed: {}", name, outcome.error().message)};
+  return Error{outcome.error().code, fmt::format("the send of {} has failed: {}",
+                                                 name_of(operation), outcome.error().message)};
 }
 
 void Client::discard(Operation& operation) {
@@ -206,6 +209,17 @@ void Client::report_lost_sends_at_exit() {
     std::this_thread::sleep_for(kFlushGlance);
   }
   report_lost_sends();
+  const std::set<const Descriptor*> unsent = link_.attachments_in_backlog();
+  for (const Operation* operation : unfinished()) {
+    if (!operation->sends_file()) continue;
+    const int32_t place = slot_of(*operation).found;
+    const bool is_given = link_.is_up() && !link_.is_hung_up() && place != kPlaceAwaited &&
+                          place != kPlaceOffered &&
+                          !unsent.contains(operation->message.attachment.get());
+    if (is_given || operation->is_left_to_daemon) continue;
+    std::fprintf(stderr, "weft: the send of %s may be lost: call weft_disconnect before exiting\n",
+                 name_of(*operation).c_str());
+  }
 }
 
 }  // namespace weft::clients

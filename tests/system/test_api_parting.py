@@ -2,6 +2,7 @@
 import re
 import resource
 import subprocess
+import sys
 from pathlib import Path
 
 import pytest
@@ -154,6 +155,24 @@ def test_a_dropped_request_and_an_exit_without_disconnecting_hide_no_failure(fab
     output, errors = fabric.spawn(binary, host=0).communicate(timeout=PATIENCE)
     assert re.findall("the send of (.*) has failed", output) == ["flushed"]
     assert re.findall("the send of (.*) has failed", errors) == ["dropped", "held"]
+
+
+def test_an_exit_names_the_sends_that_it_takes_with_it(fabric: Fabric, program: Path) -> None:
+    script = """
+import os, subprocess, sys
+from c_api import Library
+client = Library(sys.argv[1]).connect(os.environ["WEFT_SOCKET"])
+subprocess.run([sys.argv[2], "fault", "pause", "host0"], check=True)
+for name in map(str, range(int(sys.argv[3]))):
+    client.send_file(name, 2, os.__file__.encode(), name)
+"""
+    leaver = fabric.spawn(sys.executable, "-c", script, program.with_name("libweft.so"), program, FILES, host=0,
+                          cwd=Path(__file__).parent)
+    _, errors = leaver.communicate(timeout=PATIENCE)
+    named = re.findall("the send of (.*) may be lost", errors)
+    assert 0 < len(named) < FILES, errors
+    fabric.run("fault", "heal")
+    await_files(fabric, FILES - len(named))
 
 
 def fill_host(fabric, library, source):
