@@ -19,6 +19,7 @@ and commits, why one won, and what we guessed wrong. If you read three, read the
 | [settings-that-ship](settings-that-ship.md) | A real network got the lab's delays, and took 100 ms over a blackhole. Now an operator sets none. |
 | [verdicts-under-adverse-timing](verdicts-under-adverse-timing.md) | Path checks that believed lossy paths, verdicts that waited twice or for ever, probes that cost more than the loss, and seven seeds of the soak. |
 | [streams-and-tickets](streams-and-tickets.md) | No connections and no retransmission timer. One packet is handshake, tail probe and recovery. |
+| [protocol-4](protocol-4.md) | Room for ports, runs and a million ranks, though no packet changes size; and replay windows that are never forgotten. |
 | [timeouts-without-cause](timeouts-without-cause.md) | Fair turns at the link can starve a group of a window; and two hangs that were the checker's. |
 | [queues-that-creep](queues-that-creep.md) | An excess of 1% is the longest overload of all. Senders pause together, timed by the queue that they share. |
 | [shallow-buffers](shallow-buffers.md) | A buffer shorter than a round trip cannot say how much too much is sent, and weights that leak came to rest in overload. |

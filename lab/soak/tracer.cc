@@ -74,7 +74,7 @@ class Tracer final : public Checker {
     constexpr const char* kKinds[kPacketKinds] = {
         "data",        "open",       "ack",       "abort",          "message",         "probe",
         "loss report", "notice",     "warning",   "progress query", "progress report", "scout",
-        "reference",   "path check", "challenge", "response"};
+        "reference",   "path check", "challenge", "response",       "membership"};
     std::string route;
     for (const NodeId node : packet.segments.nodes) {
       if (!node.is_none()) route += " " + node.name();

@@ -44,7 +44,9 @@ Packet some_notice(const TinyFabric& fabric, Input& input) {
   notice.purpose =
       static_cast<Notice::Purpose>(input.below(static_cast<int>(Notice::Purpose::kCleared) + 1));
   notice.subject = some_link(fabric, input).bits();
-  notice.has_caught_up = input.below(2) == 1;
+  const size_t plane_and_flag = input.below(2 * kMostPorts);
+  notice.has_caught_up = plane_and_flag % 2 == 1;
+  notice.plane = static_cast<uint8_t>(plane_and_flag / 2);
   notice.states.resize(input.below(4));
   for (LinkState& state : notice.states) {
     state.link = some_link(fabric, input);

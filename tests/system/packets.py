@@ -15,7 +15,7 @@ from cryptography.hazmat.primitives.kdf.kbkdf import KBKDFCMAC, CounterLocation,
 
 logging.getLogger("scapy").setLevel(logging.ERROR)
 
-from scapy.fields import BitField, ByteField, IntField, ShortField, StrFixedLenField, XLongField
+from scapy.fields import BitField, IntField, ShortField, StrFixedLenField, XLongField
 from scapy.layers.inet import UDP
 from scapy.layers.inet6 import IPv6
 from scapy.packet import Packet, bind_layers
@@ -35,7 +35,7 @@ class Weft(Packet):
     fields_desc = [
         BitField("protocol_version", 4, 4), BitField("session", 0, 60), IntField("counter", 0),
         BitField("key_number", 0, 2), BitField("wants_ack", 0, 1), BitField("kind", DATA, 5),
-        ByteField("attempt", 0), ShortField("path", 0), XLongField("stream_id", 0),
+        BitField("lane", 0, 4), BitField("attempt", 0, 4), ShortField("path", 0), XLongField("stream_id", 0),
         XLongField("offset", 0), IntField("sent_at", 0), StrFixedLenField("tag", bytes(12), 12)]
 
 
@@ -75,7 +75,7 @@ def tag_of(key, packet):
         context=source + struct.pack("!Q", header.session), fixed=None,
     ).derive(hmac.digest(key, b"packets", "sha256"))
     nonce = source + destination + struct.pack("!Q", header.counter)
-    return AESGCM(session_key).encrypt(nonce, b"", ours[:36] + ours[48:])[:12]
+    return AESGCM(session_key).encrypt(nonce, b"", ours[:36] + bytes(12) + ours[48:])[:12]
 
 
 def checksum_of(packet):

@@ -57,13 +57,24 @@ def test_the_segment_list_shifts_at_each_hop(captured):
     assert {journey[0][Weft].path for journey in whole} == {0, 1}
 
 
-def test_tshark_decodes_our_header(captured, tmp_path):
-    fields = ["frame.interface_name", "weft.route", "weft.source", "weft.destination", "weft.kind",
-              "weft.offset", "weft.length", "_ws.malformed", "_ws.lua.error"]
-    lines = subprocess.run(
-        ["tshark", "-X", f"lua_script:{DISSECTOR}", "-r", tmp_path / "all.pcapng", "-T", "fields",
+def dissect(file: Path, fields: list[str], condition: str = "") -> list[str]:
+    return subprocess.run(
+        ["tshark", "-X", f"lua_script:{DISSECTOR}", "-r", file, "-Y", condition, "-T", "fields",
          *(word for field in fields for word in ("-e", field))],
         check=True, capture_output=True, text=True).stdout.splitlines()
+
+
+@pytest.mark.usefixtures("captured")
+def test_tshark_decodes_receipts(tmp_path: Path) -> None:
+    fields = ["weft.ack.receipts", "weft.receipt.path", "weft.receipt.count"]
+    acks = [line.split("\t") for line in dissect(tmp_path / "all.pcapng", fields, "weft.ack.receipts > 0")]
+    assert {path for _, paths, _ in acks for path in paths.split(",")} == {"0", "1"}
+    assert all(counts.split(",") == ["1"] * int(receipts) for receipts, _, counts in acks)
+
+
+def test_tshark_decodes_our_header(captured, tmp_path):
+    lines = dissect(tmp_path / "all.pcapng", ["frame.interface_name", "weft.route", "weft.source", "weft.destination",
+                                              "weft.kind", "weft.offset", "weft.length", "_ws.malformed", "_ws.lua.error"])
     for line, packet in zip(lines, captured, strict=True):
         link, route, source, destination, *numbers, malformed, error = line.split("\t")
         header = packet[Weft]

@@ -5,10 +5,12 @@
 local weft = Proto("weft", "Weft")
 
 local UDP_PORT, VERSION, HEADER_BYTES, NO_PATH = 22342, 4, 48, 0xffff
+local LANES, PLANES = 16, 8
 local KINDS = { [0] = "data", "open", "ack", "abort", "message", "probe", "loss report", "notice",
                 "warning", "progress query", "progress report", "scout", "reference", "path check",
-                "challenge", "response" }
+                "challenge", "response", "membership" }
 local STANDINGS = { [0] = "open", "not submitted", "completed", "disputed" }
+local CAUSES = { [0] = "stall", "lost ranks" }
 local TIERS = { "leaf", "spine", "controller" }
 
 local fields = {}
@@ -25,9 +27,10 @@ declare(ProtoField.uint32, "counter", "Counter")
 declare(ProtoField.uint8, "key_number", "Key number", base.DEC, nil, 0xc0)
 declare(ProtoField.bool, "wants_ack", "Wants an acknowledgement", 8, nil, 0x20)
 declare(ProtoField.uint8, "kind", "Kind", base.DEC, KINDS, 0x1f)
-declare(ProtoField.uint8, "lane", "Lane", base.DEC, nil, 0xe0)
-declare(ProtoField.uint8, "attempt", "Attempt", base.DEC, nil, 0x1f)
+declare(ProtoField.uint8, "lane", "Lane", base.DEC, nil, 0xf0)
+declare(ProtoField.uint8, "attempt", "Attempt", base.DEC, nil, 0x0f)
 declare(ProtoField.uint16, "path", "Path")
+declare(ProtoField.uint8, "rack_plane", "Within a rack, in plane")
 declare(ProtoField.uint16, "length", "Length")
 declare(ProtoField.uint64, "stream_id", "Stream id", base.HEX)
 declare(ProtoField.uint64, "offset", "Offset")
@@ -39,15 +42,29 @@ declare(ProtoField.uint64, "open.sequence", "Sequence")
 declare(ProtoField.uint16, "open.ordinal", "Ordinal")
 declare(ProtoField.uint8, "ack.standing", "Standing", base.DEC, STANDINGS, 0x03)
 declare(ProtoField.uint64, "ack.stream_id", "Receiver's stream id", base.HEX)
+declare(ProtoField.uint64, "ack.received", "Slots received")
+declare(ProtoField.uint8, "ack.busy_ports", "Busy ports", base.HEX)
+declare(ProtoField.uint8, "ack.receipts", "Receipts")
+declare(ProtoField.uint16, "receipt.path", "Receipt's path")
+declare(ProtoField.uint16, "receipt.count", "Receipt's packets")
+declare(ProtoField.uint8, "notice.purpose", "Purpose")
+declare(ProtoField.uint8, "notice.plane", "Plane", base.DEC, nil, 0xe0)
+declare(ProtoField.uint8, "warning.cause", "Cause", base.DEC, CAUSES)
+declare(ProtoField.uint16, "warning.culprit", "Culprit")
+declare(ProtoField.string, "warning.symptom", "Symptom")
 declare(ProtoField.uint8, "abort.code", "Error code")
 declare(ProtoField.uint16, "abort.culprit", "Culprit", base.HEX)
 declare(ProtoField.string, "abort.message", "Error")
 weft.fields = fields
 
--- The leading fields of each kind's body, and their sizes. A size of -1 takes the rest.
+-- The leading fields of each kind's body, and their sizes. A size of -1 takes the rest, and bytes
+-- without a name are passed over.
 local BODIES = {
   open = { { "group", 8 }, { "open.sequence", 8 }, { "open.ordinal", 2 } },
-  ack = { { "ack.standing", 1 }, { "ack.stream_id", 8 } },
+  ack = { { "ack.standing", 1 }, { "ack.stream_id", 8 }, { false, 9 }, { "ack.received", 8 }, { false, 6 },
+          { "ack.busy_ports", 1 }, { "ack.receipts", 1 } },
+  notice = { { "notice.purpose", 1 }, { false, 4 }, { "notice.plane", 1 } },
+  warning = { { "group", 8 }, { "warning.culprit", 2 }, { "warning.symptom", -1 } },
   abort = { { "group", 8 }, { "abort.code", 1 }, { "abort.culprit", 2 }, { "abort.message", -1 } },
 }
 
@@ -76,8 +93,27 @@ local function add_body(tree, body, kind)
   for _, field in ipairs(BODIES[kind] or {}) do
     local size = field[2] < 0 and body:len() - place or field[2]
     if size == 0 or place + size > body:len() then return end
-    tree:add(fields[field[1]], body(place, size))
+    if field[1] then tree:add(fields[field[1]], body(place, size)) end
     place = place + size
+  end
+end
+
+-- They end an acknowledgement, so it must have been captured whole.
+local function add_receipts(tree, body)
+  if body:len() < 34 then return end
+  local size = body(0, 1):bitfield(3, 1) == 1 and 10 or 8
+  local first = body:len() - size * body(33, 1):uint()
+  if first < 34 then return end
+  for place = first, body:len() - size, size do
+    local path, count = body(place + 2, 2):bitfield(6, 10), 1
+    if size == 10 then
+      path = path + 1024 * body(place + 8, 2):bitfield(0, 6)
+      count = 1 + body(place + 8, 2):bitfield(6, 10)
+    elseif path >= 1024 - PLANES then
+      path = path + NO_PATH - 1023
+    end
+    tree:add(fields["receipt.path"], body(place, size), path)
+    tree:add(fields["receipt.count"], body(place, size), count)
   end
 end
 
@@ -100,13 +136,22 @@ function weft.dissector(bytes, packet, root)
   tree:add(fields.kind, bytes(12, 1))
   tree:add(fields.lane, bytes(13, 1))
   tree:add(fields.attempt, bytes(13, 1))
-  if bytes(14, 2):uint() ~= NO_PATH then tree:add(fields.path, bytes(14, 2)) end
+  local plane = NO_PATH - bytes(14, 2):uint()
+  if plane < PLANES then
+    tree:add(fields.rack_plane, bytes(14, 2), plane)
+  else
+    tree:add(fields.path, bytes(14, 2))
+  end
   tree:add(fields.stream_id, bytes(16, 8))
   tree:add(fields.offset, bytes(24, 8))
   tree:add(fields.sent_at, bytes(32, 4))
   tree:add(fields.tag, bytes(36, 12))
   tree:add(fields.length, length):set_generated()
   if length > 0 then add_body(tree, bytes(HEADER_BYTES), kind) end
+  if kind == "warning" then tree:add(fields["warning.cause"], bytes(23, 1)) end
+  if kind == "ack" and length > 0 and bytes:len() == bytes:reported_len() then
+    add_receipts(tree, bytes(HEADER_BYTES))
+  end
 
   packet.cols.protocol = "Weft"
   packet.cols.src = source
@@ -116,6 +161,6 @@ function weft.dissector(bytes, packet, root)
   return bytes:len()
 end
 
-for lane = 0, 7 do
+for lane = 0, LANES - 1 do
   DissectorTable.get("udp.port"):add(UDP_PORT + lane, weft)
 end

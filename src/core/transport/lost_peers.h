@@ -12,7 +12,6 @@ namespace weft {
 // ranks then make no further calls, and in the group's other queues they would seem the culprits.
 class LostPeers {
  public:
-  // The symptom of the warning that tells the group. It is part of the protocol.
   static constexpr const char* kSymptom =
       "restarted, and its ranks stayed away; if they are gone, form the group again";
 

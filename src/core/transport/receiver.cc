@@ -27,7 +27,6 @@ void Receiver::bind(uint64_t stream_id, uint64_t sender_id) {
   sender_id_ = sender_id;
   serial_ = 0;
   sender_knows_id_ = false;
-  sender_wants_choices_ = false;
   has_given_ticket_ = false;
   receipts_.clear();
   arranged = AckNeed::kNone;
@@ -35,7 +34,6 @@ void Receiver::bind(uint64_t stream_id, uint64_t sender_id) {
 
 void Receiver::receive_open(const Open& open, bool was_answer_lost, Instant now) {
   serial_ = std::max(serial_, open.serial);
-  sender_wants_choices_ = open.wants_choices;
   if (was_answer_lost) context_.steering.report_unanswered(peer(), ack_path_, now);
   if (open.has_data && limit() > received_) set_contending(true);
 }
@@ -171,23 +169,22 @@ Packet Receiver::make_ack(Instant now) {
   const double cable_share = context_.steering.own_cable_share();
   const auto contenders =
       static_cast<int>(context_.contenders.hosts(request_.weight, peer()) / cable_share);
-  const Ack ack{
-      .stream_id = stream_id_,
-      .serial = serial_,
-      .contenders = static_cast<uint16_t>(std::min(contenders, UINT16_MAX)),
-      .is_busy = context_.contenders.is_busy(now, cable_share),
-      .gives_ticket = give_ticket(),
-      .number = ++acks_sent_,
-      .previous_path = ack_path_,
-      .saved = saved_[index_] / context_.slot_bytes,
-      .received = received_,
-      .limit = granted_,
-      .incarnation = sender_knows_id_ ? 0 : request_.own_incarnation(),
-      .choices = sender_wants_choices_ && !sender_knows_id_ ? request_.schedule.choices : 0,
-      .share = context_.contenders.share(request_.weight, now),
-      .echo = std::exchange(echo_, std::nullopt),
-      .bitmap = std::span(bitmap).first(bytes),
-      .receipts = receipts_};
+  const Ack ack{.stream_id = stream_id_,
+                .serial = serial_,
+                .contenders = static_cast<uint16_t>(std::min(contenders, UINT16_MAX)),
+                .busy_ports = context_.contenders.is_busy(now, cable_share),
+                .gives_ticket = give_ticket(),
+                .number = ++acks_sent_,
+                .previous_path = ack_path_,
+                .saved = saved_[index_] / context_.slot_bytes,
+                .received = received_,
+                .limit = granted_,
+                .incarnation = sender_knows_id_ ? 0 : request_.own_incarnation(),
+                .choices = sender_knows_id_ ? 0 : request_.schedule.choices,
+                .share = context_.contenders.share(request_.weight, now),
+                .echo = std::exchange(echo_, std::nullopt),
+                .bitmap = std::span(bitmap).first(bytes),
+                .receipts = receipts_};
   Packet packet = ack.to_packet();
   packet.stream_id = sender_id_;
   context_.steering.paths().address_control(packet, peer());

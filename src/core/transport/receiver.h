@@ -103,7 +103,6 @@ class Receiver {
   bool has_news_ = false;
   bool contending_ = false;
   bool sender_knows_id_ = false;
-  bool sender_wants_choices_ = false;
   bool has_given_ticket_ = false;
 
   uint64_t received_;  // The first slot that is missing.

@@ -10,7 +10,7 @@ namespace weft {
 void Transport::receive_warning(const StallWarning& warning, HostId witness, Instant now) {
   const auto found = warnings_.find(warning.group);
   if (found == warnings_.end()) return;
-  if (warning.symptom == LostPeers::kSymptom) {
+  if (warning.cause == StallWarning::Cause::kLostRanks) {
     found->second.lost_peers().hear(warning.culprit, now);
   } else {
     found->second.hear({witness, warning.culprit, warning.symptom, now});
@@ -19,7 +19,9 @@ void Transport::receive_warning(const StallWarning& warning, HostId witness, Ins
 
 // This host is not stalled, so it awaits no echo.
 void Transport::tell_of_loss(const Request& request, HostId lost) {
-  const Packet packet = StallWarning{request.id.group, lost, LostPeers::kSymptom}.to_packet();
+  const Packet packet =
+      StallWarning{request.id.group, lost, LostPeers::kSymptom, StallWarning::Cause::kLostRanks}
+          .to_packet();
   for (const HostId host : request.hosts) {
     if (host != context_.self && host != lost) send(packet, host, request.id);
   }

@@ -231,7 +231,7 @@ void Way::wait_for_scout(PathId path, uint64_t slots_unsent, Instant now) {
 
 void Way::learn(const Ack& ack, const Outcome& outcome, Scoreboard& scoreboard, Instant now) {
   destination_.contenders = std::max<int>(ack.contenders, 1);
-  destination_.is_crowded = ack.is_busy && ack.contenders > 1;
+  destination_.is_crowded = ack.busy_ports != 0 && ack.contenders > 1;
   share_ = ack.share;
   if (is_sending_ && !ack.receipts.empty()) destination_.window.follow_contenders(contenders());
   if (outcome.has_data_arrived) {

@@ -12,8 +12,8 @@ namespace {
 constexpr int kVersionShift = 60;
 constexpr int kKeyNumberShift = 6;
 constexpr uint8_t kWantsAck = 0x20;
-constexpr int kLaneShift = 5;
-static_assert(kHighestAttempt == (1 << kLaneShift) - 1 && kMostLanes << kLaneShift == 256);
+constexpr int kLaneShift = 4;
+static_assert(kHighestAttempt == (1 << kLaneShift) - 1 && kLanesOnWire << kLaneShift == 256);
 static_assert(kPacketKinds <= kKindMask + 1);
 
 // Our header, which follows UDP's. All of it is under the tag, and the tag follows it.
@@ -31,6 +31,14 @@ struct Fields {
 constexpr size_t kFieldsAt = kIpv6Bytes + kUdpBytes;
 static_assert(kFieldsAt + offsetof(Fields, key_flag_and_kind) == kKindAt);
 static_assert(sizeof(Fields) + sizeof(Tag) == sizeof(OwnHeaderBytes));
+
+// The tag is computed with zeros in its own place, so that the payload begins a block.
+static_assert(sizeof(OwnHeaderBytes) % sizeof(AesBlock) == 0);
+OwnHeaderBytes without_tag(const Fields& fields) {
+  OwnHeaderBytes header{};
+  store(fields, header.data());
+  return header;
+}
 
 Fields fields_of(const Packet& packet, uint64_t version, const TagParameters& parameters) {
   return {.version_and_session = version << kVersionShift | parameters.session,
@@ -65,11 +73,10 @@ TagParameters read_fields(const Fields& fields, Packet& packet) {
 
 OwnHeaderBytes Codec::encode_own_header(const Packet& packet) {
   WEFT_CHECK(packet.source == self_);
-  OwnHeaderBytes header;
   const TagParameters parameters = authenticator_.next_parameters(packet.destination);
-  store(fields_of(packet, std::max(packet.protocol, protocols_.oldest), parameters), header.data());
-  const auto fields = std::span(header).first(sizeof(Fields));
-  store(authenticator_.tag(parameters, packet.destination, fields, packet.body()),
+  OwnHeaderBytes header =
+      without_tag(fields_of(packet, std::max(packet.protocol, protocols_.oldest), parameters));
+  store(authenticator_.tag(parameters, packet.destination, header, packet.body()),
         &header[sizeof(Fields)]);
   return header;
 }
@@ -116,7 +123,7 @@ Decoded Codec::decode_own_header(NodeId source, std::span<const std::byte> heade
     return malformed();
   }
   const Authenticator::Finding finding = authenticator_.verify(
-      load<Tag>(&header[sizeof(Fields)]), parameters, source, header.first(sizeof(Fields)), body);
+      load<Tag>(&header[sizeof(Fields)]), parameters, source, without_tag(fields), body);
   if (finding == Authenticator::Finding::kBadTag) {
     ++discards_.bad_tags;
     return Decoded::kBadTag;

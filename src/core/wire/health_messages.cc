@@ -12,6 +12,11 @@ constexpr size_t kNoticeBytes = 6;
 constexpr size_t kLinkStateBytes = 20;
 constexpr size_t kPathCheckBytes = 7;
 
+// One byte of a notice has its plane, and whether the sender has caught up.
+constexpr uint8_t kHasCaughtUp = 1;
+constexpr int kPlaneShift = 5;
+static_assert(kMostPorts << kPlaneShift == 256);
+
 // The flags of a link state.
 constexpr uint8_t kSparesSmallPackets = 1;
 constexpr uint8_t kDoubtsReverse = 2;
@@ -72,7 +77,7 @@ Packet Notice::to_packet() const {
                                         kNoticeBytes + states.size() * kLinkStateBytes);
   writer.put(static_cast<uint8_t>(purpose));
   writer.put(subject);
-  writer.put<uint8_t>(has_caught_up);
+  writer.put<uint8_t>(plane << kPlaneShift | (has_caught_up ? kHasCaughtUp : 0));
   for (const LinkState& state : states) {
     writer.put(state.link.bits());
     writer.put(state.loss_in_ten_thousand);
@@ -92,7 +97,9 @@ std::optional<Notice> Notice::from(const Packet& packet) {
   Notice notice;
   notice.purpose = static_cast<Purpose>(reader.get<uint8_t>());
   notice.subject = reader.get<uint32_t>();
-  notice.has_caught_up = reader.get<uint8_t>() != 0;
+  const auto plane_and_flag = reader.get<uint8_t>();
+  notice.plane = plane_and_flag >> kPlaneShift;
+  notice.has_caught_up = (plane_and_flag & kHasCaughtUp) != 0;
   const size_t count = reader.left() / kLinkStateBytes;
   if (!reader.ok() || reader.left() % kLinkStateBytes != 0 || count > kMostStates ||
       notice.purpose > Purpose::kCleared) {

@@ -8,7 +8,7 @@
 #include "core/topology/link_state.h"
 #include "core/wire/packet.h"
 
-// The packets by which hosts find failed links and tell each other. docs/protocol.md has the
+// The packets by which hosts find failed links and tell each other. docs/wire-format.md has the
 // layouts.
 namespace weft {
 
@@ -46,6 +46,7 @@ struct Notice {
   uint32_t subject = 0;
   bool has_caught_up = false;  // The sender has, since it last started.
   std::vector<LinkState> states;
+  uint8_t plane = 0;  // Whose links and table it is about. It may travel by another.
 
   Packet to_packet() const;
   static std::optional<Notice> from(const Packet& packet);

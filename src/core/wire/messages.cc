@@ -15,7 +15,7 @@ constexpr size_t kProgressBytes = 24;
 // An open's flags.
 constexpr uint8_t kHasData = 1;
 constexpr uint8_t kIsSponsored = 2;
-constexpr uint8_t kWantsChoices = 4;
+constexpr uint8_t kHasHighRankBits = 4;
 
 // A receipt packs its kind, attempt and path into 16 bits.
 constexpr uint16_t kPathMask = 0x03ff;
@@ -23,12 +23,22 @@ constexpr uint16_t kAttemptMask = 7;
 constexpr int kAttemptShift = 10;
 constexpr int kKindShift = 13;
 
+// A long receipt has 16 more: the rest of its path and, in the low ten, its count less one.
+constexpr size_t kLongReceiptBytes = 10;
+constexpr PathId kShortSpinePaths = kPathMask + 1 - kMostPorts;  // The rest are within a rack.
+static_assert(Receipt::kMostPackets == kPathMask + 1);
+
+// A progress report's flags. The upper four bits are the highest of a rank that has gone.
+constexpr uint8_t kHasSucceeded = 1;
+constexpr uint8_t kHasDeparture = 2;
+constexpr int kHighRankShift = 4;
+
 // An acknowledgement's first byte has the standing, and says which optional fields follow.
 constexpr uint8_t kStandingMask = 0x03;
 constexpr uint8_t kHasIncarnation = 0x80;
 constexpr uint8_t kHasShare = 0x40;
 constexpr uint8_t kHasEcho = 0x20;
-constexpr uint8_t kIsBusy = 0x10;
+constexpr uint8_t kHasLongReceipts = 0x10;
 constexpr uint8_t kGivesTicket = 0x08;
 constexpr uint8_t kHasChoices = 0x04;
 constexpr float kWholeLink = 65536;
@@ -48,6 +58,38 @@ NodeId get_node(ByteReader& reader) {
   return NodeId::from_bits(reader.get<uint16_t>());
 }
 
+bool needs_long_form(const Receipt& receipt) {
+  return receipt.count > 1 ||
+         (receipt.path >= kShortSpinePaths && receipt.path < path_within_rack(kMostPorts - 1));
+}
+
+void put_receipt(ByteWriter& writer, const Receipt& receipt, uint64_t received, bool is_long) {
+  writer.put(static_cast<uint16_t>(receipt.slot - received));
+  writer.put<uint16_t>((receipt.path & kPathMask) |
+                       (receipt.attempt & kAttemptMask) << kAttemptShift |
+                       static_cast<int>(receipt.of) << kKindShift);
+  writer.put(receipt.one_way_delay.bits);
+  if (is_long) writer.put<uint16_t>((receipt.path & ~kPathMask) | (receipt.count - 1));
+}
+
+Receipt get_receipt(ByteReader& reader, uint64_t received, bool is_long) {
+  Receipt receipt;
+  receipt.slot = received + static_cast<int16_t>(reader.get<uint16_t>());
+  const auto packed = reader.get<uint16_t>();
+  receipt.path = packed & kPathMask;
+  receipt.attempt = packed >> kAttemptShift & kAttemptMask;
+  receipt.of = static_cast<Receipt::Of>(packed >> kKindShift);
+  receipt.one_way_delay = {reader.get<uint32_t>()};
+  if (is_long) {
+    const auto more = reader.get<uint16_t>();
+    receipt.path |= more & ~kPathMask;
+    receipt.count = (more & kPathMask) + 1;
+  } else if (receipt.path >= kShortSpinePaths) {
+    receipt.path = path_within_rack(kPathMask - receipt.path);
+  }
+  return receipt;
+}
+
 // A report is laid out as a query, with nine bytes more, and two for a rank that has gone.
 void put_progress(ByteWriter& writer, uint64_t group, uint64_t sequence, Instant time) {
   writer.put(group);
@@ -56,14 +98,16 @@ void put_progress(ByteWriter& writer, uint64_t group, uint64_t sequence, Instant
 }
 
 template <typename Message>
-std::optional<Message> get_progress(ByteReader& reader) {
+std::optional<Message> get_progress(const Packet& packet, ByteReader& reader) {
   const auto group = reader.get<uint64_t>();
   const auto sequence = reader.get<uint64_t>();
   const auto ticks = static_cast<int64_t>(reader.get<uint64_t>());
   // Room is left to add a timeout.
   const bool is_sane = ticks > INT64_MIN / 2 && ticks < INT64_MAX / 2;
-  if (!reader.ok() || !is_sane) return std::nullopt;
-  return Message{group, sequence, Instant(Duration(ticks))};
+  if (!reader.ok() || !is_sane || packet.stream_id > UINT8_MAX) return std::nullopt;
+  Message message{group, sequence, Instant(Duration(ticks))};
+  message.high_rank_bits = static_cast<HighRankBits>(packet.stream_id);
+  return message;
 }
 
 }  // namespace
@@ -71,16 +115,19 @@ std::optional<Message> get_progress(ByteReader& reader) {
 Packet Open::to_packet() const {
   const auto text = std::string_view(description).substr(0, kLongestDescription);
   Packet packet;
-  const size_t bytes = kOpenBytes + relief.hosts.size() * sizeof(uint16_t) + text.size();
+  const bool has_high_bits = high_rank_bits != 0;
+  const size_t bytes = kOpenBytes + (has_high_bits ? sizeof high_rank_bits : 0) +
+                       relief.hosts.size() * sizeof(uint16_t) + text.size();
   ByteWriter writer = start_body(packet, PacketKind::kOpen, bytes);
   writer.put(group);
   writer.put(sequence);
   writer.put(ordinal);
   writer.put(serial);
   writer.put<uint8_t>((has_data ? kHasData : 0) | (is_sponsored ? kIsSponsored : 0) |
-                      (wants_choices ? kWantsChoices : 0));
+                      (has_high_bits ? kHasHighRankBits : 0));
   writer.put(fingerprint);
   writer.put(incarnation);
+  if (has_high_bits) writer.put(high_rank_bits);
   writer.put(static_cast<uint8_t>(relief.hosts.size()));
   for (const HostId host : relief.hosts) writer.put<uint16_t>(host);
   writer.put_text(text);
@@ -97,9 +144,9 @@ std::optional<Open> Open::from(const Packet& packet) {
   const auto flags = reader.get<uint8_t>();
   open.has_data = (flags & kHasData) != 0;
   open.is_sponsored = (flags & kIsSponsored) != 0;
-  open.wants_choices = (flags & kWantsChoices) != 0;
   open.fingerprint = reader.get<uint64_t>();
   open.incarnation = reader.get<uint64_t>();
+  if ((flags & kHasHighRankBits) != 0) open.high_rank_bits = reader.get<HighRankBits>();
   open.relief.hosts.resize(reader.get<uint8_t>());
   for (HostId& host : open.relief.hosts) host = reader.get<uint16_t>();
   if (!reader.ok() || reader.left() > kLongestDescription || !open.relief.is_well_formed()) {
@@ -114,15 +161,16 @@ Packet Ack::to_packet() const {
   const bool has_incarnation = incarnation != 0;
   const bool has_choices = choices != 0;
   const bool has_share = share < 1;
+  const bool is_long = std::ranges::any_of(receipts, needs_long_form);
+  const size_t receipt_bytes = receipts.size() * (is_long ? kLongReceiptBytes : kReceiptBytes);
   const size_t optional_bytes = (has_incarnation ? sizeof incarnation : 0) +
                                 (has_choices ? sizeof choices : 0) +
                                 (has_share ? sizeof(uint16_t) : 0) + (echo ? sizeof echo->bits : 0);
-  ByteWriter writer =
-      start_body(packet, PacketKind::kAck,
-                 kAckBytes + optional_bytes + bitmap.size() + receipts.size() * kReceiptBytes);
+  ByteWriter writer = start_body(packet, PacketKind::kAck,
+                                 kAckBytes + optional_bytes + bitmap.size() + receipt_bytes);
   writer.put<uint8_t>(static_cast<uint8_t>(standing) | (has_incarnation ? kHasIncarnation : 0) |
                       (has_choices ? kHasChoices : 0) | (has_share ? kHasShare : 0) |
-                      (echo ? kHasEcho : 0) | (is_busy ? kIsBusy : 0) |
+                      (echo ? kHasEcho : 0) | (is_long ? kHasLongReceipts : 0) |
                       (gives_ticket ? kGivesTicket : 0));
   writer.put(stream_id);
   writer.put(serial);
@@ -133,19 +181,14 @@ Packet Ack::to_packet() const {
   writer.put(received);
   writer.put(static_cast<uint32_t>(limit - received));
   writer.put(static_cast<uint16_t>(bitmap.size()));
-  writer.put(static_cast<uint16_t>(receipts.size()));
+  writer.put(busy_ports);
+  writer.put(static_cast<uint8_t>(receipts.size()));
   if (has_incarnation) writer.put(incarnation);
   if (has_choices) writer.put(choices);
   if (has_share) writer.put(static_cast<uint16_t>(share * kWholeLink));
   if (echo) writer.put(echo->bits);
   writer.put_bytes(bitmap);
-  for (const Receipt& receipt : receipts) {
-    writer.put(static_cast<uint16_t>(receipt.slot - received));
-    writer.put<uint16_t>((receipt.path & kPathMask) |
-                         (receipt.attempt & kAttemptMask) << kAttemptShift |
-                         static_cast<int>(receipt.of) << kKindShift);
-    writer.put(receipt.one_way_delay.bits);
-  }
+  for (const Receipt& receipt : receipts) put_receipt(writer, receipt, received, is_long);
   return packet;
 }
 
@@ -154,7 +197,7 @@ std::optional<Ack> Ack::from(const Packet& packet, std::span<Receipt, kMostRecei
   Ack ack;
   const auto flags = reader.get<uint8_t>();
   ack.standing = static_cast<Standing>(flags & kStandingMask);
-  ack.is_busy = (flags & kIsBusy) != 0;
+  const bool is_long = (flags & kHasLongReceipts) != 0;
   ack.gives_ticket = (flags & kGivesTicket) != 0;
   ack.stream_id = reader.get<uint64_t>();
   ack.serial = reader.get<uint32_t>();
@@ -165,7 +208,8 @@ std::optional<Ack> Ack::from(const Packet& packet, std::span<Receipt, kMostRecei
   ack.received = reader.get<uint64_t>();
   ack.limit = ack.received + reader.get<uint32_t>();
   const size_t bitmap_bytes = reader.get<uint16_t>();
-  const size_t count = reader.get<uint16_t>();
+  ack.busy_ports = reader.get<uint8_t>();
+  const size_t count = reader.get<uint8_t>();
   if ((flags & kHasIncarnation) != 0) ack.incarnation = reader.get<uint64_t>();
   if ((flags & kHasChoices) != 0) ack.choices = reader.get<uint64_t>();
   if ((flags & kHasShare) != 0) {
@@ -175,16 +219,11 @@ std::optional<Ack> Ack::from(const Packet& packet, std::span<Receipt, kMostRecei
   ack.bitmap = reader.get_bytes(bitmap_bytes);
   if (!reader.ok() || ack.saved > ack.received || ack.received >= kSlotBound ||
       bitmap_bytes > kMostBitmapBytes || count > kMostReceipts ||
-      reader.left() != count * kReceiptBytes) {
+      reader.left() != count * (is_long ? kLongReceiptBytes : kReceiptBytes)) {
     return std::nullopt;
   }
   for (Receipt& receipt : receipts.first(count)) {
-    receipt.slot = ack.received + static_cast<int16_t>(reader.get<uint16_t>());
-    const auto packed = reader.get<uint16_t>();
-    receipt.path = (packed & kPathMask) == kPathMask ? kNoPath : packed & kPathMask;
-    receipt.attempt = packed >> kAttemptShift & kAttemptMask;
-    receipt.of = static_cast<Receipt::Of>(packed >> kKindShift);
-    receipt.one_way_delay = {reader.get<uint32_t>()};
+    receipt = get_receipt(reader, ack.received, is_long);
     if (receipt.of > Receipt::Of::kTailProbe) return std::nullopt;
   }
   ack.receipts = receipts.first(count);
@@ -224,6 +263,7 @@ Packet StallWarning::to_packet() const {
   writer.put(group);
   writer.put<uint16_t>(culprit);
   writer.put_text(text);
+  packet.stream_id = static_cast<uint64_t>(cause);
   return packet;
 }
 
@@ -233,6 +273,8 @@ std::optional<StallWarning> StallWarning::from(const Packet& packet) {
   warning.group = reader.get<uint64_t>();
   warning.culprit = reader.get<uint16_t>();
   if (!reader.ok() || reader.left() > Abort::kLongestMessage) return std::nullopt;
+  if (packet.stream_id > static_cast<uint64_t>(Cause::kLostRanks)) return std::nullopt;
+  warning.cause = static_cast<Cause>(packet.stream_id);
   warning.symptom = reader.get_rest_as_text();
   return warning;
 }
@@ -241,12 +283,13 @@ Packet ProgressQuery::to_packet() const {
   Packet packet;
   ByteWriter writer = start_body(packet, PacketKind::kProgressQuery, kProgressBytes);
   put_progress(writer, group, sequence, sent_at);
+  packet.stream_id = high_rank_bits;
   return packet;
 }
 
 std::optional<ProgressQuery> ProgressQuery::from(const Packet& packet) {
   ByteReader reader(packet.body());
-  const auto query = get_progress<ProgressQuery>(reader);
+  const auto query = get_progress<ProgressQuery>(packet, reader);
   return reader.left() == 0 ? query : std::nullopt;
 }
 
@@ -255,7 +298,9 @@ Packet ProgressReport::to_packet() const {
   ByteWriter writer = start_body(packet, PacketKind::kProgressReport,
                                  kProgressBytes + 9 + (departed_rank ? sizeof(uint16_t) : 0));
   put_progress(writer, group, sequence, advanced_at);
-  writer.put(static_cast<uint8_t>(has_succeeded));
+  packet.stream_id = high_rank_bits;
+  writer.put<uint8_t>((has_succeeded ? kHasSucceeded : 0) | (departed_rank ? kHasDeparture : 0) |
+                      departed_rank.value_or(0) >> 16 << kHighRankShift);
   writer.put(static_cast<uint64_t>(asked_at.time_since_epoch().count()));
   if (departed_rank) writer.put(static_cast<uint16_t>(*departed_rank));
   return packet;
@@ -263,12 +308,14 @@ Packet ProgressReport::to_packet() const {
 
 std::optional<ProgressReport> ProgressReport::from(const Packet& packet) {
   ByteReader reader(packet.body());
-  auto report = get_progress<ProgressReport>(reader);
-  const auto has_succeeded = reader.get<uint8_t>();
+  auto report = get_progress<ProgressReport>(packet, reader);
+  const auto flags = reader.get<uint8_t>();
   const auto asked_at = static_cast<int64_t>(reader.get<uint64_t>());
-  if (report && reader.left() > 0) report->departed_rank = reader.get<uint16_t>();
-  if (!report || !reader.ok() || reader.left() != 0 || has_succeeded > 1) return std::nullopt;
-  report->has_succeeded = has_succeeded == 1;
+  if (report && (flags & kHasDeparture) != 0) {
+    report->departed_rank = flags >> kHighRankShift << 16 | reader.get<uint16_t>();
+  }
+  if (!report || !reader.ok() || reader.left() != 0) return std::nullopt;
+  report->has_succeeded = (flags & kHasSucceeded) != 0;
   report->asked_at = Instant(Duration(asked_at));
   return report;
 }

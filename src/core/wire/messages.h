@@ -13,9 +13,13 @@
 #include "core/wire/packet.h"
 #include "core/wire/relief.h"
 
-// The bodies of the packets that have one, data apart. None is longer than 1,024 bytes.
-// docs/protocol.md has the layouts.
+// The bodies of the packets that have one, data apart. None is longer than 1,024 bytes or, if that
+// is more, a full payload. docs/wire-format.md has the layouts.
 namespace weft {
+
+// A send's sequence holds the low 16 bits of its two ranks. These are four more bits of each, the
+// sender's first, so that a group of 2^20 ranks has as many sends for each pair as a small one.
+using HighRankBits = uint8_t;
 
 // Starts a stream, and is sent again whenever the sender has heard nothing for too long.
 // The packet's stream id is the sender's own, for the acknowledgements to carry.
@@ -32,30 +36,32 @@ struct Open {
   Relief relief;              // Which plan it runs.
   bool is_sponsored = false;  // With a relief: its sponsor has accepted the sender's ranks.
   std::string description;    // Only with a relief, or once the first has gone unanswered.
-
-  // Asks for Ack::choices. Daemons of 0.2.0 ignore a flag, but would misread more bytes in an open
-  // or in its answer. So the digest travels in the answer, and only to a sender that asks.
-  bool wants_choices = false;
+  HighRankBits high_rank_bits = 0;
 
   Packet to_packet() const;
   static std::optional<Open> from(const Packet& packet);
 };
 
-// How one packet fared.
+// How a run fared: packets of consecutive slots, with one path and one attempt.
 struct Receipt {
   // A copy is data for a slot that had already arrived: it was late, repeated or replayed.
   // A tail probe has one only if the packet that it names has not arrived.
   enum class Of : uint8_t { kData, kScout, kReference, kCopy, kTailProbe };
   static constexpr uint8_t kLastAttempt = 7;  // After which they count from 1 again.
+  static constexpr uint16_t kMostPackets = 1024;
 
   Of of = Of::kData;
   uint64_t slot = 0;
   PathId path = kNoPath;
   uint8_t attempt = 0;
 
-  // Its arrival on the receiver's clock less its sending on the sender's, and less the time that
-  // its bytes take at each hop, so that packets of all sizes can be compared.
+  // The last one's arrival on the receiver's clock less its sending on the sender's, and less the
+  // time that its bytes take at each hop, so that packets of all sizes can be compared.
   Timestamp one_way_delay;
+
+  uint16_t count = 1;  // Of packets, from `slot` on.
+
+  bool operator==(const Receipt&) const = default;
 };
 
 // Each acknowledgement is a whole picture of its stream, so losing one loses only delay samples.
@@ -81,7 +87,7 @@ struct Ack {
   uint64_t stream_id = 0;          // The receiver's, for data to carry. A new one means a restart.
   uint32_t serial = 0;             // Of the latest open.
   uint16_t contenders = 0;         // How many streams want the receiver's link.
-  bool is_busy = false;            // Whether that link has lately been full.
+  uint8_t busy_ports = 0;          // Bit n says whether its link in plane n has lately been full.
   bool gives_ticket = false;       // The next operation may send this stream without an open.
   uint8_t number = 0;              // Counts the stream's acknowledgements.
   PathId previous_path = kNoPath;  // The path of the one before.
@@ -91,7 +97,7 @@ struct Ack {
 
   // These take room on the wire only when they have something to say.
   uint64_t incarnation = 0;  // Of the receiver's ranks, until data shows that the sender knows it.
-  uint64_t choices = 0;      // Its Schedule::choices, for as long, if the open has asked.
+  uint64_t choices = 0;      // Its Schedule::choices, for as long.
   float share = 1;           // The most of the receiver's link that this stream may use.
   std::optional<Timestamp> echo;  // When a reference that has just arrived was sent.
 
@@ -117,9 +123,15 @@ struct Abort {
 
 // Half way to its timeout, a stalled host tells its group who holds it up.
 struct StallWarning {
+  enum class Cause : uint8_t {
+    kStall,      // The sender waits for the culprit, or for a host that does.
+    kLostRanks,  // The culprit has restarted, and its ranks have stayed away.
+  };
+
   uint64_t group = 0;
   HostId culprit = 0;
-  std::string symptom;
+  std::string symptom;  // Only for people to read.
+  Cause cause = Cause::kStall;
 
   Packet to_packet() const;
   static std::optional<StallWarning> from(const Packet& packet);
@@ -130,6 +142,7 @@ struct ProgressQuery {
   uint64_t group = 0;
   uint64_t sequence = 0;
   Instant sent_at;
+  HighRankBits high_rank_bits = 0;
 
   Packet to_packet() const;
   static std::optional<ProgressQuery> from(const Packet& packet);
@@ -144,6 +157,7 @@ struct ProgressReport {
 
   // The operation will never start here, since it needs this rank. Also the answer to an open.
   std::optional<int> departed_rank;
+  HighRankBits high_rank_bits = 0;
 
   Packet to_packet() const;
   static std::optional<ProgressReport> from(const Packet& packet);

@@ -30,11 +30,21 @@ enum class PacketKind : uint8_t {
   kPathCheck,       // Goes down every path to a silent host, to find those that deliver.
   kChallenge,       // Asks a host whose packet looks out of date what its clock says.
   kResponse,        // The answer.
+  kMembership,      // A group's hosts agree on who is left. It is padded to the size of data.
 };
-inline constexpr int kPacketKinds = 16;
+inline constexpr int kPacketKinds = 17;
 
+inline constexpr int kLanesOnWire = 16;
+// With all sixteen, one soak seed in 450 times out wrongly or late: see journal/protocol-4.md.
 inline constexpr int kMostLanes = 8;
-inline constexpr uint8_t kHighestAttempt = 31;  // The wire cannot tell more from this many.
+inline constexpr uint8_t kHighestAttempt = 15;  // The wire cannot tell more from this many.
+
+inline constexpr int kMostPorts = 8;  // Of a host, which has one into each plane.
+
+// Two hosts of one rack have one path in each plane. Those through spines count up from 0.
+constexpr PathId path_within_rack(int plane) {
+  return static_cast<PathId>(kNoPath - plane);
+}
 
 inline constexpr int kHeaderBytes = 96;    // IPv6's 40, UDP's 8, and 48 of ours with the tag.
 inline constexpr int kEthernetBytes = 38;  // Preamble, addresses, checksum and gap.

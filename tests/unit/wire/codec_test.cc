@@ -35,7 +35,7 @@ Packet data_packet(uint16_t length) {
   packet.segments = {{kReceiver}};
   packet.sent_at = {0x1234'5678};
   packet.attempt = 3;
-  packet.lane = 5;
+  packet.lane = 13;
   packet.wants_ack = true;
   packet.source = kSender;
   packet.destination = kReceiver;

@@ -1,5 +1,6 @@
 #include "core/wire/messages.h"
 
+#include <fmt/format.h>
 #include <gtest/gtest.h>
 
 #include "core/wire/health_messages.h"
@@ -53,14 +54,84 @@ TEST(Ack, CarriesReceiptsOnBothSidesOfTheFirstGap) {
   }
 }
 
-// A daemon of 0.2.0 takes all that follows the relief for the description, and compares it.
-TEST(Open, EndsWithItsDescriptionThoughItAsksForChoices) {
-  const Packet packet = Open{.description = "barrier", .wants_choices = true}.to_packet();
-  EXPECT_EQ(packet.length, 40 + 7);
-  const std::optional<Open> open = Open::from(packet);
-  ASSERT_TRUE(open);
-  EXPECT_TRUE(open->wants_choices);
-  EXPECT_EQ(open->description, "barrier");
+TEST(Ack, CarriesEveryPathAndCountAndGrowsOnlyIfItMust) {
+  const Receipt plain[2] = {};
+  const int short_length = sample_ack(plain).to_packet().length;
+  const uint64_t slot = sample_ack({}).received;
+  std::array<Receipt, Ack::kMostReceipts> room;
+  for (int path = 0; path <= kNoPath; ++path) {
+    for (const uint16_t count : {1, 2, int{Receipt::kMostPackets}}) {
+      const Receipt sent[] = {{.slot = slot, .path = path_within_rack(7)},
+                              {Receipt::Of::kCopy, slot, static_cast<PathId>(path), 5, {9}, count}};
+      const Packet packet = sample_ack(sent).to_packet();
+      ASSERT_TRUE(std::ranges::equal(Ack::from(packet, room).value().receipts, sent)) << path;
+      const bool is_short = count == 1 && (path < 1016 || path >= 0xfff8);
+      ASSERT_EQ(packet.length, short_length + (is_short ? 0 : 4)) << path;
+    }
+  }
+}
+
+// These bytes are taken from docs/wire-format.md.
+TEST(Ack, IsLaidOutAsDocumented) {
+  const Receipt run[] = {{Receipt::Of::kCopy, 7, 0x0805, 2, {0x0a0b0c0d}, 15}};
+  const Packet packet = Ack{.stream_id = 1,
+                            .serial = 2,
+                            .contenders = 3,
+                            .busy_ports = 0x81,
+                            .number = 4,
+                            .previous_path = path_within_rack(1),
+                            .received = 8,
+                            .limit = 13,
+                            .receipts = run}
+                            .to_packet();
+  EXPECT_EQ(fmt::format("{:02x}", fmt::join(packet.body(), "")),
+            "10000000000000000100000002000304fffe00000000000000080000000500008101"
+            "ffff68050a0b0c0d080e");
+  std::array<Receipt, Ack::kMostReceipts> room;
+  EXPECT_EQ(Ack::from(packet, room).value().busy_ports, 0x81);
+}
+
+template <typename Message>
+Message sent_and_read(const Message& message) {
+  return Message::from(message.to_packet()).value();
+}
+
+TEST(Messages, NameAnyOfAMillionRanks) {
+  for (const HighRankBits bits : {0x00, 0x01, 0xf0, 0xff}) {
+    const Open open =
+        sent_and_read(Open{.relief = {{3}}, .description = "send", .high_rank_bits = bits});
+    EXPECT_EQ(open.high_rank_bits, bits);
+    EXPECT_EQ(open.relief, Relief{{3}});
+    EXPECT_EQ(open.description, "send");
+    EXPECT_EQ(sent_and_read(ProgressQuery{.high_rank_bits = bits}).high_rank_bits, bits);
+    EXPECT_EQ(sent_and_read(ProgressReport{.high_rank_bits = bits}).high_rank_bits, bits);
+  }
+  for (const auto rank : std::vector<std::optional<int>>{{}, 0, 65'535, 65'536, (1 << 20) - 1}) {
+    const ProgressReport report = sent_and_read(ProgressReport{.departed_rank = rank});
+    EXPECT_EQ(report.departed_rank, rank);
+    EXPECT_FALSE(report.has_succeeded);
+  }
+}
+
+TEST(StallWarning, HasItsCauseWhateverItsWords) {
+  for (const auto cause : {StallWarning::Cause::kStall, StallWarning::Cause::kLostRanks}) {
+    EXPECT_EQ(sent_and_read(StallWarning{.symptom = "is late", .cause = cause}).cause, cause);
+  }
+  Packet unknown = StallWarning{}.to_packet();
+  unknown.stream_id = 256;
+  EXPECT_FALSE(StallWarning::from(unknown));
+}
+
+TEST(Notice, NamesItsPlane) {
+  for (uint8_t plane = 0; plane < kMostPorts; ++plane) {
+    const Notice notice = sent_and_read(Notice{.has_caught_up = plane < 4, .plane = plane});
+    EXPECT_EQ(notice.plane, plane);
+    EXPECT_EQ(notice.has_caught_up, plane < 4);
+  }
+}
+
+TEST(Packet, FitsAJumboFrameWithWholeCacheLinesOfPayload) {
+  EXPECT_LE(Packet{.length = 139 * 64}.size(), 9000);
 }
 
 TEST(Ack, IsRejectedWhenCutShortAnywhere) {
@@ -68,6 +139,20 @@ TEST(Ack, IsRejectedWhenCutShortAnywhere) {
   Packet packet = sample_ack(receipts).to_packet();
   std::array<Receipt, Ack::kMostReceipts> room;
   while (packet.length-- > 0) EXPECT_FALSE(Ack::from(packet, room)) << packet.length;
+}
+
+TEST(Ack, FitsWhereverDataDoesEvenWithLongReceipts) {
+  const std::vector<Receipt> receipts(Ack::kMostReceipts, {.count = 2});
+  for (size_t payload = 1024; payload <= 9000; payload += 8) {
+    const std::vector<std::byte> bitmap(Ack::bitmap_bytes_for(payload));
+    const Ack ack{.incarnation = 1,
+                  .choices = 1,
+                  .share = 0.5,
+                  .echo = Timestamp{},
+                  .bitmap = bitmap,
+                  .receipts = receipts};
+    ASSERT_LE(ack.to_packet().length, payload);
+  }
 }
 
 TEST(Messages, FitAnOrdinaryNetworkAtTheirLargest) {
