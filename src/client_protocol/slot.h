@@ -80,8 +80,7 @@ class Slot {
   // For a request about a file, it counts the fresh starts since the last lasting headway.
   std::atomic<uint64_t> incarnation;
 
-  // By the daemon alone, on its clock. `owner` tells this request from the slot's earlier ones,
-  // since a library of release 0.2.0 knows nothing of these words and does not clear them.
+  // By the daemon alone, on its clock. `owner` tells this request from the slot's earlier ones.
   std::optional<LastProgress> last_progress(uint64_t owner, Instant now) const;
   void set_last_progress(uint64_t owner, const LastProgress& last);
 

@@ -241,6 +241,7 @@ def test_a_fabric_of_protocol_3_names_what_does_not_fit_until_all_is_upgraded(
         wait_for(lambda: words in machines.log("host0"), "its log")
         with pytest.raises(Failure, match=words):
             library.form(machines.fabric, [0, 1], 0.5)[0].barrier().wait(PATIENCE)
+        assert words in machines.fabric.run("send", __file__, "--from", "host0", "--to", "host1", "--timeout", "500ms", status=1).stderr
 
     machines.processes["host3"].kill()  # A host that stays down must not hold up the rest.
     machines.start_all(but="host3")

@@ -162,13 +162,15 @@ std::optional<Completion> Host::take_completion() {
   while (completion && files_.claim(*completion, last_event_)) {
     completion = transport_.take_completion();
   }
-  // The transport knows only that no path set came or, if it has one from the disk, no answer.
-  if (completion && !completion->status && !admissibility() &&
-      (!is_ready() || completion->status.error().code == ErrorCode::kTimedOut)) {
-    completion->status = admissibility();
-  }
+  if (completion) explain_refusal(completion->status);
   if (completion && !completion->superseded_by) log_.end(*completion, last_event_);
   return completion;
+}
+
+// The transport knows only that no path set came or, if it has one from the disk, no answer.
+void Host::explain_refusal(Status& outcome) const {
+  if (outcome || admissibility()) return;
+  if (!is_ready() || outcome.error().code == ErrorCode::kTimedOut) outcome = admissibility();
 }
 
 void Host::abort(GroupId group, const std::vector<HostId>& hosts, const Error& error, Instant now,

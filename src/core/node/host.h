@@ -145,6 +145,7 @@ class Host : private Reporter {
 
   // An error while the fabric speaks a version of the protocol that this host does not.
   const Status& admissibility() const { return control_.admissibility(); }
+  void explain_refusal(Status& outcome) const;  // Puts that error in place of one that it caused.
 
   void install(PathSet paths, Instant now);
 

@@ -349,7 +349,8 @@ void FileDispatcher::submit(FileRequest request, Reply reply, bool is_awaited, I
 }
 
 void FileDispatcher::hand_out_completions() {
-  while (const std::optional<FileCompletion> completion = daemon_.host.files().take_completion()) {
+  while (std::optional<FileCompletion> completion = daemon_.host.files().take_completion()) {
+    daemon_.host.explain_refusal(completion->status);
     complete(*completion);
   }
 }
