@@ -19,5 +19,5 @@ A salt that was drawn with another id still makes another fabric, as in 0.3, sin
 
 **The cost.** Two empty files for each node, and two listings of small folders at each start. Folders are synced only when entries move.
 
-**Where it stops.** Two fabrics that both lack an `id` cannot be told apart on a disk that 0.4 has never marked. Their configs and sends are, by the salt, as in 0.3; their receipts are not.
+**Where it stops.** An unmarked state directory goes by the fabric that its saved config names. From 0.1 and 0.2, or without a salt, that names none, and any fabric without an `id` takes it. Such a fabric also takes unmarked notes beside the socket.
 Retired keys stay in place, since a new fabric that is given an earlier one's retired key should refuse it too.

@@ -323,8 +323,8 @@ Status Cluster::check_salt() const {
   return salt.error();
 }
 
-std::string Cluster::fabric_name() const {
-  return fmt::format("{:016x}", settings().fabric_id);
+std::string name_of_fabric(uint64_t fabric_id) {
+  return fmt::format("{:016x}", fabric_id);
 }
 
 Status Cluster::keep_files() const {

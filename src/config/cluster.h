@@ -102,6 +102,8 @@ inline void suit_to_hardware(Settings& settings) {
   settings.stall_allowance = 0s;
 }
 
+std::string name_of_fabric(uint64_t fabric_id);
+
 Result<KeyRing> read_key_file(const std::filesystem::path& path);
 
 // A fabric, as every command and node finds it: a directory with cluster.toml, the key, the
@@ -148,7 +150,7 @@ class Cluster {
   Status check_salt() const;
 
   // What its records are kept under: a digest of `id` and the salt, so either makes a fabric new.
-  std::string fabric_name() const;
+  std::string fabric_name() const { return name_of_fabric(settings().fabric_id); }
 
   // Copies the files that make this fabric what it is to .fabric-NAME, before a new one's replace
   // them.

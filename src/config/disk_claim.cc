@@ -74,8 +74,8 @@ class Claim {
         records_(records),
         deliveries_(deliveries) {}
 
-  Status run() const {
-    const std::vector<std::string> marked = fabrics_marked_in(folder_);
+  Status run(const ReadOwner& read_owner) const {
+    std::vector<std::string> marked = fabrics_marked_in(folder_);
     if (marked.size() > 1) {
       return invalid(
           "{} holds the records of two fabrics, {} and {}; restore a copy into an empty folder",
@@ -88,8 +88,16 @@ class Claim {
           "`salt` cannot be read; copy both from another machine",
           folder_.string());
     }
+    const bool may_name_owner =
+        marked.empty() && read_owner && !entries_in(folder_, records_).empty();
+    const uint64_t owner = may_name_owner ? read_owner() : 0;
+    const bool is_own = owner == 0 ? owns_unmarked() : owner == cluster_.settings().fabric_id;
+    if (owner != 0 && !is_own) {
+      marked = {name_of_fabric(owner)};
+      check(make_mark(marked.front()), "cannot mark", folder_);
+    }
     if (marked.empty()) {
-      mark_unmarked();
+      mark_unmarked(is_own);
     } else if (marked.front() != self_) {
       set_aside(marked.front());
       fs::rename(mark_of(folder_, marked.front()), mark_of(folder_, self_));
@@ -103,13 +111,16 @@ class Claim {
   bool owns_unmarked() const { return cluster_.plan().id.empty(); }
 
   // The mark needs no sync of its own: a record is durable only once this folder has been synced.
-  void mark_unmarked() const {
+  bool make_mark(const std::string& fabric) const {
+    return Descriptor(open(mark_of(folder_, fabric).c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600))
+        .is_open();
+  }
+
+  void mark_unmarked(bool is_own) const {
     // Files that no record goes with were put there by the operator.
-    if (!owns_unmarked() && !entries_in(folder_, records_).empty()) set_aside(kUnmarked);
-    const fs::path mark = mark_of(folder_, self_);
-    const Descriptor made(open(mark.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
+    if (!is_own && !entries_in(folder_, records_).empty()) set_aside(kUnmarked);
     // Their owner can read its records without a mark, as from a disk that is full.
-    check(made.is_open() || owns_unmarked(), "cannot make", mark);
+    check(make_mark(self_) || is_own, "cannot mark", folder_);
   }
 
   void set_aside(const std::string& fabric) const {
@@ -149,9 +160,10 @@ class Claim {
   Names deliveries_;
 };
 
-Status claim(const Cluster& cluster, const fs::path& folder, Names records, Names deliveries) {
+Status claim(const Cluster& cluster, const fs::path& folder, Names records, Names deliveries,
+             const ReadOwner& read_owner) {
   try {
-    return Claim(cluster, folder, records, deliveries).run();
+    return Claim(cluster, folder, records, deliveries).run(read_owner);
   } catch (const fs::filesystem_error& error) {
     return Error{ErrorCode::kStorage,
                  fmt::format("cannot make {} this fabric's: {}", folder.string(), error.what())};
@@ -161,11 +173,11 @@ Status claim(const Cluster& cluster, const fs::path& folder, Names records, Name
 }  // namespace
 
 Status claim_node_directory(const Cluster& cluster, NodeId node) {
-  return claim(cluster, cluster.node_directory(node), kNotes, {});
+  return claim(cluster, cluster.node_directory(node), kNotes, {}, {});
 }
 
-Status claim_state_directory(const Cluster& cluster, NodeId node) {
-  return claim(cluster, cluster.state_directory(node), kRecords, kDeliveries);
+Status claim_state_directory(const Cluster& cluster, NodeId node, const ReadOwner& read_owner) {
+  return claim(cluster, cluster.state_directory(node), kRecords, kDeliveries, read_owner);
 }
 
 }  // namespace weft

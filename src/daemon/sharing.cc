@@ -1,7 +1,10 @@
 #include "daemon/sharing.h"
 
+#include <future>
+
 #include "config/disk_claim.h"
 #include "config/node_directory.h"
+#include "core/control/durable_control_client.h"
 #include "core/files/receiver_layout.h"
 #include "daemon/clients/keeper.h"
 #include "io/descriptor.h"
@@ -36,12 +39,25 @@ Status share_state_directory(const fs::path& state) {
   return {};
 }
 
+// The host's own Disk is not open before the directory is claimed, so this takes another.
+uint64_t read_fabric_id_in(const fs::path& state) {
+  std::promise<uint64_t> id;
+  const Result<std::unique_ptr<Disk>> disk = open_directory_disk(state);
+  if (!disk) return 0;
+  const auto reading = (*disk)->run(Instant(), [&id](Directory& directory) {
+    id.set_value(DurableControlClient::read_fabric_id(directory));
+    return Status();
+  });
+  return id.get_future().get();
+}
+
 }  // namespace
 
 Result<std::unique_ptr<Disk>> open_disk_of(const Cluster& cluster, NodeId host) {
   return open_directory_disk(cluster.state_directory(host), [&cluster, host] {
     Status prepared = prepare_state_directory(cluster, host);
-    if (prepared) prepared = claim_state_directory(cluster, host);
+    const auto read_owner = [&] { return read_fabric_id_in(cluster.state_directory(host)); };
+    if (prepared) prepared = claim_state_directory(cluster, host, read_owner);
     if (!prepared || !cluster.plan().is_shared) return prepared;
     return share_state_directory(cluster.state_directory(host));
   });

@@ -78,6 +78,14 @@ def test_a_new_fabric_starts_afresh_without_its_salt(used: Fabric) -> None:
     assert status_of(used)["drains"] == []
 
 
+def test_a_new_salt_makes_a_new_fabric_of_a_cluster_file_that_is_kept(used: Fabric) -> None:
+    (used.directory / "salt").write_text("ab" * 32)
+    used.up()
+    assert status_of(used)["drains"] == []
+    send(used, "later")
+    assert used.received(1, "weights").read_text() == "later"
+
+
 def test_a_node_that_cannot_tell_whose_its_disk_is_does_not_start(used: Fabric) -> None:
     make_like_an_old_release(used.directory)
     used.up()

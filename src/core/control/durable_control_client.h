@@ -4,6 +4,7 @@
 
 #include "core/base/durable_value.h"
 #include "core/control/control_client.h"
+#include "core/control/encoding.h"
 
 namespace weft {
 
@@ -22,6 +23,12 @@ class DurableControlClient {
             now, [](Directory& directory) { return DurableValue::read(directory, kName); })),
         client_(settings, self, seed, "", now) {
     follow_loading(now);
+  }
+
+  // For a job: the fabric that the saved copy names, or 0.
+  static uint64_t read_fabric_id(Directory& directory) {
+    const Result<DurableValue::Found> found = DurableValue::read(directory, kName);
+    return found && found->value ? fabric_of_record(*found->value) : 0;
   }
 
   // Both return a path set if there is a new one, which must be installed at once.

@@ -260,9 +260,14 @@ std::optional<SavedRecord> read_record(std::string_view bytes, const Shape& shap
   return SavedRecord{std::move(*config), record->plan(), std::move(cablings)};
 }
 
+uint64_t fabric_of_record(std::string_view bytes) {
+  const std::optional<pb::Record> record = parse_record(bytes);
+  return record ? record->fabric_id() : 0;
+}
+
 bool is_foreign_record(std::string_view bytes, uint64_t fabric_id) {
-  const std::optional<pb::Record> record = fabric_id == 0 ? std::nullopt : parse_record(bytes);
-  return record && record->fabric_id() != 0 && record->fabric_id() != fabric_id;
+  const uint64_t owner = fabric_id == 0 ? 0 : fabric_of_record(bytes);
+  return owner != 0 && owner != fabric_id;
 }
 
 }  // namespace weft
