@@ -15,7 +15,7 @@ A node can still fail in between, which is now exit status 4. A forced apply kee
 
 **The loser** is written as a DOT file before any host is told to replace it. It is not in the record, because two plans of 1 MiB exceed what etcd takes. The record has its path, and the digests of applied cablings, so a restart forgets no rival.
 
-**Tests.** `tests/system/test_restored_cablings.py` and `PartedCablingsTest`. `backups_erase_a_cabling.py` required the second apply to succeed, which no right mend allows. `NoneIsAppliedWhileAHostOfThePlanIsUnheard` is its case.
+**Tests.** `tests/system/test_restored_cablings.py` and `PartedCablingsTest`. `backups_erase_a_cabling.py` required the second apply to succeed, which no right mend allows. `NoneIsAppliedWhileAHostOfThePlanIsUnheard` is its case, and the script now shows what remains.
 
 **The cost.** One dead host holds up an apply until the operator adds the option. The controller's record grows by 13 bytes for each apply.
 
