@@ -9,6 +9,7 @@ from fabrics import PATIENCE, wait_for
 
 WELCOME, HELLO, REFUSAL, PING, JOIN, RECALL, SUBMIT, ABORT, LEAVE, FILE, FIND_CALLER = range(
     0x77656674 - 1, 0x77656674 + 10)
+VERSION = 4
 NO_SLOT = 0xffffffff
 INCARNATION, WEIGHT = 0x1234567890, 16
 MEMORY_BYTES = 64 << 30
@@ -77,7 +78,7 @@ def file_order(receiver, name, slot=1, timeout_ms=100_000):
 
 
 class RawClient:
-    def __init__(self, path, file=None, version=4):
+    def __init__(self, path, file=None, version=VERSION):
         self.file = file or make_memory()
         self.socket = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET)
         self.socket.connect(str(path))

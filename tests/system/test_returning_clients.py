@@ -42,7 +42,7 @@ def welcome_of_host1(fabric):
     """Empty if none comes. The last daemon's keeper may still hold its listener, which then accepts nobody."""
     try:
         with connection_of(0, fabric, 1) as connection, protocol.make_memory() as memory:
-            socket.send_fds(connection, [struct.pack("II", protocol.HELLO, 3)], [memory.fileno()])
+            socket.send_fds(connection, [struct.pack("II", protocol.HELLO, protocol.VERSION)], [memory.fileno()])
             return connection.recv(1024)
     except OSError:
         return b""
