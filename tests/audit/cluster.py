@@ -27,7 +27,7 @@ def read_header(frame):
     ip_length, source, *segments, kind, lane, offset = struct.unpack_from("!4xH6xH14x6H20xBB10xQ", frame)
     spines = [each - SPINE for each in segments if each & 0xf000 == SPINE]
     return {"from": source - HOST, "to": next(each - HOST for each in segments if each >= HOST),
-            "kind": kind & 0x1f, "lane": lane >> 5, "spine": spines[0] if spines else None,
+            "kind": kind & 0x1f, "lane": lane >> 4, "spine": spines[0] if spines else None,
             "length": IPV6_BYTES + ip_length - HEADER_BYTES, "offset": offset}
 
 

@@ -203,7 +203,7 @@ class Capture:
                             next((s - 0x8000 for s in segments if s >= 0x8000), None),
                             next((s - 0x2000 for s in segments if s & 0xF000 == 0x2000), None),
                             what & 31,
-                            lane >> 5,
+                            lane >> 4,
                             offset,
                             length - 56,
                         )
