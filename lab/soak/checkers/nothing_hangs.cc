@@ -32,13 +32,15 @@ class NothingHangs final : public Checker {
     const auto found = waiting_.find({host, request.id});
     if (found == waiting_.end()) return;
     Wait& wait = found->second;
+    wait.participants = request.participants;
+    wait.streams = static_cast<int>(request.schedule.outgoing.size());
     if (!std::exchange(wait.was_submitted, true)) note_move(request.id, now);
     if (std::exchange(wait.was_dropped, false)) wait.restarts.push_back(now);
   }
 
   void replanned(HostId host, const OperationId& id, Instant) override {
     const auto wait = waiting_.find({host, id});
-    if (wait != waiting_.end()) wait->second.progress = 0;
+    if (wait != waiting_.end()) wait->second.progress = wait->second.streams_finished = 0;
   }
 
   // What it has done since the last look would otherwise die with it.
@@ -84,6 +86,9 @@ class NothingHangs final : public Checker {
   struct Wait {
     const sim::Task* task;
     uint64_t progress = 0;
+    const Participants* participants = nullptr;  // Valid while the daemon has the operation.
+    int streams = 0;
+    uint64_t streams_finished = 0;
     uint64_t disk_steps = 0;
     uint64_t bytes_received = 0;  // By its host, for any operation.
     Instant looked_at{};
@@ -196,8 +201,16 @@ class NothingHangs final : public Checker {
       const bool has_received =
           changes(wait.bytes_received, host->counters().bytes_received) &&
           now - report.since_progress >= wait.looked_at - state_.plan.round_trip;
-      // A restarted sender learns again how far it had come, which is no progress.
-      return changes(wait.progress, std::max(wait.progress, report.bytes_done)) || has_received;
+      // A restarted sender learns again how far it had come, which is no progress. But one stream
+      // may finish, which it does only once, while the total is still below its old peak.
+      uint64_t finished = 0;
+      for (int stream = 0; stream < wait.streams; ++stream) {
+        finished += wait.participants->delivery(stream) == Delivery::kFinished ? 1 : 0;
+      }
+      const bool has_finished =
+          changes(wait.streams_finished, std::max(wait.streams_finished, finished));
+      return changes(wait.progress, std::max(wait.progress, report.bytes_done)) || has_received ||
+             has_finished;
     }
     return false;
   }
