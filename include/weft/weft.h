@@ -340,6 +340,13 @@ typedef struct weft_file_outcome {
 WEFT_API weft_status weft_ask_file(weft_client* client, const char* identity, int to_host,
                                    double timeout_seconds, weft_file_outcome* outcome);
 
+/* Asks this host's daemon, and not the receiver, whether a send has failed with no application
+ * there to be told. After WEFT_OK, `failure` is that send's error, with its message in
+ * weft_last_error, or WEFT_OK. Sending again, cancelling, or asking and finding the file saved
+ * clears the failure. */
+WEFT_API weft_status weft_find_file_failure(weft_client* client, const char* identity,
+                                            double timeout_seconds, weft_status* failure);
+
 /* Cancels a transfer from this host, whichever process began it, and even if it has failed or has
  * not begun. After WEFT_OK the state is WEFT_FILE_CANCELLED: the file has not appeared and never
  * will, and sends under this identity end with WEFT_ABORTED. Or it is WEFT_FILE_SAVED: too late.

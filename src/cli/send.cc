@@ -111,7 +111,7 @@ std::string describe(const weft_file_outcome& outcome) {
                      rounded_bytes(outcome.bytes_in_all));
 }
 
-ExitStatus report_outcome(const Transfer& transfer) {
+ExitStatus report_receivers_answer(const Transfer& transfer) {
   const Result<weft_file_outcome> outcome = ask(transfer);
   if (!outcome) return report(outcome.error());
   if (outcome->state == WEFT_FILE_UNKNOWN) {
@@ -125,6 +125,18 @@ ExitStatus report_outcome(const Transfer& transfer) {
   const bool is_saved = outcome->state == WEFT_FILE_SAVED;
   fmt::print("{}: {}\n", is_saved ? "saved" : "partial", describe(*outcome));
   return is_saved ? kSucceeded : kFailed;
+}
+
+// The receiver cannot tell a send that is under way from one that its sender has given up.
+ExitStatus report_outcome(const Transfer& transfer) {
+  const ExitStatus answered = report_receivers_answer(transfer);
+  weft_status failure = WEFT_OK;
+  const weft_status status = weft_find_file_failure(
+      transfer.client.get(), transfer.identity.c_str(), transfer.timeout_seconds, &failure);
+  if (status != WEFT_OK && answered != kSucceeded) return report(status_of(status).error());
+  if (failure == WEFT_OK) return answered;
+  fmt::print("failed: {}\n", weft_last_error());
+  return kFailed;
 }
 
 ExitStatus cancel(const Transfer& transfer) {

@@ -17,6 +17,7 @@ using nlohmann::json;
 // These limits keep the output to one screen. --json has everything.
 constexpr size_t kMostProblems = 10;
 constexpr size_t kMostOperations = 4;
+constexpr size_t kMostFailedSends = 4;
 
 // Errors quote tenants' words, such as the names of files.
 std::string text_of(const json& value) {
@@ -121,6 +122,23 @@ void print_operations(const json& operations) {
   print_rest(operations, kMostOperations);
 }
 
+void print_failed_sends(const json& senders) {
+  if (senders.empty()) return;
+  fmt::print("\nSends that failed while nobody waited\n");
+  size_t shown = 0;
+  size_t in_all = 0;
+  for (const auto& [sender, failures] : senders.items()) {
+    in_all += failures["count"].get<size_t>();
+    for (const json& send : failures["latest"]) {
+      if (shown == kMostFailedSends) break;
+      ++shown;
+      fmt::print("  {} from {} to {}, {} ago\n      {}\n", text_of(send["name"]), sender,
+                 text_of(send["to"]), rounded_seconds(send["age_s"]), text_of(send["error"]));
+    }
+  }
+  if (in_all > shown) fmt::print("  and {} more (see the senders' logs)\n", in_all - shown);
+}
+
 void print(const json& status) {
   print_heading(status);
   print_releases(status);
@@ -138,6 +156,7 @@ void print(const json& status) {
   }
   print_rest(problems, kMostProblems);
   print_operations(status["operations"]);
+  print_failed_sends(status.value("failed_sends", json::object()));
 }
 
 bool is_well(const json& status) {

@@ -572,6 +572,26 @@ weft_status weft_ask_file(weft_client* owner, const char* identity, int to_host,
   });
 }
 
+weft_status weft_find_file_failure(weft_client* owner, const char* identity, double timeout_seconds,
+                                   weft_status* failure) {
+  bool is_recorded = false;
+  const weft_status status = with_client(client_of(owner), [&](Client& client) -> Status {
+    if (failure == nullptr) return invalid("a null pointer was given for the answer");
+    Result<FileOrder> order = make_file_order(client, identity, client.host(), timeout_seconds);
+    if (!order) return order.error();
+    order->kind = MessageKind::kFindFileFailure;
+    const Result<Operation*> question = client.order_file(*order, "", {});
+    if (!question) return question.error();
+    client.wait(**question, kNever);
+    const Slot& slot = client.slot_of(**question);
+    is_recorded = slot.found == 1 && !slot.is_taken_back();
+    return client.release(**question);
+  });
+  if (status != WEFT_OK && !is_recorded) return status;
+  *failure = status;
+  return WEFT_OK;
+}
+
 weft_status weft_cancel_file(weft_client* owner, const char* identity, int to_host,
                              double timeout_seconds, weft_file_outcome* outcome) {
   return with_client(client_of(owner), [&](Client& client) {

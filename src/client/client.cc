@@ -547,14 +547,15 @@ Result<Operation*> Client::take_slot(Duration timeout) {
   Operation& operation = operations_[free_slots_.back()];
   free_slots_.pop_back();
   slot_of(operation).clear();
-  arena_.table().sends[operation.slot].clear();
   operation.is_active = true;
-  operation.started = clock_now();
+  // Strictly rising even on a coarse clock, since requests are repeated in this order.
+  operation.started = last_started_ = std::max(clock_now(), last_started_ + Duration(1));
   operation.timeout = timeout;
   return &operation;
 }
 
 void Client::free_slot(Operation& operation) {
+  if (operation.sends_file()) arena_.table().sends[operation.slot].clear();
   operation.loan.return_to(arena_);
   const std::shared_ptr<Membership> membership = std::move(operation.membership);
   operation = {this, operation.slot};

@@ -162,6 +162,7 @@ class Client {
 
   std::deque<Operation> operations_;  // By slot. Never shrinks, so a stale request can be told.
   std::vector<uint32_t> free_slots_;
+  Instant last_started_{};
   std::vector<Operation*> roll_calls_;
   MemberNumber members_made_ = 0;
   std::map<MemberNumber, std::shared_ptr<Membership>> memberships_;

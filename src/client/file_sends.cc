@@ -181,6 +181,7 @@ std::vector<Error> Client::take_failures_of_sends(bool again) {
     if (!failure || (operation.is_loss_reported && !again)) continue;
     failures.push_back(*failure);
     operation.is_loss_reported = true;
+    arena_.table().sends[operation.slot].has_unseen_failure = 0;
   }
   return failures;
 }

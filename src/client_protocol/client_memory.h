@@ -86,6 +86,7 @@ class Reply {
 
   Account& account() const { return *account_; }
   Slot& slot() const { return account_->memory->table().slots[slot_]; }
+  SendNotes& send_notes() const { return account_->memory->table().sends[slot_]; }
 
  private:
   Reply(std::shared_ptr<Account> account, uint32_t slot)

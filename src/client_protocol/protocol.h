@@ -48,6 +48,7 @@ enum class MessageKind : uint32_t {
   kNameJob,
   kFindHost,
   kOfferSend,
+  kFindFileFailure,
   kWelcome = kHello - 1,
 };
 
@@ -165,7 +166,8 @@ struct FormerMember {
 };
 
 // With the file's descriptor, sends it; without, asks what became of it. Tail: its name there.
-// With the kind kCancelFile, cancels it before asking.
+// With the kind kCancelFile, cancels it before asking. With kFindFileFailure, asks only this host
+// for a failure that it has recorded: the answer is then 1, with that error, or 0.
 struct FileOrder {
   MessageKind kind = MessageKind::kFile;
   uint32_t slot = 0;

@@ -150,11 +150,18 @@ class SendNotes {
   static constexpr size_t kTurnBytes = 120;
 
   // By the client, with the slot.
-  void clear() { turn_length_ = 0; }
+  void clear() {
+    turn_length_ = 0;
+    has_unseen_failure = 0;
+  }
 
   // By the daemon, for the next one: see FileRequest::turn.
   std::string turn() const;
   void set_turn(std::string_view turn);
+
+  // Set by the daemon, and cleared by the library when it tells the application. If the client goes
+  // before that, the daemon records the failure.
+  std::atomic<uint32_t> has_unseen_failure;
 
  private:
   std::atomic<uint32_t> turn_length_;  // Written last.

@@ -84,6 +84,22 @@ json discards_view(const LeaderTerm& term) {
   return reasons;
 }
 
+// By sender: how many sends have failed unseen in the last week, and the latest of them.
+json failed_sends_view(const LeaderTerm& term) {
+  json senders = json::object();
+  for (const NodeId host : term.poller().hosts()) {
+    const pb::Telemetry& telemetry = term.telemetry().node(host).telemetry;
+    for (const pb::Telemetry::FailedSend& send : telemetry.failed_sends()) {
+      senders[host.name()]["count"] = telemetry.failed_sends_in_all();
+      senders[host.name()]["latest"].push_back({{"name", send.name()},
+                                                {"to", host_name(send.receiver())},
+                                                {"age_s", send.age_seconds()},
+                                                {"error", send.error()}});
+    }
+  }
+  return senders;
+}
+
 // The members, and any other hosts that answer, under what each has reported.
 json hosts_by(const std::string& (pb::Telemetry::*read)() const, const LeaderTerm& term,
               Instant now) {
@@ -252,6 +268,7 @@ json status_view(const LeaderTerm& term, const Settings& settings, Instant now) 
           {"failed_links", failed_links_view(term)},
           {"drains", drains_view(term.config())},
           {"discards", discards_view(term)},
+          {"failed_sends", failed_sends_view(term)},
           {"keys", hosts_by(&pb::Telemetry::keys, term, now)},
           {"releases", hosts_by(&pb::Telemetry::release, term, now)},
           {"operations", operations_view(term, shape, now)},

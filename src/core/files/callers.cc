@@ -19,13 +19,23 @@ void Callers::leave(CallerId caller) {
   const auto left = calls_.extract(caller);
   if (left.empty()) return;
   Call& unawaited = calls_[kNoCaller];
+  unawaited.is_awaited = false;
   unawaited.timeout = std::max(unawaited.timeout, left.mapped().timeout);
   unawaited.made_at = std::max(unawaited.made_at, left.mapped().made_at);
 }
 
+bool Callers::is_awaited() const {
+  return std::ranges::any_of(calls_, [](const auto& entry) { return entry.second.is_awaited; });
+}
+
+Instant Callers::deadline_of(const Call& call, Instant last_progress) const {
+  return std::max(call.made_at, last_progress) +
+         (call.is_awaited ? call.timeout : std::max(call.timeout, patience_));
+}
+
 std::optional<Callers::Lapse> Callers::take_lapse(Instant last_progress, Instant now) {
   const auto over = std::ranges::find_if(
-      calls_, [&](const auto& entry) { return now >= entry.second.deadline(last_progress); });
+      calls_, [&](const auto& entry) { return now >= deadline_of(entry.second, last_progress); });
   if (over == calls_.end()) return std::nullopt;
   const Lapse lapse{over->first, over->second.timeout};
   calls_.erase(over);
@@ -35,7 +45,9 @@ std::optional<Callers::Lapse> Callers::take_lapse(Instant last_progress, Instant
 
 Instant Callers::deadline(Instant last_progress) const {
   Instant first = kNever;
-  for (const auto& [caller, call] : calls_) first = std::min(first, call.deadline(last_progress));
+  for (const auto& [caller, call] : calls_) {
+    first = std::min(first, deadline_of(call, last_progress));
+  }
   return first;
 }
 

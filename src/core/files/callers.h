@@ -21,6 +21,10 @@ class Callers {
 
   // Its call goes on, as one that nobody waits for.
   void leave(CallerId caller);
+  bool is_awaited() const;
+
+  // A call that nobody waits for lasts at least so long without progress.
+  void set_patience(Duration patience) { patience_ = patience; }
 
   // Removes a call whose time has run out. Those that nobody waits for go with it: they must not
   // act later for a request that an application has been told has failed.
@@ -38,12 +42,12 @@ class Callers {
     Duration timeout{};
     Instant made_at = Instant::min();
     HeadwayWatcher watcher;
-
-    Instant deadline(Instant last_progress) const {
-      return std::max(made_at, last_progress) + timeout;
-    }
+    bool is_awaited = true;
   };
 
+  Instant deadline_of(const Call& call, Instant last_progress) const;
+
+  Duration patience_{};
   std::map<CallerId, Call> calls_;
 };
 

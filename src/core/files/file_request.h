@@ -73,6 +73,7 @@ struct FileRequest {
   std::function<void(const std::string&)> note_turn;
 
   CallerId caller = kNoCaller;
+  bool is_awaited = true;       // False once the caller has gone.
   HeadwayWatcher note_headway;  // Called only while `caller` waits.
 
   // The file system of the source. Another may hold a file of the same version.

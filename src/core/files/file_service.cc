@@ -49,6 +49,13 @@ files::Answer bare_answer(files::Answer::State state) {
   return answer;
 }
 
+// After a mismatch, the file that is saved under the identity is another.
+bool settles(const FileCompletion& answer, const FailedSend& failure) {
+  const bool is_saved =
+      answer.progress.phase == FilePhase::kSaved && failure.error.code != ErrorCode::kMismatch;
+  return answer.status && (answer.action == FileAction::kCancel || is_saved);
+}
+
 Error identity_in_use() {
   return {ErrorCode::kMismatch,
           "another transfer, or another version of this file, is under way with this identity; "
@@ -79,13 +86,18 @@ void FileService::follow_loading(Instant now) {
     for (const FileCompletion& lapse : loader_.take_lapses(now)) completions_.push(lapse);
     return;
   }
-  for (const auto& [id, found] : *journals) {
-    if (auto file = OutgoingFile::resume(context_, id, found, now)) outgoing_[id] = std::move(file);
+  failures_.load(journals->failures, now);
+  for (const auto& [id, found] : journals->sends) {
+    failures_.forget(id, now);
+    auto file = OutgoingFile::resume(context_, id, found, failures_, now);
+    if (file) outgoing_[id] = std::move(file);
   }
   context_.needs_advancing |= !outgoing_.empty();
   for (const FileRequest& request : loader_.take_sends()) {
     Status taken = send(request, now);
-    if (!taken) completions_.push({.id = request.id, .status = taken, .only_for = request.caller});
+    if (taken) continue;
+    completions_.push({.id = request.id, .status = taken, .only_for = request.caller});
+    if (!request.is_awaited) failures_.add(failure_of(request, taken.error()), now);
   }
 }
 
@@ -101,7 +113,10 @@ Status FileService::send(const FileRequest& request, Instant now) {
     loader_.hold(request, now);
   } else {
     std::unique_ptr<OutgoingFile>& file = outgoing_[request.id];
-    if (!file) file = std::make_unique<OutgoingFile>(context_, request, now);
+    if (!file) {
+      failures_.forget(request.id, now);
+      file = std::make_unique<OutgoingFile>(context_, request, now);
+    }
     if (!file->join(request, now)) return identity_in_use();
     if (advance_sender(*file, now)) outgoing_.erase(request.id);
   }
@@ -119,6 +134,21 @@ void FileService::leave(TransferId id, FileAction action, CallerId caller) {
   } else if (const auto query = queries_.find({id, action}); query != queries_.end()) {
     query->second->leave(caller);
   }
+}
+
+bool FileService::make_room_for(UserId user, Instant now) {
+  std::map<UserId, size_t> places;
+  for (const auto& [id, file] : outgoing_) ++places[context_.share_of(file->user())];
+  const auto overdue =
+      std::ranges::find_if(outgoing_, [&, own = context_.share_of(user)](const auto& entry) {
+        const UserId share = context_.share_of(entry.second->user());
+        return entry.second->is_overdue(now) && (share == own || places[share] > places[own]);
+      });
+  if (overdue == outgoing_.end()) return false;
+  overdue->second->make_way(now);
+  advance_sender(*overdue->second, now);
+  outgoing_.erase(overdue);
+  return true;
 }
 
 std::optional<FileProgress> FileService::progress(TransferId id) const {
@@ -176,6 +206,7 @@ void FileService::advance(Instant now) {
   }
   turns_.advance(now);
   collector_.advance(now);
+  failures_.advance(now);
   while (!context_.background_jobs.empty() && context_.background_jobs.front()->poll(now)) {
     context_.background_jobs.pop();
   }
@@ -188,6 +219,10 @@ bool FileService::advance_query(FileQuery& query, Instant now) {
   for (const FileCompletion& answer : answers) {
     completions_.push(answer);
     if (answer.action == FileAction::kCancel) follow_cancellation(answer, query.receiver(), now);
+    if (const FailedSend* failure = failures_.find(answer.id);
+        failure != nullptr && failure->receiver == query.receiver() && settles(answer, *failure)) {
+      failures_.forget(answer.id, now);
+    }
   }
   if (!query.completion()) deadline_ = std::min(deadline_, query.deadline());
   return query.completion().has_value();
@@ -212,6 +247,7 @@ bool FileService::advance_sender(OutgoingFile& file, Instant now) {
   for (const FileCompletion& lapse : file.take_lapses()) completions_.push(lapse);
   if (file.completion()) {
     completions_.push(*file.completion());
+    if (auto failure = file.unseen_failure()) failures_.add_in_place_of_journal(*failure, now);
     return true;
   }
   deadline_ = std::min(deadline_, file.deadline());

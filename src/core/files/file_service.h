@@ -10,6 +10,7 @@
 
 #include "core/base/ring.h"
 #include "core/files/admission.h"
+#include "core/files/failed_sends.h"
 #include "core/files/file_context.h"
 #include "core/files/file_request.h"
 #include "core/files/garbage_collector.h"
@@ -49,6 +50,14 @@ class FileService {
   // The caller has gone. Its request goes on.
   void leave(TransferId id, FileAction action, CallerId caller);
 
+  // Those of which no application has been told.
+  FailedSends& failures() { return failures_; }
+  const FailedSends& failures() const { return failures_; }
+
+  // Frees a place by ending a send that nobody waits for, and that has outlasted its timeout. That
+  // is one of this user's share, or of a share with more places. Returns whether there was one.
+  bool make_room_for(UserId user, Instant now);
+
   // Nothing unless the transfer is under way.
   std::optional<FileProgress> progress(TransferId id) const;
 
@@ -69,8 +78,8 @@ class FileService {
     if (context_.needs_advancing) return now_;
     const Instant background_job =
         context_.background_jobs.empty() ? kNever : context_.background_jobs.front()->deadline();
-    return std::min(
-        {deadline_, background_job, turns_.deadline(), collector_.deadline(), loader_.deadline()});
+    return std::min({deadline_, background_job, turns_.deadline(), collector_.deadline(),
+                     loader_.deadline(), failures_.deadline()});
   }
 
  private:
@@ -94,6 +103,7 @@ class FileService {
   TurnIssuer turns_;
   GarbageCollector collector_;
   JournalLoader loader_;
+  FailedSends failures_{context_};
   Ring<FileCompletion> completions_;
   Instant now_;
   Instant deadline_ = kNever;

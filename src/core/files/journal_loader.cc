@@ -7,6 +7,7 @@
 #include <set>
 #include <utility>
 
+#include "core/files/failed_sends.h"
 #include "core/files/outgoing_file.h"
 
 namespace weft {
@@ -14,18 +15,19 @@ namespace {
 
 Result<JournalLoader::Journals> read_journals(Directory& directory) {
   JournalLoader::Journals journals;
+  if (auto found = DurableValue::read(directory, kFailedSendsName)) journals.failures = *found;
   const Result<std::vector<std::string>> names = directory.list(kSendingFolder);
   if (!names) return journals;
   for (const std::string& name : *names) {
     const TransferId id = std::strtoull(name.c_str(), nullptr, 16);
-    if (journals.contains(id)) continue;
+    if (journals.sends.contains(id)) continue;
     Result<DurableValue::Found> found = DurableValue::read(directory, journal_name(id));
-    if (found) journals[id] = std::move(*found);
+    if (found) journals.sends[id] = std::move(*found);
   }
   return journals;
 }
 
-FileCompletion failure_of(const FileRequest& request, Error error) {
+FileCompletion completion_of(const FileRequest& request, Error error) {
   return {.id = request.id, .status = std::move(error), .only_for = request.caller};
 }
 
@@ -47,7 +49,7 @@ std::optional<JournalLoader::Journals> JournalLoader::take_journals(Instant now)
 
 void JournalLoader::leave(CallerId caller) {
   for (Send& send : sends_) {
-    if (send.request.caller == caller) send.request.caller = kNoCaller;
+    if (send.request.caller == caller) send.request.is_awaited = false;
   }
 }
 
@@ -66,12 +68,12 @@ std::vector<FileCompletion> JournalLoader::take_lapses(Instant now) {
     if (now < deadline_of(send)) continue;
     const std::string message = fmt::format("{} cannot send {}: its disk does not respond",
                                             host_name(self_), send.request.source);
-    lapses.push_back(failure_of(send.request, {ErrorCode::kTimedOut, message, self_}));
+    lapses.push_back(completion_of(send.request, {ErrorCode::kTimedOut, message, self_}));
     failed.insert(send.request.id);
   }
   std::erase_if(sends_, [&](const Send& send) {
     return now >= deadline_of(send) ||
-           (send.request.caller == kNoCaller && failed.contains(send.request.id));
+           (!send.request.is_awaited && failed.contains(send.request.id));
   });
   return lapses;
 }
@@ -83,13 +85,14 @@ std::vector<FileCompletion> JournalLoader::abandon(const FileCompletion& cancell
     const FileRequest& request = send.request;
     if (request.id != cancellation.id || request.receiver != receiver) return false;
     failures.push_back(
-        failure_of(request, error_of_cancelled_send(self_, request.name, cancellation.status)));
+        completion_of(request, error_of_cancelled_send(self_, request.name, cancellation.status)));
     return true;
   });
   return failures;
 }
 
 Instant JournalLoader::deadline_of(const Send& send) const {
+  if (!send.request.is_awaited) return kNever;
   return std::max(send.made_at, last_progress_) + send.request.timeout;
 }
 

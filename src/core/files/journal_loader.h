@@ -14,7 +14,10 @@ namespace weft {
 // turn.
 class JournalLoader {
  public:
-  using Journals = std::map<TransferId, DurableValue::Found>;
+  struct Journals {
+    std::map<TransferId, DurableValue::Found> sends;
+    DurableValue::Found failures;  // See FailedSends.
+  };
 
   JournalLoader(Disk& disk, HostId self, Instant now);
 

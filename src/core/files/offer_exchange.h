@@ -52,6 +52,9 @@ class OfferExchange {
   // Offers at once and resets the backoff, because the receiver's answer is about to change.
   void offer_now(Instant now);
 
+  // Until the receiver next answers.
+  void offer_rarely() { gap_asked_for_ = kRarestOffers; }
+
   // Makes no offer before then, unless offer_now() is called.
   void pause(Instant until = kNever) { next_offer_ = until; }
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "core/files/garbage_collector.h"
 #include "core/files/receiver_layout.h"
 
 namespace weft {
@@ -24,6 +25,9 @@ constexpr int kMostRedos = 4;
 // A send behind others asks the receiver nothing unless they have got no turn for this part of its
 // timeout. Then it does, to find out for itself whether it should time out, and whom to blame.
 constexpr int kQuietPartOfTimeout = 8;
+
+// Of a send that nobody waits for. The receiver keeps its bytes for as long.
+constexpr Duration kPatience = GarbageCollector::kRetention;
 
 void set_digest(files::SenderJournal& journal, Digest digest) {
   journal.mutable_manifest()->set_digest_low(digest.low);
@@ -77,6 +81,12 @@ std::optional<HostKey> receiver_key_in(const files::SenderJournal& journal) {
   return journal.has_turn() ? std::optional<HostKey>(journal.receiver()) : std::nullopt;
 }
 
+FailedSend failure_of(const files::SenderJournal& journal, Error error) {
+  const auto [user, name] = split_full_name(journal.manifest().name());
+  return {journal.id(), static_cast<HostId>(journal.receiver()), user, std::string(name),
+          std::move(error)};
+}
+
 }  // namespace
 
 std::string journal_name(TransferId id) {
@@ -107,21 +117,30 @@ OutgoingFile::OutgoingFile(FileContext& context, files::SenderJournal journal, D
 }
 
 std::unique_ptr<OutgoingFile> OutgoingFile::resume(FileContext& context, TransferId id,
-                                                   const DurableValue::Found& found, Instant now) {
+                                                   const DurableValue::Found& found,
+                                                   FailedSends& failures, Instant now) {
   DurableValue record(context.disk, journal_name(id));
   record.adopt(found, now);
   files::SenderJournal journal;
   if (!found.value || !journal.ParseFromString(*found.value) || journal.id() != id ||
-      !journal.has_turn() || (journal.has_sender_key() && journal.sender_key() != context.key) ||
-      is_of_another_fabric(journal, context.settings.fabric_id) ||
-      !context.settings.shape.contains(NodeId::host(journal.receiver()))) {
+      (journal.has_sender_key() && journal.sender_key() != context.key) ||
+      is_of_another_fabric(journal, context.settings.fabric_id)) {
     // If it stays, the next incarnation finds it just as useless.
     context.background_jobs.push(record.erase(now));
+    return nullptr;
+  }
+  if (!journal.has_turn() || !context.settings.shape.contains(NodeId::host(journal.receiver()))) {
+    const std::string message = fmt::format(
+        "{} cannot send {}: {}; send it again", host_name(context.self), journal.source(),
+        journal.has_turn() ? "its receiver is no longer in the fabric"
+                           : "its daemon restarted before the receiver had answered");
+    failures.add_in_place_of_journal(failure_of(journal, {ErrorCode::kUnavailable, message}), now);
     return nullptr;
   }
   std::unique_ptr<OutgoingFile> file(new OutgoingFile(context, journal, std::move(record), now));
   file->is_journaled_ = journal.is_hashed();
   file->callers_.add(kNoCaller, Duration(journal.timeout_ticks()), now);
+  file->leave(kNoCaller);
   return file;
 }
 
@@ -143,7 +162,31 @@ bool OutgoingFile::join(const FileRequest& request, Instant now) {
   } else {
     turn_watchers_.push_back({request.caller, request.was_given_up, request.note_turn});
   }
+  is_outcome_seen_ = true;
+  is_late_for_turn_ = false;
+  if (!request.is_awaited) leave(request.caller);
   return true;
+}
+
+void OutgoingFile::leave(CallerId caller) {
+  callers_.leave(caller);
+  for (TurnWatcher& each : turn_watchers_) {
+    if (each.caller == caller) each.caller = kNoCaller;
+  }
+  is_outcome_seen_ = callers_.is_awaited() || is_given_up();
+  if (!is_outcome_seen_ && !journal_.has_turn()) record_.store(journal_.SerializeAsString());
+  context_.needs_advancing = true;
+}
+
+void OutgoingFile::make_way(Instant now) {
+  Error error = explain_timeout(timeout(), now);
+  error.message += " (given up, since another send needed its place)";
+  finish(std::move(error), now);
+}
+
+std::optional<FailedSend> OutgoingFile::unseen_failure() const {
+  if (is_outcome_seen_ || !completion_ || completion_->status) return std::nullopt;
+  return failure_of(journal_, completion_->status.error());
 }
 
 void OutgoingFile::take_source(const FileRequest& request, Instant now) {
@@ -163,6 +206,7 @@ void OutgoingFile::take_source(const FileRequest& request, Instant now) {
 }
 
 void OutgoingFile::abandon(const Status& cancellation, Instant now) {
+  is_outcome_seen_ = true;
   finish(error_of_cancelled_send(context_.self, journal_.manifest().name(), cancellation), now);
 }
 
@@ -230,11 +274,12 @@ Instant OutgoingFile::deadline() const {
 
 void OutgoingFile::finish(Status status, Instant now) {
   stream_.stop();
+  completion_ = FileCompletion{journal_.id(), std::move(status), FileAction::kSend, progress_};
+  if (unseen_failure()) return;  // Its journal stays until that is saved.
   // Should the journal outlive this, the next incarnation goes on in the same turn, and no harm is
   // done.
   context_.background_jobs.push(record_.erase(now));
   context_.background_jobs.push(context_.disk.sync(now));
-  completion_ = FileCompletion{journal_.id(), std::move(status), FileAction::kSend, progress_};
 }
 
 Payload OutgoingFile::read(const Range&, uint64_t at, int length) {
@@ -275,9 +320,22 @@ Status OutgoingFile::step(Instant now) {
   }
   note_disk_work(own_disks_progress(now));
   follow_earlier_sends(now);
+  // Trying again cannot open a file that only the application may open.
+  callers_.set_patience(is_given_up() || (needs_application_ && !opened_) ? Duration() : kPatience);
   if (Status awaited = fail_lapsed_callers(now); !awaited) return awaited;
   report_headway(now);
-  return offer_if_due(now);
+  Status offered = offer_if_due(now);
+  if (is_overdue(now)) go_on_alone(now);
+  return offered;
+}
+
+// A receiver may be away for hours, in which the send should cost other sends little.
+void OutgoingFile::go_on_alone(Instant now) {
+  is_late_for_turn_ |= !journal_.has_turn();
+  if (now - last_answer_ < timeout()) return;
+  stream_.stop();
+  buffer_.reset();
+  exchange_.offer_rarely();
 }
 
 Status OutgoingFile::offer_if_due(Instant now) {
@@ -310,6 +368,12 @@ void OutgoingFile::follow_earlier_sends(Instant now) {
   if (now < quiet_until) exchange_.pause(quiet_until);
 }
 
+bool OutgoingFile::is_given_up() const {
+  return !journal_.has_turn() && std::ranges::all_of(turn_watchers_, [](const TurnWatcher& each) {
+    return each.was_given_up && each.was_given_up();
+  });
+}
+
 // The turn was issued before this moment. So if an application still waits, the turn comes before
 // that of every send that begins after the application hears of a failure.
 Status OutgoingFile::take_turn(files::Turn turn, Instant now) {
@@ -318,11 +382,17 @@ Status OutgoingFile::take_turn(files::Turn turn, Instant now) {
     if (journal_.is_hashed()) note_disk_work(last_answer_);  // They will get theirs too.
     return {};
   }
-  const auto was_given_up = [](const TurnWatcher& each) {
-    return each.was_given_up && each.was_given_up();
-  };
-  if (std::ranges::all_of(turn_watchers_, was_given_up)) {
+  if (is_given_up()) {
+    is_outcome_seen_ = true;
     return local_trouble({ErrorCode::kAborted, "its application has given up waiting"});
+  }
+  // Hours may have passed since the call, in which the job may have gone on from another host.
+  if (is_late_for_turn_ && !position_.follows_no_stranger(turn)) {
+    return local_trouble(
+        {ErrorCode::kTimedOut,
+         fmt::format("{} first answered after the timeout, and has had a file of that name which "
+                     "may be newer; send it again if it is still wanted",
+                     host_name(receiver()))});
   }
   position_.add_earlier_incarnations(turn);
   keep_turn(turn, now);

@@ -8,6 +8,7 @@
 #include "core/base/durable_value.h"
 #include "core/files/callers.h"
 #include "core/files/disk_step.h"
+#include "core/files/failed_sends.h"
 #include "core/files/file_stream.h"
 #include "core/files/offer_exchange.h"
 #include "core/files/read_ahead.h"
@@ -20,8 +21,7 @@ std::string journal_name(TransferId id);  // Of a DurableValue.
 
 // The sender's end of a transfer. It gets a turn while it hashes the source, journals both, and
 // from then on does as the receiver's latest answer says. It keeps no offset: the receiver's is the
-// only one. Nothing is journaled without a turn, so no later incarnation takes one for a send that
-// has failed.
+// only one. A later incarnation never takes a turn by itself, since the send may have failed.
 class OutgoingFile final : private Storage {
  public:
   OutgoingFile(FileContext& context, const FileRequest& request, Instant now);
@@ -29,12 +29,22 @@ class OutgoingFile final : private Storage {
   // From the journal of an earlier incarnation. Null if that is torn: nothing was offered then.
   // Null too if it is another host's, which the receiver would take for a new transfer.
   static std::unique_ptr<OutgoingFile> resume(FileContext& context, TransferId id,
-                                              const DurableValue::Found& found, Instant now);
+                                              const DurableValue::Found& found,
+                                              FailedSends& failures, Instant now);
 
   // Returns false unless `request` asks for this very transfer. If it does, its time starts now.
   bool join(const FileRequest& request, Instant now);
 
-  void leave(CallerId caller) { callers_.leave(caller); }
+  // If no other caller waits, the send no longer ends at its timeout: it goes on trying for a day.
+  void leave(CallerId caller);
+
+  // Whether nobody waits for it, and it has made no progress for its timeout.
+  bool is_overdue(Instant now) const {
+    return !callers_.is_awaited() && now - last_progress_ >= timeout();
+  }
+
+  // Ends it with an error, because another send needs its place.
+  void make_way(Instant now);
 
   // Ends it with an error, after a cancellation that did not come too late.
   void abandon(const Status& cancellation, Instant now);
@@ -49,6 +59,9 @@ class OutgoingFile final : private Storage {
   Instant last_progress() const { return last_progress_; }
   const FileProgress& progress() const { return progress_; }
   const std::optional<FileCompletion>& completion() const { return completion_; }
+
+  // If it has failed, and no application knows of that.
+  std::optional<FailedSend> unseen_failure() const;
 
   // The failures of callers whose time has run out while others wait.
   std::vector<FileCompletion> take_lapses() { return std::exchange(lapses_, {}); }
@@ -77,6 +90,7 @@ class OutgoingFile final : private Storage {
   void hash(Instant now);
   void note_digest(Digest digest);
   void follow_earlier_sends(Instant now);
+  bool is_given_up() const;
   Status take_turn(files::Turn turn, Instant now);
   void keep_turn(const files::Turn& turn, Instant now);
   void enter(FilePhase phase, Instant now);
@@ -91,6 +105,7 @@ class OutgoingFile final : private Storage {
 
   Duration timeout() const { return callers_.shortest_timeout(); }
   void follow_callers();
+  void go_on_alone(Instant now);
   Instant waiting_since() const;
   Status fail_lapsed_callers(Instant now);
   Error explain_timeout(Duration timeout, Instant now) const;
@@ -101,6 +116,8 @@ class OutgoingFile final : private Storage {
   DurableValue record_;
   OfferExchange exchange_;
   Callers callers_;
+  bool is_outcome_seen_ = true;  // An application waits for it, or knows that the send has failed.
+  bool is_late_for_turn_ = false;  // It became overdue without one.
   std::vector<FileCompletion> lapses_;
   std::vector<TurnWatcher> turn_watchers_;  // One for each request, until there is a turn.
   SendOrder::Position position_;

@@ -15,6 +15,7 @@ constexpr size_t kMostLinkStates = 256;
 constexpr size_t kMostAwaitedHosts = 8;
 constexpr size_t kMostRanks = 16;
 constexpr int kMostSilentPaths = 16;
+constexpr size_t kMostFailedSends = 4;
 
 // Only traffic shows whether a path is still silent.
 constexpr Duration kSilenceIsNewsFor = 60s;
@@ -51,6 +52,19 @@ void report_discards(const Discards& discards, uint64_t stale, pb::Telemetry::Di
   out.set_replays(discards.replays);
   out.set_stale(stale);
   out.set_socket_overflows(discards.socket_overflows);
+}
+
+void report_failed_sends(const FailedSends& failures, Instant now, pb::Telemetry& telemetry) {
+  auto recent = failures.recent(now);
+  telemetry.set_failed_sends_in_all(recent.size());
+  recent.resize(std::min(recent.size(), kMostFailedSends));
+  for (const auto& [send, age] : recent) {
+    pb::Telemetry::FailedSend& out = *telemetry.add_failed_sends();
+    out.set_name(send->name);
+    out.set_receiver(send->receiver);
+    out.set_age_seconds(static_cast<float>(to_seconds(age)));
+    out.set_error(send->error.message);
+  }
 }
 
 const Path& path_of(const PathReport& report, const std::vector<Path>& paths) {
@@ -166,6 +180,7 @@ void Host::report(pb::Telemetry& telemetry, Instant now) const {
   }
   report_links(steering_.links(), own_leaf, now, telemetry);
   log_.report(telemetry, now);
+  report_failed_sends(files_.failures(), now, telemetry);
   traffic_.report(telemetry);
 
   for (OperationReport& operation : transport_.operations(now, kMostOperationsReported)) {

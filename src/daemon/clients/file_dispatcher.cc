@@ -1,10 +1,12 @@
 #include "daemon/clients/file_dispatcher.h"
 
 #include <fmt/core.h>
+#include <spdlog/spdlog.h>
 #include <sys/resource.h>
 
 #include <algorithm>
 
+#include "core/base/text.h"
 #include "core/files/file_stream.h"
 #include "io/clock.h"
 #include "io/disk/file_threads.h"
@@ -87,12 +89,26 @@ FileRequest request_of(const User& user, const FileOrder& order, std::string_vie
   request.note_receiver_key = [memory = reply.account().memory, slot = &reply.slot()](HostKey key) {
     slot->set_receiver_key(key);
   };
-  SendNotes& notes = reply.account().memory->table().sends[order.slot];
+  SendNotes& notes = reply.send_notes();
   request.turn = notes.turn();
   request.note_turn = [memory = reply.account().memory, &notes](const std::string& turn) {
     notes.set_turn(turn);
   };
   return request;
+}
+
+// The library may have ended an order that was offered a place, and then never gives it again.
+bool is_offer_open(const Slot& slot) {
+  const int32_t place = slot.found;
+  return !slot.is_concluded() &&
+         (place == kPlaceOffered || place == kPlaceClaimed || place == kPlaceBequeathed);
+}
+
+Error lost_with_client(const Daemon& daemon, const std::string& name) {
+  return {ErrorCode::kUnavailable,
+          fmt::format(
+              "{} cannot send {}: its application ended while it waited for a place; send it again",
+              daemon.name(), name)};
 }
 
 Slot::FileState state_of(FilePhase phase) {
@@ -102,6 +118,17 @@ Slot::FileState state_of(FilePhase phase) {
 }
 
 }  // namespace
+
+FileDispatcher::FileDispatcher(EventLoop& loop, const Daemon& daemon)
+    : daemon_(daemon),
+      proof_timer_(loop, [this, &loop] { follow_proofs(loop.now()); }),
+      line_timer_(loop, [this, &loop] { follow_line(loop.now()); }) {
+  daemon_.host.files().failures().set_listener([](const FailedSend& send) {
+    spdlog::warn(R"(event=send_failed name="{}" receiver={} user={} error="{}")",
+                 as_one_line(send.name), host_name(send.receiver), send.user,
+                 as_one_line(send.error.message));
+  });
+}
 
 // They must not use up the daemon's descriptors, since the kernel drops one that arrives when there
 // is none left. A tenant could mark all its orders so, and must not stop others' for good.
@@ -133,14 +160,17 @@ void FileDispatcher::order(const User& user, const FileOrder& order, std::string
     };
     for (auto& [number, each] : unproven_) mark(each);
     std::ranges::for_each(line_, mark);
+    for (auto [waiter, end] = waiters_.equal_range(request.id); waiter != end; ++waiter) {
+      waiter->second.is_cancelled |= waiter->second.failure.receiver == request.receiver;
+    }
   }
   // A timeout of 0 is refused by the file service, which says why.
   if (request.action == FileAction::kCancel || !source.is_open() || request.timeout == 0s) {
-    return submit(request, std::move(reply), true, now);
+    return submit(request, std::move(reply), now);
   }
   request.has_place = true;  // By the time that the file service sees it.
   const bool was_offered =
-      offer && offer.mapped().id == request.id && reply.slot().found != kPlaceWanted;
+      offer && offer.mapped().if_lost.id == request.id && reply.slot().found != kPlaceWanted;
   const bool is_newcomer = !was_offered && !daemon_.host.files().progress(request.id);
   const bool must_queue =
       is_newcomer && (!line_.empty() || offered_sequences().contains(sequence_of(request, reply)));
@@ -153,13 +183,12 @@ void FileDispatcher::order(const User& user, const FileOrder& order, std::string
 }
 
 void FileDispatcher::take_place(InLine order, Instant now) {
-  order.reply.slot().found = kPlaceTaken;
   DiskTaskOf<ProvenSource> proof = run_on<ProvenSource>(
       file_threads(), [file = order.source] { return prove_source(file); }, now);
   proof_timer_.set(proof->deadline());
   unproven_.emplace(++places_given_,
                     Unproven{std::move(order.request), std::move(order.reply), std::move(proof),
-                             now, order.user.share_id(), order.is_awaited, order.is_cancelled});
+                             now, order.user.share_id(), order.is_cancelled});
 }
 
 size_t FileDispatcher::places_used() const {
@@ -196,6 +225,15 @@ void FileDispatcher::join_line(const User& user, FileRequest request, Descriptor
 // As at a receiver, the progress of the sends that have places counts for those that wait.
 void FileDispatcher::follow_line(Instant now) {
   offer_places(now);
+  // For one order in each round, since the descriptor of a send that ends is not closed at once.
+  std::set<UserId> asked;
+  for (const InLine& order : line_) {
+    if (order.request.is_awaited && asked.insert(order.user.share_id()).second &&
+        !has_place_for(order.user, order.request)) {
+      daemon_.host.files().make_room_for(order.user.id(), now);
+    }
+  }
+  hand_out_completions();
   Instant ahead = std::max(daemon_.host.files().last_progress(), send_ended_at_);
   for (const auto& [number, order] : unproven_) ahead = std::max(ahead, order.advanced_at);
   line_.remove_if([&](InLine& order) {
@@ -205,30 +243,24 @@ void FileDispatcher::follow_line(Instant now) {
       order.advanced_at = ahead;
       order.reply.slot().set_last_progress(owner_of(order.request.id), {ahead});
     }
-    if (now < order.advanced_at + timeout) return false;
-    order.reply.slot().conclude(
+    if (!order.request.is_awaited || now < order.advanced_at + timeout) return false;
+    fail_send(
+        order.request, order.reply,
         Error{ErrorCode::kTimedOut,
               fmt::format("{} has no room for {}, and none of the files that it is sending has "
                           "advanced for {:g} s; check their receivers",
                           daemon_.name(), order.request.name, to_seconds(timeout)),
-              daemon_.self});
+              daemon_.self},
+        now);
     return true;
   });
   if (!line_.empty()) line_timer_.set(now + kLineCheckPeriod);
 }
 
-// The library may have ended an order meanwhile, and then never gives it again.
 std::set<FileDispatcher::Sequence> FileDispatcher::offered_sequences() {
+  std::erase_if(offered_, [](const auto& entry) { return !is_offer_open(*entry.first); });
   std::set<Sequence> sequences;
-  std::erase_if(offered_, [&](const auto& entry) {
-    const auto& [slot, offer] = entry;
-    const int32_t place = slot->found;
-    const bool is_open =
-        !slot->is_concluded() &&
-        (place == kPlaceOffered || place == kPlaceClaimed || place == kPlaceBequeathed);
-    if (is_open) sequences.insert(offer.sequence);
-    return !is_open;
-  });
+  for (const auto& [slot, offer] : offered_) sequences.insert(offer.sequence);
   return sequences;
 }
 
@@ -265,7 +297,8 @@ void FileDispatcher::offer_places(Instant now) {
       Slot& slot = order->reply.slot();
       slot.incarnation = 0;  // Its coming again is no sign of a restart.
       slot.found = kPlaceOffered;
-      offered_[&slot] = {sequence, order->request.id};
+      offered_[&slot] = {
+          sequence, failure_of(order->request, lost_with_client(daemon_, order->request.name))};
       held_up.insert(sequence);
     }
     order = line_.erase(order);
@@ -284,14 +317,14 @@ void FileDispatcher::follow_proofs(Instant now) {
     uint64_t& first = firsts[{request.user, request.receiver, request.name}];
     const Unproven* const earlier = unproven_.contains(first) ? &unproven_.at(first) : nullptr;
     if (const Status status = follow_proof(order, earlier, now); !status) {
-      order.reply.slot().conclude(status);
+      fail_send(request, order.reply, status.error(), now);
       unproven_.erase(number);
     } else if (order.proof != nullptr || first != 0) {
       if (first == 0) first = number;
       next = std::min(next, order.proof ? order.proof->deadline() : now + kLineCheckPeriod);
     } else {
       Unproven proven = std::move(unproven_.extract(number).mapped());
-      submit(std::move(proven.request), std::move(proven.reply), proven.is_awaited, now);
+      submit(std::move(proven.request), std::move(proven.reply), now);
     }
   }
   proof_timer_.set(next);
@@ -337,15 +370,44 @@ void FileDispatcher::cancel_unbegun(const FileCompletion& cancellation) {
   line_.remove_if(cancel);
 }
 
-void FileDispatcher::submit(FileRequest request, Reply reply, bool is_awaited, Instant now) {
+void FileDispatcher::submit(FileRequest request, Reply reply, Instant now) {
   // An earlier order's outcome, still in the queue, must not be taken for this one's.
   hand_out_completions();
-  if (is_awaited) request.caller = ++last_caller_;
+  request.caller = ++last_caller_;
+  const bool is_send = request.action == FileAction::kSend;
   if (Status taken = daemon_.host.files().send(request, now); !taken) {
-    return reply.slot().conclude(taken);
+    return is_send ? fail_send(request, reply, taken.error(), now) : reply.slot().conclude(taken);
   }
-  if (!is_awaited) return;
-  waiters_.emplace(request.id, Waiter{std::move(reply), request.action, request.caller});
+  if (is_send) reply.slot().found = kPlaceTaken;
+  if (!request.is_awaited) return;
+  waiters_.emplace(request.id, Waiter{std::move(reply), request.action, request.caller,
+                                      failure_of(request, {})});
+}
+
+void FileDispatcher::fail_send(const FileRequest& request, const Reply& reply, Error error,
+                               Instant now) {
+  if (request.is_awaited) return tell_of_failure(reply, failure_of(request, std::move(error)));
+  reply.slot().conclude(error);
+  if (!reply.slot().is_taken_back()) {
+    daemon_.host.files().failures().add(failure_of(request, std::move(error)), now);
+  }
+}
+
+void FileDispatcher::tell_of_failure(const Reply& reply, FailedSend failure) {
+  if (reply.slot().is_concluded()) return;
+  reply.send_notes().has_unseen_failure = 1;
+  reply.slot().conclude(failure.error);
+  failures_told_[&reply.account()][&reply.send_notes()] = std::move(failure);
+}
+
+void FileDispatcher::find_failure(const User& user, const FileOrder& order, Slot& slot) const {
+  const FailedSends& failures = daemon_.host.files().failures();
+  const FailedSend* const failure = failures.find(user.transfer_id(order.transfer));
+  slot.found = failure != nullptr ? 1 : 0;
+  if (failure != nullptr) return slot.conclude(failure->error);
+  if (failures.is_loaded()) return slot.conclude({});
+  slot.conclude(Error{ErrorCode::kUnavailable,
+                      fmt::format("{} has yet to read its disk; ask again", daemon_.name())});
 }
 
 void FileDispatcher::hand_out_completions() {
@@ -370,18 +432,43 @@ void FileDispatcher::complete(const FileCompletion& completion) {
     slot.file_state = state_of(completion.progress.phase);
     slot.file_bytes_saved = completion.progress.bytes_saved;
     slot.file_bytes_in_all = completion.progress.bytes_in_all;
-    slot.conclude(completion.status);
+    if (completion.action == FileAction::kSend && !completion.status &&
+        !waiter->second.is_cancelled) {
+      waiter->second.failure.error = completion.status.error();
+      tell_of_failure(waiter->second.reply, std::move(waiter->second.failure));
+    } else {
+      slot.conclude(completion.status);
+    }
     waiter = waiters_.erase(waiter);
   }
 }
 
-void FileDispatcher::forget(const Account& account) {
+void FileDispatcher::forget(const Account& account, Instant now) {
+  hand_out_completions();
+  for (const auto& [notes, failure] : failures_told_[&account]) {
+    const bool is_sent_again =
+        daemon_.host.files().progress(failure.id) && failure.error.code != ErrorCode::kMismatch;
+    if (notes->has_unseen_failure != 0 && !is_sent_again) {
+      daemon_.host.files().failures().add(failure, now);
+    }
+  }
+  failures_told_.erase(&account);
   std::erase_if(offered_, [&](const auto& entry) {
-    return std::get<const Account*>(entry.second.sequence) == &account;
+    const auto& [slot, offer] = entry;
+    if (std::get<const Account*>(offer.sequence) != &account) return false;
+    if (is_offer_open(*slot)) daemon_.host.files().failures().add(offer.if_lost, now);
+    return true;
   });
-  for (auto& [number, order] : unproven_) order.is_awaited &= &order.reply.account() != &account;
-  for (InLine& order : line_) order.is_awaited &= &order.reply.account() != &account;
-  line_.remove_if([](const InLine& order) { return !order.is_awaited && !order.source; });
+  const auto leave = [&](auto& order) {
+    order.request.is_awaited &= &order.reply.account() != &account;
+  };
+  for (auto& [number, order] : unproven_) leave(order);
+  std::ranges::for_each(line_, leave);
+  line_.remove_if([&](const InLine& order) {
+    if (order.request.is_awaited || order.source) return false;
+    fail_send(order.request, order.reply, lost_with_client(daemon_, order.request.name), now);
+    return true;
+  });
   std::erase_if(waiters_, [&](const auto& entry) {
     const auto& [id, waiter] = entry;
     if (&waiter.reply.account() != &account) return false;

@@ -19,28 +19,31 @@ namespace weft::clients {
 // A client's sends to one name reach the service in the order in which they came.
 class FileDispatcher {
  public:
-  FileDispatcher(EventLoop& loop, const Daemon& daemon)
-      : daemon_(daemon),
-        proof_timer_(loop, [this, &loop] { follow_proofs(loop.now()); }),
-        line_timer_(loop, [this, &loop] { follow_line(loop.now()); }) {}
+  FileDispatcher(EventLoop& loop, const Daemon& daemon);
 
   // Without a `source`, it is a question. If the file is to be sent, the descriptor is taken.
   void order(const User& user, const FileOrder& order, std::string_view name, Descriptor& source,
              Reply reply, Instant now);
   void hand_out_completions();
 
+  // Answers an order of the kind kFindFileFailure.
+  void find_failure(const User& user, const FileOrder& order, Slot& slot) const;
+
   // A bequeathed order that finds no place is always kept, with its descriptor, since nobody is
   // left to give it again. To bound those, its client must not be read while this is false.
   static bool has_room_for_bequests(const User& user);
 
-  // The client has gone. Its transfers go on, but not those whose descriptors it has kept.
-  void forget(const Account& account);
+  // The client has gone. Its transfers go on, but not those whose descriptors it has kept. The
+  // failures that it has not seen are recorded.
+  void forget(const Account& account, Instant now);
 
  private:
   struct Waiter {
     Reply reply;
     FileAction action = FileAction::kSend;
     CallerId caller = kNoCaller;
+    FailedSend failure;  // But for its error.
+    bool is_cancelled = false;
   };
 
   // An order whose descriptor another thread is examining, since its file system may be hung.
@@ -50,7 +53,6 @@ class FileDispatcher {
     DiskTaskOf<ProvenSource> proof;  // Null once it waits only for earlier sends to its name.
     Instant advanced_at;
     UserId share = kOperator;
-    bool is_awaited = true;
     bool is_cancelled = false;  // The receiver has yet to say whether that was in time.
   };
 
@@ -61,7 +63,6 @@ class FileDispatcher {
     User user;
     Instant advanced_at;
     std::shared_ptr<Descriptor> source;  // None if the client will give the order again.
-    bool is_awaited = true;
     bool is_cancelled = false;
   };
 
@@ -71,7 +72,7 @@ class FileDispatcher {
   // An order that has been offered a place, and that its client has yet to give again.
   struct Offered {
     Sequence sequence;
-    TransferId id = 0;
+    FailedSend if_lost;
   };
 
   static Sequence sequence_of(const FileRequest& request, const Reply& reply) {
@@ -91,11 +92,15 @@ class FileDispatcher {
   void follow_proofs(Instant now);
   Status follow_proof(Unproven& order, const Unproven* earlier, Instant now) const;
   void cancel_unbegun(const FileCompletion& cancellation);
-  void submit(FileRequest request, Reply reply, bool is_awaited, Instant now);
+  void submit(FileRequest request, Reply reply, Instant now);
+  void fail_send(const FileRequest& request, const Reply& reply, Error error, Instant now);
+  void tell_of_failure(const Reply& reply, FailedSend failure);
   void complete(const FileCompletion& completion);
 
   const Daemon& daemon_;
   std::multimap<TransferId, Waiter> waiters_;
+  // The latest in each of a client's slots, which says whether the application has seen it.
+  std::map<const Account*, std::map<const SendNotes*, FailedSend>> failures_told_;
   CallerId last_caller_ = kNoCaller;
   std::map<uint64_t, Unproven> unproven_;  // In the order in which they got their places.
   uint64_t places_given_ = 0;

@@ -61,6 +61,7 @@ bool Session::handle(Received& received, Instant now) {
       return leave(message, now);
     case MessageKind::kFile:
     case MessageKind::kCancelFile:
+    case MessageKind::kFindFileFailure:
       return order_file(received, now);
     case MessageKind::kFindCaller:
       return find_caller(message);
@@ -108,7 +109,7 @@ void Session::close(Instant now) {
     }
   }
   members_.clear();
-  if (account_ != nullptr) services_.files.forget(*account_);
+  if (account_ != nullptr) services_.files.forget(*account_, now);
 }
 
 void Session::refund(const Member& member) {
@@ -400,7 +401,9 @@ bool Session::order_file(Received& received, Instant now) {
   if (!order) return false;
   std::optional<Reply> reply = Reply::open(account_, order->slot);
   if (!reply) return false;
-  if (received.lost_attachment) {
+  if (order->kind == MessageKind::kFindFileFailure) {
+    services_.files.find_failure(user_, *order, reply->slot());
+  } else if (received.lost_attachment) {
     // Without its file the order would read as a question, whose answer is a success.
     reply->slot().conclude(out_of_descriptors(services_.daemon));
   } else {

@@ -1,0 +1,74 @@
+"""A send that nobody waits for goes on trying, and its failure is never lost."""
+import resource
+import socket
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from c_api import Library
+from fabrics import Fabric, wait_for
+from local_protocol import SUCCEEDED, RawClient, file_order
+
+ROUTE = ("--id", "step9", "--from", "host0", "--to", "host3")
+
+
+@pytest.fixture
+def source(tmp_path: Path) -> Path:
+    (tmp_path / "weights").write_text("step 9")
+    return tmp_path / "weights"
+
+
+def leave_a_send(fabric: Fabric, library: Library, source: Path) -> None:
+    """To a receiver that is down. Returns once it has outlasted its timeout."""
+    fabric.run("fault", "kill", "host3")
+    client = library.connect(fabric.socket(0))
+    client.send_file("step9", 3, source, "step9", 2.0)
+    client.close()
+    fabric.run("send", "--ask", *ROUTE, "--timeout", "2.2s", status=1)
+
+
+def ask(fabric: Fabric) -> subprocess.CompletedProcess:
+    return fabric.run("send", "--ask", *ROUTE, status=None)
+
+
+def test_it_arrives_after_an_outage_that_is_longer_than_its_timeout(fabric: Fabric, library: Library, source: Path) -> None:
+    leave_a_send(fabric, library, source)
+    fabric.run("fault", "heal")
+    wait_for(fabric.received(3, "step9").exists, "the file")
+
+
+def test_its_failure_is_shown_until_it_is_sent_again(fabric: Fabric, library: Library, source: Path) -> None:
+    fabric.received(3, "step9").mkdir(parents=True)
+    leave_a_send(fabric, library, source)
+    fabric.run("fault", "heal")
+    wait_for(lambda: "\nfailed: " in ask(fabric).stdout, "the failure")
+    fabric.run("fault", "kill", "host0")
+    fabric.run("fault", "heal")
+    wait_for(lambda: "step9 from host0 to host3" in fabric.run("status", status=None).stdout, "the status to show it")
+    assert "\nfailed: " in ask(fabric).stdout
+
+    fabric.received(3, "step9").rmdir()
+    fabric.run("send", source, "--as", "step9", *ROUTE)
+    assert ask(fabric).returncode == 0
+    wait_for(lambda: "step9" not in fabric.run("status", status=None).stdout, "the status to drop it")
+
+
+def test_so_is_one_that_its_client_never_looked_at(fabric: Fabric, source: Path) -> None:
+    client = RawClient(fabric.socket(0))
+    with open(source, "rb") as file:
+        socket.send_fds(client.socket, [file_order(3, b"../step9")], [file.fileno()])
+    assert wait_for(lambda: client.memory.outcome(1), "the outcome") != SUCCEEDED
+    client.socket.close()
+    wait_for(lambda: "../step9 from host0" in fabric.run("status", status=None).stdout, "the status to show it")
+
+
+def test_sends_to_a_dead_host_do_not_keep_all_places(fabric: Fabric, library: Library, source: Path) -> None:
+    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+    fabric.run("fault", "kill", "host3")
+    for first in range(0, 1024, 32):
+        client = library.connect(fabric.socket(0))
+        for name in map(str, range(first, first + 32)):
+            client.send_file(name, 3, source, name, 2.0)
+        client.close()
+    library.connect(fabric.socket(0)).send_file("sound", 2, source, "sound").wait()

@@ -1,0 +1,109 @@
+// A send that nobody waits for goes on trying, and leaves a record if it fails.
+
+#include "unit/node/file_transfer.h"
+
+#include <gmock/gmock.h>
+
+namespace weft {
+namespace {
+
+using testing::HasSubstr;
+
+class UnawaitedFile : public FileTransfer {
+ protected:
+  UnawaitedFile() { request_.timeout = 5ms; }
+
+  void begin_and_leave(uint64_t bytes_saved) {
+    begin(20 * kMegabyte);
+    run_until_saved(bytes_saved);
+    sender().leave(request_.id, FileAction::kSend, request_.caller);
+  }
+
+  void lose_the_receiver_for_long() {
+    kill(kReceiver);
+    run_for(4 * request_.timeout);
+  }
+
+  std::string recorded() {
+    const FailedSend* failure = sender().failures().find(request_.id);
+    return failure != nullptr ? failure->error.message : "";
+  }
+};
+
+TEST_F(UnawaitedFile, OutlastsItsTimeoutAndARestartOfItsSender) {
+  begin_and_leave(kMegabyte);
+  lose_the_receiver_for_long();
+  restart(kSender);
+  lose_the_receiver_for_long();
+  start(kReceiver);
+  expect_delivery();
+  EXPECT_EQ(recorded(), "");
+}
+
+TEST_F(UnawaitedFile, TakesAFreeNameHoweverLateTheReceiverFirstAnswers) {
+  begin_and_leave(0);
+  lose_the_receiver_for_long();
+  start(kReceiver);
+  expect_delivery();
+}
+
+TEST_F(UnawaitedFile, ButThenReplacesNoFileSinceThatMayBeNewer) {
+  begin(1000);
+  expect_delivery();
+  ++request_.id;
+  begin_and_leave(0);
+  lose_the_receiver_for_long();
+  start(kReceiver);
+  EXPECT_FALSE(finish().status);
+  EXPECT_THAT(recorded(), HasSubstr("may be newer"));
+  EXPECT_EQ(received()->size(), 1000);
+}
+
+TEST_F(UnawaitedFile, IsRecordedIfItsDaemonRestartsBeforeItHasATurn) {
+  kill(kReceiver);
+  begin_and_leave(0);
+  run_for(2ms);
+  restart(kSender);
+  EXPECT_THAT(recorded(), HasSubstr("restarted"));
+}
+
+TEST_F(UnawaitedFile, KeepsItsFailureThroughAPowerCutAtAnyMoment) {
+  for (Duration after{}; after < 1ms; after += 50us) {
+    ++request_.id;
+    acknowledged_ = 0;
+    begin_and_leave(kMegabyte);
+    disk(kReceiver).set_capacity(0);
+    ASSERT_FALSE(finish(request_).status);
+    run_for(after);
+    cut_power(kSender);
+    start(kSender);
+    run_for(3ms);
+    ASSERT_THAT(recorded(), HasSubstr("cannot save")) << to_seconds(after);
+    EXPECT_TRUE(disk(kSender).paths_under("transfers/sending/").empty());
+    disk(kReceiver).set_capacity(1000 * kMegabyte);
+    restart(kSender);
+  }
+  ASSERT_TRUE(send(request_).status);
+  EXPECT_EQ(recorded(), "");
+}
+
+TEST_F(UnawaitedFile, MakesWayOnlyOnceItIsOverdue) {
+  begin_and_leave(kMegabyte);
+  EXPECT_FALSE(sender().make_room_for(kOperator, now_));
+  lose_the_receiver_for_long();
+  EXPECT_TRUE(sender().make_room_for(kOperator, now_));
+  EXPECT_EQ(sender().places_used(), 0);
+  EXPECT_THAT(recorded(), HasSubstr("needed its place"));
+}
+
+TEST_F(UnawaitedFile, NoUserPushesOutAnothersRecord) {
+  FailedSends& failures = sender().failures();
+  for (TransferId id = 0; id <= FailedSends::kMost; ++id) {
+    failures.add({.id = id, .user = id == 0 ? kOperator : 2001}, now_);
+  }
+  EXPECT_NE(failures.find(0), nullptr);
+  EXPECT_EQ(failures.find(1), nullptr);
+}
+
+}  // namespace
+}  // namespace weft
