@@ -23,3 +23,24 @@ A second tester measured the first: with 256 such groups of 16 hosts at 10 Mb/s,
 
 **A second tester** found that a Python script that keeps a shared array still lost its abort in an outage of 1 s, since it never disconnects.
 Now `weft_prepare_exit` waits likewise. The test is `test_a_process_that_ends_without_disconnecting_waits_as_long_for_its_abort`.
+
+## A log that the next daemon reads (F26)
+
+The reason must outlive both processes, so the client has to write it to a file. Clients could write to none of the six beside the socket.
+
+| option | verdict |
+|---|---|
+| wait longer | any bound is too short for some outage, and too long for a crashed job |
+| take every rank that vanished for one that aborted | fails groups whose rank left in order, and loses the reason |
+| let clients write to `presence` or `failures` | tenants could erase each other's aborts, and read their groups' keys |
+| a file for each user, beside the socket | a tenant could fill the daemon's disk through it |
+| the same, but a tenant's is a link into `/dev/shm` | chosen |
+
+The daemon passes the file with its welcome. The library appends every abort, since a frozen daemon may die with one unread in its socket. When the ledger finds
+that a rank went unseen, the daemon reads the logs and hands that group's failure to the reminders. The wait of 5 s is gone.
+
+**Cost.** One descriptor for each client, four system calls for each abort, and 4 MiB at most for each user. The others hear about 0.75 s after the daemon is back.
+A power cut of the aborting host may lose the record, which is not synced; those who wait for that rank then fail without the reason.
+
+**Tests.** The two tests of the wait are replaced by three in `test_departures.py` and one in `test_tenants_aborts.py`, in which the daemon returns only after the client has gone.
+The old script in `tests/open_bugs` counted on the wait: without it, it asks the other ranks 4.3 s into an outage of 7 s, when nobody can know yet.

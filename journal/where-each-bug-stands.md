@@ -34,7 +34,7 @@ About seventy have an entry that is marked **N**, and are mended, as are H21, H5
 | [W20](w20-no-cabling-without-every-host.md) | rival cablings after everything was restored from a backup | mended in 0.4.0, unless the backup's whole plan is restored |
 | [H51](n-a-source-rewritten-early.md) | a send waits without a timeout for the sync of a source on a hung disk | brought by the mend of a wrong file, which was worse; not tried |
 | [F25](n-a-long-gather.md) | a gather behind a broadcast with a longer timeout | tried, and narrowed |
-| [F26](n-an-abort-lost-with-its-rank.md) | an abort whose daemon stays down for over 5 s | tried, and narrowed |
+| [F26](n-an-abort-lost-with-its-rank.md) | an abort whose daemon stays down for over 5 s | mended in 0.4.0 |
 | [F27](f27-a-tenants-ranks-run-out-of-requests.md) | about 15 busy PyTorch ranks of a tenant on one host | tried, and narrowed |
 | [F35](f35-a-restore-without-access-lists.md) | a restore that drops access lists | mended in 0.4.0 |
 | [T18](t18-verdicts-among-many-faults.md) | verdicts among many lasting faults | tried and failed: the mend broke another seed |

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <thread>
 
+#include "client_protocol/abort_log.h"
 #include "client_protocol/group_key.h"
 #include "core/base/random.h"
 #include "core/collective/opening.h"
@@ -234,13 +235,7 @@ void Client::set_timeout(Membership& membership, Duration timeout) {
 }
 
 void Client::abort(Membership& membership, const Error& error) {
-  // Long enough for a restart, and short enough for a process that wants to exit.
-  constexpr Duration kLongestWaitToTell = 5s;
   const std::lock_guard lock(mutex_);
-  if (!membership.failure) {
-    const Instant until = clock_now() + std::min(membership.timeout, kLongestWaitToTell);
-    aborts_matter_until_ = std::max(aborts_matter_until_, until);
-  }
   fail(membership, error);
 }
 
@@ -248,6 +243,7 @@ void Client::fail(Membership& membership, const Error& error) {
   if (!membership.failure) {
     membership.failure = error;
     send({encode(Abort{.code = error.code, .member = membership.number}, error.message)});
+    append_abort(link_.abort_log(), {membership.key, membership.roster.hosts(), error});
   }
   if (!link_.is_up()) fail_unfinished(membership, *membership.failure);
 }

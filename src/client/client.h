@@ -137,7 +137,6 @@ class Client {
   void reintroduce();
   void watch_silence(Instant now);
   void give_up(const Error& error, bool daemon_may_wake);
-  void await_daemon_for_aborts();
   void drain_backlog();
   void bequeath_backlog();
   uint64_t messages_unread() const;
@@ -193,7 +192,6 @@ class Client {
   Duration retry_delay_{};
   std::optional<Instant> silent_since_;
   std::optional<Instant> lost_at_;  // The daemon, and none that has come since has answered.
-  Instant aborts_matter_until_{};   // Until then, disconnecting waits for a daemon that is down.
   uint64_t heartbeat_ = 0;
   uint64_t messages_read_ = 0;
   uint64_t read_before_welcome_ = 0;  // By earlier daemons.

@@ -114,6 +114,7 @@ bool DaemonLink::is_hung_up() const {
 }
 
 Result<std::optional<Welcome>> DaemonLink::read() {
+  if (!is_up_) occupy_standard_descriptors();  // The welcome brings a descriptor.
   std::array<char, 1024> buffer;
   Received received = receive_message(socket_.get(), buffer);
   // A daemon that closes with our hello unread resets the socket, and its reason comes after that.
@@ -124,6 +125,7 @@ Result<std::optional<Welcome>> DaemonLink::read() {
   refusal_.reset();
   if (welcome && welcome->kind == MessageKind::kWelcome && rest.empty() && !is_up_) {
     is_up_ = true;
+    if (received.attachment.is_open()) abort_log_ = std::move(received.attachment);
     return welcome;
   }
   close();

@@ -44,6 +44,9 @@ class DaemonLink {
   bool is_up() const { return is_up_; }
   bool is_hung_up() const;  // The daemon has gone, and read() has yet to find that.
 
+  // From the last daemon that passed one: see abort_log.h.
+  const Descriptor& abort_log() const { return abort_log_; }
+
   // Closes the link on an error, which includes the daemon having gone.
   Result<std::optional<Welcome>> read();
   // Why the last daemon that answered has turned this client away, if it has.
@@ -77,6 +80,7 @@ class DaemonLink {
   std::filesystem::path path_;
   std::shared_ptr<const Descriptor> memory_;
   Descriptor socket_;
+  Descriptor abort_log_;
   Descriptor presence_file_;
   Presence presence_;
   std::optional<uid_t> daemon_user_;

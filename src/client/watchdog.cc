@@ -80,7 +80,6 @@ Client::~Client() {
   }
   lock.unlock();
   await_delivery_of_files(kNever);
-  await_daemon_for_aborts();
   lock.lock();
   is_stopping_ = true;
   wake_keeper();
@@ -97,9 +96,6 @@ void Client::prepare_exit() {
   for (const Operation* operation : unfinished()) {
     if (operation->sequence) abort_for_leaving(*operation->membership);
   }
-  lock.unlock();
-  await_daemon_for_aborts();
-  lock.lock();
   const Instant deadline = clock_now() + kLongestParting;
   while (!link_.in_backlog(MessageKind::kAbort).empty() && clock_now() < deadline) {
     lock.unlock();
@@ -137,17 +133,6 @@ bool Client::is_about_to_give_up(Instant now) {
            const Duration silence = now - std::max(*silent_since_, operation->started);
            return silence >= std::max(operation->timeout, kShortestFreeze) * 3 / 4;
          });
-}
-
-// The watchdog repeats them to the next daemon. Otherwise that would take their ranks for orderly
-// leavers, and the groups would not fail.
-void Client::await_daemon_for_aborts() {
-  std::unique_lock lock(mutex_);
-  while (!broken_ && clock_now() < aborts_matter_until_ && (!link_.is_up() || link_.is_hung_up())) {
-    lock.unlock();
-    std::this_thread::sleep_for(kPartingGlance);
-    lock.lock();
-  }
 }
 
 // The daemon takes a rank for dead unless it hears that it has left.

@@ -25,6 +25,7 @@ inline constexpr uint32_t kProtocolVersion = 4;
 inline constexpr int kMostRanks = 1 << kRankBits;
 inline constexpr size_t kLongestMessage = kMostRanks * sizeof(HostId) + 256;
 inline constexpr size_t kLongestJobName = 64;
+inline constexpr size_t kLongestReason = 500;   // Of an abort. The rest is cut off.
 inline constexpr size_t kLongestTypeName = 48;  // It must fit in an operation's description.
 inline constexpr uint32_t kNoSlot = 0xffffffff;
 
@@ -77,7 +78,7 @@ struct Refusal {
   std::array<std::byte, 44> unused{};
 };
 
-// The answer to a client that is admitted.
+// The answer to a client that is admitted, with the descriptor of its user's log of aborts.
 struct Welcome {
   MessageKind kind = MessageKind::kWelcome;
   int host = 0;

@@ -92,7 +92,8 @@ Result<std::unique_ptr<HostDaemon>> HostDaemon::start(EventLoop& loop, const Clu
   if (!server) return server.error();
   daemon->clients_ = std::move(*server);
   daemon->clients_->keep_ranks_in(
-      {volumes_of_ledger(directory), std::move(presences), self, loop.refresh_now()});
+      {volumes_of_ledger(directory), std::move(presences), self, loop.refresh_now()},
+      directory / "aborts");
   if (salt) {
     daemon->clients_->keep_fills_in(
         map_notes(directory / "fills", clients::HoleFiller::words_for_notes()));

@@ -4,7 +4,6 @@ import signal
 import socket
 import subprocess
 import sys
-import threading
 import time
 from ctypes import byref, c_int
 from pathlib import Path
@@ -12,8 +11,8 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from c_api import ABORTED, OK, PEER_LOST, PENDING, Failure, check_sum, failure_of, wait_all
-from fabrics import PATIENCE, wait_for
+from c_api import ABORTED, OK, PEER_LOST, PENDING, Failure, Library, Rank, Request, check_sum, failure_of, wait_all
+from fabrics import PATIENCE, Fabric, wait_for
 
 pytestmark = pytest.mark.sanitized
 
@@ -173,7 +172,9 @@ from c_api import Library
 client = Library(sys.argv[1]).connect(os.environ["WEFT_SOCKET"])
 rank = client.join(bytes.fromhex(sys.argv[2]), 1, [0, 1], 1800)
 print("joined", flush=True)
-sys.stdin.readline()
+if sys.stdin.readline().strip() == "abort":
+    rank.abort("the loss is NaN")
+    os.kill(os.getpid(), 9)
 rank.send(np.zeros(1, np.int32), 0).wait()
 """
 
@@ -304,28 +305,27 @@ def test_an_abort_keeps_its_reason_if_the_rank_leaves_while_its_daemon_is_down(f
     assert failure.status == ABORTED and "the loss is NaN" in str(failure)
 
 
-def test_so_it_does_if_the_rank_disconnects_before_the_daemon_is_back(fabric, library):
-    stayer, leaver = library.form(fabric, HOSTS[:2], TIMEOUT)
-    stop_daemon(fabric, 1)
-    healing = threading.Timer(0.2, fabric.run, ("fault", "heal"))
-    healing.start()
-    began = time.monotonic()
+def check_that_an_abort_outlives_its_client(fabric: Fabric, ranks: list[Rank], fault: str) -> None:
+    """The last rank is on host3. The others exchange nothing with it, so only the abort can fail them."""
+    *stayers, leaver = ranks
+    fabric.run("fault", fault, "host3")
     leaver.abort("the loss is NaN")
     leaver.client.close()
-    waited = time.monotonic() - began
-    healing.join()
-    if waited >= 5:
-        pytest.skip("this machine took longer to start a daemon than disconnecting waits")
-    failure = failure_of(lambda: stayer.receive(word(), 1).wait(SOON))
+    stop_daemon(fabric, 3)
+    fabric.run("fault", "heal")
+    failure = failure_of(lambda: stayers[0].receive(word(), 1).wait(SOON))
     assert failure.status == ABORTED and "the loss is NaN" in str(failure)
 
 
-def test_a_process_that_ends_without_disconnecting_waits_as_long_for_its_abort(fabric, library):
-    """So does a Python script that keeps a shared array."""
-    _, leaver = library.form(fabric, HOSTS[:2], TIMEOUT)
-    library.call("group_set_timeout", leaver.handle, 1.0)  # It waits no longer than that.
+@pytest.mark.parametrize("fault", ["kill", "pause"])
+def test_so_it_does_if_the_rank_disconnects_before_the_daemon_is_back(fabric: Fabric, library: Library, fault: str) -> None:
+    check_that_an_abort_outlives_its_client(fabric, library.form(fabric, HOSTS, TIMEOUT), fault)
+
+
+def test_and_if_its_process_is_killed_right_after_the_abort(fabric: Fabric, waiting: tuple[Request, subprocess.Popen]) -> None:
+    receiving, other = waiting
     stop_daemon(fabric, 1)
-    began = time.monotonic()
-    leaver.abort("the loss is NaN")
-    library.call("prepare_exit", leaver.client.handle)
-    assert time.monotonic() - began >= 1
+    other.communicate("abort\n", PATIENCE)
+    fabric.run("fault", "heal")
+    failure = failure_of(lambda: receiving.wait(SOON))
+    assert failure.status == ABORTED and "the loss is NaN" in str(failure)

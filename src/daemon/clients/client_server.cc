@@ -113,7 +113,8 @@ void ClientServer::keep_failures_in(FailureLog log) {
   expire();
 }
 
-void ClientServer::keep_ranks_in(RankLedger ledger) {
+void ClientServer::keep_ranks_in(RankLedger ledger, const std::filesystem::path& aborts) {
+  aborts_.keep_in(aborts);
   groups_.keep_ranks_in(std::move(ledger));
   expire();
 }
@@ -176,13 +177,13 @@ bool ClientServer::accept_client() {
   if ((*user)->is_tenant()) connection.kept = Kept((*user)->id(), socket, Kept::Kind::kOwnSocket);
   connection.session = std::make_unique<Session>(
       std::move(socket), **user,
-      Session::Services{daemon_, groups_, files_, reclaimer_, next_expiry_, holes_.get()});
+      Session::Services{daemon_, groups_, files_, aborts_, reclaimer_, next_expiry_, holes_.get()});
   watch(connection);
   return true;
 }
 
 Result<User*> ClientServer::identify(int socket) {
-  if (is_peer_trusted(socket)) return &users_[kOperator];
+  if (is_peer_trusted(socket)) return &user_with(kOperator);
   if (!salt_) {
     return Error{ErrorCode::kUnavailable,
                  fmt::format("it serves only user {} and root: run as that user, or have the "
@@ -191,8 +192,12 @@ Result<User*> ClientServer::identify(int socket) {
   }
   const Result<uid_t> tenant = user_of_peer(socket);
   if (!tenant) return tenant.error();
-  if (!users_.contains(*tenant)) users_.try_emplace(*tenant, *tenant, *salt_, share_of(*tenant));
-  return &users_.at(*tenant);
+  return &user_with(*tenant);
+}
+
+User& ClientServer::user_with(UserId id) {
+  if (id != kOperator && !users_.contains(id)) users_.try_emplace(id, id, *salt_, share_of(id));
+  return users_[id];
 }
 
 std::shared_ptr<Share> ClientServer::share_of(UserId tenant) {
@@ -321,8 +326,23 @@ void ClientServer::stop_overdrawn_clients() {
 
 void ClientServer::expire() {
   const LanePass pass = daemon_.host.begin_pass();
-  next_expiry_ = groups_.expire(loop_.now());
+  next_expiry_ = groups_.expire(loop_.now(), std::bind_front(&ClientServer::pass_on_aborts, this));
   expiry_.set(next_expiry_);
+  if (groups_.knows_all_ranks()) aborts_.drop_inherited();
+}
+
+// These groups have ranks that went while no daemon could hear their last words.
+void ClientServer::pass_on_aborts(const std::set<GroupId>& groups) {
+  for (auto& [id, aborts] : aborts_.read_inherited()) {
+    if (id != kOperator && !salt_) continue;
+    for (LoggedAbort& abort : aborts) {
+      const User& user = user_with(id);
+      const GroupId group = user.group_id(abort.key);
+      if (!groups.contains(group)) continue;
+      groups_.adopt_failure({group, std::move(abort.hosts), abort.error, user.share_id()},
+                            loop_.now());
+    }
+  }
 }
 
 }  // namespace weft::clients

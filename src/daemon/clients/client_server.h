@@ -25,8 +25,8 @@ class ClientServer {
                                                      const std::optional<FabricKey>& salt);
   ~ClientServer();
 
-  // Reads the last daemon's ledger, and goes on with it.
-  void keep_ranks_in(RankLedger ledger);
+  // Reads the last daemon's ledger, and the aborts that its ranks have left, and goes on with both.
+  void keep_ranks_in(RankLedger ledger, const std::filesystem::path& aborts);
   // Likewise its log of failures.
   void keep_failures_in(FailureLog log);
 
@@ -59,6 +59,7 @@ class ClientServer {
   void accept_clients();
   bool accept_client();
   Result<User*> identify(int socket);
+  User& user_with(UserId id);
   std::shared_ptr<Share> share_of(UserId tenant);
   Status check_room_for(const User& user) const;
   void watch(Connection& connection);
@@ -70,6 +71,7 @@ class ClientServer {
   void drop(Session& session);
   void hang_up(Descriptor socket, const User* user, Kept kept = {}, Seat seat = {});
   void expire();
+  void pass_on_aborts(const std::set<GroupId>& groups);
   void stop_overdrawn_clients();
 
   EventLoop& loop_;
@@ -91,6 +93,7 @@ class ClientServer {
   Closer sockets_;                     // For connections that are no tenant's.
   std::unique_ptr<HoleFiller> holes_;  // Null if no tenant is served, or the system forbids it.
   Reclaimer reclaimer_;
+  AbortLogs aborts_;
   GroupTable groups_;
   FileDispatcher files_;
   Instant last_served_{};

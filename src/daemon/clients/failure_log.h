@@ -22,7 +22,7 @@ class FailureLog {
     std::vector<HostId> hosts;
     Error error;
     UserId share = kOperator;
-    Instant until;  // When reminding ends.
+    Instant until = kNever;  // When reminding ends.
   };
 
   FailureLog() = default;

@@ -25,11 +25,16 @@ void FailureReminders::keep_in(FailureLog log, int hosts_in_fabric, Instant now)
   for (FailureLog::Record& record : records) {
     // One that ends too late is from before a reboot, which has set the clock back.
     if (record.until <= now || record.until > now + kLongestReminding) continue;
-    std::erase_if(record.hosts, [&](HostId host) { return host >= hosts_in_fabric; });
-    // For those who ask. It is announced to nobody, since thousands at once would delay sound work.
-    host_.abort(record.group, {}, record.error, now, record.share);
-    add(record, now);
+    adopt(std::move(record), hosts_in_fabric, now);
   }
+}
+
+void FailureReminders::adopt(FailureLog::Record record, int hosts_in_fabric, Instant now) {
+  record.until = std::min(record.until, now + kLongestReminding);
+  std::erase_if(record.hosts, [&](HostId host) { return host >= hosts_in_fabric; });
+  // For those who ask. It is announced to nobody, since thousands at once would delay sound work.
+  host_.abort(record.group, {}, record.error, now, record.share);
+  add(record, now);
 }
 
 void FailureReminders::add(GroupId group, std::span<const HostId> hosts, const Error& error,

@@ -20,6 +20,9 @@ class FailureReminders {
   // Takes over what the last daemon had yet to tell, and goes on with its log.
   void keep_in(FailureLog log, int hosts_in_fabric, Instant now);
 
+  // Takes over a failure from before this daemon's start.
+  void adopt(FailureLog::Record record, int hosts_in_fabric, Instant now);
+
   // `share` pays for the packets.
   void add(GroupId group, std::span<const HostId> hosts, const Error& error, UserId share,
            Instant now);

@@ -202,8 +202,8 @@ Instant GroupTable::hear_of_failures(Instant now) {
   return reminders_.deadline();
 }
 
-Instant GroupTable::expire(Instant now) {
-  for (const GroupRank& rank : ledger_.take_gone(now)) {
+Instant GroupTable::expire(Instant now, const RankLedger::OnVanished& on_vanished) {
+  for (const GroupRank& rank : ledger_.take_gone(now, on_vanished)) {
     miss(rank, now);
     // There may be more than the latest departures hold. Only an earlier daemon's are given here.
     if (daemon_.host.departed_here().contains(rank)) daemon_.host.departed_here().keep(rank);

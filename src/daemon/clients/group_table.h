@@ -46,7 +46,15 @@ class GroupTable : public RankDirectory {
   Instant hear_of_failures(Instant now);
 
   // Returns when to call it next.
-  Instant expire(Instant now);
+  Instant expire(Instant now, const RankLedger::OnVanished& on_vanished);
+
+  // Whether each rank of an earlier daemon has come back, or is known to have gone.
+  bool knows_all_ranks() const { return ledger_.deadline() == kNever; }
+
+  // For a group that may have no rank here any more.
+  void adopt_failure(FailureLog::Record failure, Instant now) {
+    reminders_.adopt(std::move(failure), daemon_.settings.shape.hosts(), now);
+  }
 
   std::vector<Gathering> gatherings(Instant now) const override;
   std::vector<int> ranks_on(GroupId group, HostId host) const override;

@@ -129,7 +129,7 @@ void RankLedger::record(const Entry& entry) {
   if (entry.process == kGone) list_as_gone(known->second);
 }
 
-std::vector<GroupRank> RankLedger::take_gone(Instant now) {
+std::vector<GroupRank> RankLedger::take_gone(Instant now, const OnVanished& on_vanished) {
   std::vector<GroupRank> gone;
   if (now < deadline()) return gone;
   next_look_ = now + kBetweenLooks;
@@ -138,12 +138,16 @@ std::vector<GroupRank> RankLedger::take_gone(Instant now) {
     return gone;
   }
   const std::set<uint64_t> unlocked = test_locks();
+  std::set<GroupId> vanished;
   std::map<pid_t, bool> has_ended{{kGone, true}, {kUnseen, false}};
   for (const auto& [rank, entry] : unclaimed_) {
     const auto [verdict, is_new] = has_ended.try_emplace(entry.process);
     if (is_new) verdict->second = has_process_ended(entry.process);
-    if (verdict->second || unlocked.contains(entry.locked_byte)) gone.push_back(rank);
+    if (!verdict->second && !unlocked.contains(entry.locked_byte)) continue;
+    gone.push_back(rank);
+    if (entry.process != kGone) vanished.insert(rank.group);
   }
+  if (on_vanished && !vanished.empty()) on_vanished(vanished);
   for (const GroupRank& rank : gone) note_gone(rank);
   return gone;
 }

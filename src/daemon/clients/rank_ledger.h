@@ -4,6 +4,7 @@
 
 #include <functional>
 #include <map>
+#include <set>
 #include <span>
 #include <vector>
 
@@ -42,8 +43,11 @@ class RankLedger {
   void note_present(const GroupRank& rank, const Owner& owner);
   void note_gone(const GroupRank& rank);
 
+  // Hears of the groups of ranks that no daemon saw go, before they are noted as gone.
+  using OnVanished = std::function<void(const std::set<GroupId>&)>;
+
   // Ranks of earlier daemons that will never come back. Each is given once.
-  std::vector<GroupRank> take_gone(Instant now);
+  std::vector<GroupRank> take_gone(Instant now, const OnVanished& on_vanished = {});
   Instant deadline() const;
 
  private:

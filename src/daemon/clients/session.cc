@@ -1,7 +1,9 @@
 #include "daemon/clients/session.h"
 
 #include <fmt/core.h>
+#include <linux/sockios.h>
 #include <spdlog/spdlog.h>
+#include <sys/ioctl.h>
 
 #include <algorithm>
 #include <cctype>
@@ -12,7 +14,9 @@
 namespace weft::clients {
 namespace {
 
-constexpr size_t kLongestReason = 500;
+// The kernel counts a descriptor against the daemon's limit until the client reads it, which a
+// tenant need never do. One that has left so many unread is passed no more.
+constexpr int kMostUnreadWelcomes = 16;
 
 // Twice what 256 clients remember, so that departures are heard however many successes came first.
 constexpr int64_t kSpareRecallsForDepartures = 1 << 17;
@@ -109,7 +113,13 @@ void Session::close(Instant now) {
     }
   }
   members_.clear();
-  if (account_ != nullptr) services_.files.forget(*account_, now);
+  if (account_ == nullptr) return;
+  services_.files.forget(*account_, now);
+  services_.aborts.take_back(user_.id());
+  int unread = 0;
+  if (user_.is_tenant() && ioctl(socket(), SIOCOUTQ, &unread) == 0 && unread > 0) {
+    user_.note_unread_welcome();
+  }
 }
 
 void Session::refund(const Member& member) {
@@ -161,7 +171,11 @@ bool Session::greet(const Received& received) {
   account_->memory->table().round_trip = services_.daemon.host.round_trip_for_new_group();
   account_->memory->table().must_allocate_loans = user_.is_tenant() ? 1 : 0;
   const Welcome welcome = make_welcome(services_.daemon.self, services_.daemon.settings);
-  return send_message(socket(), encode(welcome)) == Transfer::kDone;
+  const std::shared_ptr<const Descriptor> log = services_.aborts.lend(user_.id());
+  const bool may_pass = user_.unread_welcomes() < kMostUnreadWelcomes;
+  // The kernel refuses a descriptor if the daemon's user has too many in flight.
+  return (may_pass && send_message(socket(), encode(welcome), log->get()) == Transfer::kDone) ||
+         send_message(socket(), encode(welcome)) == Transfer::kDone;
 }
 
 // Names reach terminals and the labels of metrics, so only harmless characters are kept.

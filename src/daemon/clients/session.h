@@ -6,6 +6,7 @@
 #include <string_view>
 #include <vector>
 
+#include "daemon/clients/abort_logs.h"
 #include "daemon/clients/file_dispatcher.h"
 #include "daemon/clients/group_table.h"
 #include "daemon/clients/hole_filler.h"
@@ -21,6 +22,7 @@ class Session {
     const Daemon& daemon;
     GroupTable& groups;
     FileDispatcher& files;
+    AbortLogs& aborts;
     Reclaimer& reclaimer;
     Instant& next_expiry;  // Brought forward for each operation that may have to wait for ranks.
     HoleFiller* holes = nullptr;  // For tenants' memory.

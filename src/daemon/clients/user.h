@@ -25,6 +25,7 @@ struct Share {
   std::shared_ptr<Budget> budget;
   Closer closer;
   Instant resumes_at{};
+  int unread_welcomes = 0;  // In sockets that its clients kept open after the daemon had hung up.
 };
 
 // The operator or one tenant, as the daemon knows it: what its names stand for, and its share.
@@ -53,6 +54,9 @@ class User {
 
   // Each user has its own, so that descriptors which never close hold up nobody else.
   const Closer& closer() const { return share_->closer; }
+
+  int unread_welcomes() const { return share_->unread_welcomes; }
+  void note_unread_welcome() { ++share_->unread_welcomes; }
 
   // A tenant's requests may take half of the packet thread's time, after a short burst.
   void charge(Duration processor_time, Instant now);

@@ -19,9 +19,9 @@ class SessionTest : public testing::Test {
     std::array<int, 2> ends{};
     ASSERT_EQ(socketpair(AF_UNIX, SOCK_SEQPACKET, 0, ends.data()), 0);
     client = Descriptor(ends[0]);
-    session =
-        std::make_unique<Session>(Descriptor(ends[1]), user,
-                                  Session::Services{daemon, groups, files, reclaimer, next_expiry});
+    session = std::make_unique<Session>(
+        Descriptor(ends[1]), user,
+        Session::Services{daemon, groups, files, aborts, reclaimer, next_expiry});
     Descriptor memory(memfd_create("client", MFD_ALLOW_SEALING));
     ASSERT_EQ(ftruncate(memory.get(), kClientMemoryBytes), 0);
     ASSERT_EQ(fcntl(memory.get(), F_ADD_SEALS, F_SEAL_SHRINK), 0);
@@ -37,6 +37,7 @@ class SessionTest : public testing::Test {
   Daemon daemon{fabric.host(0), fabric.settings(), 0};
   std::shared_ptr<Share> share = std::make_shared<Share>(kTenant);
   User user{kTenant, FabricKey(), share};
+  AbortLogs aborts;
   Reclaimer reclaimer;
   GroupTable groups{daemon};
   EventLoop loop;

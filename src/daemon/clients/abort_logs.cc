@@ -1,0 +1,95 @@
+#include "daemon/clients/abort_logs.h"
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <cstdlib>
+
+namespace weft::clients {
+namespace {
+
+namespace fs = std::filesystem;
+
+// After a reboot, anybody may have put something else where a link leads.
+Descriptor open_own(const fs::path& path) {
+  Descriptor file(::open(path.c_str(), O_RDWR | O_CLOEXEC | O_NOFOLLOW | O_NONBLOCK));
+  struct stat status {};
+  const bool is_own =
+      fstat(file.get(), &status) == 0 && status.st_uid == geteuid() && status.st_nlink == 1;
+  return is_own ? std::move(file) : Descriptor();
+}
+
+void warn_of(const fs::path& path) {
+  spdlog::warn(R"(event=no_restart_notes error="{}")",
+               system_error("cannot make " + path.string()).message);
+}
+
+void remove_on(Worker& worker, const fs::path& path) {
+  worker.add([path] {
+    unlink(path.c_str());
+    return true;
+  });
+}
+
+}  // namespace
+
+void AbortLogs::keep_in(const fs::path& folder) {
+  folder_ = folder;
+  mkdir(folder.c_str(), 0700);
+  *operators_ = Descriptor(
+      ::open(entry_of(kOperator).c_str(), O_RDWR | O_CREAT | O_CLOEXEC | O_NOFOLLOW, 0600));
+  if (!operators_->is_open()) warn_of(entry_of(kOperator));
+  std::error_code error;
+  for (const fs::directory_entry& entry : fs::directory_iterator(folder, error)) {
+    const fs::path path = fs::read_symlink(entry.path(), error);
+    if (error) continue;
+    if (open_own(path).is_open()) {
+      inherited_.push_back(std::strtoul(entry.path().filename().c_str(), nullptr, 10));
+      tenants_[inherited_.back()] = {path, 1};
+    } else {
+      fs::remove(entry.path(), error);
+    }
+  }
+}
+
+fs::path AbortLogs::make_log(UserId tenant) {
+  std::string path = "/dev/shm/weft-aborts-XXXXXX";
+  if (!Descriptor(mkostemp(path.data(), O_CLOEXEC)).is_open()) warn_of(path);
+  linker_.add([path, link = entry_of(tenant)] {
+    if (symlink(path.c_str(), link.c_str()) != 0) warn_of(link);
+    return true;
+  });
+  return path;
+}
+
+std::shared_ptr<const Descriptor> AbortLogs::lend(UserId user) {
+  if (user == kOperator) return operators_;
+  if (folder_.empty()) return std::make_shared<Descriptor>();
+  Log& log = tenants_[user];
+  if (log.holders++ == 0) log.path = make_log(user);
+  return std::make_shared<Descriptor>(open_own(log.path));
+}
+
+void AbortLogs::take_back(UserId user) {
+  const auto log = tenants_.find(user);
+  if (log == tenants_.end() || --log->second.holders > 0) return;
+  remove_on(linker_, entry_of(user));
+  remove_on(remover_, log->second.path);
+  tenants_.erase(log);
+}
+
+std::map<UserId, std::vector<LoggedAbort>> AbortLogs::read_inherited() const {
+  std::map<UserId, std::vector<LoggedAbort>> aborts{{kOperator, read_aborts(*operators_)}};
+  for (const UserId tenant : inherited_) {
+    aborts[tenant] = read_aborts(open_own(tenants_.at(tenant).path));
+  }
+  return aborts;
+}
+
+void AbortLogs::drop_inherited() {
+  for (const UserId tenant : std::exchange(inherited_, {})) take_back(tenant);
+}
+
+}  // namespace weft::clients

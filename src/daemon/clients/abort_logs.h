@@ -1,0 +1,53 @@
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "client_protocol/abort_log.h"
+#include "core/base/users.h"
+#include "io/worker.h"
+
+namespace weft::clients {
+
+// The daemon's side of the users' logs of aborts: see abort_log.h.
+//
+// Whoever may write to a file can make it any size. So only the operator's lies in the daemon's
+// folder. A tenant's is a link from there into /dev/shm, where tenants can write anyway.
+class AbortLogs {
+ public:
+  // Finds the logs that earlier daemons have handed out.
+  void keep_in(const std::filesystem::path& folder);
+
+  // For a client of this user. Not open if the log cannot be had.
+  std::shared_ptr<const Descriptor> lend(UserId user);
+
+  // Once for each lend(), when the client has gone and all its messages have been read.
+  void take_back(UserId user);
+
+  // What the clients of earlier daemons have left.
+  std::map<UserId, std::vector<LoggedAbort>> read_inherited() const;
+
+  // None of those clients has a rank any more of which this daemon has not heard.
+  void drop_inherited();
+
+ private:
+  struct Log {
+    std::filesystem::path path;
+    size_t holders = 0;
+  };
+
+  std::filesystem::path entry_of(UserId user) const { return folder_ / std::to_string(user); }
+  std::filesystem::path make_log(UserId tenant);
+
+  std::filesystem::path folder_;
+  // Kept open, since even closing a copy would wait for a disk that hangs.
+  std::shared_ptr<Descriptor> operators_ = std::make_shared<Descriptor>();
+  std::map<UserId, Log> tenants_;
+  std::vector<UserId> inherited_;  // Tenants. Each counts as a holder.
+  Worker linker_{true};            // The folder's disk may be slow.
+  Worker remover_{true};           // A tenant can make the removal of its file slow.
+};
+
+}  // namespace weft::clients
