@@ -33,6 +33,14 @@ clients::RankLedger::OpenVolume volumes_of_ledger(const std::filesystem::path& d
   };
 }
 
+clients::FailureLog open_failure_log(const std::filesystem::path& path, HostId self) {
+  std::error_code error;
+  const size_t found = std::filesystem::file_size(path, error) / sizeof(uint64_t);
+  const size_t words =
+      std::clamp(error ? 0 : found, clients::FailureLog::kWords, clients::FailureLog::kMostWords);
+  return {map_notes(path, words), self, std::bind_front(map_notes, path)};
+}
+
 std::unique_ptr<clients::PresenceWatch> watch_presences(const std::filesystem::path& directory) {
   auto watch = clients::PresenceWatch::open(directory);
   if (!watch) spdlog::warn("event=no_restart_notes error=\"{}\"", watch.error().message);
@@ -100,8 +108,7 @@ Result<std::unique_ptr<HostDaemon>> HostDaemon::start(EventLoop& loop, const Clu
     daemon->clients_->keep_seats_in(
         map_notes(directory / "seats", clients::ClientServer::words_for_seats()));
   }
-  daemon->clients_->keep_failures_in(
-      {map_notes(directory / "failures", clients::FailureLog::kWords), self});
+  daemon->clients_->keep_failures_in(open_failure_log(directory / "failures", self));
   host.set_rank_directory(&daemon->clients_->groups());
 
   const Nic::LaneOpener open_nic = daemon->devices_.nic.lane_opener(cluster);

@@ -109,7 +109,7 @@ ClientServer::~ClientServer() {
 }
 
 void ClientServer::keep_failures_in(FailureLog log) {
-  groups_.keep_failures_in(log, loop_.now());
+  groups_.keep_failures_in(std::move(log), loop_.now());
   expire();
 }
 

@@ -52,16 +52,32 @@ std::optional<FailureLog::Record> parse(std::string_view bytes) {
 
 }  // namespace
 
-void FailureLog::append(const Record& record) {
+void FailureLog::append(const Record& record, const IsNeeded& is_needed) {
   const std::string bytes = bytes_of(record);
   const size_t words = words_for(bytes.size());
   if (words >= words_.size()) return;
-  if (end_ + words >= words_.size()) clear();
+  if (end_ + words >= words_.size()) make_room(words, is_needed);
   words_[end_ + words] = 0;
   std::memcpy(&words_[end_ + kFrameWords], bytes.data(), bytes.size());
   words_[end_ + 1] = hash_of(bytes, self_);
   words_[end_] = bytes.size();
   end_ += words;
+}
+
+// Half of it must be free afterwards, or it would be read through for every few records.
+void FailureLog::make_room(size_t words, const IsNeeded& is_needed) {
+  std::vector<Record> needed = records();
+  std::erase_if(needed, [&](const Record& record) { return is_needed && !is_needed(record); });
+  for (const Record& record : needed) words += words_for(bytes_of(record).size());
+  if (words > words_.size() / 2) {
+    const auto larger =
+        grow_ && words_.size() < kMostWords ? grow_(2 * words_.size()) : std::span<uint64_t>();
+    if (larger.empty()) return clear();
+    words_ = larger;
+    return;
+  }
+  clear();
+  for (const Record& record : needed) append(record);
 }
 
 void FailureLog::clear() {

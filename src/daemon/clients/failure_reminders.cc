@@ -20,7 +20,7 @@ constexpr size_t kMostInRound = 256;
 
 void FailureReminders::keep_in(FailureLog log, int hosts_in_fabric, Instant now) {
   std::vector<FailureLog::Record> records = log.records();
-  log_ = log;
+  log_ = std::move(log);
   log_.clear();
   for (FailureLog::Record& record : records) {
     // One that ends too late is from before a reboot, which has set the clock back.
@@ -51,7 +51,16 @@ void FailureReminders::add(const FailureLog::Record& record, Instant now) {
     if (host == self_ || count >= kMostForShare) continue;
     if (peers_[{host, record.share}].unheard.emplace(record.group, reminder).second) ++count;
   }
-  if (count > count_before) log_.append(record);
+  if (count > count_before) {
+    log_.append(record, std::bind_front(&FailureReminders::is_unheard, this));
+  }
+}
+
+bool FailureReminders::is_unheard(const FailureLog::Record& record) const {
+  return std::ranges::any_of(record.hosts, [&](HostId host) {
+    const auto peer = peers_.find({host, record.share});
+    return peer != peers_.end() && peer->second.unheard.contains(record.group);
+  });
 }
 
 void FailureReminders::note_heard(GroupId group, HostId host) {

@@ -45,6 +45,7 @@ class FailureReminders {
   };
 
   void add(const FailureLog::Record& record, Instant now);
+  bool is_unheard(const FailureLog::Record& record) const;
   void remind(HostId host, UserId share, Peer& peer, Instant now);
 
   Host& host_;

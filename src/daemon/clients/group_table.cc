@@ -46,7 +46,7 @@ GroupTable::~GroupTable() {
 }
 
 void GroupTable::keep_failures_in(FailureLog log, Instant now) {
-  reminders_.keep_in(log, daemon_.settings.shape.hosts(), now);
+  reminders_.keep_in(std::move(log), daemon_.settings.shape.hosts(), now);
 }
 
 Result<LocalGroup*> GroupTable::join(const User& user, const Owner& owner, const Join& join,

@@ -29,6 +29,24 @@ TEST(FailureLog, GivesTheNextDaemonOfTheSameHostWhatWasAppended) {
   EXPECT_TRUE(FailureLog(words, kSelf + 1).records().empty());
 }
 
+TEST(FailureLog, GrowsOnlyForTheRecordsThatAreStillNeeded) {
+  for (const GroupId one_in : {1, 1000}) {
+    std::vector<uint64_t> file(1 << 20);
+    size_t size = FailureLog::kWords;
+    const auto grow = [&](size_t words) { return std::span(file).first(size = words); };
+    const auto is_needed = [&](const FailureLog::Record& record) {
+      return record.group % one_in == 0;
+    };
+    FailureLog log(grow(size), kSelf, grow);
+    for (GroupId group = 0; group < 30'000; ++group) {
+      log.append({.group = group, .hosts = {1, 2}, .error = {ErrorCode::kAborted, "NaN"}},
+                 is_needed);
+    }
+    EXPECT_EQ(std::ranges::count_if(FailureLog(file, kSelf).records(), is_needed), 30'000 / one_in);
+    EXPECT_EQ(size > FailureLog::kWords, one_in == 1);
+  }
+}
+
 TEST(FailureLog, StartsAgainWhenItIsFullAndRevivesNothingOlder) {
   for (size_t size = 10; size < 40; ++size) {
     std::vector<uint64_t> words(size);
