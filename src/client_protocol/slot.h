@@ -15,8 +15,7 @@
 namespace weft::clients {
 
 // How a send of a file gets one of its host's places. While it waits the daemon holds no descriptor
-// for it, so the library must give the order again. No library up to 0.3.1 leaves these values in a
-// slot: the daemon keeps the descriptors of its sends, or refuses them if they are a tenant's.
+// for it, so the library must give the order again.
 enum FilePlace : int32_t {
   kPlaceWanted = -100,  // By the library, with the order.
   kPlaceAwaited,        // By the daemon: there is none yet.

@@ -14,7 +14,7 @@ NO_SLOT = 0xffffffff
 INCARNATION, WEIGHT = 0x1234567890, 16
 MEMORY_BYTES = 64 << 30
 PENDING, SUCCEEDED, TIMED_OUT, CLAIMED = 0, 1, 5, 0x100
-BEQUEATHED = -95
+AWAITS_PLACE, BEQUEATHED = -99, -95
 PEERS, INPUT, OUTPUT, WORKSPACE = (3 << 19, 2 << 20, 3 << 20, 4 << 20)
 
 
@@ -35,6 +35,9 @@ class Memory:
     def has_started(self, slot):
         """Whether the operation has been handed to the transport: its ranks are identified then."""
         return struct.unpack_from("Q", self.bytes, self._slot(slot) + 8)[0] != 0
+
+    def awaits_place(self, slot: int) -> bool:
+        return struct.unpack_from("i", self.bytes, self._slot(slot) + 16)[0] == AWAITS_PLACE
 
     def bequeath(self, slot):
         """As the library marks a send of a file that it leaves to a frozen daemon."""

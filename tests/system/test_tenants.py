@@ -346,8 +346,8 @@ def test_one_user_gets_half_of_the_transfers(fabric, connect, folder):
             order = struct.pack("IIQII", protocol.FILE, number, number, 3, 100_000) + b"name"
             socket.send_fds(sends.socket, [order], [file.fileno()])
             questions.socket.send(order)
-    for client in sends, questions:
-        wait_for(lambda: sum(client.memory.outcome(slot) > SUCCEEDED for slot in range(1024)) >= 512)
+    wait_for(lambda: sum(map(sends.memory.awaits_place, range(1024))) >= 512)
+    wait_for(lambda: sum(questions.memory.outcome(slot) > SUCCEEDED for slot in range(1024)) >= 512)
     check_alice_is_served(fabric, connect, folder)
     assert connect(ALICE, 0).ask_file("any", 2).state == FILE_UNKNOWN
 

@@ -1,6 +1,6 @@
 """The kernel charges a page of shared memory to whoever touches it first. A tenant tries to make that the daemon.
 
-A raw client lends pages that it has not allocated, as the libraries up to 0.3.1 do.
+A raw client lends pages that it has not allocated.
 """
 import ctypes
 import os
@@ -76,14 +76,6 @@ def test_holes_count_that_are_punched_after_the_daemon_has_used_their_pages(fabr
     assert lender.copy(FIRST, 2 * SHARE)
     lender.fallocate(PUNCH_HOLE | KEEP_SIZE, FIRST, 2 * SHARE)
     assert not lender.copy(FIRST, 2 * SHARE)
-
-
-@pytest.mark.skipif(len(Path("/proc/swaps").read_text().splitlines()) > 1, reason="a hole looks like a page in swap")
-def test_what_an_older_library_frees_counts_no_more(fabric):
-    lender = Lender(fabric)
-    for offset in range(FIRST, FIRST + 4 * SHARE, SHARE // 4):
-        assert lender.copy(offset, SHARE // 4)
-        lender.fallocate(PUNCH_HOLE | KEEP_SIZE, offset, SHARE // 4)
 
 
 def restart_host1(fabric, share=SHARE):

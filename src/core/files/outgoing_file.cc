@@ -11,10 +11,6 @@
 namespace weft {
 namespace {
 
-// A receiver of release 0.2.0 shows no progress while it checks a file, so it is given the time
-// that a very slow disk would need.
-constexpr Rate kSlowestHashing = Rate::from_bits_per_second(80e6);
-
 // The stream gives up a little before the transfer, because it can name the link that is to blame.
 constexpr double kStreamsShareOfTimeout = 0.9;
 
@@ -269,7 +265,7 @@ void OutgoingFile::advance(Instant now) {
 
 Instant OutgoingFile::deadline() const {
   return std::min({source_step_.deadline(), buffer_ ? buffer_->deadline() : kNever,
-                   record_.deadline(), exchange_.next_offer(), callers_.deadline(waiting_since())});
+                   record_.deadline(), exchange_.next_offer(), callers_.deadline(last_progress_)});
 }
 
 void OutgoingFile::finish(Status status, Instant now) {
@@ -469,7 +465,6 @@ void OutgoingFile::wait_for_place(const files::Answer& answer) {
 
 void OutgoingFile::follow(const files::Answer& answer, Instant now) {
   work_ahead_.reset();
-  does_receiver_show_work_ = answer.has_disk_mark();
   if (answer.saved() < progress_.bytes_saved) ++progress_.setbacks;
   note_lost_bytes(answer);
   if (answer.saved() != progress_.bytes_saved || progress_.phase == FilePhase::kOffering) {
@@ -543,14 +538,9 @@ void OutgoingFile::follow_callers() {
   journal_.set_timeout_ticks(callers_.longest_timeout().count());
 }
 
-Instant OutgoingFile::waiting_since() const {
-  if (progress_.phase != FilePhase::kChecking || does_receiver_show_work_) return last_progress_;
-  return std::min(last_answer_, last_progress_ + kSlowestHashing.time_for(progress_.bytes_in_all));
-}
-
 // Returns the last caller's error, with which the transfer ends.
 Status OutgoingFile::fail_lapsed_callers(Instant now) {
-  while (const std::optional<Callers::Lapse> lapse = callers_.take_lapse(waiting_since(), now)) {
+  while (const std::optional<Callers::Lapse> lapse = callers_.take_lapse(last_progress_, now)) {
     exchange_.set_timeout(lapse->timeout);
     Error error = explain_timeout(lapse->timeout, now);
     if (callers_.is_empty()) return error;

@@ -106,7 +106,6 @@ class OutgoingFile final : private Storage {
   Duration timeout() const { return callers_.shortest_timeout(); }
   void follow_callers();
   void go_on_alone(Instant now);
-  Instant waiting_since() const;
   Status fail_lapsed_callers(Instant now);
   Error explain_timeout(Duration timeout, Instant now) const;
   Error local_trouble(const Error& cause) const;
@@ -136,7 +135,6 @@ class OutgoingFile final : private Storage {
   Instant last_answer_;
   Instant receiver_waits_for_disk_since_ = kNever;
   ReceiversWork receivers_work_;
-  bool does_receiver_show_work_ = true;
   uint64_t furthest_read_ = 0;          // Since the receiver last lost bytes.
   std::optional<uint64_t> work_ahead_;  // Answer::work_done, while it waits for a place.
   std::optional<Error> stream_error_;   // Since the last progress.

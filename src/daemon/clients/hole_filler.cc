@@ -11,7 +11,6 @@
 #include <sys/resource.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
-#include <sys/sysinfo.h>
 
 #include <algorithm>
 #include <array>
@@ -34,9 +33,6 @@ constexpr uint64_t kPieceBytes = 256 << 10;
 // Counted once for each memory that has had a hole filled. It bounds the watches of inotify that a
 // tenant can make the daemon keep.
 constexpr uint64_t kBytesBesidePieces = 4 << 20;
-
-// With each piece that is filled, so many earlier ones are checked for having been punched out.
-constexpr int kPiecesChecked = 4;
 
 // More than all the daemon's threads can need at once: one instruction may touch four pages.
 constexpr size_t kRecentPieces = 32;
@@ -80,16 +76,6 @@ uint64_t identity_of(int descriptor) {
   return mix(facts.stx_ino, mix(facts.stx_btime.tv_sec, facts.stx_btime.tv_nsec)) | 1;
 }
 
-// mincore() takes a page that has been swapped out for a hole.
-bool is_surely_hole(uint64_t piece_address) {
-  constexpr size_t kSmallestPage = 4096;
-  std::array<unsigned char, kPieceBytes / kSmallestPage> pages{};
-  struct sysinfo system {};
-  return mincore(reinterpret_cast<void*>(piece_address), kPieceBytes, pages.data()) == 0 &&
-         std::ranges::none_of(pages, [](unsigned char page) { return (page & 1) != 0; }) &&
-         sysinfo(&system) == 0 && system.freeswap == system.totalswap;
-}
-
 // Without privilege, only faults in user mode can be had. A system call that meets a hole then
 // fails with EFAULT. Before Linux 5.11 there is no such flag, and usually no need of it.
 Descriptor open_faults() {
@@ -119,7 +105,6 @@ class HoleFiller::Ledger {
     int mappings = 0;
     uint64_t bytes = 0;
     std::map<uint64_t, FillNotes::Place> pieces;  // By their offsets.
-    uint64_t last_checked = 0;
   };
 
   int ends() const { return inotify_.get(); }
@@ -202,7 +187,6 @@ class HoleFiller::Ledger {
     }
     note_recent(faults, {&file, base, piece});
     if (file.pieces.contains(piece)) return {end};
-    forget_some_punched(file, base);
     file.pieces[piece] =
         notes_.add({file.identity, file.share, static_cast<uint32_t>(piece / kPieceBytes)});
     return {end, !take(file, cost_of_next_piece(file))};
@@ -256,12 +240,6 @@ class HoleFiller::Ledger {
     }
   }
 
-  bool is_recent(const File& file, uint64_t offset) const {
-    return std::ranges::any_of(recent_, [&](const RecentPiece& each) {
-      return each.file == &file && each.offset == offset;
-    });
-  }
-
   // Returns false if the file has only now become overdrawn.
   bool take(File& file, uint64_t bytes) {
     Share& share = shares_[file.share];
@@ -283,19 +261,6 @@ class HoleFiller::Ledger {
     file.bytes -= bytes;
     shares_[file.share].bytes -= bytes;
     bytes_ -= bytes;
-  }
-
-  // An older library punches out the buffers that it frees, and goes on to other addresses.
-  void forget_some_punched(File& file, uint64_t base) {
-    for (int checked = 0; checked < kPiecesChecked && !file.pieces.empty(); ++checked) {
-      auto piece = file.pieces.upper_bound(file.last_checked);
-      if (piece == file.pieces.end()) piece = file.pieces.begin();
-      file.last_checked = piece->first;
-      if (is_recent(file, piece->first) || !is_surely_hole(base + piece->first)) continue;
-      notes_.erase(piece->second);
-      file.pieces.erase(piece);
-      give_back(file, kPieceBytes);
-    }
   }
 
   // Any event ends its watch, and none carries a name.

@@ -14,10 +14,10 @@ namespace weft::clients {
 // The kernel charges a page of shared memory to whoever touches it first. So a hole in a tenant's
 // memory, once the daemon has touched it, is memory that the tenant has beyond its job's limit.
 //
-// The library allocates what it lends, and leaves no holes. But older libraries do, and a tenant
-// can punch one at any time, so no check in advance would hold. Instead each touch of a hole comes
-// to this class's thread, by userfaultfd. That fills it, and counts it against the tenant's share
-// until it is punched again or the memory is gone, which may be long after its client.
+// The library allocates what it lends, and leaves no holes. But a tenant can punch one at any time,
+// so no check in advance would hold. Instead each touch of a hole comes to this class's thread, by
+// userfaultfd. That fills it, and counts it against the tenant's share until the memory is gone,
+// which may be long after its client.
 //
 // A hole is always filled, since the thread that has touched it serves other users too. The client
 // that thereby passes its share must then be given no more work.

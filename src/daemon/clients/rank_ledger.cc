@@ -95,7 +95,7 @@ std::span<uint64_t> RankLedger::entry_words(size_t place) const {
                                                    kEntryWords);
 }
 
-// After all of a volume's entries, where a daemon of 0.3.0 does not look.
+// They lie after all of a volume's entries.
 std::span<uint64_t> RankLedger::lock_words(size_t place) const {
   return volumes_[place / kPlacesInVolume].subspan(
       kPlacesInVolume * kEntryWords + place % kPlacesInVolume * kLockWords, kLockWords);

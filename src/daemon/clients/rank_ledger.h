@@ -30,7 +30,7 @@ class RankLedger {
  public:
   static constexpr size_t words_for(size_t entries) { return entries * (kEntryWords + kLockWords); }
 
-  // The ledger grows by volumes of this many entries. Releases up to 0.3.1 know only the first.
+  // The ledger grows by volumes of this many entries.
   static constexpr size_t kPlacesInVolume = 8192;
 
   // Gives the words of a volume, or none if it cannot be had, or would be new and must not be.
