@@ -54,6 +54,8 @@ and commits, why one won, and what we guessed wrong. If you read three, read the
 | [places-at-a-receiver](places-at-a-receiver.md) | A dead sender kept every place, and "busy" counted as progress. |
 | [a-daemon-that-falls-behind](a-daemon-that-falls-behind.md) | Holding a late packet cost more than serving it, so a slow receiver never caught up. |
 | [saved-and-superseded](saved-and-superseded.md) | A missing file proves nothing, and a send takes its turn while its application still waits. |
+| [w31-the-order-of-sends](w31-the-order-of-sends.md) | Five things reordered one client's sends to a name, so its daemon now takes their turns in order. |
+| [w34-sends-that-nobody-waits-for](w34-sends-that-nobody-waits-for.md) | They go on for a day, and a failure is kept on disk. Which other caveats on files were bugs. |
 | [files-off-the-packet-thread](files-off-the-packet-thread.md) | Blocking code travels to the disk as jobs, and a slow disk holds its stream back. |
 | [w32-the-digest-is-taken-in-the-call](w32-the-digest-is-taken-in-the-call.md) | No stamp shows every change, so the library reads each source; in a process, since a stuck thread keeps its own from exiting. |
 | [w33-failures-that-nobody-saw](w33-failures-that-nobody-saw.md) | Six ways in which a failed send went unreported. |

@@ -53,16 +53,13 @@ WEFT_API weft_status weft_connect(const char* socket_path, weft_client** client)
 /* Destroys the client's groups, requests and buffers too. NULL is allowed. Sends of files go on: if
  * the daemon is down or frozen, this first waits as weft_flush_files does, with no limit. A send
  * that has failed by then is named on standard error, unless its request or weft_flush_files has
- * told of that. exit() does the same for a client that is still connected.
- * For up to 5 s after weft_group_abort, this also waits for a
- * daemon that is down, so that the other ranks hear of the abort. */
+ * told of that. exit() does the same for a client that is still connected. */
 WEFT_API void weft_disconnect(weft_client* client);
 
 /* For a process that may end without weft_disconnect, because another thread is still in a call or
  * buffers are still in use. Its ranks then count as having left, and not as dead. Groups with
  * unfinished operations are aborted, and no more operations can be started in any. Nothing is
- * freed. It waits only if the daemon cannot be told of an abort: for 2 s at most if that is too far
- * behind, and as weft_disconnect does if it is down. */
+ * freed. It waits only if the daemon is too far behind to be told of an abort, for 2 s at most. */
 WEFT_API weft_status weft_prepare_exit(weft_client* client);
 
 /* Names the job that this process belongs to, for `weft status`, the page and the metrics. Until
@@ -292,13 +289,15 @@ WEFT_API weft_status weft_offer_send(weft_group* group, int to_rank, int announc
  * down, frozen or far behind may not have been when this returns: see weft_flush_files. Nor is one
  * that is sending 1,024 files already: the send then waits its turn, while those advance. Once the
  * receiver has answered, they also carry on across their own restarts. Before then, a restart of
- * this host's daemon loses the send unless this client is still connected.
+ * this host's daemon fails the send unless this client is still connected. Without a client, a send
+ * keeps trying for a day; weft_find_file_failure tells if it has failed.
  *
  * What is saved is the file as it was at this call: a later change gives an error, never other
  * bytes. For that, this call reads the whole file for its digest before it returns. It fails with
  * WEFT_TIMED_OUT if the file system does not answer for the timeout, or 1 s if that is longer.
  *
- * Of sends to one name, the one that reaches the receiver last wins. An earlier one, such as one
+ * One client's sends to one name take effect in the order of their calls. Of different clients'
+ * sends, the one that reaches the receiver last wins. An earlier send, such as one
  * that failed and is resumed, never appears after it, and ends with WEFT_ABORTED instead. If the
  * receiver has no record of a failed send (WEFT_FILE_UNKNOWN), calling again makes a new send.
  *

@@ -1,0 +1,34 @@
+# A send that nobody waited for was dropped unseen (W34)
+
+**How it showed.** `weft send` was stopped, as its message invites, and the receiver was away for 13 s. The file never came, and nothing said so.
+
+**Fix.** A timeout says how long an application will wait, so a send without one goes on for a day without progress: as long as the receiver keeps its bytes.
+A failure that no application has been told of is logged, and kept in `transfers/failed`. That includes one which lay in the slot of a client that went without looking.
+The send's journal is removed only once that record is synced.
+
+| question | options | choice |
+|---|---|---|
+| 1,024 sends to a dead host would take all places for a day | not counting them leaves their descriptors unbounded | one that has outlasted its timeout makes way for an awaited send, and is recorded |
+| a send gets its first answer hours late | an ordinary turn would let it replace what the job has since saved from another host | it takes only a name that is unused, or was last taken by the sends before it |
+| its daemon restarts before that answer | a turn taken then might be for a send that was reported as failed | it is journaled without a turn, and the next daemon records it as failed |
+| how `--ask` tells | a fifth state would surprise programs that resend on *partial* | a second line, from the new `weft_find_file_failure` |
+| `weft status` | exit status 1 would stay for a week, and the operator cannot cancel a tenant's send | a section of its own, and the same exit status |
+
+**Cost.** Nothing for a send that succeeds, but one more journal write if its client leaves before the first answer. A send whose receiver is silent makes eight offers in each timeout, and holds no buffer.
+
+**Left.** A send that exists only in a frozen daemon's socket, or in its line for a place, goes unrecorded if that daemon is then killed and the client has gone.
+So does one whose host loses power before the receiver's first answer, while its client is connected. Beyond 4,096 records, only the log has the oldest.
+
+## The other caveats on files
+
+| caveat | verdict |
+|---|---|
+| a restart forgets unheard failures beyond about 5,000 | a lost error. The log now drops what has been heard, and doubles up to 128 MiB, which is over a million |
+| the later of two overlapping sends can be refused | mended for one client. Sends from two hosts have no order to keep, and the refused one is told |
+| an earlier send is refused for a later one whose rename fails | both are told, and the name keeps its file |
+| a partial file that is changed just before its rename gets the name | it is reported, and only the daemon's user and root can do it, who can as well change the named file |
+| a folder's sync fails | every later sync fails until a restart. After that, only a file system without a journal could pass it |
+| the archive only grows | it is what "never twice" needs, at 64 bytes for each file, where the file itself takes a block |
+| a receiver that loses its disk delivers again, and forgets the order | the first file went with that disk |
+| a stop at the rename leaves the outcome in doubt; a failure may hide a delivery | both are explicit errors that say so |
+| a restart costs a user a client or a timeout; eight tenants delay another's sends | an explicit error, or only time |
