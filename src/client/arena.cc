@@ -120,6 +120,8 @@ Arena::Arena(Descriptor file, std::shared_ptr<ClientMemory> memory)
       never_overcommits_(never_overcommits()) {
   blocks_[0] = {kTableBytes};
   blocks_[kFailureNotesOffset] = {kFailureNotesBytes};
+  // The daemon writes to this page before its welcome, and would count a hole against a tenant.
+  table().must_allocate_loans = 0;
 }
 
 Result<void*> Arena::allocate(uint64_t bytes) {
