@@ -1,3 +1,65 @@
 # CI's tiers side by side
 
-**The problem.** `.ci/run` took 5,046 s on 32 cores, of the 5,400 that it may. It ran one tier after another.
+**The problem.** `.ci/run` took 5,046 s on 32 cores, of the 5,400 that it may. It ran one tier after another, and nobody had
+kept the tiers' times.
+
+## Where the time goes
+
+Each was taken by itself, on a machine that other work kept at a load of 40 to 90. So only the CPU times mean much, and a quiet
+machine needs less. `.ci/run` prints both times for every tier. Its CPU times leave out daemons that detach themselves.
+
+| tier | core-seconds | how we know | wall time, on 8 busy cores |
+|---|---|---|---|
+| soak | 9,200 | a fortieth of it | |
+| judge | 6,000 | the times in `docs/data/findings/judged.jsonl`, and six of the wider scenarios | |
+| build with ASan | 6,000 | 13 files; the plain build and TSan's were not measured | |
+| lint | 4,100 | 10 files of the product; all those of the tests, which took 1,670 | |
+| worlds | 2,600 | ten seconds each, not measured again | |
+| build of the fuzzers | 1,750 | whole | 271 s |
+| planted | 1,550, now 520 | whole | |
+| python | 1,280 | whole | 304 s |
+| referee | 915 | whole | 544 s |
+| system tests | 665 | whole; their durations add up to 1,770 s | 167 s with 12 workers |
+| unit tests | 570 | whole; under the sanitizers not measured | |
+| examples | 440 | whole | 267 s |
+| studies, service | 95, 75 | whole | 39 s, 95 s |
+
+We had guessed that the tests on real processes were the bulk, and needed more workers. They use a tenth of the CPU time, and
+left most cores idle for all of theirs. The whole is about 50,000 core-seconds, or 26 minutes of 32 cores, and three quarters of
+that are compilers and simulations. So the schedule has only to keep every core busy. **From now on, 2,000 core-seconds of new
+tests cost a minute, and a test that waits costs nothing.**
+
+## The schedule
+
+1. All downloads and builds. They write gigabytes, which would hold up a daemon's syncs.
+2. The tiers on real processes, in four queues, with as many workers as before.
+3. Beside both, from the first build on, all that is simulated, under `SCHED_IDLE`. It has two queues, so that one fills the other's tails.
+4. The tiers that hold real processes to times, each alone. A tier that the schedule does not name runs here too.
+
+A machine with under 16 cores or 48 GiB runs one tier at a time, as before.
+
+**No tier is confined to some cores,** as we had first planned. A fabric takes its tick and its lanes from the cores that it sees,
+and the audit and `test_lanes.py` do less on few. Counts of seeds, worlds and scenarios now go by the machine, even under `taskset`.
+
+## Smaller changes
+
+- **The judge** runs eight scenarios at once, on four threads each. On the busy machine `sim-herd` on 32 threads had used 345 core-seconds
+  when one thread had used 55, and all of it takes one thread 180. Four threads seemed to waste a fifth. With one, `sim-ring-few-paths` would take 20 minutes.
+- **Planted bugs** searched 11,600 seeds in every run, 2,123 of them for one bug on one thread. What is left is compiling and linking.
+- **Fuzzers** try a fixed number of inputs: about three times what 20 s of a core gave them. The live targets have slowed to
+  3 to 6 inputs a second, from [30 to 80](fuzzing.md).
+- **Open bugs** have four minutes each, and not together.
+- **On a fresh machine** the bundle's test skipped itself for want of `patchelf`, and the open bugs ran before PyTorch was there. On a large one both now run.
+
+## Not done
+
+**Precompiled headers.** Fourteen standard headers took nine files under ASan from 54.8 to 45.4 s: a second a file. Over four builds that
+is 70 s of CI, and only when ccache is empty. It would need ccache's checks loosened, and a second copy for clang-tidy.
+
+**More workers.** With 12 on 8 busy cores, `test_the_clock_stands_still_while_results_are_checked` failed: the coordinator woke too late to
+release a step on time, so that it began 9 us late. Work under `SCHED_IDLE` gives way at once to a process that wakes.
+
+## Lint
+
+Ruff found no fault that mattered. mypy had 108 complaints about the PyTorch backend, most because `Channel` borrows `Group`'s methods,
+and none was a bug. clang-tidy now reads all C and C++ but `bench/peers/`, which would need Gloo and Open MPI installed.

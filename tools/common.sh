@@ -109,7 +109,8 @@ build_in() {
 # Calls the function MAKE, unless the files that match PATTERN were made from the present sources.
 unless_made() {
   local pattern=$1 make=$2 stamp=build/$2.sources present
-  present=$(sources . | xargs --delimiter='\n' sha256sum | sha256sum) || present=$(date +%s%N) # No git.
+  present=$(sources '*/*' '*.md' '*.txt' '*.toml' ':!tests' | xargs --delimiter='\n' sha256sum | sha256sum) ||
+    present=$(date +%s%N) # No git.
   if compgen -G "$pattern" >/dev/null && [[ -e $stamp && $(<"$stamp") == "$present" ]]; then return; fi
   rm -f "$stamp"
   "$make"
