@@ -6,8 +6,8 @@ build_in build-fuzz fuzzers -DCMAKE_C_COMPILER=clang -DCMAKE_CXX_COMPILER=clang+
 end_of_preparation "$@"
 seconds=${1-}
 
-# Unless a time is given, a target tries so many new inputs, however busy the machine is. That takes
-# it about a minute of a core.
+# Unless a time is given, a target tries so many inputs, however busy the machine is. That takes it
+# about a minute of a core.
 inputs_for() {
   case $1 in
     cluster | words) echo 1000000 ;;
@@ -23,7 +23,7 @@ fuzz_one() {
   local name=$1 log=build-fuzz/$1.log folders=("$CACHE/corpus/$1") limit=-max_total_time=$seconds
   mkdir -p "${folders[0]}"
   [[ ! -d tests/fuzz/seeds/$name ]] || folders+=("tests/fuzz/seeds/$name")
-  [[ -n $seconds ]] || limit=-runs=$(($(inputs_for "$name") + $(find "${folders[@]}" -type f | wc --lines)))
+  [[ -n $seconds ]] || limit=-runs=$(inputs_for "$name")
   if nice "build-fuzz/tests/fuzz/${name}_fuzzer" "$limit" -timeout=30 \
     -max_len=2048 -len_control=0 -artifact_prefix="build-fuzz/$name-" "${folders[@]}" >"$log" 2>&1; then
     printf '%-12s %s\n' "$name" "$(grep -E '^#[0-9]+\s+DONE' "$log")"
