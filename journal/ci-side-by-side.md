@@ -19,6 +19,8 @@ machine needs less. `.ci/run` prints both times for every tier. Its CPU times le
 | planted | 1,550, now 520 | whole | |
 | python | 1,280 | whole | 304 s |
 | referee | 915 | whole | 544 s |
+| fuzzing | 870 | whole | 331 s |
+| open bugs | 690 | whole | 269 s |
 | system tests | 665 | whole; their durations add up to 1,770 s | 167 s with 12 workers |
 | unit tests | 570 | whole; under the sanitizers not measured | |
 | examples | 440 | whole | 267 s |
@@ -56,8 +58,13 @@ and the audit and `test_lanes.py` do less on few. Counts of seeds, worlds and sc
 **Precompiled headers.** Fourteen standard headers took nine files under ASan from 54.8 to 45.4 s: a second a file. Over four builds that
 is 70 s of CI, and only when ccache is empty. It would need ccache's checks loosened, and a second copy for clang-tidy.
 
-**More workers.** With 12 on 8 busy cores, `test_the_clock_stands_still_while_results_are_checked` failed: the coordinator woke too late to
-release a step on time, so that it began 9 us late. Work under `SCHED_IDLE` gives way at once to a process that wakes.
+**More workers.** They would shorten no queue that matters.
+
+## A test that failed by chance
+
+With 12 workers on 8 busy cores, `test_the_clock_stands_still_while_results_are_checked` failed. The coordinator of `weft run` woke 6 ms late, and
+moved the step's start, although only a job that is still checking results may start late. A step's start is now fixed when its job
+is ready. The cost: a coordinator that oversleeps by over 11 ms lengthens the step, as an agent or a rank always did. The test is unchanged.
 
 ## Lint
 

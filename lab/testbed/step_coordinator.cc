@@ -49,6 +49,9 @@ void StepCoordinator::on_report(int machine, const AgentReply& report) {
     job.steps.note_wrong_results(wrong_results(job.prepared));
     job.prepared.Clear();
     job.phase = job.steps.is_over() ? Phase::kDone : Phase::kWaiting;
+    // A job can be late only if it was checking results while another job kept the clock running.
+    // If we oversleep its release, that counts in the step's time, as when a rank does.
+    job.earliest_start = clock_.reading_at(clock_now() + lead_time_);
   } else if (report.has_ended() && job.phase == Phase::kRunning) {
     const auto to_ours = [&](int64_t ticks) {
       return ticks_of(agents_.clock(machine).to_ours(instant_of(ticks)));
@@ -89,9 +92,7 @@ void StepCoordinator::release(int index) {
   job.phase = Phase::kRunning;
   job.reports_pending = machines_with_hosts_;
   job.ended.Clear();
-  // A job can be late only if it was checking results while another job kept the clock running.
-  const Instant time =
-      clock_.time_of(job.steps.release(clock_.reading_at(clock_now() + lead_time_)));
+  const Instant time = clock_.time_of(job.steps.release(job.earliest_start));
   AgentRequest request;
   request.mutable_release()->set_job(index);
   request.mutable_release()->set_step(job.steps.step());

@@ -37,6 +37,7 @@ class StepCoordinator {
     StepSequencer steps;
     Phase phase = Phase::kPreparing;
     int reports_pending = 0;
+    Duration earliest_start{};
     Ended ended;        // The reports so far, merged, with their times on our own clock.
     Prepared prepared;  // Merged likewise.
   };

@@ -1,7 +1,9 @@
 """`weft run` on a fabric of its own: every kind of job and of fault, and bad input."""
+import json
 import os
 import signal
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
@@ -61,6 +63,20 @@ def test_the_clock_stands_still_while_results_are_checked(run):
     for before, after in zip(steps, steps[1:]):
         assert after["start_s"] == pytest.approx(before["start_s"] + before["seconds"] + 0.05)
     assert all(step["seconds"] >= step["ideal_s"] for step in steps)
+
+
+def test_a_step_is_timed_from_when_it_was_due_though_the_coordinator_oversleeps(program: Path, tmp_path: Path) -> None:
+    scenario, result = write_scenario(tmp_path, [TRAIN | {"gap": "500ms", "steps": 2}]), tmp_path / "result.json"
+    with subprocess.Popen([program, "run", scenario, "--json", result], stderr=subprocess.PIPE, text=True) as process:
+        assert any("step 1 of 2" in line for line in process.stderr)
+        time.sleep(0.1)  # Into the gap.
+        process.send_signal(signal.SIGSTOP)
+        time.sleep(0.6)
+        process.send_signal(signal.SIGCONT)
+        process.communicate(timeout=PATIENCE)
+    first, second = json.loads(result.read_text())["jobs"][0]["steps"]
+    assert second["start_s"] == pytest.approx(first["seconds"] + 0.5)
+    assert process.returncode == 0
 
 
 @pytest.mark.parametrize("fault", [
