@@ -34,6 +34,7 @@ and commits, why one won, and what we guessed wrong. If you read three, read the
 | | |
 |---|---|
 | [slow-cables](slow-cables.md) | Sparing a host whose cable is slow: finding it, the plan, and how hosts agree on one without a vote. |
+| [w30-sums-and-averages](w30-sums-and-averages.md) | Why owners take their inputs directly, and which partial sums are wide. |
 | [all-reduce-algorithms](all-reduce-algorithms.md) | Which algorithm `auto` takes, and how rounds overlap. |
 | [schedules-from-dataflow](schedules-from-dataflow.md) | Algorithms name extents; one class places the bytes so that every step can be redone. |
 | [client-memory-and-restarts](client-memory-and-restarts.md) | Progress lives with the application, and the daemon remembers nothing. |

@@ -205,6 +205,7 @@ typedef enum weft_type {
 WEFT_API weft_status weft_name_type(weft_client* client, weft_type base, const char* name,
                                     weft_type* type);
 
+/* An average never overflows or wraps. That of integers is rounded towards zero. */
 typedef enum weft_reduction {
   WEFT_SUM = 0,
   WEFT_AVERAGE = 1,

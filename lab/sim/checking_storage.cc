@@ -7,6 +7,7 @@
 #include <bit>
 #include <climits>
 #include <cstring>
+#include <utility>
 
 #include "core/base/random.h"
 #include "core/collective/slicing.h"
@@ -33,6 +34,10 @@ int most_roundings(const Task& task) {
   if (size_of(call.element) != 2 || !is_sum) return INT_MAX;
   if (call.algorithm == Algorithm::kAuto || call.algorithm == Algorithm::kAutoFixed) return 4;
   return std::max<int>(4, std::bit_width(task.roster->ranks() - 1u));
+}
+
+Provenance rounded_if(bool rounds, Provenance sum) {
+  return rounds ? sum.rounded() : sum;
 }
 
 }  // namespace
@@ -65,9 +70,11 @@ uint64_t CheckingStorage::signature_of(int rank) const {
   return mix(task_.data_seed, rank) | 1;
 }
 
+// Addresses count bytes of the tensor, so each width has its own.
 uint64_t CheckingStorage::address_of(Place place) const {
   const uint64_t rank = place.rank == Place::kEveryRank ? 0 : place.rank;
-  return static_cast<uint64_t>(place.buffer) << 60 | rank * kRankStride | place.offset;
+  return static_cast<uint64_t>(place.buffer) << 62 | uint64_t{place.widening} << 60 |
+         rank * kRankStride | place.offset >> place.widening;
 }
 
 void CheckingStorage::complain(const char* what, uint64_t offset) {
@@ -111,19 +118,37 @@ Payload CheckingStorage::read(const Range& range, uint64_t at, int length) {
       range.length == kTokenBytes) {
     return Payload::stand_in(Provenance().word());
   }
-  const Piece piece = first_piece(range.from + at, length, from_cursor_);
-  if (piece.length == static_cast<uint64_t>(length)) {
-    return Payload::stand_in(piece.provenance.word());
+  if (range.from.is_none()) return {};
+  const Place from = range.from + range.in_tensor(at);
+  const uint64_t bytes = range.in_tensor(length);
+  const Piece piece = first_piece(from, bytes, from_cursor_);
+  if (piece.length == bytes) {
+    const bool is_wide_input = from.buffer == Buffer::kInput && range.widening > 0;
+    return Payload::stand_in(
+        (is_wide_input ? piece.provenance.with_roundings(0) : piece.provenance).word());
   }
-  const Pieces pieces = pieces_of(range.from + at, length);
+  const Pieces pieces = pieces_of(from, bytes);
   return Payload::copy_of(std::as_bytes(std::span(pieces)));
 }
 
-CheckingStorage::Pieces CheckingStorage::reduced(const Pieces& arrived, Place with) {
+// Each slot of a term has landed in one packet, from one place.
+Payload CheckingStorage::combine(const Range& range, const Terms& terms, uint64_t at, int length) {
+  const uint64_t bytes = range.in_tensor(length);
+  std::optional<Provenance> sum;
+  for (const Term& term : terms) {
+    const Piece piece = first_piece(term.place + range.in_tensor(at), bytes, with_cursor_);
+    if (piece.length != bytes) complain("a term has bytes of several origins", term.place.offset);
+    sum = sum ? sum->reduced_with(piece.provenance) : piece.provenance;
+  }
+  return Payload::stand_in(rounded_if(range.widening == 0, sum.value()).word());
+}
+
+CheckingStorage::Pieces CheckingStorage::reduced(const Pieces& arrived, Place with, bool rounds) {
   Pieces sums;
   for (Piece piece : arrived) {
     for (const Piece& other : pieces_of(with, piece.length)) {
-      sums.push_back({piece.provenance.reduced_with(other.provenance).rounded(), other.length});
+      sums.push_back(
+          {rounded_if(rounds, piece.provenance.reduced_with(other.provenance)), other.length});
       piece.provenance = piece.provenance + other.length;
     }
     with = with + piece.length;
@@ -151,15 +176,19 @@ CheckingStorage::Slot* CheckingStorage::claim_slot(const Range& range, uint64_t 
 }
 
 void CheckingStorage::write(const Range& range, uint64_t at, int length, const Payload& payload) {
-  const auto bytes = static_cast<uint64_t>(length);
-  if (at >= range.length || bytes != std::min<uint64_t>(slot_bytes_, range.length - at)) {
+  if (at >= range.length ||
+      std::cmp_not_equal(length, std::min<uint64_t>(slot_bytes_, range.length - at))) {
     complain("a write does not fit its slot", range.start + at);
     return;
   }
   Slot* slot = claim_slot(range, at);
   if (slot == nullptr) return;
-  *slot = {address_of(range.to + at), Provenance::from_word(payload.word()),
-           static_cast<uint32_t>(length)};
+  const uint64_t bytes = range.in_tensor(length);
+  const Place with = range.with + range.in_tensor(at);
+  const bool rounds = range.to.widening == 0;
+  *slot = {address_of(range.to + range.in_tensor(at)), Provenance::from_word(payload.word()),
+           static_cast<uint32_t>(bytes)};
+  if (range.to.is_none()) slot->ranks = 0;
   if (range.to.buffer == Buffer::kOutput && range.to.rank == Place::kEveryRank) {
     slot->ranks = static_cast<uint16_t>(local_ranks_.size());
   }
@@ -167,9 +196,9 @@ void CheckingStorage::write(const Range& range, uint64_t at, int length, const P
   Pieces pieces;
   if (payload.is_borrowed()) {
     if (range.with.is_none()) return;
-    const Piece other = first_piece(range.with + at, bytes, with_cursor_);
+    const Piece other = first_piece(with, bytes, with_cursor_);
     if (other.length == bytes) {
-      slot->provenance = slot->provenance.reduced_with(other.provenance).rounded();
+      slot->provenance = rounded_if(rounds, slot->provenance.reduced_with(other.provenance));
       return;
     }
     pieces.push_back({slot->provenance, bytes});
@@ -181,7 +210,7 @@ void CheckingStorage::write(const Range& range, uint64_t at, int length, const P
   }
   slot->is_mixed = true;
   slot->provenance = Provenance::from_word(mixed_.size());
-  mixed_.push_back(range.with.is_none() ? pieces : reduced(pieces, range.with + at));
+  mixed_.push_back(range.with.is_none() ? pieces : reduced(pieces, with, rounds));
   ++mixed_unsaved_;
 }
 
@@ -233,7 +262,8 @@ std::optional<std::string> CheckingStorage::find_flaw_in_output(uint64_t local) 
     } else {
       for (int rank = 0; rank < task_.roster->ranks(); ++rank) signature += signature_of(rank);
     }
-    const uint64_t first = address_of(Place{0, local, Buffer::kOutput} + part.offset);
+    const uint64_t first =
+        address_of(Place{.rank = local, .buffer = Buffer::kOutput} + part.offset);
     for (uint64_t at = 0; at < part.length;) {
       const ProvenanceMap::Run* run = memory_.find(first + at, cursor);
       if (run == nullptr) return fmt::format("output byte {} was never written", part.offset + at);

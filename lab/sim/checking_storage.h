@@ -26,6 +26,7 @@ class CheckingStorage final : public TaskMemory, public Storage {
   std::optional<std::string> find_flaw() const override;
 
   Payload read(const Range& range, uint64_t at, int length) override;
+  Payload combine(const Range& range, const Terms& terms, uint64_t at, int length) override;
   void write(const Range& range, uint64_t at, int length, const Payload& payload) override;
   bool has_stand_ins() const override { return true; }
   void save(int stream, uint64_t offset) override;
@@ -59,7 +60,7 @@ class CheckingStorage final : public TaskMemory, public Storage {
   uint64_t address_of(Place place) const;
   Piece first_piece(Place place, uint64_t length, ProvenanceMap::Cursor& cursor);
   Pieces pieces_of(Place place, uint64_t length);
-  Pieces reduced(const Pieces& arrived, Place with);
+  Pieces reduced(const Pieces& arrived, Place with, bool rounds);
   Slot* claim_slot(const Range& range, uint64_t at);
   void commit(const Slot& slot, Incoming& incoming);
   std::optional<std::string> find_flaw_in_output(uint64_t local) const;

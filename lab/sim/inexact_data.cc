@@ -19,10 +19,6 @@ double bell_shaped(uint64_t bits) {
 
 }  // namespace
 
-bool is_float(Element element) {
-  return element != Element::kInt32 && element != Element::kInt64 && element != Element::kByte;
-}
-
 FloatLimits limits_of(Element element) {
   if (element == Element::kBfloat16) return {8, 0x1p-133, 0x1.fep127};
   if (element == Element::kFloat16) return {11, 0x1p-24, 65504};

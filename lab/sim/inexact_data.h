@@ -15,7 +15,6 @@ struct FloatLimits {
   double greatest = 0;
 };
 
-bool is_float(Element element);
 FloatLimits limits_of(Element element);
 
 // An element is handled as the low bits of a word.

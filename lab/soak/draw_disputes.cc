@@ -1,6 +1,5 @@
 #include <algorithm>
 
-#include "core/collective/grid.h"
 #include "core/collective/relief_choice.h"
 #include "lab/sim/simulation.h"
 #include "lab/soak/draws.h"
@@ -11,16 +10,10 @@ namespace {
 
 constexpr int kFewestHosts = 3;  // Two have nobody to hand their work to.
 
-Relief draw_relief(const Plan& plan, Random& random, const sim::Task& task) {
-  const Settings settings = sim::settings_in_simulation(plan.scenario);
+Relief draw_relief(Random& random, const sim::Task& task) {
   Relief relief{task.roster->hosts()};
   random.shuffle(relief.hosts);
-  int count = between(random, 0, task.roster->members() / 2);
-  while (count > 0 && !Grid::best(*task.roster, count, task.collective.count * sizeof(float),
-                                  settings.latency_bytes(), settings.shape.spines)) {
-    --count;
-  }
-  relief.hosts.resize(count);
+  relief.hosts.resize(between(random, 0, task.roster->members() / 2));
   std::ranges::sort(relief.hosts);
   return relief;
 }
@@ -37,7 +30,7 @@ Session draw_disputing_group(const Plan& plan, Random& random) {
     call.count *= one_of(random, {1, 1, 3});
     // With none, the hosts go by what they measure, and by what news of it has reached them.
     for (int count = one_of(random, {0, 2, 3, 3, 5}); count > 0; --count) {
-      task->opinions.push_back(draw_relief(plan, random, *task));
+      task->opinions.push_back(draw_relief(random, *task));
     }
     std::ranges::sort(task->opinions);
     each = std::move(task);

@@ -24,9 +24,8 @@ class Reference {
         ranks_(task.roster->ranks()) {}
 
   std::optional<std::string> compare(uint64_t index, uint64_t word) {
-    return sim::is_float(call_.element)
-               ? compare_float(index, sim::float_of(call_.element, word))
-               : compare_integer(index, sim::integer_of(call_.element, word));
+    return is_float(call_.element) ? compare_float(index, sim::float_of(call_.element, word))
+                                   : compare_integer(index, sim::integer_of(call_.element, word));
   }
 
   // Of the normally distributed elements that have been compared.

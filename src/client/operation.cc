@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <bit>
 
+#include "core/collective/summation.h"
+
 namespace weft::clients {
 namespace {
 
@@ -10,6 +12,47 @@ bool overlap(const void* first, uint64_t first_bytes, const void* second, uint64
   const auto a = reinterpret_cast<uintptr_t>(first);
   const auto b = reinterpret_cast<uintptr_t>(second);
   return a <= b ? b - a < first_bytes : a - b < second_bytes;
+}
+
+// What this host's ranks get of a reduce-scatter. It may have far more of them than the others.
+uint64_t own_parts(const Roster& roster, BufferSizes sizes, const Welcome& fabric) {
+  return sizes.output_bytes *
+         roster.ranks_of(roster.member_at(static_cast<HostId>(fabric.host))).size();
+}
+
+uint64_t scratch_for_rounds(const Collective& collective, const Roster& roster, BufferSizes sizes,
+                            const Welcome& fabric) {
+  // Recursive doubling exchanges the whole tensor in each round. Unless it is asked for by name, it
+  // is chosen only for one that takes a round trip or two to send.
+  const auto measured = static_cast<uint64_t>(fabric.link_rate.bytes_in(roster.round_trip()));
+  uint64_t in_each_round =
+      std::min(sizes.input_bytes, 2 * std::max(fabric.round_trip_bytes, measured));
+  uint64_t widened = std::min({sizes.input_bytes, kMostBytesWidened,
+                               in_each_round + roster.members() * fabric.slot_bytes_in_all_lanes});
+  if (collective.kind == CollectiveKind::kReduceScatter) {
+    in_each_round +=
+        std::min(own_parts(roster, sizes, fabric), roster.members() * fabric.round_trip_bytes);
+  } else if (collective.algorithm != Algorithm::kAuto &&
+             collective.algorithm != Algorithm::kAutoFixed) {
+    widened = sizes.input_bytes;
+    if (collective.algorithm == Algorithm::kRecursiveDoubling) in_each_round = sizes.input_bytes;
+  }
+  const uint64_t rounds = std::bit_width(static_cast<unsigned>(roster.members()));
+  const unsigned widening = widening_for_rounds(collective);
+  const uint64_t whole = sizes.input_bytes
+                         << least_widening(collective.element, collective.reduction);
+  return 3 * std::max(whole, widened << widening) + (2 * rounds * in_each_round << widening);
+}
+
+// Operands that come straight to their owner take a tensor at each level, but at least a slot each.
+uint64_t scratch_for_owners(const Collective& collective, const Roster& roster, BufferSizes sizes,
+                            const Welcome& fabric) {
+  const uint64_t slots = fabric.slot_bytes_in_all_lanes;
+  const uint64_t least = collective.kind == CollectiveKind::kReduceScatter
+                             ? roster.members() * std::min(slots, own_parts(roster, sizes, fabric))
+                             : std::min(roster.members(), kMostOperands) * slots;
+  return (3 * sizes.input_bytes + least)
+         << least_widening(collective.element, collective.reduction);
 }
 
 }  // namespace
@@ -82,15 +125,8 @@ uint64_t workspace_bytes(const Collective& collective, const Roster& roster, Buf
                        collective.kind == CollectiveKind::kReduceScatter ||
                        collective.kind == CollectiveKind::kRollCall;
   if (!reduces) return fixed;
-  // Recursive doubling exchanges the whole tensor in each round. Unless it is asked for by name, it
-  // is chosen only for one that takes a round trip or two to send.
-  const auto measured = static_cast<uint64_t>(fabric.link_rate.bytes_in(roster.round_trip()));
-  const uint64_t exchanged =
-      collective.algorithm == Algorithm::kRecursiveDoubling
-          ? sizes.input_bytes
-          : std::min(sizes.input_bytes, 2 * std::max(fabric.round_trip_bytes, measured));
-  const uint64_t rounds = std::bit_width(static_cast<unsigned>(roster.members()));
-  return fixed + 3 * sizes.input_bytes + 2 * rounds * exchanged;
+  return fixed + std::max(scratch_for_rounds(collective, roster, sizes, fabric),
+                          scratch_for_owners(collective, roster, sizes, fabric));
 }
 
 }  // namespace weft::clients

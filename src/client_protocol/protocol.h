@@ -87,6 +87,7 @@ struct Welcome {
   int hosts_per_rack = 0;
   Rate link_rate;
   uint64_t round_trip_bytes = 0;  // What a link carries in a round trip.
+  uint64_t slot_bytes_in_all_lanes = 0;
 
   Shape shape_of_plane() const { return {racks, spines, hosts_per_rack}; }
 };
@@ -98,7 +99,8 @@ inline Welcome make_welcome(HostId host, const Settings& settings) {
           .spines = settings.shape.spines,
           .hosts_per_rack = settings.shape.hosts_per_leaf,
           .link_rate = settings.link_rate,
-          .round_trip_bytes = static_cast<uint64_t>(bytes)};
+          .round_trip_bytes = static_cast<uint64_t>(bytes),
+          .slot_bytes_in_all_lanes = static_cast<uint64_t>(settings.slot_bytes()) * settings.lanes};
 }
 
 // Asks the daemon to move the heartbeat.

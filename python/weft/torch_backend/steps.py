@@ -221,7 +221,9 @@ def sum_sparse(channel: Channel, outlines: Call, own: Tensor, output: Tensor) ->
         entries.append(torch.cat([row[:count] for row, count in zip(gathered, counts)]))
 
     indices, values = entries
+    if values.is_floating_point() or values.is_complex():  # Coalescing rounds once for each rank.
+        values = values.to(torch.promote_types(values.dtype, torch.float64))
     total = torch.sparse_coo_tensor(indices.t(), values, own.shape, check_invariants=True)
     # This is not the caller's thread, and is not in its modes.
     with torch.inference_mode(output.is_inference()), torch.no_grad():
-        output.copy_(total.coalesce())
+        output.copy_(total.coalesce().to(own.dtype))

@@ -7,18 +7,20 @@
 
 namespace weft {
 
-Gate Builder::add(Inlet& inlet, const Range& range, uint64_t origin) {
+Gate Builder::add(Inlet& inlet, const Range& range, uint64_t origin, Terms terms) {
   if (range.length == 0) return {};
   const uint64_t start =
       append(schedule_.incoming, incoming_index_, origins_.incoming, inlet, range, origin);
   WEFT_CHECK(static_cast<uint64_t>(inlet.index) < Gate::kOpen);
-  return Gate{.offset = start, .stream = static_cast<uint64_t>(inlet.index)};
+  if (!terms.empty()) schedule_.incoming[inlet.index].terms.push_back(std::move(terms));
+  return Gate{
+      .offset = start, .widening = range.widening, .stream = static_cast<uint64_t>(inlet.index)};
 }
 
-Place Builder::allocate_scratch(uint64_t bytes) {
-  constexpr uint64_t kLargestElement = 8;
-  const Place place{.offset = schedule_.scratch_bytes, .buffer = Buffer::kScratch};
-  schedule_.scratch_bytes += round_up(bytes, kLargestElement);
+Place Builder::allocate_scratch(uint64_t bytes, unsigned widening) {
+  const Place place{
+      .offset = schedule_.scratch_bytes, .widening = widening, .buffer = Buffer::kScratch};
+  schedule_.scratch_bytes += round_up(bytes << widening, alignof(uint64_t));
   return place;
 }
 
@@ -29,7 +31,6 @@ Result<Schedule> Builder::finish() && {
   }
   for (auto* each_way : {&schedule_.outgoing, &schedule_.incoming}) {
     for (Stream& stream : *each_way) {
-      stream.layout += mark_;
       // A ring has thousands of ranges, and a simulator holds thousands of rings.
       stream.ranges.shrink_to_fit();
     }

@@ -38,13 +38,9 @@ class Builder {
   Inlet inlet_from(HostId peer) { return {next_channel(inlets_from_, peer)}; }
   Inlet local_work() { return inlet_from(self_); }
 
-  // From here on, outlets and inlets are counted from `first` again. So a plan that is repeated for
-  // each slice of a tensor can use the streams of an earlier slice.
-  void count_channels_from(int first) {
-    first_ordinal_ = first;
-    outlets_to_.clear();
-    inlets_from_.clear();
-  }
+  int lanes() const { return stripes_.lanes; }
+  const Stripes& stripes() const { return stripes_; }
+  void set_stripe_bytes(uint64_t bytes) { stripes_.bytes = bytes; }
 
   // Whether any bytes have been planned to go there, or to come from there.
   bool sends_to(HostId peer) const { return has_stream_with(outgoing_index_, peer); }
@@ -56,10 +52,6 @@ class Builder {
     turn_ = static_cast<uint16_t>(turn);
   }
   void expect_incast() { schedule_.is_incast = true; }
-  void set_pace(double pace) { schedule_.pace = pace; }
-
-  // Goes into every Stream::layout. Daemons of 0.2.0 compare those, but not Schedule::choices.
-  void mark_layouts(uint64_t mark) { mark_ = mix(mark); }
 
   // `origin` says which bytes these are, as for Stream::append. Ranges that wait for one another
   // must agree on it, and other local work needs none.
@@ -69,18 +61,18 @@ class Builder {
   }
 
   // Returns the gate that opens as the range is written.
-  Gate add(Inlet& inlet, const Range& range, uint64_t origin = 0);
+  Gate add(Inlet& inlet, const Range& range, uint64_t origin = 0, Terms terms = {});
 
-  // Scratch is never used twice, so nothing in it can be overwritten too soon.
-  Place allocate_scratch(uint64_t bytes);
+  // For so many bytes of the tensor. No two calls give the same memory.
+  Place allocate_scratch(uint64_t bytes, unsigned widening = 0);
 
   Result<Schedule> finish() &&;
 
  private:
   using StreamIndex = std::map<std::pair<HostId, uint16_t>, int>;
 
-  Channel next_channel(std::map<HostId, uint16_t>& counts, HostId peer) const {
-    return {peer, static_cast<uint16_t>(first_ordinal_ + counts[peer]++)};
+  static Channel next_channel(std::map<HostId, uint16_t>& counts, HostId peer) {
+    return {peer, counts[peer]++};
   }
   static bool has_stream_with(const StreamIndex& index, HostId peer) {
     const auto first = index.lower_bound({peer, 0});
@@ -98,9 +90,7 @@ class Builder {
   std::map<HostId, uint16_t> inlets_from_;
   StreamIndex outgoing_index_;
   StreamIndex incoming_index_;
-  int first_ordinal_ = 0;
   uint16_t turn_ = 0;
-  uint64_t mark_ = 0;
 };
 
 }  // namespace weft

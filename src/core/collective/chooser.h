@@ -18,16 +18,25 @@ struct Costs {
   SmallCosts quiet;            // For a tensor too small to keep anything busy.
   int spines = 0;
 
+  static Costs of(const Settings& settings) {
+    return {
+        .latency_bytes = settings.latency_bytes(),
+        .quiet = {.latency = settings.quiet_latency_bytes(),
+                  .packet =
+                      static_cast<uint64_t>(settings.link_rate.bytes_in(settings.packet_cost)),
+                  .shared_cores = settings.shared_cores,
+                  .slot_bytes = settings.slot_bytes()},
+        .spines = settings.spines_to_reckon_with(),
+    };
+  }
+
   // Whether a ring keeps its links busy, with some to spare: each block must take longer to send
   // than the average hop takes. A hop within a leaf crosses two links rather than four.
   bool ring_hides_latency(uint64_t tensor_bytes, int positions, int leaves) const {
     constexpr double kMargin = 1.3;
-    return static_cast<double>(tensor_bytes) >= kMargin * lap_bytes(positions, leaves);
-  }
-
-  // What a link carries while one packet goes round a ring.
-  double lap_bytes(int positions, int leaves) const {
-    return static_cast<double>(latency_bytes) * (positions + (leaves > 1 ? leaves : 0)) / 2;
+    const double lap =
+        static_cast<double>(latency_bytes) * (positions + (leaves > 1 ? leaves : 0)) / 2;
+    return static_cast<double>(tensor_bytes) >= kMargin * lap;
   }
 };
 

@@ -93,23 +93,10 @@ Status validate_rank(std::string_view kind, int rank, const Roster& roster) {
 }
 
 // A relief comes from a peer, or from memory that an application can write.
-std::optional<Grid> grid_for(const Planning& planning, const Relief& relief) {
-  const auto is_member = [&](HostId host) {
-    return planning.roster.member_at(host) != Roster::kNoMember;
-  };
-  if (!relief.is_well_formed() || !std::ranges::all_of(relief.hosts, is_member)) {
-    return std::nullopt;
-  }
-  return planning.chooser.choose([&](const Costs& costs) {
-    std::optional<Grid> grid = Grid::best(planning.roster, static_cast<int>(relief.hosts.size()),
-                                          planning.bytes, costs.latency_bytes, costs.spines);
-    if (grid) {
-      const uint64_t slot_for_each =
-          static_cast<uint64_t>(grid->width) * planning.builder.slot_bytes();
-      grid->slice_bytes = round_up(grid->slice_bytes, slot_for_each);
-    }
-    return grid;
-  });
+bool can_follow(const Relief& relief, const Roster& roster) {
+  const auto is_member = [&](HostId host) { return roster.member_at(host) != Roster::kNoMember; };
+  return relief.is_well_formed() && std::ranges::all_of(relief.hosts, is_member) &&
+         std::ssize(relief.hosts) + 2 <= roster.members();
 }
 
 // Each lane gets an equal part of every block, so that all are busy in every round. A small
@@ -149,14 +136,7 @@ bool may_finish_alone(const Collective& collective, const Roster& roster) {
 
 Costs costs_for(const Collective& collective, const Roster& roster, const Settings& settings,
                 const Relief& relief) {
-  Costs costs{
-      .latency_bytes = settings.latency_bytes(),
-      .quiet = {.latency = settings.quiet_latency_bytes(),
-                .packet = static_cast<uint64_t>(settings.link_rate.bytes_in(settings.packet_cost)),
-                .shared_cores = settings.shared_cores,
-                .slot_bytes = settings.slot_bytes()},
-      .spines = settings.spines_to_reckon_with(),
-  };
+  Costs costs = Costs::of(settings);
   // A relief is chosen by the settings, and its grid must be the one that it was chosen for.
   if (relief.empty() && goes_by_measured_round_trip(collective, roster)) {
     costs.latency_bytes = costs.quiet.latency =
@@ -198,13 +178,11 @@ Result<Schedule> plan_on(Groundwork groundwork, const Collective& collective, co
                           .bytes = collective.count * size_of(collective.element),
                           .chooser = groundwork.chooser};
   if (!relief.empty()) {
-    const std::optional<Grid> grid =
-        groundwork.has_other_plans ? grid_for(planning, relief) : std::nullopt;
-    if (!grid) {
+    if (!groundwork.has_other_plans || !can_follow(relief, roster)) {
       return invalid("\"{}\" cannot relieve hosts {}; run one build of Weft on every host",
                      describe(collective, roster), fmt::join(relief.hosts, ", "));
     }
-    plan_relieved_all_reduce(planning, relief, *grid);
+    plan_two_levels(planning, relief);
   } else if (planning.bytes == 0 && collective.kind != CollectiveKind::kSend) {
     // Even with no bytes to move the hosts exchange a token, so that one that asked for a different
     // operation is noticed.
@@ -309,6 +287,22 @@ BufferSizes buffer_sizes(const Collective& collective, const Roster& roster, int
     return 0;
   };
   return {bytes_for(traits_of(collective).input), bytes_for(traits_of(collective).output)};
+}
+
+// A ring adds one host after another, so its error grows with their number unless its partials are
+// wide. Only its sums of float32 are left so, because networks are measured by them. The other
+// patterns are balanced trees, which only `auto` must improve on.
+unsigned widening_for_rounds(const Collective& collective) {
+  const unsigned wide = widening_of(collective.element);
+  if (collective.reduction == Reduction::kAverage) return wide;
+  if (collective.reduction != Reduction::kSum || !is_float(collective.element)) return 0;
+  if (collective.kind == CollectiveKind::kAllReduce) {
+    if (collective.algorithm == Algorithm::kHalvingDoubling) return 0;
+    if (collective.algorithm == Algorithm::kRing && collective.element != Element::kFloat32) {
+      return wide;
+    }
+  }
+  return size_of(collective.element) == 2 ? wide : 0;
 }
 
 Result<Schedule> plan(const Collective& collective, const Roster& roster, HostId self,

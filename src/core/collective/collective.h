@@ -49,6 +49,9 @@ inline constexpr std::array<std::string_view, 7> kAlgorithmNames = {
 std::string_view name_of(CollectiveKind kind);
 std::string_view name_of(Algorithm algorithm);
 
+// An all-reduce gives no host more operands than this for one byte.
+inline constexpr int kMostOperands = 1024;
+
 // What every rank of a group must ask for alike. Fields that the kind does not use are ignored.
 struct Collective {
   CollectiveKind kind = CollectiveKind::kAllReduce;
@@ -76,6 +79,12 @@ struct BufferSizes {
 // What one rank must provide. No input may overlap any output: inputs are never written, and are
 // read again after a restart.
 BufferSizes buffer_sizes(const Collective& collective, const Roster& roster, int rank);
+
+// Of the partials in a pattern that reduces in pairs, round after round (see summation.h).
+unsigned widening_for_rounds(const Collective& collective);
+
+// However long a round trip is, no larger input is widened unless its algorithm was named.
+inline constexpr uint64_t kMostBytesWidened = 8 << 20;
 
 // In a broadcast, say, a host could finish its part while others have yet to start theirs.
 enum class Finish : uint8_t { kAlone, kOnceAllHaveStarted };

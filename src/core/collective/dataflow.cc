@@ -9,7 +9,7 @@ namespace weft {
 
 Dataflow::Piece Dataflow::Piece::part(uint64_t start, uint64_t end) const {
   const uint64_t skipped = start - extent.offset;
-  return {{start, end - start}, place + skipped, gate.is_open() ? gate : gate + skipped};
+  return {{start, end - start}, place + skipped, gate + skipped};
 }
 
 void Dataflow::hold(Extent extent, Place place, Gate gate) {
@@ -24,9 +24,11 @@ void Dataflow::hold(Extent extent, Place place, Gate gate) {
 void Dataflow::send(Outlet& outlet, const Extents& extents) {
   for (const Extent extent : extents) {
     for (const Piece& piece : pieces_of(extent)) {
-      builder_.add(outlet,
-                   Range{.length = piece.extent.length, .from = piece.place, .gates = {piece.gate}},
-                   piece.extent.offset);
+      Range range = piece.place.buffer == Buffer::kOutput ? Range{.length = piece.extent.length}
+                                                          : partial_range(piece.extent);
+      range.from = piece.place;
+      range.gates = {piece.gate};
+      builder_.add(outlet, range, piece.extent.offset);
     }
   }
 }
@@ -41,7 +43,7 @@ void Dataflow::receive_result(Inlet& inlet, const Extents& extents) {
 void Dataflow::receive_and_reduce(Inlet& inlet, const Extents& extents, Outcome outcome) {
   uint64_t bytes = 0;
   for (const Extent extent : extents) {
-    bytes += extent.length;
+    bytes += extent.length << options_.widening;
     if (outcome == Outcome::kResult) set_aside(extent);
   }
 
@@ -49,9 +51,9 @@ void Dataflow::receive_and_reduce(Inlet& inlet, const Extents& extents, Outcome 
     for (const Piece& own : pieces_of(extent)) {
       const Place to = place_for(own, outcome);
       if (own.gate.is_open() || bytes > options_.landing.bytes_) {
-        reduce(inlet, Piece{.extent = own.extent}, own, to, outcome);
+        reduce(inlet, Piece{.extent = own.extent}, own, to);
       } else {
-        reduce(local_work_for(inlet), land(inlet, own.extent), own, to, outcome);
+        reduce(local_work_for(inlet), land(inlet, own.extent), own, to);
       }
     }
   }
@@ -61,9 +63,9 @@ void Dataflow::receive_and_reduce_alike(Inlet& inlet, Extent extent, bool own_fi
                                         Outcome outcome) {
   for (const Piece& own : pieces_of(extent)) {
     const Piece other = land(inlet, own.extent);
-    const Place to = outcome == Outcome::kResult ? output_at(own.extent.offset)
-                                                 : builder_.allocate_scratch(own.extent.length);
-    reduce(local_work_for(inlet), own_first ? own : other, own_first ? other : own, to, outcome);
+    const Place to =
+        outcome == Outcome::kResult ? output_at(own.extent.offset) : scratch_for(own.extent);
+    reduce(local_work_for(inlet), own_first ? own : other, own_first ? other : own, to);
   }
 }
 
@@ -71,14 +73,13 @@ void Dataflow::set_aside(Extent extent) {
   Inlet local = builder_.local_work();
   for (const Piece& piece : pieces_of(extent)) {
     if (piece.place.buffer != Buffer::kOutput) continue;
-    reduce(local, piece, Piece{}, builder_.allocate_scratch(piece.extent.length),
-           Outcome::kPartial);
+    reduce(local, piece, Piece{}, scratch_for(piece.extent));
   }
 }
 
 void Dataflow::deliver(Inlet& local, Extent extent, Place to) {
   for (const Piece& piece : pieces_of(extent)) {
-    reduce(local, piece, Piece{}, to + (piece.extent.offset - extent.offset), Outcome::kResult);
+    reduce(local, piece, Piece{}, to + (piece.extent.offset - extent.offset));
   }
 }
 
@@ -103,10 +104,18 @@ void Dataflow::cut_at(uint64_t offset) {
   piece.extent.length = offset - piece.extent.offset;
 }
 
+Range Dataflow::partial_range(Extent extent) const {
+  return Range{.length = extent.length << options_.widening, .widening = options_.widening};
+}
+
+Place Dataflow::scratch_for(Extent extent) {
+  return builder_.allocate_scratch(extent.length, options_.widening);
+}
+
 Dataflow::Piece Dataflow::land(Inlet& inlet, Extent extent) {
-  const Place place = builder_.allocate_scratch(extent.length);
-  return {extent, place,
-          builder_.add(inlet, Range{.length = extent.length, .to = place}, extent.offset)};
+  Range range = partial_range(extent);
+  range.to = scratch_for(extent);
+  return {extent, range.to, builder_.add(inlet, range, extent.offset)};
 }
 
 Inlet& Dataflow::local_work_for(const Inlet& inlet) {
@@ -117,21 +126,19 @@ Inlet& Dataflow::local_work_for(const Inlet& inlet) {
 
 Place Dataflow::place_for(const Piece& own, Outcome outcome) {
   if (outcome == Outcome::kResult) return output_at(own.extent.offset);
-  if (options_.partials_in_output && own.place.buffer == Buffer::kInput) {
+  if (options_.partials_in_output && options_.widening == 0 && own.place.buffer == Buffer::kInput) {
     return output_at(own.extent.offset, 0);
   }
-  return builder_.allocate_scratch(own.extent.length);
+  return scratch_for(own.extent);
 }
 
 // A `first` with no place is what arrives, and a `second` with none makes this a copy.
-void Dataflow::reduce(Inlet& inlet, const Piece& first, const Piece& second, Place to,
-                      Outcome outcome) {
-  Range range{.length = first.extent.length,
-              .completes_reduction = outcome == Outcome::kResult,
-              .from = first.place,
-              .with = second.place,
-              .to = to,
-              .gates = {first.gate, second.gate}};
+void Dataflow::reduce(Inlet& inlet, const Piece& first, const Piece& second, Place to) {
+  Range range = partial_range(first.extent);
+  range.from = first.place;
+  range.with = second.place;
+  range.to = to;
+  range.gates = {first.gate, second.gate};
   if (first.gate.is_open()) range.gates = {second.gate};
   hold(first.extent, to, builder_.add(inlet, range, first.extent.offset));
 }

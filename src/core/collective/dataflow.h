@@ -29,6 +29,9 @@ class Dataflow {
     // Lets the first partial reduction of a byte wait where its result will go. The result cannot
     // come until everyone who needed that partial has saved it, so it is never needed again.
     bool partials_in_output = false;
+
+    // Of all that is not yet the result. Partials that are widened never wait in the output.
+    unsigned widening = 0;
   };
 
   Dataflow(Builder& builder, Options options) : builder_(builder), options_(options) {}
@@ -61,11 +64,13 @@ class Dataflow {
   };
 
   std::vector<Piece> pieces_of(Extent extent) const;
+  Range partial_range(Extent extent) const;
+  Place scratch_for(Extent extent);
   void cut_at(uint64_t offset);
   Piece land(Inlet& inlet, Extent extent);
   Inlet& local_work_for(const Inlet& inlet);
   Place place_for(const Piece& own, Outcome outcome);
-  void reduce(Inlet& inlet, const Piece& first, const Piece& second, Place to, Outcome outcome);
+  void reduce(Inlet& inlet, const Piece& first, const Piece& second, Place to);
 
   Builder& builder_;
   Options options_;

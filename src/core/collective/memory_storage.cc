@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <array>
 #include <atomic>
 #include <cstring>
 #include <utility>
@@ -85,37 +86,56 @@ MemoryStorage::MemoryStorage(const Collective& collective, int ranks, OperationM
       saved_(std::move(saved)) {}
 
 Payload MemoryStorage::read(const Range& range, uint64_t at, int length) {
-  const Place from = range.from + at;
-  if (!needs_reducing(from)) {
-    fetch_next_slot(source(from), length);
-    return Payload::borrow(source(from));
-  }
-  std::byte* bytes = nullptr;
-  Payload payload = Payload::allocate(length, bytes);
-  reduce_inputs(bytes, from.offset, length);
+  if (range.from.is_none()) return {};
+  Payload payload =
+      operand_at(range.from + range.in_tensor(at), range.in_tensor(length), range.widening);
+  if (payload.is_borrowed()) fetch_next_slot(payload.data(), length);
   return payload;
 }
 
+// This host's input is first brought into the form in which it would have been sent, so that the
+// bits do not depend on which host has the work.
+Payload MemoryStorage::combine(const Range& range, const Terms& terms, uint64_t at, int length) {
+  const uint64_t bytes = range.in_tensor(length);
+  Payload input;
+  std::vector<Partial> partials;
+  partials.reserve(terms.size());
+  for (const Term& term : terms) {
+    const Place place = term.place + range.in_tensor(at);
+    if (place.buffer == Buffer::kInput) {
+      const unsigned widening = least_widening(element_, reduction_);
+      input = operand_at(place, bytes, widening);
+      partials.push_back({input.data(), term.ranks, widening > 0});
+    } else {
+      partials.push_back({source(place), term.ranks, place.widening > 0});
+    }
+  }
+  return reduced(partials, bytes, range.widening);
+}
+
 void MemoryStorage::write(const Range& range, uint64_t at, int length, const Payload& payload) {
-  const Place to = range.to + at;
-  const Place with = range.with + at;
+  if (range.to.is_none()) return;
+  const Place to = range.to + range.in_tensor(at);
+  const uint64_t size = range.in_tensor(length);
   std::byte* bytes = destination(to);
   fetch_next_slot(bytes, length);
-  if (with.is_none()) {
+  const Payload other = range.with.is_none()
+                            ? Payload()
+                            : operand_at(range.with + range.in_tensor(at), size, range.widening);
+  if (range.with.is_none() && to.widening == range.widening) {
     std::memcpy(bytes, payload.data(), length);
-  } else if (needs_reducing(with)) {
-    reduce_inputs(bytes, with.offset, length);
-    reduce(element_, reduction_, bytes, payload.data(), bytes, length);
+  } else if (range.widening == 0) {
+    reduce(element_, reduction_, bytes, payload.data(), other.data(), length);
   } else {
-    reduce(element_, reduction_, bytes, payload.data(), source(with), length);
+    // Wide sums need no weights, and are narrowed only when all ranks are in them.
+    const std::array<Partial, 2> both = {{{payload.data(), ranks_, true}, {other.data(), 0, true}}};
+    weft::combine(element_, reduction_, std::span(both).first(range.with.is_none() ? 1 : 2), bytes,
+                  to.widening > 0, size);
   }
 
-  if (range.completes_reduction && reduction_ == Reduction::kAverage) {
-    divide(element_, bytes, length, ranks_);
-  }
   if (to.rank == Place::kEveryRank) {
     for (const RankMemory& rank : std::span(memory_.ranks).subspan(1)) {
-      std::memcpy(rank.output.data() + to.offset, bytes, length);
+      std::memcpy(rank.output.data() + to.offset, bytes, size);
     }
   }
 }
@@ -125,17 +145,24 @@ void MemoryStorage::save(int stream, uint64_t offset) {
   std::atomic_ref(memory_.progress[stream]).store(offset, std::memory_order_release);
 }
 
-bool MemoryStorage::needs_reducing(Place place) const {
-  return place.buffer == Buffer::kInput && place.rank == Place::kEveryRank &&
-         memory_.ranks.size() > 1;
+// What is at `place`. Only an input may have yet to be reduced over the ranks, or widened.
+Payload MemoryStorage::operand_at(Place place, uint64_t bytes, unsigned widening) const {
+  if (place.buffer != Buffer::kInput || place.rank != Place::kEveryRank ||
+      (memory_.ranks.size() == 1 && widening == 0)) {
+    return Payload::borrow(source(place));
+  }
+  std::vector<Partial> inputs;
+  inputs.reserve(memory_.ranks.size());
+  for (const RankMemory& rank : memory_.ranks) inputs.push_back({rank.input.data() + place.offset});
+  return reduced(inputs, bytes, widening);
 }
 
-void MemoryStorage::reduce_inputs(std::byte* to, uint64_t offset, int length) const {
-  const std::byte* so_far = memory_.ranks.front().input.data() + offset;
-  for (const RankMemory& rank : std::span(memory_.ranks).subspan(1)) {
-    reduce(element_, reduction_, to, so_far, rank.input.data() + offset, length);
-    so_far = to;
-  }
+Payload MemoryStorage::reduced(std::span<const Partial> partials, uint64_t bytes,
+                               unsigned widening) const {
+  std::byte* to = nullptr;
+  Payload payload = Payload::allocate(bytes << widening, to);
+  weft::combine(element_, reduction_, partials, to, widening > 0, bytes);
+  return payload;
 }
 
 const std::byte* MemoryStorage::source(Place place) const {

@@ -8,6 +8,7 @@
 
 #include "core/base/result.h"
 #include "core/collective/collective.h"
+#include "core/collective/summation.h"
 #include "core/transport/storage.h"
 
 namespace weft {
@@ -37,6 +38,7 @@ class MemoryStorage final : public Storage {
                                                      OperationMemory memory);
 
   Payload read(const Range& range, uint64_t at, int length) override;
+  Payload combine(const Range& range, const Terms& terms, uint64_t at, int length) override;
   void write(const Range& range, uint64_t at, int length, const Payload& payload) override;
   void save(int stream, uint64_t offset) override;
   uint64_t saved(int stream) const override { return saved_[stream]; }
@@ -45,8 +47,8 @@ class MemoryStorage final : public Storage {
   MemoryStorage(const Collective& collective, int ranks, OperationMemory memory,
                 std::vector<uint64_t> saved);
 
-  bool needs_reducing(Place place) const;
-  void reduce_inputs(std::byte* to, uint64_t offset, int length) const;
+  Payload operand_at(Place place, uint64_t bytes, unsigned widening) const;
+  Payload reduced(std::span<const Partial> partials, uint64_t bytes, unsigned widening) const;
   const std::byte* source(Place place) const;
   std::byte* destination(Place place) const;
   const RankMemory& rank_at(Place place) const;

@@ -1,58 +1,13 @@
 #include "core/collective/reduction.h"
 
+#include <algorithm>
 #include <array>
-#include <cstring>
 #include <type_traits>
 
-#include "core/collective/short_floats.h"
-
-#if defined(__x86_64__)
-#include <immintrin.h>
-#endif
+#include "core/collective/formats.h"
 
 namespace weft {
 namespace {
-
-// A format that the processor computes in as it is stored.
-template <typename Number>
-struct Native {
-  using Stored = Number;
-  static Number widen(Number stored) { return stored; }
-  static Number narrow(Number value) { return value; }
-};
-
-template <typename Visitor>
-void with_format(Element element, Visitor visit) {
-  switch (element) {
-    case Element::kFloat32:
-      return visit(Native<float>{});
-    case Element::kFloat64:
-      return visit(Native<double>{});
-    case Element::kBfloat16:
-      return visit(Bfloat16{});
-    case Element::kFloat16:
-      return visit(Float16{});
-    case Element::kInt32:
-      return visit(Native<int32_t>{});
-    case Element::kInt64:
-      return visit(Native<int64_t>{});
-    case Element::kByte:
-      return visit(Native<uint8_t>{});
-  }
-}
-
-template <typename Format>
-[[gnu::always_inline]] inline auto load(const std::byte* bytes) {
-  typename Format::Stored stored;
-  std::memcpy(&stored, bytes, sizeof stored);
-  return Format::widen(stored);
-}
-
-template <typename Format, typename Number>
-[[gnu::always_inline]] inline void store(std::byte* bytes, Number value) {
-  const typename Format::Stored stored = Format::narrow(value);
-  std::memcpy(bytes, &stored, sizeof stored);
-}
 
 // Signed overflow is undefined, so integers are added and multiplied without their signs.
 template <typename Number>
@@ -65,7 +20,7 @@ auto wrapping(Number value) {
 }
 
 template <Reduction kReduction, typename Number>
-[[gnu::always_inline]] inline Number combine(Number first, Number second) {
+[[gnu::always_inline]] inline Number reduce_one(Number first, Number second) {
   if constexpr (kReduction == Reduction::kSum) {
     return static_cast<Number>(wrapping(first) + wrapping(second));
   } else if constexpr (kReduction == Reduction::kProduct) {
@@ -86,37 +41,26 @@ template <typename Format, Reduction kReduction>
   for (size_t index = 0; index < count; ++index) {
     const size_t at = index * kSize;
     store<Format>(to + at,
-                  combine<kReduction>(load<Format>(first + at), load<Format>(second + at)));
+                  reduce_one<kReduction>(load<Format>(first + at), load<Format>(second + at)));
   }
 }
-
-#if defined(__x86_64__)
-template <typename Format, Reduction kReduction>
-[[gnu::target("avx2,f16c")]] void reduce_with_avx2(std::byte* to, const std::byte* first,
-                                                   const std::byte* second, size_t bytes) {
-  size_t at = 0;
-  if constexpr (std::is_same_v<Format, Float16> && kReduction == Reduction::kSum) {
-    // Every processor with AVX2 converts float16 itself, many times faster.
-    for (; at + sizeof(__m128i) <= bytes; at += sizeof(__m128i)) {
-      const __m128i left = _mm_loadu_si128(reinterpret_cast<const __m128i_u*>(first + at));
-      const __m128i right = _mm_loadu_si128(reinterpret_cast<const __m128i_u*>(second + at));
-      const __m256 sum = _mm256_add_ps(_mm256_cvtph_ps(left), _mm256_cvtph_ps(right));
-      _mm_storeu_si128(reinterpret_cast<__m128i_u*>(to + at),
-                       _mm256_cvtps_ph(sum, _MM_FROUND_TO_NEAREST_INT));
-    }
-  }
-  reduce_loop<Format, kReduction>(to + at, first + at, second + at, bytes - at);
-}
-#endif
 
 template <typename Format, Reduction kReduction>
 void reduce_as(std::byte* to, const std::byte* first, const std::byte* second, size_t bytes) {
-#if defined(__x86_64__)
-  if (__builtin_cpu_supports("avx2")) {
-    return reduce_with_avx2<Format, kReduction>(to, first, second, bytes);
+  if constexpr (std::is_same_v<Format, Float16>) {
+    constexpr size_t kAtOnce = 512;
+    alignas(64) std::array<std::byte, 2 * kAtOnce> left;
+    alignas(64) std::array<std::byte, 2 * kAtOnce> right;
+    for (size_t at = 0; at < bytes; at += kAtOnce) {
+      const size_t count = std::min(kAtOnce, bytes - at) / 2;
+      Float16::widen_all(left.data(), first + at, count);
+      Float16::widen_all(right.data(), second + at, count);
+      reduce_as<Native<float>, kReduction>(left.data(), left.data(), right.data(), 4 * count);
+      Float16::narrow_all(to + at, left.data(), count);
+    }
+  } else {
+    run_vectorised([=] { reduce_loop<Format, kReduction>(to, first, second, bytes); });
   }
-#endif
-  reduce_loop<Format, kReduction>(to, first, second, bytes);
 }
 
 }  // namespace
@@ -153,18 +97,6 @@ void reduce(Element element, Reduction reduction, std::byte* to, const std::byte
         return reduce_as<Format, Reduction::kMin>(to, first, second, bytes);
       case Reduction::kMax:
         return reduce_as<Format, Reduction::kMax>(to, first, second, bytes);
-    }
-  });
-}
-
-void divide(Element element, std::byte* values, size_t bytes, int divisor) {
-  with_format(element, [=]<typename Format>(Format) {
-    constexpr size_t kSize = sizeof(typename Format::Stored);
-    const size_t count = bytes / kSize;
-#pragma omp simd
-    for (size_t index = 0; index < count; ++index) {
-      std::byte* value = values + index * kSize;
-      store<Format>(value, load<Format>(value) / divisor);
     }
   });
 }

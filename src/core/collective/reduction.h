@@ -8,8 +8,12 @@ namespace weft {
 
 enum class Element : uint8_t { kFloat32, kFloat64, kBfloat16, kFloat16, kInt32, kInt64, kByte };
 
-// Integers wrap around, bytes are unsigned, and the average of integers is rounded towards zero.
-// A NaN wins in kMin and kMax.
+constexpr bool is_float(Element element) {
+  return element <= Element::kFloat16;
+}
+
+// Sums and products of integers wrap around, and bytes are unsigned. The average of integers is the
+// exact one, rounded towards zero. A NaN wins in kMin and kMax.
 enum class Reduction : uint8_t { kSum, kAverage, kProduct, kMin, kMax };
 
 // These may be given any bits that a client sent: an unknown value has size 0, or an empty name.
@@ -17,11 +21,9 @@ int size_of(Element element);
 std::string_view name_of(Element element);
 std::string_view name_of(Reduction reduction);
 
-// to = first (reduction) second, element by element; an average is a sum until it is divided.
+// to = first (reduction) second, element by element. For an average, see summation.h.
 // No pointer need be aligned, and `to` may be the same as either operand.
 void reduce(Element element, Reduction reduction, std::byte* to, const std::byte* first,
             const std::byte* second, size_t bytes);
-
-void divide(Element element, std::byte* values, size_t bytes, int divisor);
 
 }  // namespace weft

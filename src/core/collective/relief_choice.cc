@@ -1,10 +1,10 @@
 #include "core/collective/relief_choice.h"
 
 #include <algorithm>
-#include <bit>
 #include <iterator>
 #include <map>
 
+#include "core/collective/chooser.h"
 #include "core/collective/grid.h"
 
 namespace weft {
@@ -63,22 +63,22 @@ Relief choose_relief(const Collective& collective, const Roster& roster, const S
   // Times are in bytes, as in Grid.
   const uint64_t bytes = collective.count * size_of(collective.element);
   const double once = static_cast<double>(bytes) / cables.front().first;
-  const auto members = static_cast<unsigned>(roster.members());
-  const auto rounds = static_cast<double>(2 * std::bit_width(members - 1));
-  const double usual =
-      2 * once * (1 - 1.0 / members) + rounds * static_cast<double>(settings.latency_bytes());
+  const double usual = 2 * once * (1 - 1.0 / roster.members()) +
+                       Grid::best(roster, {}, bytes, Costs::of(settings)).value().idle;
 
-  const auto grid_for = [&](size_t relieved) {
-    return Grid::best(roster, static_cast<int>(relieved), bytes, settings.latency_bytes(),
-                      settings.spines_to_reckon_with());
+  const auto grid_for = [&](std::span<const HostId> relieved) {
+    return Grid::best(roster, relieved, bytes, Costs::of(settings));
   };
+  std::vector<HostId> slowest_first;
+  slowest_first.reserve(cables.size());
+  for (const auto& [share, host] : cables) slowest_first.push_back(host);
 
   double least = part_left * usual / kWorthHaving;
   size_t chosen = 0;
   for (size_t count = 1; count <= std::min(cables.size(), Relief::kMostHosts); ++count) {
     const double slowest_left = count < cables.size() ? cables[count].first : 1;
     if (slowest_left == cables[count - 1].first) continue;
-    const std::optional<Grid> grid = grid_for(count);
+    const std::optional<Grid> grid = grid_for(std::span(slowest_first).first(count));
     if (!grid) break;
     const double time = std::max(once, grid->busy / slowest_left) + grid->idle;
     if (time >= least) continue;
@@ -86,13 +86,13 @@ Relief choose_relief(const Collective& collective, const Roster& roster, const S
     chosen = count;
   }
 
-  Relief relief;
-  for (const auto& [share, host] : std::span(cables).first(chosen)) relief.hosts.push_back(host);
+  slowest_first.resize(chosen);
+  Relief relief{std::move(slowest_first)};
   std::ranges::sort(relief.hosts);
   if (relief.empty() || relief >= in_force) return relief;
   Relief both;
   std::ranges::set_union(relief.hosts, in_force.hosts, std::back_inserter(both.hosts));
-  return both.is_well_formed() && grid_for(both.hosts.size()) ? both : relief;
+  return both.is_well_formed() && grid_for(both.hosts) ? both : relief;
 }
 
 }  // namespace weft

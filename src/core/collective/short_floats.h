@@ -1,6 +1,7 @@
 #pragma once
 
 #include <bit>
+#include <cstddef>
 #include <cstdint>
 
 namespace weft {
@@ -54,6 +55,10 @@ struct Float16 {
     result = magnitude > kFloatInfinity ? kNan : result;
     return static_cast<uint16_t>(result | ((bits >> 16) & 0x8000));
   }
+
+  // To and from `count` floats, many times faster than one by one. No pointer need be aligned.
+  static void widen_all(std::byte* to, const std::byte* from, size_t count);
+  static void narrow_all(std::byte* to, const std::byte* from, size_t count);
 };
 
 }  // namespace weft

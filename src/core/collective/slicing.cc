@@ -46,10 +46,11 @@ class Slicer {
     for (size_t index = 0; index < stream.ranges.size(); ++index) {
       const Range& range = stream.ranges[index];
       for (uint64_t at = 0; at < range.length; at += cuts.back().length) {
-        const uint64_t origin = origins[index] + at;
-        const uint64_t room = round_up(stripes_.bytes - origin % stripes_.bytes, slot_bytes_);
-        const uint64_t length = std::min<uint64_t>(room, range.length - at);
-        const auto lane = static_cast<int>(origin / stripes_.bytes % stripes_.lanes);
+        const uint64_t origin = origins[index] + range.in_tensor(at);
+        const uint64_t length =
+            stripes_.first_cut(origin, range.in_tensor(range.length - at), slot_bytes_)
+            << range.widening;
+        const int lane = stripes_.lane_of(origin);
         cuts.push_back({index, at, length, origin, lane, range.start + at, filled[lane]});
         filled[lane] += round_up(length, slot_bytes_);
       }
@@ -80,25 +81,35 @@ class Slicer {
       if (cut.lane != lane) continue;
       Range range = stream.ranges[cut.range];
       range.length = cut.length;
+      const uint64_t skipped = range.in_tensor(cut.at);
+      const auto move_to_lane = [&](Gate& gate) {
+        if (!gate.is_open()) gate = in_lane(lane, gate + skipped, range.in_tensor(cut.length));
+      };
       for (Place* place : {&range.from, &range.with, &range.to}) {
-        if (!place->is_none()) *place = *place + cut.at;
+        if (!place->is_none()) *place = *place + skipped;
       }
-      for (Gate& gate : range.gates) {
-        if (!gate.is_open()) gate = in_lane_of(cut, gate + cut.at);
+      std::ranges::for_each(range.gates, move_to_lane);
+      if (!stream.terms.empty()) {
+        for (Term& term : slice.terms.emplace_back(stream.terms[cut.range])) {
+          term.place = term.place + skipped;
+          move_to_lane(term.gate);
+        }
       }
       slice.append(range, slot_bytes_, cut.origin);
     }
     return slice;
   }
 
-  Gate in_lane_of(const Cut& waiting, Gate gate) {
+  // `gate` holds back so many bytes of the tensor.
+  Gate in_lane(int lane, Gate gate, uint64_t bytes) {
     const Cuts& cuts = incoming_[gate.stream];
-    const Cut& awaited = *(std::ranges::upper_bound(cuts, +gate.offset, {}, &Cut::start) - 1);
-    const uint64_t skipped = gate.offset - awaited.start;
-    has_gate_between_lanes_ |=
-        awaited.lane != waiting.lane || skipped + waiting.length > awaited.length;
-    return {.offset = awaited.start_in_lane + skipped,
-            .stream = waiting.lane * incoming_.size() + gate.stream};
+    const auto first = std::ranges::upper_bound(cuts, +gate.offset, {}, &Cut::start) - 1;
+    for (auto cut = first; cut != cuts.end() && cut->start < (gate + bytes).offset; ++cut) {
+      has_gate_between_lanes_ |= cut->lane != lane;
+    }
+    return {.offset = first->start_in_lane + (gate.offset - first->start),
+            .widening = gate.widening,
+            .stream = lane * incoming_.size() + gate.stream};
   }
 
   // A lane sends no data until its first receivers have accepted its host's ranks. That keeps out

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <tuple>
 #include <vector>
@@ -17,6 +18,16 @@ struct Stripes {
   int lanes = 1;
   uint64_t bytes = 0;  // In each stripe. Whole slots.
 
+  int lane_of(uint64_t origin) const {
+    return lanes == 1 ? 0 : static_cast<int>(origin / bytes % lanes);
+  }
+
+  // How much of a stretch that begins at `origin` goes to that one's lane before the next lane's
+  // turn.
+  uint64_t first_cut(uint64_t origin, uint64_t length, int slot_bytes) const {
+    return lanes == 1 ? length : std::min(length, round_up(bytes - origin % bytes, slot_bytes));
+  }
+
   auto as_tuple() const { return std::tie(lanes, bytes); }
 };
 
@@ -29,7 +40,7 @@ struct Origins {
 
 // Replaces each stream by one for each lane. A slot goes to the lane whose stripe it begins in.
 //
-// A byte waits only for bytes of the same origin, so no lane waits for another. And each byte meets
+// A byte waits only for bytes of its own lane, as those of the same origin are. And each byte meets
 // the same operands in the same order as before, so the result does not depend on the lanes.
 // Fails, on a plan that breaks the first of these rules, rather than let two lanes race.
 Status slice_among_lanes(Schedule& schedule, const Origins& origins, Stripes stripes, HostId self,

@@ -47,10 +47,15 @@ double SpreadMeter::median_share() {
   return shares_[shares_.size() / 2];
 }
 
+// A host whose cable is slow only towards it may send its input far faster than anything arrives.
 bool SpreadMeter::data_agrees(double share, Instant now) const {
-  const int64_t packets = std::ranges::max(packets_) + std::ssize(shares_) * in_middle_;
-  const double load = ratio(packets * packet_time_, now - began_) / share;
-  return load > kLeastLoad && load < kSameRateWithin;
+  const auto agree = [&](int data_packets) {
+    const int64_t packets = data_packets + std::ssize(shares_) * in_middle_;
+    const double load = ratio(packets * packet_time_, now - began_) / share;
+    return load > kLeastLoad && load < kSameRateWithin;
+  };
+  const auto [sent, received] = packets_;
+  return agree(received) || agree(std::max(sent, received));
 }
 
 std::optional<double> SpreadMeter::end_train(Instant now) {

@@ -171,8 +171,8 @@ struct Settings {
 
   Duration longest_stall() const { return std::max(stall_allowance, management_stall); }
 
-  // The bytes in a full packet: whole elements of any type.
-  int slot_bytes() const { return payload_bytes / 8 * 8; }
+  // The bytes in a full packet: whole elements, and whole partial sums, of any type.
+  int slot_bytes() const { return payload_bytes / 16 * 16; }
 
   // Tuning::target_delay, for the links between switches. A policy that cannot steer round a queue
   // does better to overfill it, and have the excess dropped, than to slow down on all its paths.

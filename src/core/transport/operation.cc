@@ -13,8 +13,6 @@ constexpr float kRoundTripsOpenedAhead = 3;
 constexpr size_t kFewestOpenedAhead = 4;
 constexpr size_t kMostOpenedAhead = 512;
 
-constexpr int kRoundTripsMadeUp = 4;  // By a paced schedule.
-
 // Local work is done in turns of this many slots, with packets in between.
 constexpr int kLocalSlotsPerTurn = 64;
 
@@ -102,11 +100,16 @@ std::optional<HostId> Operation::peer_beyond_path_set() const {
 // whole result. Only saved bytes are passed on, so this holds across restarts too.
 bool Operation::holds_back_input() const {
   return std::ranges::any_of(receivers_, [this](const Receiver& receiver) {
+    const Stream& stream = request_.schedule.incoming[receiver.index()];
+    const auto is_input = [](const Term& term) { return term.place.buffer == Buffer::kInput; };
+    // Other local work may read input that is sent away too.
+    if (!stream.terms.empty()) {
+      return !receiver.is_finished() && std::ranges::any_of(stream.terms.back(), is_input);
+    }
     const auto is_held_back = [&](const Range& range) {
       return range.with.buffer == Buffer::kInput && saved_[receiver.index()] <= range.start;
     };
-    return receiver.peer() != context_.self &&
-           std::ranges::any_of(request_.schedule.incoming[receiver.index()].ranges, is_held_back);
+    return receiver.peer() != context_.self && std::ranges::any_of(stream.ranges, is_held_back);
   });
 }
 
@@ -140,6 +143,11 @@ void Operation::start(Instant now) {
       local_.push_back(&receiver);
     } else if (has_gates(schedule.incoming[receiver.index()])) {
       gated_.push_back(&receiver);
+      for (const Range& range : schedule.incoming[receiver.index()].ranges) {
+        for (const Gate gate : range.gates) {
+          if (!gate.is_open()) receivers_[gate.stream].holds_back_others = true;
+        }
+      }
     }
   }
   std::ranges::sort(by_origin_, {}, [&](int index) {
@@ -291,7 +299,11 @@ void Operation::incoming_advanced(Receiver& receiver, Instant now) {
     --receivers_left_;
     std::erase(gated_, &receiver);
   }
-  for (Receiver* gated : gated_) outbox_.for_acks().arrange_ack(*gated, gated->review_limit(), now);
+  if (receiver.holds_back_others) {
+    for (Receiver* gated : gated_) {
+      outbox_.for_acks().arrange_ack(*gated, gated->review_limit(), now);
+    }
+  }
 
   // A sender that now has data but no grant must start to worry about the grant being lost.
   deadline_ = std::min(deadline_, now + kRoundTripsUntilReview * context_.timing.round_trip);
@@ -343,17 +355,16 @@ Status Operation::receive_ack(Sender& sender, const Ack& ack, Instant now) {
 }
 
 void Operation::keep_in_turn(Sender& sender) {
-  if (request_.schedule.has_turns && sender.update_turn()) {
-    std::ranges::stable_sort(senders_, {}, &Sender::turn);
-  }
+  if (!request_.schedule.has_turns || !sender.update_turn()) return;
+  const auto own = std::ranges::find(senders_, &sender, &std::unique_ptr<Sender>::get);
+  std::unique_ptr<Sender> moving = std::move(*own);
+  senders_.erase(own);
+  senders_.insert(std::ranges::upper_bound(senders_, sender.turn(), {}, &Sender::turn),
+                  std::move(moving));
 }
 
 bool Operation::transmit(Port port, Instant now, Burst& burst, Instant& paced_until) {
   if (!strangers_.empty()) return false;
-  if (pace_opens_at_ > context_.start) {
-    paced_until = std::min(paced_until, pace_opens_at_);
-    return false;
-  }
   for (const auto& each : senders_) {
     Sender& sender = *each;  // Opening more senders moves the list, and `each` with it.
     // While there are streams yet to open, nothing waits for the last packets of this one.
@@ -361,12 +372,6 @@ bool Operation::transmit(Port port, Instant now, Burst& burst, Instant& paced_un
     if (!sender.transmit(port, now, burst, paced_until)) continue;
     deadline_ = std::min(deadline_, now + kRoundTripsUntilReview * context_.timing.round_trip);
     if (sender.slots_unsent() == 0) open_more_senders(now);
-    if (request_.schedule.pace < 1 && burst.first().kind == PacketKind::kData) {
-      // What probes or a late wake have held up is made up for, within a few round trips.
-      pace_opens_at_ =
-          std::max(pace_opens_at_, now - kRoundTripsMadeUp * context_.timing.round_trip) +
-          scaled(context_.timing.packet, 1 / request_.schedule.pace);
-    }
     keep_in_turn(sender);
     return true;
   }

@@ -199,7 +199,6 @@ class Operation {
 
   std::vector<std::unique_ptr<Sender>> senders_;  // Opened and unfinished, the most urgent first.
   Ring<int> unopened_;
-  Instant pace_opens_at_ = Instant::min();
   uint64_t slots_sent_ = 0;  // By finished senders.
 
   // The first receivers that have yet to accept a stream from these ranks. No data leaves until all

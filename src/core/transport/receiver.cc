@@ -121,8 +121,10 @@ int Receiver::work(int most) {
   for (; done < most && received_ < map_.frontier(saved_, received_); ++done) {
     const Piece piece = map_.piece(received_);
     Storage& storage = *request_.storage;
+    const Terms* terms = map_.terms_of(piece.range);
     storage.write(piece.range, piece.at, piece.length,
-                  storage.read(piece.range, piece.at, piece.length));
+                  terms != nullptr ? storage.combine(piece.range, *terms, piece.at, piece.length)
+                                   : storage.read(piece.range, piece.at, piece.length));
     highest_ = ++received_;
     save();
   }

@@ -66,6 +66,7 @@ class Receiver {
   AckNeed arranged = AckNeed::kNone;
   Instant ack_due_at;
   Instant heard_at = Instant::min();
+  bool holds_back_others = false;  // A stream from another host has a gate on this one.
 
  private:
   static constexpr uint64_t kBitmapBytes = Ack::kMostBitmapBytes;

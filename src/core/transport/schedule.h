@@ -12,6 +12,9 @@ namespace weft {
 
 enum class Buffer : uint8_t { kNone, kInput, kOutput, kScratch };
 
+// Partial sums may be wider than the tensor's elements: a `widening` says that they take 2 to that
+// power times the bytes. What is added to a Place or a Gate is in bytes of the tensor.
+
 // A position in the memory of an operation's ranks on this host. Only Storage interprets it.
 struct Place {
   // Read from kInput, this is the reduction over all local ranks. Written to kOutput, it is each of
@@ -20,49 +23,69 @@ struct Place {
 
   uint64_t offset : 48 = 0;
   uint64_t rank : 12 = 0;  // Among this host's ranks, counted from 0.
-  Buffer buffer : 4 = Buffer::kNone;
+  uint64_t widening : 2 = 0;
+  Buffer buffer : 2 = Buffer::kNone;
 
   bool is_none() const { return buffer == Buffer::kNone; }
   Place operator+(uint64_t bytes) const {
     Place further = *this;
-    further.offset += bytes;
+    further.offset += bytes << widening;
     return further;
   }
 };
 
 // Holds a range back, byte for byte, behind one of the same operation's incoming streams: the
-// range's first n bytes may be touched once that stream is complete up to offset + n.
+// range's first n bytes of the tensor may be touched once that stream is complete up to gate + n.
 struct Gate {
   static constexpr uint64_t kOpen = 0xffff;
 
-  uint64_t offset : 48 = 0;
+  uint64_t offset : 46 = 0;
+  uint64_t widening : 2 = 0;     // Of the bytes that it waits for.
   uint64_t stream : 16 = kOpen;  // An index into Schedule::incoming.
 
   bool is_open() const { return stream == kOpen; }
   Gate operator+(uint64_t bytes) const {
     Gate further = *this;
-    further.offset += bytes;
+    if (!is_open()) further.offset += bytes << widening;
     return further;
   }
+
+  // How many bytes of the tensor it lets through when its stream has come so far.
+  uint64_t passed_at(uint64_t saved) const {
+    return saved > offset ? (saved - offset) >> widening : 0;
+  }
 };
+
+// One of the many operands of a local range.
+struct Term {
+  Place place;
+  Gate gate;
+  int ranks = 1;  // Whose inputs are in it, and so its weight in an average.
+
+  Term operator+(uint64_t bytes) const { return {place + bytes, gate + bytes, ranks}; }
+};
+using Terms = std::vector<Term>;
 
 // A stretch of a stream.
 //   Outgoing: sends `from`.
 //   Incoming: to = what arrives, reduced with `with` if there is one.
-//   Local:    to = `from`, reduced with `with` if there is one.
+//   Local:    to = `from`, reduced with `with` if there is one; or the reduction of its terms.
+//             With no places it only waits, so that one gate can stand for several in a row.
 //
 // After a restart, whatever lies beyond a stream's saved progress is done again. So `to` must never
 // overlap `from` or `with`, and may overwrite only what is known, through gates or because the
 // bytes could not otherwise have come, to be needed no more.
 struct Range {
-  uint64_t start = 0;  // In the stream. Set by Stream::append.
-  uint64_t length : 47 = 0;
+  uint64_t start = 0;        // In the stream. Set by Stream::append.
+  uint64_t length : 46 = 0;  // In the stream too.
+  uint64_t widening : 2 = 0;
   uint64_t turn : 16 = 0;  // Outgoing: of the ranges that could be sent, the lowest goes first.
-  bool completes_reduction : 1 = false;  // An average is divided here.
   Place from;
   Place with;
   Place to;
   std::array<Gate, 2> gates;
+
+  uint64_t in_tensor(uint64_t stream_bytes) const { return stream_bytes >> widening; }
 };
 
 // Ranges that cross between two hosts in order. The two ends agree on the length of every slot, but
@@ -72,6 +95,7 @@ struct Stream {
   uint16_t ordinal = 0;  // Tells apart the streams of one operation from one host to another.
   uint8_t lane = 0;  // Which of the hosts' lanes carries it. Its gates are on streams of that lane.
   std::vector<Range> ranges;
+  std::vector<Terms> terms;  // By range, for local work of many operands. Otherwise empty.
 
   // A digest of which bytes of the operation's data lie where in the stream. The two ends compare
   // it, since two builds that ordered their ranges differently would add the wrong bytes together.
@@ -91,7 +115,7 @@ struct Stream {
     if (range.length > 0) ranges.push_back(range);
 
     // The terms at a cut cancel, so it makes no difference whether a stretch is one range or two.
-    const uint64_t shift = mix(origin - range.start);
+    const uint64_t shift = mix((origin << range.widening) - range.start);
     layout += mix(shift + range.start + range.length) - mix(shift + range.start);
     return range.start;
   }
@@ -111,8 +135,6 @@ struct Schedule {
 
   // All incoming streams will start at once, so each sender is told of the others beforehand.
   bool is_incast = false;
-
-  double pace = 1;  // The most of the host's link that the outgoing streams may take together.
 };
 
 }  // namespace weft

@@ -68,13 +68,10 @@ class Sender {
   uint64_t slots_unsent() const { return map_.slots() - scoreboard_.next_new(); }
   uint64_t slots_received() const { return finished_ ? map_.slots() : scoreboard_.arrived(); }
 
-  // Range::turn of what it would send next, as of the last update. That returns whether it changed.
+  // The place in line of what it would send next, as of the last update. That returns whether it
+  // changed.
   int turn() const { return turn_; }
-  bool update_turn() {
-    const uint64_t slot = scoreboard_.next_repeat().value_or(scoreboard_.next_new());
-    const int turn = slot < map_.slots() ? map_.piece(slot).range.turn : 0;
-    return std::exchange(turn_, turn) != turn;
-  }
+  bool update_turn();
 
   // Whether the receiver has failed to answer lately, or says that it has no such operation.
   bool is_unanswered() const { return unanswered_opens_ >= 2; }

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 
+#include "core/base/check.h"
 #include "core/transport/schedule.h"
 #include "core/wire/payload.h"
 
@@ -17,6 +18,13 @@ class Storage {
   virtual ~Storage() = default;
 
   virtual Payload read(const Range& range, uint64_t at, int length) = 0;
+
+  // In place of read(), for a range that has terms.
+  virtual Payload combine(const Range& /*range*/, const Terms& /*terms*/, uint64_t /*at*/,
+                          int /*length*/) {
+    WEFT_CHECK(false);
+    return {};
+  }
 
   // Called once for each slot, in any order; again only after a restart, and then only beyond
   // saved(). Local work is a read and then a write.

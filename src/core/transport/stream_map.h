@@ -22,6 +22,7 @@ class StreamMap {
  public:
   StreamMap(const Stream& stream, uint64_t slot_bytes)
       : ranges_(stream.ranges),
+        terms_(stream.terms.empty() ? nullptr : stream.terms.data()),
         slot_bytes_(slot_bytes),
         slots_(stream.length(static_cast<int>(slot_bytes)) / slot_bytes) {}
 
@@ -35,17 +36,17 @@ class StreamMap {
     return {range, at, static_cast<int>(std::min<uint64_t>(slot_bytes_, range.length - at))};
   }
 
+  // None unless the stream has them.
+  const Terms* terms_of(const Range& range) const {
+    return terms_ == nullptr ? nullptr : &terms_[&range - ranges_.data()];
+  }
+
   // The first slot that its gates still hold back. `saved` has the progress, in bytes, of each of
   // the operation's incoming streams. It looks no further than the range that holds `enough`.
   uint64_t frontier(std::span<const uint64_t> saved, uint64_t enough) {
     while (frontier_ <= enough && frontier_range_ < ranges_.size()) {
       const Range& range = ranges_[frontier_range_];
-      uint64_t ready = range.length;
-      for (Gate gate : range.gates) {
-        if (gate.is_open()) continue;
-        const uint64_t progress = saved[gate.stream];
-        ready = std::min<uint64_t>(ready, progress > gate.offset ? progress - gate.offset : 0);
-      }
+      const uint64_t ready = bytes_ready(range, saved);
       if (ready < range.length) {
         if (range.start + ready >= (frontier_ + 1) * slot_bytes_) {
           frontier_ = (range.start + ready) / slot_bytes_;
@@ -59,6 +60,26 @@ class StreamMap {
   }
 
  private:
+  uint64_t bytes_ready(const Range& range, std::span<const uint64_t> saved) {
+    const auto passed = [&](Gate gate) -> uint64_t {
+      return gate.is_open() ? range.length : gate.passed_at(saved[gate.stream]) << range.widening;
+    };
+    const Terms* terms = terms_of(range);
+    if (terms == nullptr) return std::min(passed(range.gates[0]), passed(range.gates[1]));
+
+    // This is asked for every packet, and nearly always the same term is still missing.
+    uint64_t ready = passed((*terms)[slowest_term_ % terms->size()].gate);
+    const uint64_t next_slot_ends = (frontier_ + 1) * slot_bytes_ - range.start;
+    for (size_t term = 0; term < terms->size(); ++term) {
+      if (ready < std::min<uint64_t>(next_slot_ends, range.length)) break;
+      if (const uint64_t bytes = passed((*terms)[term].gate); bytes < ready) {
+        ready = bytes;
+        slowest_term_ = term;
+      }
+    }
+    return ready;
+  }
+
   // Slots come roughly in order, so the answer is nearly always a neighbour of the last one.
   size_t find(uint64_t offset) const {
     for (size_t near : {recent_ + 1, recent_ - 1}) {
@@ -68,11 +89,13 @@ class StreamMap {
   }
 
   std::span<const Range> ranges_;
+  const Terms* terms_;
   uint64_t slot_bytes_;
   uint64_t slots_;
   size_t recent_ = 0;
   size_t frontier_range_ = 0;
   uint64_t frontier_ = 0;
+  size_t slowest_term_ = 0;
 };
 
 inline bool has_gates(const Stream& stream) {

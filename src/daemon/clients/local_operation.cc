@@ -18,7 +18,11 @@ constexpr Duration kShortestTimeoutToHold = 1s;
 
 int64_t ranges_in(const Schedule& schedule) {
   int64_t ranges = 0;
-  for (const Stream& stream : schedule.incoming) ranges += std::ssize(stream.ranges);
+  for (const Stream& stream : schedule.incoming) {
+    ranges += std::ssize(stream.ranges);
+    static_assert(2 * sizeof(Term) <= sizeof(Range));
+    for (const Terms& terms : stream.terms) ranges += std::ssize(terms) / 2;
+  }
   for (const Stream& stream : schedule.outgoing) ranges += std::ssize(stream.ranges);
   return ranges;
 }
@@ -331,8 +335,7 @@ Result<LocalOperation::Workspace> LocalOperation::open_workspace(const Schedule&
   if (recorded == 0) {
     std::ranges::fill(state, 0);
     recorded = fingerprint;
-  } else if (recorded != fingerprint && recorded != plan_->fingerprint) {
-    // The second is what a daemon of 0.2.0 records, which knows nothing of the choices.
+  } else if (recorded != fingerprint) {
     return Error{ErrorCode::kUnavailable,
                  fmt::format("the daemon of {} came back with another plan, and cannot resume "
                              "\"{}\": form a new group",

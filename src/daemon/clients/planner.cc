@@ -23,6 +23,9 @@ uint64_t fingerprint_of(const Schedule& schedule, int slot_bytes) {
           add(std::bit_cast<uint64_t>(place));
         }
       }
+      for (const Terms& terms : stream.terms) {
+        for (const Term& term : terms) add(std::bit_cast<uint64_t>(term.place));
+      }
     }
   }
   return fingerprint | 1;

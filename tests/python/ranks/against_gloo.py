@@ -137,6 +137,12 @@ def sparse(group):
     return tensor.to_dense()
 
 
+def sparse_sums_are_rounded_once() -> None:
+    tensor = torch.tensor([256.0 if RANK == 0 else 1.0], dtype=torch.bfloat16).to_sparse()
+    dist.all_reduce(tensor)
+    assert tensor.to_dense().item() == 255 + SIZE
+
+
 def sparse_gradients(group):
     embedding = torch.nn.Embedding(50, 4, sparse=True)
     model = torch.nn.parallel.DistributedDataParallel(embedding, process_group=group)
@@ -288,5 +294,6 @@ for case in [many_in_flight, not_contiguous, reduce, all_gather, reduce_scatter,
     compare(case)
 for hook in [default_hooks.allreduce_hook, powerSGD_hook.powerSGD_hook]:
     compare(gradients, hook)
+sparse_sums_are_rounded_once()
 narrow_windows()
 print("all equal")  # It ends without destroy_process_group(), as many scripts do.

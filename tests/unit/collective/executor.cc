@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <map>
 #include <tuple>
+#include <utility>
 
 namespace weft {
 namespace {
@@ -33,22 +34,33 @@ Executor::Executor(const Collective& collective, const Roster& roster, const Set
   }
 }
 
-std::string Executor::run() {
+std::string Executor::run(Manner manner) {
   if (std::string problem = connect(); !problem.empty()) return problem;
-  for (int member = 0; member < roster_.members(); ++member) restart(member);
+  for (int member = 0; member < roster_.members(); ++member) attach(member);
 
-  // Only the first flow that can move does, so the last in the order starve until it is redrawn.
-  const uint64_t patience = uint64_t{1} << random_.below(12);
-  do {
-    if (random_.below(patience) == 0) random_.shuffle(flows_);
-  } while (std::ranges::any_of(flows_, [&](Flow& flow) { return step(flow); }));
-
+  manner == Manner::kBadly ? run_badly() : run_smoothly();
   for (const Flow& flow : flows_) {
     if (saved_slots(flow) < flow.received.size()) {
       return fmt::format("deadlock: stream {} of member {}", flow.stream, flow.receiver);
     }
   }
   return "";
+}
+
+// Only the first flow that can move does, so the last in the order starve until it is redrawn.
+void Executor::run_badly() {
+  const uint64_t patience = uint64_t{1} << random_.below(12);
+  do {
+    if (random_.below(patience) == 0) random_.shuffle(flows_);
+  } while (std::ranges::any_of(flows_, [&](Flow& flow) { return step(flow, kCrashesPerSlot); }));
+}
+
+void Executor::run_smoothly() {
+  for (bool has_moved = true; std::exchange(has_moved, false);) {
+    for (Flow& flow : flows_) {
+      while (step(flow, 0)) has_moved = true;
+    }
+  }
 }
 
 std::string Executor::connect() {
@@ -83,15 +95,17 @@ std::string Executor::connect() {
 std::vector<Executor::Slot> Executor::slots_of(const Stream& stream) const {
   std::vector<Slot> slots;
   for (const Range& range : stream.ranges) {
+    const Terms* terms =
+        stream.terms.empty() ? nullptr : &stream.terms[&range - stream.ranges.data()];
     for (uint64_t at = 0; at < range.length; at += slot_bytes_) {
       const uint64_t length = std::min<uint64_t>(slot_bytes_, range.length - at);
-      slots.push_back({&range, at, static_cast<int>(length)});
+      slots.push_back({&range, at, static_cast<int>(length), terms});
     }
   }
   return slots;
 }
 
-void Executor::restart(int member) {
+void Executor::attach(int member) {
   Host& host = hosts_[member];
   OperationMemory memory{.scratch = host.scratch, .progress = host.progress};
   for (const int rank : roster_.ranks_of(member)) {
@@ -99,23 +113,29 @@ void Executor::restart(int member) {
   }
   host.storage = std::move(*MemoryStorage::make(collective_, roster_, roster_.hosts()[member],
                                                 host.schedule, slot_bytes_, std::move(memory)));
+}
+
+void Executor::restart(int member) {
+  attach(member);
   for (Flow& flow : flows_) {
     if (flow.receiver == member) flow.written_ahead.clear();
   }
 }
 
 bool Executor::is_open(int member, const Slot& slot) const {
-  return std::ranges::all_of(slot.range->gates, [&](Gate gate) {
-    return gate.is_open() ||
-           hosts_[member].storage->saved(gate.stream) >= gate.offset + slot.at + slot.length;
-  });
+  const uint64_t end = slot.range->in_tensor(slot.at + slot.length);
+  const auto has_passed = [&](Gate gate) {
+    return gate.is_open() || hosts_[member].storage->saved(gate.stream) >= (gate + end).offset;
+  };
+  return std::ranges::all_of(slot.range->gates, has_passed) &&
+         (slot.terms == nullptr || std::ranges::all_of(*slot.terms, has_passed, &Term::gate));
 }
 
 size_t Executor::saved_slots(const Flow& flow) const {
   return hosts_[flow.receiver].storage->saved(flow.stream) / slot_bytes_;
 }
 
-bool Executor::step(Flow& flow) {
+bool Executor::step(Flow& flow, double chance_of_crash) {
   std::vector<size_t> ready;
   const size_t first = saved_slots(flow);
   for (size_t index = first; index < std::min(first + kWindowSlots, flow.sent.size()); ++index) {
@@ -129,7 +149,7 @@ bool Executor::step(Flow& flow) {
   const Slot& sent = flow.sent[index];
   const Slot& received = flow.received[index];
   MemoryStorage& storage = *hosts_[flow.receiver].storage;
-  if (random_.chance(kCrashesPerSlot)) {
+  if (random_.chance(chance_of_crash)) {
     const Bytes torn(received.length, kRubbish);
     storage.write(*received.range, received.at, received.length, Payload::borrow(torn.data()));
     restart(flow.receiver);
@@ -137,7 +157,9 @@ bool Executor::step(Flow& flow) {
   }
 
   storage.write(*received.range, received.at, received.length,
-                hosts_[flow.sender].storage->read(*sent.range, sent.at, sent.length));
+                sent.terms != nullptr
+                    ? storage.combine(*sent.range, *sent.terms, sent.at, sent.length)
+                    : hosts_[flow.sender].storage->read(*sent.range, sent.at, sent.length));
   flow.written_ahead.insert(index);
   size_t complete = first;
   while (flow.written_ahead.erase(complete) > 0) ++complete;

@@ -24,8 +24,11 @@ class Executor {
   // For tests of the executor itself, which spoil a schedule.
   Schedule& schedule_of(int member) { return hosts_[member].schedule; }
 
+  // Smoothly, with no crashes and nothing starved, is quick enough for thousands of hosts.
+  enum class Manner : uint8_t { kBadly, kSmoothly };
+
   // Returns what went wrong, or nothing.
-  std::string run();
+  std::string run(Manner manner = Manner::kBadly);
 
   const Bytes& input_of(int rank) const { return inputs_[rank]; }
   const Bytes& output_of(int rank) const { return outputs_[rank]; }
@@ -43,6 +46,7 @@ class Executor {
     const Range* range = nullptr;
     uint64_t at = 0;
     int length = 0;
+    const Terms* terms = nullptr;
   };
 
   struct Flow {
@@ -55,11 +59,14 @@ class Executor {
   };
 
   std::string connect();
+  void run_badly();
+  void run_smoothly();
   std::vector<Slot> slots_of(const Stream& stream) const;
+  void attach(int member);
   void restart(int member);
   bool is_open(int member, const Slot& slot) const;
   size_t saved_slots(const Flow& flow) const;
-  bool step(Flow& flow);
+  bool step(Flow& flow, double chance_of_crash);
 
   const Collective& collective_;
   const Roster& roster_;

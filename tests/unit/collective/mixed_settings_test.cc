@@ -41,7 +41,7 @@ Settings with_one_change(Settings settings, Random& random) {
       settings.planned_spines = 1 + static_cast<int>(random.below(8));
       break;
     case 5:
-      settings.payload_bytes += 8;
+      settings.payload_bytes += 16;
       break;
     default:
       ++settings.shape.hosts_per_leaf;

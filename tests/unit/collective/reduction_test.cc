@@ -22,7 +22,6 @@ Stored reduce_pair(Element element, Reduction reduction, Stored first, Stored se
     std::memcpy(&right[3 + at], &second, sizeof second);
   }
   reduce(element, reduction, &left[1], &left[1], &right[3], kBytes);
-  if (reduction == Reduction::kAverage) divide(element, &left[1], kBytes, 2);
   EXPECT_EQ(std::memcmp(&left[1], &left[1 + sizeof(Stored)], kBytes - sizeof(Stored)), 0);
   std::memcpy(&first, &left[1], sizeof first);
   return first;
@@ -32,7 +31,6 @@ template <typename Make>
 void expect_arithmetic(Element element, Make make) {
   SCOPED_TRACE(name_of(element));
   EXPECT_EQ(reduce_pair(element, Reduction::kSum, make(12), make(6)), make(18));
-  EXPECT_EQ(reduce_pair(element, Reduction::kAverage, make(12), make(6)), make(9));
   EXPECT_EQ(reduce_pair(element, Reduction::kProduct, make(12), make(6)), make(72));
   EXPECT_EQ(reduce_pair(element, Reduction::kMin, make(12), make(6)), make(6));
   EXPECT_EQ(reduce_pair(element, Reduction::kMax, make(12), make(6)), make(12));

@@ -38,14 +38,14 @@ inline std::vector<Bytes> random_inputs(const Collective& collective, const Rost
 inline Bytes reduced(const std::vector<Bytes>& inputs, Reduction reduction) {
   Bytes result(inputs.front().size());
   for (size_t at = 0; at < result.size(); at += sizeof(int32_t)) {
-    uint32_t sum = 0;
+    int64_t sum = 0;
     for (const Bytes& input : inputs) {
-      uint32_t value;
+      int32_t value;
       std::memcpy(&value, &input[at], sizeof value);
       sum += value;
     }
     const int divisor = reduction == Reduction::kAverage ? static_cast<int>(inputs.size()) : 1;
-    const int32_t value = static_cast<int32_t>(sum) / divisor;
+    const auto value = static_cast<int32_t>(sum / divisor);
     std::memcpy(&result[at], &value, sizeof value);
   }
   return result;
@@ -58,7 +58,7 @@ struct Trial {
     const auto from_one_to = [&](int most) { return 1 + static_cast<int>(random.below(most)); };
     settings = {.shape = {from_one_to(5), 2, from_one_to(7)},
                 .link_rate = Rate::from_bits_per_second(1e6 * (1 << random.below(9))),
-                .payload_bytes = 8 * from_one_to(8)};
+                .payload_bytes = 16 * from_one_to(4)};
 
     std::vector<HostId> members = first_hosts(settings.shape.hosts());
     random.shuffle(members);
@@ -75,7 +75,7 @@ struct Trial {
                   .algorithm = algorithm,
                   .element = Element::kInt32,
                   .reduction = random.chance(0.5) ? Reduction::kSum : Reduction::kAverage,
-                  .count = random.below(kind == CollectiveKind::kAllToAll ? 20 : scale + 1),
+                  .count = random.below(kind == CollectiveKind::kAllToAll ? 30 : scale + 1),
                   .root = static_cast<int>(random.below(hosts.size())),
                   .peer = static_cast<int>(random.below(hosts.size()))};
   }

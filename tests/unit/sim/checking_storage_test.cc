@@ -14,8 +14,8 @@ using testing::Optional;
 
 constexpr int kSlot = 64;
 constexpr int kBytes = 4 * kSlot;
-constexpr Place kInput{0, Place::kEveryRank, Buffer::kInput};
-constexpr Place kOutput{0, Place::kEveryRank, Buffer::kOutput};
+constexpr Place kInput{.rank = Place::kEveryRank, .buffer = Buffer::kInput};
+constexpr Place kOutput{.rank = Place::kEveryRank, .buffer = Buffer::kOutput};
 
 // Two hosts sum a tensor of four slots. The tests play the transport that brings host 1's to host
 // 0.

@@ -172,9 +172,13 @@ TEST(SlowCable, IsWaitedForByAutoFixed) {
   EXPECT_THAT(plans.reliefs, IsEmpty());
 }
 
+// But for one token to each host's sponsor.
 TEST(SoundCables, CostAutoNothing) {
-  EXPECT_EQ(simulate(scenario(""))["jobs"][0]["steps"],
-            simulate(scenario("", "steps = 3, algorithm = 'auto-fixed'"))["jobs"][0]["steps"]);
+  const ScenarioResult adapting = simulate(scenario(""));
+  const ScenarioResult fixed = simulate(scenario("", "steps = 3, algorithm = 'auto-fixed'"));
+  for (int step = 0; step < 3; ++step) {
+    EXPECT_NEAR(seconds_of(adapting, step) / seconds_of(fixed, step), 1, 0.002);
+  }
 }
 
 TEST(SoundCables, AreNotNamedForHostsThatAreLateOrShareTheirLinks) {

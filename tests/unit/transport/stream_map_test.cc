@@ -29,7 +29,7 @@ TEST(StreamMap, EndsEachRangeWithAShortSlotAndCountsPast32Bits) {
 TEST(StreamMap, OpensASlotOnlyWhenBothGatesHavePassedItsLastByte) {
   Stream stream;
   stream.append(range_of(100), kSlot);
-  stream.append(range_of(250, {Gate{1000, 0}, Gate{0, 1}}), kSlot);
+  stream.append(range_of(250, {Gate{.offset = 1000, .stream = 0}, Gate{.stream = 1}}), kSlot);
   StreamMap map(stream, kSlot);
   const auto frontier = [&](uint64_t first, uint64_t second) {
     return map.frontier(std::array{first, second}, map.slots());

@@ -7,7 +7,7 @@
 #include "core/collective/chooser.h"
 #include "core/collective/collective.h"
 #include "core/collective/dataflow.h"
-#include "core/collective/grid.h"
+#include "core/collective/summation.h"
 
 // One file for each collective. There, N is the number of hosts and S the bytes in
 // Collective::count elements, which only a send or a barrier has as 0.
@@ -26,11 +26,17 @@ struct Planning {
   std::span<const int> own_ranks() const { return roster.ranks_of(roster.member_at(self)); }
 };
 
+// The narrowest form in which all hosts can send the reduction of their own ranks' inputs.
+inline unsigned input_widening(const Planning& planning) {
+  if (planning.roster.ranks() == planning.roster.members()) return 0;
+  return least_widening(planning.collective.element, planning.collective.reduction);
+}
+
 // An all-reduce of one extent within one team, by a pattern that ignores the topology.
 void run_on_one_level(Algorithm algorithm, Dataflow& flow, const Team& team, Extent extent);
 
 void plan_all_reduce(const Planning& planning);
-void plan_relieved_all_reduce(const Planning& planning, const Relief& relief, const Grid& grid);
+void plan_two_levels(const Planning& planning, const Relief& relief);  // Needs two owners.
 void plan_stream_to_sponsor(const Planning& planning);
 void plan_reduce_scatter(const Planning& planning);
 void plan_all_gather(const Planning& planning);

@@ -1,9 +1,12 @@
 // Reduce-scatter. A host sends S bytes for each rank on another host.
 //
-// Small: the circulant pattern, in ceil(log2 N) rounds. Large: N - 1 steps, in each of which a host
-// sends another its ranks' parts. A ring would need scratch for nearly the whole input, since the
-// output is too small for its partials; this needs only as much as the output.
+// Small: the circulant pattern, in ceil(log2 N) rounds. Large: every host sends each other host its
+// ranks' parts, which that one reduces all at once.
 
+#include <algorithm>
+#include <vector>
+
+#include "core/collective/collector.h"
 #include "core/collective/operations/operations.h"
 #include "core/collective/patterns/patterns.h"
 
@@ -12,7 +15,9 @@ namespace {
 
 void reduce_in_rounds(const Planning& planning, const Team& team) {
   const uint64_t part = planning.bytes;
-  Dataflow flow(planning.builder, {.landing = planning.chooser.landing_limit()});
+  Dataflow flow(planning.builder,
+                {.landing = planning.chooser.landing_limit(),
+                 .widening = team.size() > 1 ? widening_for_rounds(planning.collective) : 0});
   flow.hold({0, part * planning.roster.ranks()}, input_at(0));
   circulant_reduce_scatter(flow, team, by_ranks(planning.roster, team, part), Outcome::kPartial);
 
@@ -22,43 +27,64 @@ void reduce_in_rounds(const Planning& planning, const Team& team) {
   }
 }
 
-void reduce_pair_by_pair(const Planning& planning, const Team& team) {
+void send_parts(const Planning& planning, const Team& team) {
+  const uint64_t part = planning.bytes;
+  const unsigned widening = input_widening(planning);
+  for (int shift = 1; shift < team.size(); ++shift) {
+    Outlet outlet = planning.builder.outlet_to(team.host(team.own_position() + shift));
+    for (const int rank : planning.roster.ranks_of(team.member(team.own_position() + shift))) {
+      const Range range{
+          .length = part << widening, .widening = widening, .from = input_at(rank * part)};
+      planning.builder.add(outlet, range, rank * part);
+    }
+  }
+}
+
+void collect_own_parts(const Planning& planning, const Team& team) {
+  // Every lap of the scratch takes a range for each host, so many hosts get more of it instead.
+  constexpr uint64_t kScratchBytes = 64 << 20;
+  constexpr uint64_t kMostRanges = 1 << 17;
   Builder& builder = planning.builder;
   const uint64_t part = planning.bytes;
-  const std::span<const int> own_ranks = planning.own_ranks();
+  const uint64_t own_bytes = planning.own_ranks().size() * round_up(part, builder.slot_bytes());
+  const uint64_t scratch = std::min(
+      part * planning.roster.ranks(),
+      std::max(kScratchBytes, own_bytes * team.size() / divide_up(kMostRanges, team.size())));
 
-  // Each running total moves to and fro between the output and scratch, and ends in the output.
-  struct Total {
-    Place place;
-    Gate gate;
-    Place spare;
+  struct Piece {
+    Extent extent;
+    Place to;
   };
-  std::vector<Total> totals;
-  for (const int rank : own_ranks) {
-    totals.push_back({.place = input_at(rank * part),
-                      .spare = team.size() > 2 ? builder.allocate_scratch(part) : Place{}});
+  std::vector<Piece> pieces;
+  std::vector<uint64_t> bytes_in_lane(builder.lanes());
+  for (const int rank : planning.own_ranks()) {
+    for (uint64_t at = 0; at < part; at += pieces.back().extent.length) {
+      const uint64_t origin = rank * part + at;
+      const uint64_t length = builder.stripes().first_cut(origin, part - at, builder.slot_bytes());
+      pieces.push_back({{origin, length}, output_at(at, planning.roster.local_index_of(rank))});
+      bytes_in_lane[builder.stripes().lane_of(origin)] += length;
+    }
+  }
+  std::vector<Collector> collectors;
+  collectors.reserve(bytes_in_lane.size());
+  for (const uint64_t bytes : bytes_in_lane) {
+    collectors.emplace_back(builder, bytes, scratch / builder.lanes() / team.size(),
+                            input_widening(planning));
   }
 
-  for (int shift = 1; shift < team.size(); ++shift) {
-    Outlet outlet = builder.outlet_to(team.host(team.own_position() + shift));
-    for (const int rank : planning.roster.ranks_of(team.member(team.own_position() + shift))) {
-      builder.add(outlet, Range{.length = part, .from = input_at(rank * part)}, rank * part);
-    }
-
-    Inlet inlet = builder.inlet_from(team.host(team.own_position() - shift));
-    const int steps_left = team.size() - 1 - shift;
-    for (size_t local = 0; local < totals.size(); ++local) {
-      Total& total = totals[local];
-      const Place to = steps_left % 2 == 0 ? output_at(0, local) : total.spare;
-      total.gate = builder.add(inlet,
-                               Range{.length = part,
-                                     .completes_reduction = steps_left == 0,
-                                     .with = total.place,
-                                     .to = to,
-                                     .gates = {total.gate}},
-                               own_ranks[local] * part);
-      total.place = to;
-    }
+  std::vector<Inlet> inlets(team.size());
+  std::vector<Collector::Operand> operands;
+  for (int position = 0; position < team.size(); ++position) {
+    inlets[position] = builder.inlet_from(team.host(position));
+    operands.push_back(
+        Collector::Operand{static_cast<int>(planning.roster.ranks_of(team.member(position)).size()),
+                           &inlets[position]});
+  }
+  Collector::Operand& own = operands[team.own_position()];
+  own.inlet = nullptr;
+  for (const auto& [extent, to] : pieces) {
+    own.place = input_at(extent.offset);
+    collectors[builder.stripes().lane_of(extent.offset)].reduce(extent, operands, to);
   }
 }
 
@@ -67,12 +93,17 @@ void reduce_pair_by_pair(const Planning& planning, const Team& team) {
 void plan_reduce_scatter(const Planning& planning) {
   const Team team = Team::in_leaf_order(planning.roster, planning.self);
   const uint64_t block_bytes = planning.bytes * planning.roster.ranks() / team.size();
-  // Each step waits for the last through a grant, and so must last longer than a round trip.
+  // Rounds that must be widened have more bytes, and pay only while packets are not full.
+  const bool is_dear_in_rounds =
+      widening_for_rounds(planning.collective) > input_widening(planning) &&
+      (std::cmp_greater(block_bytes, planning.builder.slot_bytes()) ||
+       block_bytes * team.size() > kMostBytesWidened);
   const bool is_large = planning.chooser.choose([&](const Costs& costs) {
-    return team.size() > 1 && block_bytes >= 2 * costs.latency_bytes;
+    return team.size() > 1 && (is_dear_in_rounds || block_bytes >= 2 * costs.latency_bytes);
   });
   if (is_large) {
-    reduce_pair_by_pair(planning, team);
+    send_parts(planning, team);
+    collect_own_parts(planning, team);
   } else {
     reduce_in_rounds(planning, team);
   }

@@ -1,0 +1,52 @@
+# Sums and averages that are accurate on any number of hosts (W30)
+
+**The problem.** At `13b49423` the average of bfloat16 ones on 320 hosts was 0.80, that of float16 40,000s was infinite, and two bytes of 200 averaged 72.
+Partial sums had the element's type and were divided at the end, and `auto` took a ring, whose partial stops growing at 256 times its addend. Every test used sums that are exact in their type.
+
+Errors below are RMS on normal inputs, over that of rounding the exact result once. Times are simulated, over the ideal, at 400 Gb/s.
+
+## The options
+
+| plan | error | more bytes | |
+|---|---|---|---|
+| flat ring | √(N/2): 32 on 2,048 hosts | none | as it was |
+| rings within racks of 32, and a tree across | about 4.5 | none | on paper |
+| a balanced tree | √(log₂ N): 3.0 for 129 ranks | none | halving-doubling |
+| wide partials | 1.00 | 50% | chosen for small tensors and the named ring |
+| **owners take their inputs directly, at two levels** | **1.80** on 16,384 hosts of 8 ranks; 1.87 at worst | none | chosen for `auto` |
+| the same at one level | √2 | none | a stream from every host; chosen for reduce-scatter, which had those already |
+
+Three roundings should cost √3. Rows of two cost more, because the sum of two numbers is often a tie.
+
+**Means between levels** keep equal values exactly and cannot overflow. Sums scaled by a power of two would keep exact sums exact, but three roundings of those can put an equal value
+two places out. So a large float average is no longer bit for bit the sum over N, even where that sum is exact. Integers need the exact sum, and travel wide.
+
+**Wide forms need range too.** A float32 overflows with bfloat16's largest, so that type takes the upper half of a float64. A float64 takes two, of which the upper is scaled by 2⁻²⁴.
+x87's long double would differ between processors. These 16 bytes must not straddle packets, so a slot is now a multiple of 16 bytes.
+
+**Left open: a float32 sum by `ring`.** Float64 partials cost 50% and 40-bit ones 12.5%, where the ring's scenarios are held to 1.3 and aim at 1.08. It is one condition in `widening_for_rounds`.
+
+## One plan in place of three
+
+The flat ring, the two levels of rings and the plan for slow hosts became one. A slow host is a member of its row with no block. Slices overlap the levels, so racks need not be made equal.
+
+Scratch is a ring buffer for each operand, and a byte lands only when the reduction of the byte before it there has been *saved*. Gating the sender on the result's return would need no grants,
+but scratch for all four stages. With lanes, whole slices go to one lane, so that none waits for another's scratch.
+
+| leaves x hosts, tensor | `13b49423` | each block sent whole | 8 slots of each in turn | 4 in turn |
+|---|---|---|---|---|
+| 8 x 8, 64 MiB | 1.048 | 1.147 | 1.062 | 1.059 |
+| 4 x 32, 48 MiB, 4 us of jitter | 1.065 | 1.157 | 1.114 | 1.067 |
+| 4 x 16, 32 MiB, buffers of 128 KiB | 1.055 | 1.166 | 1.129 | 1.090 |
+| 4 x 4, 32 MiB, one cable at half rate | 1.175 | 1.214 | 1.170 | 1.141 |
+
+Whole blocks in rotation are a perfect permutation only while hosts keep in step: 3.5% of the packets were dropped. Two slots in turn gained nothing over four.
+Announcing the incast took 1.114 to 1.067 with 8 slots, and nothing with 4. Twice the slices, with guests no longer paced, gave 1.050, 1.065, 1.109 and 1.120, so pacing was deleted.
+
+## What broke on the way
+
+- A slow cable towards a jittery host was never named. The host now sends its input at full rate, and the meter wanted the *busier* direction to match its trains. Either may now.
+- Two hosts by the new plan failed two fault tests: a timeout on a path at 2% (the kind of F16), and a wrong MTU that was named too late. The cause was not found.
+  A ring of two is direct already and needs no copy, so two hosts keep it unless their partials would be wide.
+- An infinite float64 mean became NaN when it was weighted, and a reduce-scatter outgrew its workspace if one host had most of the ranks.
+- PyTorch's sparse sum rounded once for each rank.
