@@ -310,7 +310,8 @@ WEFT_API weft_status weft_send_file(weft_client* client, const char* identity, i
                                     weft_request** request);
 
 /* weft_send_file, which calls `go_on(context)` on this thread every 20 ms or so while it reads the
- * file. If that returns 0, nothing is sent, and the call fails with WEFT_ABORTED. */
+ * file. If that returns 0, nothing is sent, and the call fails with WEFT_ABORTED. But once `go_on`
+ * has itself sent a file to the same name, this send has begun before that one. */
 WEFT_API weft_status weft_send_file_while(weft_client* client, const char* identity, int to_host,
                                           const char* path, const char* name,
                                           double timeout_seconds, int (*go_on)(void* context),

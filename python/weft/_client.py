@@ -16,7 +16,7 @@ from ._errors import OK, PENDING, Error, InvalidError
 from ._group import Group
 from ._library import GROUP_ID_BYTES, RawFileOutcome, call, create, last_error, library, number, numbers, text
 from ._request import LONGEST_CALL_SECONDS, Request, check_process
-from ._sends import Send, Sends, print_failure, start_send
+from ._sends import Sends, print_failure
 
 FileState = Literal["unknown", "partial", "saved", "cancelled"]
 
@@ -119,16 +119,16 @@ class Client:
         connection = self._open()
         self._sends.reap()
         name = os.path.basename(path) if name is None else name
-        handle = start_send(
+        return self._sends.start(
             connection,
+            (identity, to_host),
+            name,
             text(identity.encode()),
             number(to_host),
             text(os.fsencode(path)),
             text(os.fsencode(name)),
             float(timeout),
         )
-        self._sends.note_replacement(identity, to_host, name)
-        return Send(handle, connection, self._sends, (identity, to_host), name)
 
     def ask_file(self, identity: str, to_host: int, *, timeout: float = 10) -> FileOutcome:
         """Asks what became of a transfer from this host, whichever process began it."""

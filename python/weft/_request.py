@@ -26,12 +26,12 @@ class Request(Generic[Result]):
 
     def __init__(
         self,
-        handle: c_void_p,
+        handle: c_void_p | None,
         finish: Callable[[], Result],
         in_use: object,
         unfinished: set["Request"],
     ) -> None:
-        self._handle = [handle]  # Empty once the library has freed it.
+        self._handle = [] if handle is None else [handle]  # Empty while the library has none.
         self._finish = finish
         self._in_use = in_use
         self._process = os.getpid()

@@ -35,10 +35,19 @@ class Sends:
         for send in list(self.under_way):
             send._is_overridden |= send._transfer == (identity, to_host)
 
-    def note_replacement(self, identity: str, to_host: int, name: str) -> None:
-        for send in list(self.under_way):
-            its_identity, its_host = send._transfer
-            send._is_overridden |= (its_host, send._name) == (to_host, name) and its_identity != identity
+    def start(self, connection: object, transfer: tuple[str, int], name: str, *arguments: object) -> "Send":
+        # It is listed first, since it may be cancelled or replaced while its source is being read.
+        send = Send(connection, self, transfer, name)
+        try:
+            send._handle.append(_call_send_file(connection, *arguments))
+        finally:
+            if not send._handle:
+                self.under_way.discard(send)
+        for each in list(self.under_way):
+            if each._name == name and each._number < send._number:
+                identity, to_host = each._transfer
+                each._is_overridden |= identity != transfer[0] and to_host == transfer[1]
+        return send
 
     def close(self) -> list[Error]:
         """Returns the unseen failures so far. The library reports those that it still holds."""
@@ -56,15 +65,13 @@ class Sends:
 class Send(Request[None]):
     """A send of a file."""
 
-    def __init__(
-        self, handle: ctypes.c_void_p, connection: object, sends: Sends, transfer: tuple[str, int], name: str
-    ) -> None:
+    def __init__(self, connection: object, sends: Sends, transfer: tuple[str, int], name: str) -> None:
         self._sends = sends
         self._number = next(sends.numbers)
         self._transfer = transfer
         self._name = name
         self._is_overridden = False  # This client has cancelled or replaced it.
-        super().__init__(handle, lambda: None, connection, sends.under_way)
+        super().__init__(None, lambda: None, connection, sends.under_way)
 
     def _note_failure(self, error: Error) -> None:
         if not (self._is_overridden and isinstance(error, AbortedError)):
@@ -75,7 +82,7 @@ class Send(Request[None]):
         self._sends.unseen_failures.pop(self._number, None)
 
 
-def start_send(*arguments: object) -> ctypes.c_void_p:
+def _call_send_file(*arguments: object) -> ctypes.c_void_p:
     """Calls weft_send_file, which reads the whole file, and lets signal handlers run meanwhile."""
     if threading.current_thread() is not threading.main_thread():
         return create("weft_send_file", *arguments)
@@ -96,8 +103,10 @@ def start_send(*arguments: object) -> ctypes.c_void_p:
     answers = answer()
     try:
         if next(answers):
-            return create("weft_send_file_while", *arguments, GoOn(answers.send), None)
-    except AbortedError:
+            handle = create("weft_send_file_while", *arguments, GoOn(answers.send), None)
+            if not raised:
+                return handle
+    except Error:
         if not raised:
             raise
     raise raised.pop()

@@ -98,13 +98,16 @@ class Client {
   template <typename Question>
   Result<int> ask(Question question, Duration timeout, std::string_view tail = {});
 
-  // A call of send_file() that has yet to give its order.
-  struct UnorderedSend {
-    uint32_t receiver = 0;
+  // A call of send_file() that has yet to return.
+  struct SendCall {
+    FileOrder order;
     std::string_view name;
     SourceReader* reader = nullptr;
+    std::thread::id caller = std::this_thread::get_id();
+    std::optional<Result<Operation*>> ordered;
   };
-  std::optional<uint64_t> await_reading(const UnorderedSend& send);
+  void order_once_read(SendCall& send);
+  std::optional<uint64_t> await_reading(const SendCall& send);
   void report_lost_sends_at_exit();
 
   // All of these need the lock.
@@ -170,8 +173,8 @@ class Client {
   // number may be another's by the time that a daemon sees the call.
   std::map<uint32_t, uint64_t> keys_of_hosts_found_;
 
-  std::list<UnorderedSend> unordered_sends_;  // In the order of their calls.
-  std::vector<Error> discarded_failures_;     // Of sends of files, until they are reported.
+  std::list<SendCall> send_calls_;         // In the order of their calls.
+  std::vector<Error> discarded_failures_;  // Of sends of files, until they are reported.
 
   // The groups last left. A peer may yet ask a restarted daemon how their operations ended, or
   // wait for a rank whose leaving no daemon has heard of.

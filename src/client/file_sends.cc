@@ -42,14 +42,13 @@ Result<Operation*> Client::send_file(const FileOrder& order, const std::string& 
                                      std::string_view name, const std::function<bool()>& go_on) {
   SourceReader reader(path);
   std::unique_lock lock(mutex_);
-  const auto place =
-      unordered_sends_.insert(unordered_sends_.end(), {order.receiver, name, &reader});
+  const auto place = send_calls_.insert(send_calls_.end(), {order, name, &reader});
   lock.unlock();
-  const auto leave = [&](UnorderedSend*) {
+  const auto leave = [&](SendCall*) {
     const std::lock_guard relock(mutex_);
-    unordered_sends_.erase(place);
+    send_calls_.erase(place);
   };
-  const std::unique_ptr<UnorderedSend, decltype(leave)> send(&*place, leave);
+  const std::unique_ptr<SendCall, decltype(leave)> send(&*place, leave);
 
   const Duration timeout = std::max<Duration>(order.timeout_ms * 1ms, kShortestHang);
   Duration stalled{};
@@ -64,26 +63,41 @@ Result<Operation*> Client::send_file(const FileOrder& order, const std::string& 
                    fmt::format("{} cannot send {}: the disk that holds {} does not respond", name_,
                                path, reader.wait({}) ? "an earlier file for that name" : "it")};
     }
-    if (!go_on()) return Error{ErrorCode::kAborted, "the application gave up sending " + path};
+    const bool is_wanted = go_on();
+    if (send->ordered) return *send->ordered;
+    if (!is_wanted) return Error{ErrorCode::kAborted, "the application gave up sending " + path};
   }
-  Result<Source> source = reader.take();
-  if (!source) return source.error();
-  return order_file(order, name, std::move(*source));
+  order_once_read(*send);
+  return *send->ordered;
+}
+
+void Client::order_once_read(SendCall& send) {
+  Result<Source> source = send.reader->take();
+  const Result<Operation*> ordered =
+      source ? order_file(send.order, send.name, std::move(*source)) : source.error();
+  const std::lock_guard lock(mutex_);
+  send.ordered = ordered;
 }
 
 // Sends to one name take effect in the order of their calls, so one also waits for the readers of
 // earlier calls. If it must wait on after a moment, returns a number that changes with progress.
-std::optional<uint64_t> Client::await_reading(const UnorderedSend& send) {
+std::optional<uint64_t> Client::await_reading(const SendCall& send) {
   if (!send.reader->wait(kReadingGlance)) return send.reader->steps();
   std::unique_lock lock(mutex_);
-  const auto first = std::ranges::find_if(unordered_sends_, [&](const UnorderedSend& each) {
-    return each.receiver == send.receiver && each.name == send.name;
+  const auto first = std::ranges::find_if(send_calls_, [&](const SendCall& each) {
+    return !each.ordered && each.order.receiver == send.order.receiver && each.name == send.name;
   });
   if (first->reader == send.reader) return std::nullopt;
   // That another has become the first is progress too.
   const uint64_t steps = first->reader->steps() + reinterpret_cast<uintptr_t>(first->reader);
+  // Its go_on() has made this call, as a Python signal handler does, so it cannot go on by itself.
+  const bool is_interrupted = first->caller == send.caller;
   lock.unlock();
-  std::this_thread::sleep_for(kFlushGlance);
+  if (!is_interrupted) {
+    std::this_thread::sleep_for(kFlushGlance);
+  } else if (first->reader->wait(kReadingGlance)) {
+    order_once_read(*first);
+  }
   return steps;
 }
 

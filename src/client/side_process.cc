@@ -11,6 +11,9 @@
 
 #include "io/thread.h"
 
+// Not null if the application has ThreadSanitizer, however this library was built.
+extern "C" [[gnu::weak]] void thread_sanitizer() asm("__tsan_init");
+
 namespace weft::clients {
 namespace {
 
@@ -34,13 +37,9 @@ int run_child(void* argument) {
 
 // The child uses the thread-local storage of its parent, so that is a thread which only waits.
 void be_parent_of(Child& child) {
-#ifdef __SANITIZE_THREAD__
-  constexpr bool kMayClone = false;  // ThreadSanitizer takes every clone() for a fork().
-#else
-  constexpr bool kMayClone = true;
-#endif
+  const bool may_clone = &thread_sanitizer == nullptr;  // It takes every clone() for a fork().
   std::byte* const top = child.stack.data() + child.stack.size();
-  const pid_t id = kMayClone ? clone(run_child, top, CLONE_VM | CLONE_FILES, &child) : -1;
+  const pid_t id = may_clone ? clone(run_child, top, CLONE_VM | CLONE_FILES, &child) : -1;
   child.started.set_value();
   if (id < 0) child.job();  // A sandbox may allow only threads.
   if (id > 0) TEMP_FAILURE_RETRY(waitpid(id, nullptr, __WALL));

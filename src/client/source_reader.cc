@@ -29,7 +29,7 @@ Descriptor make_socket() {
 
 // Its functions run in the side process.
 struct SourceReader::Reading {
-  enum class Outcome { kKilled, kNotOpened, kNotPassed, kNotRead, kShrunk, kRead };
+  enum class Outcome { kKilled, kNotOpened, kNotPassed, kNotRead, kWrongSize, kRead };
 
   Descriptor open_file() {
     Descriptor opened(open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK | O_NOCTTY));
@@ -55,7 +55,8 @@ struct SourceReader::Reading {
     return file->is_open() ? take_stamp(file->get()) : Outcome::kNotOpened;
   }
 
-  // The digest is that of File::digest(). What is appended meanwhile changes the version.
+  // The digest is that of File::digest(). It reads to the real end, since files such as those in
+  // /proc hold more than their size says.
   Outcome take_stamp(int opened) {
     struct stat facts {};
     if (fstat(opened, &facts) != 0) return failed_read();
@@ -66,13 +67,15 @@ struct SourceReader::Reading {
     XXH3_INITSTATE(&state);
     XXH3_128bits_reset(&state);
     std::array<std::byte, kChunkBytes> chunk;
-    for (off_t offset = 0; offset < facts.st_size && !is_abandoned; ++steps) {
-      const ssize_t count =
-          pread(opened, chunk.data(), std::min(kChunkBytes, facts.st_size - offset), offset);
-      if (count <= 0) return count == 0 ? Outcome::kShrunk : failed_read();
+    off_t offset = 0;
+    for (; offset <= facts.st_size && !is_abandoned; ++steps) {
+      const ssize_t count = pread(opened, chunk.data(), chunk.size(), offset);
+      if (count < 0) return failed_read();
+      if (count == 0) break;
       XXH3_128bits_update(&state, chunk.data(), count);
       offset += count;
     }
+    if (offset != facts.st_size) return Outcome::kWrongSize;
     const XXH128_hash_t hash = XXH3_128bits_digest(&state);
     stamp.size = facts.st_size;
     stamp.digest = {hash.low64, hash.high64};
@@ -153,8 +156,9 @@ Result<Source> SourceReader::take() {
       return system_error(trouble, ErrorCode::kInvalid, reading_->error);
     case kNotRead:
       return system_error(trouble, ErrorCode::kStorage, reading_->error);
-    case kShrunk:
-      return Error{ErrorCode::kStorage, trouble + ": it changed while it was being read"};
+    case kWrongSize:
+      return Error{ErrorCode::kStorage,
+                   trouble + ": it changed while it was being read, or its size is not its length"};
     case kKilled:
     case kNotPassed:
       return Error{ErrorCode::kUnavailable, trouble + ": the process that read it was killed"};

@@ -239,6 +239,28 @@ def test_a_signal_ends_the_reading_of_a_source(fabric: Fabric, tmp_path: Path) -
     """, source)
 
 
+def test_a_signal_handler_sends_a_newer_file_while_a_source_is_being_read(fabric: Fabric, tmp_path: Path) -> None:
+    with (source := tmp_path / "source").open("wb") as file:
+        file.truncate(1 << 30)
+    run(fabric, """
+        import glob, signal, sys, weft
+
+        def save_last(*_: object) -> None:
+            if len(glob.glob("/proc/self/task/*")) > threads:  # The reading has begun.
+                client.send_file("2", 2, sys.argv[2], "weights", timeout=5).wait()
+            else:
+                signal.setitimer(signal.ITIMER_REAL, 0.001)
+
+        with weft.connect() as client:
+            threads = len(glob.glob("/proc/self/task/*"))
+            signal.signal(signal.SIGALRM, save_last)
+            signal.setitimer(signal.ITIMER_REAL, 0.001)
+            client.send_file("1", 2, sys.argv[1], "weights")
+            client.cancel_file("1", 2)
+    """, source, __file__)
+    assert fabric.received(2, "weights").read_bytes() == Path(__file__).read_bytes()
+
+
 def test_a_signal_ends_the_wait_for_a_daemon_that_is_down(fabric, program, tmp_path):
     (source := tmp_path / "source").write_bytes(b"x")
     run(fabric, """

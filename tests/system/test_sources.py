@@ -1,5 +1,6 @@
 """Whatever its file system does, a source is saved as it was at the call, or its send fails in time."""
 import os
+import subprocess
 import sys
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -103,11 +104,36 @@ def test_a_call_that_is_slow_to_read_keeps_its_place(fabric: Fabric, library: Li
     assert fabric.received(3, "weights").read_bytes() == Path(__file__).read_bytes()
 
 
+def test_a_file_that_holds_more_than_its_size_is_not_saved_in_part(fabric: Fabric) -> None:
+    assert "its size" in fabric.run("send", "/proc/version", "--from", "host0", "--to", "host3", status=1).stderr
+    assert not fabric.received(3, "version").exists()
+
+
 def test_a_path_may_name_one_of_the_applications_descriptors(fabric: Fabric, library: Library) -> None:
     with os.fdopen(os.memfd_create("weights"), "wb", buffering=0) as file:
         file.write(b"in memory")
         library.connect(fabric.socket(0)).send_file("1", 3, Path(f"/dev/fd/{file.fileno()}"), "weights").wait()
     assert fabric.received(3, "weights").read_bytes() == b"in memory"
+
+
+SENDER = """
+#include <weft/weft.h>
+int main(int count, char** arguments) {
+  weft_client* client;
+  if (count == 1) return 0;
+  if (weft_connect(0, &client) || weft_send_file(client, "1", 3, arguments[1], "weights", 0, 0)) return 1;
+  weft_disconnect(client);
+}
+"""
+
+
+def test_a_program_with_thread_sanitizer_sends_a_file(fabric: Fabric, program: Path, tmp_path: Path) -> None:
+    subprocess.run(["cc", "-fsanitize=thread", "-xc", "-", f"-I{Path(__file__).parents[2]}/include", "-o", tmp_path / "sender",
+                    f"-L{program.parent}", "-lweft", f"-Wl,-rpath,{program.parent}"], input=SENDER, text=True, check=False)
+    sender = "setarch", "--addr-no-randomize", tmp_path / "sender"
+    if fabric.spawn(*sender).wait(PATIENCE) != 0:
+        pytest.skip("ThreadSanitizer does not run here, or not with this build")
+    assert fabric.spawn(*sender, __file__, host=0).wait(PATIENCE) == 0
 
 
 def test_sends_leave_no_descriptor_or_thread_behind(fabric: Fabric, library: Library, tmp_path: Path) -> None:
