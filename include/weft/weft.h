@@ -176,6 +176,10 @@ WEFT_API weft_status weft_test(weft_request* request);
  * destructor. If a send of a file has failed, weft_flush_files or weft_disconnect tells of it. */
 WEFT_API void weft_discard(weft_request* request);
 
+/* weft_wait for a wrapper that keeps the outcome until its application asks. That may never happen,
+ * so the daemon still records a failed send of a file: see weft_find_file_failure. */
+WEFT_API weft_status weft_reap(weft_request* request, double seconds);
+
 /* WEFT_PENDING while the operation goes on, and WEFT_OK once it has ended, well or badly. Unlike
  * weft_test, it copies no output and does not release the request. */
 WEFT_API weft_status weft_peek(weft_request* request);

@@ -187,6 +187,8 @@ class Client:
         if isinstance(error, Exception):
             for group in list(self._groups):
                 group.abort(f"it raised {error!r}")
+        if os.getpid() == self._process:
+            self._sends.reap()  # So that the daemon records the failures that are only printed.
         try:
             self.close()
         except Error as failure:

@@ -48,6 +48,7 @@ _SIGNATURES: dict[str, list] = {
     "weft_group_abort": [None, _HANDLE, c_char_p],
     "weft_group_destroy": [None, _HANDLE],
     "weft_wait": [c_int, _HANDLE, c_double],
+    "weft_reap": [c_int, _HANDLE, c_double],
     "weft_peek": [c_int, _HANDLE],
     "weft_hold_timeout": [c_int, _HANDLE, c_int],
     "weft_name_type": [c_int, _HANDLE, c_int, c_char_p, _OUT],

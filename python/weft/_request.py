@@ -94,19 +94,19 @@ class Request(Generic[Result]):
             if locked == [True]:
                 self._lock.release()
 
-    def _advance_unless_busy(self, seconds: float) -> None:
+    def _advance_unless_busy(self, seconds: float, function: str = "weft_wait") -> None:
         locked: list[bool] = []
         try:
             locked.extend(map(self._lock.acquire, [True], [seconds]))
             if locked == [True]:
-                self._advance(seconds)
+                self._advance(seconds, function)
         finally:
             if locked == [True]:
                 self._lock.release()
 
-    def _advance(self, seconds: float) -> None:
+    def _advance(self, seconds: float, function: str) -> None:
         if not self._status:
-            statuses = map(library().weft_wait, self._handle, [seconds])
+            statuses = map(getattr(library(), function), self._handle, [seconds])
             self._status.extend(filter(PENDING.__ne__, statuses))
         if not self._status or self._ended:
             return

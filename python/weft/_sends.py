@@ -29,7 +29,7 @@ class Sends:
     def reap(self) -> None:
         """Frees the library's requests of those that have ended: the caller may have dropped them."""
         for send in list(self.under_way):
-            send.done()
+            send._advance_unless_busy(0, "weft_reap")
 
     def note_cancellation(self, identity: str, to_host: int) -> None:
         for send in list(self.under_way):

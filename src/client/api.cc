@@ -124,6 +124,15 @@ Status hand_over(Client& client, const Result<Operation*>& operation, weft_reque
   return client.release(**operation);
 }
 
+weft_status await_outcome(weft_request* request, double seconds, Client::Outcome outcome) {
+  bool has_ended = true;
+  const weft_status status = with_request(request, [&](Client& client, Operation& operation) {
+    has_ended = client.wait(operation, deadline_after(seconds));
+    return has_ended ? client.release(operation, outcome) : Status();
+  });
+  return has_ended ? status : WEFT_PENDING;
+}
+
 weft_status start(weft_group* group, Client::Call call, weft_type type, weft_request** request) {
   return with_client(client_of(group), [&](Client& client) {
     const NamedType* const named = type >= NamedTypes::kFirst ? client.find_type(type) : nullptr;
@@ -415,12 +424,11 @@ void weft_group_destroy(weft_group* group) {
 }
 
 weft_status weft_wait(weft_request* request, double seconds) {
-  bool has_ended = true;
-  const weft_status status = with_request(request, [&](Client& client, Operation& operation) {
-    has_ended = client.wait(operation, deadline_after(seconds));
-    return has_ended ? client.release(operation) : Status();
-  });
-  return has_ended ? status : WEFT_PENDING;
+  return await_outcome(request, seconds, Client::Outcome::kSeen);
+}
+
+weft_status weft_reap(weft_request* request, double seconds) {
+  return await_outcome(request, seconds, Client::Outcome::kUnseen);
 }
 
 weft_status weft_test(weft_request* request) {

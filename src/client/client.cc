@@ -476,7 +476,7 @@ bool Client::wait(Operation& operation, Instant deadline) {
   return true;
 }
 
-Status Client::release(Operation& operation) {
+Status Client::release(Operation& operation, Outcome outcome) {
   // The lock also waits for give_up(), which has yet to put the buffers out of the daemon's reach.
   std::unique_lock lock(mutex_);
   Status status = outcome_of(operation);
@@ -491,6 +491,7 @@ Status Client::release(Operation& operation) {
           fmt::format("rank {} on {} could not take a result: {}", operation.membership->rank,
                       name_, status.error().message)});
   }
+  if (outcome == Outcome::kSeen || !failure_of_send(operation)) note_failure_seen(operation);
   free_slot(operation);
   release_roll_calls();
   return status;

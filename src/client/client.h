@@ -89,7 +89,8 @@ class Client {
 
   // Returns whether the operation has ended. Then release() gives its outcome.
   bool wait(Operation& operation, Instant deadline);
-  Status release(Operation& operation);
+  enum class Outcome { kSeen, kUnseen };  // By the application.
+  Status release(Operation& operation, Outcome outcome = Outcome::kSeen);
   Slot& slot_of(const Operation& operation) const { return arena_.table().slots[operation.slot]; }
 
  private:
@@ -147,7 +148,8 @@ class Client {
   bool needs_this_client(const Operation& operation, bool may_bequeath);
   bool hand_over_files();
   std::optional<Error> failure_of_send(const Operation& operation) const;
-  std::vector<Error> take_failures_of_sends(bool again);
+  std::vector<Error> take_failures_of_sends(Outcome outcome);
+  void note_failure_seen(const Operation& send);
   void report_lost_sends();
   void claim_places();
 

@@ -179,30 +179,39 @@ std::optional<Error> Client::failure_of_send(const Operation& operation) const {
                                                  name_of(operation), outcome.error().message)};
 }
 
+// Unless the daemon has failed this send, the mark is that of an earlier one in its slot.
+void Client::note_failure_seen(const Operation& send) {
+  const Slot& slot = slot_of(send);
+  if (!send.sends_file() || !slot.is_concluded() || send.taken_back || slot.outcome()) return;
+  arena_.table().sends[send.slot].has_unseen_failure = 0;
+}
+
 void Client::discard(Operation& operation) {
   std::unique_lock lock(mutex_);
   const std::optional<Error> failure = failure_of_send(operation);
   if (failure && !operation.is_loss_reported) discarded_failures_.push_back(*failure);
   lock.unlock();
-  std::ignore = release(operation);
+  std::ignore = release(operation, Outcome::kUnseen);
 }
 
-// With `again`, also those that were reported before and whose requests are still held.
-std::vector<Error> Client::take_failures_of_sends(bool again) {
+// The application is told again of those whose requests it still holds. Those that are only
+// printed are printed once, and the daemon still records them, since nobody may read that.
+std::vector<Error> Client::take_failures_of_sends(Outcome outcome) {
   std::vector<Error> failures = std::exchange(discarded_failures_, {});
   for (Operation& operation : operations_) {
+    if (!slot_of(operation).is_concluded()) continue;
     const std::optional<Error> failure = failure_of_send(operation);
-    if (!failure || (operation.is_loss_reported && !again)) continue;
+    if (outcome == Outcome::kSeen || !failure) note_failure_seen(operation);
+    if (!failure || (operation.is_loss_reported && outcome == Outcome::kUnseen)) continue;
     failures.push_back(*failure);
     operation.is_loss_reported = true;
-    arena_.table().sends[operation.slot].has_unseen_failure = 0;
   }
   return failures;
 }
 
 Status Client::check_delivery_of_files() {
   const std::lock_guard lock(mutex_);
-  const std::vector<Error> failures = take_failures_of_sends(/*again=*/true);
+  const std::vector<Error> failures = take_failures_of_sends(Outcome::kSeen);
   if (failures.empty()) return {};
   Error all = failures.front();
   for (const Error& failure : std::span(failures).subspan(1)) all.message += '\n' + failure.message;
@@ -211,7 +220,7 @@ Status Client::check_delivery_of_files() {
 
 // Disconnecting returns nothing and destroys the requests, so there is no other way left to tell.
 void Client::report_lost_sends() {
-  for (const Error& failure : take_failures_of_sends(/*again=*/false)) {
+  for (const Error& failure : take_failures_of_sends(Outcome::kUnseen)) {
     std::fprintf(stderr, "weft: %s\n", failure.message.c_str());
   }
 }

@@ -149,17 +149,14 @@ class SendNotes {
   static constexpr size_t kTurnBytes = 120;
 
   // By the client, with the slot.
-  void clear() {
-    turn_length_ = 0;
-    has_unseen_failure = 0;
-  }
+  void clear() { turn_length_ = 0; }
 
   // By the daemon, for the next one: see FileRequest::turn.
   std::string turn() const;
   void set_turn(std::string_view turn);
 
-  // Set by the daemon, and cleared by the library when it tells the application. If the client goes
-  // before that, the daemon records the failure.
+  // Of the slot's latest failure, so it outlasts the request. The daemon sets it, and records the
+  // failure unless the library clears it on telling the application.
   std::atomic<uint32_t> has_unseen_failure;
 
  private:

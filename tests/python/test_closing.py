@@ -224,6 +224,21 @@ def test_so_is_one_that_comes_after_closing(fabric: Fabric) -> None:
     fabric.run("fault", "heal")
 
 
+@pytest.mark.parametrize("ending", ["send('sound', 2).wait(); os._exit(0)", "pass"], ids=["killed", "never_closed"])
+def test_the_daemon_records_one_that_is_never_raised(fabric: Fabric, ending: str) -> None:
+    run(fabric, f"""
+        import os, weft
+
+        client = weft.connect()
+        send = lambda name, host: client.send_file(name, host, weft.__file__, name, timeout=600)
+        send("dropped", 0)
+        client.ask_file("other", 2)
+        send("later", 2).wait()
+        {ending}
+    """)
+    wait_for(lambda: "dropped from host0" in fabric.run("status", status=None).stdout, "the status to show it")
+
+
 def test_a_signal_ends_the_reading_of_a_source(fabric: Fabric, tmp_path: Path) -> None:
     with (source := tmp_path / "source").open("wb") as file:
         file.truncate(1 << 42)

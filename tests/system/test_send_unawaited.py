@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 
-from c_api import Library
+from c_api import Library, failure_of
 from fabrics import Fabric, wait_for
 from local_protocol import SUCCEEDED, RawClient, file_order
 
@@ -61,6 +61,29 @@ def test_so_is_one_that_its_client_never_looked_at(fabric: Fabric, source: Path)
     assert wait_for(lambda: client.memory.outcome(1), "the outcome") != SUCCEEDED
     client.socket.close()
     wait_for(lambda: "../step9 from host0" in fabric.run("status", status=None).stdout, "the status to show it")
+
+
+def is_listed(fabric: Fabric, name: str) -> bool:
+    return f"{name} from host0" in fabric.run("status", status=None).stdout
+
+
+def test_so_is_one_of_a_client_that_still_runs_until_it_looks(fabric: Fabric, library: Library, source: Path) -> None:
+    client = library.connect(fabric.socket(0))
+    late = client.send_file("late", 3, source, "../late")
+    client.send_file("step9", 3, source, "../never")
+    wait_for(lambda: is_listed(fabric, "late") and is_listed(fabric, "never"), "the status to show both")
+    failure_of(late.wait)
+    wait_for(lambda: not is_listed(fabric, "late"), "the status to drop it")
+    assert "\nfailed: " in ask(fabric).stdout
+
+
+def test_so_are_those_of_discarded_requests_whatever_takes_their_slot(fabric: Fabric, library: Library, source: Path) -> None:
+    client = library.connect(fabric.socket(0))
+    for name in "first", "second":
+        library.raw.weft_discard(client.send_file(name, 3, source, f"../{name}").handle)
+    client.send_file("sound", 3, source, "sound").wait()
+    failure_of(client.send_file("seen", 3, source, "../seen").wait)
+    wait_for(lambda: [is_listed(fabric, name) for name in ("first", "second", "seen")] == [True, True, False], "the status")
 
 
 def test_sends_to_a_dead_host_do_not_keep_all_places(fabric: Fabric, library: Library, source: Path) -> None:

@@ -121,6 +121,7 @@ Slot::FileState state_of(FilePhase phase) {
 
 FileDispatcher::FileDispatcher(EventLoop& loop, const Daemon& daemon)
     : daemon_(daemon),
+      unseen_failures_(loop, daemon.host.files()),
       proof_timer_(loop, [this, &loop] { follow_proofs(loop.now()); }),
       line_timer_(loop, [this, &loop] { follow_line(loop.now()); }) {
   daemon_.host.files().failures().set_listener([](const FailedSend& send) {
@@ -378,6 +379,7 @@ void FileDispatcher::submit(FileRequest request, Reply reply, Instant now) {
   if (Status taken = daemon_.host.files().send(request, now); !taken) {
     return is_send ? fail_send(request, reply, taken.error(), now) : reply.slot().conclude(taken);
   }
+  if (request.action != FileAction::kQuery) unseen_failures_.drop(request.id);
   if (is_send) reply.slot().found = kPlaceTaken;
   if (!request.is_awaited) return;
   waiters_.emplace(request.id, Waiter{std::move(reply), request.action, request.caller,
@@ -393,11 +395,10 @@ void FileDispatcher::fail_send(const FileRequest& request, const Reply& reply, E
   }
 }
 
-void FileDispatcher::tell_of_failure(const Reply& reply, FailedSend failure) {
+void FileDispatcher::tell_of_failure(const Reply& reply, const FailedSend& failure) {
   if (reply.slot().is_concluded()) return;
-  reply.send_notes().has_unseen_failure = 1;
+  unseen_failures_.add(reply.account(), reply.send_notes(), failure, clock_now());
   reply.slot().conclude(failure.error);
-  failures_told_[&reply.account()][&reply.send_notes()] = std::move(failure);
 }
 
 void FileDispatcher::find_failure(const User& user, const FileOrder& order, Slot& slot) const {
@@ -445,14 +446,7 @@ void FileDispatcher::complete(const FileCompletion& completion) {
 
 void FileDispatcher::forget(const Account& account, Instant now) {
   hand_out_completions();
-  for (const auto& [notes, failure] : failures_told_[&account]) {
-    const bool is_sent_again =
-        daemon_.host.files().progress(failure.id) && failure.error.code != ErrorCode::kMismatch;
-    if (notes->has_unseen_failure != 0 && !is_sent_again) {
-      daemon_.host.files().failures().add(failure, now);
-    }
-  }
-  failures_told_.erase(&account);
+  unseen_failures_.forget(account, now);
   std::erase_if(offered_, [&](const auto& entry) {
     const auto& [slot, offer] = entry;
     if (std::get<const Account*>(offer.sequence) != &account) return false;

@@ -8,6 +8,7 @@
 
 #include "core/files/file_request.h"
 #include "daemon/clients/local_group.h"
+#include "daemon/clients/unseen_failures.h"
 #include "daemon/clients/user.h"
 #include "io/descriptor.h"
 #include "io/disk/directory_disk.h"
@@ -94,13 +95,12 @@ class FileDispatcher {
   void cancel_unbegun(const FileCompletion& cancellation);
   void submit(FileRequest request, Reply reply, Instant now);
   void fail_send(const FileRequest& request, const Reply& reply, Error error, Instant now);
-  void tell_of_failure(const Reply& reply, FailedSend failure);
+  void tell_of_failure(const Reply& reply, const FailedSend& failure);
   void complete(const FileCompletion& completion);
 
   const Daemon& daemon_;
   std::multimap<TransferId, Waiter> waiters_;
-  // The latest in each of a client's slots, which says whether the application has seen it.
-  std::map<const Account*, std::map<const SendNotes*, FailedSend>> failures_told_;
+  UnseenFailures unseen_failures_;
   CallerId last_caller_ = kNoCaller;
   std::map<uint64_t, Unproven> unproven_;  // In the order in which they got their places.
   uint64_t places_given_ = 0;
