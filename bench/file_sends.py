@@ -2,13 +2,17 @@
 """How long weft_send_file takes to return, and its files to be saved: bench/file_sends.py build/weft
 
 The sources are closed and cached, in the current folder. The fabric lies in /dev/shm, so that syncs cost nothing.
+It needs NumPy. The program may be that of another checkout, whose binding is then used.
 """
+import contextlib
 import os
 import sys
 import tempfile
 import time
 from pathlib import Path
 
+program = Path(sys.argv[1]).resolve()
+sys.path.insert(0, str(program.parents[1] / "python"))
 sys.path.append(str(Path(__file__).resolve().parents[1] / "tests/system"))
 from c_api import Client, Library, wait_all  # noqa: E402
 from fabrics import Fabric  # noqa: E402
@@ -27,7 +31,6 @@ def measure(client: Client, folder: Path, files: int, size: int) -> None:
     print(f"{files} x {size} bytes: calls {called - start:.4f} s, saved {time.monotonic() - start:.3f} s")
 
 
-program = Path(sys.argv[1]).resolve()
 with tempfile.TemporaryDirectory(dir="/dev/shm") as memory, tempfile.TemporaryDirectory(dir=".") as disk:
     fabric, library = Fabric(program, Path(memory, "fabric")), Library(program.with_name("libweft.so"))
     try:
@@ -36,4 +39,5 @@ with tempfile.TemporaryDirectory(dir="/dev/shm") as memory, tempfile.TemporaryDi
             measure(library.connect(fabric.socket(0)), Path(disk).resolve(), files, size)
     finally:
         library.close()
-        fabric.close()
+        with contextlib.redirect_stdout(sys.stderr):  # The nodes' logs.
+            fabric.close()
