@@ -105,7 +105,7 @@ std::future<Result<weft_file_outcome>> ask_in_background(const Transfer& transfe
 }
 
 std::string describe(const weft_file_outcome& outcome) {
-  if (outcome.state == WEFT_FILE_UNKNOWN) return "hashing the file, before offering it";
+  if (outcome.state == WEFT_FILE_UNKNOWN) return "waiting for the receiver to take it";
   if (outcome.state == WEFT_FILE_CANCELLED) return "it will never be saved";
   return fmt::format("{} of {} on the receiver's disk", rounded_bytes(outcome.bytes_saved),
                      rounded_bytes(outcome.bytes_in_all));

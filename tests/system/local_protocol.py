@@ -1,4 +1,5 @@
 """What a client and its daemon say (src/client_protocol/protocol.h), for playing either badly."""
+import ctypes
 import fcntl
 import mmap
 import os
@@ -16,6 +17,14 @@ MEMORY_BYTES = 64 << 30
 PENDING, SUCCEEDED, TIMED_OUT, CLAIMED = 0, 1, 5, 0x100
 AWAITS_PLACE, BEQUEATHED = -99, -95
 PEERS, INPUT, OUTPUT, WORKSPACE = (3 << 19, 2 << 20, 3 << 20, 4 << 20)
+
+
+class _Digest(ctypes.Structure):
+    _fields_ = [("low", ctypes.c_uint64), ("high", ctypes.c_uint64)]
+
+
+_xxh3 = ctypes.CDLL("libxxhash.so.0").XXH3_128bits
+_xxh3.restype = _Digest
 
 
 class Memory:
@@ -38,6 +47,11 @@ class Memory:
 
     def awaits_place(self, slot: int) -> bool:
         return struct.unpack_from("i", self.bytes, self._slot(slot) + 16)[0] == AWAITS_PLACE
+
+    def describe_source(self, slot: int, content: bytes) -> None:
+        """As the library does before it orders a send, but for the version."""
+        digest = _xxh3(content, ctypes.c_size_t(len(content)))
+        struct.pack_into("Q16s", self.bytes, self._slot(slot) + 968, len(content), bytes(digest))
 
     def bequeath(self, slot):
         """As the library marks a send of a file that it leaves to a frozen daemon."""
@@ -76,8 +90,8 @@ def submit(count, slot=1, member=1, number=0, kind=0, root=0, peer=0, receives=0
                        0, count, root, peer, *extents, PEERS, 1 << 19, INCARNATION, WEIGHT)
 
 
-def file_order(receiver, name, slot=1, timeout_ms=100_000):
-    return struct.pack("IIQII", FILE, slot, 1, receiver, timeout_ms) + name
+def file_order(receiver, name, slot=1):
+    return struct.pack("IIQII", FILE, slot, 1, receiver, 100_000) + name
 
 
 class RawClient:

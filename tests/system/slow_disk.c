@@ -2,13 +2,15 @@
 //
 // What is written to a partial file goes to the cache at once, and is written back at a steady
 // rate, which a sync of that file waits for. Files in a folder called "slow" are read at a steady
-// rate, which all readers share.
+// rate, which all readers share. In one called "crawling" each read takes its turn for a fifth of a
+// second, and in one called "stuck" none returns.
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <limits.h>
 #include <pthread.h>
 #include <stdio.h>
 #include <string.h>
+#include <sys/stat.h>
 #include <time.h>
 #include <unistd.h>
 
@@ -47,6 +49,8 @@ static int is_under(int file, const char* folder) {
 
 ssize_t pread(int file, void* bytes, size_t count, off_t at) {
   const ssize_t got = ((typeof(&pread))dlsym(RTLD_NEXT, "pread"))(file, bytes, count, at);
+  if (is_under(file, "/crawling/")) wait_until(add_work(0.2));
+  while (is_under(file, "/stuck/")) pause();
   if (got > 0 && is_under(file, "/slow/")) wait_until(add_work((double)got / kReadRate));
   return got;
 }
@@ -59,4 +63,10 @@ ssize_t pwrite(int file, const void* bytes, size_t count, off_t at) {
 int fdatasync(int file) {
   if (is_under(file, "/partial/")) wait_until(add_work(0));
   return ((typeof(&fdatasync))dlsym(RTLD_NEXT, "fdatasync"))(file);
+}
+
+// So that the reads of other files are ahead of a stuck one's.
+int fstat(int file, struct stat* facts) {
+  if (is_under(file, "/stuck/")) usleep(100000);
+  return ((typeof(&fstat))dlsym(RTLD_NEXT, "fstat"))(file, facts);
 }

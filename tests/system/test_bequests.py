@@ -18,10 +18,12 @@ def bequeath(clients, orders, source):
     # The kernel counts descriptors in flight against this limit.
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     with open(source, "rb") as file:
+        content = file.read()
         for number, client in enumerate(clients):
             client.socket.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 1 << 20)
             client.socket.setblocking(True)  # With a timeout, Python fills only a quarter of it.
             for slot in orders:
+                client.memory.describe_source(slot, content)
                 client.memory.bequeath(slot)
                 transfer = number * len(orders) + slot
                 order = struct.pack("IIQII", protocol.FILE, slot, transfer, 3, 1_800_000)

@@ -1,5 +1,4 @@
 """A daemon that dies again and again puts off nobody's timeout."""
-import select
 import signal
 import socket
 import sys
@@ -10,7 +9,6 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-import local_protocol as protocol
 from c_api import LONG, TIMED_OUT, UNAVAILABLE, Failure, check_sum, failure_of
 from fabrics import wait_for
 
@@ -89,29 +87,6 @@ def test_a_file_times_out_while_its_senders_daemon_keeps_restarting(make_fabric,
     fabric.run("fault", "pause", "host3")
     sending = client.send_file("step", 3, source, "name", float(TIMEOUT))
     assert failure_amid_restarts(fabric, 0, sending).status in (TIMED_OUT, UNAVAILABLE)
-
-
-def test_a_file_times_out_if_no_daemon_lives_to_hash_it(make_fabric, tmp_path):
-    """Each outlives the timeout, and reads only the start of this file of holes. The order has no digest."""
-    fabric, source = make_fabric(), tmp_path / "source"
-    with source.open("wb") as file:
-        file.truncate(256 << 30)
-    memory, deadline = protocol.make_memory(), time.monotonic() + PATIENCE
-
-    def connect() -> protocol.RawClient | None:
-        try:
-            return protocol.RawClient(fabric.socket(0), memory)
-        except OSError:
-            return None
-
-    while not (client := wait_for(connect, "the daemon")).memory.outcome(1):
-        assert time.monotonic() < deadline, "it still waits"
-        with source.open("rb") as file:
-            socket.send_fds(client.socket, [protocol.file_order(3, b"name", timeout_ms=TIMEOUT * 500)], [file.fileno()])
-        time.sleep(TIMEOUT)  # The life of each daemon.
-        fabric.run("fault", "kill", "host0", "--for", "20ms")
-        select.select([client.socket], [], [], PATIENCE)
-    assert "keeps restarting" in client.memory.message(1) or "does not respond" in client.memory.message(1)
 
 
 class DyingDaemon:

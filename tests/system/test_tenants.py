@@ -182,11 +182,17 @@ def test_only_the_descriptor_that_was_passed_is_read(fabric, folder):
     with open(path, "rb") as own:
         path.unlink()
         Path(f"{path} (deleted)").symlink_to(fabric.directory / "key")
-        assert raw_client(fabric).request(protocol.file_order(2, b"loot"), 1, [own]) == SUCCEEDED
+        client = raw_client(fabric)
+        assert client.request(protocol.file_order(2, b"without a digest"), 1, [own]) > SUCCEEDED
+        client.memory.describe_source(1, b"her own")
+        assert client.request(protocol.file_order(2, b"loot"), 1, [own]) == SUCCEEDED
     assert received(fabric, MALLORY, "loot").read_bytes() == b"her own"
 
     with os.fdopen(os.open(fabric.directory / "key", os.O_PATH), "rb", buffering=0) as unopened:
-        assert raw_client(fabric).request(protocol.file_order(2, b"key"), 1, [unopened]) > SUCCEEDED
+        client = raw_client(fabric)
+        client.memory.describe_source(1, (fabric.directory / "key").read_bytes())
+        assert client.request(protocol.file_order(2, b"key"), 1, [unopened]) > SUCCEEDED
+        assert "open for reading" in client.memory.message(1)
 
 
 def test_one_user_gets_half_of_the_clients(fabric, connect, folder):

@@ -186,7 +186,14 @@ std::optional<FailedSend> OutgoingFile::unseen_failure() const {
 }
 
 void OutgoingFile::take_source(const FileRequest& request, Instant now) {
-  if (journal_.source_digest() == 0) journal_.set_source_digest(request.source_digest.low);
+  // Up to release 0.3 a send was journaled before it was hashed.
+  if (!journal_.is_hashed() && request.source_digest != Digest()) {
+    source_step_.drop();
+    source_.reset();
+    progress_.bytes_in_all = request.source_size;
+    journal_.mutable_manifest()->set_size(request.source_size);
+    note_digest(request.source_digest);
+  }
   if (request.source != journal_.source() || request.source_device != journal_.source_device()) {
     journal_.set_source(request.source);
     journal_.set_source_device(request.source_device);

@@ -14,8 +14,8 @@
 namespace weft::clients {
 namespace {
 
-// Each daemon hashes a source from its start. That is progress, but only so many times. Otherwise
-// daemons that never live to finish it would hold the request for ever.
+// Each daemon waits anew for a slow disk. That is progress, but only so many times. Otherwise
+// daemons that never live to deliver a byte would hold the request for ever.
 constexpr uint64_t kMostFreshStarts = 4;
 
 static_assert(kLongestTurn <= SendNotes::kTurnBytes);
@@ -53,7 +53,7 @@ bool survives_arrival(Slot& slot, const FileRequest& request, Instant now) {
 }
 
 // A request that has outlasted its timeout under one daemon has made progress of some kind, such as
-// the hashing of a large file.
+// that of a slow disk's queue.
 HeadwayWatcher watch_headway(const FileRequest& request, const Reply& reply, Instant arrival) {
   return [memory = reply.account().memory, slot = &reply.slot(), owner = owner_of(request.id),
           proven_at = arrival + request.timeout](const Headway& headway, Instant now) {
@@ -336,9 +336,11 @@ Status FileDispatcher::follow_proof(Unproven& order, const Unproven* earlier, In
   FileRequest& request = order.request;
   if (const std::optional<Result<ProvenSource>> proven = take_outcome(order.proof, now)) {
     if (!proven->ok()) return proven->error();
+    if (request.source_digest == Digest()) {
+      return Error{ErrorCode::kInvalid, "a send must give its source's digest"};
+    }
     request.action = FileAction::kSend;
     request.source = (*proven)->path;
-    if (request.source_version == 0) request.source_version = (*proven)->version;
     request.source_device = (*proven)->device;
     request.opened = (*proven)->file;
     order.advanced_at = now;

@@ -463,8 +463,7 @@ Result<ProvenSource> prove_source(const SharedDescriptor& file) {
   struct stat place {};
   if (::fstat(descriptor, &place) != 0) return disk_error("examine", path);
   ::posix_fadvise(descriptor, 0, 0, POSIX_FADV_SEQUENTIAL);
-  return ProvenSource{path, facts->version, place.st_dev,
-                      std::make_shared<RealFile>(nullptr, file, path)};
+  return ProvenSource{path, place.st_dev, std::make_shared<RealFile>(nullptr, file, path)};
 }
 
 }  // namespace weft

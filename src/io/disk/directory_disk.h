@@ -21,7 +21,6 @@ Result<std::unique_ptr<Disk>> open_directory_disk(const std::filesystem::path& d
 // the file. Refuses anything but a regular file that was opened for reading. It may block.
 struct ProvenSource {
   std::string path;
-  uint64_t version = 0;
   uint64_t device = 0;
   std::shared_ptr<File> file;  // Reads through the descriptor.
 };

@@ -82,10 +82,11 @@ TEST_F(DirectoryDiskTest, OnlyAReadableDescriptorProvesASource) {
   EXPECT_FALSE(prove(outside_, O_RDONLY));
 
   const ProvenSource source = *prove(path, O_RDONLY);
-  EXPECT_EQ(version_of_source(source.path), source.version);
+  const uint64_t version = source.file->facts()->version;
+  EXPECT_EQ(version_of_source(source.path), version);
   std::ofstream(outside_ / "other") << "TEXT";
   fs::rename(outside_ / "other", path);
-  EXPECT_NE(version_of_source(source.path), source.version);
+  EXPECT_NE(version_of_source(source.path), version);
 }
 
 }  // namespace

@@ -102,6 +102,25 @@ TEST_F(DigestedSource, IsNeverSavedWithOtherBytesAfterARestart) {
   EXPECT_FALSE(has_appeared());
 }
 
+TEST_F(DigestedSource, LendsItsDigestToAJournalThatWasNeverHashed) {
+  disk(kSender).set_timing({.digest = Rate::from_bits_per_second(20e6)});
+  begin(kMegabyte);
+  run_for(20ms);
+  restart(kSender);
+  run_for(20ms);
+  ASSERT_EQ(sender().progress(request_.id)->phase, FilePhase::kHashing);
+  kill(kReceiver);
+  offer(
+      Contents::patterned(kMegabyte, 2));  // The file has changed since, and nothing stamped that.
+  ASSERT_TRUE(sender().send(request_, now_));
+  run_for(20ms);
+  disk(kSender).set_timing({});
+  restart(kSender);
+  start(kReceiver);
+  EXPECT_FALSE(finish().status);
+  EXPECT_FALSE(has_appeared());
+}
+
 TEST_F(DigestedSource, DoesNotJoinATransferOfOtherBytesWithTheSameVersion) {
   begin(40 * kMegabyte);
   run_until_saved(kMegabyte);
