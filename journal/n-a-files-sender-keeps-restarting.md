@@ -17,5 +17,5 @@ By hand, with a timeout of 2 s and a restart every 0.6 s: 12 MB arrived over 10 
 The soak has no slots, so its *nothing hangs* still judges files only from the end of the faults.
 
 **The rest, in 0.3.1.** A second reader found that a daemon which always ran for longer than the timeout, but never long enough to hash the file, held the send for ever.
-Work that a restart undoes now counts under four daemons at most between one lasting headway and the next (`test_a_file_times_out_if_no_daemon_lives_to_hash_it`).
+Work that a restart undoes now counts under four daemons at most between one lasting headway and the next (now `test_a_file_times_out_if_no_daemon_lives_to_read_it`).
 So a send can fail if its daemon restarts six times during one hashing. Counting only a longer life than any before was rejected, since two restarts could then fail it.

@@ -37,4 +37,21 @@ Keeping sources in flight in a socket would avoid it, but uses up the user's all
 ## Tests
 
 `tests/system/test_sources.py`, and `DigestedSource` in `tests/unit/node/file_source_test.cc`.
-`test_a_file_times_out_if_no_daemon_lives_to_hash_it` now gives its order without the library, with the same file, timeout and restarts: the library's send has its digest, and rightly advances under each daemon.
+
+## What a second reader found
+
+| fault | cause | mend |
+|---|---|---|
+| `/proc/cpuinfo` was saved empty, with success; 0.3 failed | the reading stopped at `st_size` | it goes to the real end, at the cost of one more `pread` |
+| no program built with ThreadSanitizer could send | that takes `clone` for `fork`, and only the library's own build was checked | it is checked at run time |
+| a Python signal handler's send to the name being read timed out, and the older file was saved | it waited for the call that it had interrupted | it finishes that call's work first |
+| a process at `RLIMIT_NPROC` could not send | no thread | the caller reads |
+
+No fault came of `SIGCHLD` handlers or `SIG_IGN`, `wait()`, stopping or interrupting the process group, a kill or `exec` in the call, POSIX locks, forked workers, 60 GiB of mappings, a thread's own directory, gdb or AddressSanitizer.
+Under Valgrind `weft_connect` fails, as it did in 0.3. Six threads made 12,390 sends to three names through 104 kills and freezes of either daemon, and damaged one source in six just after its call: no name ever held wrong bytes or went back to an older file.
+
+The daemon now refuses an order without a digest. It hashes only for a stored journal that has none, and a call that joins such a send lends it its own.
+Such a journal is not refused: it keeps the promise that 0.3 made at its call, as does one that 0.3's daemon had hashed, whose digest is no better. Refusing both would lose every send that is under way at the upgrade.
+
+Two tests had stopped exercising what users can meet. `test_a_file_times_out_if_no_daemon_lives_to_read_it` replaces the one about hashing: a library's send waits behind other reads under each daemon, and it fails without the limit on fresh starts.
+`test_many_files_share_the_disk_that_they_are_hashed_on` now gives the library the slow disk too, with the same files and timeout.

@@ -15,3 +15,8 @@
 
 **The cost.** One pass over a client's requests for each send, and the text of each unseen failure until it is reported.
 The tests are in `tests/system/test_api_parting.py` and `tests/python/test_closing.py`.
+
+**A second reader** found failures that a killed process took with it. The daemon recorded one only when its client went, so a restart before that forgot it.
+And a failure counted as seen once Python's next `send_file`, or a C++ destructor, had freed its request. Now the daemon records any that is unseen after half a second, and removes the record if the application looks later.
+`weft_reap` frees a request without counting as a look. So what is only printed at the end of a script is in `weft status` too. The exit status could not vouch for sends anyway, since they may fail after the exit.
+The cost: a failure that Python had freed stays listed though the script then waits for it.

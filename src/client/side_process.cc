@@ -49,14 +49,19 @@ void be_parent_of(Child& child) {
 
 // Returns once the child exists, so that it does its job even if the application exits at once.
 std::future<void> start(Descriptors descriptors, bool dies_with_parent, std::function<void()> job) {
-  auto child = std::make_unique_for_overwrite<Child>();
+  const std::shared_ptr<Child> child = std::make_unique_for_overwrite<Child>();
   child->descriptors = descriptors;
   child->dies_with_parent = dies_with_parent;
   child->job = std::move(job);
   const std::future<void> started = child->started.get_future();
   std::future<void> ended = child->ended.get_future();
-  start_without_signals([child = std::move(child)] { be_parent_of(*child); }).detach();
-  started.wait();
+  try {
+    start_without_signals([child] { be_parent_of(*child); }).detach();
+    started.wait();
+  } catch (const std::system_error&) {  // An application at its limit of threads must still send.
+    std::exchange(child->job, nullptr)();
+    child->ended.set_value();
+  }
   return ended;
 }
 
@@ -65,7 +70,7 @@ void close_aside(Descriptor* descriptor) {
   if (number < 0) return;
   try {
     start(Descriptors::kShared, /*dies_with_parent=*/false, [number] { close(number); });
-  } catch (const std::exception&) {  // No memory, or no thread.
+  } catch (const std::exception&) {  // No memory.
     close(number);
   }
 }

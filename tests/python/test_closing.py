@@ -1,4 +1,5 @@
 """No signal, thread or order of closing crashes or hangs a user of the NumPy API."""
+import os
 import re
 import sys
 import textwrap
@@ -237,6 +238,18 @@ def test_the_daemon_records_one_that_is_never_raised(fabric: Fabric, ending: str
         {ending}
     """)
     wait_for(lambda: "dropped from host0" in fabric.run("status", status=None).stdout, "the status to show it")
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="it changes its user")
+def test_a_process_that_may_have_no_more_threads_sends_a_file(fabric: Fabric) -> None:
+    run(fabric, """
+        import os, resource, weft
+
+        with weft.connect() as client:
+            resource.setrlimit(resource.RLIMIT_NPROC, (0, 0))
+            os.setuid(65534)  # The limit does not bind root.
+            client.send_file("1", 2, "/etc/passwd").wait()
+    """)
 
 
 def test_a_signal_ends_the_reading_of_a_source(fabric: Fabric, tmp_path: Path) -> None:
