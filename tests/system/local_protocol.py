@@ -76,7 +76,7 @@ def make_memory(size=MEMORY_BYTES, seals=fcntl.F_SEAL_SHRINK):
 
 def welcome() -> bytes:
     """From the daemon of a fabric's only host."""
-    return struct.pack("IiiiiddQ", WELCOME, 0, 1, 1, 1, 1e9, 128, 0)
+    return struct.pack("IiiiiddQQ", WELCOME, 0, 1, 1, 1, 1e9, 128, 0, 0)
 
 
 def join(key, rank, hosts, slot=0, member=1):
@@ -101,7 +101,7 @@ class RawClient:
         self.socket.connect(str(path))
         self.socket.settimeout(PATIENCE)
         socket.send_fds(self.socket, [struct.pack("II", HELLO, version)], [self.file.fileno()])
-        self.refusal = self.socket.recv(1024)[48:].decode()
+        self.refusal = self.socket.recv(1024)[len(welcome()):].decode()
         self.memory = None if self.refusal else Memory(self.file.fileno())
 
     def request(self, message, slot, files=()):
