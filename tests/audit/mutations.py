@@ -44,7 +44,7 @@ def vaguer_errors(job):
 
 
 def is_exact_collective(_, result):
-    return result["role"] not in ("send", "receive", "barrier", *INEXACT)
+    return result["role"] not in ("send", "receive", "barrier", *INEXACT) and "flaws" not in result
 
 
 def swap_two_messages(history):
@@ -117,6 +117,9 @@ COMMON = {
         round_otherwise("inexact"), beside_slow_cables(round_otherwise("inexact fixed")),
         beside_slow_cables(change("return", {"output": "4:0"}, role="inexact", status=OK)),
         change("return", {"last": 1e9}, role="inexact", status=OK)],
+    "inexact_results_are_accurate": [
+        change("return", {"flaws": {"rms": "too large"}}, lambda _, each: "flaws" in each),
+        change("return", {"output": "4:0"}, lambda _, each: "flaws" in each, role="allreduce")],
     "memory_is_left_alone": [change("return", {"input": "4:0"}, role="send"), add("late write"),
                              change("return", {"input": "4:0", "status": TIMED_OUT, "in_place": True},
                                     role="receive")],

@@ -41,7 +41,7 @@ class Call:
         keep = group.client.share if self.shared else np.copy
         self.input = keep(step.input(group.rank, group.size))
         in_place = step.kind == "broadcast" or (step.kind == "allreduce" and random.random() < 0.3)
-        blank = np.full(step.output_count(group.size), -1, step.type)
+        blank = np.full(step.output_count(group.size), -1, np.int8).astype(step.type)
         self.output = self.input if in_place else keep(blank)
         self.buffers = [self.input] if in_place else [self.input, self.output]
         self.request = None
@@ -67,6 +67,9 @@ class Call:
     def finish(self):
         if self.request:
             self.outcome = outcome_of(self.request.wait)
+        if self.step.is_wide and self.outcome["status"] == c_api.OK:
+            first = self.group.rank * self.step.count * (self.step.kind == "reduce_scatter")
+            self.outcome["flaws"] = self.step.wide_data(self.group.size).flaws(self.output, first)
         self.record("return", **self.label, **self.outcome, shared=self.shared,
                     input=digest(self.input), output=digest(self.output),
                     in_place=self.input is self.output, last=float(self.output[-1]))

@@ -8,6 +8,7 @@ from dataclasses import dataclass, replace
 import numpy as np
 
 import c_api
+from inexact import TYPES, Inexact
 
 # In seconds. The long timeout outlasts every injected fault; the short one shows what errors say.
 LONG_TIMEOUT, SHORT_TIMEOUT = 60, 3
@@ -32,9 +33,20 @@ class Step:
     reduction: int
     algorithm: int
     peer: int
+    is_wide: bool = False  # Whether its values are such that only a wide reference can judge the result.
+
+    def wide_data(self, size: int) -> Inexact:
+        is_chain = (self.algorithm, self.type, self.reduction) == (c_api.RING, "float32", c_api.SUM)
+        return Inexact(zlib.crc32(self.name.encode()), self.type, size, self.input_count(size),
+                       self.reduction == c_api.AVERAGE, self.algorithm == c_api.AUTO, is_chain)
+
+    def input_count(self, size: int) -> int:
+        return self.count * (size if self.kind in ("reduce_scatter", "alltoall") else 1)
 
     def input(self, rank, size):
-        count = self.count * (size if self.kind in ("reduce_scatter", "alltoall") else 1)
+        if self.is_wide:
+            return self.wide_data(size).input(rank)
+        count = self.input_count(size)
         salt = zlib.crc32(f"{self.name} {rank}".encode())
         start = salt % (len(NOISE) - count)
         values = (NOISE[start:start + count] + (salt >> 18)).astype(self.type)
@@ -75,6 +87,11 @@ def steps_of_round(seed, job, size, generation, number):
         for _ in range(repeats):
             steps.append(Step(job, kind, 70_001, "float32", c_api.SUM, c_api.AUTO, 0)
                          if kind == "inexact" else Step(f"{name} {len(steps)}", kind, count, *details))
+    kind = rng.choice(["allreduce", "allreduce", "reduce_scatter"])
+    algorithm = rng.choice([c_api.AUTO, c_api.RING]) if kind == "allreduce" else c_api.AUTO
+    count = rng.randint(1, rng.choice([100, 20_000]) // (1 if kind == "allreduce" else size) + 1)
+    steps.append(Step(f"{name} wide", kind, count, rng.choice(TYPES), rng.choice([c_api.SUM, c_api.AVERAGE]),
+                      algorithm, peer, is_wide=True))
     return steps + [replace(step, kind="inexact fixed", algorithm=c_api.AUTO_FIXED)
                     for step in steps if step.kind == "inexact"][:1]
 

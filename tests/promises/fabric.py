@@ -5,6 +5,7 @@ import collections
 import glob
 import json
 import os
+import pathlib
 import re
 import shutil
 import signal
@@ -111,6 +112,17 @@ class Fabric:
         clients = [self.client(host) for host in hosts]
         gid = gid or clients[0].draw()
         return [c.join(gid, rank, hosts, timeout) for rank, c in enumerate(clients)]
+
+    def python_environment(self, host: int) -> dict[str, str]:
+        """For a script that imports the checkout's Python package, and connects to that host."""
+        build, package = pathlib.Path(self.weft).parent, pathlib.Path(self.root, "site/weft")
+        if not package.exists():
+            package.mkdir(parents=True)
+            for each in {
+                path.name: path for path in [*(build.parent / "python/weft").iterdir(), build / "libweft.so"]
+            }.values():
+                (package / each.name).symlink_to(each)
+        return os.environ | dict(WEFT_SOCKET=self.sock(host), PYTHONPATH=str(package.parent), OMP_NUM_THREADS="1")
 
     def source(self, name, size):
         path, body = f"{self.root}/{name}", os.urandom(size)

@@ -508,13 +508,7 @@ def python_ranks(checkout, rng, tally):
         os.environ.get("XDG_CACHE_HOME") or pathlib.Path.home() / ".cache", "weft/torch/bin/python"
     )
     with Fabric(checkout, 2, 3, 2, "100Mbps", rng.choice([1, 3])) as fabric:
-        package, hosts = pathlib.Path(fabric.root, "site/weft"), [0, 2, 3]
-        package.mkdir(parents=True)
-        for each in {
-            path.name: path
-            for path in [*pathlib.Path(checkout, "python/weft").iterdir(), pathlib.Path(checkout, "build/libweft.so")]
-        }.values():
-            (package / each.name).symlink_to(each)
+        hosts = [0, 2, 3]
 
         def harm():
             fabric.fault(
@@ -541,8 +535,7 @@ def python_ranks(checkout, rng, tally):
                     ],
                     stdout=subprocess.PIPE,
                     text=True,
-                    env=os.environ
-                    | dict(WEFT_SOCKET=fabric.sock(host), PYTHONPATH=str(package.parent), OMP_NUM_THREADS="1"),
+                    env=fabric.python_environment(host),
                 )
                 for rank, host in enumerate(hosts)
             ]

@@ -12,10 +12,12 @@ import sys
 
 import numpy as np
 
-from api import AVERAGE, digest
+from api import AUTO, AVERAGE, RING, digest
+from careless_sender import Record, judge_careless
 from fabric import FAILED
+from inexact import FLOATS, LEAST_ELEMENTS_FOR_RMS, Inexact
 from tally import Tally
-from workload import PATIENT, plan, stored, values
+from workload import PATIENT, plan, stored, values, wide_data
 
 
 @functools.cache
@@ -48,6 +50,22 @@ def expected(seed, hosts, k):
     else:
         outputs = [of(inputs[op["root"]])] * n
     return [of(x) for x in inputs], outputs
+
+
+def hold_accuracy(tally: Tally, data: Inexact, flaws: dict[str, str], text: str) -> None:
+    tally.hold(85 if data.is_average else 1, "element" not in flaws, f"{text}: {flaws}")
+    if "rms" in flaws or (data.type in FLOATS and data.count >= 2 * LEAST_ELEMENTS_FOR_RMS):
+        tally.hold(86 if data.is_auto else 87, "rms" not in flaws, f"{text}: {flaws}")
+
+
+def lost_disk(faults: list[Record], host: int, began: float, end: float) -> bool:
+    return any(
+        fault["target"] == f"host{host}"
+        and "--disk" in fault.get("options", [])
+        and fault["t"] < end
+        and began < fault["until"] + 1
+        for fault in faults
+    )
 
 
 def judge(history, tally):
@@ -96,6 +114,8 @@ def judge(history, tally):
         judge_group(group, events[group["g"]], tally, during, brief, survival, setup)
     for each in by["file"]:
         judge_file(each, tally, faults, during, brief)
+    for each in by["careless"]:
+        judge_careless(each, tally, lost_disk(faults, each["to"], each["began"], 1e99))
     for each in by["worker"]:
         tally.hold(26, each["code"] == 0, f"a worker did not end well: {each}")
     tally.hold(26, not by["hung"], lambda: f"{by['hung'][0]['nodes']} no longer answered, with no fault on them")
@@ -219,6 +239,8 @@ def judge_group(group, events, tally, during, brief, survival, setup):
                     is_right,
                     lambda: f"rank {r}'s result is wrong: {where()}",
                 )
+                if op.get("is_wide"):
+                    hold_accuracy(tally, wide_data(group["g"], op, n), event["flaws"], f"rank {r}: {where()}")
                 has_waited = len(invoked) == n and event["ended"] >= max(x["t"] for x in invoked.values())
                 if op["kind"] == "barrier":
                     tally.hold(19, has_waited, lambda: f"rank {r} left early: {where()}")
@@ -249,13 +271,7 @@ def judge_group(group, events, tally, during, brief, survival, setup):
 
 def judge_file(event, tally, faults, during, brief):
     def disk_lost(host, end):
-        return any(
-            fault["target"] == f"host{host}"
-            and "--disk" in fault.get("options", [])
-            and fault["t"] < end
-            and event["began"] < fault["until"] + 1
-            for fault in faults
-        )
+        return lost_disk(faults, host, event["began"], end)
 
     wiped, bodies = disk_lost(event["to"], event["t"]), {int(i): body for i, body in event["bodies"].items()}
 
@@ -369,7 +385,7 @@ def mutations(history):
 
     def file(style, test=lambda event: True):
         return (
-            lambda event: event["e"] == "file"
+            lambda event: event["e"] in ("file", "careless")
             and event["style"] == style
             and f"host{event['to']}" not in lost
             and test(event)
@@ -391,7 +407,7 @@ def mutations(history):
 
     return [
         (1, done(lambda o: o["kind"] == "allreduce" and not o["inexact"]), sets(got="x")),
-        (14, done(lambda o: o["inexact"]), sets(got="x")),
+        (14, done(lambda o: o["kind"] == "allreduce" and o["inexact"]), sets(got="x")),
         (18, done(lambda o: o["kind"] == "alltoall"), sets(got="x")),
         (21, done(lambda o: o["kind"] == "p2p"), sets(got="x")),
         (22, done(lambda o: o["kind"] == "p2p"), sets(st=["TIMED_OUT", "OK"], got=None)),
@@ -416,6 +432,12 @@ def mutations(history):
         ),
         (56, kind("verdict"), sets(t=0, condition="lossy")),
         (57, kind("ending"), sets(failed=["leaf0>spine0"])),
+        (85, done(lambda o: o.get("is_wide") and o["red"] == AVERAGE), sets(flaws={"element": "x"})),
+        (86, done(lambda o: o.get("is_wide") and o["alg"] == AUTO), sets(flaws={"rms": "x"})),
+        (87, done(lambda o: o.get("is_wide") and o["alg"] == RING), sets(flaws={"rms": "x"})),
+        (88, file("overlap"), lambda event: event.update(seen=event["bodies"][::-1])),
+        (89, file("change"), sets(at_end="x")),
+        (90, file("flush", lambda event: event["is_told"]), sets(is_told=False)),
     ]
 
 
@@ -430,7 +452,7 @@ def mutate(history, tally):
             event
             for event in history
             if event is not victim
-            and (event.get("g") == victim.get("g", 0) or ("g" not in event and event["e"] != "file"))
+            and (event.get("g") == victim.get("g", 0) or ("g" not in event and event["e"] not in ("file", "careless")))
         ]
         before, after, spoilt = Tally(), Tally(), copy.deepcopy(victim)
         spoils(spoilt)
@@ -447,7 +469,7 @@ def summary(history):
     done = [event for event in history if event["e"] == "done"]
     return (
         f"{history[0]['fabric']}: {count['fault'] + count['rank fault']} faults, {count['operator']} operators' commands, {count['group']} groups, {len(done)} calls "
-        f"({sum(set(e['st']) != {'OK'} for e in done)} failed), {sum(event['bytes'] for event in done if event['got']) >> 20} MiB of results, {count['file']} files"
+        f"({sum(set(e['st']) != {'OK'} for e in done)} failed), {sum(event['bytes'] for event in done if event['got']) >> 20} MiB of results, {count['file'] + count['careless']} files"
     )
 
 

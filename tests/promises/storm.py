@@ -307,12 +307,13 @@ def run_storm(checkout, seed, seconds, lanes, is_kernel=False, only_restarts=Fal
             dict(role="files", styles=["cancel", "orphan"]),
             dict(role="files", styles=["overwrite"]),
         ]
+        roles = [dict(role, seed=rng.getrandbits(32)) for role in roles] + [dict(role="careless", seed=seed)]
         workers = [
             subprocess.Popen(
                 [
                     sys.executable,
                     pathlib.Path(__file__).with_name("workload.py"),
-                    json.dumps(dict(common, **role, seed=rng.getrandbits(32))),
+                    json.dumps(dict(common, **role)),
                 ],
                 start_new_session=True,
             )
@@ -345,7 +346,7 @@ def run_storm(checkout, seed, seconds, lanes, is_kernel=False, only_restarts=Fal
         calm = max(each["until"] for each in nemesis.records if each["e"] == "fault")
         time.sleep(max(0, calm - now()))
         for each in history:
-            if each["e"] == "file":
+            if each["e"] in ("file", "careless"):
                 each["at_end"] = look(fabric.received(each["to"], each["name"]))
 
         def problems(status):

@@ -12,11 +12,14 @@ import random
 import signal
 import sys
 import time
+from typing import Any
 
 import numpy as np
 
 from api import AUTO, AVERAGE, Client, FIXED, HALVING, MAX, MIN, PRODUCT, RING, SUM, WeftError, digest, load, now
+from careless_sender import careless_main
 from fabric import look
+from inexact import TYPES, Inexact
 
 PATIENT = 30
 MOST_RANKS = 12
@@ -75,11 +78,37 @@ def plan(seed, hosts):
             batch.append(dict(op, k=k, memory=rng.getrandbits(32)))
             k += 1
         batches.append(batch)
+    add_wide_reductions(random.Random(f"{seed} wide"), batches, hosts, k)
     return subset, batches
+
+
+def add_wide_reductions(rng: random.Random, batches: list[list[dict[str, Any]]], hosts: list[int], k: int) -> None:
+    """Sums and averages of every type, with extreme values among them, which only a wide reference can judge."""
+    spread = len(set(hosts))
+    for batch in batches:
+        for _ in range(rng.choice([0, 1, 1, 2])):
+            kind, dt = rng.choice(["allreduce", "allreduce", "reduce_scatter"]), rng.choice(TYPES)
+            size = int(2 ** rng.uniform(rng.choice([3, 14]), 19)) // (len(hosts) if kind == "reduce_scatter" else 1)
+            alg = rng.choice([AUTO] * 3 + [RING, FIXED] + [HALVING] * (spread & (spread - 1) == 0))
+            op = dict(
+                kind=kind, dt=dt, count=size // np.dtype(dt).itemsize, red=rng.choice([SUM, AVERAGE]), members=None
+            )
+            op |= dict(alg=alg if kind == "allreduce" else AUTO, inexact=True, is_wide=True)
+            batch.append(dict(op, salt=k, k=k, memory=rng.getrandbits(32)))
+            k += 1
+
+
+def wide_data(seed: int, op: dict[str, Any], n: int) -> Inexact:
+    """CI runs a storm, so the known error of the ring's float32 sums is left to the episode `inexact_many_hosts`."""
+    count = op["count"] * (n if op["kind"] == "reduce_scatter" else 1)
+    is_chain = (op["alg"], op["dt"], op["red"]) == (RING, "float32", SUM)
+    return Inexact(seed + op["salt"], op["dt"], n, count, op["red"] == AVERAGE, op["alg"] in (AUTO, FIXED), is_chain)
 
 
 def values(seed, op, rank, n):
     """Floats are small whole numbers, which add exactly in any order, unless the operation is `inexact`."""
+    if op.get("is_wide"):
+        return wide_data(seed, op, n).input(rank)
     count = 0 if op["kind"] == "barrier" else op["count"] * (n if op["kind"] in ("reduce_scatter", "alltoall") else 1)
     g, dt = np.random.default_rng([seed, op["salt"] + 1, rank]), np.dtype(op["dt"])
     if op["inexact"]:
@@ -97,7 +126,7 @@ def values(seed, op, rank, n):
 
 def stored(op, x):
     """As Weft is given it: bfloat16 is the upper half of float32."""
-    return (x.view(np.uint32) >> 16).astype(np.uint16) if op["dt"] == "uint16" else x
+    return (x.view(np.uint32) >> 16).astype(np.uint16) if op["dt"] == "uint16" and x.dtype == np.float32 else x
 
 
 def rank_main(job, rank):
@@ -171,7 +200,9 @@ def rank_main(job, rank):
             statuses = [each.wait() for each in requests]
             is_ok = statuses[0] == "OK"
             more = {}
-            if is_ok and op["inexact"] and (op["k"] + rank) % 3 == 0:
+            if is_ok and op.get("is_wide"):
+                more["flaws"] = wide_data(seed, op, n).flaws(b, group.rank * b.size * (op["kind"] == "reduce_scatter"))
+            elif is_ok and op["inexact"] and (op["k"] + rank) % 3 == 0:
                 right = sum(values(seed, op, i, n).astype(np.float64) for i in range(n))
                 more["is_close"] = bool(np.allclose(b, right, rtol=n * np.finfo(b.dtype).eps, atol=0))
             is_written = (is_ok and overlaps) or (op["kind"] == "broadcast" and op["root"] != group.rank)
@@ -402,4 +433,4 @@ def files_main(job):
 if __name__ == "__main__":
     job = json.loads(sys.argv[1])
     load(job["checkout"])
-    (job_main if job["role"] == "job" else files_main)(job)
+    dict(job=job_main, files=files_main, careless=lambda job: careless_main(job, PATIENT))[job["role"]](job)

@@ -1,9 +1,11 @@
 """What collectives and messages promise about their results."""
 import functools
 import math
+from collections.abc import Iterator
+from typing import Any
 
 from c_api import INVALID, MISMATCH, OK, PEER_LOST, TIMED_OUT
-from history import EXTERNAL, INJECTED
+from history import EXTERNAL, INJECTED, History
 from workload import INEXACT, digest, steps_of_round
 
 from .registry import checker
@@ -20,9 +22,11 @@ def size_of(history, event):
 def reference(seed, size, job, generation, number, index):
     """The step, and the digests of each rank's input and right output."""
     step = steps_of_round(seed, job, size, generation, number)[index]
+    inputs = [digest(step.input(rank, size)) for rank in range(size)]
+    if step.is_wide:
+        return step, inputs, None, None
     outputs = step.outputs(size)
-    return (step, [digest(step.input(rank, size)) for rank in range(size)],
-            [digest(output.copy()) for output in outputs], float(outputs[0][-1]))
+    return step, inputs, [digest(output.copy()) for output in outputs], float(outputs[0][-1])
 
 
 def reference_of(history, event):
@@ -32,9 +36,21 @@ def reference_of(history, event):
 @checker(INJECTED, EXTERNAL)
 def results_are_exact(history):
     for result in history.all("return", status=OK):
-        if result["role"] not in ("send", "barrier", *INEXACT):
+        if result["role"] not in ("send", "barrier", *INEXACT) and "flaws" not in result:
             if result["output"] != reference_of(history, result)[2][result["rank"]]:
                 yield "wrong bytes", result
+
+
+@checker(INJECTED, EXTERNAL)
+def inexact_results_are_accurate(history: History) -> Iterator[tuple[str, dict[str, Any]]]:
+    """Each rank has compared its result with a wide reference."""
+    bits = {}
+    for result in (each for each in history.all("return", status=OK) if "flaws" in each):
+        for flaw in result["flaws"].values():
+            yield f"{reference_of(history, result)[0]}: {flaw}", result
+        place = tuple(result[name] for name in PLACE)
+        if result["role"] == "allreduce" and bits.setdefault(place, result["output"]) != result["output"]:
+            yield "other bits than another rank", result
 
 
 def had_slow_cable(history, calls, result):
