@@ -77,8 +77,9 @@ uint64_t InexactData::float_word(Kind kind, uint64_t common, uint64_t own) const
     case Kind::kTiny:
       return (own & sign_bit_) | fraction;
     case Kind::kNotFinite:
-      if (own % 16 < 3) return (own & sign_bit_) | (greatest_ + 1 + own % 2);
-      break;
+      if (own % 16 > 3) break;
+      if (common % 2 == 0) return (common & sign_bit_) | (greatest_ + 1);
+      return (own & sign_bit_) | (greatest_ + 1 + own % 2);
     case Kind::kNormal:
       break;
   }

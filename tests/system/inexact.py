@@ -54,9 +54,10 @@ class Inexact:
             # Magnitudes are in the order of their bits. After the greatest come infinity, and then the NaNs.
             greatest, fraction = word(FLOATS[self.type][2]), own & word((1 << FLOATS[self.type][0] - 1) - 1)
             normal = narrow(rng.standard_normal(self.count), self.type).view(word)
+            not_finite = np.where(common & word(1), common & sign, own & (sign | word(1))) | greatest + word(1)
             words = [normal, common & sign | np.minimum(common & ~sign, greatest),
                      common & sign | greatest - fraction, own & sign | greatest - fraction, own & sign | fraction,
-                     np.where(own & word(15) < 3, own & sign | greatest + word(1) + (own & word(1)), normal)]
+                     np.where(own & word(15) < 3, not_finite, normal)]
         else:
             huge = word(np.iinfo(self.type).max) - (own & word(3))
             words = [own, common, np.where(common & sign, huge, ~huge), np.where(own & sign, huge, ~huge),
