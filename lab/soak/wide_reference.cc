@@ -31,6 +31,9 @@ class Reference {
   // Of the normally distributed elements that have been compared.
   std::optional<std::string> find_excess_rms() const {
     if (normal_elements_ < kLeastElementsForRms) return std::nullopt;
+    if (std::abs(growth_) > 0.2 * std::sqrt(squares_ * normal_elements_)) {
+      return "the errors lean to one side, so some rounding is not to the nearest";
+    }
     if (squares_ <= rms_limit() * rms_limit() * squares_of_one_rounding_) return std::nullopt;
     return fmt::format("the RMS error is {:.2f} times that of one rounding, not at most {:.2f}",
                        std::sqrt(squares_ / squares_of_one_rounding_), rms_limit());
@@ -79,6 +82,7 @@ class Reference {
     const double best =
         sim::float_of(call_.element, sim::nearest_word(call_.element, static_cast<double>(exact)));
     ++normal_elements_;
+    growth_ += std::abs(got) - std::abs(exact);
     squares_ += (got - exact) * (got - exact);
     squares_of_one_rounding_ += (best - exact) * (best - exact);
   }
@@ -109,6 +113,7 @@ class Reference {
   const double unit_roundoff_ = std::ldexp(1, -limits_.digits);
 
   uint64_t normal_elements_ = 0;
+  long double growth_ = 0;  // Of their magnitudes, added up.
   long double squares_ = 0;
   long double squares_of_one_rounding_ = 0;
 };

@@ -103,9 +103,13 @@ class Inexact:
         limit = 2 if self.is_auto and digits < 16 else 1.15 * math.sqrt(roundings)
         if got.size >= LEAST_ELEMENTS_FOR_RMS and error > limit * least_error:
             flaws["rms"] = f"the RMS error is {np.divide(error, least_error):.2f} times that of one rounding, over {limit:.2f}"
+        elif got.size >= LEAST_ELEMENTS_FOR_RMS and abs(np.sum(abs(got) - abs(exact))) > 0.2 * error * math.sqrt(got.size):
+            flaws["rms"] = "the errors lean to one side, so some rounding is not to the nearest"
         return flaws
 
 
 def wrong_element(is_right: np.ndarray, got: np.ndarray, right: np.ndarray) -> dict[str, str]:
-    wrong = np.flatnonzero(~is_right)
-    return {"element": f"{wrong.size} are wrong: number {at} is {got[at]!s}, not {right[at]!s}" for at in wrong[:1]}
+    if is_right.all():
+        return {}
+    at = np.argmin(is_right)
+    return {"element": f"{np.sum(~is_right)} are wrong: number {at} is {got[at]!s}, not {right[at]!s}"}
