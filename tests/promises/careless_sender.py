@@ -29,7 +29,7 @@ class Sender:
         self.client = Client(f"{job['dir']}/host{self.host}/socket", timeout)
         self.sources: list[Path] = []
         self.bodies: list[str] = []
-        self.seen: list[str] = []
+        self.seen: list[tuple[str, int]] = []  # What the name held, and the last send that was confirmed by then.
 
     def make(self) -> Path:
         body = os.urandom(int(2 ** self.rng.uniform(4, 19.5)))
@@ -45,8 +45,9 @@ class Sender:
         end, statuses = now() + 150, ["PENDING"]
         while "PENDING" in statuses and now() < end:
             statuses = wait_all(requests, 0.01)
-            if (seen := look(self.target)) and [seen] != self.seen[-1:]:
-                self.seen.append(seen)
+            confirmed = max((i for i, status in enumerate(statuses) if status == "OK"), default=-1)
+            if (body := look(self.target)) and [(body, confirmed)] != self.seen[-1:]:
+                self.seen.append((body, confirmed))
         return dict(st=statuses, msg=[each.msg for each in requests], seen=self.seen)
 
     def overlap(self) -> Record:
@@ -94,21 +95,19 @@ def careless_main(job: Record, timeout: float) -> None:
                 source.unlink()
 
 
-def judge_careless(event: Record, tally: Tally, lost_disk: bool) -> None:
-    """`lost_disk` says whether the receiver has lost its disk since the first call."""
+def judge_careless(event: Record, tally: Tally, lost_disk: bool, lost_power: bool) -> None:
+    """These are what the receiver has lost since the first call. A power cut may undo a rename that is not confirmed."""
     text, bodies = str(event), event["bodies"]
-    seen = [each for each in event["seen"] + [event["at_end"]] if each]
     tally.hold(91, "PENDING" not in event["st"], text)
     if event["style"] == "flush":
         tally.hold(90, event["is_told"] == (event["st"] != ["OK"]), text)
         return
-    if not tally.hold(89, set(seen) <= set(bodies), text) or lost_disk:
+    seen = [body for body, _ in event["seen"]]
+    if not tally.hold(89, {*seen, event["at_end"]} <= {*bodies, None}, text) or lost_disk:
         return
     if event["style"] == "change":
         tally.hold(41, event["st"] != ["OK"] or event["at_end"] == bodies[0], text)
-    else:
-        tally.hold(
-            88,
-            seen == sorted(seen, key=bodies.index) and event["st"][-1] == "OK" and event["at_end"] == bodies[-1],
-            text,
-        )
+        return
+    tally.hold(88, event["st"][-1] == "OK" and event["at_end"] == bodies[-1], text)
+    tally.hold(88, all(bodies.index(body) >= confirmed for body, confirmed in event["seen"]), text)
+    tally.hold(88, lost_power or seen == sorted(seen, key=bodies.index), text)

@@ -58,10 +58,10 @@ def hold_accuracy(tally: Tally, data: Inexact, flaws: dict[str, str], text: str)
         tally.hold(86 if data.is_auto else 87, "rms" not in flaws, f"{text}: {flaws}")
 
 
-def lost_disk(faults: list[Record], host: int, began: float, end: float) -> bool:
+def has_suffered(option: str, faults: list[Record], host: int, began: float, end: float) -> bool:
     return any(
         fault["target"] == f"host{host}"
-        and "--disk" in fault.get("options", [])
+        and option in fault.get("options", [])
         and fault["t"] < end
         and began < fault["until"] + 1
         for fault in faults
@@ -115,7 +115,9 @@ def judge(history, tally):
     for each in by["file"]:
         judge_file(each, tally, faults, during, brief)
     for each in by["careless"]:
-        judge_careless(each, tally, lost_disk(faults, each["to"], each["began"], 1e99))
+        lost_disk = has_suffered("--disk", faults, each["to"], each["began"], 1e99)
+        lost_power = has_suffered("--application", faults, each["to"], each["began"], each["t"])
+        judge_careless(each, tally, lost_disk, lost_power)
     for each in by["worker"]:
         tally.hold(26, each["code"] == 0, f"a worker did not end well: {each}")
     tally.hold(26, not by["hung"], lambda: f"{by['hung'][0]['nodes']} no longer answered, with no fault on them")
@@ -271,7 +273,7 @@ def judge_group(group, events, tally, during, brief, survival, setup):
 
 def judge_file(event, tally, faults, during, brief):
     def disk_lost(host, end):
-        return lost_disk(faults, host, event["began"], end)
+        return has_suffered("--disk", faults, host, event["began"], end)
 
     wiped, bodies = disk_lost(event["to"], event["t"]), {int(i): body for i, body in event["bodies"].items()}
 
@@ -435,7 +437,7 @@ def mutations(history):
         (85, done(lambda o: o.get("is_wide") and o["red"] == AVERAGE), sets(flaws={"element": "x"})),
         (86, done(lambda o: o.get("is_wide") and o["alg"] == AUTO), sets(flaws={"rms": "x"})),
         (87, done(lambda o: o.get("is_wide") and o["alg"] == RING), sets(flaws={"rms": "x"})),
-        (88, file("overlap"), lambda event: event.update(seen=event["bodies"][::-1])),
+        (88, file("overlap"), lambda event: event["seen"].append([event["bodies"][0], 1])),
         (89, file("change"), sets(at_end="x")),
         (90, file("flush", lambda event: event["is_told"]), sets(is_told=False)),
     ]
