@@ -116,6 +116,7 @@ and commits, why one won, and what we guessed wrong. If you read three, read the
 | [black-box-audit](black-box-audit.md) | What real clients' records showed. |
 | [aimed-audit](aimed-audit.md) | Where features that were written side by side meet: four defects mended, two limits stated, and the ideas that came to nothing. |
 | [replaced-tests](replaced-tests.md) | A second reader compared each changed fault test with the old one, and tightened those that had weakened. |
+| [checking-inexact-sums](checking-inexact-sums.md) | Whole numbers hid W30. What a wide reference costs each check, and what it found in the mend. |
 | [a-newcomers-reading](a-newcomers-reading.md) | What somebody who had seen only the listing and one page got wrong. |
 | [fuzzing](fuzzing.md) | Fuzzing a protocol whose packets are signed. |
 | [ci-side-by-side](ci-side-by-side.md) | Tests on real processes mostly wait, so simulations now run beside them, on whatever cores are idle. |
