@@ -124,9 +124,10 @@ void fuzz(Input input) {
   Reclaimer reclaimer;
   GroupTable groups(daemon);
   EventLoop loop;
-  FileDispatcher files(loop, daemon);
+  AbortLogs aborts;
+  FileDispatcher files(loop, daemon, aborts);
   Instant next_expiry = kNever;
-  const Session::Services services{daemon, groups, files, reclaimer, next_expiry};
+  const Session::Services services{daemon, groups, files, aborts, reclaimer, next_expiry};
   fabric.on_other_completion = [&](const Completion& done) { groups.complete(done, fabric.now()); };
 
   User user;
