@@ -45,8 +45,8 @@ class SuccessLog {
 
  private:
   // After a count of appends come all heads, then all tails. A head names a run's first operation:
-  // group, sequence, incarnation and checksum. That is all that release 0.3.0 reads and writes.
-  // A tail says how far the run extends, and when it last grew.
+  // group, sequence, incarnation and checksum. A tail says how far the run extends, and when it
+  // last grew. A head whose tail is missing, or is another's, stands for one operation.
   static constexpr size_t kHeadWords = 4;
   static constexpr size_t kTailWords = 2;
 

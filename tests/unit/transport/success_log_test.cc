@@ -74,7 +74,7 @@ TEST(SuccessLog, ARunSpansNoGapNoOtherGroupAndNoOtherRanks) {
   EXPECT_THAT(sequences_in(words), ElementsAre(1, 3, 4, 5));
 }
 
-TEST(SuccessLog, TakesAnEntryOfTheLastReleaseForOneOperation) {
+TEST(SuccessLog, TakesAHeadWithoutItsTailForOneOperation) {
   std::array<uint64_t, SuccessLog::words_for(1)> words{};
   for (const uint64_t sequence : {1, 2}) SuccessLog(words, 0).append({7, sequence}, 9);
   const std::array<uint64_t, 4> entry{8, 30, 9, mix(mix(8, 30), mix(9, 0)) | 1};
