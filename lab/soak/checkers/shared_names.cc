@@ -7,7 +7,8 @@
 namespace weft::soak {
 namespace {
 
-// In round trips, beyond a request's timeout and the last fault. Scripts' files are small.
+// In round trips, beyond a request's timeout and the last fault, or beyond the last delivery of
+// another file that it may have queued behind. Scripts' files are small.
 constexpr int kLongestTransfer = 2000;
 
 // What applications have asked and been told about one version, and what the disk has shown of it.
@@ -104,7 +105,7 @@ class SharedNames final : public Checker {
     check_stays(name);
   }
 
-  void file_renamed(HostId host, const MemoryDisk::Renaming& renaming, Instant) override {
+  void file_renamed(HostId host, const MemoryDisk::Renaming& renaming, Instant now) override {
     for (const SharedName& name : state_.plan.shared_names) {
       if (name.receiver != host || name.path() != renaming.to) continue;
       const std::optional<int> version = version_with(name, &renaming.contents);
@@ -113,6 +114,7 @@ class SharedNames final : public Checker {
                          renaming.is_durable ? "bytes that are not synced" : "the wrong bytes");
       } else if (renaming.is_durable) {
         note_delivery(name, *version);
+        extend_waits_behind(name, *version, now);
       } else {
         note_appearance(name, *version, version_with(name, renaming.replaced));
       }
@@ -188,6 +190,14 @@ class SharedNames final : public Checker {
            std::ranges::none_of(state_.plan.scenario.faults, cuts_power);
   }
 
+  static bool was_overtaken(const History& history, int index) {
+    const Version& version = history.versions[index];
+    return version.deliveries == 0 &&
+           std::ranges::any_of(history.versions, [&](const Version& each) {
+             return each.has_appeared && each.last_call > version.first_call;
+           });
+  }
+
   // Whether no receiver has a reason to say that a newer file has the name.
   bool is_surely_newest(const SharedName& name, int index) {
     const History& history = history_of(name);
@@ -195,6 +205,8 @@ class SharedNames final : public Checker {
     for (int other = 0; other < std::ssize(name.versions); ++other) {
       if (other == index || history.versions[other].first_call == 0) continue;
       if (!was_called_before(name, other, index)) return false;
+      // An identity that a later file has overtaken stays refused, whatever bytes it is given.
+      if (name.share_identity(other, index) && was_overtaken(history, other)) return false;
     }
     return !history.versions[index].may_be_cancelled;
   }
@@ -207,6 +219,15 @@ class SharedNames final : public Checker {
     for_identity(name, index, [&](const Version& version) { deliveries += version.deliveries; });
     if (deliveries > 1 && !history.versions[index].has_lost_record) {
       report_violation("the identity of {} was delivered twice", label(name, index));
+    }
+  }
+
+  // Files take a name one at a time. This hides no hang, since each is delivered only once.
+  void extend_waits_behind(const SharedName& name, int delivered, Instant now) {
+    for (auto& [step, wait] : waiting_) {
+      const bool is_other_send = step->kind == FileStep::kSend && step->version != delivered;
+      if (wait.name != &name || !is_other_send) continue;
+      wait.limit = std::max(wait.limit, now + kLongestTransfer * state_.plan.round_trip);
     }
   }
 
