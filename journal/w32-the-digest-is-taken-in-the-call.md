@@ -15,13 +15,23 @@ a lease, two syncs, a digest on tmpfs, `FIEMAP` under an overlay. Stamps of whol
 The daemon takes the library's digest for its manifest and hashes nothing, so a file is still read twice at the sender, and once less on tmpfs.
 The version remains only to end a send early. The daemon still hashes for a journal of 0.3 that was not hashed yet, and in the simulator.
 
-**The cost,** for a closed, cached source on ext4, by `getrusage` and `/proc/PID/io` on a busy machine. Wall times on a quiet one were not taken; `bench/file_sends.py` gives them.
+**The cost,** for a closed, cached source on ext4, by `getrusage` and `/proc/PID/io` on a busy machine.
 
 | | 0.3.3 | now |
 |---|---|---|
 | the application's CPU for 256 MiB, three runs | 1.0 to 1.6 ms | 73 to 88 ms, all before the call returns |
 | the same for 4 KiB, mean of 100 | 0.05 ms | 0.44 ms |
 | readings by the application, and by its daemon | 0 and 2 | 1 and 1 |
+
+Wall times are from `bench/file_sends.py` on a quiet machine of 32 cores, over 4 Gb/s. Each is the median and range of three alternating runs, in milliseconds.
+
+| files | calls, 0.3.3 | calls, now | until saved, 0.3.3 | until saved, now |
+|---|---|---|---|---|
+| one of 1 GiB | 0.2 (0.2 to 0.3) | 135 (135 to 138) | 2,657 (2,649 to 2,678) | 2,634 (2,626 to 2,675) |
+| 8 of 128 MiB | 0.9 (0.7 to 1.0) | 166 (150 to 174) | 2,686 (2,665 to 2,687) | 2,406 (2,383 to 2,456) |
+| 500 of 4 KiB | 165 (154 to 167) | 407 (392 to 438) | 251 (241 to 263) | 471 (452 to 505) |
+
+So large files are saved no later. Each small one costs its caller 0.5 ms more, which about halves one thread's rate.
 
 ## Where the reading runs
 
