@@ -50,3 +50,23 @@ Announcing the incast took 1.114 to 1.067 with 8 slots, and nothing with 4. Twic
   A ring of two is direct already and needs no copy, so two hosts keep it unless their partials would be wide.
 - An infinite float64 mean became NaN when it was weighted, and a reduce-scatter outgrew its workspace if one host had most of the ranks.
 - PyTorch's sparse sum rounded once for each rank.
+
+## What it costs
+
+`sim-rough-auto` takes 1.061 (1.99 before) and `sim-auto-prime` 1.107. Behind buffers of 128 KiB a step is 5% slower than by rings. A host has four streams with each host of its row or column,
+and the sender's search among them was about 15% of a simulation of leaves of 32.
+
+These are single runs of `collective_bench` on a crowded VM, and so only rough.
+
+| | |
+|---|---|
+| planning 64 MiB over 2,048 hosts | 0.6 to 0.8 ms; the named ring takes 3.7 |
+| planning 1, 25, 128 and 3,000 MB over 16,384 hosts | 0.6, 1.2, 1.4 and 21 ms |
+| an owner's mean of 32 operands, in GB/s of operands | float32 13, float64 9, 16-bit floats 6, int32 10, int64 and bytes 4 |
+| a sum of two operands | float32 27, bfloat16 4, float16 5 |
+
+## Tests that were replaced
+
+- `test_slow_cables.py` saw a change of plan in a change of bits. Sums that are rounded once per row mostly keep their bits, so it now reads from the log which hosts are relieved.
+- `CostAutoNothing` wanted equal times from `auto` and `auto-fixed`. The ring happened to include the stream to the sponsor. It now allows 0.2% for that token.
+- `GainsFromMeasuring...` wanted `auto` to beat `auto-fixed` over long cables by taking recursive doubling. Two levels now take 204 us against its 276, so `auto` must beat that instead.

@@ -1,7 +1,8 @@
 """`auto` shifts a slow host's work to others, and every rank still gets the same, right bits.
 
-A change of plan shows in the rounding of a float32 sum, so no test here needs to measure a time.
+A change of plan shows in the daemons' logs, so no test here needs to measure a time.
 """
+import json
 import random
 import re
 import threading
@@ -11,7 +12,7 @@ import numpy as np
 import pytest
 
 from c_api import AUTO, AUTO_FIXED, SUM, wait_all
-from fabrics import wait_for
+from fabrics import Fabric, wait_for
 from operating import status_of
 
 COUNT = 400_003
@@ -30,6 +31,12 @@ def sum_up(ranks, algorithm=AUTO, at_once=1):
     return rounds[-1][0].tobytes()
 
 
+def relieved(fabric: Fabric, host: int) -> list[int]:
+    """The hosts that this one's latest plan spares."""
+    plans = re.findall(r"event=relief hosts=(\S+)", (fabric.directory / f"host{host}/log").read_text())
+    return json.loads(plans[-1]) if plans else []
+
+
 def test_a_slow_host_is_named_and_relieved_until_its_cable_heals(make_fabric, library):
     fabric = make_fabric(hosts_per_leaf=3)
     ranks = library.form(fabric, [0, 1, *[4] * 8, 2, 3])
@@ -37,25 +44,26 @@ def test_a_slow_host_is_named_and_relieved_until_its_cable_heals(make_fabric, li
     assert sum_up(ranks) == usual
 
     fabric.run("fault", "degrade", "host4-leaf1", "--share", 0.4)
-    wait_for(lambda: sum_up(ranks) != usual, "another plan")
+    wait_for(lambda: sum_up(ranks) and relieved(fabric, 0) == [4], "another plan")
     assert sum_up(ranks, AUTO_FIXED) == usual
     said = r"host4 is slow: .*leaf1.* runs at (3[5-9]|4[0-5])% of its rate, with operations taking \d"
     wait_for(lambda: sum_up(ranks) and any(
         re.match(said, problem["text"]) for problem in status_of(fabric)["problems"]), "the cost")
 
     fabric.run("fault", "heal")
-    wait_for(lambda: sum_up(ranks) == usual, "the usual plan")
+    wait_for(lambda: sum_up(ranks) == usual and not relieved(fabric, 0), "the usual plan")
 
 
 @pytest.mark.parametrize("lanes", [1, 2])
 def test_daemons_are_killed_while_cables_slow_down_and_heal(make_fabric, library, lanes):
     fabric = make_fabric("--lanes", lanes, hosts_per_leaf=3)
     ranks = library.form(fabric, [0, 1, 1, 2, 3, 4, 5])
-    plans, calm = set(), threading.Event()
+    plans, calm = [], threading.Event()
 
     def play():
         while not calm.is_set():
-            plans.add(sum_up(ranks, at_once=2))
+            sum_up(ranks, at_once=2)
+            plans.append(relieved(fabric, 0))
 
     with ThreadPoolExecutor(1) as pool:
         job = pool.submit(play)
@@ -69,7 +77,7 @@ def test_daemons_are_killed_while_cables_slow_down_and_heal(make_fabric, library
                     fabric.run("fault", "kill", f"host{chance.randrange(6)}", "--for", "20ms")
             seen = len(plans)
             fabric.run("fault", "degrade", "host5-leaf1", "--share", 0.4)
-            wait_for(lambda: job.done() or len(plans) > seen, "another plan")
+            wait_for(lambda: job.done() or any(5 in plan for plan in plans[seen:]), "another plan")
         finally:
             calm.set()
         job.result()

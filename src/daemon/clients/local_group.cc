@@ -1,6 +1,7 @@
 #include "daemon/clients/local_group.h"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 
@@ -213,6 +214,7 @@ Result<Instant> LocalGroup::try_to_start(Operations::iterator entry, Instant now
     if (!*may_plan) return look_for_room_at;
     const Result<Relief> relief = operation.settle_relief(advice_on(operation.collective()));
     if (!relief) return relief.error();
+    log_if_changed(operation.collective(), *relief);
     operation.set_plan(planner_.start(operation.collective(), roster_, daemon_.self,
                                       daemon_.settings, *relief, entry->second.finish));
   }
@@ -283,6 +285,16 @@ bool LocalGroup::awaits_opening(uint64_t sequence) const {
   const auto first = operations_.find(kOpeningSequence);
   return first != operations_.end() &&
          waits_for_opening(sequence, first->second.operation->collective());
+}
+
+// A tenant could write any relief into its memory, and so fill the log.
+void LocalGroup::log_if_changed(const Collective& collective, const Relief& relief) {
+  if (relief == logged_relief_ || share_ != kOperator ||
+      !may_relieve(collective, *roster_, daemon_.settings)) {
+    return;
+  }
+  logged_relief_ = relief;
+  spdlog::info("event=relief hosts=[{}]", fmt::join(relief.hosts, ","));
 }
 
 ReliefAdvice LocalGroup::advice_on(const Collective& collective) const {

@@ -118,6 +118,7 @@ class LocalGroup {
   void answer_offer(uint64_t sequence, Instant now);
   void ask_after(int rank, int asker, Instant now);
   Operations::iterator conclude(Operations::iterator entry, const Status& status, Instant now);
+  void log_if_changed(const Collective& collective, const Relief& relief);
   void record_failure(const Error& error, Instant now);
 
   const Daemon& daemon_;
@@ -141,6 +142,7 @@ class LocalGroup {
   std::optional<Duration> first_timeout_;
   bool has_mixed_timeouts_ = false;  // Otherwise the first of a queue always times out first.
   std::optional<Error> failure_;
+  Relief logged_relief_;
 };
 
 }  // namespace weft::clients
