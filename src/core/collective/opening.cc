@@ -20,10 +20,9 @@ std::vector<Incarnation> answer_to_roll_call(const Roster& roster, int rank, Inc
   return answer;
 }
 
-// The library of 0.2.0 opens its groups with a barrier.
 bool waits_for_opening(uint64_t sequence, const Collective& first) {
   return sequence != kOpeningSequence && queue_of(sequence) == queue_of(kOpeningSequence) &&
-         (first.kind == CollectiveKind::kRollCall || first.kind == CollectiveKind::kBarrier);
+         first.kind == CollectiveKind::kRollCall;
 }
 
 Finish finish_after_opening(uint64_t sequence) {
