@@ -403,13 +403,21 @@ bool Operation::watch_for_call_behind(Duration timeout, const LastProgress& last
   return true;
 }
 
+// An acknowledgement of new data is progress for its sender, but only if it arrives. So its leaving
+// counts only on a choked link, where a query that would find that out may never leave.
+void Operation::count_late_acks_of(const Operation& slice, Instant now) {
+  if (!outbox_.is_backlogged(now) && !slice.outbox_.is_backlogged(now)) return;
+  for (const Receiver& receiver : slice.receivers_) {
+    progress_.hear(std::min(receiver.news_sent_at(), now));
+  }
+}
+
 Status Operation::watch_timeout(Instant now) {
   if (request_.requesters != nullptr && request_.requesters->puts_off_timeout(now)) {
     progress_.wait_afresh(now);
   }
-  // On a choked link an acknowledgement may leave long after its data came, and a query never.
   if (now - progress_.idle_since() > timeout_ / 2) {
-    for (const Receiver& receiver : receivers_) progress_.hear(receiver.news_sent_at());
+    count_late_acks_of(*this, now);
     follow_slices(now);
   }
   absence_.note_timer(deadline_, now);

@@ -139,6 +139,7 @@ class Operation {
   void hand_out_slices(Instant now);
   void follow_slices(Instant now);
   std::optional<Warning> look_for_hold_up(Instant now) const;
+  void count_late_acks_of(const Operation& slice, Instant now);
   Status watch_timeout(Instant now);
   bool holds_back_input() const;
   void open_sender(int index, Instant now);

@@ -54,9 +54,7 @@ void Operation::follow_slices(Instant now) {
   if (!has_slices()) return;
   for_each_slice([&](const Operation& slice) {
     progress_.advance(std::clamp(slice.progress_.here(), progress_.here(), now));
-    for (const Receiver& receiver : slice.receivers_) {
-      progress_.hear(std::min(receiver.news_sent_at(), now));
-    }
+    count_late_acks_of(slice, now);
   });
 }
 

@@ -105,8 +105,9 @@ class BareHosts : private Observer {
     machine.host->install(plan_paths(settings_.shape, id), now_);
   }
 
-  // Until it restarts.
+  // Until it thaws or restarts.
   void freeze(HostId id) { machines_[id].is_frozen = true; }
+  void thaw(HostId id) { machines_[id].is_frozen = false; }
 
   // Its first lane sends only this much in a tick. Other links have no limit.
   void limit_link(HostId id, int bytes) { machines_[id].bytes_per_tick = bytes; }

@@ -88,5 +88,36 @@ TEST(DarkLink, IsBlamedIfItComesBackTooLateToHearFromEveryPeer) {
   EXPECT_EQ(culprit_after_an_outage_of(kTimeout * 7 / 10), 2);
 }
 
+// A host that wakes from a long pause finds data in its socket, and may not acknowledge it until it
+// has tried to catch up on failed links. Returns for how long it then waits.
+Duration wait_after_waking_in_the_dark(int lanes, Duration timeout) {
+  BareHosts hosts({2, 2, 2}, lanes);
+  hosts.run_for(kTimeout);
+  std::optional<Packet> unread;
+  hosts.loses = [&](const Packet& packet) {
+    if (!unread && packet.kind == PacketKind::kData && packet.lane == lanes - 1) unread = packet;
+    return unread.has_value();
+  };
+  hosts.receive(0, 2, kMessage, timeout, lanes, /*slots=*/2);
+  hosts.send(0, 2, kMessage, timeout, lanes, /*slots=*/2);
+  hosts.run_for(10 * BareHosts::kTick);
+  hosts.freeze(2);
+  hosts.run_for(Timing(hosts.settings()).packet_lifetime);
+  hosts.thaw(2);
+  const Instant woke_at = hosts.now();
+  hand_in(hosts.host(2), unread.value(), woke_at);
+  hosts.run_for(2 * timeout);
+  return hosts.ending(2, kMessage)->at - woke_at;
+}
+
+TEST(DarkLink, MakesNoProgressByALateAcknowledgement) {
+  constexpr Duration kLongerThanThePause = 1200ms;
+  for (const int lanes : {1, 2}) {
+    EXPECT_NEAR(to_seconds(wait_after_waking_in_the_dark(lanes, kLongerThanThePause)),
+                0.98 * to_seconds(kLongerThanThePause), 0.03)
+        << lanes;
+  }
+}
+
 }  // namespace
 }  // namespace weft
