@@ -22,26 +22,40 @@ constexpr int kPatiencesOfMemory = 8;
 
 constexpr size_t kMostSeries = 64;
 
+// Each lost probe leaves a gap among those that have returned. Beyond so many, the oldest is
+// closed.
+constexpr size_t kMostGaps = 1024;
+
 }  // namespace
 
+bool LastPathGuard::Series::note_return(uint64_t number) {
+  if (returned.contains(number)) return false;
+  returned.add(number, number);
+  if (returned.runs().size() > kMostGaps)
+    returned.add(0, std::next(returned.runs().begin())->first);
+  return true;
+}
+
 void LastPathGuard::probe_sent(const Packet& probe, Link up) {
-  const std::pair series(probe.stream_id, up);
-  if (up.touches_host() || std::ranges::find(series_, series) != series_.end()) return;
-  series_.push_front(series);
+  if (up.touches_host() ||
+      std::ranges::find(series_, probe.stream_id, &Series::id) != series_.end()) {
+    return;
+  }
+  series_.push_front({probe.stream_id, up});
   if (series_.size() > kMostSeries) series_.pop_back();
 }
 
 void LastPathGuard::probe_returned(const Packet& probe, Instant arrived_at) {
+  const auto series = std::ranges::find(series_, probe.stream_id, &Series::id);
+  // A copy may be a replay of any age, and must not pass for a queue.
+  if (series == series_.end() || !series->note_return(probe.offset)) return;
   const Duration away = Timestamp::of(arrived_at).since(probe.sent_at);
   if (settings_.rate_is_nominal || away <= timing_.probe_return) return;
-  const auto series =
-      std::ranges::find(series_, probe.stream_id, &std::pair<uint64_t, Link>::first);
-  if (series == series_.end()) return;
   // A way round may drop data and have no verdict yet, since the probes that would find that wait
   // in this queue too. So a queue that outlasts all patience with probes is cut down in any case.
-  if (away <= timing_.probe_patience && !has_no_way_round(series->second)) return;
+  if (away <= timing_.probe_patience && !has_no_way_round(series->up)) return;
 
-  Cable& cable = cables_[series->second];
+  Cable& cable = cables_[series->up];
   const Duration memory = kPatiencesOfMemory * timing_.probe_patience;
   if (arrived_at - memory > std::max(cable.arrived_at, cable.quiet_until)) cable = {.away = away};
   const Duration nominal = settings_.link_rate.time_for(probe.link_bytes());

@@ -3,6 +3,7 @@
 #include <deque>
 #include <map>
 
+#include "core/base/sequence_set.h"
 #include "core/health/fabric_map.h"
 #include "core/settings/settings.h"
 #include "core/settings/timing.h"
@@ -39,6 +40,15 @@ class LastPathGuard {
     Instant quiet_until = Instant::min();
   };
 
+  // The probes that share a stream id.
+  struct Series {
+    uint64_t id;
+    Link up;
+    SequenceSet returned;
+
+    bool note_return(uint64_t number);  // False for a copy.
+  };
+
   bool has_no_way_round(Link up) const;
 
   const Settings& settings_;
@@ -46,8 +56,8 @@ class LastPathGuard {
   const FabricMap& map_;
   const LinkTable& links_;
 
-  // The latest series of probes, by stream id. A monitor forgets its own when a probe is overdue.
-  std::deque<std::pair<uint64_t, Link>> series_;
+  // The latest. A monitor forgets its own when a probe is overdue.
+  std::deque<Series> series_;
   std::map<Link, Cable> cables_;
 };
 
