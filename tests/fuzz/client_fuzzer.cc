@@ -141,7 +141,7 @@ void fuzz(Input input) {
       client.reset();
     }
     for (size_t steps = input.below(16); steps > 0; --steps) fabric.step();
-    if (next_expiry <= fabric.now()) next_expiry = groups.expire(fabric.now());
+    if (next_expiry <= fabric.now()) next_expiry = groups.expire(fabric.now(), {});
   }
   fabric.finish_and_check();
 }
