@@ -51,6 +51,14 @@ class Outbox {
     }
   }
 
+  // For a receiver that is about to go. On a backlogged link it leaves out of turn, or its sender
+  // would wait for every open that is queued here, with nothing else to show progress.
+  void push_last_ack(Receiver& receiver, Instant now) {
+    if (packets_.size() >= kMostPackets) return;
+    if (is_backlogged(now)) hurried_.insert(packets_popped_ + packets_.size());
+    push(receiver.make_ack(now));
+  }
+
   // Lets that open, if it waits here, leave out of turn. Such opens get every other turn, since the
   // packets that they overtake keep other hosts from timing out.
   void hurry_open(HostId peer, uint64_t stream_id, const OperationId& subject) {

@@ -165,6 +165,11 @@ TEST(Soak, BelievesNoAccusationByAHostWhoseCableHasFailed) {
   EXPECT_FALSE(violation) << violation->what;
 }
 
+TEST(Soak, LetsAnOperationsLastAcknowledgementOvertakeOpensOnAChokedLink) {
+  const std::optional<Violation> violation = run_plan(draw_plan(31006)).violation;
+  EXPECT_FALSE(violation) << violation->what;
+}
+
 TEST(Soak, HoldsBackNoProbesOfACrawlingCableThatIsOnNoLastPath) {
   const std::optional<Violation> violation = run_plan(draw_plan(3486, 3)).violation;
   EXPECT_FALSE(violation) << violation->what;
