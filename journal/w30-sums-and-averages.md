@@ -53,8 +53,18 @@ Announcing the incast took 1.114 to 1.067 with 8 slots, and nothing with 4. Twic
 
 ## What it costs
 
-`sim-rough-auto` takes 1.061 (1.99 before) and `sim-auto-prime` 1.107. Behind buffers of 128 KiB a step is 5% slower than by rings. A host has four streams with each host of its row or column,
-and the sender's search among them was about 15% of a simulation of leaves of 32.
+| scenario | p75 | p99 | |
+|---|---|---|---|
+| `sim-rough-auto` | | 1.061 | 1.99 before |
+| `sim-bfloat16` | 1.093 | 1.140 | its longest overload is 1.7 ms, of 2 allowed |
+| `sim-slow-cables` | 1.129 | 1.414 | p99 was 1.39 |
+| `sim-auto-prime` | | 1.107 | |
+
+Behind buffers of 128 KiB a step is 5% slower than by rings.
+
+**Simulating `auto` takes three times the processor time:** 5.1 us a packet on 512 hosts, against the flat ring's 1.6 (one run each). A host now has four streams with each host of its row or column.
+The search for a sender that has data (`Operation::transmit`) takes 28%, and real daemons pay that too. Following provenance takes 15%, and the rest is spread thin.
+Not tried: putting a sender to sleep until its gate or its grant moves.
 
 These are single runs of `collective_bench` on a crowded VM, and so only rough.
 
