@@ -310,7 +310,7 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 | [Probes fill the last path](f16-probes-fill-the-last-path.md) | Probes filled a last path that crawled, and data got none of it |
 | [A woken host missed the news](t13-a-woken-host-missed-the-news.md) | A daemon that was frozen sent data on a link that had failed meanwhile |
 | [An acknowledgement into the dark](n-an-acknowledgement-into-the-dark.md) | A woken host counted its timeout from an acknowledgement that nobody got |
-- [n-a-last-acknowledgement-behind-the-opens](n-a-last-acknowledgement-behind-the-opens.md): an operation that ended sent its last acknowledgement to the back of a choked link's queue.
+| [A last acknowledgement behind the opens](n-a-last-acknowledgement-behind-the-opens.md) | An operation that ended sent it to the back of a choked link's queue |
 | [Replayed probes held a probation](n-replayed-probes-held-a-probation.md) | Replays passed for a growing queue, so a healed link stayed out of use |
 | [Sound links and hosts blamed](t14-sound-links-and-hosts-blamed.md) | Busy hosts were called slow, and unshaped links were marked lossy |
 | [Mild loss both ways](t15-mild-loss-both-ways.md) | A cable that lost 0.5% each way was neither named nor failed |
