@@ -80,3 +80,8 @@ These are single runs of `collective_bench` on a crowded VM, and so only rough.
 - `test_slow_cables.py` saw a change of plan in a change of bits. Sums that are rounded once per row mostly keep their bits, so it now reads from the log which hosts are relieved.
 - `CostAutoNothing` wanted equal times from `auto` and `auto-fixed`. The ring happened to include the stream to the sponsor. It now allows 0.2% for that token.
 - `GainsFromMeasuring...` wanted `auto` to beat `auto-fixed` over long cables by taking recursive doubling. Two levels now take 204 us against its 276, so `auto` must beat that instead.
+
+## Still open: a partial sum that overflows (W37)
+
+Only means are kept in range. If 32 hosts give 40,000 in float16 and 32 give -40,000, a small tensor sums to 0 and a large one to NaN, since each row's sum travels narrow. A balanced tree of float16 additions does the same.
+Not tried: scaling each row's sum by a power of two, which would cost the smallest values their last bits.

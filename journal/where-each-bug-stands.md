@@ -1,12 +1,12 @@
-# Where each bug stands, at 0.3.3
+# Where each bug stands, at 0.4.0
 
 [The journal's index](README.md#the-bugs-of-9d21989) has each bug's entry, and [the README](../README.md#known-issues) says how those that are open show.
 
 ## The 90 of `9d21989`
 
-**Mended, 76:** W1 to W19; H1 to H11 and H13 to H20; S1 to S5, S7 and S10 to S12; F1, F2, F4 to F15, F17 to F20, F22 and F23; T1 to T3, T5, T9, T12 to T14 and T16.
+**Mended, 75:** W1 to W19; H1 to H11 and H13 to H20; S1 to S5, S7 and S10 to S12; F1, F2, F4 to F15, F17 to F20, F22 and F23; T1 to T3, T5, T9, T12, T14 and T16.
 
-Fourteen are open, wholly or in part:
+Fifteen are open, wholly or in part:
 
 | | what is mended | what is left | that part was |
 |---|---|---|---|
@@ -23,18 +23,21 @@ Fourteen are open, wholly or in part:
 | [T8](t8-probes-and-the-slowest-host.md) | nothing | all | tried and failed: the mend doubled the worlds that miss |
 | [T10](t10-many-hosts-on-one-machine.md) | nothing | all | the 5 ms is impossible at 4 Mb/s; the 1.3 was not reached |
 | [T11](t11-simulated-steps-over-the-limit.md) | nothing | all | not reached |
+| [T13](t13-a-woken-host-missed-the-news.md) | a host that wakes | a host whose cable returns | not tried |
 | [T15](t15-mild-loss-both-ways.md) | mild loss both ways, and most seeds behind a slow link | repeats, short packets, a slow reverse, one seed in 24 behind a slow link | not reached |
 
 ## Found since
 
-About seventy have an entry that is marked **N**, and are mended, as are H21, H50 and F24. Some of those entries name a remainder, which the README lists after its tables. These are open:
+About seventy have an entry that is marked **N**, and are mended, as are W31, W33, W34, W36, H21, H50, F24, F26 and F35. Some of those entries name a remainder, which the README lists after its tables. These are open:
 
 | | what is left | it was |
 |---|---|---|
 | [W20](w20-no-cabling-without-every-host.md) | rival cablings after everything was restored from a backup | mended in 0.4.0, unless the backup's whole plan is restored |
-| [H51](n-a-source-rewritten-early.md) | a send waits without a timeout for the sync of a source on a hung disk | brought by the mend of a wrong file, which was worse; not tried |
+| [W30](w30-sums-and-averages.md) | a float32 sum by `ring` is rounded at every host | left, since wide partial sums would cost it 50% more bytes |
+| [W32](w32-the-digest-is-taken-in-the-call.md) | a send that 0.3 began trusts its source's stamps | left, since refusing it would lose every send that is under way at the upgrade |
+| [W35](w35-a-fabric-claims-its-disks.md) | a fabric without an `id` takes records that name none | left, since an upgraded fabric looks the same |
+| [W37](w30-sums-and-averages.md) | a partial sum overflows although the total fits | not tried |
+| [H51](w32-the-digest-is-taken-in-the-call.md) | a process that can start no thread reads its source with no timeout | left, since it could otherwise not send at all |
 | [F25](n-a-long-gather.md) | a gather behind a broadcast with a longer timeout | tried, and narrowed |
-| [F26](n-an-abort-lost-with-its-rank.md) | an abort whose daemon stays down for over 5 s | mended in 0.4.0 |
 | [F27](f27-a-tenants-ranks-run-out-of-requests.md) | about 15 busy PyTorch ranks of a tenant on one host | tried, and narrowed |
-| [F35](f35-a-restore-without-access-lists.md) | a restore that drops access lists | mended in 0.4.0 |
 | [T18](t18-verdicts-among-many-faults.md) | verdicts among many lasting faults | tried and failed: the mend broke another seed |
