@@ -128,7 +128,7 @@ Plan draw_plan_with_slow_disks(uint64_t seed);
 Plan draw_plan_with_overlapping_sends(uint64_t seed);
 
 // Lasting faults on many links at once, of kinds that mislead probes, with one spine left.
-// Exact verdicts are not yet kept to in such plans: see T18 in the README's known issues.
+// Exact verdicts are not yet kept to in such plans: a blackhole can go without one.
 Plan draw_plan_with_one_survivor(uint64_t seed, int lanes = 1, bool exact_verdicts = false);
 
 // A seed's usual plan, with a link that loses 2% for good, and enough data afterwards to meet that.
