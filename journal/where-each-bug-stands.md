@@ -37,6 +37,8 @@ About seventy have an entry that is marked **N**, and are mended, as are W31, W3
 | [W32](w32-the-digest-is-taken-in-the-call.md) | a send that 0.3 began trusts its source's stamps | left, since refusing it would lose every send that is under way at the upgrade |
 | [W35](w35-a-fabric-claims-its-disks.md) | a fabric without an `id` takes records that name none | left, since an upgraded fabric looks the same |
 | [W37](w30-sums-and-averages.md) | a partial sum overflows although the total fits | not tried |
+| W38 | a PyTorch call reads stale output of an asynchronous one | not tried |
+| W39 | PyTorch's `DETAIL` mode compares no shapes | not tried |
 | [H51](w32-the-digest-is-taken-in-the-call.md) | a process that can start no thread reads its source with no timeout | left, since it could otherwise not send at all |
 | [F25](n-a-long-gather.md) | a gather behind a broadcast with a longer timeout | tried, and narrowed |
 | [F27](f27-a-tenants-ranks-run-out-of-requests.md) | about 15 busy PyTorch ranks of a tenant on one host | tried, and narrowed |
