@@ -29,7 +29,6 @@ struct Options {
 // Without options, a fabric that was here before comes back as it was.
 Result<Cluster> find_or_create(const Options& options) {
   std::error_code ignored;
-  std::optional<Cluster> earlier;
   if (std::filesystem::exists(options.directory + "/cluster.toml", ignored)) {
     Result<Cluster> known = Cluster::load(options.directory);
     if (!known) return known;
@@ -41,11 +40,9 @@ Result<Cluster> find_or_create(const Options& options) {
     }
     if (find_launcher(*known, 0)) return already_running(*known);
     if (!options.plan.any_given()) return known;
-    earlier = std::move(*known);
   }
   const Result<ClusterPlan> plan = options.plan.plan({});
   if (!plan) return plan.error();
-  if (const Status kept = earlier ? earlier->keep_files() : Status(); !kept) return kept.error();
   return Cluster::create(options.directory, *plan);
 }
 

@@ -91,6 +91,21 @@ Status make_own_directory(const fs::path& directory) {
                            directory.string())};
 }
 
+// Without these files a fabric that is replaced could never get its records back.
+Status keep_earlier_fabrics_files(const fs::path& directory) {
+  if (is_missing(directory / kClusterFile)) return {};
+  const Result<Cluster> earlier = Cluster::load(directory);
+  const std::string name = earlier ? earlier->fabric_name() : name_of_fabric(fresh_seed());
+  const fs::path folder = directory / (".fabric-" + name);
+  Status status = make_own_directory(folder);
+  for (const char* file : {kClusterFile, kCablingFile, "key", "token", "salt"}) {
+    // A damaged one may be the very reason for the new fabric.
+    const Result<std::string> text = read_text_file(directory / file);
+    if (status && text) status = write_private_file(folder / file, *text);
+  }
+  return status;
+}
+
 std::map<NodeId, Address> addresses_of_listed_hosts(const ClusterPlan& plan) {
   std::map<NodeId, Address> addresses;
   for (const Machine& machine : plan.machines) {
@@ -171,6 +186,7 @@ Result<Cluster> Cluster::create(const fs::path& directory, ClusterPlan plan) {
   cluster->salts_id_ = plan.id;
 
   Status status = make_own_directory(cluster->directory_);
+  if (status) status = keep_earlier_fabrics_files(directory);
   if (status) status = write_secret(directory / "key");
   if (status) status = write_secret(directory / "token");
   if (status) status = write_secret(directory / "salt", salt);
@@ -325,17 +341,6 @@ Status Cluster::check_salt() const {
 
 std::string name_of_fabric(uint64_t fabric_id) {
   return fmt::format("{:016x}", fabric_id);
-}
-
-Status Cluster::keep_files() const {
-  const fs::path folder = directory_ / (".fabric-" + fabric_name());
-  Status status = make_own_directory(folder);
-  for (const char* name : {kClusterFile, kCablingFile, "key", "token", "salt"}) {
-    if (!status || is_missing(directory_ / name)) continue;
-    const Result<std::string> text = read_text_file(directory_ / name);
-    status = text ? write_private_file(folder / name, *text) : text.error();
-  }
-  return status;
 }
 
 Result<std::string> Cluster::read_token() const {

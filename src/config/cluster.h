@@ -113,7 +113,8 @@ class Cluster {
   // The fabric that commands use when not given --fabric: $WEFT_FABRIC, or one for each user.
   static std::filesystem::path default_directory();
 
-  // Writes the directory, with a new id, and new secrets that only their owner can read.
+  // Writes the directory, with a new id, and new secrets that only their owner can read. The files
+  // of a fabric that was there are kept in .fabric-NAME.
   static Result<Cluster> create(const std::filesystem::path& directory, ClusterPlan plan);
 
   // Also puts the cabling plan's names in use, throughout the process.
@@ -151,10 +152,6 @@ class Cluster {
 
   // What its records are kept under: a digest of `id` and the salt, so either makes a fabric new.
   std::string fabric_name() const { return name_of_fabric(settings().fabric_id); }
-
-  // Copies the files that make this fabric what it is to .fabric-NAME, before a new one's replace
-  // them.
-  Status keep_files() const;
 
   // A file that exists until a controller has saved its first record.
   std::filesystem::path new_fabric_mark() const { return directory() / "new-fabric"; }

@@ -2,13 +2,13 @@
 
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
+#include <sys/file.h>
 #include <sys/stat.h>
 
 #include <algorithm>
 #include <span>
 
 #include "core/base/invalid.h"
-#include "io/descriptor.h"
 
 namespace weft {
 namespace {
@@ -48,7 +48,10 @@ std::vector<std::string> fabrics_marked_in(const fs::path& folder) {
   std::vector<std::string> fabrics;
   for (const fs::path& entry : fs::directory_iterator(folder)) {
     const std::string name = entry.filename();
-    if (name.starts_with(kMark)) fabrics.push_back(name.substr(kMark.size()));
+    if (!name.starts_with(kMark)) continue;
+    const std::string fabric = name.substr(kMark.size());
+    // An operator's own file may have a name that begins alike.
+    if (fabric == name_of_fabric(strtoull(fabric.c_str(), nullptr, 16))) fabrics.push_back(fabric);
   }
   return fabrics;
 }
@@ -85,7 +88,8 @@ class Claim {
       if (marked.empty()) return {};
       return invalid(
           "cannot tell whether {} holds this fabric's records, since cluster.toml has no `id` and "
-          "`salt` cannot be read; copy both from another machine",
+          "`salt` cannot be read; copy both from another machine. If the fabric never had a salt, "
+          "give every machine the same new one, from `openssl rand -hex 32`",
           folder_.string());
     }
     const bool may_name_owner =
@@ -172,8 +176,25 @@ Status claim(const Cluster& cluster, const fs::path& folder, Names records, Name
 
 }  // namespace
 
-Status claim_node_directory(const Cluster& cluster, NodeId node) {
-  return claim(cluster, cluster.node_directory(node), kNotes, {}, {});
+// Nodes of one fabric share the lock, since a successor may start before a killed one has ended.
+Result<Descriptor> claim_node_directory(const Cluster& cluster, NodeId node) {
+  const fs::path folder = cluster.node_directory(node);
+  Descriptor lock(open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!lock.is_open()) return system_error("cannot open " + folder.string(), ErrorCode::kStorage);
+  const bool is_in_use = flock(lock.get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK;
+  if (is_in_use) flock(lock.get(), LOCK_SH);  // Waits for the other's claim.
+  if (is_in_use && cluster.settings().fabric_id != 0 &&
+      access(mark_of(folder, cluster.fabric_name()).c_str(), F_OK) != 0) {
+    return invalid(
+        "a node of another fabric already runs in {}; stop it, or give this fabric another "
+        "`state_root`",
+        folder.string());
+  }
+  if (const Status claimed = claim(cluster, folder, kNotes, {}, {}); !claimed) {
+    return claimed.error();
+  }
+  flock(lock.get(), LOCK_SH);
+  return lock;
 }
 
 Status claim_state_directory(const Cluster& cluster, NodeId node, const ReadOwner& read_owner) {

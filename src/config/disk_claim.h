@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "config/cluster.h"
+#include "io/descriptor.h"
 
 // Ties what a node has stored to the fabric that stored it, since disks get reused.
 //
@@ -12,8 +13,9 @@
 // name, or else to one without an `id`.
 namespace weft {
 
-// What a daemon notes beside its socket about groups and their operations.
-Status claim_node_directory(const Cluster& cluster, NodeId node);
+// What a daemon notes beside its socket about groups and their operations. Other fabrics are
+// refused the directory for as long as the result stays open.
+Result<Descriptor> claim_node_directory(const Cluster& cluster, NodeId node);
 
 // Configs, the records of transfers, and received files. This blocks if the disk hangs.
 // `read_owner` gives the Settings::fabric_id in an unmarked folder's records, or 0.

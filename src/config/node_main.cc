@@ -66,7 +66,8 @@ Status run_as_node(const Cluster& cluster, NodeId self, NodeBody body) {
                cluster.management_address(self).text());
   if (self.is_switch()) return body(cluster, self);
   if (Status salted = cluster.check_salt(); !salted) return salted;
-  if (Status claimed = claim_node_directory(cluster, self); !claimed) return claimed;
+  const Result<Descriptor> claim = claim_node_directory(cluster, self);
+  if (!claim) return claim.error();
   const Result<KeyWatch> keys = KeyWatch::start(cluster, self);
   return keys ? body(cluster, self) : keys.error();
 }

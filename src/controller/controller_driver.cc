@@ -8,6 +8,7 @@
 #include "controller/local_files.h"
 #include "controller/sqlite_store.h"
 #include "controller/views.h"
+#include "core/control/encoding.h"
 #include "core/control/leader_term.h"
 #include "core/topology/names.h"
 
@@ -25,6 +26,12 @@ std::string former_etcd_prefix(const KeyRing& keys) {
                                                                           : "";
 }
 
+uint64_t read_fabric_id_in(const std::filesystem::path& database) {
+  const Result<std::unique_ptr<ControlStore>> store = open_sqlite_store(database);
+  const Result<std::string> record = store ? (*store)->load() : store.error();
+  return record ? fabric_of_record(*record) : 0;
+}
+
 Result<std::unique_ptr<ControlStore>> open_store(const Cluster& cluster, NodeId self,
                                                  const KeyRing& keys) {
   if (self == kReadOnlyController) {
@@ -36,10 +43,12 @@ Result<std::unique_ptr<ControlStore>> open_store(const Cluster& cluster, NodeId 
                    "standby controllers need etcd to agree on a leader. Name its endpoints in the "
                    "cluster file, or keep to one controller"};
     }
-    if (const Status claimed = claim_state_directory(cluster, self); !claimed) {
+    const std::filesystem::path file = cluster.state_directory(self) / "controller.sqlite";
+    const auto read_owner = [&] { return read_fabric_id_in(file); };
+    if (const Status claimed = claim_state_directory(cluster, self, read_owner); !claimed) {
       return claimed.error();
     }
-    return open_sqlite_store(cluster.state_directory(self) / "controller.sqlite");
+    return open_sqlite_store(file);
   }
   // Fabrics that share an etcd are kept apart by a name, which a rotation must not change.
   const std::string& id = cluster.plan().id;

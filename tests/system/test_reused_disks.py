@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 
-from fabrics import Fabric, make_like_an_old_release
+from fabrics import PATIENCE, Fabric, make_like_an_old_release
 from halls import loopback
 from operating import status_of
 
@@ -46,6 +46,9 @@ def used(request: pytest.FixtureRequest, make_fabric: Callable[..., Fabric]) -> 
     if request.param == "unmarked":
         make_like_an_old_release(fabric.directory)
     return fabric
+
+
+marked_only = pytest.mark.parametrize("used", ["marked"], indirect=True)
 
 
 def test_a_new_fabric_starts_afresh_and_the_earlier_one_can_return(used: Fabric) -> None:
@@ -109,3 +112,83 @@ def test_a_cabling_that_the_earlier_fabric_left_is_refused(used: Fabric, tmp_pat
     new.run("init", *SHAPE, "127.0.0.1")
     shutil.copytree(new.directory, used.directory, dirs_exist_ok=True)
     assert "cabling.toml is another fabric's" in used.run("cabling", "show", status=2).stderr
+
+
+def test_a_fabric_that_init_has_replaced_can_return(used: Fabric) -> None:
+    used.run("init", "--force", *SHAPE, loopback())
+    used.up()
+    used.run("down")
+    bring_back_files(used)
+    check_remembers(used)
+
+
+@marked_only
+def test_init_replaces_a_damaged_fabric_and_keeps_its_secrets(used: Fabric) -> None:
+    salt = (used.directory / "salt").read_text()
+    (used.directory / "cluster.toml").write_bytes(b"\0\xff")
+    used.run("init", "--force", *SHAPE, loopback())
+    assert [kept.read_text() for kept in used.directory.glob(".fabric-*/salt")] == [salt]
+
+
+def test_an_operators_file_is_not_taken_for_a_mark(used: Fabric) -> None:
+    backup = used.directory / "host1/state/fabric-backup.tar"
+    backup.write_text("the operator's")
+    check_remembers(used)
+    assert backup.read_text() == "the operator's"
+
+
+@marked_only
+def test_a_fabric_without_a_salt_is_told_how_to_return(used: Fabric) -> None:
+    make_like_an_old_release(used.directory)
+    salt = used.directory / "salt"
+    salt.unlink()
+    for state in used.directory.glob("*/state"):
+        shutil.rmtree(state)
+    used.up()
+    used.run("drain", "spine1")
+    send(used, "earlier")
+    used.run("down")
+    used.up(*SHAPE)
+    used.run("down")
+    salt.unlink()
+    bring_back_files(used)
+    assert "openssl rand" in used.spawn(used.program.with_name("weftd"), "host1").communicate(timeout=PATIENCE)[1]
+    salt.touch(0o600)
+    salt.write_text("ab" * 32)
+    check_remembers(used)
+
+
+def test_the_controllers_record_outlives_one_start_with_the_wrong_salt(used: Fabric) -> None:
+    salt = used.directory / "salt"
+    right = salt.read_text()
+    salt.write_text("ab" * 32)
+    used.up()
+    used.run("down")
+    salt.write_text(right)
+    for state in used.directory.glob("host*/state"):
+        shutil.rmtree(state)
+    used.up()
+    assert status_of(used)["drains"] == ["spine1"]
+
+
+@marked_only
+def test_the_controllers_record_is_read_from_a_backup_without_the_mark(used: Fabric) -> None:
+    for mark in used.directory.glob("controller/state/fabric-*"):
+        mark.unlink()
+    for state in used.directory.glob("host*/state"):
+        shutil.rmtree(state)
+    used.up()
+    assert status_of(used)["drains"] == ["spine1"]
+
+
+@marked_only
+def test_a_running_nodes_folder_is_refused_to_another_fabric(used: Fabric, tmp_path: Path) -> None:
+    used.up()
+    other = Fabric(used.program, tmp_path / "other")
+    other.run("init", *SHAPE, "--unshaped", "--state-root", used.directory, loopback())
+    for program, node in ("weftd", "host1"), ("weft-controller", "controller"):
+        second = used.spawn(used.program.with_name(program), node, env=other.environment())
+        refusal = second.communicate(timeout=PATIENCE)[1]
+        assert not any(used.directory.rglob("other-fabrics"))
+        assert "already" in refusal
+    assert used.received(1, "weights").read_text() == "earlier"
