@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "core/base/check.h"
+#include "core/base/random.h"
 
 namespace weft::membership {
 
@@ -65,12 +66,14 @@ void Agreement::wake(Instant now) {
   } else {
     // The member's own promise is saved, so no restart uses a ballot twice.
     proposer_.emplace(terms_, Ballot{vote_.promised.number + 1, terms_.self});
+    ++own_ballots_;
   }
   ask_self();
 }
 
 // A ballot that is too low gets no refusal. A proposer that cannot hear its rival would answer one
-// with a higher ballot, and the two would take turns for ever.
+// with a higher ballot, and the two would take turns for ever. It is told to wait, or it would
+// leave this member out if the rival has died.
 std::optional<Message> Agreement::answer(const Message& question) {
   if (question.kind == Kind::kDecided) {
     if (!vote_.decided) vote_ = {vote_.promised, question.proposal, true};
@@ -79,7 +82,10 @@ std::optional<Message> Agreement::answer(const Message& question) {
   }
   if (vote_.decided) return Message{.kind = Kind::kDecided, .proposal = vote_.accepted};
   if (ranks_ == Ranks::kLost) return Message{.kind = Kind::kGone, .ballot = question.ballot};
-  if (question.ballot < vote_.promised) return std::nullopt;
+  if (question.ballot < vote_.promised) {
+    if (question.kind == Kind::kAccept) return std::nullopt;
+    return Message{.kind = Kind::kWait, .ballot = question.ballot, .full_size = question.full_size};
+  }
 
   vote_.promised = question.ballot;
   if (question.kind == Kind::kAccept) {
@@ -102,12 +108,13 @@ void Agreement::follow(const Message& question, Instant now) {
 }
 
 // Each period doubles the number of members that may take over, so a dead rack at the head of the
-// group costs a few periods. Each ballot lengthens the wait, in case the period is too short for
-// the network as it now is.
+// group costs a few periods. Each ballot of its own lengthens a member's wait, so rivals without a
+// majority leave later members a turn, and a period that is too short for the network is outgrown.
+// The wait is drawn, or rivals that cannot all hear each other could interrupt each other in step.
 void Agreement::wait_for_a_proposer(Instant now) {
   if (!may_propose()) return;
-  constexpr int64_t kMostBackoff = 64;
-  const int64_t backoff = std::clamp<int64_t>(vote_.promised.number, 1, kMostBackoff);
+  const uint64_t draw = mix(vote_.promised.number, terms_.self);
+  const auto backoff = static_cast<int64_t>(1 + draw % std::max<int64_t>(own_ballots_, 1));
   deadline_ = now + (kRecentRounds + std::bit_width(terms_.self)) * backoff * terms_.period;
 }
 

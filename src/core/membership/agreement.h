@@ -68,6 +68,7 @@ class Agreement {
   Ranks ranks_ = Ranks::kAwaited;
   uint64_t held_ = 0;
   std::optional<Proposer> proposer_;
+  int64_t own_ballots_ = 0;
   Instant deadline_ = kNever;
 };
 

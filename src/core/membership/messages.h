@@ -41,7 +41,7 @@ struct Message {
   enum class Kind : uint8_t {
     kPrepare,   // Asks for a promise to take part in no lower ballot.
     kPromise,   // Gives it, with `held` and the last `proposal` that the member accepted.
-    kWait,      // The member's ranks have not all asked to go on yet.
+    kWait,      // The member's ranks have yet to call, or it has promised a higher ballot.
     kGone,      // The member has lost a rank, and will never vote again.
     kAccept,    // Asks to accept `proposal`.
     kAccepted,  // Has done so.
@@ -53,7 +53,7 @@ struct Message {
   Proposal proposal;
   uint64_t held = 0;
 
-  // The proposer has lately heard from a majority, so nobody need take over from it.
+  // The proposer has lately heard from a majority that may yet vote, so nobody need take over.
   bool has_quorum = false;
 
   // To be padded to a full packet. A host that gets only small packets through cannot take part in

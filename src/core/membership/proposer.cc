@@ -25,7 +25,7 @@ Message Proposer::question_for(Member member) const {
   return {.kind = question_,
           .ballot = ballot_,
           .proposal = preparing ? Proposal{} : proposal_,
-          .has_quorum = ended_rounds_ > last_round_without_quorum_,
+          .has_quorum = can_succeed_,
           .full_size = preparing && voters_[member].answer < Answer::kPromised};
 }
 
@@ -75,6 +75,7 @@ void Proposer::end_round() {
            ended_rounds_ - voter.heard_in < kRecentRounds;
   };
   if (!majority(answers)) last_round_without_quorum_ = ended_rounds_;
+  can_succeed_ = majority([&](const Voter& voter) { return answers(voter) && !is_late(voter); });
   ask_all(question_);
   if (question_ != Kind::kPrepare) return;
   awaited_ = std::ranges::count_if(voters_, [&](const Voter& voter) { return is_awaited(voter); });
@@ -88,10 +89,13 @@ bool Proposer::is_silent(const Voter& voter) const {
          terms_.silent_rounds;
 }
 
+bool Proposer::is_late(const Voter& voter) const {
+  return voter.answer == Answer::kWait &&
+         ended_rounds_ - last_round_without_quorum_ >= terms_.late_rounds;
+}
+
 bool Proposer::is_awaited(const Voter& voter) const {
-  const bool is_late = voter.answer == Answer::kWait &&
-                       ended_rounds_ - last_round_without_quorum_ >= terms_.late_rounds;
-  return voter.answer < Answer::kPromised && !is_silent(voter) && !is_late;
+  return voter.answer < Answer::kPromised && !is_silent(voter) && !is_late(voter);
 }
 
 void Proposer::propose_if_ready() {

@@ -46,6 +46,7 @@ class Proposer {
   };
 
   bool is_silent(const Voter& voter) const;
+  bool is_late(const Voter& voter) const;
   bool is_awaited(const Voter& voter) const;
   void propose_if_ready();
   void ask_all(Message::Kind question);
@@ -62,6 +63,7 @@ class Proposer {
   int64_t awaited_;  // Kept so that an answer costs no pass over all voters.
   int64_t ended_rounds_ = 0;
   int64_t last_round_without_quorum_ = 0;
+  bool can_succeed_ = false;  // As of the last round's end.
   int next_to_ask_ = 0;
 };
 

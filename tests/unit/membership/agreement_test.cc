@@ -144,9 +144,9 @@ TEST(Agreement, APromiseShutsOutLowerBallotsEvenAfterARestart) {
   Agreement first(terms);
   ASSERT_TRUE(first.receive(1, {.kind = Message::Kind::kPrepare, .ballot = {2, 1}}, {}));
   Agreement second(terms, first.vote());
-  for (const auto kind : {Message::Kind::kPrepare, Message::Kind::kAccept}) {
-    EXPECT_FALSE(second.receive(0, {kind, {1, 0}, {{1, 0}, {{1}, 7}}}, {}));
-  }
+  EXPECT_EQ(second.receive(0, {Message::Kind::kPrepare, {1, 0}}, {}),
+            (Message{Message::Kind::kWait, {1, 0}}));
+  EXPECT_FALSE(second.receive(0, {Message::Kind::kAccept, {1, 0}, {{1, 0}, {{1}, 7}}}, {}));
   EXPECT_EQ(second.vote(), first.vote());
 }
 
@@ -262,6 +262,81 @@ TEST(Agreement, ProposersThatCannotHearEachOtherDoNotDuel) {
   group.all_go_on();
   group.run(2 * kGrace);
   EXPECT_THAT(group.agreed().lost, ElementsAre(1));
+}
+
+// Only member 2 reaches a majority that has called. Member 0 reaches it, and one that never calls.
+TEST(Agreement, AProposerWhoseMajorityNeverCallsMakesWay) {
+  Group group(5);
+  group.drops = [](int from, int to, auto&) { return from != 2 && to != 2 && from + to != 1; };
+  group.all_go_on(1);
+  group.run(3 * kTimeout);
+  EXPECT_THAT(group.agreed().lost, ElementsAre(1));
+}
+
+// Only the last member reaches a majority. The first two also hear each other.
+TEST(Agreement, RivalsWithoutAMajorityLeaveALaterMemberItsTurn) {
+  for (const Duration outage : {Duration(0s), Duration(1s)}) {
+    Group group(7);
+    group.drops = [&](int from, int to, auto&) {
+      const int earlier = std::min(from, to);
+      if (earlier > 1 && group.elapsed() < outage) return true;
+      return from != 6 && to != 6 && from + to != 1;
+    };
+    group.all_go_on();
+    group.run(outage + 5 * kTimeout);
+    EXPECT_THAT(group.agreed().lost, IsEmpty());
+  }
+}
+
+TEST(Agreement, AHostThatPromisedADeadProposersHigherBallotStays) {
+  for (const Duration late : {Duration(0s), kTimeout / 2}) {
+    Group group(5);
+    group.freeze(3);
+    group[4].receive(3, {.kind = Message::Kind::kPrepare, .ballot = {9, 3}}, {});
+    group.all_go_on(4);
+    group.run(late);
+    group.go_on(4);
+    group.run(kTimeout);
+    EXPECT_THAT(group.agreed().lost, ElementsAre(3));
+  }
+}
+
+TEST(Agreement, APeriodFarBelowTheRoundTripStillEndsInADecision) {
+  Group group(9, kDelay / 20);
+  group.freeze(0);
+  group.all_go_on();
+  group.run(2 * kGrace);
+  EXPECT_THAT(group.agreed().lost, ElementsAre(0));
+}
+
+// Every other direction between two members works, loses large packets or loses all, for good.
+TEST(Agreement, OneMemberThatReachesACallingMajorityIsEnough) {
+  for (uint64_t seed = 0; seed < 1000; ++seed) {
+    Random random(seed);
+    const int members = 3 + static_cast<int>(random.below(9));
+    const int hub = static_cast<int>(random.below(members));
+    const auto is_in_majority = [&](int member) {
+      return (hub - member + members) % members <= members / 2;
+    };
+    const double faulty = random.unit();
+    std::map<std::pair<int, int>, bool> spares_small_packets;
+    for (int from = 0; from < members; ++from) {
+      for (int to = 0; to < members; ++to) {
+        if ((from == hub && is_in_majority(to)) || (to == hub && is_in_majority(from))) continue;
+        if (random.chance(faulty)) spares_small_packets[{from, to}] = random.chance(0.2);
+      }
+    }
+    Group group(members);
+    group.drops = [&](int from, int to, const Message& message) {
+      const auto fault = spares_small_packets.find({from, to});
+      return fault != spares_small_packets.end() && (message.full_size || !fault->second);
+    };
+    for (int member = 0; member < members; ++member) {
+      if (is_in_majority(member) || random.chance(0.7)) group.go_on(member);
+    }
+    while (!group[hub].successor() && group.elapsed() < 50 * kTimeout) group.run(kGrace);
+    EXPECT_TRUE(group[hub].successor()) << "seed " << seed;
+  }
 }
 
 TEST(Agreement, AnotherMemberFinishesWheneverTheProposerDies) {

@@ -6,6 +6,7 @@
 #include <array>
 #include <bitset>
 #include <map>
+#include <set>
 #include <tuple>
 #include <unordered_set>
 #include <vector>
@@ -118,9 +119,20 @@ class Walk {
     const Step& step = place->second;
     state.hosts[member] = step.host;
     for (const int message : step.sent) state.sent.set(message);
+    forget_waits_for_ended_ballots(state);
     if (state.decided < 0) state.decided = step.decided;
     if (step.decided >= 0 && step.decided != state.decided) disagreed_ = true;
     return state;
+  }
+
+  // They are no votes, and nobody is left to wait. Each would double the states.
+  void forget_waits_for_ended_ballots(State& state) const {
+    for (const int number : waits_) {
+      const Sent& wait = messages_[number];
+      if (hosts_[state.hosts[wait.to]].vote().promised != wait.message.ballot) {
+        state.sent.reset(number);
+      }
+    }
   }
 
   Step take_step(Agreement host, Member member, int event) {
@@ -132,6 +144,7 @@ class Walk {
       // These two move only deadlines and sizes, which the walk ignores.
       message.has_quorum = message.full_size = false;
       step.sent.push_back(messages_.number_of({member, to, message}));
+      if (message.kind == Message::Kind::kWait) waits_.insert(step.sent.back());
     };
     if (event == kTimer) {
       host.wake({});
@@ -157,6 +170,7 @@ class Walk {
   Bounds bounds_;
   Numbering<Agreement> hosts_;
   Numbering<Sent> messages_;
+  std::set<int> waits_;  // Those of the messages that say "wait".
   Numbering<Successor> successors_;
   std::map<std::pair<int, int>, Step> steps_;
   std::unordered_set<uint64_t> seen_;
