@@ -177,6 +177,27 @@ def test_a_host_that_speaks_another_protocol_is_refused(machines, library):
     machines.wait_until_well(protocol=5)
 
 
+def test_whoever_calls_a_host_of_another_protocol_is_told_why_it_is_silent(machines: Machines, library: Library) -> None:
+    fabric = machines.fabric
+    machines.start_all()
+    machines.start("host3", protocols="56")
+    words = "host3 runs a release that cannot speak the fabric's protocol"
+
+    def error_of_a_send() -> str:
+        return fabric.run("send", __file__, "--from", "host0", "--to", "host3", "--timeout", "500ms", status=1).stderr
+
+    wait_for(lambda: words in error_of_a_send(), "the controller's next poll")
+    tensor = np.ones(8, np.float32)
+    with pytest.raises(Failure, match=words):
+        library.form(fabric, [0, 3], 0.5)[0].allreduce(tensor, tensor, SUM, RING).wait(PATIENCE)
+
+    machines.start("host3")
+    machines.wait_until_well()
+    machines.processes["host3"].kill()
+    machines.processes["host3"].wait()
+    wait_for(lambda: words not in error_of_a_send(), "the news that it was upgraded")
+
+
 def test_a_host_that_is_shut_out_is_no_longer_called_slow(machines):
     machines.start_all()
     job = Job(machines.fabric, list(HOSTS), count=1024)

@@ -103,6 +103,9 @@ void ControlClient::answer(const pb::Poll& poll, NodeId controller, const Report
   if (poll.incarnation() == incarnation_ && !is_admitted_ && controller != kReadOnlyController) {
     admissibility_ = check_protocols(read_protocols(poll.acceptable_protocols()));
   }
+  if (poll.incarnation() == incarnation_ && controller != kReadOnlyController) {
+    refused_hosts_.assign(poll.refused_hosts().begin(), poll.refused_hosts().end());
+  }
   if (poll.incarnation() == incarnation_ && poll.has_config()) {
     take_config(poll.config());
     // Admission by a controller with an older config than ours does not count: it has been

@@ -62,6 +62,9 @@ class ControlClient {
   // Why this host may not join, while the fabric speaks a protocol that it does not.
   const Status& admissibility() const { return admissibility_; }
 
+  // Those that the controller's last poll named as unable to speak the fabric's protocol.
+  const std::vector<HostId>& refused_hosts() const { return refused_hosts_; }
+
   // What to keep on the disk.
   std::string record() const;
 
@@ -121,6 +124,7 @@ class ControlClient {
   bool has_been_answered_ = false;
   bool is_admitted_ = false;
   Status admissibility_;
+  std::vector<HostId> refused_hosts_;
 
   std::map<std::pair<NodeId, uint64_t>, uint64_t> last_serials_;  // By controller and term.
   Instant next_first_report_ = Instant::min();

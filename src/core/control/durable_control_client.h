@@ -45,6 +45,7 @@ class DurableControlClient {
   std::optional<ControlMessage> take_message() { return client_.take_message(); }
   void suggest_peer(HostId peer) { client_.suggest_peer(peer); }
   const Status& admissibility() const { return client_.admissibility(); }
+  const std::vector<HostId>& refused_hosts() const { return client_.refused_hosts(); }
   Instant deadline() const { return deadline_; }
 
  private:

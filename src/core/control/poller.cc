@@ -14,6 +14,9 @@ constexpr size_t kMostPastIncarnations = 256;
 // Every host knows the states of the links, so a new controller need ask only a few for them.
 constexpr int kHostsPerLinkReport = 8;
 
+// They only explain errors, which is not worth a poll of several packets.
+constexpr int kMostRefusedHostsInPoll = 256;
+
 }  // namespace
 
 Poller::Poller(const Settings& settings, NodeId self, uint64_t seed, ConfigPublisher& publisher,
@@ -33,6 +36,7 @@ void Poller::set_hosts(std::vector<NodeId> hosts, Instant now) {
     set_heard(node, false);
     schedule(node, kNever);
     states_[node.index()] = {};
+    refused_.erase(node);
   }
   for (const NodeId node : hosts) {
     if (std::ranges::binary_search(hosts_, node)) continue;
@@ -85,6 +89,7 @@ bool Poller::receive_answer(NodeId node, const pb::Answer& answer, Instant now) 
   state.key = answer.has_host_key() ? std::optional(answer.host_key()) : std::nullopt;
   if (state.heard && can_join(node)) publisher_.admit(node.index());
   choose_protocol();
+  if (!state.protocols.overlaps(acceptable_protocols())) refused_.insert(node);
   if (answer.has_telemetry()) state.wants_telemetry = false;
   if (answer.has_trace() && state.trace_to_leaf == answer.trace().leaf()) {
     state.trace_to_leaf.reset();
@@ -193,6 +198,9 @@ Instant Poller::deadline() const {
 
 void Poller::expire(Instant now, Ring<ControlMessage>& outbox) {
   if (now < next_burst_) return;
+  std::erase_if(refused_, [this](NodeId host) {
+    return state_of(host).protocols.overlaps(acceptable_protocols());
+  });
   int polls = 0;
   while (polls < kPollsInBurst && !poll_queue_.empty() && poll_queue_.begin()->first <= now) {
     const NodeId node = poll_queue_.begin()->second;
@@ -221,6 +229,10 @@ void Poller::send_poll(NodeId node, Instant now, Ring<ControlMessage>& outbox) {
     next_plan_request_ = now + timing_.first_retry / 2;
   }
   write_protocols(acceptable_protocols(), *poll.mutable_acceptable_protocols());
+  for (const NodeId host : refused_) {
+    if (poll.refused_hosts_size() == kMostRefusedHostsInPoll) break;
+    poll.add_refused_hosts(host.index());
+  }
   poll.set_wants_telemetry(state.wants_telemetry);
   if (state.trace_to_leaf) poll.set_trace_to_leaf(*state.trace_to_leaf);
   if (can_update(node) && (state.owed_config || !is_in_sync(node))) {

@@ -107,6 +107,7 @@ class Poller {
 
   std::vector<PollState> states_;  // By host.
   std::set<std::pair<Instant, NodeId>> poll_queue_;
+  std::set<NodeId> refused_;  // For the protocols that they speak.
   Instant next_burst_;
   Instant next_plan_request_;
   PlanBytes arriving_;

@@ -1,5 +1,7 @@
 #include "core/node/host.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 
 #include "core/control/load_relay.h"
@@ -169,8 +171,18 @@ std::optional<Completion> Host::take_completion() {
 
 // The transport knows only that no path set came or, if it has one from the disk, no answer.
 void Host::explain_refusal(Status& outcome) const {
-  if (outcome || admissibility()) return;
-  if (!is_ready() || outcome.error().code == ErrorCode::kTimedOut) outcome = admissibility();
+  if (outcome) return;
+  const bool has_timed_out = outcome.error().code == ErrorCode::kTimedOut;
+  const std::optional<HostId> culprit = outcome.error().culprit;
+  if (!admissibility()) {
+    if (!is_ready() || has_timed_out) outcome = admissibility();
+  } else if (culprit && std::ranges::count(control_.refused_hosts(), *culprit) > 0) {
+    outcome = Error{outcome.error().code,
+                    fmt::format("{} runs a release that cannot speak the fabric's protocol; "
+                                "install one that can ({})",
+                                host_name(*culprit), outcome.error().message),
+                    culprit};
+  }
 }
 
 void Host::abort(GroupId group, const std::vector<HostId>& hosts, const Error& error, Instant now,

@@ -145,7 +145,9 @@ class Host : private Reporter {
 
   // An error while the fabric speaks a version of the protocol that this host does not.
   const Status& admissibility() const { return control_.admissibility(); }
-  void explain_refusal(Status& outcome) const;  // Puts that error in place of one that it caused.
+
+  // Names that as the cause of an error, whether it is so of this host or of the one to blame.
+  void explain_refusal(Status& outcome) const;
 
   void install(PathSet paths, Instant now);
 
