@@ -18,7 +18,21 @@ These were decided by argument. Each has a test in `tests/unit/membership/agreem
 | Only the first promise and its question are padded | every message | That is enough to leave out a host with a wrong MTU. A padded round to 16,384 hosts takes 0.7 ms at 800 Gb/s, and there are three. |
 
 **A wrong guess.** A proposer that learnt of another's decision just stopped, since its followers would ask in their turn. But a minority
-that is cut off for a second runs through so many ballots that its members wait 64 times as long. It now passes the decision on.
+that is cut off for a second runs through so many ballots that its members wait dozens of times as long. It now passes the decision on.
+
+## What a review found
+
+No second successor and no minority, but four faults of progress. On 1,000 random networks, in each of which one member reaches a calling majority
+and any other direction may be cut, 158 had no decision after 50 timeouts. Now none has; of 3,000 the slowest takes 37.
+
+| fault | mend |
+|---|---|
+| A host that had promised a dead proposer's higher ballot kept silent, and was left out | It answers "wait" until it takes over |
+| A proposer whose majority needed hosts that never call held its followers back for ever | Late hosts no longer count in what it tells them |
+| Two rivals without a majority took turns, and each turn put off a later member that had one | A wait grows with the member's own ballots, without limit: with the square root of an outage |
+| Rivals that hear each other one way only interrupted each other in step: 15 of 300 networks, even after 1,500 timeouts | The wait is drawn. Drawing it from the square of that range was too slow after an outage of 1 s |
+
+The new answers took the walk below from 16 s to 443 s. It now forgets each "wait" whose ballot has ended, and takes 25 s. Its table is from before the review.
 
 ## Figures
 

@@ -15,6 +15,10 @@ The mark is a file's name, so no damage to contents can change it, and one renam
 **What failed.** First every node of a fabric with an `id` needed the salt. Many of our own tests run machines without one, so users do too. Now the id is drawn from the salt, and stands in for a missing one.
 A salt that was drawn with another id still makes another fabric, as in 0.3, since an operator may keep `cluster.toml` and replace only the secrets.
 
+**What a tester found.** A node that was started with another fabric's files moved the folders of one that still ran: each node now holds a lock on its folder.
+An operator's `fabric-backup.tar` passed for a mark, which hid all received files. `weft init --force` destroyed the salt, without which nothing moves back.
+The controller did not read whose its unmarked record was, so one start with a wrong salt overwrote it. A fabric that never had a salt was told to copy one.
+
 **Tests.** `tests/system/test_reused_disks.py`, and `test_a_new_fabric_that_is_given_the_last_ones_key_has_its_own_record`.
 Once, a fabric of 0.3 and a new one took one disk in random turns, for 300 starts that were each killed, 7 of them midway through a move. Both kept their file, receipt and drain.
 
