@@ -243,7 +243,10 @@ void Client::fail(Membership& membership, const Error& error) {
   if (!membership.failure) {
     membership.failure = error;
     send({encode(Abort{.code = error.code, .member = membership.number}, error.message)});
-    append_abort(link_.abort_log(), {membership.key, membership.roster.hosts(), error});
+    // A join that fails may be tried again, so its group has not failed.
+    if (membership.is_admitted) {
+      append_abort(link_.abort_log(), {membership.key, membership.roster.hosts(), error});
+    }
   }
   if (!link_.is_up()) fail_unfinished(membership, *membership.failure);
 }

@@ -329,3 +329,24 @@ def test_and_if_its_process_is_killed_right_after_the_abort(fabric: Fabric, wait
     fabric.run("fault", "heal")
     failure = failure_of(lambda: receiving.wait(SOON))
     assert failure.status == ABORTED and "the loss is NaN" in str(failure)
+
+
+def test_a_join_that_failed_and_was_tried_again_leaves_no_abort(fabric: Fabric, library: Library) -> None:
+    hosts = [0, 2, 3]
+    clients = [library.connect(fabric.socket(host)) for host in hosts]
+    key = clients[0].draw_id()
+    stop_daemon(fabric, 3)
+    failure_of(lambda: clients[2].join(key, 2, hosts, 0.1))
+    fabric.run("fault", "heal")
+    first, second, leaver = [client.join(key, rank, hosts, TIMEOUT) for rank, client in enumerate(clients)]
+    # It aborts a second group, which shows when the new daemon has passed on all that it found.
+    key = clients[0].draw_id()
+    *witnesses, aborter = [client.join(key, rank, hosts, TIMEOUT) for rank, client in enumerate(clients)]
+    stop_daemon(fabric, 3)
+    aborter.abort("the loss is NaN")
+    leaver.client.close()
+    fabric.run("fault", "heal")
+    assert failure_of(lambda: witnesses[0].receive(word(), 1).wait(SOON)).status == ABORTED
+    until = time.monotonic() + 1  # A host is told of one group first, and of more every 250 ms.
+    while time.monotonic() < until:
+        wait_all([first.send(word(), 1), second.receive(word(), 0)])
