@@ -1,6 +1,8 @@
 """Files that a client has begun to send go on after it disconnects, whatever its daemon is doing."""
+import os
 import re
 import resource
+import signal
 import subprocess
 import sys
 from pathlib import Path
@@ -175,13 +177,13 @@ for name in map(str, range(int(sys.argv[3]))):
     await_files(fabric, FILES - len(named))
 
 
-def fill_host(fabric, library, source):
-    """Returns 1,024 sends that take all of host0's places until host3 is healed."""
+def fill_host(fabric, library, source, places=1024):
+    """Returns sends that take so many of host0's 1,024 places until host3 is healed."""
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     source.write_bytes(b"x")
     client = library.connect(fabric.socket(0))
     fabric.run("fault", "pause", "host3")
-    sends = [client.send_file(f"early {index}", 3, source, str(index), 1800) for index in range(1024)]
+    sends = [client.send_file(f"early {index}", 3, source, str(index), 1800) for index in range(places)]
     library.call("flush_files", client.handle, -1.0)
     return sends
 
@@ -218,3 +220,16 @@ def test_a_send_that_waits_for_a_place_times_out_or_is_cancelled(fabric, library
     assert failure_of(lambda: library.call("flush_files", client.handle, -1.0)).status == TIMED_OUT
     failure = failure_of(lambda: hasty.wait(PATIENCE))
     assert failure.status == TIMED_OUT and "no room" in str(failure), failure
+
+
+def test_orders_for_transfers_that_are_under_way_take_no_further_places(fabric: Fabric, library: Library, tmp_path: Path) -> None:
+    """As those are that a library repeats after a restart."""
+    fill_host(fabric, library, source := tmp_path / "source", 1020)
+    client = library.connect(fabric.socket(0))
+    os.kill(daemon := fabric.pid("host0"), signal.SIGSTOP)  # So that it reads these in one turn.
+    for index in range(12):
+        client.send_file(f"early {index}", 3, source, str(index), 1800)
+    sound = client.send_file("sound", 2, source, "sound", 1800)
+    os.kill(daemon, signal.SIGCONT)
+    assert sound.wait(PATIENCE) != PENDING
+    assert library.call("flush_files", client.handle, float(PATIENCE)) != PENDING
