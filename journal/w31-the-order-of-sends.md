@@ -13,7 +13,7 @@ The soak missed it, because its scripts waited for each send before the next, an
 | a restarted sender without the journal took a second, later turn | the turn is also kept in the client's memory |
 | a receiver could not order turns of two past incarnations, and refused the later send | the sender lists the incarnations that it knows to be earlier |
 
-A placed file now also keeps the name's lock until its rename is synced. Otherwise a power cut could keep the next send's note and undo the rename. That was found by reading, and has no test of its own.
+A placed file now also keeps the name's lock until its rename is synced. Otherwise a power cut could keep the next send's note and undo the rename. That was found by reading; its test is `TheLastIsSavedAfterAPowerCutBetweenTwoRenames`.
 
 **Options not built.**
 - *One send at a time for each name.* Both would succeed, but a small late file would wait for a large early one, or for a day behind one that nobody waits for.

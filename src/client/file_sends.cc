@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "client/client.h"
+#include "client_protocol/abort_log.h"
 #include "core/base/text.h"
 #include "io/clock.h"
 
@@ -114,6 +115,8 @@ Result<Operation*> Client::order_file(FileOrder order, std::string_view name, So
   for (Operation& each : operations_) each.is_overridden |= overrides(order, name, each);
   if (source.file != nullptr) {
     slot_of(**taken).found = kPlaceWanted;
+    arena_.table().sends[order.slot].offset_in_log = 0;
+    arena_.table().sends[order.slot].ordered_at = (*taken)->started;
     if (!std::exchange(awaits_places_, true)) wake_keeper();
   }
   launch(**taken, {encode(order, name), std::move(source.file)});
@@ -127,7 +130,15 @@ bool Client::needs_this_client(const Operation& operation, bool may_bequeath) {
   int32_t place = slot_of(operation).found;
   if (place == kPlaceTaken || place == kPlaceBequeathed) return false;
   if (place == kPlaceAwaited || place == kPlaceOffered || !may_bequeath) return true;
-  return !slot_of(operation).found.compare_exchange_strong(place, kPlaceBequeathed);
+  // A frozen daemon is often killed. The next one then reports the send as lost.
+  std::string_view name = operation.message.bytes;
+  const FileOrder order = *take<FileOrder>(name);
+  const uint32_t offset = append_left_send(
+      link_.abort_log(), {order.transfer, static_cast<HostId>(order.receiver), std::string(name)});
+  arena_.table().sends[operation.slot].offset_in_log = offset;
+  if (slot_of(operation).found.compare_exchange_strong(place, kPlaceBequeathed)) return false;
+  erase_left_send(link_.abort_log(), offset);
+  return true;
 }
 
 // Gives again the orders for which the daemon now has places.

@@ -20,6 +20,9 @@ namespace {
 constexpr uint64_t kWord = sizeof(uint64_t);
 constexpr uint64_t kLongestRecord = 256 << 10;
 
+// In place of an error's code. The key is then the transfer, and the reason is the file's name.
+constexpr uint16_t kLeftSend = 0xffff;
+
 // Followed by the hosts, and then the reason.
 struct Head {
   GroupKey key{};
@@ -32,6 +35,13 @@ struct Head {
   uint64_t expected_checksum() const {
     return mix(mix(mix(key[0], key[1]), mix(hosts, code)), mix(reason_bytes, hash_of_rest)) | 1;
   }
+};
+
+struct Record {
+  GroupKey key{};
+  std::vector<HostId> hosts;
+  uint16_t code = 0;
+  std::string reason;
 };
 
 std::optional<uint64_t> reserve(const Descriptor& log, uint64_t bytes) {
@@ -52,27 +62,25 @@ std::string contents_of(const Descriptor& log) {
   return bytes;
 }
 
-}  // namespace
-
-void append_abort(const Descriptor& log, const LoggedAbort& abort) {
-  const std::string reason = abort.error.message.substr(0, kLongestReason);
+uint32_t append(const Descriptor& log, const Record& record) {
+  const std::string reason = record.reason.substr(0, kLongestReason);
   std::string rest;
-  for (const HostId host : abort.hosts) rest += encode(host);
+  for (const HostId host : record.hosts) rest += encode(host);
   rest += reason;
-  Head head{.key = abort.key,
-            .hosts = static_cast<uint32_t>(abort.hosts.size()),
-            .code = static_cast<uint16_t>(abort.error.code),
+  Head head{.key = record.key,
+            .hosts = static_cast<uint32_t>(record.hosts.size()),
+            .code = record.code,
             .reason_bytes = static_cast<uint16_t>(reason.size()),
             .hash_of_rest = hash_of(rest)};
   head.checksum = head.expected_checksum();
-  const std::string record = encode(head, rest);
-  if (const std::optional<uint64_t> at = reserve(log, round_up(record.size(), kWord))) {
-    std::ignore = pwrite(log.get(), record.data(), record.size(), static_cast<off_t>(*at));
-  }
+  const std::string bytes = encode(head, rest);
+  const std::optional<uint64_t> at = reserve(log, round_up(bytes.size(), kWord));
+  return at && pwrite(log.get(), bytes.data(), bytes.size(), static_cast<off_t>(*at)) > 0 ? *at : 0;
 }
 
-std::vector<LoggedAbort> read_aborts(const Descriptor& log) {
-  std::vector<LoggedAbort> aborts;
+// By offset.
+std::map<uint32_t, Record> read_records(const Descriptor& log) {
+  std::map<uint32_t, Record> records;
   const std::string bytes = contents_of(log);
   size_t hashed = 0;
   for (size_t at = kWord; at + sizeof(Head) <= bytes.size(); at += kWord) {
@@ -86,12 +94,50 @@ std::vector<LoggedAbort> read_aborts(const Descriptor& log) {
     hashed += length;
     if (hashed > 2 * bytes.size()) break;
     if (hash_of(rest) != head.hash_of_rest) continue;
-    LoggedAbort& abort = aborts.emplace_back(LoggedAbort{.key = head.key});
-    while (abort.hosts.size() < head.hosts) abort.hosts.push_back(*take<HostId>(rest));
-    const auto code = std::min(head.code, static_cast<uint16_t>(ErrorCode::kStorage));
-    abort.error = {static_cast<ErrorCode>(code), as_one_line(rest)};
+    Record& record = records[at] = {.key = head.key, .code = head.code};
+    while (record.hosts.size() < head.hosts) record.hosts.push_back(*take<HostId>(rest));
+    record.reason = as_one_line(rest);
+  }
+  return records;
+}
+
+}  // namespace
+
+void append_abort(const Descriptor& log, const LoggedAbort& abort) {
+  append(log,
+         {abort.key, abort.hosts, static_cast<uint16_t>(abort.error.code), abort.error.message});
+}
+
+std::vector<LoggedAbort> read_aborts(const Descriptor& log) {
+  std::vector<LoggedAbort> aborts;
+  for (auto& [offset, record] : read_records(log)) {
+    if (record.code == kLeftSend) continue;
+    const auto code = std::min(record.code, static_cast<uint16_t>(ErrorCode::kStorage));
+    aborts.push_back(
+        {record.key, std::move(record.hosts), {static_cast<ErrorCode>(code), record.reason}});
   }
   return aborts;
+}
+
+uint32_t append_left_send(const Descriptor& log, const LeftSend& send) {
+  return append(log, {{send.transfer, 0}, {send.receiver}, kLeftSend, send.name});
+}
+
+void erase_left_send(const Descriptor& log, uint32_t offset) {
+  Head head;
+  std::ignore = pread(log.get(), &head, sizeof(head), offset);
+  if (head.checksum != head.expected_checksum() || head.code != kLeftSend) return;
+  head = {};
+  std::ignore = pwrite(log.get(), &head, sizeof(head), offset);
+}
+
+std::map<uint32_t, LeftSend> read_left_sends(const Descriptor& log) {
+  std::map<uint32_t, LeftSend> sends;
+  for (const auto& [offset, record] : read_records(log)) {
+    if (record.code != kLeftSend || record.hosts.empty()) continue;
+    sends[offset] = {record.key[0], record.hosts.front(), record.reason};
+  }
+  return sends;
 }
 
 }  // namespace weft::clients

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <vector>
 
 #include "client_protocol/protocol.h"
@@ -9,8 +10,10 @@
 // Where one user's clients leave their aborts, in case no daemon reads them from the socket before
 // the client has gone. The daemon opens the file, and passes it with its welcome.
 //
-// A record never becomes false, since a group stays failed. So nobody removes any: the file is a
+// An abort never becomes false, since a group stays failed. So nobody removes any: the file is a
 // ring, in which the newest overwrite the oldest. Writers take no lock, as any may be stopped.
+//
+// It also holds the sends of files that were left to a frozen daemon, until one deals with them.
 namespace weft::clients {
 
 // Room for about 30,000 aborts of small groups, or 1,000 of groups of 2,048 hosts.
@@ -27,5 +30,19 @@ void append_abort(const Descriptor& log, const LoggedAbort& abort);
 
 // Those that are whole, in no particular order. The file may hold anything.
 std::vector<LoggedAbort> read_aborts(const Descriptor& log);
+
+struct LeftSend {
+  uint64_t transfer = 0;  // As in FileOrder.
+  HostId receiver = 0;
+  std::string name;
+};
+
+// Returns the record's offset, or 0 if it cannot be written.
+uint32_t append_left_send(const Descriptor& log, const LeftSend& send);
+
+// Does nothing unless such a record is still at this offset.
+void erase_left_send(const Descriptor& log, uint32_t offset);
+
+std::map<uint32_t, LeftSend> read_left_sends(const Descriptor& log);  // By offset.
 
 }  // namespace weft::clients

@@ -159,6 +159,11 @@ class SendNotes {
   // failure unless the library clears it on telling the application.
   std::atomic<uint32_t> has_unseen_failure;
 
+  // By the library. If it leaves the send to a frozen daemon, it says where it has logged that, so
+  // that the daemon can erase the record: see abort_log.h.
+  std::atomic<uint32_t> offset_in_log;
+  std::atomic<Instant> ordered_at;
+
  private:
   std::atomic<uint32_t> turn_length_;  // Written last.
   std::array<char, kTurnBytes> turn_;

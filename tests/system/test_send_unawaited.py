@@ -1,4 +1,5 @@
 """A send that nobody waits for goes on trying, and its failure is never lost."""
+import re
 import resource
 import socket
 import subprocess
@@ -6,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from c_api import Library, failure_of
+from c_api import FILE_CANCELLED, Client, Library, failure_of
 from fabrics import Fabric, wait_for
 from local_protocol import SUCCEEDED, RawClient, file_order
 
@@ -95,3 +96,52 @@ def test_sends_to_a_dead_host_do_not_keep_all_places(fabric: Fabric, library: Li
             client.send_file(name, 3, source, name, 2.0)
         client.close()
     library.connect(fabric.socket(0)).send_file("sound", 2, source, "sound").wait()
+
+
+def check_that_a_send_lost_with_a_frozen_daemon_is_listed(fabric: Fabric, client: Client, sender: str, source: Path) -> None:
+    fabric.run("fault", "pause", sender)
+    client.send_file("step9", 3, source, "step9", 4.0)
+    client.close()
+    fabric.run("fault", "kill", sender)
+    wait_for(lambda: fabric.pid(sender) is None)
+    fabric.run("fault", "heal")
+    wait_for(lambda: f"step9 from {sender}" in fabric.run("status", status=None).stdout, "the status to show it")
+
+
+def test_one_that_is_lost_with_a_frozen_daemon_is_recorded_and_no_other(fabric: Fabric, library: Library, source: Path) -> None:
+    lucky, unlucky = [library.connect(fabric.socket(0)) for _ in range(2)]
+    fabric.run("fault", "pause", "host0")
+    lucky.send_file("step8", 3, source, "step8", 4.0)
+    lucky.close()
+    fabric.run("fault", "heal")
+    wait_for(fabric.received(3, "step8").exists, "the file")
+    check_that_a_send_lost_with_a_frozen_daemon_is_listed(fabric, unlucky, "host0", source)
+    wait_for(lambda: "failed: " in ask(fabric).stdout, "the failure")
+    assert not is_listed(fabric, "step8")
+
+
+def test_one_that_outlasts_its_timeout_in_a_frozen_daemon_replaces_no_newer_file(fabric: Fabric, library: Library, source: Path) -> None:
+    stale, successor = library.connect(fabric.socket(0)), library.connect(fabric.socket(2))
+    fabric.run("fault", "pause", "host0")
+    stale.send_file("step9", 3, source, "latest", 4.0)
+    stale.close()  # After three quarters of its timeout.
+    failure_of(lambda: successor.ask_file("any", 0, 1.1))
+    (newer := source.with_name("newer")).write_text("step 10")
+    successor.send_file("step10", 3, newer, "latest").wait()
+    fabric.run("fault", "heal")
+    wait_for(lambda: re.search("^(saved|failed): ", ask(fabric).stdout, re.MULTILINE), "the send to end")
+    assert fabric.received(3, "latest").read_text() == "step 10"
+
+
+def test_one_that_its_own_client_has_overtaken_is_no_failure(fabric: Fabric, library: Library, source: Path) -> None:
+    with (large := source.with_name("large")).open("wb") as file:
+        file.truncate(32 << 20)
+    client, asker = [library.connect(fabric.socket(0)) for _ in range(2)]
+    fabric.run("fault", "pause", "host3")
+    client.send_file("step9", 3, large, "latest")
+    client.send_file("step10", 3, source, "latest")
+    client.close()
+    fabric.run("fault", "heal")
+    wait_for(lambda: asker.ask_file("step9", 3).state == FILE_CANCELLED, "the send to be overtaken")
+    wait_for(lambda: not any((fabric.directory / "host0/state/transfers/sending").iterdir()), "the send to end")
+    assert "failed: " not in ask(fabric).stdout

@@ -85,6 +85,9 @@ struct FileRequest {
   // Of the source as the application offered it. Without a digest, the send takes both itself.
   Digest source_digest;
   uint64_t source_size = 0;
+
+  // It has outlasted its timeout on its way here, as in the socket of a frozen daemon.
+  bool is_late = false;
 };
 
 enum class FilePhase : uint8_t {

@@ -136,6 +136,10 @@ void FileService::leave(TransferId id, FileAction action, CallerId caller) {
   }
 }
 
+void FileService::note_replaced(TransferId id) {
+  if (const auto file = outgoing_.find(id); file != outgoing_.end()) file->second->note_replaced();
+}
+
 bool FileService::make_room_for(UserId user, Instant now) {
   std::map<UserId, size_t> places;
   for (const auto& [id, file] : outgoing_) ++places[context_.share_of(file->user())];

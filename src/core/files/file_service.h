@@ -50,6 +50,9 @@ class FileService {
   // The caller has gone. Its request goes on.
   void leave(TransferId id, FileAction action, CallerId caller);
 
+  // Its application has sent a later file to the same name, so being overtaken is no failure.
+  void note_replaced(TransferId id);
+
   // Those of which no application has been told.
   FailedSends& failures() { return failures_; }
   const FailedSends& failures() const { return failures_; }

@@ -25,6 +25,10 @@ constexpr int kQuietPartOfTimeout = 8;
 // Of a send that nobody waits for. The receiver keeps its bytes for as long.
 constexpr Duration kPatience = GarbageCollector::kRetention;
 
+// A send that still has no answer by then is journaled, since its application may end with the
+// host.
+constexpr Duration kLongestUnjournaled = 500ms;
+
 void set_digest(files::SenderJournal& journal, Digest digest) {
   journal.mutable_manifest()->set_digest_low(digest.low);
   journal.mutable_manifest()->set_digest_high(digest.high);
@@ -159,7 +163,7 @@ bool OutgoingFile::join(const FileRequest& request, Instant now) {
     turn_watchers_.push_back({request.caller, request.was_given_up, request.note_turn});
   }
   is_outcome_seen_ = true;
-  is_late_for_turn_ = false;
+  is_late_for_turn_ = request.is_late;
   if (!request.is_awaited) leave(request.caller);
   return true;
 }
@@ -170,8 +174,14 @@ void OutgoingFile::leave(CallerId caller) {
     if (each.caller == caller) each.caller = kNoCaller;
   }
   is_outcome_seen_ = callers_.is_awaited() || is_given_up();
-  if (!is_outcome_seen_ && !journal_.has_turn()) record_.store(journal_.SerializeAsString());
+  if (!is_outcome_seen_) journal_without_turn();
   context_.needs_advancing = true;
+}
+
+// The next incarnation cannot go on from this, but it reports the loss.
+void OutgoingFile::journal_without_turn() {
+  if (journal_.has_turn() || std::exchange(is_journaled_without_turn_, true)) return;
+  record_.store(journal_.SerializeAsString());
 }
 
 void OutgoingFile::make_way(Instant now) {
@@ -182,6 +192,7 @@ void OutgoingFile::make_way(Instant now) {
 
 std::optional<FailedSend> OutgoingFile::unseen_failure() const {
   if (is_outcome_seen_ || !completion_ || completion_->status) return std::nullopt;
+  if (is_replaced_ && completion_->status.error().code == ErrorCode::kAborted) return std::nullopt;
   return failure_of(journal_, completion_->status.error());
 }
 
@@ -259,7 +270,10 @@ void OutgoingFile::stream_ended(const Completion& completion, Instant now) {
 void OutgoingFile::advance(Instant now) {
   if (completion_) return;
   // Time during which this daemon was paused does not count towards the timeout.
-  if (now > deadline() + timeout() / 2) last_progress_ = last_answer_ = now;
+  if (now > deadline() + timeout() / 2) {
+    is_late_for_turn_ |= now - last_progress_ >= timeout();
+    last_progress_ = last_answer_ = now;
+  }
   // A busy disk may take in many bytes before it gets round to the journal that says so.
   // The bytes arrived at some time since the last call, and the earliest keeps the timeout's bound.
   if (std::exchange(has_delivered_more_, false)) {
@@ -315,6 +329,9 @@ Status OutgoingFile::step(Instant now) {
   }
   if (Status read = buffer_ ? buffer_->advance(now) : Status(); !read) {
     return local_trouble(read.error());
+  }
+  if (progress_.phase == FilePhase::kAwaitingTurn && now - last_answer_ >= kLongestUnjournaled) {
+    journal_without_turn();
   }
   if (Status written = record_.advance(now); !written) return local_trouble(written.error());
 
@@ -390,7 +407,7 @@ Status OutgoingFile::take_turn(files::Turn turn, Instant now) {
     return local_trouble({ErrorCode::kAborted, "its application has given up waiting"});
   }
   // Hours may have passed since the call, in which the job may have gone on from another host.
-  if (is_late_for_turn_ && !position_.follows_no_stranger(turn)) {
+  if (is_late_for_turn_ && !callers_.is_awaited() && !position_.follows_no_stranger(turn)) {
     return local_trouble(
         {ErrorCode::kTimedOut,
          fmt::format("{} first answered after the timeout, and has had a file of that name which "
@@ -522,6 +539,7 @@ void OutgoingFile::note_disk_work(Instant at) {
 // stream that keeps failing would do that for ever.
 Instant OutgoingFile::own_disks_progress(Instant now) {
   if (!journal_.is_hashed() || source_step_.is_pending()) return source_step_.last_progress(now);
+  if (progress_.phase == FilePhase::kAwaitingTurn) return kNoProgress;
   if (!buffer_) return record_.last_progress(now);
   if (buffer_->end() < furthest_read_ || receivers_work_.is_going_in_circles()) return kNoProgress;
   furthest_read_ = buffer_->end();
@@ -570,7 +588,7 @@ Error OutgoingFile::explain_timeout(Duration timeout, Instant now) const {
     return local_trouble({ErrorCode::kTimedOut, "the disk that holds it does not respond"});
   }
   if (progress_.phase == FilePhase::kHashing ||
-      (!record_.is_saved() && now - last_answer_ > timeout / 2)) {
+      (journal_.has_turn() && !record_.is_saved() && now - last_answer_ > timeout / 2)) {
     return local_trouble({ErrorCode::kTimedOut, "its disk does not respond"});
   }
   const bool is_silent = now - last_answer_ > timeout / 2;

@@ -38,6 +38,8 @@ class OutgoingFile final : private Storage {
   // If no other caller waits, the send no longer ends at its timeout: it goes on trying for a day.
   void leave(CallerId caller);
 
+  void note_replaced() { is_replaced_ = true; }
+
   // Whether nobody waits for it, and it has made no progress for its timeout.
   bool is_overdue(Instant now) const {
     return !callers_.is_awaited() && now - last_progress_ >= timeout();
@@ -91,6 +93,7 @@ class OutgoingFile final : private Storage {
   void note_digest(Digest digest);
   void follow_earlier_sends(Instant now);
   bool is_given_up() const;
+  void journal_without_turn();
   Status take_turn(files::Turn turn, Instant now);
   void keep_turn(const files::Turn& turn, Instant now);
   void enter(FilePhase phase, Instant now);
@@ -116,7 +119,9 @@ class OutgoingFile final : private Storage {
   OfferExchange exchange_;
   Callers callers_;
   bool is_outcome_seen_ = true;  // An application waits for it, or knows that the send has failed.
-  bool is_late_for_turn_ = false;  // It became overdue without one.
+  bool is_late_for_turn_ = false;  // It has outlasted its timeout without one.
+  bool is_journaled_without_turn_ = false;
+  bool is_replaced_ = false;  // See FileService::note_replaced.
   std::vector<FileCompletion> lapses_;
   std::vector<TurnWatcher> turn_watchers_;  // One for each request, until there is a turn.
   SendOrder::Position position_;

@@ -12,6 +12,9 @@ namespace {
 
 namespace fs = std::filesystem;
 
+// For each user, so that none can delay a daemon's start. A later daemon takes the rest.
+constexpr size_t kMostLostSends = 4096;
+
 // After a reboot, anybody may have put something else where a link leads.
 Descriptor open_own(const fs::path& path) {
   Descriptor file(::open(path.c_str(), O_RDWR | O_CLOEXEC | O_NOFOLLOW | O_NONBLOCK));
@@ -72,6 +75,10 @@ std::shared_ptr<const Descriptor> AbortLogs::lend(UserId user) {
   return std::make_shared<Descriptor>(open_own(log.path));
 }
 
+void AbortLogs::hold(UserId user) {
+  if (const auto log = tenants_.find(user); log != tenants_.end()) ++log->second.holders;
+}
+
 void AbortLogs::take_back(UserId user) {
   const auto log = tenants_.find(user);
   if (log == tenants_.end() || --log->second.holders > 0) return;
@@ -86,6 +93,35 @@ std::map<UserId, std::vector<LoggedAbort>> AbortLogs::read_inherited() const {
     aborts[tenant] = read_aborts(open_own(tenants_.at(tenant).path));
   }
   return aborts;
+}
+
+std::vector<std::pair<UserId, LeftSend>> AbortLogs::take_lost_sends() {
+  std::vector<std::pair<UserId, LeftSend>> sends;
+  const auto take_from = [&](UserId user, const Descriptor& log) {
+    const size_t most = sends.size() + kMostLostSends;
+    for (const auto& [offset, send] : read_left_sends(log)) {
+      if (sends.size() == most) break;
+      sends.emplace_back(user, send);
+      erase_left_send(user, offset);
+    }
+  };
+  take_from(kOperator, *operators_);
+  for (const UserId tenant : inherited_) take_from(tenant, open_own(tenants_.at(tenant).path));
+  return sends;
+}
+
+void AbortLogs::erase_left_send(UserId user, uint32_t offset) {
+  if (user == kOperator) {
+    linker_.add([log = operators_, offset] {
+      clients::erase_left_send(*log, offset);
+      return true;
+    });
+  } else if (tenants_.contains(user)) {
+    remover_.add([path = tenants_.at(user).path, offset] {
+      clients::erase_left_send(open_own(path), offset);
+      return true;
+    });
+  }
 }
 
 void AbortLogs::drop_inherited() {

@@ -23,11 +23,21 @@ class AbortLogs {
   // For a client of this user. Not open if the log cannot be had.
   std::shared_ptr<const Descriptor> lend(UserId user);
 
-  // Once for each lend(), when the client has gone and all its messages have been read.
+  // Keeps a log that is lent, for a send that outlives its client.
+  void hold(UserId user);
+
+  // Once for each hold(), and for each lend() when the client has gone and all its messages have
+  // been read.
   void take_back(UserId user);
 
   // What the clients of earlier daemons have left.
   std::map<UserId, std::vector<LoggedAbort>> read_inherited() const;
+
+  // The sends that they left to a daemon which never woke. Each is given once.
+  std::vector<std::pair<UserId, LeftSend>> take_lost_sends();
+
+  // This daemon has taken that send over, or ended it.
+  void erase_left_send(UserId user, uint32_t offset);
 
   // None of those clients has a rank any more of which this daemon has not heard.
   void drop_inherited();
@@ -47,7 +57,7 @@ class AbortLogs {
   std::map<UserId, Log> tenants_;
   std::vector<UserId> inherited_;  // Tenants. Each counts as a holder.
   Worker linker_{true};            // The folder's disk may be slow.
-  Worker remover_{true};           // A tenant can make the removal of its file slow.
+  Worker remover_{true};           // A tenant can make any work on its file slow.
 };
 
 }  // namespace weft::clients

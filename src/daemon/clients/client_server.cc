@@ -87,7 +87,7 @@ ClientServer::ClientServer(EventLoop& loop, const Daemon& daemon, std::filesyste
       end_of_kept_seats_(loop, [this] { seats_.stop_keeping(); }),
       door_(loop, path_),
       groups_(daemon_),
-      files_(loop, daemon_),
+      files_(loop, daemon_, aborts_),
       expiry_(loop, [this] { expire(); }),
       buffer_(new char[kLongestMessage]) {
   if (!salt_) return;
@@ -115,6 +115,9 @@ void ClientServer::keep_failures_in(FailureLog log) {
 
 void ClientServer::keep_ranks_in(RankLedger ledger, const std::filesystem::path& aborts) {
   aborts_.keep_in(aborts);
+  for (const auto& [id, send] : aborts_.take_lost_sends()) {
+    if (id == kOperator || salt_) files_.record_loss(user_with(id), send, loop_.now());
+  }
   groups_.keep_ranks_in(std::move(ledger));
   expire();
 }

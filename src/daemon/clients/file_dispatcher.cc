@@ -119,8 +119,9 @@ Slot::FileState state_of(FilePhase phase) {
 
 }  // namespace
 
-FileDispatcher::FileDispatcher(EventLoop& loop, const Daemon& daemon)
+FileDispatcher::FileDispatcher(EventLoop& loop, const Daemon& daemon, AbortLogs& logs)
     : daemon_(daemon),
+      logs_(logs),
       unseen_failures_(loop, daemon.host.files()),
       proof_timer_(loop, [this, &loop] { follow_proofs(loop.now()); }),
       line_timer_(loop, [this, &loop] { follow_line(loop.now()); }) {
@@ -363,6 +364,7 @@ void FileDispatcher::cancel_unbegun(const FileCompletion& cancellation) {
         cancellation.progress.phase == FilePhase::kSaved) {
       return false;
     }
+    release_log(order.request, order.reply);
     order.reply.slot().conclude(
         error_of_cancelled_send(daemon_.self, order.request.name, cancellation.status));
     return true;
@@ -378,18 +380,47 @@ void FileDispatcher::submit(FileRequest request, Reply reply, Instant now) {
   hand_out_completions();
   request.caller = ++last_caller_;
   const bool is_send = request.action == FileAction::kSend;
+  const bool was_left = is_send && (!request.is_awaited || reply.slot().found == kPlaceBequeathed);
+  request.is_late = was_left && reply.send_notes().ordered_at.load() <= now - request.timeout;
   if (Status taken = daemon_.host.files().send(request, now); !taken) {
     return is_send ? fail_send(request, reply, taken.error(), now) : reply.slot().conclude(taken);
   }
   if (request.action != FileAction::kQuery) unseen_failures_.drop(request.id);
-  if (is_send) reply.slot().found = kPlaceTaken;
+  if (is_send) {
+    reply.slot().found = kPlaceTaken;
+    release_log(request, reply);
+    for (const auto& [id, waiter] : waiters_) {
+      if (&waiter.reply.account() == &reply.account() && id != request.id &&
+          waiter.failure.receiver == request.receiver && waiter.failure.name == request.name) {
+        daemon_.host.files().note_replaced(id);
+      }
+    }
+  }
   if (!request.is_awaited) return;
   waiters_.emplace(request.id, Waiter{std::move(reply), request.action, request.caller,
                                       failure_of(request, {})});
 }
 
+// Once for each order to send, when the file service has taken it or it has ended.
+void FileDispatcher::release_log(const FileRequest& request, const Reply& reply) {
+  const uint32_t offset = reply.send_notes().offset_in_log;
+  if (offset != 0) logs_.erase_left_send(request.user, offset);
+  if (!request.is_awaited) logs_.take_back(request.user);
+}
+
+void FileDispatcher::record_loss(const User& user, const LeftSend& send, Instant now) const {
+  const Error error{
+      ErrorCode::kUnavailable,
+      fmt::format("{} cannot send {}: its daemon froze, and ended before it had taken "
+                  "the send over; send it again",
+                  daemon_.name(), send.name)};
+  daemon_.host.files().failures().add(
+      {user.transfer_id(send.transfer), send.receiver, user.id(), send.name, error}, now);
+}
+
 void FileDispatcher::fail_send(const FileRequest& request, const Reply& reply, Error error,
                                Instant now) {
+  release_log(request, reply);
   if (request.is_awaited) return tell_of_failure(reply, failure_of(request, std::move(error)));
   reply.slot().conclude(error);
   if (!reply.slot().is_taken_back()) {
@@ -456,7 +487,8 @@ void FileDispatcher::forget(const Account& account, Instant now) {
     return true;
   });
   const auto leave = [&](auto& order) {
-    order.request.is_awaited &= &order.reply.account() != &account;
+    if (&order.reply.account() != &account) return;
+    if (std::exchange(order.request.is_awaited, false)) logs_.hold(order.request.user);
   };
   for (auto& [number, order] : unproven_) leave(order);
   std::ranges::for_each(line_, leave);

@@ -7,6 +7,7 @@
 #include <tuple>
 
 #include "core/files/file_request.h"
+#include "daemon/clients/abort_logs.h"
 #include "daemon/clients/local_group.h"
 #include "daemon/clients/unseen_failures.h"
 #include "daemon/clients/user.h"
@@ -20,7 +21,7 @@ namespace weft::clients {
 // A client's sends to one name reach the service in the order in which they came.
 class FileDispatcher {
  public:
-  FileDispatcher(EventLoop& loop, const Daemon& daemon);
+  FileDispatcher(EventLoop& loop, const Daemon& daemon, AbortLogs& logs);
 
   // Without a `source`, it is a question. If the file is to be sent, the descriptor is taken.
   void order(const User& user, const FileOrder& order, std::string_view name, Descriptor& source,
@@ -29,6 +30,9 @@ class FileDispatcher {
 
   // Answers an order of the kind kFindFileFailure.
   void find_failure(const User& user, const FileOrder& order, Slot& slot) const;
+
+  // Records the failure of a send that was left to an earlier daemon.
+  void record_loss(const User& user, const LeftSend& send, Instant now) const;
 
   // A bequeathed order that finds no place is always kept, with its descriptor, since nobody is
   // left to give it again. To bound those, its client must not be read while this is false.
@@ -94,11 +98,13 @@ class FileDispatcher {
   Status follow_proof(Unproven& order, const Unproven* earlier, Instant now) const;
   void cancel_unbegun(const FileCompletion& cancellation);
   void submit(FileRequest request, Reply reply, Instant now);
+  void release_log(const FileRequest& request, const Reply& reply);
   void fail_send(const FileRequest& request, const Reply& reply, Error error, Instant now);
   void tell_of_failure(const Reply& reply, const FailedSend& failure);
   void complete(const FileCompletion& completion);
 
   const Daemon& daemon_;
+  AbortLogs& logs_;
   std::multimap<TransferId, Waiter> waiters_;
   UnseenFailures unseen_failures_;
   CallerId last_caller_ = kNoCaller;

@@ -37,11 +37,11 @@ class SessionTest : public testing::Test {
   Daemon daemon{fabric.host(0), fabric.settings(), 0};
   std::shared_ptr<Share> share = std::make_shared<Share>(kTenant);
   User user{kTenant, FabricKey(), share};
-  AbortLogs aborts;
   Reclaimer reclaimer;
   GroupTable groups{daemon};
   EventLoop loop;
-  FileDispatcher files{loop, daemon};
+  AbortLogs aborts;
+  FileDispatcher files{loop, daemon, aborts};
   Instant next_expiry = kNever;
   Descriptor client;
   std::unique_ptr<Session> session;

@@ -99,6 +99,26 @@ TEST_F(FileOrder, TheLaterOfTwoIsSavedHoweverOftenTheReceiverRestarts) {
   EXPECT_TRUE(holds(2));
 }
 
+// The cut must not keep the second's note and undo the first's rename: nothing would then account
+// for the file under the name.
+TEST_F(FileOrder, TheLastIsSavedAfterAPowerCutBetweenTwoRenames) {
+  for (TransferId id = 10; id < 600; id += 10) {
+    // The file that the name has is one that none of the later sends has seen.
+    for (const TransferId each : {0, 1, 2}) {
+      ASSERT_TRUE(sender().send(another(id + each, each == 0 ? 1000 : 8 * kMegabyte + each), now_));
+    }
+    run_until([&] { return holds(id); });
+    run_until([&] { return disk(kReceiver).find(kReceivedName)->size() != 1000; });
+    run_for(id % 200 * 1us);
+    cut_power(kReceiver);
+    start(kReceiver);
+    for (const FileCompletion& each : {finish(), finish(), finish()}) {
+      ASSERT_TRUE(each.status || each.id != id + 2) << id << ": " << each.status.error().message;
+    }
+    ASSERT_TRUE(holds(id + 2)) << id;
+  }
+}
+
 TEST_F(FileOrder, SendsBehindOthersTimeOutTogetherAndNameTheReceiver) {
   kill(kReceiver);
   const Instant began = now_;

@@ -59,6 +59,30 @@ TEST_F(UnawaitedFile, ButThenReplacesNoFileSinceThatMayBeNewer) {
   EXPECT_EQ(received()->size(), 1000);
 }
 
+TEST_F(UnawaitedFile, NorDoesItIfItsOwnDaemonWasPausedForThatLong) {
+  begin(1000);
+  expect_delivery();
+  ++request_.id;
+  kill(kReceiver);
+  begin_and_leave(0);
+  run_for(1ms);
+  now_ += 4 * request_.timeout;
+  start(kReceiver);
+  EXPECT_FALSE(finish().status);
+  EXPECT_THAT(recorded(), HasSubstr("may be newer"));
+}
+
+TEST_F(UnawaitedFile, IsRecordedIfItsHostLosesPowerWhileTheReceiverIsAway) {
+  request_.timeout = 2s;
+  kill(kReceiver);
+  begin(1000);
+  run_for(700ms);
+  cut_power(kSender);
+  start(kSender);
+  run_for(1ms);
+  EXPECT_THAT(recorded(), HasSubstr("restarted"));
+}
+
 TEST_F(UnawaitedFile, IsRecordedIfItsDaemonRestartsBeforeItHasATurn) {
   kill(kReceiver);
   begin_and_leave(0);
