@@ -20,15 +20,15 @@ The send's journal is removed only once that record is synced.
 
 | fault | mend | not chosen |
 |---|---|---|
-| A send that was left to a frozen daemon vanished if that was killed, after flushing and closing had reported nothing | the library puts it in its user's log of aborts, and the daemon erases it on taking it over. The next daemon records those that remain | an error from the flush, which 0.3's programs do not expect |
+| A send that was left to a frozen daemon vanished if that was killed, after flushing and closing had reported nothing | the library puts it in its user's log of aborts, and the daemon erases it once it is journaled. The next daemon records those that remain | an error from the flush, which 0.3's programs do not expect; logging only for a frozen daemon, which still lost 3 of 611 flushed sends unseen in 22 faults |
 | So did one whose host went down while the receiver was away | it is journaled after 0.5 s without an answer | journaling at once, which costs every send a sync |
 | A send that outlasted its timeout in a frozen daemon replaced the newer file of another host | that time counts towards being late for a turn, though not towards the timeout | counting from the call for every send, which would refuse those that had only waited for a place |
 | Step 1 was listed as failed for a week if its client's step 2 overtook it after the client had closed | it is not recorded, unless the sender has restarted meanwhile | |
 | A join that timed out was logged as an abort, and failed the group that its retry formed | only admitted ranks log one | |
 
-**Cost.** If a daemon restarts in one of the first two cases and the client is still there, its log has a `send_failed` line for a send that then goes on. The record goes with the repeated order.
+**Cost.** Flushing a send that is not yet journaled takes four system calls on a file beside the socket, so it waits if that file system hangs. If a daemon restarts in one of the first two cases and the client is still there, its log has a `send_failed` line for a send that then goes on. The record goes with the repeated order.
 
-**Left.** A send goes unrecorded if its application and its daemon both end before it is journaled. The log of aborts is not synced. Beyond 4,096 records, only the daemon's log has the oldest.
+**Left.** A send goes unrecorded if its host loses power before it is journaled, since the log of aborts is not synced. Beyond 4,096 records, only the daemon's log has the oldest.
 
 ## The other caveats on files
 

@@ -36,6 +36,17 @@ bool overrides(const FileOrder& later, std::string_view later_name, const Operat
   return later.kind == MessageKind::kCancelFile ? is_same : !is_same && name == later_name;
 }
 
+// The daemon may be killed before it has journaled the send. The next one then reports it as lost.
+void log_unless_settled(const Operation& send, SendNotes& notes, const Descriptor& log) {
+  uint32_t known = notes.offset_in_log;
+  if (known != 0) return;
+  std::string_view name = send.message.bytes;
+  const FileOrder order = *take<FileOrder>(name);
+  const uint32_t offset = append_left_send(
+      log, {order.transfer, static_cast<HostId>(order.receiver), std::string(name)});
+  if (!notes.offset_in_log.compare_exchange_strong(known, offset)) erase_left_send(log, offset);
+}
+
 }  // namespace
 
 // No stamp shows every change of a file, so its digest is taken before the application goes on.
@@ -128,17 +139,12 @@ Result<Operation*> Client::order_file(FileOrder order, std::string_view name, So
 bool Client::needs_this_client(const Operation& operation, bool may_bequeath) {
   if (!link_.is_up()) return true;
   int32_t place = slot_of(operation).found;
-  if (place == kPlaceTaken || place == kPlaceBequeathed) return false;
-  if (place == kPlaceAwaited || place == kPlaceOffered || !may_bequeath) return true;
-  // A frozen daemon is often killed. The next one then reports the send as lost.
-  std::string_view name = operation.message.bytes;
-  const FileOrder order = *take<FileOrder>(name);
-  const uint32_t offset = append_left_send(
-      link_.abort_log(), {order.transfer, static_cast<HostId>(order.receiver), std::string(name)});
-  arena_.table().sends[operation.slot].offset_in_log = offset;
-  if (slot_of(operation).found.compare_exchange_strong(place, kPlaceBequeathed)) return false;
-  erase_left_send(link_.abort_log(), offset);
-  return true;
+  if (place != kPlaceTaken && place != kPlaceBequeathed) {
+    if (place == kPlaceAwaited || place == kPlaceOffered || !may_bequeath) return true;
+    if (!slot_of(operation).found.compare_exchange_strong(place, kPlaceBequeathed)) return true;
+  }
+  log_unless_settled(operation, arena_.table().sends[operation.slot], link_.abort_log());
+  return false;
 }
 
 // Gives again the orders for which the daemon now has places.

@@ -275,6 +275,7 @@ void Client::reintroduce() {
     if (operation->sends_file()) {
       slot_of(*operation).found = kPlaceWanted;
       operation->is_left_to_daemon = false;
+      arena_.table().sends[operation->slot].offset_in_log = 0;
       awaits_places_ = true;
     }
     link_.send(operation->message);

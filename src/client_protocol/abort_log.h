@@ -13,7 +13,7 @@
 // An abort never becomes false, since a group stays failed. So nobody removes any: the file is a
 // ring, in which the newest overwrite the oldest. Writers take no lock, as any may be stopped.
 //
-// It also holds the sends of files that were left to a frozen daemon, until one deals with them.
+// It also holds the sends of files that were left to the daemon, until it has journaled them.
 namespace weft::clients {
 
 // Room for about 30,000 aborts of small groups, or 1,000 of groups of 2,048 hosts.

@@ -159,10 +159,11 @@ class SendNotes {
   // failure unless the library clears it on telling the application.
   std::atomic<uint32_t> has_unseen_failure;
 
-  // By the library. If it leaves the send to a frozen daemon, it says where it has logged that, so
-  // that the daemon can erase the record: see abort_log.h.
+  // Where the library has logged the send on leaving it to the daemon (see abort_log.h), or 0. Once
+  // it is journaled or has ended, the daemon stores kSettled and erases that record.
+  static constexpr uint32_t kSettled = 0xffffffff;
   std::atomic<uint32_t> offset_in_log;
-  std::atomic<Instant> ordered_at;
+  std::atomic<Instant> ordered_at;  // By the library.
 
  private:
   std::atomic<uint32_t> turn_length_;  // Written last.

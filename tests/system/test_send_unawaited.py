@@ -1,6 +1,8 @@
 """A send that nobody waits for goes on trying, and its failure is never lost."""
+import os
 import re
 import resource
+import signal
 import socket
 import subprocess
 from pathlib import Path
@@ -145,3 +147,15 @@ def test_one_that_its_own_client_has_overtaken_is_no_failure(fabric: Fabric, lib
     wait_for(lambda: asker.ask_file("step9", 3).state == FILE_CANCELLED, "the send to be overtaken")
     wait_for(lambda: not any((fabric.directory / "host0/state/transfers/sending").iterdir()), "the send to end")
     assert "failed: " not in ask(fabric).stdout
+
+
+def test_one_whose_daemon_is_killed_right_after_the_flush_is_recorded(fabric: Fabric, library: Library, source: Path) -> None:
+    fabric.run("fault", "pause", "host3")
+    client, daemon = library.connect(fabric.socket(0)), fabric.pid("host0")
+    client.send_file("step9", 3, source, "step9")
+    library.call("flush_files", client.handle, -1.0)
+    os.kill(daemon, signal.SIGSTOP)  # So that it never sees the client go.
+    client.close()
+    os.kill(daemon, signal.SIGKILL)
+    fabric.run("fault", "heal")
+    wait_for(lambda: is_listed(fabric, "step9"), "the status to show it")

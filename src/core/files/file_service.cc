@@ -136,6 +136,12 @@ void FileService::leave(TransferId id, FileAction action, CallerId caller) {
   }
 }
 
+bool FileService::is_only_in_memory(TransferId id) const {
+  const auto file = outgoing_.find(id);
+  if (file != outgoing_.end()) return !file->second->is_on_disk();
+  return !failures_.is_loaded();  // Sends are held until then.
+}
+
 void FileService::note_replaced(TransferId id) {
   if (const auto file = outgoing_.find(id); file != outgoing_.end()) file->second->note_replaced();
 }

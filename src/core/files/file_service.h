@@ -50,6 +50,9 @@ class FileService {
   // The caller has gone. Its request goes on.
   void leave(TransferId id, FileAction action, CallerId caller);
 
+  // Whether a send that was taken would leave no trace if this daemon were killed now.
+  bool is_only_in_memory(TransferId id) const;
+
   // Its application has sent a later file to the same name, so being overtaken is no failure.
   void note_replaced(TransferId id);
 

@@ -38,6 +38,10 @@ class OutgoingFile final : private Storage {
   // If no other caller waits, the send no longer ends at its timeout: it goes on trying for a day.
   void leave(CallerId caller);
 
+  bool is_on_disk() const {
+    return (journal_.has_turn() || is_journaled_without_turn_) && record_.is_saved();
+  }
+
   void note_replaced() { is_replaced_ = true; }
 
   // Whether nobody waits for it, and it has made no progress for its timeout.

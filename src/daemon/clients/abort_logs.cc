@@ -110,6 +110,11 @@ std::vector<std::pair<UserId, LeftSend>> AbortLogs::take_lost_sends() {
   return sends;
 }
 
+void AbortLogs::settle(UserId user, SendNotes& send) {
+  const uint32_t offset = send.offset_in_log.exchange(SendNotes::kSettled);
+  if (offset != 0 && offset != SendNotes::kSettled) erase_left_send(user, offset);
+}
+
 void AbortLogs::erase_left_send(UserId user, uint32_t offset) {
   if (user == kOperator) {
     linker_.add([log = operators_, offset] {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "client_protocol/abort_log.h"
+#include "client_protocol/slot.h"
 #include "core/base/users.h"
 #include "io/worker.h"
 
@@ -36,8 +37,8 @@ class AbortLogs {
   // The sends that they left to a daemon which never woke. Each is given once.
   std::vector<std::pair<UserId, LeftSend>> take_lost_sends();
 
-  // This daemon has taken that send over, or ended it.
-  void erase_left_send(UserId user, uint32_t offset);
+  // This daemon has journaled that send, or ended it.
+  void settle(UserId user, SendNotes& send);
 
   // None of those clients has a rank any more of which this daemon has not heard.
   void drop_inherited();
@@ -50,6 +51,7 @@ class AbortLogs {
 
   std::filesystem::path entry_of(UserId user) const { return folder_ / std::to_string(user); }
   std::filesystem::path make_log(UserId tenant);
+  void erase_left_send(UserId user, uint32_t offset);
 
   std::filesystem::path folder_;
   // Kept open, since even closing a copy would wait for a disk that hangs.

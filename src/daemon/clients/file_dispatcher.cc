@@ -21,6 +21,7 @@ constexpr uint64_t kMostFreshStarts = 4;
 static_assert(kLongestTurn <= SendNotes::kTurnBytes);
 
 constexpr Duration kLineCheckPeriod = 20ms;
+constexpr Duration kJournalCheckPeriod = 5ms;
 constexpr int kNotesPerTimeout = 64;  // Of a waiting order's progress, in its slot.
 
 // This also counts files that a thread is stuck on, long after their transfers have failed.
@@ -124,7 +125,8 @@ FileDispatcher::FileDispatcher(EventLoop& loop, const Daemon& daemon, AbortLogs&
       logs_(logs),
       unseen_failures_(loop, daemon.host.files()),
       proof_timer_(loop, [this, &loop] { follow_proofs(loop.now()); }),
-      line_timer_(loop, [this, &loop] { follow_line(loop.now()); }) {
+      line_timer_(loop, [this, &loop] { follow_line(loop.now()); }),
+      journal_timer_(loop, [this, &loop] { follow_journals(loop.now()); }) {
   daemon_.host.files().failures().set_listener([](const FailedSend& send) {
     spdlog::warn(R"(event=send_failed name="{}" receiver={} user={} error="{}")",
                  as_one_line(send.name), host_name(send.receiver), send.user,
@@ -388,7 +390,10 @@ void FileDispatcher::submit(FileRequest request, Reply reply, Instant now) {
   if (request.action != FileAction::kQuery) unseen_failures_.drop(request.id);
   if (is_send) {
     reply.slot().found = kPlaceTaken;
-    release_log(request, reply);
+    if (unjournaled_.empty()) journal_timer_.set(now + kJournalCheckPeriod);
+    if (request.is_awaited) logs_.hold(request.user);
+    unjournaled_.push_back(
+        {request.id, request.user, {reply.account().memory, &reply.send_notes()}});
     for (const auto& [id, waiter] : waiters_) {
       if (&waiter.reply.account() == &reply.account() && id != request.id &&
           waiter.failure.receiver == request.receiver && waiter.failure.name == request.name) {
@@ -401,19 +406,28 @@ void FileDispatcher::submit(FileRequest request, Reply reply, Instant now) {
                                       failure_of(request, {})});
 }
 
-// Once for each order to send, when the file service has taken it or it has ended.
+void FileDispatcher::follow_journals(Instant now) {
+  unjournaled_.remove_if([&](const Unjournaled& order) {
+    if (daemon_.host.files().is_only_in_memory(order.id)) return false;
+    logs_.settle(order.user, *order.notes);
+    logs_.take_back(order.user);
+    return true;
+  });
+  if (!unjournaled_.empty()) journal_timer_.set(now + kJournalCheckPeriod);
+}
+
+// For an order to send that ends before the file service has taken it.
 void FileDispatcher::release_log(const FileRequest& request, const Reply& reply) {
-  const uint32_t offset = reply.send_notes().offset_in_log;
-  if (offset != 0) logs_.erase_left_send(request.user, offset);
+  logs_.settle(request.user, reply.send_notes());
   if (!request.is_awaited) logs_.take_back(request.user);
 }
 
 void FileDispatcher::record_loss(const User& user, const LeftSend& send, Instant now) const {
   const Error error{
       ErrorCode::kUnavailable,
-      fmt::format("{} cannot send {}: its daemon froze, and ended before it had taken "
-                  "the send over; send it again",
-                  daemon_.name(), send.name)};
+      fmt::format(
+          "{} cannot send {}: its daemon ended before it had journaled the send; send it again",
+          daemon_.name(), send.name)};
   daemon_.host.files().failures().add(
       {user.transfer_id(send.transfer), send.receiver, user.id(), send.name, error}, now);
 }
@@ -454,6 +468,9 @@ void FileDispatcher::hand_out_completions() {
 void FileDispatcher::complete(const FileCompletion& completion) {
   if (completion.action == FileAction::kCancel) cancel_unbegun(completion);
   if (completion.action == FileAction::kSend) send_ended_at_ = clock_now();
+  // Before its slot can be used again.
+  if (std::ranges::count(unjournaled_, completion.id, &Unjournaled::id) > 0)
+    follow_journals(clock_now());
   auto [waiter, end] = waiters_.equal_range(completion.id);
   while (waiter != end) {
     const CallerId caller = waiter->second.caller;

@@ -71,6 +71,13 @@ class FileDispatcher {
     bool is_cancelled = false;
   };
 
+  // An order that the file service has taken, and has yet to journal.
+  struct Unjournaled {
+    TransferId id = 0;
+    UserId user = kOperator;  // It holds this user's log, as an order does whose client has gone.
+    std::shared_ptr<SendNotes> notes;
+  };
+
   // One client's sends to one name.
   using Sequence = std::tuple<const Account*, HostId, std::string>;
 
@@ -98,6 +105,7 @@ class FileDispatcher {
   Status follow_proof(Unproven& order, const Unproven* earlier, Instant now) const;
   void cancel_unbegun(const FileCompletion& cancellation);
   void submit(FileRequest request, Reply reply, Instant now);
+  void follow_journals(Instant now);
   void release_log(const FileRequest& request, const Reply& reply);
   void fail_send(const FileRequest& request, const Reply& reply, Error error, Instant now);
   void tell_of_failure(const Reply& reply, const FailedSend& failure);
@@ -115,6 +123,8 @@ class FileDispatcher {
   std::map<const Slot*, Offered> offered_;
   Instant send_ended_at_;
   Timer line_timer_;
+  std::list<Unjournaled> unjournaled_;
+  Timer journal_timer_;
 };
 
 }  // namespace weft::clients
