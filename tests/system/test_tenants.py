@@ -350,6 +350,7 @@ def test_one_user_gets_half_of_the_transfers(fabric, connect, folder):
     with open(source, "rb") as file:
         for number in range(1024):
             order = struct.pack("IIQII", protocol.FILE, number, number, 3, 100_000) + b"name"
+            sends.memory.describe_source(number, b"never arrives")
             socket.send_fds(sends.socket, [order], [file.fileno()])
             questions.socket.send(order)
     wait_for(lambda: sum(map(sends.memory.awaits_place, range(1024))) >= 512)
