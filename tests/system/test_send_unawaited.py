@@ -159,3 +159,20 @@ def test_one_whose_daemon_is_killed_right_after_the_flush_is_recorded(fabric: Fa
     os.kill(daemon, signal.SIGKILL)
     fabric.run("fault", "heal")
     wait_for(lambda: is_listed(fabric, "step9"), "the status to show it")
+
+
+def test_but_not_if_its_journal_was_written_just_in_time(fabric: Fabric, library: Library, source: Path) -> None:
+    os.truncate(source, 1 << 28)  # Twenty seconds of sending.
+    fabric.run("fault", "pause", "host3")
+    client, daemon = library.connect(fabric.socket(0)), fabric.pid("host0")
+    client.send_file("step9", 3, source, "step9")
+    library.call("flush_files", client.handle, -1.0)
+    (log,) = (fabric.directory / "host0/aborts").iterdir()
+    unerased = log.read_bytes()
+    client.close()
+    fabric.run("fault", "heal")
+    wait_for(lambda: ask(fabric).stdout.startswith("partial"), "the first bytes")
+    log.write_bytes(unerased)
+    os.kill(daemon, signal.SIGKILL)
+    wait_for(lambda: ask(fabric).stdout, "the next daemon")
+    assert "failed: " not in ask(fabric).stdout

@@ -423,13 +423,14 @@ void FileDispatcher::release_log(const FileRequest& request, const Reply& reply)
 }
 
 void FileDispatcher::record_loss(const User& user, const LeftSend& send, Instant now) const {
+  const TransferId id = user.transfer_id(send.transfer);
+  if (daemon_.host.files().progress(id)) return;  // Its journal was written just in time.
   const Error error{
       ErrorCode::kUnavailable,
       fmt::format(
           "{} cannot send {}: its daemon ended before it had journaled the send; send it again",
           daemon_.name(), send.name)};
-  daemon_.host.files().failures().add(
-      {user.transfer_id(send.transfer), send.receiver, user.id(), send.name, error}, now);
+  daemon_.host.files().failures().add({id, send.receiver, user.id(), send.name, error}, now);
 }
 
 void FileDispatcher::fail_send(const FileRequest& request, const Reply& reply, Error error,
@@ -469,8 +470,9 @@ void FileDispatcher::complete(const FileCompletion& completion) {
   if (completion.action == FileAction::kCancel) cancel_unbegun(completion);
   if (completion.action == FileAction::kSend) send_ended_at_ = clock_now();
   // Before its slot can be used again.
-  if (std::ranges::count(unjournaled_, completion.id, &Unjournaled::id) > 0)
+  if (std::ranges::count(unjournaled_, completion.id, &Unjournaled::id) > 0) {
     follow_journals(clock_now());
+  }
   auto [waiter, end] = waiters_.equal_range(completion.id);
   while (waiter != end) {
     const CallerId caller = waiter->second.caller;
