@@ -125,7 +125,7 @@ void fuzz(Input input) {
   GroupTable groups(daemon);
   EventLoop loop;
   AbortLogs aborts;
-  FileDispatcher files(loop, daemon);
+  FileDispatcher files(loop, daemon, aborts);
   Instant next_expiry = kNever;
   const Session::Services services{daemon, groups, files, aborts, reclaimer, next_expiry};
   fabric.on_other_completion = [&](const Completion& done) { groups.complete(done, fabric.now()); };
