@@ -75,6 +75,25 @@ These are single runs of `collective_bench` on a crowded VM, and so only rough.
 | an owner's mean of 32 operands, in GB/s of operands | float32 13, float64 9, 16-bit floats 6, int32 10, int64 and bytes 4 |
 | a sum of two operands | float32 27, bfloat16 4, float16 5 |
 
+### On real processes
+
+`13b49423` and `cbaa27fa` in turn, three times each, on a quiet VM of 32 AMD EPYC cores. Each cell is the range of the three.
+
+| float32 | `13b49423` | direct |
+|---|---|---|
+| `run-bfloat16.toml` without its `type`: median step, over the ideal | 1.10 | 1.06 |
+| its worst step | 1.17 to 1.20 | 1.09 to 1.10; the same in bfloat16 |
+| its CPU, in s | 133 to 142 | 149 to 167 |
+| unshaped, 2 hosts, 64 MiB, in ms | 83 to 85 | 73 to 99 |
+| 8 hosts, 4 MiB | 14.4 to 15.4 | 21.6 to 22.1 |
+| 8 hosts, 64 MiB | 175 to 200 | 270 to 316 |
+| 16 hosts, 4 MiB | 17.0 to 18.0 | 20.9 to 21.4 |
+| 16 hosts, 64 MiB | 248 to 254 | 303 to 328 |
+
+Unshaped is `weft bench allreduce -n 10` on `weft up --unshaped --link-rate 25Gbps --lanes 1 --switches kernel --leaves 2`. Up to 256 KiB the two are alike.
+So the plan wins where links are the limit, and **takes 1.2 to 1.7 times as long where the processor is.** That was not profiled. An operand now lands in scratch
+and is read again, where a ring added it as it came, and turns of four slots may cut short the runs of 15 packets that sockets need.
+
 ## Tests that were replaced
 
 - `test_slow_cables.py` saw a change of plan in a change of bits. Sums that are rounded once per row mostly keep their bits, so it now reads from the log which hosts are relieved.
