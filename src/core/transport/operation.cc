@@ -57,6 +57,7 @@ Operation::Operation(Context& context, StreamTable& streams, Outbox& outbox, War
       outbox_(outbox),
       request_(std::move(request)),
       saved_(request_.schedule.incoming.size()),
+      senders_(saved_.size()),
       warnings_(warnings),
       progress_(request_.timeout, request_.last_progress.value_or(LastProgress{now})),
       absence_(request_.timeout),
@@ -193,12 +194,15 @@ void Operation::open_sender(int index, Instant now) {
   }
   StreamTable::Holder& holder = ticket ? streams_.issue_agreed(ticket->sender_id, *this)
                                        : streams_.issue(*this, context_.random);
-  senders_.push_back(
-      std::make_unique<Sender>(context_, request_, index, saved_, holder.stream_id, now));
-  holder.sender = senders_.back().get();
-  if (ticket) return holder.sender->use_ticket(*ticket, now);
-  outbox_.push_latest(holder.sender->make_open(outbox_.is_backlogged(now), now), request_.id);
-  deadline_ = std::min(deadline_, holder.sender->open_due_at());
+  auto sender = std::make_unique<Sender>(context_, request_, index, saved_, holder.stream_id, now);
+  holder.sender = sender.get();
+  if (ticket) {
+    sender->use_ticket(*ticket, now);
+  } else {
+    outbox_.push_latest(sender->make_open(outbox_.is_backlogged(now), now), request_.id);
+    deadline_ = std::min(deadline_, sender->open_due_at());
+  }
+  senders_.add(std::move(sender));
 }
 
 void Operation::open_more_senders(Instant now) {
@@ -299,6 +303,7 @@ void Operation::incoming_advanced(Receiver& receiver, Instant now) {
     --receivers_left_;
     std::erase(gated_, &receiver);
   }
+  senders_.review_gated_by(receiver.index());
   if (receiver.holds_back_others) {
     for (Receiver* gated : gated_) {
       outbox_.for_acks().arrange_ack(*gated, gated->review_limit(), now);
@@ -345,34 +350,25 @@ Status Operation::receive_ack(Sender& sender, const Ack& ack, Instant now) {
   if (sender.is_finished()) {
     slots_sent_ += sender.slots_received();
     streams_.revoke(sender.stream_id());
-    std::erase_if(senders_, [&](const auto& each) { return each.get() == &sender; });
+    senders_.remove(sender);
     open_more_senders(now);
   } else {
     deadline_ = std::min(deadline_, std::max(now, sender.open_due_at()));
-    keep_in_turn(sender);
+    senders_.review(sender);
   }
   return {};
 }
 
-void Operation::keep_in_turn(Sender& sender) {
-  if (!request_.schedule.has_turns || !sender.update_turn()) return;
-  const auto own = std::ranges::find(senders_, &sender, &std::unique_ptr<Sender>::get);
-  std::unique_ptr<Sender> moving = std::move(*own);
-  senders_.erase(own);
-  senders_.insert(std::ranges::upper_bound(senders_, sender.turn(), {}, &Sender::turn),
-                  std::move(moving));
-}
-
 bool Operation::transmit(Port port, Instant now, Burst& burst, Instant& paced_until) {
   if (!strangers_.empty()) return false;
-  for (const auto& each : senders_) {
+  for (const auto& each : senders_.ready()) {
     Sender& sender = *each;  // Opening more senders moves the list, and `each` with it.
     // While there are streams yet to open, nothing waits for the last packets of this one.
     if (unopened_.empty() && sender.take_tail_probe(burst.first())) return true;
     if (!sender.transmit(port, now, burst, paced_until)) continue;
     deadline_ = std::min(deadline_, now + kRoundTripsUntilReview * context_.timing.round_trip);
     if (sender.slots_unsent() == 0) open_more_senders(now);
-    keep_in_turn(sender);
+    senders_.review(sender);
     return true;
   }
   return false;
@@ -380,7 +376,7 @@ bool Operation::transmit(Port port, Instant now, Burst& burst, Instant& paced_un
 
 Use Operation::why_it_declined(Instant now) {
   if (!strangers_.empty()) return Use::kIdle;
-  for (const auto& sender : senders_) {
+  for (const auto& sender : senders_.ready()) {
     if (sender->is_unanswered() || sender->is_unknown_there() || !sender->has_data_to_send()) {
       continue;
     }

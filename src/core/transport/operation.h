@@ -12,7 +12,7 @@
 #include "core/transport/outbox.h"
 #include "core/transport/progress.h"
 #include "core/transport/receiver.h"
-#include "core/transport/sender.h"
+#include "core/transport/senders.h"
 #include "core/transport/stream_table.h"
 #include "core/transport/warnings.h"
 
@@ -143,7 +143,6 @@ class Operation {
   Status watch_timeout(Instant now);
   bool holds_back_input() const;
   void open_sender(int index, Instant now);
-  void keep_in_turn(Sender& sender);
   void open_more_senders(Instant now);
   void incoming_advanced(Receiver& receiver, Instant now);
   void ask_about_progress(Instant now);
@@ -198,7 +197,7 @@ class Operation {
   int receivers_left_ = 0;
   bool has_local_work_ = false;
 
-  std::vector<std::unique_ptr<Sender>> senders_;  // Opened and unfinished, the most urgent first.
+  Senders senders_;  // Opened and unfinished.
   Ring<int> unopened_;
   uint64_t slots_sent_ = 0;  // By finished senders.
 

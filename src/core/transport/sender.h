@@ -2,6 +2,7 @@
 
 #include <optional>
 #include <span>
+#include <utility>
 #include <vector>
 
 #include "core/base/hash.h"
@@ -59,6 +60,16 @@ class Sender {
   bool has_data_to_send() {
     return scoreboard_.next_repeat() || (scoreboard_.next_new() < limit_ && has_new_data());
   }
+
+  // If not, that changes only by an acknowledgement, or when awaited_stream() advances.
+  bool may_have_packet() { return wants_tail_probes_ || stall_.owes_copy || has_data_to_send(); }
+
+  // For one without a packet: the incoming stream that its gate waits on, unless it lacks a grant.
+  std::optional<int> awaited_stream() const {
+    if (scoreboard_.next_new() >= limit_) return std::nullopt;
+    return map_.awaited_stream(saved_);
+  }
+
   bool is_blocked(Instant now) const { return way_.is_blocked(now); }
   bool has_data_outstanding() const { return scoreboard_.next_new() > scoreboard_.arrived(); }
   bool is_finished() const { return finished_; }
@@ -82,6 +93,15 @@ class Sender {
 
   // Whether the receiver has ever accepted this stream, in this life of the daemon or an earlier.
   bool was_accepted() const;
+
+  // Where Senders, which alone uses this, has listed it.
+  using PlaceInLine = std::pair<int, uint64_t>;  // Its turn, and then the order of reaching that.
+  struct Listing {
+    PlaceInLine place;
+    bool is_ready = false;
+    bool is_gated = false;
+  };
+  Listing listing;
 
  private:
   bool has_new_data() {

@@ -59,11 +59,20 @@ class StreamMap {
     return frontier_;
   }
 
+  // For a stream without terms whose frontier is held back: one that must advance before it can.
+  int awaited_stream(std::span<const uint64_t> saved) const {
+    const Range& range = ranges_[frontier_range_];
+    const auto passed = [&](Gate gate) { return bytes_passed(gate, range, saved); };
+    return static_cast<int>(std::ranges::min(range.gates, {}, passed).stream);
+  }
+
  private:
+  static uint64_t bytes_passed(Gate gate, const Range& range, std::span<const uint64_t> saved) {
+    return gate.is_open() ? range.length : gate.passed_at(saved[gate.stream]) << range.widening;
+  }
+
   uint64_t bytes_ready(const Range& range, std::span<const uint64_t> saved) {
-    const auto passed = [&](Gate gate) -> uint64_t {
-      return gate.is_open() ? range.length : gate.passed_at(saved[gate.stream]) << range.widening;
-    };
+    const auto passed = [&](Gate gate) { return bytes_passed(gate, range, saved); };
     const Terms* terms = terms_of(range);
     if (terms == nullptr) return std::min(passed(range.gates[0]), passed(range.gates[1]));
 

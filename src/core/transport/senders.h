@@ -1,0 +1,62 @@
+#pragma once
+
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "core/transport/sender.h"
+
+namespace weft {
+
+// An operation's open senders, the most urgent first. A large one has hundreds, and nearly all wait
+// for a gate or a grant. So the few that may have something to send are listed apart.
+class Senders {
+ public:
+  // A pointer to a sender with a copy of its place in line, so that a search touches no sender.
+  struct Entry {
+    Sender::PlaceInLine place;
+    Sender* sender;
+
+    Sender& operator*() const { return *sender; }
+    Sender* operator->() const { return sender; }
+  };
+
+  explicit Senders(size_t incoming_streams) : is_awaited_(incoming_streams) {}
+
+  // At the end of the line.
+  void add(std::unique_ptr<Sender> sender);
+  void remove(const Sender& sender);
+
+  // To be called when a sender has sent data or has had an acknowledgement.
+  void review(Sender& sender);
+
+  // To be called when more of an incoming stream has been saved.
+  void review_gated_by(int stream);
+
+  // All that could send a packet, and perhaps a few more. Any call above invalidates it.
+  std::span<const Entry> ready() const { return ready_; }
+
+  auto begin() const { return all_.begin(); }
+  auto end() const { return all_.end(); }
+  const Entry& back() const { return all_.back(); }
+  size_t size() const { return all_.size(); }
+  bool empty() const { return all_.empty(); }
+
+ private:
+  struct Gated {
+    int stream;
+    Sender* sender;
+  };
+
+  void set_ready(Sender& sender, bool is_ready);
+  void review_readiness(Sender& sender);
+
+  std::vector<std::unique_ptr<Sender>> owned_;
+  std::vector<Entry> all_;
+  std::vector<Entry> ready_;
+  std::vector<Gated> gated_;
+  std::vector<bool> is_awaited_;  // By incoming stream: whether `gated_` may name it.
+  uint64_t arrivals_ = 0;
+};
+
+}  // namespace weft
