@@ -132,8 +132,7 @@ struct Recall {
 };
 
 // One rank's part in an operation. Sent again, unchanged, to a restarted daemon.
-// Tail: its Finish, and then its type's name, if that has one. The library of 0.2.0 sends neither,
-// and its peers' daemons may know only kAlone. A daemon of 0.3.0 ignores the name.
+// Tail: its Finish, and then its type's name, if that has one.
 struct Submit {
   MessageKind kind = MessageKind::kSubmit;
   uint32_t slot = 0;

@@ -52,7 +52,7 @@ std::string any_submit(Input& input) {
   for (Extent* each : {&submit.input, &submit.output, &submit.workspace, &submit.peers})
     *each = extent(input);
   submit.incarnation = mix(input.below(4), 1);
-  return encode(submit);
+  return encode(submit, encode(Finish::kAlone));
 }
 
 std::string any_message(Input& input) {

@@ -8,6 +8,7 @@ import struct
 
 from fabrics import PATIENCE, wait_for
 
+FINISH_ALONE = 0
 WELCOME, HELLO, REFUSAL, PING, JOIN, RECALL, SUBMIT, ABORT, LEAVE, FILE, FIND_CALLER = range(
     0x77656674 - 1, 0x77656674 + 10)
 VERSION = 4
@@ -86,8 +87,8 @@ def join(key, rank, hosts, slot=0, member=1):
 def submit(count, slot=1, member=1, number=0, kind=0, root=0, peer=0, receives=0, extents=None, timeout_ms=100_000):
     """By default an all-reduce of `count` int32."""
     extents = extents or (INPUT, 4 * count, OUTPUT, 4 * count, WORKSPACE, 4 << 20)
-    return struct.pack("IIQQIIBBBBQii10Q", SUBMIT, slot, member, number, timeout_ms, receives, kind, 0, 4,
-                       0, count, root, peer, *extents, PEERS, 1 << 19, INCARNATION, WEIGHT)
+    return struct.pack("IIQQIIBBBBQii10QB", SUBMIT, slot, member, number, timeout_ms, receives, kind, 0, 4,
+                       0, count, root, peer, *extents, PEERS, 1 << 19, INCARNATION, WEIGHT, FINISH_ALONE)
 
 
 def file_order(receiver, name, slot=1):

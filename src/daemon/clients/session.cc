@@ -272,8 +272,8 @@ bool Session::submit(std::string_view message, Instant now) {
       submit->number >= most_operations(submit->collective)) {
     return false;
   }
-  const Finish finish = take<Finish>(message).value_or(Finish::kAlone);
-  if (!is_type_name(message)) return false;
+  const std::optional<Finish> finish = take<Finish>(message);
+  if (!finish || !is_type_name(message)) return false;
   const size_t words = peer_words(group->roster());
   if (peers->size() < words * sizeof(uint64_t) || submit->peers.offset % alignof(uint64_t) != 0) {
     return false;
@@ -292,7 +292,7 @@ bool Session::submit(std::string_view message, Instant now) {
             .workspace = *workspace,
             .incarnation = submit->incarnation,
             .peers = {reinterpret_cast<uint64_t*>(peers->data()), words}};
-  const Instant due = services_.groups.add(*group, *submit, finish, std::move(part), now);
+  const Instant due = services_.groups.add(*group, *submit, *finish, std::move(part), now);
   services_.next_expiry = std::min(services_.next_expiry, due);
   return true;
 }
