@@ -61,6 +61,10 @@ Storage& CheckingStorage::attach(const Schedule& schedule) {
     }
   }
   std::ranges::sort(stream_of_range_);
+  bucket_starts_.assign(stream_of_range_.size() + 1, 0);
+  for (auto index = static_cast<uint32_t>(stream_of_range_.size()); index-- > 0;) {
+    bucket_starts_[bucket_of(stream_of_range_[index].first)] = index;
+  }
   mixed_.clear();
   mixed_unsaved_ = 0;
   return *this;
@@ -159,7 +163,9 @@ CheckingStorage::Pieces CheckingStorage::reduced(const Pieces& arrived, Place wi
 CheckingStorage::Slot* CheckingStorage::claim_slot(const Range& range, uint64_t at) {
   if (last_stream_ < 0 || std::memcmp(&range, &last_range_, sizeof range) != 0) {
     const uint64_t hash = hash_of(range);
-    const auto known = std::ranges::lower_bound(stream_of_range_, std::pair(hash, 0));
+    const auto known =
+        std::find_if(stream_of_range_.begin() + bucket_starts_[bucket_of(hash)],
+                     stream_of_range_.end(), [&](const auto& each) { return each.first >= hash; });
     WEFT_CHECK(known != stream_of_range_.end() && known->first == hash);
     last_range_ = range;
     last_stream_ = known->second;

@@ -61,6 +61,7 @@ class CheckingStorage final : public TaskMemory, public Storage {
   Piece first_piece(Place place, uint64_t length, ProvenanceMap::Cursor& cursor);
   Pieces pieces_of(Place place, uint64_t length);
   Pieces reduced(const Pieces& arrived, Place with, bool rounds);
+  size_t bucket_of(uint64_t hash) const { return (hash >> 32) * bucket_starts_.size() >> 32; }
   Slot* claim_slot(const Range& range, uint64_t at);
   void commit(const Slot& slot, Incoming& incoming);
   std::optional<std::string> find_flaw_in_output(uint64_t local) const;
@@ -75,6 +76,8 @@ class CheckingStorage final : public TaskMemory, public Storage {
   Range last_range_;
   int last_stream_ = -1;
   std::vector<std::pair<uint64_t, int>> stream_of_range_;  // Sorted by the range's hash.
+  std::vector<uint32_t>
+      bucket_starts_;  // In that list. A binary search would miss the cache often.
 
   std::vector<Incoming> incoming_;
   ProvenanceMap memory_;
