@@ -28,6 +28,9 @@ struct Destination {
   // same ones, and those that held back would only be making room for the rest.
   bool uses_every_path = false;
 
+  PathId delivered_by = kNoPath;         // The path of the latest data to arrive.
+  bool delivered_though_failed = false;  // That path was already labelled failed then.
+
   int packets_until_reference = 0;
   Instant reference_sent_at = Instant::min();
   Instant searched_at = Instant::min();          // The latest round of a PathSearch.

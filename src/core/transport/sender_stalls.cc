@@ -2,6 +2,7 @@
 // that has lasted for a good part of the timeout.
 
 #include <algorithm>
+#include <utility>
 
 #include "core/transport/sender.h"
 
@@ -77,7 +78,7 @@ bool Sender::take_urgent_copy(Packet& packet, Instant now) {
   if (!request_.storage->prepare_read(piece.range, piece.at, piece.length)) return false;
   stall_.owes_copy = false;
   stall_.copied_at = now;
-  stall_.copied_slot = missing.slot;
+  const bool was_last_lost = std::exchange(stall_.copied_slot, missing.slot).has_value();
 
   packet.traffic_class = kPriorityDscp << 2;
   // Its receipt must not pass for that of the slot's latest packet, or of its next few.
@@ -88,7 +89,7 @@ bool Sender::take_urgent_copy(Packet& packet, Instant now) {
   packet.offset = missing.slot * context_.slot_bytes;
   packet.length = static_cast<uint16_t>(piece.length);
   packet.payload = request_.storage->read(piece.range, piece.at, piece.length);
-  way_.address_urgent(packet);
+  was_last_lost ? way_.address_urgent_again(packet) : way_.address_urgent(packet);
   ++context_.counters.data_packets;
   ++context_.counters.retransmitted_packets;
   context_.counters.bytes_sent += piece.length;

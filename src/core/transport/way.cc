@@ -158,6 +158,19 @@ void Way::address_urgent(Packet& packet) {
   context_.steering.paths().address(packet, peer_, path);
 }
 
+// A crawling path is suspended or failed for its long queue, so all paths in use may be ones that
+// pass only small packets. That queue does not hold up the priority class. A path that has failed
+// since it last delivered may really be dead, and gets no data while another has not failed.
+void Way::address_urgent_again(Packet& packet) {
+  const PathId path = destination_.delivered_by;
+  const bool is_allowed = paths_ != nullptr && paths_->contains(path) &&
+                          !paths_->is_drained(path) &&
+                          (!paths_->is_failed(path) || destination_.delivered_though_failed ||
+                           paths_->uses_failed_paths());
+  if (!is_allowed) return address_urgent(packet);
+  context_.steering.paths().address(packet, peer_, path);
+}
+
 bool Way::is_reference_stale(Instant now) const {
   return now - kRoundTripsBetweenReferences * context_.timing.feedback >
          destination_.reference_sent_at;
@@ -251,6 +264,10 @@ void Way::learn(const Ack& ack, const Outcome& outcome, Scoreboard& scoreboard, 
 void Way::learn_receipt(const Receipt& receipt, Instant stalled_since, Instant now) {
   if (receipt.of == Receipt::Of::kTailProbe) return;
   if (paths_ != nullptr && !paths_->contains(receipt.path)) return;
+  if (receipt.of == Receipt::Of::kData && paths_ != nullptr) {
+    destination_.delivered_by = receipt.path;
+    destination_.delivered_though_failed = paths_->is_failed(receipt.path);
+  }
   if (receipt.of == Receipt::Of::kScout) {
     scout_watch_.scout_arrived(receipt.path);
     if (receipt.attempt > 0) return learn_search_scout(receipt, now - stalled_since);

@@ -60,6 +60,9 @@ class Way {
   // For a packet of the priority class, which no window counts.
   void address_urgent(Packet& packet);
 
+  // The same for a full-size one, after another has been lost.
+  void address_urgent_again(Packet& packet);
+
   // The stream starts without a handshake, or its receiver has started or started again.
   void start_by_ticket(Instant now);
   void restart();

@@ -114,6 +114,17 @@ TEST(SurvivingPath, IsNotFilledByProbesIfItCrawlsBesideAWrongMtu) {
   }
 }
 
+// Inputs and results are two streams. Repeats of the first fill the crawling queue, and only urgent
+// copies of the second can pass them within the timeout.
+TEST(SurvivingPath, CarriesUrgentCopiesIfItCrawlsBesideAWrongMtu) {
+  expect_completion(12, R"(
+    fabric = {leaves = 3, spines = 2, hosts_per_leaf = 3, link_rate = '40Mbps', link_delay = '1500us'}
+    job = [{name = 'a', kind = 'allreduce', algorithm = 'two-level', hosts = '0,3', size = '128KiB'},
+           {name = 'b', kind = 'allreduce', algorithm = 'two-level', hosts = '0,3', size = '128KiB', timeout = '4s', start = '200ms'}]
+    fault = [{kind = 'blackhole', link = 'leaf0>spine1', over = '1500B', at = '160ms'},
+             {kind = 'degrade', link = 'leaf0>spine0', share = 0.02, at = '150ms'}])");
+}
+
 // The leaf holds a window of packets from each lane of the daemon's earlier life.
 TEST(SurvivingPath, CarriesNewDataPastThatOfASenderThatRestarted) {
   expect_completion(3, R"(
