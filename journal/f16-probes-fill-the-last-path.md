@@ -69,3 +69,26 @@ To do so only if that path is labelled too slow keeps seed 3486, but leaves 15.
 To hold probes from 6 round trips on left 2 of the 180, and from 3 on left 1. But a crawling link beside a sound one then mostly had no verdict after 12 s, so that was not kept.
 
 **A second tester** slowed a link to 1, 2 and 4% on processes, with three spines at 40 Mb/s. No step failed, and both the verdict and the link's return came within a second of 0.3.2's.
+
+## The fourth mend: urgent copies
+
+**How it showed.** Direct plans (W30) timed out here far more often than the ring.
+
+**The cause,** from packet traces. Small tail probes cross the path with the wrong MTU, so what waits in the crawling queue is declared lost, and that queue fills with needless repeats.
+A direct plan sends inputs and results as two streams, and the results then wait for longer than the timeout behind repeats of inputs that have long arrived.
+Urgent copies exist to pass such a queue. But they took the paths in use, and the crawling path had been suspended or failed, so nearly every copy went to the wrong MTU.
+
+**The fix.** After a copy is lost, the next takes the path that last delivered data. The options differ in whether that may be labelled failed:
+
+| timeouts in 200 seeds, ring / direct | links of 1.5 ms | 0.2 ms, wrong MTU at the far end | at the near end | three spines |
+|---|---|---|---|---|
+| before (the ring as at `13b49423`) | 10 / 77 | 0 / 17 | 0 / 3 | 6 / 3 |
+| only if the paths in use have failed too | 2 / 22 | 0 / 7 | 0 / 2 | 3 / 2 |
+| **also if it delivered when already labelled** | 1 / 1 | 0 / 0 | 0 / 0 | 0 / 0 |
+| always | 0 / 0 | 0 / 0 | | |
+
+The last was not taken: it would put data on a link that has just died, whenever a stream stalls for another reason.
+
+**The test** is `SurvivingPath.CarriesUrgentCopiesIfItCrawlsBesideAWrongMtu`.
+
+**Still open.** The two seeds that are left were not traced. The needless repeats are still sent, so the median step in the first column takes 13.5 s direct and 8.0 by ring. Nothing was measured on processes.

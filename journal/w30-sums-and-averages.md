@@ -46,7 +46,8 @@ Announcing the incast took 1.114 to 1.067 with 8 slots, and nothing with 4. Twic
 ## What broke on the way
 
 - A slow cable towards a jittery host was never named. The host now sends its input at full rate, and the meter wanted the *busier* direction to match its trains. Either may now.
-- Two hosts by the new plan failed two fault tests: a timeout on a path at 2% (the kind of F16), and a wrong MTU that was named too late. The cause was not found.
+- Two hosts by the new plan failed two fault tests: a timeout on a path at 2% (the kind of F16), and a wrong MTU that was named too late. The first was [a real weakness](f16-probes-fill-the-last-path.md#the-fourth-mend-urgent-copies).
+  The second was chance: of 200 seeds it fails 1 by the new plan, and 2 by the ring or at `13b49423`.
   A ring of two is direct already and needs no copy, so two hosts keep it unless their partials would be wide.
 - An infinite float64 mean became NaN when it was weighted, and a reduce-scatter outgrew its workspace if one host had most of the ranks.
 - PyTorch's sparse sum rounded once for each rank.
@@ -64,7 +65,9 @@ Behind buffers of 128 KiB a step is 5% slower than by rings.
 
 **Simulating `auto` takes three times the processor time:** 5.1 us a packet on 512 hosts, against the flat ring's 1.6 (one run each). A host now has four streams with each host of its row or column.
 The search for a sender that has data (`Operation::transmit`) takes 28%, and real daemons pay that too. Following provenance takes 15%, and the rest is spread thin.
-Not tried: putting a sender to sleep until its gate or its grant moves.
+`Senders` now lists apart those that may have a packet, and looks at another only when its gate moves or it has an acknowledgement. The order of packets is the same.
+The first millisecond of `sim-bfloat16` went from 73 to 54 s of processor time, but 4 leaves of 32 only from 16.8 to 16.3 (one run each, on a crowded VM).
+The largest item left is `ProvenanceMap::search`, at 7%. An index for the simulator's `claim_slot`, which took 5%, was added but not timed.
 
 These are single runs of `collective_bench` on a crowded VM, and so only rough.
 

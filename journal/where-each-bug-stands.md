@@ -15,7 +15,7 @@ Fifteen are open, wholly or in part:
 | [S8](s8-tenants-share-of-the-disk.md) | the reported case | one more share for each restart | tried outside the daemon, where the idea fell short |
 | [S9](s9-memory-charged-to-the-daemon.md) | both reported cases, and restarts | no bound where `userfaultfd` is forbidden | not reached |
 | [F3](f3-waiting-for-room.md) | the reported cases | a tenant's schedules that never advance | tried twice, and narrowed |
-| [F16](f16-probes-fill-the-last-path.md) | the reported case | a last path at 2% beside a wrong MTU, one time in ten | tried, and narrowed |
+| [F16](f16-probes-fill-the-last-path.md) | the reported case | a last path at 2% beside a wrong MTU, one seed in 200 | tried, and narrowed |
 | [F21](f21-known-soak-seeds.md) | most seeds | 22 of 200,000 fresh ones | tried and failed for three; one is argued impossible; the rest not reached |
 | [T4](t4-the-second-direction.md) | the reported case, and most bursts | a second direction that has lost little | tried three times, and narrowed |
 | [T6](queues-that-creep.md) | most seeds | one seed in 20 of the worst case | tried, and narrowed |

@@ -40,7 +40,7 @@ def simulated_errors(seed):
 
 if not completes():
     sys.exit(2)
-if errors := [error for seed in range(1, 41) for error in simulated_errors(seed)]:
+if errors := [error for seed in range(1, 61) for error in simulated_errors(seed)]:
     print(errors)
     sys.exit(1)
 sys.exit(int(not all(completes("--over", "1500B") for _ in range(3))))
