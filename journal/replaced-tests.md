@@ -481,3 +481,8 @@ A second tester read both changes.
 **`test_one_user_gets_half_of_a_receivers_places_from_however_many_hosts`** counted 513 partial files once, in a run of 39 s under TSan on an overloaded machine. It took partial files for places, but a transfer that has stalled for 25 s gives up its place and keeps its file.
 That is the likely cause, and is not proved. Its sends now have a timeout under which none counts as stalled, and it counts the names that are in two listings. The limit is still 512.
 A second reader found the old test wrong, and a first replacement, which allowed for saved files, too loose; this form is that reader's. The same reader found the change to the test of lanes due and as strict.
+
+## Disconnecting waits no longer than the sends' timeout
+
+`test_it_waits_no_longer_than_their_timeout` must start 400 sends within the second after which the library gives up on a frozen daemon. A call now waits for its source's reader,
+and at a load of 120 on 32 cores they took 0.4 to 2.4 s, so the last were refused, as is documented. Sixteen threads now make the same calls, in 0.2 to 0.3 s. The count, the timeout and the check are unchanged.

@@ -5,6 +5,7 @@ import resource
 import signal
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -36,8 +37,9 @@ def test_it_waits_no_longer_than_their_timeout(fabric, library, tmp_path, fault)
     (source := tmp_path / "source").write_bytes(b"x")
     client = library.connect(fabric.socket(0))
     fabric.run("fault", fault, "host0")
-    for index in range(FILES):
-        client.send_file(str(index), 2, source, str(index), timeout=0.5)
+    # All must be under way before the first times out, and each call waits for its source's reader.
+    with ThreadPoolExecutor(16) as pool:
+        list(pool.map(lambda name: client.send_file(name, 2, source, name, timeout=0.5), map(str, range(FILES))))
     client.close()
     fabric.run("fault", "heal")
 
