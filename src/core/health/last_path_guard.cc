@@ -31,8 +31,9 @@ constexpr size_t kMostGaps = 1024;
 bool LastPathGuard::Series::note_return(uint64_t number) {
   if (returned.contains(number)) return false;
   returned.add(number, number);
-  if (returned.runs().size() > kMostGaps)
+  if (returned.runs().size() > kMostGaps) {
     returned.add(0, std::next(returned.runs().begin())->first);
+  }
   return true;
 }
 
