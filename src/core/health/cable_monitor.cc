@@ -415,6 +415,16 @@ Packet CableMonitor::next_probe(Instant now) {
   return probe;
 }
 
+// Whether one direction has relapsed, while the other's detours return on time. The cable's own
+// loop can then be late only in the first, and that must not undo the probation of the second.
+bool CableMonitor::is_clearing_by_detours() const {
+  return std::ranges::any_of(Loops::kDirections, [&](Direction direction) {
+    return links_[direction].phase == LinkPhase::kProbation &&
+           reverse_of(direction).phase == LinkPhase::kFailed &&
+           detectors_[kSmall].evidence(direction).returned_in_a_row() >= kReturnsThatClear;
+  });
+}
+
 void CableMonitor::probe_returned(const Packet& probe, Instant arrived_at, Instant now) {
   if (meter_ && meter_->id() == probe.stream_id) {
     return meter_->probe_returned(probe.offset, arrived_at, now);
@@ -422,7 +432,7 @@ void CableMonitor::probe_returned(const Packet& probe, Instant arrived_at, Insta
   const auto detector = std::ranges::find(detectors_, probe.stream_id, &LossDetector::id);
   if (detector == detectors_.end()) return;
   const std::optional<Loops::Kind> late = detector->probe_returned(probe.offset, now);
-  if (!late) return;
+  if (!late || (*late == Loops::kCable && is_clearing_by_detours())) return;
   // Slowness is not loss. The count starts again, and probes are given longer.
   lateness_ = std::clamp(Timestamp::of(now).since(probe.sent_at), lateness_,
                          std::max(2 * lateness_, 2 * timing_.probe_patience));

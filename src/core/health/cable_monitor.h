@@ -127,6 +127,7 @@ class CableMonitor {
   // Which probes to send.
   Loops::Kind telling_loop(Direction direction) const;
   int fewest_detours(Direction direction) const;
+  bool is_clearing_by_detours() const;
   bool is_cleared_by_own_loop(Direction direction, Size size) const;
   double expected_loss(Direction direction, Instant now) const;
   bool expects_loss(Instant now) const;

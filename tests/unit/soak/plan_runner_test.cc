@@ -170,6 +170,11 @@ TEST(Soak, LetsAnOperationsLastAcknowledgementOvertakeOpensOnAChokedLink) {
   EXPECT_FALSE(violation) << violation->what;
 }
 
+TEST(Soak, ClearsALinkThoughProbesComeLateOverItsFailedReverse) {
+  const std::optional<Violation> violation = run_plan(draw_plan(47329)).violation;
+  EXPECT_FALSE(violation) << violation->what;
+}
+
 TEST(Soak, HoldsBackNoProbesOfACrawlingCableThatIsOnNoLastPath) {
   const std::optional<Violation> violation = run_plan(draw_plan(3486, 3)).violation;
   EXPECT_FALSE(violation) << violation->what;
