@@ -27,7 +27,7 @@ machine needs less. `.ci/run` prints both times for every tier. Its CPU times le
 | studies, service | 95, 75 | whole | 39 s, 95 s |
 
 We had guessed that the tests on real processes were the bulk, and needed more workers. They use a tenth of the CPU time, and
-left most cores idle for all of theirs. The whole is about 50,000 core-seconds, or 26 minutes of 32 cores, and three quarters of
+left most cores idle for all of theirs. We put the whole at about 50,000 core-seconds, or 26 minutes of 32 cores, and three quarters of
 that are compilers and simulations. So the schedule has only to keep every core busy. **From now on, 2,000 core-seconds of new
 tests cost a minute, and a test that waits costs nothing.**
 
@@ -42,6 +42,25 @@ A machine with under 16 cores or 48 GiB runs one tier at a time, as before.
 
 **No tier is confined to some cores,** as we had first planned. A fabric takes its tick and its lanes from the cores that it sees,
 and the audit and `test_lanes.py` do less on few. Counts of seeds, worlds and scenarios now go by the machine, even under `taskset`.
+
+## The first whole run
+
+**It took about an hour, and not 35 minutes.** It began at `0d2a3339` on 32 cores, with the plain build cached and the sanitized ones not. 4% of the time was stolen, and
+other work took roughly 25,000 core-seconds beside it. A run on a quiet machine has yet to be timed.
+
+| tier | core-seconds | our estimate |
+|---|---|---|
+| tests under the sanitizers | 19,065 | none |
+| judge | 14,665 | 6,000 |
+| builds with sanitizers and for the fuzzers | 11,063 | 7,750 |
+| worlds | 8,090 | 2,600 |
+| soak, its first 64,000 seeds | 6,346 | |
+| lint | 4,632 | 4,100 |
+| test; python | 2,769; 1,721 | 1,235; 1,280 |
+
+That is about 76,000 core-seconds in all, or 40 minutes of 32 cores, before the five of the tiers that run alone. The estimate left out the simulations among the sanitized
+unit tests, and direct sums have since made `auto` two to three times as dear to simulate. No schedule helps any more: those two must get cheaper.
+The worlds waited for the judge's longest scenarios, and have moved to the other queue.
 
 ## Smaller changes
 
