@@ -45,7 +45,7 @@ and the audit and `test_lanes.py` do less on few. Counts of seeds, worlds and sc
 
 ## The first whole run
 
-**It took over an hour, and not 35 minutes.** It began at `0d2a3339` on 32 cores, with the plain build cached and the sanitized ones not. 4% of the time was stolen, and
+**It took 4,129 s, and not 35 minutes.** It began at `0d2a3339` on 32 cores, with the plain build cached and the sanitized ones not. 4% of the time was stolen, and
 other work took roughly 25,000 core-seconds beside it. A run on a quiet machine has yet to be timed.
 
 | tier | core-seconds | our estimate |
@@ -58,7 +58,7 @@ other work took roughly 25,000 core-seconds beside it. A run on a quiet machine 
 | lint | 4,632 | 4,100 |
 | test; python | 2,769; 1,721 | 1,235; 1,280 |
 
-That is about 76,000 core-seconds in all, or 40 minutes of 32 cores, before the tiers that run alone, of which the audit takes about ten. The estimate left out the simulations among the sanitized
+That is about 76,000 core-seconds in all, or 40 minutes of 32 cores, before the tiers that run alone, of which the audit takes 13. The estimate left out the simulations among the sanitized
 unit tests, and direct sums have since made `auto` two to three times as dear to simulate. Those two must get cheaper, and the audit, which mostly waits, could run beside the simulations.
 The worlds waited for the judge's longest scenarios, and have moved to the other queue.
 
