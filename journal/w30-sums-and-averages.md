@@ -24,8 +24,6 @@ two places out. So a large float average is no longer bit for bit the sum over N
 **Wide forms need range too.** A float32 overflows with bfloat16's largest, so that type takes the upper half of a float64. A float64 takes two, of which the upper is scaled by 2⁻²⁴.
 x87's long double would differ between processors. These 16 bytes must not straddle packets, so a slot is now a multiple of 16 bytes.
 
-**Left open: a float32 sum by `ring`.** Float64 partials cost 50% and 40-bit ones 12.5%, where the ring's scenarios are held to 1.3 and aim at 1.08. It is one condition in `widening_for_rounds`.
-
 ## One plan in place of three
 
 The flat ring, the two levels of rings and the plan for slow hosts became one. A slow host is a member of its row with no block. Slices overlap the levels, so racks need not be made equal.
@@ -103,7 +101,38 @@ and is read again, where a ring added it as it came, and turns of four slots may
 - `CostAutoNothing` wanted equal times from `auto` and `auto-fixed`. The ring happened to include the stream to the sponsor. It now allows 0.2% for that token.
 - `GainsFromMeasuring...` wanted `auto` to beat `auto-fixed` over long cables by taking recursive doubling. Two levels now take 204 us against its 276, so `auto` must beat that instead.
 
-## Still open: a partial sum that overflows (W37)
+## A partial sum that overflows (W37)
 
-Only means are kept in range. If 32 hosts give 40,000 in float16 and 32 give -40,000, a small tensor sums to 0 and a large one to NaN, since each row's sum travels narrow. A balanced tree of float16 additions does the same.
-Not tried: scaling each row's sum by a power of two, which would cost the smallest values their last bits.
+If 32 hosts gave 40,000 in float16 and 32 gave -40,000, a large tensor summed to NaN, since each row's sum travelled narrow. The other floats did the same near their own limits.
+A sum of 2ᵏ ranks needs k more binades, so in the same bits something must go.
+
+| option | what it costs |
+|---|---|
+| scale partials by 2⁻ᵏ | k bits of the smallest values; in float16, of all under 0.016 for a row of 256 ranks |
+| wide partials everywhere | 50% more bytes once a host has two ranks, where 5% are allowed |
+| put what overflows into the NaNs' codes | nothing that was finite changes, but a bfloat16 partial keeps 3 to 6 bits: a quiet error of up to 12% in place of a NaN |
+| run again, wide, after an overflow | exact, but a reduce-scatter may have succeeded elsewhere by then |
+| **the NaNs' codes, and the last bit of the k - 1 highest binades** (`headroom.h`) | one bit of partials above 10³², and no bytes |
+
+Float16 has too few binades for that across hosts: 256 ranks would lose the bit from 512 on. So only a host's own ranks use it, and rows give wide partials to the columns.
+Rows then have 11 owners or more, which keeps the cost under 5% of the bytes. Halving-doubling is wide for float16, at 50%.
+
+A slot is summed as before, and then scanned for large numbers while it is in the cache. Of a pair, only one addend and the sum need the scan; single ranks' inputs to an owner need none.
+A slot with a large number, an infinity or a NaN is summed again through the wide form.
+
+## Still open: a float32 sum by `ring`
+
+The hop that carries i of N hosts adds i/N of one rounding's variance, and each extra bit divides that by four. A balanced tree allows log₂ N in all. Giving each next bit to the hop where it gains most:
+
+| hosts | most extra bits | their mean over the reduce-scatter | more bytes in all | scenario: p99 today, with those bytes, and its aim |
+|---|---|---|---|---|
+| 16 | 1 | 0.60 | 0.9% | |
+| 64 | 2 | 1.21 | 1.9% | `run-healthy`: 1.07 to 1.09, 1.09 to 1.11, 1.08 |
+| 128 | 2 | 1.54 | 2.4% | `sim-planes-ring` aims at 1.10 |
+| 512 | 3 | 2.34 | 3.7% | |
+| 2,048 | 4 | 3.19 | 5.0% | `sim-full-size`: 1.05, 1.10, 1.06 |
+| 16,384 | 5 | 4.47 | 7.0% | |
+
+These are computed, not run. The limit of 1.3 would hold, but headers take 3% already, so the full-size aims could never be met. It was not built.
+A slot would hold 32/(32 + e) of its elements, with another e from hop to hop, so a packet would no longer be made from one packet. Gates, lanes' stripes and runs all
+assume that widths are powers of two, and partials could no longer wait in the output. Sending the extra bits as ranges of their own avoids that, but takes 300,000 ranges a host for 3 GB.

@@ -70,8 +70,7 @@ class Reference {
     if (!std::isfinite(exact)) return got == exact || (std::isnan(got) && std::isnan(exact));
     long double tolerance = roundings() * (magnitude * unit_roundoff_ + limits_.least / 2.0L);
     if (call_.reduction == Reduction::kSum) {
-      // A partial sum may overflow although the whole does not.
-      if (!std::isfinite(got)) return magnitude + tolerance > limits_.greatest;
+      if (std::isinf(got)) return (got > 0 ? exact : -exact) + tolerance > limits_.greatest;
     } else if (kind == Kind::kEqual && exact != 0) {
       tolerance = std::max(std::ldexp(2 * unit_roundoff_, std::ilogb(exact)), limits_.least);
     }

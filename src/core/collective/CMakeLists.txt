@@ -1,5 +1,5 @@
 weft_layer(collective weft_transport)
 
 # Lets the compiler vectorise the marked loops. Neither option changes a result.
-set_source_files_properties(reduction.cc summation.cc PROPERTIES COMPILE_OPTIONS
+set_source_files_properties(headroom.cc reduction.cc summation.cc PROPERTIES COMPILE_OPTIONS
                             "-fopenmp-simd;-fno-trapping-math")

@@ -42,7 +42,7 @@ constexpr std::array<KindTraits, 10> kKinds = {{
     {"roll call", Share::kOne, Share::kOne, plan_roll_call},
 }};
 
-// Leaves room for scratch, and for streams twice as long, in the 48 bits of a Place or a Gate.
+// Leaves room for scratch, and for streams twice as long, in the offset of a Place or a Gate.
 constexpr uint64_t kMostBufferBytes = uint64_t{1} << 42;
 
 // Bounds the memory of one schedule.
@@ -296,6 +296,7 @@ unsigned widening_for_rounds(const Collective& collective) {
   const unsigned wide = widening_of(collective.element);
   if (collective.reduction == Reduction::kAverage) return wide;
   if (collective.reduction != Reduction::kSum || !is_float(collective.element)) return 0;
+  if (collective.element == Element::kFloat16) return wide;
   if (collective.kind == CollectiveKind::kAllReduce) {
     if (collective.algorithm == Algorithm::kHalvingDoubling) return 0;
     if (collective.algorithm == Algorithm::kRing && collective.element != Element::kFloat32) {
@@ -303,6 +304,27 @@ unsigned widening_for_rounds(const Collective& collective) {
     }
   }
   return size_of(collective.element) == 2 ? wide : 0;
+}
+
+// A float16 has so few binades that headroom for many hosts would cost ordinary numbers a bit.
+unsigned widening_for_rows(const Collective& collective) {
+  if (collective.element == Element::kFloat16 && collective.reduction == Reduction::kSum) {
+    return widening_of(collective.element);
+  }
+  return least_widening(collective.element, collective.reduction);
+}
+
+int most_ranks_in_narrow_sum(const Collective& collective, const Roster& roster) {
+  if (!traits_of(collective).reduces || collective.reduction != Reduction::kSum ||
+      !is_float(collective.element) || roster.members() == 1) {
+    return 1;
+  }
+  if (widening_for_rows(collective) == 0) return roster.ranks();
+  size_t most = 1;
+  for (int member = 0; member < roster.members(); ++member) {
+    most = std::max(most, roster.ranks_of(member).size());
+  }
+  return static_cast<int>(most);
 }
 
 Result<Schedule> plan(const Collective& collective, const Roster& roster, HostId self,

@@ -83,6 +83,12 @@ BufferSizes buffer_sizes(const Collective& collective, const Roster& roster, int
 // Of the partials in a pattern that reduces in pairs, round after round (see summation.h).
 unsigned widening_for_rounds(const Collective& collective);
 
+// Of the partial that a row of a two-level all-reduce gives to a column.
+unsigned widening_for_rows(const Collective& collective);
+
+// The most ranks in a narrow partial that needs Headroom, or 1 if there is none such.
+int most_ranks_in_narrow_sum(const Collective& collective, const Roster& roster);
+
 // However long a round trip is, no larger input is widened unless its algorithm was named.
 inline constexpr uint64_t kMostBytesWidened = 8 << 20;
 

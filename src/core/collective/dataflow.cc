@@ -6,6 +6,14 @@
 #include "core/base/check.h"
 
 namespace weft {
+namespace {
+
+Place as_partial(Place place) {
+  place.is_partial = true;
+  return place;
+}
+
+}  // namespace
 
 Dataflow::Piece Dataflow::Piece::part(uint64_t start, uint64_t end) const {
   const uint64_t skipped = start - extent.offset;
@@ -14,6 +22,7 @@ Dataflow::Piece Dataflow::Piece::part(uint64_t start, uint64_t end) const {
 
 void Dataflow::hold(Extent extent, Place place, Gate gate) {
   if (extent.length == 0) return;
+  if (place.buffer == Buffer::kInput) place = as_partial(place);
   cut_at(extent.offset);
   cut_at(extent.end());
   const auto next =
@@ -109,7 +118,7 @@ Range Dataflow::partial_range(Extent extent) const {
 }
 
 Place Dataflow::scratch_for(Extent extent) {
-  return builder_.allocate_scratch(extent.length, options_.widening);
+  return as_partial(builder_.allocate_scratch(extent.length, options_.widening));
 }
 
 Dataflow::Piece Dataflow::land(Inlet& inlet, Extent extent) {
@@ -127,7 +136,7 @@ Inlet& Dataflow::local_work_for(const Inlet& inlet) {
 Place Dataflow::place_for(const Piece& own, Outcome outcome) {
   if (outcome == Outcome::kResult) return output_at(own.extent.offset);
   if (options_.partials_in_output && options_.widening == 0 && own.place.buffer == Buffer::kInput) {
-    return output_at(own.extent.offset, 0);
+    return as_partial(output_at(own.extent.offset, 0));
   }
   return scratch_for(own.extent);
 }

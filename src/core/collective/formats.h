@@ -6,7 +6,7 @@
 #include "core/collective/reduction.h"
 #include "core/collective/short_floats.h"
 
-// What loops over elements share. Only reduction.cc and summation.cc include this.
+// What loops over elements share. No header includes this.
 
 namespace weft {
 

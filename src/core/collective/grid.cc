@@ -29,6 +29,9 @@ constexpr uint64_t kLargestSlice = 16 << 20;
 constexpr uint64_t kMostSlices = 2048;
 constexpr uint64_t kFewestSlotsInBlock = 4;
 
+// Wide partials of rows this long cost under 5% more bytes.
+constexpr int kFewestOwnersIfWide = 11;
+
 struct Rack {
   std::vector<int> owners;
   std::vector<int> guests;
@@ -167,7 +170,7 @@ Candidate assess(const std::vector<Outline>& rows, bool crosses_spines, uint64_t
 }  // namespace
 
 std::optional<Grid> Grid::best(const Roster& roster, std::span<const HostId> relieved,
-                               uint64_t bytes, const Costs& costs) {
+                               uint64_t bytes, const Costs& costs, unsigned widening) {
   const auto guests = static_cast<int>(relieved.size());
   const int owners = roster.members() - guests;
   const std::vector<Rack> racks = racks_of(roster, relieved);
@@ -175,7 +178,8 @@ std::optional<Grid> Grid::best(const Roster& roster, std::span<const HostId> rel
     return std::pair(each.operands > kMostOperands, each.cost);
   };
   std::optional<Candidate> best;
-  for (int least = 2; least <= owners; least += std::max(1, least / 4)) {
+  const int fewest = widening > 0 ? std::clamp(owners, 2, kFewestOwnersIfWide) : 2;
+  for (int least = fewest; least <= owners; least += std::max(1, least / 4)) {
     Candidate next =
         assess(outline(racks, least, owners, guests), roster.by_leaf().size() > 1, bytes, costs);
     next.grid.least_owners = least;

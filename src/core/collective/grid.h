@@ -24,9 +24,10 @@ struct Grid {
   // For Chooser. The rest only says how good the grid is.
   auto as_tuple() const { return std::tie(least_owners, slices); }
 
-  // The quickest, or none if `relieved` leaves fewer than two hosts.
+  // The quickest, or none if `relieved` leaves fewer than two hosts. `widening` is that of
+  // the rows' partials.
   static std::optional<Grid> best(const Roster& roster, std::span<const HostId> relieved,
-                                  uint64_t bytes, const Costs& costs);
+                                  uint64_t bytes, const Costs& costs, unsigned widening = 0);
 };
 
 struct Row {

@@ -74,14 +74,15 @@ Result<std::unique_ptr<MemoryStorage>> MemoryStorage::make(const Collective& col
     saved.push_back(offset);
   }
   return std::unique_ptr<MemoryStorage>(
-      new MemoryStorage(collective, roster.ranks(), std::move(memory), std::move(saved)));
+      new MemoryStorage(collective, roster, std::move(memory), std::move(saved)));
 }
 
-MemoryStorage::MemoryStorage(const Collective& collective, int ranks, OperationMemory memory,
-                             std::vector<uint64_t> saved)
+MemoryStorage::MemoryStorage(const Collective& collective, const Roster& roster,
+                             OperationMemory memory, std::vector<uint64_t> saved)
     : element_(collective.element),
       reduction_(collective.reduction),
-      ranks_(ranks),
+      ranks_(roster.ranks()),
+      headroom_(collective.element, most_ranks_in_narrow_sum(collective, roster)),
       memory_(std::move(memory)),
       saved_(std::move(saved)) {}
 
@@ -90,7 +91,7 @@ Payload MemoryStorage::read(const Range& range, uint64_t at, int length) {
   Payload payload =
       operand_at(range.from + range.in_tensor(at), range.in_tensor(length), range.widening);
   if (payload.is_borrowed()) fetch_next_slot(payload.data(), length);
-  return payload;
+  return range.widening == 0 ? as_partial(std::move(payload), range.from, length) : payload;
 }
 
 // This host's input is first brought into the form in which it would have been sent, so that the
@@ -122,7 +123,10 @@ void MemoryStorage::write(const Range& range, uint64_t at, int length, const Pay
   const Payload other = range.with.is_none()
                             ? Payload()
                             : operand_at(range.with + range.in_tensor(at), size, range.widening);
-  if (range.with.is_none() && to.widening == range.widening) {
+  const bool is_delivery = range.from.is_partial && !to.is_partial;
+  if (headroom_ && range.widening == 0 && (is_delivery || range.with.is_partial)) {
+    add_partials(range, payload, other, bytes, size);
+  } else if (range.with.is_none() && to.widening == range.widening) {
     std::memcpy(bytes, payload.data(), length);
   } else if (range.widening == 0) {
     reduce(element_, reduction_, bytes, payload.data(), other.data(), length);
@@ -161,8 +165,43 @@ Payload MemoryStorage::reduced(std::span<const Partial> partials, uint64_t bytes
                                unsigned widening) const {
   std::byte* to = nullptr;
   Payload payload = Payload::allocate(bytes << widening, to);
-  weft::combine(element_, reduction_, partials, to, widening > 0, bytes);
+  if (headroom_) {
+    using enum Headroom::Form;
+    int ranks = 0;
+    for (const Partial& partial : partials) ranks += partial.ranks;
+    const Headroom::Form narrow = ranks > 1 && ranks < ranks_ ? kPartial : kElement;
+    headroom_.add(partials, to, widening > 0 ? kWide : narrow, bytes);
+  } else {
+    weft::combine(element_, reduction_, partials, to, widening > 0, bytes);
+  }
   return payload;
+}
+
+// In pairs, a receiver does not know how many ranks are in an operand, so even one rank's input is
+// given the form of a partial.
+Payload MemoryStorage::as_partial(Payload operand, Place place, uint64_t bytes) const {
+  if (!headroom_ || !place.is_partial || place.buffer != Buffer::kInput ||
+      memory_.ranks.size() > 1 || headroom_.are_ordinary(operand.data(), bytes)) {
+    return operand;
+  }
+  std::byte* to = nullptr;
+  Payload partial = Payload::allocate(bytes, to);
+  headroom_.add(std::array{Partial{operand.data()}}, to, Headroom::Form::kPartial, bytes);
+  return partial;
+}
+
+void MemoryStorage::add_partials(const Range& range, const Payload& first, Payload second,
+                                 std::byte* to, uint64_t bytes) const {
+  using enum Headroom::Form;
+  const bool is_pair = !range.with.is_none();
+  if (is_pair) {
+    reduce(element_, reduction_, to, first.data(), second.data(), bytes);
+    if (headroom_.are_ordinary(first.data(), bytes) && headroom_.are_ordinary(to, bytes)) return;
+    second = as_partial(std::move(second), range.with, bytes);
+  }
+  const std::array<Partial, 2> both = {{{first.data(), ranks_}, {second.data(), ranks_}}};
+  headroom_.add(std::span(both).first(is_pair ? 2 : 1), to,
+                range.to.is_partial ? kPartial : kElement, bytes);
 }
 
 const std::byte* MemoryStorage::source(Place place) const {

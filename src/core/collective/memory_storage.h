@@ -8,7 +8,7 @@
 
 #include "core/base/result.h"
 #include "core/collective/collective.h"
-#include "core/collective/summation.h"
+#include "core/collective/headroom.h"
 #include "core/transport/storage.h"
 
 namespace weft {
@@ -44,11 +44,14 @@ class MemoryStorage final : public Storage {
   uint64_t saved(int stream) const override { return saved_[stream]; }
 
  private:
-  MemoryStorage(const Collective& collective, int ranks, OperationMemory memory,
+  MemoryStorage(const Collective& collective, const Roster& roster, OperationMemory memory,
                 std::vector<uint64_t> saved);
 
   Payload operand_at(Place place, uint64_t bytes, unsigned widening) const;
   Payload reduced(std::span<const Partial> partials, uint64_t bytes, unsigned widening) const;
+  Payload as_partial(Payload operand, Place place, uint64_t bytes) const;
+  void add_partials(const Range& range, const Payload& first, Payload second, std::byte* to,
+                    uint64_t bytes) const;
   const std::byte* source(Place place) const;
   std::byte* destination(Place place) const;
   const RankMemory& rank_at(Place place) const;
@@ -56,6 +59,7 @@ class MemoryStorage final : public Storage {
   Element element_;
   Reduction reduction_;
   int ranks_;
+  Headroom headroom_;
   OperationMemory memory_;
   std::vector<uint64_t> saved_;  // The shared words are read only once, since they are untrusted.
 };

@@ -21,9 +21,10 @@ struct Place {
   // them; read from kOutput, any.
   static constexpr uint64_t kEveryRank = 0xfff;
 
-  uint64_t offset : 48 = 0;
+  uint64_t offset : 47 = 0;
   uint64_t rank : 12 = 0;  // Among this host's ranks, counted from 0.
   uint64_t widening : 2 = 0;
+  uint64_t is_partial : 1 = 0;  // For reductions in pairs. Terms say so by their ranks.
   Buffer buffer : 2 = Buffer::kNone;
 
   bool is_none() const { return buffer == Buffer::kNone; }

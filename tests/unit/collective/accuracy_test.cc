@@ -184,6 +184,52 @@ TEST(Average, OfIntegersIsTheExactOneRoundedTowardsZero) {
   }
 }
 
+// Every partial of these is exact, so the results must be too. They lie side by side in a slot.
+std::vector<Exact> terms_at_the_ends_of_the_range(Element element, int rank, int ranks) {
+  const Exact greatest = extremes_of(element)[0];
+  const Exact least = extremes_of(element)[2];
+  const Exact large = std::ldexp(1.0L, std::ilogb(greatest));
+  const int sign = rank < ranks / 2 ? -1 : 1;
+  const bool is_last = rank == ranks - 1;
+  return {sign * large,
+          least,
+          rank % 2 == 0 ? large : -large,
+          is_last ? -greatest : 0,
+          large,
+          is_last ? -INFINITY : large,
+          is_last ? NAN : large,
+          -0.0};
+}
+
+TEST(Sum, OverflowsOnlyIfTheTotalDoes) {
+  for (const Element element : kFloats) {
+    for (uint64_t seed = 0; seed < 100; ++seed) {
+      AverageTrial trial(element, seed);
+      trial.collective.reduction = kSum;
+      SCOPED_TRACE(describe(trial.collective, trial.roster) + ", seed " + std::to_string(seed));
+      const int ranks = trial.roster.ranks();
+      std::vector<Bytes> inputs(ranks);
+      std::vector<Exact> sums(
+          buffer_sizes(trial.collective, trial.roster, 0).input_bytes / size_of(element), -0.0L);
+      for (int rank = 0; rank < ranks; ++rank) {
+        const std::vector<Exact> terms = terms_at_the_ends_of_the_range(element, rank, ranks);
+        for (size_t index = 0; index < sums.size(); ++index) {
+          append(element, inputs[rank], terms[index % terms.size()]);
+          sums[index] += terms[index % terms.size()];
+        }
+      }
+      const Bytes result = trial.run(inputs);
+      for (size_t index = 0; index < sums.size(); ++index) {
+        const Exact right = rounded(element, sums[index]);
+        const Exact got = value_at(element, result, index);
+        ASSERT_TRUE(std::isnan(right) ? std::isnan(got)
+                                      : got == right && std::signbit(got) == std::signbit(right))
+            << "element " << index << " is " << got << ", not " << right;
+      }
+    }
+  }
+}
+
 // Planning a ring of this size for every host would take minutes, so this does only its arithmetic.
 TEST(Average, OfEqualValuesIsWithinTheLastPlaceAfterTheLongestRing) {
   constexpr size_t kCount = 64;
@@ -366,10 +412,12 @@ TEST(ShortFloatsByAuto, TakeNoMoreBytesFrom16MiBHoweverLongTheRoundTrip) {
       settings.shape = shape;
       settings.hop_delay = hop;
       const Roster roster = roster_of(first_hosts(59), settings);
-      for (const CollectiveKind kind : {kAllReduce, kReduceScatter}) {
+      for (const auto& [kind, element, reduction] : {std::tuple(kAllReduce, kBfloat16, kAverage),
+                                                     {kAllReduce, kFloat16, kSum},
+                                                     {kReduceScatter, kBfloat16, kAverage}}) {
         const Collective call{.kind = kind,
-                              .element = kBfloat16,
-                              .reduction = kAverage,
+                              .element = element,
+                              .reduction = reduction,
                               .count = divide_up(kSize / 2, kind == kAllReduce ? 1 : 59)};
         for (const HostId host : roster.hosts()) {
           uint64_t sent = 0;

@@ -92,7 +92,7 @@ class TwoLevels {
         roster_(planning.roster),
         builder_(planning.builder),
         rows_(std::move(rows)),
-        widening_(least_widening(planning.collective.element, planning.collective.reduction)),
+        widening_(widening_for_rows(planning.collective)),
         own_partials_(builder_.local_work()),
         own_results_(builder_.local_work()) {
     const int self = roster_.member_at(planning.self);
@@ -292,7 +292,9 @@ class TwoLevels {
 
 void plan_two_levels(const Planning& planning, const Relief& relief) {
   const Grid grid = planning.chooser.choose([&](const Costs& costs) {
-    return Grid::best(planning.roster, relief.hosts, planning.bytes, costs).value();
+    return Grid::best(planning.roster, relief.hosts, planning.bytes, costs,
+                      widening_for_rows(planning.collective))
+        .value();
   });
   TwoLevels levels(planning, seat(planning.roster, relief.hosts, grid));
   levels.plan(cut_into_slices(planning, grid));

@@ -1,0 +1,176 @@
+#include "core/collective/headroom.h"
+
+#include <algorithm>
+#include <array>
+#include <bit>
+#include <limits>
+#include <vector>
+
+#include "core/collective/formats.h"
+
+namespace weft {
+namespace {
+
+// The codes of a partial, which are the bits of a float as a signed integer. A large one stands for
+// a float that has been scaled down by 2^binades.
+template <typename Integer, int kMantissaBits>
+class Codes {
+ public:
+  using Bits = Integer;
+  static constexpr Bits kMinusZero = std::numeric_limits<Bits>::min();
+
+  explicit Codes(int binades)
+      : scaling_(static_cast<Bits>(binades * kBinade)),
+        first_large_(static_cast<Bits>(kInfinity - scaling_ + kBinade)) {}
+
+  static Bits magnitude_of(Bits bits) { return bits & kNan; }
+  bool is_large(Bits bits) const { return magnitude_of(bits) >= first_large_; }
+  bool is_ordinary(Bits bits) const { return magnitude_of(bits) < first_large_ - kBinade; }
+
+  Bits scaled_from(Bits code) const {
+    const Bits magnitude = magnitude_of(code);
+    if (magnitude == kNan) return code;
+    if (magnitude == kCodeOfInfinity) return with_sign_of(code, kInfinity);
+    if (magnitude == kCodeOfGreatest) return with_sign_of(code, kInfinity - 1 - scaling_);
+    return with_sign_of(code, first_large_ - scaling_ + 2 * steps_in(magnitude - first_large_));
+  }
+
+  // `rest` is what the exact sum has beyond `scaled`, and keeps it from being rounded twice.
+  Bits code_for(Bits scaled, Bits rest) const {
+    const Bits magnitude = magnitude_of(scaled);
+    if (magnitude > kInfinity) return kNan;
+    if (magnitude == kInfinity) return with_sign_of(scaled, kCodeOfInfinity);
+    if (magnitude == kInfinity - 1 - scaling_) return with_sign_of(scaled, kCodeOfGreatest);
+    const int64_t excess = magnitude - (first_large_ - scaling_);
+    const bool rounds_up = magnitude_of(rest) == 0 ? (excess & 2) != 0 : (rest < 0) == (scaled < 0);
+    return with_sign_of(scaled, first_large_ + steps_in((excess + (rounds_up ? 1 : 0)) / 2));
+  }
+
+ private:
+  static constexpr Bits kBinade = Bits{1} << kMantissaBits;
+  static constexpr Bits kNan = std::numeric_limits<Bits>::max();
+  static constexpr Bits kInfinity = kNan - kBinade + 1;
+  static constexpr Bits kCodeOfInfinity = kNan - 1;
+  static constexpr Bits kCodeOfGreatest = kNan - 2;
+
+  static Bits with_sign_of(Bits bits, int64_t magnitude) {
+    return static_cast<Bits>((bits & kMinusZero) | magnitude);
+  }
+  int64_t steps_in(int64_t steps) const {
+    return std::min<int64_t>(steps, scaling_ - kBinade / 2 - 1);
+  }
+
+  Bits scaling_;
+  Bits first_large_;
+};
+
+template <typename Visitor>
+auto with_codes(Element element, int binades, Visitor visit) {
+  switch (element) {
+    case Element::kBfloat16:
+      return visit(Codes<int16_t, 7>(binades));
+    case Element::kFloat16:
+      return visit(Codes<int16_t, 10>(binades));
+    case Element::kFloat32:
+      return visit(Codes<int32_t, 23>(binades));
+    default:
+      return visit(Codes<int64_t, 52>(binades));
+  }
+}
+
+bool is_partial(const Partial& operand) {
+  return operand.ranks > 1 && !operand.is_wide;
+}
+
+template <typename Bits>
+std::byte* bytes_of(std::vector<Bits>& numbers) {
+  return std::as_writable_bytes(std::span(numbers)).data();
+}
+
+// An average weighs each operand by its ranks and divides by all of them, with no overflow on the
+// way. That serves here to scale the large numbers up, and their sum down.
+template <typename Coding>
+void add_large(const Coding& codes, Element element, int scale, std::span<const Partial> operands,
+               std::span<std::byte> to, Headroom::Form form) {
+  using Bits = typename Coding::Bits;
+  const size_t count = to.size() / sizeof(Bits);
+  const auto average = [&](std::span<const Partial> terms, std::byte* result,
+                           bool is_wide = false) {
+    combine(element, Reduction::kAverage, terms, result, is_wide, to.size());
+  };
+
+  std::vector<std::vector<Bits>> parts;
+  std::vector<Partial> terms;
+  for (const Partial& operand : operands) {
+    if (!is_partial(operand)) {
+      terms.push_back(operand);
+      continue;
+    }
+    std::vector<Bits>& small_then_large = parts.emplace_back(2 * count, Coding::kMinusZero);
+    for (size_t index = 0; index < count; ++index) {
+      const Bits code = load<Native<Bits>>(operand.bytes + index * sizeof(Bits));
+      const bool is_large = codes.is_large(code);
+      small_then_large[is_large ? count + index : index] =
+          is_large ? codes.scaled_from(code) : code;
+    }
+    terms.push_back({bytes_of(small_then_large)});
+    terms.push_back({bytes_of(small_then_large) + to.size(), scale});
+  }
+  if (form == Headroom::Form::kWide) return average(terms, to.data(), true);
+
+  std::vector<Bits> wide(2 * count);
+  average(terms, bytes_of(wide), true);
+  average(std::array{Partial{bytes_of(wide), 1, true}}, to.data());
+  if (form == Headroom::Form::kElement) return;
+
+  std::vector<Bits> scaled(count);
+  std::vector<Bits> rest(count);
+  average(std::array{Partial{bytes_of(wide), scale, true}}, bytes_of(scaled));
+  average(std::array{Partial{bytes_of(wide), scale + 1, true}, Partial{bytes_of(scaled), -scale}},
+          bytes_of(rest));
+  for (size_t index = 0; index < count; ++index) {
+    std::byte* sum = &to[index * sizeof(Bits)];
+    if (!codes.is_large(load<Native<Bits>>(sum))) continue;
+    store<Native<Bits>>(sum, codes.code_for(scaled[index], rest[index]));
+  }
+}
+
+}  // namespace
+
+Headroom::Headroom(Element element, int most_ranks)
+    : element_(element), binades_(static_cast<int>(std::bit_width(most_ranks - 1U))) {}
+
+bool Headroom::are_ordinary(const std::byte* numbers, size_t bytes) const {
+  return with_codes(element_, binades_, [&]<typename Coding>(const Coding& codes) {
+    using Bits = typename Coding::Bits;
+    bool are_all = false;
+    run_vectorised([&] {
+      Bits greatest = 0;
+#pragma omp simd reduction(max : greatest)
+      for (size_t index = 0; index < bytes / sizeof(Bits); ++index) {
+        const Bits next = Coding::magnitude_of(load<Native<Bits>>(numbers + index * sizeof(Bits)));
+        greatest = next > greatest ? next : greatest;
+      }
+      are_all = codes.is_ordinary(greatest);
+    });
+    return are_all;
+  });
+}
+
+void Headroom::add(std::span<const Partial> operands, std::byte* to, Form form,
+                   size_t bytes) const {
+  // The sum comes first, since it brings the operands into the cache at no further cost.
+  combine(element_, Reduction::kSum, operands, to, form == Form::kWide, bytes);
+  const auto was_read_rightly = [&](const Partial& operand) {
+    return !is_partial(operand) || are_ordinary(operand.bytes, bytes);
+  };
+  if (std::ranges::all_of(operands, was_read_rightly) &&
+      (form != Form::kPartial || are_ordinary(to, bytes))) {
+    return;
+  }
+  with_codes(element_, binades_, [&](const auto& codes) {
+    add_large(codes, element_, 1 << binades_, operands, {to, bytes}, form);
+  });
+}
+
+}  // namespace weft
