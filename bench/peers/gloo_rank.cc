@@ -1,10 +1,11 @@
-// One Gloo rank. Usage: gloo_rank DIR BYTES STEPS RANK SIZE ring|hd ADDRESS INSTANCES
+// One Gloo rank. Usage: gloo_rank DIR BYTES STEPS RANK SIZE ring|ring-apart|hd ADDRESS INSTANCES
 #include <gloo/allreduce.h>
 #include <gloo/allreduce_halving_doubling.h>
 #include <gloo/barrier.h>
 #include <gloo/rendezvous/context.h>
 #include <gloo/rendezvous/file_store.h>
 #include <gloo/transport/tcp/device.h>
+#include <sched.h>
 
 #include <filesystem>
 #include <thread>
@@ -36,18 +37,31 @@ void ring(const std::shared_ptr<gloo::Context>& context, float* data, size_t cou
   gloo::allreduce(options);
 }
 
+// Keeps this thread, and those that it starts, to one of `cores`.
+void take_core(const cpu_set_t& cores, int number) {
+  cpu_set_t one{};
+  for (int core = 0; core < CPU_SETSIZE; ++core) {
+    if (CPU_ISSET(core, &cores) && number-- == 0) CPU_SET(core, &one);
+  }
+  sched_setaffinity(0, sizeof(one), &one);
+}
+
 int main(int argc, char** argv) {
   if (argc != 9) return 2;
   const std::string dir = argv[1], algorithm = argv[6];
   std::vector<float> tensor(std::stoul(argv[2]) / sizeof(float));
   const int steps = std::stoi(argv[3]), rank = std::stoi(argv[4]), size = std::stoi(argv[5]);
 
+  cpu_set_t cores;
+  sched_getaffinity(0, sizeof(cores), &cores);
+  if (algorithm == "ring-apart") take_core(cores, 0);  // For the device's thread.
   const size_t instances = std::stoul(argv[8]);
   std::vector<std::shared_ptr<gloo::Context>> contexts;
   while (contexts.size() < instances) {
     contexts.push_back(connect(dir + "/" + std::to_string(contexts.size()), argv[7], rank, size));
   }
   const std::shared_ptr<gloo::Context> context = contexts.front();
+  if (algorithm == "ring-apart") take_core(cores, 1);
 
   uint32_t tag = 1 << 20;  // Clear of the slots that halving-doubling takes.
   auto barrier = [&] {
@@ -57,14 +71,15 @@ int main(int argc, char** argv) {
   };
   if (algorithm == "hd") {
     gloo::AllreduceHalvingDoubling<float> allreduce(context, {tensor.data()}, tensor.size());
-    run_steps(rank, size, steps, dir, tensor, barrier, [&] { allreduce.run(); });
+    run_steps(rank, size, steps, dir, tensor.data(), tensor.data(), tensor.size(), barrier,
+              [&] { allreduce.run(); });
   } else {
     const auto reduce_part = [&](size_t part) {
       const size_t first = tensor.size() * part / instances;
       const size_t end = tensor.size() * (part + 1) / instances;
       ring(contexts[part], tensor.data() + first, end - first, tag);
     };
-    run_steps(rank, size, steps, dir, tensor, barrier, [&] {
+    run_steps(rank, size, steps, dir, tensor.data(), tensor.data(), tensor.size(), barrier, [&] {
       std::vector<std::thread> others;
       for (size_t part = 1; part < instances; ++part) others.emplace_back(reduce_part, part);
       reduce_part(0);

@@ -29,6 +29,13 @@ def busy_cpu_seconds():
     return (user + nice + system + irq + softirq) / os.sysconf("SC_CLK_TCK")
 
 
+def stolen_seconds(cores: list[int]) -> float:
+    """For how long these cores of a virtual machine have waited for its host's."""
+    lines = (line.split() for line in Path("/proc/stat").read_text().splitlines())
+    names = {f"cpu{core}" for core in cores}
+    return sum(int(words[8]) for words in lines if words[0] in names) / os.sysconf("SC_CLK_TCK")
+
+
 def busy_cores():
     start = busy_cpu_seconds()
     time.sleep(0.5)

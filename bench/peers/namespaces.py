@@ -24,10 +24,11 @@ def towards(node):
 class Fabric:
     """Host h of leaf l has the address 10.<l>.<h within the leaf>.2."""
 
-    def __init__(self, options, policy="weft", lanes=None):
+    def __init__(self, options, policy="weft", lanes=None, arguments=()):
         self.options = options
         self.policy = policy
         self.lanes = lanes
+        self.arguments = arguments  # More for `weft up`.
         self.addresses = [f"10.{leaf}.{index}.2" for leaf in range(options.leaves)
                           for index in range(options.hosts_per_leaf)]
 
@@ -40,8 +41,9 @@ class Fabric:
                 "--fabric", self.directory, "--leaves", options.leaves, "--spines", options.spines,
                 "--hosts-per-leaf", options.hosts_per_leaf, "--link-rate", f"{options.mbps}Mbps",
                 "--policy", self.policy, *["--unshaped"] * options.unshaped,
-                *["--lanes", self.lanes] * bool(self.lanes)]), stdout=subprocess.PIPE))
+                *["--lanes", self.lanes] * bool(self.lanes), *self.arguments]), stdout=subprocess.PIPE))
             stack.callback(launcher.terminate)
+            self.launcher = launcher
             if not launcher.stdout.readline():
                 sys.exit("the fabric did not come up")
             stack.callback(self.stop_processes)

@@ -31,10 +31,13 @@ exec nsenter --net="$(dirname "$0")/$host" unshare --uts sh -c "hostname h$(echo
 """
 
 
+def compile_rank(folder: Path, name: str, *flags: str, compiler: str = "g++") -> None:
+    run(compiler, "-std=c++17", "-O3", "-pthread", HERE / f"{name}.cc", *flags, "-o", folder / name)
+
+
 def compile_ranks(folder):
-    flags = ["-std=c++17", "-O3", "-pthread"]
-    run("g++", *flags, HERE / "gloo_rank.cc", "-lgloo", "-o", folder / "gloo_rank")
-    run("mpicxx", *flags, HERE / "mpi_rank.cc", "-DOMPI_SKIP_MPICXX", "-o", folder / "mpi_rank")
+    compile_rank(folder, "gloo_rank", "-lgloo")
+    compile_rank(folder, "mpi_rank", "-DOMPI_SKIP_MPICXX", compiler="mpicxx")
 
 
 def torch_command(name, fabric, host, arguments):
