@@ -199,11 +199,17 @@ typedef enum weft_type {
   WEFT_FLOAT16 = 3,
   WEFT_INT32 = 4,
   WEFT_INT64 = 5,
-  WEFT_BYTES = 6,             /* Reduced as unsigned 8-bit integers. */
+  WEFT_BYTES = 6, /* Reduced as unsigned 8-bit integers. */
+  WEFT_INT8 = 7,
+  WEFT_INT16 = 8,
+  WEFT_UINT16 = 9,
+  WEFT_UINT32 = 10,
+  WEFT_UINT64 = 11,
+  WEFT_BOOL = 12,             /* Bytes of 0 or 1. Their sum is their "or". */
   WEFT_TYPES_END = 0x7fffffff /* No type. Those of weft_name_type lie below it. */
 } weft_type;
 
-/* For data of a type that is not listed, such as "int8". Gives a type that is counted, moved and
+/* For data of a type that is not listed, such as "int4". Gives a type that is counted, moved and
  * reduced as `base`, but that agrees only with one of the same base and name, so that ranks which
  * differ get WEFT_MISMATCH. It holds for this client's groups. Asking again gives the same. */
 WEFT_API weft_status weft_name_type(weft_client* client, weft_type base, const char* name,
@@ -215,7 +221,13 @@ typedef enum weft_reduction {
   WEFT_AVERAGE = 1,
   WEFT_PRODUCT = 2,
   WEFT_MIN = 3,
-  WEFT_MAX = 4
+  WEFT_MAX = 4,
+  /* Bit by bit, for all but floats. */
+  WEFT_AND = 5,
+  WEFT_OR = 6,
+  WEFT_XOR = 7,
+  /* For floats, by weft_start: the sum of each rank's input times that rank's `factor`. */
+  WEFT_PREMUL_SUM = 8
 } weft_reduction;
 
 typedef enum weft_algorithm {
@@ -258,6 +270,19 @@ WEFT_API weft_status weft_broadcast(weft_group* group, void* buffer, size_t coun
 WEFT_API weft_status weft_alltoall(weft_group* group, const void* input, void* output, size_t count,
                                    weft_type type, weft_request** request);
 
+/* Only the root gets the reduction. The others' `output` may be NULL. */
+WEFT_API weft_status weft_reduce(weft_group* group, const void* input, void* output, size_t count,
+                                 weft_type type, weft_reduction reduction, int root,
+                                 weft_request** request);
+
+/* The root's output is `size` parts of `count`. Part r is rank r's input. */
+WEFT_API weft_status weft_gather(weft_group* group, const void* input, void* output, size_t count,
+                                 weft_type type, int root, weft_request** request);
+
+/* The root's input is `size` parts of `count`. Part r becomes rank r's output. */
+WEFT_API weft_status weft_scatter(weft_group* group, const void* input, void* output, size_t count,
+                                  weft_type type, int root, weft_request** request);
+
 /* Ends on no rank before every rank has started it. */
 WEFT_API weft_status weft_barrier(weft_group* group, weft_request** request);
 
@@ -277,6 +302,9 @@ WEFT_API weft_status weft_receive(weft_group* group, void* output, size_t count,
  * group. It waits only for this host's daemon. */
 WEFT_API weft_status weft_find_sender(weft_group* group, int* from_rank);
 
+/* weft_find_sender sees only tag 0. For other tags, see weft_start. */
+WEFT_API weft_status weft_find_sender_with_tag(weft_group* group, int tag, int* from_rank);
+
 /* For one who has more sends to make than requests, and must start first those that will end.
  * Tells whether the receive that will meet its next send to `to_rank` is known to have started,
  * which may take a second. With `announces` it also promises that send, at the price of a packet,
@@ -284,6 +312,62 @@ WEFT_API weft_status weft_find_sender(weft_group* group, int* from_rank);
  * It waits only for this host's daemon. */
 WEFT_API weft_status weft_offer_send(weft_group* group, int to_rank, int announces,
                                      int* is_awaited);
+
+/* ---- Any collective or message: uneven parts, lists of buffers, tags ----------------------- */
+
+typedef enum weft_kind {
+  WEFT_ALLREDUCE = 0,
+  WEFT_REDUCE_SCATTER = 1,
+  WEFT_ALLGATHER = 2,
+  WEFT_BROADCAST = 3,
+  WEFT_ALLTOALL = 4,
+  WEFT_BARRIER = 5,
+  WEFT_SEND = 6,
+  WEFT_RECEIVE = 7,
+  WEFT_GATHER = 8,
+  WEFT_SCATTER = 9,
+  WEFT_REDUCE = 10
+} weft_kind;
+
+typedef struct weft_buffer {
+  void* data;
+  size_t count; /* Of elements. */
+} weft_buffer;
+
+/* Fill it with zeros, and then set what the kind uses. The rest is ignored. */
+typedef struct weft_call {
+  weft_kind kind;
+  weft_type type;
+
+  /* The input is these buffers end to end, and so is the output. They may be cut anywhere, and
+   * differently on each rank. Only the root has an input in a broadcast or a scatter, and an output
+   * in a gather or a reduce. The root of a broadcast has no output. */
+  const weft_buffer* inputs;
+  size_t num_inputs;
+  const weft_buffer* outputs;
+  size_t num_outputs;
+
+  /* For an input or an output that has a part for each rank: the elements in each part, or NULL if
+   * all are equal. In an all-gather or a reduce-scatter all ranks give the same counts. Otherwise
+   * the two ends of each part must agree. Any that do not get WEFT_MISMATCH. */
+  const size_t* input_counts;
+  const size_t* output_counts;
+
+  weft_reduction reduction;
+  weft_algorithm algorithm;
+  double factor; /* For WEFT_PREMUL_SUM. */
+
+  int rank; /* The root, or the other end of a message. */
+  int tag;  /* 0 or more. A message meets only those with its tag. weft_send's is 0. */
+
+  /* NULL, or any text, such as the tensors' shapes. Ranks that differ in it get WEFT_MISMATCH. */
+  const char* label;
+} weft_call;
+
+/* Starts the call, which is copied with its lists. It meets the same call made by one of the
+ * functions above, except that WEFT_ALLTOALL does not meet weft_alltoall. If `request` is NULL, it
+ * waits for the outcome. */
+WEFT_API weft_status weft_start(weft_group* group, const weft_call* call, weft_request** request);
 
 /* ---- Files --------------------------------------------------------------------------------- */
 

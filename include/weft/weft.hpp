@@ -6,6 +6,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <memory>
+#include <numeric>
 #include <optional>
 #include <stdexcept>
 #include <string>
@@ -32,23 +33,27 @@ inline void check(weft_status status) {
   if (status != WEFT_OK) throw Failure(status, weft_last_error());
 }
 
-// Specialise it for your own 16-bit floats.
-template <typename Element>
-struct TypeOf;
 template <weft_type type>
 using Type = std::integral_constant<weft_type, type>;
-template <>
-struct TypeOf<float> : Type<WEFT_FLOAT32> {};
-template <>
-struct TypeOf<double> : Type<WEFT_FLOAT64> {};
-template <>
-struct TypeOf<int32_t> : Type<WEFT_INT32> {};
-template <>
-struct TypeOf<int64_t> : Type<WEFT_INT64> {};
-template <>
-struct TypeOf<uint8_t> : Type<WEFT_BYTES> {};
-template <>
-struct TypeOf<std::byte> : Type<WEFT_BYTES> {};
+
+namespace detail {
+Type<WEFT_FLOAT32> type_of(const float*);
+Type<WEFT_FLOAT64> type_of(const double*);
+Type<WEFT_INT8> type_of(const int8_t*);
+Type<WEFT_INT16> type_of(const int16_t*);
+Type<WEFT_INT32> type_of(const int32_t*);
+Type<WEFT_INT64> type_of(const int64_t*);
+Type<WEFT_BYTES> type_of(const std::byte*);
+Type<WEFT_BYTES> type_of(const uint8_t*);
+Type<WEFT_UINT16> type_of(const uint16_t*);
+Type<WEFT_UINT32> type_of(const uint32_t*);
+Type<WEFT_UINT64> type_of(const uint64_t*);
+Type<WEFT_BOOL> type_of(const bool*);
+}  // namespace detail
+
+// Specialise it for your own 16-bit floats.
+template <typename Element>
+struct TypeOf : decltype(detail::type_of(std::declval<Element*>())) {};
 
 // An operation in flight. Destroying it waits, since the operation uses the caller's memory, and
 // throws nothing. Client::flush_files, or else the client's end, tells of a file that has failed.
@@ -133,19 +138,114 @@ class Group {
     return Request::of(weft_alltoall, get(), input, output, count, TypeOf<Element>::value);
   }
 
+  template <typename Element>
+  Request reduce(const Element* input, Element* output, size_t count, int root,
+                 weft_reduction reduction = WEFT_SUM) {
+    return Request::of(weft_reduce, get(), input, output, count, TypeOf<Element>::value, reduction,
+                       root);
+  }
+
+  template <typename Element>
+  Request gather(const Element* input, Element* output, size_t count, int root) {
+    return Request::of(weft_gather, get(), input, output, count, TypeOf<Element>::value, root);
+  }
+
+  template <typename Element>
+  Request scatter(const Element* input, Element* output, size_t count, int root) {
+    return Request::of(weft_scatter, get(), input, output, count, TypeOf<Element>::value, root);
+  }
+
+  // The uneven forms take a count for each rank. In a gather or a scatter only the root does.
+  using Counts = std::vector<size_t>;
+
+  template <typename Element>
+  Request alltoallv(const Element* input, const Counts& sent, Element* output,
+                    const Counts& received) {
+    return start(WEFT_ALLTOALL, in_parts(input, sent), in_parts<Element>(output, received));
+  }
+
+  template <typename Element>
+  Request allgatherv(const Element* input, Element* output, const Counts& counts) {
+    const auto whole = in_parts<Element>(output, counts);
+    return start<Element>(WEFT_ALLGATHER, {input, counts[static_cast<size_t>(rank())]}, whole);
+  }
+
+  template <typename Element>
+  Request reduce_scatterv(const Element* input, Element* output, const Counts& counts,
+                          weft_reduction reduction = WEFT_SUM) {
+    const auto whole = in_parts(input, counts);
+    weft_call call{};
+    call.reduction = reduction;
+    return start<Element>(WEFT_REDUCE_SCATTER, whole, {output, counts[static_cast<size_t>(rank())]},
+                          call);
+  }
+
+  template <typename Element>
+  Request gatherv(const Element* input, size_t count, Element* output, const Counts& counts,
+                  int root) {
+    const auto whole = rank() == root ? in_parts<Element>(output, counts) : Tensor<Element>{};
+    return start<Element>(WEFT_GATHER, {input, count}, whole, with_rank(root));
+  }
+
+  template <typename Element>
+  Request scatterv(const Element* input, const Counts& counts, Element* output, size_t count,
+                   int root) {
+    const auto whole = rank() == root ? in_parts(input, counts) : Tensor<Element>{};
+    return start<Element>(WEFT_SCATTER, whole, {output, count}, with_rank(root));
+  }
+
+  Request start(const weft_call& call) { return Request::of(weft_start, get(), &call); }
+
   Request barrier() { return Request::of(weft_barrier, get()); }
 
   template <typename Element>
-  Request send(const Element* input, size_t count, int to_rank) {
-    return Request::of(weft_send, get(), input, count, TypeOf<Element>::value, to_rank);
+  Request send(const Element* input, size_t count, int to_rank, int tag = 0) {
+    return start<Element>(WEFT_SEND, {input, count}, {}, with_rank(to_rank, tag));
   }
 
   template <typename Element>
-  Request receive(Element* output, size_t count, int from_rank) {
-    return Request::of(weft_receive, get(), output, count, TypeOf<Element>::value, from_rank);
+  Request receive(Element* output, size_t count, int from_rank, int tag = 0) {
+    return start<Element>(WEFT_RECEIVE, {}, {output, count}, with_rank(from_rank, tag));
   }
 
  private:
+  template <typename Element>
+  struct Tensor {
+    const Element* data = nullptr;
+    size_t count = 0;
+    const size_t* counts = nullptr;
+  };
+
+  template <typename Element>
+  Tensor<Element> in_parts(const Element* data, const Counts& counts) const {
+    if (counts.size() != static_cast<size_t>(size())) {
+      throw Failure(WEFT_INVALID, "an uneven collective needs one count for each rank");
+    }
+    return {data, std::accumulate(counts.begin(), counts.end(), size_t{0}), counts.data()};
+  }
+
+  static weft_call with_rank(int rank, int tag = 0) {
+    weft_call call{};
+    call.rank = rank;
+    call.tag = tag;
+    return call;
+  }
+
+  template <typename Element>
+  Request start(weft_kind kind, Tensor<Element> input, Tensor<Element> output,
+                weft_call call = {}) {
+    const weft_buffer from{const_cast<Element*>(input.data), input.count};
+    const weft_buffer to{const_cast<Element*>(output.data), output.count};
+    call.kind = kind;
+    call.type = TypeOf<Element>::value;
+    call.inputs = &from;
+    call.outputs = &to;
+    call.num_inputs = call.num_outputs = 1;
+    call.input_counts = input.counts;
+    call.output_counts = output.counts;
+    return start(call);
+  }
+
   std::unique_ptr<weft_group, void (*)(weft_group*)> handle_;
 };
 

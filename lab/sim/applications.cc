@@ -220,7 +220,7 @@ void Applications::complete(const Completion& completion, Instant now) {
   const auto found = running_.find(completion.id);
   WEFT_CHECK(found != running_.end());
   if (const Running& running = found->second; completion.status) {
-    const uint64_t sequence = completion.id.sequence;
+    const Sequence sequence = completion.id.sequence;
     running.member->succeeded[running.participants->own_incarnation()].add(sequence, sequence);
   }
   if (found->second.task->collective.kind == CollectiveKind::kRollCall && !completion.status) {

@@ -70,7 +70,8 @@ void SimulatedHost::work() {
   }
   while (const auto completion = host_->take_completion()) {
     if (completion->superseded_by) {
-      if (resends_) resends_->forget(self_.index(), completion->id.group, completion->id.sequence);
+      if (resends_)
+        resends_->forget(self_.index(), completion->id.group, folded(completion->id.sequence));
       applications_.replan(completion->id, *completion->superseded_by, *host_, now_);
       may_have_packet_ = true;
     } else {
@@ -169,7 +170,8 @@ void SimulatedHost::packet_admitted(const Packet& packet) {
 
 void SimulatedHost::stream_acknowledged(const OperationId& operation, int stream, uint64_t offset) {
   const HostId self = self_.index();
-  if (resends_) resends_->acknowledged({self, operation.group, operation.sequence, stream}, offset);
+  if (resends_)
+    resends_->acknowledged({self, operation.group, folded(operation.sequence), stream}, offset);
   if (context_.watcher != nullptr) {
     context_.watcher->stream_acknowledged(self, operation, stream, offset, now_);
   }
@@ -177,7 +179,8 @@ void SimulatedHost::stream_acknowledged(const OperationId& operation, int stream
 
 void SimulatedHost::stream_started(const OperationId& operation, int stream, uint64_t offset) {
   const HostId self = self_.index();
-  if (resends_) resends_->started({self, operation.group, operation.sequence, stream}, offset);
+  if (resends_)
+    resends_->started({self, operation.group, folded(operation.sequence), stream}, offset);
   if (context_.watcher != nullptr) {
     context_.watcher->stream_started(self, operation, stream, offset, now_);
   }

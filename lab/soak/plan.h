@@ -117,6 +117,9 @@ Plan draw_plan_with_small_costs(uint64_t seed);
 // ones.
 Plan draw_inexact_plan(uint64_t seed);
 
+// A seed's usual or inexact plan, whose calls are made uneven or rooted, and whose sends get tags.
+Plan draw_uneven_plan(uint64_t seed);
+
 // Groups in which some hosts plan by other settings than the rest.
 Plan draw_plan_with_mixed_settings(uint64_t seed, int lanes = 1);
 

@@ -6,6 +6,7 @@
 #include <bit>
 #include <cmath>
 
+#include "core/collective/counts.h"
 #include "lab/sim/inexact_data.h"
 
 namespace weft::soak {
@@ -122,9 +123,12 @@ class Reference {
 std::optional<std::string> find_inaccuracy(const sim::Task& task, int rank,
                                            std::span<const std::byte> output) {
   const Collective& call = task.collective;
-  const uint64_t first = call.kind == CollectiveKind::kReduceScatter ? rank * call.count : 0;
+  const uint64_t size = size_of(call.element);
+  const uint64_t first = call.kind == CollectiveKind::kReduceScatter
+                             ? Parts(call, *task.roster).of(rank).offset / size
+                             : 0;
   Reference reference(task);
-  for (uint64_t index = 0; index < call.count; ++index) {
+  for (uint64_t index = 0; index < output.size() / size; ++index) {
     const uint64_t word = sim::word_at(call.element, output, index);
     if (auto flaw = reference.compare(first + index, word)) return flaw;
   }

@@ -25,6 +25,12 @@ _TYPES = {
     numpy.dtype(numpy.int32): 4,
     numpy.dtype(numpy.int64): 5,
     numpy.dtype(numpy.uint8): _BYTES,
+    numpy.dtype(numpy.int8): 7,
+    numpy.dtype(numpy.int16): 8,
+    numpy.dtype(numpy.uint16): 9,
+    numpy.dtype(numpy.uint32): 10,
+    numpy.dtype(numpy.uint64): 11,
+    numpy.dtype(numpy.bool_): 12,
 }
 
 
@@ -136,8 +142,8 @@ def elements_of(
         return array.size // parts, code if name is None else NamedType(code, name)
     if reduced:
         raise InvalidError(
-            f"{array.dtype} cannot be reduced; convert it to float32, float64, bfloat16, float16, "
-            "int32, int64 or uint8"
+            f"{array.dtype} cannot be reduced; convert it to floats, integers or bools of at most "
+            "64 bits, in this machine's byte order"
         )
     return array.nbytes // parts, NamedType(_BYTES, _name_of(array.dtype))
 

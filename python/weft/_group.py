@@ -1,6 +1,7 @@
 """Groups of ranks, and what they can do together."""
 
 import contextlib
+import math
 import threading
 import time
 from ctypes import byref, c_int, c_void_p
@@ -9,6 +10,7 @@ from typing import TYPE_CHECKING, Callable, Iterator, Literal, Sequence, get_arg
 import numpy
 
 from ._arrays import Array, NamedType, Output, address_of, as_input, elements_of
+from ._calls import Call, Counts, Kind, checked_counts
 from ._errors import OK, PENDING, InvalidError
 from ._library import MOST_REQUESTS, call, create, last_error, library, number, numbers
 from ._request import Request, Result
@@ -17,8 +19,10 @@ if TYPE_CHECKING:
     from ._client import Client
 
 # Both are in the order of their C enumerations.
-Reduction = Literal["sum", "average", "product", "min", "max"]
+Reduction = Literal["sum", "average", "product", "min", "max", "and", "or", "xor"]
 Algorithm = Literal["auto", "ring", "halving-doubling", "auto-fixed"]
+
+_PREMULTIPLIED_SUM = 8
 
 # How long close() waits for calls in other threads. Only a daemon that is down holds one longer.
 _LONGEST_PARTING_SECONDS = 2
@@ -31,12 +35,31 @@ def _code_of(choice: str, choices: object) -> int:
     return names.index(choice)
 
 
+def _reducing(kind: Kind, source: Array, op: Reduction, factor: float | None) -> Call:
+    elements_of(source, reduced=True)  # Refuses a type that Weft can only move.
+    if factor is None:
+        return Call(kind, reduction=_code_of(op, Reduction))
+    if op != "sum":
+        raise InvalidError(f"only a sum takes a factor, and not {op!r}")
+    return Call(kind, reduction=_PREMULTIPLIED_SUM, factor=factor)
+
+
+def _output_for(array: Array, source: Array, out: Array | None, shape: tuple[int, ...]) -> Output:
+    """`source` is the input `array` as the library sees it."""
+    output = Output(numpy.empty(shape, source.dtype) if out is None else out, source.dtype, math.prod(shape))
+    output.spare(array, source)
+    return output
+
+
 class Group:
     """Ranks that work together. Made by Client.join() or Group.subset().
 
     Every rank starts the same collectives in the same order. Each call returns at once, and wait()
     on its request returns the output. Arrays may have any layout, and may overlap. A group fails as
     a whole: after one error from wait(), close it and form another.
+
+    Parts are equal unless there are `counts`, which give the elements in each rank's part. In a sum,
+    each rank's array is first multiplied by that rank's `factor`, if it gives one.
     """
 
     def __init__(self, client: "Client", connection: object, handle: c_void_p) -> None:
@@ -60,6 +83,7 @@ class Group:
         *,
         op: Reduction = "sum",
         algorithm: Algorithm = "auto",
+        factor: float | None = None,
     ) -> Request[Array]:
         """Reduces every rank's array, in place unless `out` is given. All get the same bits.
 
@@ -67,37 +91,74 @@ class Group:
         "auto-fixed" never does.
         """
         source = as_input(array)
-        output = Output(array if out is None else out, source.dtype, source.size)
-        output.spare(array, source)
-        elements = elements_of(source, reduced=True)
-        codes = _code_of(op, Reduction), _code_of(algorithm, Algorithm)
-        return self._start(
-            "weft_allreduce", output.finish, source, output.contiguous, *elements, *codes
-        )
+        output = _output_for(array, source, array if out is None else out, source.shape)
+        described = _reducing(Kind.ALLREDUCE, source, op, factor)
+        described.algorithm = _code_of(algorithm, Algorithm)
+        return self._start_call(described, output.finish, source, output.contiguous)
+
+    def reduce(
+        self,
+        array: Array,
+        root: int,
+        out: Array | None = None,
+        *,
+        op: Reduction = "sum",
+        factor: float | None = None,
+    ) -> Request[Array | None]:
+        """As allreduce(), but only the root gets the result. The others get None."""
+        source = as_input(array)
+        described = _reducing(Kind.REDUCE, source, op, factor)
+        described.rank = number(root)
+        if root != self.rank:
+            return self._start_call(described, lambda: None, source, None)
+        output = _output_for(array, source, array if out is None else out, source.shape)
+        return self._start_call(described, output.finish, source, output.contiguous)
 
     def reduce_scatter(
-        self, array: Array, out: Array | None = None, *, op: Reduction = "sum"
+        self,
+        array: Array,
+        out: Array | None = None,
+        *,
+        op: Reduction = "sum",
+        counts: Counts | None = None,
+        factor: float | None = None,
     ) -> Request[Array]:
-        """`array` is `size` equal parts. Rank r gets the reduction of everyone's part r."""
+        """`array` is `size` parts. Rank r gets the reduction of everyone's part r."""
         source = as_input(array)
-        count, code = elements_of(source, parts=self.size, reduced=True)
-        output = Output(
-            numpy.empty(count, source.dtype) if out is None else out, source.dtype, count
-        )
-        output.spare(array, source)
-        arguments = source, output.contiguous, count, code, _code_of(op, Reduction)
-        return self._start("weft_reduce_scatter", output.finish, *arguments)
+        counts = self._parts_of(source, counts)
+        described = _reducing(Kind.REDUCE_SCATTER, source, op, factor)
+        output = _output_for(array, source, out, (counts[self.rank],))
+        return self._start_call(described, output.finish, source, output.contiguous, counts)
 
-    def allgather(self, array: Array, out: Array | None = None) -> Request[Array]:
-        """Row r of the output is rank r's array."""
+    def allgather(
+        self, array: Array, out: Array | None = None, *, counts: Counts | None = None
+    ) -> Request[Array]:
+        """Row r of the output is rank r's array. With `counts` they lie end to end."""
+        return self._gather(Call(Kind.ALLGATHER), array, out, counts)
+
+    def gather(
+        self, array: Array, root: int, out: Array | None = None, *, counts: Counts | None = None
+    ) -> Request[Array] | Request[None]:
+        """As allgather(), but only the root gets the result, and only it needs `counts`."""
+        described = Call(Kind.GATHER, rank=number(root))
+        if root != self.rank:
+            return self._start_call(described, lambda: None, as_input(array), None)
+        return self._gather(described, array, out, counts)
+
+    def scatter(
+        self, array: Array | None, root: int, out: Array, *, counts: Counts | None = None
+    ) -> Request[Array]:
+        """The root's `array` is `size` parts, of which rank r gets part r. Others give only `out`."""
+        described = Call(Kind.SCATTER, rank=number(root))
+        if root != self.rank:
+            output = Output(out)
+            return self._start_call(described, output.finish, None, output.contiguous)
+        if array is None:
+            raise InvalidError("the root of a scatter must give an array")
         source = as_input(array)
-        if out is None:
-            out = numpy.empty((self.size, *source.shape), source.dtype)
-        output = Output(out, source.dtype, source.size * self.size)
-        output.spare(array, source)
-        return self._start(
-            "weft_allgather", output.finish, source, output.contiguous, *elements_of(source)
-        )
+        counts = self._parts_of(source, counts)
+        output = _output_for(array, source, out, (counts[self.rank],))
+        return self._start_call(described, output.finish, source, output.contiguous, counts)
 
     def broadcast(self, array: Array, root: int) -> Request[Array]:
         """Copies the root's array into every other rank's."""
@@ -109,35 +170,48 @@ class Group:
             "weft_broadcast", output.finish, output.contiguous, *elements_of(array), number(root)
         )
 
-    def alltoall(self, array: Array, out: Array | None = None) -> Request[Array]:
-        """`array` is `size` equal parts. Part r of rank s becomes part s of rank r."""
+    def alltoall(
+        self,
+        array: Array,
+        out: Array | None = None,
+        *,
+        counts: Counts | None = None,
+        out_counts: Counts | None = None,
+    ) -> Request[Array]:
+        """`array` is `size` parts. Part r of rank s becomes part s of rank r.
+
+        If any rank gives `counts` or `out_counts`, each must give at least one of them.
+        """
         source = as_input(array)
-        elements = elements_of(source, parts=self.size)
-        output = Output(numpy.empty_like(source) if out is None else out, source.dtype, source.size)
-        output.spare(array, source)
-        return self._start("weft_alltoall", output.finish, source, output.contiguous, *elements)
+        if counts is None and out_counts is None:
+            elements = elements_of(source, parts=self.size)
+            output = _output_for(array, source, out, source.shape)
+            return self._start("weft_alltoall", output.finish, source, output.contiguous, *elements)
+        sent = self._parts_of(source, counts)
+        received = self._parts_of(source if out is None else out, out_counts)
+        output = _output_for(array, source, out, (sum(received),))
+        return self._start_call(Call(Kind.ALLTOALL), output.finish, source, output.contiguous, sent, received)
 
     def barrier(self) -> Request[None]:
         """Ends on no rank before every rank has started it."""
         return self._start("weft_barrier", lambda: None)
 
-    def send(self, array: Array, to_rank: int) -> Request[None]:
-        """Ends once the receiver holds every byte. Messages between two ranks keep their order."""
-        source = as_input(array)
-        return self._start("weft_send", lambda: None, source, *elements_of(source), number(to_rank))
+    def send(self, array: Array, to_rank: int, *, tag: int = 0) -> Request[None]:
+        """Ends once the receiver holds every byte. Two ranks' messages with one tag keep their order."""
+        described = Call(Kind.SEND, rank=number(to_rank), tag=number(tag))
+        return self._start_call(described, lambda: None, as_input(array), None)
 
-    def receive(self, out: Array, from_rank: int) -> Request[Array]:
+    def receive(self, out: Array, from_rank: int, *, tag: int = 0) -> Request[Array]:
         """Fills `out`, which must have the size and type of what is sent."""
         output = Output(out)
-        return self._start(
-            "weft_receive", output.finish, output.contiguous, *elements_of(out), number(from_rank)
-        )
+        described = Call(Kind.RECEIVE, rank=number(from_rank), tag=number(tag))
+        return self._start_call(described, output.finish, None, output.contiguous)
 
-    def find_sender(self) -> int | None:
+    def find_sender(self, *, tag: int = 0) -> int | None:
         """A rank whose send waits for a receive() that has not been started. They take turns."""
         rank = c_int()
         with self._in_use() as handle:
-            status = library().weft_find_sender(handle, byref(rank))
+            status = library().weft_find_sender_with_tag(handle, number(tag), byref(rank))
         if status not in (OK, PENDING):
             raise last_error(status)
         return rank.value if status == OK else None
@@ -229,16 +303,50 @@ class Group:
         self._connection = None
         self._client._groups.discard(self)
 
+    def _parts_of(self, array: Array, counts: Counts | None) -> list[int]:
+        if counts is not None:
+            return checked_counts(counts, self.size)
+        elements_of(array, parts=self.size)  # Refuses an array that cannot be split evenly.
+        return [array.size // self.size] * self.size
+
+    def _gather(self, described: Call, array: Array, out: Array | None, counts: Counts | None) -> Request[Array]:
+        source = as_input(array)
+        counts = None if counts is None else checked_counts(counts, self.size)
+        output = _output_for(array, source, out, (self.size, *source.shape) if counts is None else (sum(counts),))
+        return self._start_call(described, output.finish, source, output.contiguous, None, counts)
+
+    def _start_call(
+        self,
+        described: Call,
+        finish: Callable[[], Result],
+        source: Array | None,
+        target: Array | None,
+        source_counts: Counts | None = None,
+        target_counts: Counts | None = None,
+    ) -> Request[Result]:
+        arrays = [each for each in (source, target) if each is not None]
+        if source is not None:
+            described.set_inputs([source], source_counts)
+        if target is not None:
+            described.set_outputs([target], target_counts)
+        with self._in_use() as handle:
+            described.type = self._raw(elements_of(arrays[0])[1])
+            return self._request("weft_start", [handle, byref(described)], finish, arrays)
+
     def _start(
         self, function: str, finish: Callable[[], Result], *arguments: Array | NamedType | int
     ) -> Request[Result]:
         with self._in_use() as handle:
-            raw = [self._raw(argument) for argument in arguments]
-            if len(self._unfinished) >= MOST_REQUESTS:
-                for request in list(self._unfinished):  # Some may have been dropped unwaited.
-                    request.done()
-            started = create(function, handle, *raw)
-            return Request(started, finish, (self, self._connection, arguments), self._unfinished)
+            return self._request(function, [handle, *map(self._raw, arguments)], finish, arguments)
+
+    def _request(
+        self, function: str, raw: Sequence[object], finish: Callable[[], Result], kept_alive: object
+    ) -> Request[Result]:
+        if len(self._unfinished) >= MOST_REQUESTS:
+            for request in list(self._unfinished):  # Some may have been dropped unwaited.
+                request.done()
+        started = create(function, *raw)
+        return Request(started, finish, (self, self._connection, kept_alive), self._unfinished)
 
     def _raw(self, argument: Array | NamedType | int) -> int:
         if isinstance(argument, NamedType):

@@ -60,6 +60,11 @@ _SIGNATURES: dict[str, list] = {
     "weft_barrier": [c_int, _HANDLE, _OUT],
     "weft_send": [c_int, _HANDLE, _ARRAY, *_ELEMENTS, c_int, _OUT],
     "weft_receive": [c_int, _HANDLE, _ARRAY, *_ELEMENTS, c_int, _OUT],
+    "weft_start": [c_int, _HANDLE, _ARRAY, _OUT],
+    "weft_reduce": [c_int, _HANDLE, _ARRAY, _ARRAY, *_ELEMENTS, c_int, c_int, _OUT],
+    "weft_gather": [c_int, _HANDLE, _ARRAY, _ARRAY, *_ELEMENTS, c_int, _OUT],
+    "weft_scatter": [c_int, _HANDLE, _ARRAY, _ARRAY, *_ELEMENTS, c_int, _OUT],
+    "weft_find_sender_with_tag": [c_int, _HANDLE, c_int, _OUT],
     "weft_find_sender": [c_int, _HANDLE, _OUT],
     "weft_send_file": [c_int, _HANDLE, c_char_p, c_int, c_char_p, c_char_p, c_double, _OUT],
     "weft_send_file_while": [c_int, _HANDLE, c_char_p, c_int, c_char_p, c_char_p, c_double, GoOn, c_void_p, _OUT],
@@ -106,7 +111,7 @@ def number(value: int) -> int:
     """For a C int, into which ctypes would silently cut anything larger."""
     value = operator.index(value)
     if c_int(value).value != value:
-        raise InvalidError(f"{value} is too large to be a rank or a host")
+        raise InvalidError(f"{value} is too large to be a rank, a host or a tag")
     return value
 
 

@@ -34,8 +34,8 @@ struct weft_client {
 
 namespace {
 
-static_assert(static_cast<int>(Element::kByte) == WEFT_BYTES);
-static_assert(static_cast<int>(Reduction::kMax) == WEFT_MAX);
+static_assert(static_cast<int>(Element::kBool) == WEFT_BOOL);
+static_assert(static_cast<int>(Reduction::kXor) == WEFT_XOR);
 static_assert(static_cast<int>(Algorithm::kAutoFixed) == WEFT_AUTO_FIXED);
 static_assert(static_cast<int>(Algorithm::kRecursiveDoubling) == WEFT_RECURSIVE_DOUBLING);
 static_assert(static_cast<int>(Algorithm::kCirculant) == WEFT_CIRCULANT);
@@ -108,12 +108,6 @@ Result<HostId> to_host(int host, const Client& client) {
                  client.shape().hosts() - 1);
 }
 
-// Too large a value must stay wrong when it is narrowed.
-template <typename Narrow>
-Narrow narrow(int value) {
-  return static_cast<Narrow>(value >= 0 && value < 0xff ? value : 0xff);
-}
-
 Status hand_over(Client& client, const Result<Operation*>& operation, weft_request** request) {
   if (!operation) return operation.error();
   if (request != nullptr) {
@@ -133,13 +127,49 @@ weft_status await_outcome(weft_request* request, double seconds, Client::Outcome
   return has_ended ? status : WEFT_PENDING;
 }
 
-weft_status start(weft_group* group, Client::Call call, weft_type type, weft_request** request) {
-  return with_client(client_of(group), [&](Client& client) {
-    const NamedType* const named = type >= NamedTypes::kFirst ? client.find_type(type) : nullptr;
-    call.collective.element = named != nullptr ? named->element : narrow<Element>(type);
-    if (named != nullptr) call.type_name = named->name;
-    return hand_over(client, client.start(group->membership, call), request);
+NamedType look_up(Client& client, weft_type type) {
+  const NamedType* const named = type >= NamedTypes::kFirst ? client.find_type(type) : nullptr;
+  return named != nullptr ? *named : NamedType{narrow<Element>(type)};
+}
+
+// What the calls with one count have in common.
+struct PlainCall {
+  Collective collective;
+  const void* input = nullptr;
+  void* output = nullptr;
+  bool receives = false;
+};
+
+weft_status start(weft_group* group, PlainCall plain, weft_type type, weft_request** request) {
+  return with_client(client_of(group), [&](Client& client) -> Status {
+    if (static_cast<int>(plain.collective.reduction) == WEFT_PREMUL_SUM) {
+      return invalid("a premultiplied sum needs its factor: use weft_start");
+    }
+    NamedType named = look_up(client, type);
+    plain.collective.element = named.element;
+    Result<Call> call = make_call(std::move(plain.collective), plain.input, plain.output,
+                                  plain.receives, *group->membership);
+    if (!call) return call.error();
+    call->type_name = std::move(named.name);
+    return hand_over(client, client.start(group->membership, *call), request);
   });
+}
+
+// For a gather or a scatter, of which the root has a part for each rank.
+weft_status start_rooted(weft_group* group, weft_kind kind, const void* input, void* output,
+                         size_t count, weft_type type, int root, weft_request** request) {
+  weft_buffer from{const_cast<void*>(input), count};
+  weft_buffer to{output, count};
+  size_t& whole = (kind == WEFT_GATHER ? to : from).count;
+  if (__builtin_mul_overflow(count, weft_group_size(group), &whole)) whole = SIZE_MAX;
+  const weft_call call{.kind = kind,
+                       .type = type,
+                       .inputs = &from,
+                       .num_inputs = 1,
+                       .outputs = &to,
+                       .num_outputs = 1,
+                       .rank = root};
+  return weft_start(group, &call, request);
 }
 
 template <typename Search>
@@ -510,6 +540,33 @@ weft_status weft_alltoall(weft_group* group, const void* input, void* output, si
   return start(group, {collective, input, output}, type, request);
 }
 
+weft_status weft_reduce(weft_group* group, const void* input, void* output, size_t count,
+                        weft_type type, weft_reduction reduction, int root,
+                        weft_request** request) {
+  Collective collective = collective_of(CollectiveKind::kReduce, count, reduction);
+  collective.root = root;
+  return start(group, {collective, input, output}, type, request);
+}
+
+weft_status weft_gather(weft_group* group, const void* input, void* output, size_t count,
+                        weft_type type, int root, weft_request** request) {
+  return start_rooted(group, WEFT_GATHER, input, output, count, type, root, request);
+}
+
+weft_status weft_scatter(weft_group* group, const void* input, void* output, size_t count,
+                         weft_type type, int root, weft_request** request) {
+  return start_rooted(group, WEFT_SCATTER, input, output, count, type, root, request);
+}
+
+weft_status weft_start(weft_group* group, const weft_call* call, weft_request** request) {
+  return with_client(client_of(group), [&](Client& client) -> Status {
+    if (call == nullptr) return invalid("weft_start was given a null call");
+    const Result<Call> made = make_call(*call, look_up(client, call->type), *group->membership);
+    if (!made) return made.error();
+    return hand_over(client, client.start(group->membership, *made), request);
+  });
+}
+
 weft_status weft_barrier(weft_group* group, weft_request** request) {
   return start(group, {Collective{.kind = CollectiveKind::kBarrier}}, WEFT_FLOAT32, request);
 }
@@ -527,8 +584,14 @@ weft_status weft_receive(weft_group* group, void* output, size_t count, weft_typ
 }
 
 weft_status weft_find_sender(weft_group* group, int* from_rank) {
-  return find(client_of(group), from_rank,
-              [&](Client& client) { return client.find_sender(*group->membership); });
+  return weft_find_sender_with_tag(group, 0, from_rank);
+}
+
+weft_status weft_find_sender_with_tag(weft_group* group, int tag, int* from_rank) {
+  return find(client_of(group), from_rank, [&](Client& client) -> Result<int> {
+    if (tag < 0) return invalid("a tag is 0 or more, not {}", tag);
+    return client.find_sender(*group->membership, tag);
+  });
 }
 
 weft_status weft_offer_send(weft_group* group, int to_rank, int announces, int* is_awaited) {

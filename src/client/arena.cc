@@ -176,7 +176,7 @@ Status Arena::free(void* buffer) {
   return {};
 }
 
-Result<std::optional<Extent>> Arena::pin(const void* pointer, uint64_t bytes) {
+Result<std::optional<Extent>> Arena::find(const void* pointer, uint64_t bytes) const {
   const uint64_t offset =
       reinterpret_cast<uintptr_t>(pointer) - reinterpret_cast<uintptr_t>(memory_->base());
   if (offset >= kClientMemoryBytes) return std::optional<Extent>();
@@ -190,8 +190,13 @@ Result<std::optional<Extent>> Arena::pin(const void* pointer, uint64_t bytes) {
                  fmt::format("this operation needs a buffer of {} bytes, and was given one of {}",
                              bytes, room)};
   }
-  ++block.pins;
   return std::optional(Extent{offset, bytes});
+}
+
+Result<std::optional<Extent>> Arena::pin(const void* pointer, uint64_t bytes) {
+  Result<std::optional<Extent>> found = find(pointer, bytes);
+  if (found && *found) ++std::prev(blocks_.upper_bound((*found)->offset))->second.pins;
+  return found;
 }
 
 void Arena::unpin(Extent extent) {

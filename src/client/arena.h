@@ -30,8 +30,10 @@ class Arena {
   Result<void*> allocate(uint64_t bytes);
   Status free(void* buffer);
 
-  // Where these bytes lie, or nothing if they are ordinary memory. Until unpinned, their buffer
-  // cannot be freed.
+  // Where these bytes lie, or nothing if they are ordinary memory.
+  Result<std::optional<Extent>> find(const void* pointer, uint64_t bytes) const;
+
+  // The same, and until they are unpinned their buffer cannot be freed.
   Result<std::optional<Extent>> pin(const void* pointer, uint64_t bytes);
   void unpin(Extent extent);
 

@@ -88,23 +88,6 @@ uint32_t to_milliseconds(Duration duration) {
   return static_cast<uint32_t>(std::chrono::ceil<std::chrono::milliseconds>(duration).count());
 }
 
-Result<BufferSizes> check(const Client::Call& call, const Membership& membership) {
-  const Collective& collective = call.collective;
-  if (Status valid = validate(collective, membership.roster); !valid) return valid.error();
-  BufferSizes sizes = buffer_sizes(collective, membership.roster, membership.rank);
-  if (collective.kind == CollectiveKind::kSend) {
-    (call.receives ? sizes.input_bytes : sizes.output_bytes) = 0;
-  }
-  const bool is_broadcast_root =
-      collective.kind == CollectiveKind::kBroadcast && collective.root == membership.rank;
-  if ((sizes.input_bytes > 0 && call.input == nullptr) ||
-      (sizes.output_bytes > 0 && call.output == nullptr && !is_broadcast_root)) {
-    return Error{ErrorCode::kInvalid, fmt::format("\"{}\" was given a null buffer",
-                                                  describe(collective, membership.roster))};
-  }
-  return sizes;
-}
-
 }  // namespace
 
 std::string encode_join(const Membership& membership, uint32_t slot) {
@@ -304,13 +287,10 @@ void Client::release_if_unused(Membership& membership) {
 }
 
 Result<Operation*> Client::start(const std::shared_ptr<Membership>& membership, const Call& call) {
-  const Result<BufferSizes> sizes = check(call, *membership);
-  if (!sizes) return sizes.error();
-
   std::unique_lock lock(mutex_);
   if (membership->failure) return *membership->failure;
   Loan loan;
-  Status status = arrange(loan, *membership, call, *sizes);
+  Status status = arrange(loan, *membership, call);
   lock.unlock();
   if (status) status = loan.stage_input(arena_);
   lock.lock();
@@ -318,13 +298,9 @@ Result<Operation*> Client::start(const std::shared_ptr<Membership>& membership, 
   return submit(membership, call, loan, status);
 }
 
-Status Client::arrange(Loan& loan, const Membership& membership, const Call& call,
-                       BufferSizes sizes) {
-  const bool lends_workspace = call.collective.kind == CollectiveKind::kSend ||
-                               membership.roster.local_index_of(membership.rank) == 0;
-  return loan.arrange(
-      arena_, call.input, call.output, sizes,
-      lends_workspace ? workspace_bytes(call.collective, membership.roster, sizes, welcome_) : 0);
+Status Client::arrange(Loan& loan, const Membership& membership, const Call& call) {
+  const Status pinned = loan.pin(arena_, call);
+  return pinned ? loan.arrange(arena_, call, membership, welcome_) : pinned;
 }
 
 Status Client::open_group(const std::shared_ptr<Membership>& membership, const Call& call) {
@@ -335,12 +311,11 @@ Status Client::open_group(const std::shared_ptr<Membership>& membership, const C
   // If the call itself were then refused, the roll call would wait alone and fail the group.
   if (const Status room = check_room_for(2); !room) return room;
   const Roster& roster = membership->roster;
-  const std::vector<Incarnation> answer =
+  std::vector<Incarnation> answer =
       answer_to_roll_call(roster, membership->rank, membership->incarnation);
-  const Call roll_call{.collective = roll_call_of(roster), .input = answer.data()};
+  const Call roll_call = make_roll_call(*membership, answer);
   Loan loan;
-  Status status = arrange(loan, *membership, roll_call,
-                          buffer_sizes(roll_call.collective, roster, membership->rank));
+  Status status = arrange(loan, *membership, roll_call);
   if (status) status = loan.stage_input(arena_);
   const Result<Operation*> submitted = submit(membership, roll_call, loan, status);
   if (!submitted) return submitted.error();
@@ -375,18 +350,14 @@ Result<Operation*> Client::submit(const std::shared_ptr<Membership>& membership,
     return taken;
   }
   Operation& operation = **taken;
-  const Submit message{.slot = operation.slot,
-                       .member = membership->number,
-                       .number = started,
-                       .timeout_ms = to_milliseconds(membership->timeout),
-                       .receives = call.receives,
-                       .collective = collective,
-                       .input = loan.input(),
-                       .output = loan.output(),
-                       .workspace = loan.workspace(),
-                       .peers = membership->peers,
-                       .incarnation = membership->incarnation,
-                       .weight = membership->weight};
+  Submit message = loan.submission_of(call);
+  message.slot = operation.slot;
+  message.member = membership->number;
+  message.number = started;
+  message.timeout_ms = to_milliseconds(membership->timeout);
+  message.peers = membership->peers;
+  message.incarnation = membership->incarnation;
+  message.weight = membership->weight;
   operation.membership = membership;
   operation.sequence = sequence_of(collective, message.number);
   operation.loan = loan;
@@ -438,8 +409,8 @@ Result<int> Client::find_host(std::string_view name, Duration timeout) {
                            name_, name, to_seconds(timeout))};
 }
 
-Result<int> Client::find_sender(const Membership& membership) {
-  return ask(FindSender{.member = membership.number}, timeout_of(membership));
+Result<int> Client::find_sender(const Membership& membership, uint32_t tag) {
+  return ask(FindSender{.member = membership.number, .tag = tag}, timeout_of(membership));
 }
 
 Result<bool> Client::has_left(const Membership& membership, int rank) {

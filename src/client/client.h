@@ -58,13 +58,6 @@ class Client {
   void abort(Membership& membership, const Error& error);
   void leave(Membership& membership);
 
-  struct Call {
-    Collective collective;
-    const void* input = nullptr;
-    void* output = nullptr;
-    bool receives = false;  // For kSend.
-    std::string_view type_name;
-  };
   Result<Operation*> start(const std::shared_ptr<Membership>& membership, const Call& call);
 
   // Reads the whole file first, and gives up if `go_on`, which it asks now and then, says no.
@@ -82,7 +75,7 @@ class Client {
   // These wait for the daemon's answer: a host or a rank, or -1 if there is none yet.
   Result<int> find_caller(const GroupKey& key, Duration timeout);
   Result<int> find_host(std::string_view name, Duration timeout);
-  Result<int> find_sender(const Membership& membership);
+  Result<int> find_sender(const Membership& membership, uint32_t tag);
 
   Result<bool> has_left(const Membership& membership, int rank);
   Result<bool> offer_send(Membership& membership, int receiver, bool announces);
@@ -112,7 +105,7 @@ class Client {
   void report_lost_sends_at_exit();
 
   // All of these need the lock.
-  Status arrange(Loan& loan, const Membership& membership, const Call& call, BufferSizes sizes);
+  Status arrange(Loan& loan, const Membership& membership, const Call& call);
   Status open_group(const std::shared_ptr<Membership>& membership, const Call& call);
   void release_roll_calls();
   Result<Operation*> submit(const std::shared_ptr<Membership>& membership, const Call& call,

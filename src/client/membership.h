@@ -28,7 +28,7 @@ struct Membership {
   // Under the client's lock.
   Duration timeout{};
   bool is_admitted = false;
-  std::map<uint64_t, uint64_t> operations_started;  // By the first sequence of each space.
+  std::map<Sequence, uint64_t> operations_started;  // By the first sequence of each space.
   Weight weight = kDefaultWeight;
   Successes succeeded;
   std::optional<Error> failure;

@@ -11,8 +11,9 @@ namespace {
 
 constexpr size_t kMostTypes = 1 << 20;
 
-// What cannot be sent as it is ends in a hash of the whole, so that different names stay different.
-std::string shortened(std::string_view name) {
+}  // namespace
+
+std::string shorten_type_name(std::string_view name) {
   if (is_type_name(name)) return std::string(name);
   const std::string hash = fmt::format("#{:016x}", hash_of(name));
   std::string start(name.substr(0, kLongestTypeName - hash.size()));
@@ -20,10 +21,8 @@ std::string shortened(std::string_view name) {
   return start + hash;
 }
 
-}  // namespace
-
 Result<int> NamedTypes::number_of(Element element, std::string_view name) {
-  NamedType type{element, shortened(name)};
+  NamedType type{element, shorten_type_name(name)};
   if (const auto known = numbers_.find(type); known != numbers_.end()) return known->second;
   if (types_.size() == kMostTypes) return invalid("a client may name only {} types", kMostTypes);
   const int number = kFirst + static_cast<int>(types_.size());

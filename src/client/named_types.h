@@ -18,6 +18,9 @@ struct NamedType {
   auto operator<=>(const NamedType&) const = default;
 };
 
+// What cannot be sent as it is ends in a hash of the whole, so that different names stay different.
+std::string shorten_type_name(std::string_view name);
+
 // The numbers that a client has given to named types. They mean nothing to other clients.
 class NamedTypes {
  public:

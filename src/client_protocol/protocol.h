@@ -8,6 +8,7 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <tuple>
 #include <type_traits>
 
 #include "core/collective/collective.h"
@@ -21,7 +22,7 @@
 // A message is one of the structures below, then a tail whose meaning each describes.
 namespace weft::clients {
 
-inline constexpr uint32_t kProtocolVersion = 4;
+inline constexpr uint32_t kProtocolVersion = 5;
 inline constexpr int kMostRanks = 1 << kRankBits;
 inline constexpr size_t kLongestMessage = kMostRanks * sizeof(HostId) + 256;
 inline constexpr size_t kLongestJobName = 64;
@@ -127,8 +128,8 @@ struct Recall {
   MessageKind kind = MessageKind::kRecall;
   GroupKey key{};
   Incarnation incarnation = 0;  // As their slots named it.
-  uint64_t first_sequence = 0;
-  uint64_t last_sequence = 0;
+  Sequence first_sequence = 0;
+  Sequence last_sequence = 0;
 };
 
 // One rank's part in an operation. Sent again, unchanged, to a restarted daemon.
@@ -147,6 +148,17 @@ struct Submit {
   Extent peers;      // The other ranks' incarnations. The same for all this rank's operations.
   Incarnation incarnation = 0;
   int64_t weight = kDefaultWeight;
+  Extent counts;  // The collective's lists, which may be longer than any message: pack_counts().
+  double factor = 1;  // As in RankMemory.
+
+  // What the message holds, in its order.
+  static auto fields_of(auto& self) {
+    auto& call = self.collective;
+    return std::tie(self.kind, self.slot, self.member, self.number, self.timeout_ms, self.receives,
+                    call.kind, call.algorithm, call.element, call.reduction, call.tag, call.count,
+                    call.root, call.peer, self.input, self.output, self.workspace, self.peers,
+                    self.incarnation, self.weight, self.counts, self.factor);
+  }
 };
 
 // Tail: the error's message.
@@ -190,6 +202,7 @@ struct FindSender {
   MessageKind kind = MessageKind::kFindSender;
   uint32_t slot = 0;
   MemberNumber member = 0;
+  uint64_t tag = 0;
 };
 
 // As the tail of FindSender, asks instead whether this rank has left.
@@ -229,15 +242,18 @@ constexpr uint64_t most_operations(const Collective& collective) {
                                                   : kFirstSendSequence;
 }
 
-constexpr uint64_t sequence_of(const Collective& collective, uint64_t number) {
+constexpr Sequence sequence_of(const Collective& collective, uint64_t number) {
   if (collective.kind != CollectiveKind::kSend) return number;
   const uint64_t pair = static_cast<uint64_t>(collective.root) * kMostRanks + collective.peer;
-  return kFirstSendSequence | pair << kSendNumberBits | number;
+  return with_tag(kFirstSendSequence | pair << kSendNumberBits | number, collective.tag);
 }
 
-// The rank that sends in the operation with this sequence, if it is a send to `receiver`.
-constexpr std::optional<int> sender_in(uint64_t sequence, int receiver) {
-  if (sequence < kFirstSendSequence || receiving_rank(sequence) != receiver) return {};
+// The rank that sends in the operation with this sequence, if it is a send to `receiver` with
+// `tag`.
+constexpr std::optional<int> sender_in(Sequence sequence, int receiver, uint32_t tag) {
+  if (sequence < kFirstSendSequence || tag_of(sequence) != tag ||
+      receiving_rank(sequence) != receiver)
+    return {};
   return sending_rank(sequence);
 }
 
@@ -255,6 +271,31 @@ std::optional<Message> take(std::string_view& bytes) {
   Message message;
   std::memcpy(static_cast<void*>(&message), bytes.data(), sizeof message);
   bytes.remove_prefix(sizeof message);
+  return message;
+}
+
+template <>
+inline std::string encode(const Submit& message, std::string_view tail) {
+  std::string bytes;
+  bytes.reserve(sizeof message + tail.size());
+  const auto put = [&](const auto&... field) {
+    (bytes.append(reinterpret_cast<const char*>(&field), sizeof field), ...);
+  };
+  std::apply(put, Submit::fields_of(message));
+  bytes.append(tail);
+  return bytes;
+}
+
+template <>
+inline std::optional<Submit> take(std::string_view& bytes) {
+  const auto get = [&]<typename Field>(Field& field) {
+    const std::optional<Field> taken = take<Field>(bytes);
+    if (taken) field = *taken;
+    return taken.has_value();
+  };
+  Submit message;
+  const auto get_all = [&](auto&... field) { return (get(field) && ...); };
+  if (!std::apply(get_all, Submit::fields_of(message))) return std::nullopt;
   return message;
 }
 

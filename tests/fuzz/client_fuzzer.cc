@@ -36,7 +36,7 @@ Extent extent(Input& input) {
   return extent;
 }
 
-std::string any_submit(Input& input) {
+Submit any_submit(Input& input) {
   Submit submit{.slot = usually_below<uint32_t>(8, input),
                 .member = input.below(2),
                 .number = usually_below<uint64_t>(2, input),
@@ -52,7 +52,23 @@ std::string any_submit(Input& input) {
   for (Extent* each : {&submit.input, &submit.output, &submit.workspace, &submit.peers})
     *each = extent(input);
   submit.incarnation = mix(input.below(4), 1);
-  return encode(submit, encode(Finish::kAlone));
+  return submit;
+}
+
+// Its counts lie at the start of the buffers, which hold small numbers until they are written.
+Submit any_uneven_submit(Input& input) {
+  using enum CollectiveKind;
+  constexpr std::array kKinds = {kUnevenAllToAll, kUnevenGather, kUnevenScatter, kAllGather,
+                                 kReduceScatter,  kReduce,       kSend};
+  Submit submit = any_submit(input);
+  submit.collective.kind = kKinds[input.below(kKinds.size())];
+  submit.collective.element = usually_below<Element>(13, input);
+  submit.collective.reduction = usually_below<Reduction>(8, input);
+  submit.collective.tag = usually_below<int>(2, input);
+  submit.counts = {kBuffersStart + 4 * input.below(16),
+                   sizeof(uint64_t) * usually_below<uint64_t>(7, input)};
+  submit.factor = static_cast<double>(input.below(3));
+  return submit;
 }
 
 std::string any_message(Input& input) {
@@ -79,8 +95,11 @@ std::string any_message(Input& input) {
     case 4:
       return encode(static_cast<uint32_t>(MessageKind::kHello) + uint32_t{input.number<uint8_t>()},
                     input.text(input.below(40)));
+    case 14:
+    case 15:
+      return encode(any_uneven_submit(input), encode(Finish::kAlone));
     default:
-      return any_submit(input);
+      return encode(any_submit(input), encode(Finish::kAlone));
   }
 }
 
@@ -93,6 +112,8 @@ class Client {
     session_.emplace(Descriptor(ends[1]), user, services);
     WEFT_CHECK(ftruncate(memory_.get(), kClientMemoryBytes) == 0);
     WEFT_CHECK(fcntl(memory_.get(), F_ADD_SEALS, F_SEAL_SHRINK) == 0);
+    constexpr std::array<uint64_t, 14> kCounts = {3, 3, 3, 3, 0, 90, 0, 90, 1, 0, 0, 0, 7, 7};
+    std::ignore = pwrite(memory_.get(), kCounts.data(), sizeof kCounts, kBuffersStart);
     WEFT_CHECK(say(encode(Hello{}), now, Descriptor(dup(memory_.get()))));
   }
 

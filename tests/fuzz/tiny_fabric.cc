@@ -11,7 +11,7 @@ namespace {
 
 constexpr Shape kShape{.leaves = 2, .spines = 2, .hosts_per_leaf = 2};
 constexpr std::array<HostId, 4> kRing{0, 2, 1, 3};
-constexpr Collective kSum{.algorithm = Algorithm::kRing, .element = Element::kInt32, .count = 501};
+const Collective kSum{.algorithm = Algorithm::kRing, .element = Element::kInt32, .count = 501};
 constexpr GroupId kGroup = 77;
 constexpr HostId kFileSender = 0;
 constexpr HostId kFileReceiver = 3;

@@ -11,7 +11,7 @@ from fabrics import PATIENCE, wait_for
 FINISH_ALONE = 0
 WELCOME, HELLO, REFUSAL, PING, JOIN, RECALL, SUBMIT, ABORT, LEAVE, FILE, FIND_CALLER = range(
     0x77656674 - 1, 0x77656674 + 10)
-VERSION = 4
+VERSION = 5
 NO_SLOT = 0xffffffff
 INCARNATION, WEIGHT = 0x1234567890, 16
 MEMORY_BYTES = 64 << 30
@@ -87,8 +87,9 @@ def join(key, rank, hosts, slot=0, member=1):
 def submit(count, slot=1, member=1, number=0, kind=0, root=0, peer=0, receives=0, extents=None, timeout_ms=100_000):
     """By default an all-reduce of `count` int32."""
     extents = extents or (INPUT, 4 * count, OUTPUT, 4 * count, WORKSPACE, 4 << 20)
-    return struct.pack("IIQQIIBBBBQii10QB", SUBMIT, slot, member, number, timeout_ms, receives, kind, 0, 4,
-                       0, count, root, peer, *extents, PEERS, 1 << 19, INCARNATION, WEIGHT, FINISH_ALONE)
+    tag, counts, factor = 0, (0, 0), 1.0
+    return struct.pack("=IIQQIIBBBBiQii12QdB", SUBMIT, slot, member, number, timeout_ms, receives, kind, 0, 4, 0, tag,
+                       count, root, peer, *extents, PEERS, 1 << 19, INCARNATION, WEIGHT, *counts, factor, FINISH_ALONE)
 
 
 def file_order(receiver, name, slot=1):

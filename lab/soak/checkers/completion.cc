@@ -113,7 +113,10 @@ class Completes final : public Checker {
       for (size_t position = 0; position < calls.size(); ++position) {
         const sim::Task& task = *session.tasks[position];
         const Roster& roster = *task.roster;
-        if (describe(calls[position], roster) == describe(task.collective, roster)) continue;
+        if (describe(calls[position], roster) == describe(task.collective, roster) &&
+            calls[position].pair_counts == task.collective.pair_counts) {
+          continue;
+        }
         for (const HostId host : roster.hosts()) hosts.insert(NodeId::host(host));
       }
     }

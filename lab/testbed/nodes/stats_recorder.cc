@@ -82,7 +82,7 @@ void StatsRecorder::link_changed(const LinkState& state, Instant now) {
 
 // Streams that share a place evict each other, so a resend may go uncounted, but none is invented.
 AckedOffset& StatsRecorder::acked_offset_of(const OperationId& operation, int stream) {
-  const uint64_t name = mix(operation.group, operation.sequence) + stream;
+  const uint64_t name = mix(operation.group, folded(operation.sequence)) + stream;
   AckedOffset& acked = stats_.acked_offsets[name % stats_.acked_offsets.size()];
   if (acked.stream != name) acked = {name, 0};
   return acked;

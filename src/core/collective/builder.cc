@@ -45,7 +45,12 @@ uint64_t Builder::append(std::vector<Stream>& streams, StreamIndex& index,
   if (channel.index < 0) {
     const auto [entry, is_new] = index.try_emplace({channel.peer, channel.ordinal}, streams.size());
     channel.index = entry->second;
-    if (is_new) streams.push_back({.peer = channel.peer, .ordinal = channel.ordinal});
+    if (is_new) {
+      streams.push_back({.peer = channel.peer,
+                         .ordinal = channel.ordinal,
+                         .lane = channel.lane,
+                         .layout = channel.digest});
+    }
   }
   if (stripes_.lanes > 1) {
     origins.resize(streams.size());

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <map>
+#include <utility>
 
 #include "core/collective/slicing.h"
 
@@ -21,6 +22,10 @@ struct Channel {
   HostId peer = 0;
   uint16_t ordinal = 0;
   int index = -1;
+
+  // After Builder::plan_by_pairs().
+  uint8_t lane = 0;
+  uint64_t digest = 0;  // Of the counts that the two ends must have alike.
 };
 struct Outlet : Channel {};
 struct Inlet : Channel {};
@@ -41,6 +46,13 @@ class Builder {
   int lanes() const { return stripes_.lanes; }
   const Stripes& stripes() const { return stripes_; }
   void set_stripe_bytes(uint64_t bytes) { stripes_.bytes = bytes; }
+
+  // For a plan whose sizes only the two ends of each stream know. It gives each a lane by itself,
+  // and the stripes that this returns are not applied.
+  Stripes plan_by_pairs() {
+    schedule_.has_pair_counts = true;
+    return std::exchange(stripes_, {});
+  }
 
   // Whether any bytes have been planned to go there, or to come from there.
   bool sends_to(HostId peer) const { return has_stream_with(outgoing_index_, peer); }

@@ -8,14 +8,19 @@
 #include <utility>
 
 #include "core/base/invalid.h"
+#include "core/collective/counts.h"
 #include "core/collective/operations/operations.h"
 #include "core/collective/relief_choice.h"
 
 namespace weft {
 namespace {
 
-// How many times Collective::count a buffer holds, and for which ranks.
+// How many parts a buffer holds, and for which ranks.
 enum class Share { kNothing, kOne, kOneAtRoot, kOneAtPeer, kAll, kAllAtRoot };
+
+constexpr bool is_at_root(Share share) {
+  return share == Share::kOneAtRoot || share == Share::kAllAtRoot;
+}
 
 struct KindTraits {
   std::string_view name;
@@ -24,12 +29,12 @@ struct KindTraits {
   void (*plan)(const Planning&);
   bool reduces = false;
 
-  bool has_root() const { return input == Share::kOneAtRoot || output == Share::kAllAtRoot; }
+  bool has_root() const { return is_at_root(input) || is_at_root(output); }
   bool has_peer() const { return output == Share::kOneAtPeer; }
 };
 
 // In the order of CollectiveKind.
-constexpr std::array<KindTraits, 10> kKinds = {{
+constexpr std::array<KindTraits, 14> kKinds = {{
     {"allreduce", Share::kOne, Share::kOne, plan_all_reduce, true},
     {"reduce-scatter", Share::kAll, Share::kOne, plan_reduce_scatter, true},
     {"allgather", Share::kOne, Share::kAll, plan_all_gather},
@@ -40,10 +45,11 @@ constexpr std::array<KindTraits, 10> kKinds = {{
     {"permutation", Share::kOne, Share::kOne, plan_permutation},
     {"gather", Share::kOne, Share::kAllAtRoot, plan_gather},
     {"roll call", Share::kOne, Share::kOne, plan_roll_call},
+    {"reduce", Share::kOne, Share::kOneAtRoot, plan_reduce, true},
+    {"alltoallv", Share::kAll, Share::kAll, plan_by_pair_counts},
+    {"gatherv", Share::kOne, Share::kAllAtRoot, plan_by_pair_counts},
+    {"scatterv", Share::kAllAtRoot, Share::kOne, plan_by_pair_counts},
 }};
-
-// Leaves room for scratch, and for streams twice as long, in the offset of a Place or a Gate.
-constexpr uint64_t kMostBufferBytes = uint64_t{1} << 42;
 
 // Bounds the memory of one schedule.
 constexpr uint64_t kMostPairsOfRanks = uint64_t{1} << 21;
@@ -62,7 +68,7 @@ Status validate_size(const Collective& collective, const Roster& roster) {
     return invalid("{} of {} {} is too large; split it into pieces of at most {}", traits.name,
                    collective.count, name_of(collective.element), most_count);
   }
-  if (collective.kind != CollectiveKind::kAllToAll) return {};
+  if (traits.input != Share::kAll || traits.output != Share::kAll) return {};
   for (int member = 0; member < roster.members(); ++member) {
     const uint64_t own_ranks = roster.ranks_of(member).size();
     if (own_ranks * roster.ranks() > kMostPairsOfRanks) {
@@ -99,6 +105,14 @@ bool can_follow(const Relief& relief, const Roster& roster) {
          std::ssize(relief.hosts) + 2 <= roster.members();
 }
 
+// Of Collective::count, or of the average part if they differ.
+uint64_t mean_bytes(const Collective& collective) {
+  const std::vector<uint64_t>& counts = collective.counts;
+  const uint64_t count =
+      counts.empty() ? collective.count : divide_up(sum_of(counts), counts.size());
+  return count * size_of(collective.element);
+}
+
 // Each lane gets an equal part of every block, so that all are busy in every round. A small
 // operation stays on one lane, since waking the others would cost more than they save.
 Stripes stripes_for(const Collective& collective, const Roster& roster, const Settings& settings) {
@@ -109,13 +123,15 @@ Stripes stripes_for(const Collective& collective, const Roster& roster, const Se
       roster.members() * settings.lanes > kMostPeersInAllLanes) {
     return {};
   }
-  const uint64_t bytes = collective.count * size_of(collective.element);
+  const uint64_t bytes = mean_bytes(collective);
   const bool has_part_for_each =
       kind == CollectiveKind::kAllGather || kind == CollectiveKind::kReduceScatter;
   const uint64_t whole = has_part_for_each ? bytes * roster.ranks() : bytes;
   const uint64_t least = static_cast<uint64_t>(settings.tuning.least_slice) * settings.slot_bytes();
+  if (has_pair_counts(kind)) return {settings.lanes, least};
   if (whole < settings.lanes * least) return {};
-  const uint64_t block = kind == CollectiveKind::kAllReduce ? bytes / roster.members() : bytes;
+  const bool is_shared_out = kind == CollectiveKind::kAllReduce || kind == CollectiveKind::kReduce;
+  const uint64_t block = is_shared_out ? bytes / roster.members() : bytes;
   return {settings.lanes, std::max(least, round_up(block / settings.lanes, settings.slot_bytes()))};
 }
 
@@ -132,6 +148,15 @@ bool may_finish_alone(const Collective& collective, const Roster& roster) {
   using enum CollectiveKind;
   const CollectiveKind kind = collective.kind;
   return roster.members() > 2 && (kind == kBroadcast || kind == kPermutation || kind == kGather);
+}
+
+// Whether hosts that disagree about the call could all wait in silence, each believing that it has
+// nothing to send. A barrier's streams then make them compare.
+bool may_disagree_silently(const Collective& collective) {
+  using enum CollectiveKind;
+  const CollectiveKind kind = collective.kind;
+  return kind == kReduce || kind == kUnevenGather || kind == kUnevenScatter ||
+         std::ranges::count(collective.counts, 0) > 0;
 }
 
 Costs costs_for(const Collective& collective, const Roster& roster, const Settings& settings,
@@ -175,7 +200,7 @@ Result<Schedule> plan_on(Groundwork groundwork, const Collective& collective, co
                           .roster = roster,
                           .self = self,
                           .builder = builder,
-                          .bytes = collective.count * size_of(collective.element),
+                          .bytes = mean_bytes(collective),
                           .chooser = groundwork.chooser};
   if (!relief.empty()) {
     if (!groundwork.has_other_plans || !can_follow(relief, roster)) {
@@ -183,13 +208,15 @@ Result<Schedule> plan_on(Groundwork groundwork, const Collective& collective, co
                      describe(collective, roster), fmt::join(relief.hosts, ", "));
     }
     plan_two_levels(planning, relief);
-  } else if (planning.bytes == 0 && collective.kind != CollectiveKind::kSend) {
+  } else if (planning.bytes == 0 && collective.kind != CollectiveKind::kSend &&
+             !has_pair_counts(collective.kind)) {
     // Even with no bytes to move the hosts exchange a token, so that one that asked for a different
     // operation is noticed.
     plan_barrier(planning);
   } else {
     traits_of(collective).plan(planning);
-    if (finish == Finish::kOnceAllHaveStarted && may_finish_alone(collective, roster)) {
+    if (may_disagree_silently(collective) ||
+        (finish == Finish::kOnceAllHaveStarted && may_finish_alone(collective, roster))) {
       plan_barrier(planning);
     }
   }
@@ -204,6 +231,10 @@ Result<Schedule> plan_on(Groundwork groundwork, const Collective& collective, co
 std::string_view name_of(CollectiveKind kind) {
   const auto index = static_cast<size_t>(kind);
   return index < kKinds.size() ? kKinds[index].name : "";
+}
+
+bool reduces(CollectiveKind kind) {
+  return kKinds[static_cast<size_t>(kind)].reduces;
 }
 
 std::string_view name_of(Algorithm algorithm) {
@@ -226,15 +257,18 @@ Status validate(const Collective& collective, const Roster& roster) {
 
   const KindTraits& traits = traits_of(collective);
   if (size_of(collective.element) == 0) {
-    return invalid(
-        "there is no element type number {}; use float32, float64, bfloat16, float16, int32, "
-        "int64 or bytes",
-        static_cast<int>(collective.element));
+    return invalid("there is no element type number {}; use one that weft.h lists",
+                   static_cast<int>(collective.element));
   }
   if (traits.reduces && name_of(collective.reduction).empty()) {
-    return invalid("there is no reduction number {}; use sum, average, product, min or max",
+    return invalid("there is no reduction number {}; use one that weft.h lists",
                    static_cast<int>(collective.reduction));
   }
+  if (traits.reduces && is_bitwise(collective.reduction) && is_float(collective.element)) {
+    return invalid("the bitwise {} takes integers, not {}", name_of(collective.reduction),
+                   name_of(collective.element));
+  }
+  if (collective.tag < 0) return invalid("a tag is 0 or more, not {}", collective.tag);
   if (traits.has_root()) {
     if (Status status = validate_rank(traits.name, collective.root, roster); !status) return status;
   }
@@ -244,6 +278,7 @@ Status validate(const Collective& collective, const Roster& roster) {
   if (collective.kind == CollectiveKind::kAllReduce) {
     if (Status status = validate_algorithm(collective.algorithm, roster); !status) return status;
   }
+  if (Status status = validate_counts(collective, roster); !status) return status;
   return validate_size(collective, roster);
 }
 
@@ -252,15 +287,24 @@ std::string describe(const Collective& collective, const Roster& roster,
   const KindTraits& traits = traits_of(collective);
   std::string words(traits.name);
   if (traits.reduces) words += fmt::format(" {}", name_of(collective.reduction));
-  if (traits.input != Share::kNothing && collective.kind != CollectiveKind::kRollCall) {
+  if (has_pair_counts(collective.kind)) {
+    words += fmt::format(" of {}", name_of(collective.element));
+  } else if (!collective.counts.empty()) {
+    uint64_t digest = 0;
+    for (const uint64_t count : collective.counts) digest = mix(digest, count);
+    words += fmt::format(" of {} {} (counts {:016x})", sum_of(collective.counts),
+                         name_of(collective.element), digest);
+  } else if (traits.input != Share::kNothing && collective.kind != CollectiveKind::kRollCall) {
     words += fmt::format(" of {} {}", collective.count, name_of(collective.element));
   }
   if (!type_name.empty()) words += fmt::format(" holding {}", type_name);
   if (traits.has_root()) {
-    const bool root_sends = traits.input == Share::kOneAtRoot;
+    const bool root_sends = is_at_root(traits.input);
     words += fmt::format(" {} rank {}", root_sends ? "from" : "to", collective.root);
   }
   if (traits.has_peer()) words += fmt::format(" to rank {}", collective.peer);
+  if (traits.has_peer() && collective.tag != 0)
+    words += fmt::format(" with tag {}", collective.tag);
   if (collective.kind == CollectiveKind::kAllReduce && collective.algorithm != Algorithm::kAuto) {
     words += fmt::format(" by {}", name_of(collective.algorithm));
   }
@@ -268,7 +312,13 @@ std::string describe(const Collective& collective, const Roster& roster,
 }
 
 BufferSizes buffer_sizes(const Collective& collective, const Roster& roster, int rank) {
-  const uint64_t one = collective.count * size_of(collective.element);
+  const uint64_t size = size_of(collective.element);
+  if (has_pair_counts(collective.kind)) {
+    const PairCounts& counts = collective.pair_counts.at(rank);
+    return {sum_of(counts.sent) * size, sum_of(counts.received) * size};
+  }
+  const bool is_even = collective.counts.empty();
+  const uint64_t one = (is_even ? collective.count : collective.counts[rank]) * size;
   const auto bytes_for = [&](Share share) -> uint64_t {
     switch (share) {
       case Share::kNothing:
@@ -280,7 +330,7 @@ BufferSizes buffer_sizes(const Collective& collective, const Roster& roster, int
       case Share::kOneAtPeer:
         return rank == collective.peer ? one : 0;
       case Share::kAll:
-        return one * roster.ranks();
+        return is_even ? one * roster.ranks() : sum_of(collective.counts) * size;
       case Share::kAllAtRoot:
         return rank == collective.root ? one * roster.ranks() : 0;
     }
@@ -334,6 +384,7 @@ Result<Schedule> plan(const Collective& collective, const Roster& roster, HostId
     return invalid("host{} has no rank in this group; connect to the daemon of the rank's own host",
                    self);
   }
+  if (Status status = check_pairs_within(self, collective, roster); !status) return status.error();
 
   return plan_on({collective, roster, settings, relief}, collective, roster, self, relief, finish);
 }

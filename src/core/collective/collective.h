@@ -2,8 +2,10 @@
 
 #include <array>
 #include <cstdint>
+#include <map>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "core/base/result.h"
 #include "core/collective/reduction.h"
@@ -27,6 +29,12 @@ enum class CollectiveKind : uint8_t {
   kPermutation,    // 1            1            rank r sends to rank r + 1, the last to the first
   kGather,         // 1            N at root    an incast
   kRollCall,       // 1            1            the library's own: see opening.h
+  kReduce,         // 1            1 at root
+
+  // These go by Collective::pair_counts.
+  kUnevenAllToAll,
+  kUnevenGather,
+  kUnevenScatter,
 };
 
 // For all-reduce. Only kAuto, kAutoFixed and kTwoLevel look at the topology; the rest keep the
@@ -49,8 +57,18 @@ inline constexpr std::array<std::string_view, 7> kAlgorithmNames = {
 std::string_view name_of(CollectiveKind kind);
 std::string_view name_of(Algorithm algorithm);
 
+bool reduces(CollectiveKind kind);
+
 // An all-reduce gives no host more operands than this for one byte.
 inline constexpr int kMostOperands = 1024;
+
+// One rank's counts in a collective where only the two ends of each part know its size.
+struct PairCounts {
+  std::vector<uint64_t> sent;      // To each rank that receives: all of them, or the root.
+  std::vector<uint64_t> received;  // From each that sends.
+
+  bool operator==(const PairCounts&) const = default;
+};
 
 // What every rank of a group must ask for alike. Fields that the kind does not use are ignored.
 struct Collective {
@@ -61,6 +79,14 @@ struct Collective {
   uint64_t count = 0;
   int root = 0;
   int peer = 0;
+  int tag = 0;
+
+  // In place of `count`, for an all-gather or a reduce-scatter whose parts differ: one for each
+  // rank.
+  std::vector<uint64_t> counts;
+
+  // By rank. A call has its own rank's, and a plan needs those of all its host's ranks.
+  std::map<int, PairCounts> pair_counts{};
 };
 
 // Accepts any bits that a client sent. The functions below it, but for plan(), need a valid one.

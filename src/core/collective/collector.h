@@ -23,6 +23,9 @@ class Collector {
     Gate gate;
   };
 
+  // For all rings together, if one host takes `bytes` from each of `hosts`.
+  static uint64_t scratch_for(uint64_t bytes, int hosts);
+
   // Each operand brings at most `bytes` of the tensor, and its ring holds about `ring_bytes` of
   // them. `widening` is that of what lands.
   Collector(Builder& builder, uint64_t bytes, uint64_t ring_bytes, unsigned widening);

@@ -86,10 +86,11 @@ void Dataflow::set_aside(Extent extent) {
   }
 }
 
-void Dataflow::deliver(Inlet& local, Extent extent, Place to) {
+Gate Dataflow::deliver(Inlet& local, Extent extent, Place to) {
   for (const Piece& piece : pieces_of(extent)) {
     reduce(local, piece, Piece{}, to + (piece.extent.offset - extent.offset));
   }
+  return pieces_.at(extent.offset).gate;
 }
 
 std::vector<Dataflow::Piece> Dataflow::pieces_of(Extent extent) const {

@@ -51,8 +51,8 @@ class Dataflow {
   // Moves any partial out of the output.
   void set_aside(Extent extent);
 
-  // What is held is the whole reduction: copies it to where it belongs.
-  void deliver(Inlet& local, Extent extent, Place to);
+  // What is held is the whole reduction: copies it to where it belongs, and returns its gate.
+  Gate deliver(Inlet& local, Extent extent, Place to);
 
  private:
   struct Piece {

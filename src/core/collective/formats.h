@@ -33,7 +33,18 @@ void with_format(Element element, Visitor visit) {
       return visit(Native<int32_t>{});
     case Element::kInt64:
       return visit(Native<int64_t>{});
+    case Element::kInt8:
+      return visit(Native<int8_t>{});
+    case Element::kInt16:
+      return visit(Native<int16_t>{});
+    case Element::kUint16:
+      return visit(Native<uint16_t>{});
+    case Element::kUint32:
+      return visit(Native<uint32_t>{});
+    case Element::kUint64:
+      return visit(Native<uint64_t>{});
     case Element::kByte:
+    case Element::kBool:
       return visit(Native<uint8_t>{});
   }
 }

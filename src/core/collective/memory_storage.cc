@@ -152,12 +152,14 @@ void MemoryStorage::save(int stream, uint64_t offset) {
 // What is at `place`. Only an input may have yet to be reduced over the ranks, or widened.
 Payload MemoryStorage::operand_at(Place place, uint64_t bytes, unsigned widening) const {
   if (place.buffer != Buffer::kInput || place.rank != Place::kEveryRank ||
-      (memory_.ranks.size() == 1 && widening == 0)) {
+      (memory_.ranks.size() == 1 && widening == 0 && memory_.ranks.front().factor == 1)) {
     return Payload::borrow(source(place));
   }
   std::vector<Partial> inputs;
   inputs.reserve(memory_.ranks.size());
-  for (const RankMemory& rank : memory_.ranks) inputs.push_back({rank.input.data() + place.offset});
+  for (const RankMemory& rank : memory_.ranks) {
+    inputs.push_back({.bytes = rank.input.data() + place.offset, .factor = rank.factor});
+  }
   return reduced(inputs, bytes, widening);
 }
 

@@ -16,6 +16,7 @@ namespace weft {
 struct RankMemory {
   std::span<const std::byte> input;
   std::span<std::byte> output;
+  double factor = 1;  // In a sum of floats, the input is multiplied by it as it is read.
 };
 
 // All of it belongs to applications, and so outlives the daemon.

@@ -20,12 +20,12 @@ std::vector<Incarnation> answer_to_roll_call(const Roster& roster, int rank, Inc
   return answer;
 }
 
-bool waits_for_opening(uint64_t sequence, const Collective& first) {
+bool waits_for_opening(Sequence sequence, const Collective& first) {
   return sequence != kOpeningSequence && queue_of(sequence) == queue_of(kOpeningSequence) &&
          first.kind == CollectiveKind::kRollCall;
 }
 
-Finish finish_after_opening(uint64_t sequence) {
+Finish finish_after_opening(Sequence sequence) {
   return sequence == kOpeningSequence + 1 ? Finish::kOnceAllHaveStarted : Finish::kAlone;
 }
 

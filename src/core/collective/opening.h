@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <vector>
 
+#include "core/base/sequence.h"
 #include "core/collective/collective.h"
 #include "core/transport/participants.h"
 
@@ -27,10 +28,10 @@ Collective roll_call_of(const Roster& roster);
 std::vector<Incarnation> answer_to_roll_call(const Roster& roster, int rank, Incarnation own);
 
 // Whether an operation must wait while `first`, the one with kOpeningSequence, is unfinished.
-bool waits_for_opening(uint64_t sequence, const Collective& first);
+bool waits_for_opening(Sequence sequence, const Collective& first);
 
 // For plan(). Only a host whose ranks have read the roll starts the first collective after it, so
 // none may finish that one before all have started it.
-Finish finish_after_opening(uint64_t sequence);
+Finish finish_after_opening(Sequence sequence);
 
 }  // namespace weft

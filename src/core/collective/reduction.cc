@@ -13,7 +13,7 @@ namespace {
 template <typename Number>
 auto wrapping(Number value) {
   if constexpr (std::is_integral_v<Number>) {
-    return static_cast<std::make_unsigned_t<Number>>(value);
+    return static_cast<std::make_unsigned_t<decltype(+value)>>(value);
   } else {
     return value;
   }
@@ -25,6 +25,12 @@ template <Reduction kReduction, typename Number>
     return static_cast<Number>(wrapping(first) + wrapping(second));
   } else if constexpr (kReduction == Reduction::kProduct) {
     return static_cast<Number>(wrapping(first) * wrapping(second));
+  } else if constexpr (kReduction == Reduction::kAnd) {
+    return first & second;
+  } else if constexpr (kReduction == Reduction::kOr) {
+    return first | second;
+  } else if constexpr (kReduction == Reduction::kXor) {
+    return first ^ second;
   } else {
     const bool first_wins = kReduction == Reduction::kMin ? first < second : first > second;
     const bool first_is_nan = first != first;
@@ -72,14 +78,16 @@ int size_of(Element element) {
 }
 
 std::string_view name_of(Element element) {
-  static constexpr std::array kNames = {"float32", "float64", "bfloat16", "float16",
-                                        "int32",   "int64",   "bytes"};
+  static constexpr std::array kNames = {"float32", "float64", "bfloat16", "float16", "int32",
+                                        "int64",   "bytes",   "int8",     "int16",   "uint16",
+                                        "uint32",  "uint64",  "bool"};
   const auto index = static_cast<size_t>(element);
   return index < kNames.size() ? kNames[index] : "";
 }
 
 std::string_view name_of(Reduction reduction) {
-  static constexpr std::array kNames = {"sum", "average", "product", "min", "max"};
+  static constexpr std::array kNames = {"sum", "average", "product", "min",
+                                        "max", "and",     "or",      "xor"};
   const auto index = static_cast<size_t>(reduction);
   return index < kNames.size() ? kNames[index] : "";
 }
@@ -97,6 +105,12 @@ void reduce(Element element, Reduction reduction, std::byte* to, const std::byte
         return reduce_as<Format, Reduction::kMin>(to, first, second, bytes);
       case Reduction::kMax:
         return reduce_as<Format, Reduction::kMax>(to, first, second, bytes);
+      case Reduction::kAnd:
+        return reduce_as<Native<uint8_t>, Reduction::kAnd>(to, first, second, bytes);
+      case Reduction::kOr:
+        return reduce_as<Native<uint8_t>, Reduction::kOr>(to, first, second, bytes);
+      case Reduction::kXor:
+        return reduce_as<Native<uint8_t>, Reduction::kXor>(to, first, second, bytes);
     }
   });
 }

@@ -6,15 +6,33 @@
 
 namespace weft {
 
-enum class Element : uint8_t { kFloat32, kFloat64, kBfloat16, kFloat16, kInt32, kInt64, kByte };
+enum class Element : uint8_t {
+  kFloat32,
+  kFloat64,
+  kBfloat16,
+  kFloat16,
+  kInt32,
+  kInt64,
+  kByte,
+  kInt8,
+  kInt16,
+  kUint16,
+  kUint32,
+  kUint64,
+  kBool,
+};
 
 constexpr bool is_float(Element element) {
   return element <= Element::kFloat16;
 }
 
 // Sums and products of integers wrap around, and bytes are unsigned. The average of integers is the
-// exact one, rounded towards zero. A NaN wins in kMin and kMax.
-enum class Reduction : uint8_t { kSum, kAverage, kProduct, kMin, kMax };
+// exact one, rounded towards zero. A NaN wins in kMin and kMax. The last three are bitwise.
+enum class Reduction : uint8_t { kSum, kAverage, kProduct, kMin, kMax, kAnd, kOr, kXor };
+
+constexpr bool is_bitwise(Reduction reduction) {
+  return reduction >= Reduction::kAnd;
+}
 
 // These may be given any bits that a client sent: an unknown value has size 0, or an empty name.
 int size_of(Element element);

@@ -37,7 +37,7 @@ class PlainTotals {
   void clear(size_t index) { totals_[index] = -Total{0}; }  // Minus zero changes no addend.
 
   template <typename As>
-  void add(size_t index, const std::byte* narrow, int weight) {
+  void add(size_t index, const std::byte* narrow, auto weight) {
     totals_[index] += static_cast<Total>(load<As>(narrow)) * static_cast<Total>(weight);
   }
   void add_wide(size_t index, const std::byte* wide) { totals_[index] += load<Wide>(wide); }
@@ -71,6 +71,12 @@ class CompensatedTotals {
     const double head = head_of(high);
     accumulate(index, head * weight, low * weight);
     accumulate(index, high == head ? -0.0 : (high - head) * weight, 0);
+  }
+
+  template <typename As>
+  void add(size_t index, const std::byte* narrow, double factor) {
+    const double product = load<As>(narrow) * factor;
+    add<As>(index, reinterpret_cast<const std::byte*>(&product), 1);
   }
 
   void add_wide(size_t index, const std::byte* wide) {
@@ -125,19 +131,19 @@ void for_each_element(size_t count, Step step) {
 
 // Gives the common factor of 1 a loop of its own, from which the compiler drops the arithmetic.
 template <typename Step>
-void for_each_element(size_t count, int factor, Step step) {
+void for_each_element(size_t count, auto factor, Step step) {
   if (factor == 1) return for_each_element(count, [=](size_t index) { step(index, 1); });
   for_each_element(count, [=](size_t index) { step(index, factor); });
 }
 
 template <typename Format, typename Totals>
-void add_narrow(Totals& totals, const std::byte* from, size_t count, int weight) {
+void add_narrow(Totals& totals, const std::byte* from, size_t count, auto weight) {
   if constexpr (std::is_same_v<Format, Float16>) {
     alignas(64) std::array<std::byte, kBatch * sizeof(float)> floats;
     Float16::widen_all(floats.data(), from, count);
     add_narrow<Native<float>>(totals, floats.data(), count, weight);
   } else {
-    for_each_element(count, weight, [&totals, from](size_t index, int factor) {
+    for_each_element(count, weight, [&totals, from](size_t index, auto factor) {
       totals.template add<Format>(index, from + index * sizeof(typename Format::Stored), factor);
     });
   }
@@ -176,6 +182,10 @@ void add_batch(const Sum& sum, size_t first, size_t count) {
       for_each_element(count, [&totals, from](size_t index) {
         totals.add_wide(index, from + index * Totals::kWideSize);
       });
+    } else if (partial.factor != 1) {
+      if constexpr (std::is_floating_point_v<decltype(load<Format>(nullptr))>) {
+        add_narrow<Format>(totals, partial.bytes + first * Totals::kSize, count, partial.factor);
+      }
     } else {
       add_narrow<Format>(totals, partial.bytes + first * Totals::kSize, count,
                          sum.is_average ? partial.ranks : 1);
@@ -218,7 +228,18 @@ void add(Element element, const Sum& sum) {
       return add_plainly<Native<int32_t>, Native<int64_t>>(sum);
     case Element::kInt64:
       return add_plainly<Native<int64_t>, Native<__int128_t>>(sum);
+    case Element::kInt8:
+      return add_plainly<Native<int8_t>, Native<int32_t>>(sum);
+    case Element::kInt16:
+      return add_plainly<Native<int16_t>, Native<int64_t>>(sum);
+    case Element::kUint16:
+      return add_plainly<Native<uint16_t>, Native<uint64_t>>(sum);
+    case Element::kUint32:
+      return add_plainly<Native<uint32_t>, Native<uint64_t>>(sum);
+    case Element::kUint64:
+      return add_plainly<Native<uint64_t>, Native<__uint128_t>>(sum);
     case Element::kByte:
+    case Element::kBool:
       return add_plainly<Native<uint8_t>, Native<uint32_t>>(sum);
   }
 }
@@ -227,14 +248,15 @@ void add(Element element, const Sum& sum) {
 
 void combine(Element element, Reduction reduction, std::span<const Partial> partials, std::byte* to,
              bool to_wide, size_t bytes) {
-  const bool are_narrow = !to_wide && std::ranges::none_of(partials, &Partial::is_wide);
-  if (are_narrow && partials.size() == 1) {
+  const auto is_plain = [](const Partial& each) { return !each.is_wide && each.factor == 1; };
+  const bool are_plain = !to_wide && std::ranges::all_of(partials, is_plain);
+  if (are_plain && partials.size() == 1) {
     std::memcpy(to, partials.front().bytes, bytes);
     return;
   }
   const bool is_average = reduction == Reduction::kAverage;
   const bool would_round_again = is_sum(reduction) && is_float(element) && partials.size() > 2;
-  if (!are_narrow || is_average || would_round_again) {
+  if (!are_plain || is_average || would_round_again) {
     return add(element, {partials, is_average, to, to_wide, bytes / size_of(element)});
   }
   const std::byte* so_far = partials.front().bytes;

@@ -11,9 +11,9 @@
 // the mean of its ranks, so that it cannot overflow. A wide one is their sum, with more precision
 // and with the range for Roster::kMostRanks of them:
 //
-//   float16    float32                            bytes   uint32
-//   bfloat16   the upper half of a float64        int32   int64
-//   float32    float64                            int64   128 bits
+//   float16    float32                            integers of 8 bits   32 bits
+//   bfloat16   the upper half of a float64        of 16 or 32          64
+//   float32    float64                            of 64                128
 //   float64    two float64
 
 namespace weft {
@@ -27,7 +27,10 @@ constexpr bool is_sum(Reduction reduction) {
 
 // The wide form takes 2 to this power times the bytes.
 constexpr unsigned widening_of(Element element) {
-  return element == Element::kByte ? 2 : 1;
+  using enum Element;
+  const bool is_short = element == kByte || element == kBool || element == kInt8 ||
+                        element == kInt16 || element == kUint16;
+  return is_short ? 2 : 1;
 }
 
 // What every plan must use: means of integers would drop their remainders.
@@ -39,6 +42,7 @@ struct Partial {
   const std::byte* bytes = nullptr;
   int ranks = 1;  // Whose inputs are in it.
   bool is_wide = false;
+  double factor = 1;  // For a narrow operand of a sum of floats, which is first multiplied by it.
 };
 
 // to = the reduction of `partials`, in their order. `bytes` is the size of the narrow form.

@@ -60,16 +60,4 @@ Partition in_whole_slots(Extent whole, int blocks, int slot_bytes) {
   };
 }
 
-Partition by_ranks(const Roster& roster, const Team& team, uint64_t part_bytes) {
-  return [&roster, &team, part_bytes](int first, int count) {
-    Extents extents;
-    for (int position = first; position < first + count; ++position) {
-      for (const int rank : roster.ranks_of(team.member(position))) {
-        extents.push_back({rank * part_bytes, part_bytes});
-      }
-    }
-    return extents;
-  };
-}
-
 }  // namespace weft

@@ -55,7 +55,4 @@ uint64_t block_start(Extent whole, int block, int blocks, int slot_bytes);
 
 Partition in_whole_slots(Extent whole, int blocks, int slot_bytes);
 
-// The tensor has a part for each rank, and a block is the parts of one member's ranks.
-Partition by_ranks(const Roster& roster, const Team& team, uint64_t part_bytes);
-
 }  // namespace weft

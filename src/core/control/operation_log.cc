@@ -51,7 +51,7 @@ void OperationLog::report(pb::Telemetry& telemetry, Instant now) const {
     const Entry& entry = finished_[index];
     pb::Telemetry::Finished& out = *telemetry.add_finished();
     out.set_group(entry.id.group);
-    out.set_sequence(entry.id.sequence);
+    out.set_sequence(folded(entry.id.sequence));
     out.set_description(entry.description);
     out.set_error(entry.error);
     out.set_seconds(static_cast<float>(to_seconds(entry.ended - entry.began)));

@@ -190,8 +190,8 @@ void Host::abort(GroupId group, const std::vector<HostId>& hosts, const Error& e
   transport_.abort(group, hosts, error, now, user);
 }
 
-void Host::recall_completed(GroupId group, Incarnation incarnation, uint64_t first_sequence,
-                            uint64_t last_sequence) {
+void Host::recall_completed(GroupId group, Incarnation incarnation, Sequence first_sequence,
+                            Sequence last_sequence) {
   transport_.recall_completed(group, incarnation, first_sequence, last_sequence);
 }
 

@@ -102,8 +102,8 @@ class Host : private Reporter {
 
   // Tells a restarted daemon that these operations of a group had succeeded here, so that it can
   // answer a peer who missed the last acknowledgement.
-  void recall_completed(GroupId group, Incarnation incarnation, uint64_t first_sequence,
-                        uint64_t last_sequence);
+  void recall_completed(GroupId group, Incarnation incarnation, Sequence first_sequence,
+                        Sequence last_sequence);
 
   // The same for ranks that have exited: reads the last daemon's log, and goes on with it.
   void keep_successes_in(SuccessLog log) { transport_.keep_successes_in(std::move(log)); }
@@ -125,13 +125,13 @@ class Host : private Reporter {
   std::optional<HostId> caller_of(GroupId group) const { return transport_.caller_of(group); }
 
   // The sequences of those operations.
-  std::vector<uint64_t> awaited_operations(GroupId group) const {
+  std::vector<Sequence> awaited_operations(GroupId group) const {
     return transport_.awaited_operations(group);
   }
 
   // The sequences that were asked after before they were submitted here. A rank of this host asks
   // by note_query().
-  std::vector<uint64_t> queried_operations(GroupId group) const {
+  std::vector<Sequence> queried_operations(GroupId group) const {
     return transport_.queried_operations(group);
   }
   bool was_queried(const OperationId& id) const { return transport_.was_queried(id); }

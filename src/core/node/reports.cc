@@ -140,7 +140,7 @@ pb::Telemetry::Unfinished& add_unfinished(const OperationReport& operation,
                                           pb::Telemetry& telemetry) {
   pb::Telemetry::Unfinished& out = *telemetry.add_unfinished();
   out.set_group(operation.id.group);
-  out.set_sequence(operation.id.sequence);
+  out.set_sequence(folded(operation.id.sequence));
   out.set_description(operation.description);
   out.set_bytes_done(operation.bytes_done);
   out.set_bytes_in_all(operation.bytes_in_all);

@@ -29,8 +29,8 @@ void EarlyOpens::note_query(const OperationId& id) {
   if (queries_.size() > kMost) asked_after_.erase(queries_.pop());
 }
 
-std::vector<uint64_t> EarlyOpens::queried_operations(GroupId group) const {
-  std::vector<uint64_t> sequences;
+std::vector<Sequence> EarlyOpens::queried_operations(GroupId group) const {
+  std::vector<Sequence> sequences;
   auto id = asked_after_.lower_bound({group, 0});
   for (; id != asked_after_.end() && id->group == group; ++id) sequences.push_back(id->sequence);
   return sequences;
@@ -47,8 +47,8 @@ std::optional<HostId> EarlyOpens::caller_of(GroupId group) const {
   return entry->first.host;
 }
 
-std::vector<uint64_t> EarlyOpens::awaited_operations(GroupId group) const {
-  std::vector<uint64_t> sequences;
+std::vector<Sequence> EarlyOpens::awaited_operations(GroupId group) const {
+  std::vector<Sequence> sequences;
   auto entry = entries_.lower_bound({{group, 0}});
   for (; entry != entries_.end() && entry->first.id.group == group; ++entry) {
     sequences.push_back(entry->first.id.sequence);

@@ -25,13 +25,13 @@ class EarlyOpens {
   std::optional<HostId> caller_of(GroupId group) const;
 
   // The sequences of the group's operations that other hosts are waiting for this one to submit.
-  std::vector<uint64_t> awaited_operations(GroupId group) const;
+  std::vector<Sequence> awaited_operations(GroupId group) const;
 
   // A host that has nothing to send in an operation opens nothing, but asks after it.
   void note_query(const OperationId& id);
 
   // The sequences of the group's operations that have been asked after. Some may since have ended.
-  std::vector<uint64_t> queried_operations(GroupId group) const;
+  std::vector<Sequence> queried_operations(GroupId group) const;
   bool was_queried(const OperationId& id) const { return asked_after_.contains(id); }
 
   // Whether another host has opened or asked after this operation.

@@ -28,15 +28,15 @@ void Outcomes::keep(GroupId group, bool is_kept) {
   if (groups_.contains(group)) touch(group);
 }
 
-void Outcomes::record_success(GroupId group, Incarnation incarnation, uint64_t first,
-                              uint64_t last) {
+void Outcomes::record_success(GroupId group, Incarnation incarnation, Sequence first,
+                              Sequence last) {
   auto& by_incarnation = touch(group).succeeded;
   if (by_incarnation.size() == kMostIncarnationsPerGroup && !by_incarnation.contains(incarnation)) {
     return;
   }
   SequenceSet& succeeded = by_incarnation[incarnation];
   succeeded.add(first, last);
-  if (succeeded.runs().size() > kMostRunsPerGroup) succeeded.drop_first_run();
+  if (succeeded.runs().size() > kMostRunsPerGroup) succeeded.drop_a_run(first);
 }
 
 void Outcomes::record_failure(GroupId group, const Error& error, UserId user) {

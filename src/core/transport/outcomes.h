@@ -15,8 +15,8 @@ namespace weft {
 // forgotten, which can turn an answer into a timeout but never into a wrong one.
 class Outcomes {
  public:
-  void record_success(GroupId group, Incarnation incarnation, uint64_t first_sequence,
-                      uint64_t last_sequence);
+  void record_success(GroupId group, Incarnation incarnation, Sequence first_sequence,
+                      Sequence last_sequence);
   void record_failure(GroupId group, const Error& error, UserId user = kOperator);
   void forget(GroupId group);
 

@@ -100,7 +100,7 @@ class Progress {
   Instant anywhere_;
   Instant restarted_at_;
   Instant kept_;
-  std::map<std::pair<HostId, uint64_t>, Asker> askers_;  // By host, and the operation asked about.
+  std::map<std::pair<HostId, Sequence>, Asker> askers_;  // By host, and the operation asked about.
 };
 
 }  // namespace weft

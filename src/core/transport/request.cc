@@ -36,6 +36,13 @@ Error timed_out_among_restarts(std::string_view stalled, HostId self,
 }
 
 Error planned_differently(HostId peer, HostId self, const Request& request) {
+  if (request.schedule.has_pair_counts) {
+    return {ErrorCode::kMismatch,
+            fmt::format("ranks on {} and {} disagree about the counts of \"{}\", or the hosts' "
+                        "cluster files differ; make each rank expect what the other sends",
+                        host_name(peer), host_name(self), request.description),
+            peer};
+  }
   return {ErrorCode::kMismatch,
           fmt::format("{} and {} plan \"{}\" differently; run one build of Weft, with one cluster "
                       "file and so one number of lanes, on every host",

@@ -9,6 +9,7 @@
 
 #include "core/base/last_progress.h"
 #include "core/base/result.h"
+#include "core/base/sequence.h"
 #include "core/base/time.h"
 #include "core/base/users.h"
 #include "core/transport/participants.h"
@@ -25,34 +26,34 @@ using GroupId = uint64_t;
 // The same on every host that takes part, and across restarts of any of them.
 struct OperationId {
   GroupId group = 0;
-  uint64_t sequence = 0;
+  Sequence sequence = 0;
 
   auto operator<=>(const OperationId&) const = default;
 };
 
 // A group's operations form queues, each started in order by every rank that has a part in it. The
 // collectives are one queue, and count from zero. The sends from one rank to another are a queue of
-// their own, since other ranks know nothing of them: its number lies above these low bits.
+// their own for each tag, since other ranks know nothing of them: its number lies above these bits.
 inline constexpr int kSendNumberBits = 31;
 inline constexpr uint64_t kFirstSendSequence = uint64_t{1} << 63;
 
-constexpr uint64_t queue_of(uint64_t sequence) {
-  return sequence < kFirstSendSequence ? 0 : sequence >> kSendNumberBits;
+constexpr uint64_t queue_of(Sequence sequence) {
+  return sequence < kFirstSendSequence ? 0 : static_cast<uint64_t>(sequence >> kSendNumberBits);
 }
 
 // A queue of sends is numbered by its sender and its receiver, each in this many bits.
 inline constexpr int kRankBits = 16;
 
-constexpr int sending_rank(uint64_t sequence) {
+constexpr int sending_rank(Sequence sequence) {
   return static_cast<uint16_t>(queue_of(sequence) >> kRankBits);
 }
 
-constexpr int receiving_rank(uint64_t sequence) {
+constexpr int receiving_rank(Sequence sequence) {
   return static_cast<uint16_t>(queue_of(sequence));
 }
 
 constexpr OperationId start_of_queue(const OperationId& id) {
-  return {id.group, queue_of(id.sequence) << kSendNumberBits};
+  return {id.group, Sequence{queue_of(id.sequence)} << kSendNumberBits};
 }
 
 constexpr OperationId end_of_queue(const OperationId& id) {

@@ -136,6 +136,10 @@ struct Schedule {
 
   // All incoming streams will start at once, so each sender is told of the others beforehand.
   bool is_incast = false;
+
+  // Its streams rest on counts that are not in its description, so that only their layouts can show
+  // that ranks disagree.
+  bool has_pair_counts = false;
 };
 
 }  // namespace weft

@@ -15,6 +15,9 @@ uint64_t seal_extent(uint64_t count, uint64_t checksum_of_head) {
   return (mix(checksum_of_head, count) & ~kLongestExtent) | count;
 }
 
+// A head's tag is mixed into the upper half of its checksum. The rest still shows a torn head.
+constexpr int kTagShift = 33;
+
 }  // namespace
 
 SuccessLog::SuccessLog(std::span<uint64_t> words, HostId self) : words_(words), self_(self) {
@@ -64,10 +67,12 @@ std::vector<SuccessLog::Run> SuccessLog::runs() const {
 
 std::optional<SuccessLog::Run> SuccessLog::read(size_t place) const {
   const std::span<const uint64_t> words = head(place);
-  if (words[3] != checksum(words)) return std::nullopt;
+  const uint64_t tag = (words[3] ^ checksum(words)) >> kTagShift;
+  if (words[3] != (checksum(words) ^ tag << kTagShift)) return std::nullopt;
+  const Sequence first = with_tag(words[1], static_cast<uint32_t>(tag));
   const uint64_t count = extent(place) & kLongestExtent;
   const bool is_sealed = extent(place) == seal_extent(count, words[3]);
-  return Run{words[0], words[2], words[1], words[1] + (is_sealed ? count : 0)};
+  return Run{words[0], words[2], first, first + (is_sealed ? count : 0)};
 }
 
 size_t SuccessLog::begin_run(const Start& start) {
@@ -77,16 +82,16 @@ size_t SuccessLog::begin_run(const Start& start) {
   const std::span<uint64_t> words = head(place);
   extent(place) = 0;
   words[0] = start.group;
-  words[1] = start.sequence;
+  words[1] = without_tag(start.sequence);
   words[2] = start.incarnation;
-  words[3] = checksum(words);
+  words[3] = checksum(words) ^ uint64_t { tag_of(start.sequence) } << kTagShift;
   places_[start] = place;
   return place;
 }
 
 // Returns false if the run would be too long.
-bool SuccessLog::extend(size_t place, uint64_t last) {
-  const uint64_t count = last - head(place)[1];
+bool SuccessLog::extend(size_t place, Sequence last) {
+  const uint64_t count = without_tag(last) - head(place)[1];
   if (count > kLongestExtent) return false;
   extent(place) = seal_extent(count, head(place)[3]);
   return true;
@@ -99,12 +104,13 @@ void SuccessLog::mark_as_latest(size_t place) {
 }
 
 void SuccessLog::release(size_t place) {
-  const std::span<uint64_t> words = head(place);
-  const auto indexed = places_.find({words[0], words[2], words[1]});
-  if (indexed != places_.end() && indexed->second == place) places_.erase(indexed);
+  if (const std::optional<Run> run = read(place)) {
+    const auto indexed = places_.find({run->group, run->incarnation, run->first});
+    if (indexed != places_.end() && indexed->second == place) places_.erase(indexed);
+  }
   by_age_.erase({grown_at(place), place});
   free_.push_back(place);
-  words[3] = 0;
+  head(place)[3] = 0;
 }
 
 uint64_t SuccessLog::checksum(std::span<const uint64_t> head) const {

@@ -27,8 +27,8 @@ class SuccessLog {
   struct Run {
     GroupId group = 0;
     Incarnation incarnation = 0;
-    uint64_t first = 0;
-    uint64_t last = 0;
+    Sequence first = 0;
+    Sequence last = 0;
   };
 
   static constexpr size_t words_for(size_t entries) {
@@ -53,14 +53,14 @@ class SuccessLog {
   struct Start {
     GroupId group = 0;
     Incarnation incarnation = 0;
-    uint64_t sequence = 0;
+    Sequence sequence = 0;
 
     auto operator<=>(const Start&) const = default;
   };
 
   std::optional<Run> read(size_t place) const;
   size_t begin_run(const Start& start);
-  bool extend(size_t place, uint64_t last);
+  bool extend(size_t place, Sequence last);
   void mark_as_latest(size_t place);
   void release(size_t place);
 

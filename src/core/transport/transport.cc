@@ -244,8 +244,8 @@ void Transport::forget(GroupId group) {
   outcomes_.forget(group);
 }
 
-void Transport::recall_completed(GroupId group, Incarnation incarnation, uint64_t first_sequence,
-                                 uint64_t last_sequence) {
+void Transport::recall_completed(GroupId group, Incarnation incarnation, Sequence first_sequence,
+                                 Sequence last_sequence) {
   if (first_sequence > last_sequence) return;
   outcomes_.record_success(group, incarnation, first_sequence, last_sequence);
   if (context_.side_lanes == nullptr) return;

@@ -43,16 +43,16 @@ class Transport {
 
   // Drops a group's operations and records, here only, so that their ids can be submitted afresh.
   void forget(GroupId group);
-  void recall_completed(GroupId group, Incarnation incarnation, uint64_t first_sequence,
-                        uint64_t last_sequence);
+  void recall_completed(GroupId group, Incarnation incarnation, Sequence first_sequence,
+                        Sequence last_sequence);
   void keep_successes_in(SuccessLog log);
   void keep_outcomes(GroupId group, bool is_kept);
   const Outcomes& outcomes() const { return outcomes_; }
   std::optional<HostId> caller_of(GroupId group) const { return early_opens_.caller_of(group); }
-  std::vector<uint64_t> awaited_operations(GroupId group) const {
+  std::vector<Sequence> awaited_operations(GroupId group) const {
     return early_opens_.awaited_operations(group);
   }
-  std::vector<uint64_t> queried_operations(GroupId group) const {
+  std::vector<Sequence> queried_operations(GroupId group) const {
     return early_opens_.queried_operations(group);
   }
   bool was_queried(const OperationId& id) const { return early_opens_.was_queried(id); }

@@ -16,6 +16,7 @@ constexpr size_t kProgressBytes = 24;
 constexpr uint8_t kHasData = 1;
 constexpr uint8_t kIsSponsored = 2;
 constexpr uint8_t kHasHighRankBits = 4;
+constexpr uint8_t kHasTag = 0x80;
 
 // A receipt packs its kind, attempt and path into 16 bits.
 constexpr uint16_t kPathMask = 0x03ff;
@@ -90,21 +91,26 @@ Receipt get_receipt(ByteReader& reader, uint64_t received, bool is_long) {
   return receipt;
 }
 
+// In the stream id of a query or a report.
+constexpr int kTagShift = 32;
+
 // A report is laid out as a query, with nine bytes more, and two for a rank that has gone.
-void put_progress(ByteWriter& writer, uint64_t group, uint64_t sequence, Instant time) {
+void put_progress(ByteWriter& writer, uint64_t group, Sequence sequence, Instant time) {
   writer.put(group);
-  writer.put(sequence);
+  writer.put(without_tag(sequence));
   writer.put(static_cast<uint64_t>(time.time_since_epoch().count()));
 }
 
 template <typename Message>
 std::optional<Message> get_progress(const Packet& packet, ByteReader& reader) {
   const auto group = reader.get<uint64_t>();
-  const auto sequence = reader.get<uint64_t>();
+  const Sequence sequence =
+      with_tag(reader.get<uint64_t>(), static_cast<uint32_t>(packet.stream_id >> kTagShift));
   const auto ticks = static_cast<int64_t>(reader.get<uint64_t>());
   // Room is left to add a timeout.
   const bool is_sane = ticks > INT64_MIN / 2 && ticks < INT64_MAX / 2;
-  if (!reader.ok() || !is_sane || packet.stream_id > UINT8_MAX) return std::nullopt;
+  if (!reader.ok() || !is_sane || static_cast<uint32_t>(packet.stream_id) > UINT8_MAX)
+    return std::nullopt;
   Message message{group, sequence, Instant(Duration(ticks))};
   message.high_rank_bits = static_cast<HighRankBits>(packet.stream_id);
   return message;
@@ -116,18 +122,21 @@ Packet Open::to_packet() const {
   const auto text = std::string_view(description).substr(0, kLongestDescription);
   Packet packet;
   const bool has_high_bits = high_rank_bits != 0;
+  const uint32_t tag = tag_of(sequence);
   const size_t bytes = kOpenBytes + (has_high_bits ? sizeof high_rank_bits : 0) +
-                       relief.hosts.size() * sizeof(uint16_t) + text.size();
+                       (tag != 0 ? sizeof tag : 0) + relief.hosts.size() * sizeof(uint16_t) +
+                       text.size();
   ByteWriter writer = start_body(packet, PacketKind::kOpen, bytes);
   writer.put(group);
-  writer.put(sequence);
+  writer.put(without_tag(sequence));
   writer.put(ordinal);
   writer.put(serial);
   writer.put<uint8_t>((has_data ? kHasData : 0) | (is_sponsored ? kIsSponsored : 0) |
-                      (has_high_bits ? kHasHighRankBits : 0));
+                      (has_high_bits ? kHasHighRankBits : 0) | (tag != 0 ? kHasTag : 0));
   writer.put(fingerprint);
   writer.put(incarnation);
   if (has_high_bits) writer.put(high_rank_bits);
+  if (tag != 0) writer.put(tag);
   writer.put(static_cast<uint8_t>(relief.hosts.size()));
   for (const HostId host : relief.hosts) writer.put<uint16_t>(host);
   writer.put_text(text);
@@ -147,6 +156,7 @@ std::optional<Open> Open::from(const Packet& packet) {
   open.fingerprint = reader.get<uint64_t>();
   open.incarnation = reader.get<uint64_t>();
   if ((flags & kHasHighRankBits) != 0) open.high_rank_bits = reader.get<HighRankBits>();
+  if ((flags & kHasTag) != 0) open.sequence |= with_tag(0, reader.get<uint32_t>());
   open.relief.hosts.resize(reader.get<uint8_t>());
   for (HostId& host : open.relief.hosts) host = reader.get<uint16_t>();
   if (!reader.ok() || reader.left() > kLongestDescription || !open.relief.is_well_formed()) {
@@ -283,7 +293,7 @@ Packet ProgressQuery::to_packet() const {
   Packet packet;
   ByteWriter writer = start_body(packet, PacketKind::kProgressQuery, kProgressBytes);
   put_progress(writer, group, sequence, sent_at);
-  packet.stream_id = high_rank_bits;
+  packet.stream_id = uint64_t{tag_of(sequence)} << kTagShift | high_rank_bits;
   return packet;
 }
 
@@ -298,7 +308,7 @@ Packet ProgressReport::to_packet() const {
   ByteWriter writer = start_body(packet, PacketKind::kProgressReport,
                                  kProgressBytes + 9 + (departed_rank ? sizeof(uint16_t) : 0));
   put_progress(writer, group, sequence, advanced_at);
-  packet.stream_id = high_rank_bits;
+  packet.stream_id = uint64_t{tag_of(sequence)} << kTagShift | high_rank_bits;
   writer.put<uint8_t>((has_succeeded ? kHasSucceeded : 0) | (departed_rank ? kHasDeparture : 0) |
                       departed_rank.value_or(0) >> 16 << kHighRankShift);
   writer.put(static_cast<uint64_t>(asked_at.time_since_epoch().count()));

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "core/base/result.h"
+#include "core/base/sequence.h"
 #include "core/base/time.h"
 #include "core/wire/packet.h"
 #include "core/wire/relief.h"
@@ -27,7 +28,7 @@ struct Open {
   static constexpr size_t kLongestDescription = 200;
 
   uint64_t group = 0;
-  uint64_t sequence = 0;
+  Sequence sequence = 0;
   uint16_t ordinal = 0;
   uint32_t serial = 0;  // Counts the stream's opens from 1, so that an answer can say which it saw.
   bool has_data = false;      // It would send now if it were allowed.
@@ -140,7 +141,7 @@ struct StallWarning {
 // Asks when this operation, or one queued before it, last advanced.
 struct ProgressQuery {
   uint64_t group = 0;
-  uint64_t sequence = 0;
+  Sequence sequence = 0;
   Instant sent_at;
   HighRankBits high_rank_bits = 0;
 
@@ -150,7 +151,7 @@ struct ProgressQuery {
 
 struct ProgressReport {
   uint64_t group = 0;
-  uint64_t sequence = 0;
+  Sequence sequence = 0;
   Instant advanced_at;         // On the asker's clock.
   bool has_succeeded = false;  // The operation is over here, so nothing more will be sent for it.
   Instant asked_at{};  // The query's `sent_at`, which a replayed report cannot make look recent.

@@ -68,7 +68,7 @@ void LocalGroup::lose(int rank, Instant now) {
 }
 
 Instant LocalGroup::add(const Submit& submit, Finish finish, Part part, Instant now) {
-  const uint64_t sequence = sequence_of(submit.collective, submit.number);
+  const Sequence sequence = sequence_of(submit.collective, submit.number);
   if (const auto incarnation = daemon_.host.outcomes().succeeded_for({id_, sequence})) {
     // It succeeded just before the daemon restarted, and this rank had not heard.
     if (part.reply.slot().incarnation == *incarnation) {
@@ -113,7 +113,7 @@ Instant LocalGroup::add(const Submit& submit, Finish finish, Part part, Instant 
 
 // A call that is not running has no timer in the transport. So the shortest timeout of those in the
 // queue of `sequence` is handed to the operations that run before it.
-void LocalGroup::watch_waiting_calls(uint64_t sequence, Instant now) {
+void LocalGroup::watch_waiting_calls(Sequence sequence, Instant now) {
   if (!has_mixed_timeouts_) return;
   OperationId call{id_, sequence};
   Duration shortest = Duration::max();
@@ -179,7 +179,7 @@ std::optional<Transport::WaitForRoom> LocalGroup::wait_for_room(const OperationI
 }
 
 // Starts as many as it can of the queue's operations from `sequence` on. Returns when to try again.
-Instant LocalGroup::start_from(uint64_t sequence, Instant now) {
+Instant LocalGroup::start_from(Sequence sequence, Instant now) {
   for (auto entry = operations_.lower_bound(sequence);
        entry != operations_.end() && queue_of(entry->first) == queue_of(sequence); ++entry) {
     const LocalOperation& operation = *entry->second.operation;
@@ -199,7 +199,7 @@ Instant LocalGroup::start_from(uint64_t sequence, Instant now) {
 // each when there is room for it. The earliest that is unfinished anywhere is then first on every
 // host, and the transport counts its progress for all that wait behind it.
 Result<Instant> LocalGroup::try_to_start(Operations::iterator entry, Instant now) {
-  const uint64_t sequence = entry->first;
+  const Sequence sequence = entry->first;
   LocalOperation& operation = *entry->second.operation;
   const bool is_first =
       entry == operations_.begin() || queue_of(std::prev(entry)->first) != queue_of(sequence);
@@ -254,7 +254,7 @@ Result<bool> LocalGroup::take_room(Operations::iterator entry, bool is_first, In
 }
 
 // The calls behind one have taken over what it had learnt, and may not be running to learn better.
-void LocalGroup::forget_lost_peer(uint64_t sequence, HostId peer) {
+void LocalGroup::forget_lost_peer(Sequence sequence, HostId peer) {
   for (auto entry = operations_.lower_bound(sequence);
        entry != operations_.end() && queue_of(entry->first) == queue_of(sequence); ++entry) {
     entry->second.operation->forget_lost_peer(peer);
@@ -271,7 +271,7 @@ HostId LocalGroup::peer_in(const Collective& collective) const {
   return roster_->host_of(roster_->ranks_of(next).front());
 }
 
-LastProgress LocalGroup::progress_before(uint64_t sequence) const {
+LastProgress LocalGroup::progress_before(Sequence sequence) const {
   auto earlier = operations_.lower_bound(sequence);
   if (earlier == operations_.begin() || queue_of((--earlier)->first) != queue_of(sequence)) {
     const auto ended = resumed_ended_at_.find(queue_of(sequence));
@@ -281,7 +281,7 @@ LastProgress LocalGroup::progress_before(uint64_t sequence) const {
 }
 
 // Every rank submits the roll call first, also to a restarted daemon, unless it has succeeded.
-bool LocalGroup::awaits_opening(uint64_t sequence) const {
+bool LocalGroup::awaits_opening(Sequence sequence) const {
   const auto first = operations_.find(kOpeningSequence);
   return first != operations_.end() &&
          waits_for_opening(sequence, first->second.operation->collective());
@@ -318,7 +318,7 @@ bool LocalGroup::has_gone(int rank) const {
 }
 
 Status LocalGroup::check_nobody_waits_elsewhere() const {
-  for (const uint64_t sequence : daemon_.host.awaited_operations(id_)) {
+  for (const Sequence sequence : daemon_.host.awaited_operations(id_)) {
     const std::optional<int> rank = daemon_.host.departed_here().find_needed_by({id_, sequence});
     if (!rank || operations_.contains(sequence) ||
         daemon_.host.outcomes().succeeded_for({id_, sequence})) {
@@ -370,7 +370,7 @@ void LocalGroup::ask_after(int rank, int asker, Instant now) {
                                     roster_->host_of(rank), now, share_);
 }
 
-Result<bool> LocalGroup::offer_send(uint64_t sequence, bool announces, Instant now) {
+Result<bool> LocalGroup::offer_send(Sequence sequence, bool announces, Instant now) {
   hear_of_failure(now);
   if (failure_) return *failure_;
   const OperationId id{id_, sequence};
@@ -385,7 +385,7 @@ Result<bool> LocalGroup::offer_send(uint64_t sequence, bool announces, Instant n
 }
 
 // The transport would first ask after the send when the receive had waited for a while.
-void LocalGroup::answer_offer(uint64_t sequence, Instant now) {
+void LocalGroup::answer_offer(Sequence sequence, Instant now) {
   if (sequence < kFirstSendSequence || !daemon_.host.was_queried({id_, sequence})) return;
   const HostId sender = roster_->host_of(sending_rank(sequence));
   if (sender == daemon_.self) return;
@@ -411,7 +411,7 @@ Result<bool> LocalGroup::has_left(int rank, int asker, Instant now) {
 }
 
 Instant LocalGroup::complete(const Completion& completion, Instant now) {
-  const uint64_t sequence = completion.id.sequence;
+  const Sequence sequence = completion.id.sequence;
   const auto entry = operations_.find(sequence);
   if (entry == operations_.end()) return kNever;
   if (completion.superseded_by) {
@@ -442,18 +442,18 @@ void LocalGroup::recall(const Recall& recall, Instant now) {
   watch_waiting_calls(recall.first_sequence, now);
 }
 
-Result<int> LocalGroup::next_sender_to(int rank, Instant now) {
+Result<int> LocalGroup::next_sender_to(int rank, uint32_t tag, Instant now) {
   hear_of_failure(now);
   if (failure_) return *failure_;
   std::set<int> senders;
   for (const auto& [sequence, entry] : operations_) {
-    const std::optional<int> sender = sender_in(sequence, rank);
+    const std::optional<int> sender = sender_in(sequence, rank, tag);
     if (sender && entry.operation->awaits_receive()) senders.insert(*sender);
   }
-  std::vector<uint64_t> awaited = daemon_.host.awaited_operations(id_);
+  std::vector<Sequence> awaited = daemon_.host.awaited_operations(id_);
   std::ranges::copy(daemon_.host.queried_operations(id_), std::back_inserter(awaited));
-  for (const uint64_t sequence : awaited) {
-    const std::optional<int> sender = sender_in(sequence, rank);
+  for (const Sequence sequence : awaited) {
+    const std::optional<int> sender = sender_in(sequence, rank, tag);
     // An open stays there while its receive is being planned, and after a restart one can arrive
     // before the rank has said that its receive had succeeded.
     if (sender && *sender < roster_->ranks() && !operations_.contains(sequence) &&

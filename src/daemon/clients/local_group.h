@@ -59,11 +59,11 @@ class LocalGroup {
 
   // A rank whose send to `rank` no receive has met, or -1. Senders are named in rotation, so that
   // one that always has a send waiting cannot keep the others out.
-  Result<int> next_sender_to(int rank, Instant now);
+  Result<int> next_sender_to(int rank, uint32_t tag, Instant now);
 
   // For a send that its rank has yet to start. Returns whether its receive is known to have begun.
   // If it is announced, next_sender_to() names that rank on the receiver's host.
-  Result<bool> offer_send(uint64_t sequence, bool announces, Instant now);
+  Result<bool> offer_send(Sequence sequence, bool announces, Instant now);
 
   // As far as this host knows. If it does not, it asks the rank's own host, on behalf of `asker`.
   Result<bool> has_left(int rank, int asker, Instant now);
@@ -98,16 +98,16 @@ class LocalGroup {
     bool is_awaited = false;  // By another host, while it has no room here.
     Instant call_at{};
   };
-  using Operations = std::map<uint64_t, Entry>;
+  using Operations = std::map<Sequence, Entry>;
 
-  LastProgress progress_before(uint64_t sequence) const;
-  void forget_lost_peer(uint64_t sequence, HostId peer);
-  Instant start_from(uint64_t sequence, Instant now);
+  LastProgress progress_before(Sequence sequence) const;
+  void forget_lost_peer(Sequence sequence, HostId peer);
+  Instant start_from(Sequence sequence, Instant now);
   Result<Instant> try_to_start(Operations::iterator entry, Instant now);
   Result<bool> take_room(Operations::iterator entry, bool is_first, Instant now);
   HostId peer_in(const Collective& collective) const;
-  bool awaits_opening(uint64_t sequence) const;
-  void watch_waiting_calls(uint64_t sequence, Instant now);
+  bool awaits_opening(Sequence sequence) const;
+  void watch_waiting_calls(Sequence sequence, Instant now);
   Instant deadline_of_queue(Operations::iterator first, Instant now);
   Result<Instant> watch_wait_to_start(Operations::iterator first, Instant now);
   ReliefAdvice advice_on(const Collective& collective) const;
@@ -115,7 +115,7 @@ class LocalGroup {
   Status check_nobody_waits_elsewhere() const;
   Status check_a_sender_remains(int receiver, Instant now);
   bool has_gone(int rank) const;
-  void answer_offer(uint64_t sequence, Instant now);
+  void answer_offer(Sequence sequence, Instant now);
   void ask_after(int rank, int asker, Instant now);
   Operations::iterator conclude(Operations::iterator entry, const Status& status, Instant now);
   void log_if_changed(const Collective& collective, const Relief& relief);

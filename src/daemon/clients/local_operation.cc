@@ -62,6 +62,7 @@ Status LocalOperation::add(Part part) {
   }
   const std::string description = std::exchange(part.description, {});
   if (parts_.empty()) description_ = description;
+  collective_.pair_counts.merge(part.pair_counts);
   parts_.push_back(std::move(part));
   if (description != description_) {
     return Error{ErrorCode::kMismatch,
@@ -76,7 +77,7 @@ Status LocalOperation::add(Part part) {
 
 void LocalOperation::note_arrival(const OperationId& id, const LastProgress& of_earlier,
                                   Instant now) {
-  owner_ = mix(id.group, id.sequence) | 1;
+  owner_ = mix(id.group, folded(id.sequence)) | 1;
   std::optional<LastProgress> kept = parts_.back().reply.slot().last_progress(owner_, now);
   is_resumed_ |= kept.has_value();
   const std::optional<HostId> lost_peer = parts_.back().reply.slot().lost_peer();

@@ -22,6 +22,7 @@ struct Part {
   int rank = 0;
   bool receives = false;
   std::string description;
+  std::map<int, PairCounts> pair_counts;  // Its own, if the collective has any.
   RankMemory buffers;
   std::span<std::byte> workspace;
   Incarnation incarnation = 0;

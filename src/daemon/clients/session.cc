@@ -9,6 +9,7 @@
 #include <cctype>
 
 #include "core/base/text.h"
+#include "core/collective/counts.h"
 #include "io/process.h"
 
 namespace weft::clients {
@@ -249,14 +250,15 @@ bool Session::recall(std::string_view message, Instant now) {
 }
 
 bool Session::submit(std::string_view message, Instant now) {
-  const std::optional<Submit> submit = take<Submit>(message);
+  std::optional<Submit> submit = take<Submit>(message);
   if (!submit) return false;
   std::optional<Reply> reply = Reply::open(account_, submit->slot);
   const auto input = account_->memory->find(submit->input);
   const auto output = account_->memory->find(submit->output);
   const auto workspace = account_->memory->find(submit->workspace);
   const auto peers = account_->memory->find(submit->peers);
-  if (!reply || !input || !output || !workspace || !peers) return false;
+  const auto counts = account_->memory->find(submit->counts);
+  if (!reply || !input || !output || !workspace || !peers || !counts) return false;
   if (submit->timeout_ms == 0 || submit->weight < 1 || submit->weight > kGreatestWeight) {
     return false;
   }
@@ -268,7 +270,8 @@ bool Session::submit(std::string_view message, Instant now) {
   }
   LocalGroup* const group = member->second.group;
   const int rank = member->second.rank;
-  if (!validate(submit->collective, group->roster()) ||
+  if (!unpack_counts(*counts, group->roster(), rank, submit->collective) ||
+      !validate(submit->collective, group->roster()) ||
       submit->number >= most_operations(submit->collective)) {
     return false;
   }
@@ -288,7 +291,8 @@ bool Session::submit(std::string_view message, Instant now) {
             .rank = rank,
             .receives = submit->receives != 0,
             .description = describe(submit->collective, group->roster(), message),
-            .buffers = {*input, *output},
+            .pair_counts = std::exchange(submit->collective.pair_counts, {}),
+            .buffers = {*input, *output, submit->factor},
             .workspace = *workspace,
             .incarnation = submit->incarnation,
             .peers = {reinterpret_cast<uint64_t*>(peers->data()), words}};
@@ -352,7 +356,7 @@ bool Session::find_sender(std::string_view message, Instant now) {
     if (!has_left) answer = has_left.error();
     if (has_left && *has_left) answer = AskAfter::kHasLeft;
   } else {
-    answer = group->next_sender_to(rank, now);
+    answer = group->next_sender_to(rank, static_cast<uint32_t>(question->tag), now);
   }
   reply->slot().found = answer ? *answer : -1;
   reply->slot().conclude(answer ? Status() : answer.error());

@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
-#include "client/operation.h"
+#include "client/workspace.h"
+#include "lab/sim/uneven_counts.h"
 #include "unit/collective/trial.h"
 
 namespace weft::clients {
@@ -9,7 +10,7 @@ namespace {
 // The library lends memory without planning, so its bound must hold for whatever the daemon plans.
 TEST(Workspace, HoldsTheScratchOfEveryPlan) {
   using enum CollectiveKind;
-  for (uint64_t seed = 0; seed < 3000; ++seed) {
+  for (uint64_t seed = 0; seed < 4500; ++seed) {
     Trial trial(seed % 3 == 0 ? kReduceScatter : kAllReduce, static_cast<Algorithm>(seed % 7),
                 seed);
     Random& random = trial.random;
@@ -23,6 +24,11 @@ TEST(Workspace, HoldsTheScratchOfEveryPlan) {
     Collective& call = trial.collective;
     call.element = static_cast<Element>(random.below(7));
     call.count = random.below(uint64_t{1} << random.below(22));
+    if (seed >= 3000) {
+      call.kind = seed % 2 == 0 ? kReduce : kReduceScatter;
+      call.element = static_cast<Element>(random.below(13));
+      if (call.kind == kReduceScatter) sim::draw_counts(call, roster, random);
+    }
 
     const Schedule schedule = *plan(call, roster, self, settings);
     const uint64_t words = schedule.incoming.size() + schedule.outgoing.size();

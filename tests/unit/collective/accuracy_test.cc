@@ -20,7 +20,7 @@ using enum Reduction;
 using Exact = long double;  // Holds any element, and has 11 bits more than a float64.
 
 constexpr std::array kFloats = {kBfloat16, kFloat16, kFloat32, kFloat64};
-constexpr std::array kIntegers = {kByte, kInt32, kInt64};
+constexpr std::array kIntegers = {kByte, kInt8, kInt16, kUint16, kInt32, kUint32, kInt64, kUint64};
 
 template <typename Stored>
 Stored stored_at(const Bytes& bytes, size_t index) {
@@ -43,6 +43,17 @@ Exact value_at(Element element, const Bytes& bytes, size_t index) {
       return stored_at<int32_t>(bytes, index);
     case kInt64:
       return stored_at<int64_t>(bytes, index);
+    case kInt8:
+      return stored_at<int8_t>(bytes, index);
+    case kInt16:
+      return stored_at<int16_t>(bytes, index);
+    case kUint16:
+      return stored_at<uint16_t>(bytes, index);
+    case kUint32:
+      return stored_at<uint32_t>(bytes, index);
+    case kUint64:
+      return stored_at<uint64_t>(bytes, index);
+    case kBool:
     case kByte:
       return stored_at<uint8_t>(bytes, index);
   }
@@ -67,6 +78,17 @@ void append(Element element, Bytes& bytes, Exact value) {
       return put(static_cast<int32_t>(value));
     case kInt64:
       return put(static_cast<int64_t>(value));
+    case kInt8:
+      return put(static_cast<int8_t>(value));
+    case kInt16:
+      return put(static_cast<int16_t>(value));
+    case kUint16:
+      return put(static_cast<uint16_t>(value));
+    case kUint32:
+      return put(static_cast<uint32_t>(value));
+    case kUint64:
+      return put(static_cast<uint64_t>(value));
+    case kBool:
     case kByte:
       return put(static_cast<uint8_t>(value));
   }
@@ -92,6 +114,17 @@ std::vector<Exact> extremes_of(Element element) {
       return {INT32_MAX, INT32_MIN};
     case kInt64:
       return {INT64_MAX, INT64_MIN};
+    case kInt8:
+      return {INT8_MAX, INT8_MIN};
+    case kInt16:
+      return {INT16_MAX, INT16_MIN};
+    case kUint16:
+      return {UINT16_MAX, 0};
+    case kUint32:
+      return {UINT32_MAX, 0};
+    case kUint64:
+      return {UINT64_MAX, 0};
+    case kBool:
     case kByte:
       return {255, 0};
   }
@@ -134,7 +167,7 @@ struct AverageTrial : Trial {
     Bytes result = executor.output_of(0);
     for (int rank = 1; rank < roster.ranks(); ++rank) {
       const Bytes& output = executor.output_of(rank);
-      if (call.kind == kReduceScatter) {
+      if (call.kind != kAllReduce) {
         result.insert(result.end(), output.begin(), output.end());
       } else {
         EXPECT_TRUE(output == result) << "rank " << rank << " has other bits";
@@ -177,7 +210,7 @@ TEST(Average, OfIntegersIsTheExactOneRoundedTowardsZero) {
       for (size_t index = 0; index < result.size() / size_of(element); ++index) {
         __int128_t sum = 0;
         for (const Bytes& input : inputs)
-          sum += static_cast<int64_t>(value_at(element, input, index));
+          sum += static_cast<__int128_t>(value_at(element, input, index));
         ASSERT_EQ(value_at(element, result, index), static_cast<Exact>(sum / trial.roster.ranks()));
       }
     }
@@ -268,6 +301,7 @@ struct Fabric {
   int ranks_on_host = 1;
   int slow_hosts = 0;
   int lanes = 1;
+  double factor = 1;  // Of a premultiplied sum.
 };
 
 struct Errors {
@@ -327,6 +361,7 @@ Errors errors_of(const Collective& call, const Fabric& fabric, Size size, int pa
   const Roster roster = roster_of(hosts, settings);
 
   Executor executor(call, roster, settings, normal_inputs(call, roster, random), 0, relief);
+  executor.premultiply(fabric.factor);
   EXPECT_EQ(executor.run(Executor::Manner::kSmoothly), "");
   const Bytes result = AverageTrial::result_of(executor, call, roster);
 
@@ -336,7 +371,7 @@ Errors errors_of(const Collective& call, const Fabric& fabric, Size size, int pa
   std::vector<std::vector<Exact>> terms(count);
   for (int rank = 0; rank < roster.ranks(); ++rank) {
     for (size_t index = 0; index < count; ++index) {
-      const Exact term = value_at(call.element, executor.input_of(rank), index);
+      const Exact term = fabric.factor * value_at(call.element, executor.input_of(rank), index);
       sums[index] += term;
       if (is_named) terms[index].push_back(term);
     }
@@ -375,6 +410,22 @@ TEST(ShortFloatsByAuto, ErrAtMostTwiceAsMuchAsOneRounding) {
         scatter.kind = kReduceScatter;
         scatter.count /= static_cast<uint64_t>(fabric.hosts) * fabric.ranks_on_host;
         EXPECT_LE(errors_of(scatter, fabric, size, 16).of_call, 2) << fabric.hosts << " hosts";
+      }
+    }
+  }
+}
+
+TEST(ShortFloatsByAuto, ErrNoMoreWhenRootedUnevenOrPremultiplied) {
+  Fabric fabric{{7, 4, 8}, 47, 3};
+  const Collective all{.element = kBfloat16, .count = 8000};
+  const Collective rooted{.kind = kReduce, .element = kBfloat16, .count = 8000, .root = 5};
+  Collective uneven{.kind = kReduceScatter, .element = kBfloat16};
+  for (int rank = 0; rank < 47 * 3; ++rank) uneven.counts.push_back(rank);
+  for (const double factor : {1.0, 0.3}) {
+    fabric.factor = factor;
+    for (const Size size : {Size::kSmall, Size::kLarge}) {
+      for (const Collective& call : {all, rooted, uneven}) {
+        EXPECT_LE(errors_of(call, fabric, size, 512).of_call, 1.9) << name_of(call.kind);
       }
     }
   }

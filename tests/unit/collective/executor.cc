@@ -109,7 +109,7 @@ void Executor::attach(int member) {
   Host& host = hosts_[member];
   OperationMemory memory{.scratch = host.scratch, .progress = host.progress};
   for (const int rank : roster_.ranks_of(member)) {
-    memory.ranks.push_back({inputs_[rank], outputs_[rank]});
+    memory.ranks.push_back({inputs_[rank], outputs_[rank], factor_});
   }
   host.storage = std::move(*MemoryStorage::make(collective_, roster_, roster_.hosts()[member],
                                                 host.schedule, slot_bytes_, std::move(memory)));

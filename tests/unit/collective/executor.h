@@ -24,6 +24,8 @@ class Executor {
   // For tests of the executor itself, which spoil a schedule.
   Schedule& schedule_of(int member) { return hosts_[member].schedule; }
 
+  void premultiply(double factor) { factor_ = factor; }
+
   // Smoothly, with no crashes and nothing starved, is quick enough for thousands of hosts.
   enum class Manner : uint8_t { kBadly, kSmoothly };
 
@@ -71,6 +73,7 @@ class Executor {
   const Collective& collective_;
   const Roster& roster_;
   int slot_bytes_;
+  double factor_ = 1;
   Random random_;
   std::vector<Bytes> inputs_;
   std::vector<Bytes> outputs_;

@@ -44,12 +44,25 @@ TEST(Reduction, DoesArithmeticInEveryType) {
   expect_arithmetic(Element::kInt32, [](int32_t value) { return value; });
   expect_arithmetic(Element::kInt64, [](int64_t value) { return value; });
   expect_arithmetic(Element::kByte, [](uint8_t value) { return value; });
+  expect_arithmetic(Element::kInt8, [](int8_t value) { return value; });
+  expect_arithmetic(Element::kInt16, [](int16_t value) { return value; });
+  expect_arithmetic(Element::kUint16, [](uint16_t value) { return value; });
+  expect_arithmetic(Element::kUint32, [](uint32_t value) { return value; });
+  expect_arithmetic(Element::kUint64, [](uint64_t value) { return value; });
+}
+
+TEST(Reduction, CombinesBits) {
+  EXPECT_EQ(reduce_pair(Element::kInt32, Reduction::kAnd, -4, 0x1006), 0x1004);
+  EXPECT_EQ(reduce_pair(Element::kInt32, Reduction::kOr, -4, 0x1006), -2);
+  EXPECT_EQ(reduce_pair<int16_t>(Element::kInt16, Reduction::kXor, 0x300, 0x105), 0x205);
 }
 
 TEST(Reduction, WrapsIntegersAndKeepsNans) {
   EXPECT_EQ(reduce_pair(Element::kInt32, Reduction::kSum, INT32_MAX, 1), INT32_MIN);
   EXPECT_EQ(reduce_pair(Element::kInt32, Reduction::kMin, -5, 3), -5);
   EXPECT_EQ(reduce_pair<uint8_t>(Element::kByte, Reduction::kMax, 200, 3), 200);
+  EXPECT_EQ(reduce_pair<int8_t>(Element::kInt8, Reduction::kMax, -56, 3), 3);
+  EXPECT_EQ(reduce_pair<int16_t>(Element::kInt16, Reduction::kProduct, -1, -1), 1);
   const float nan = std::numeric_limits<float>::quiet_NaN();
   for (const Reduction reduction : {Reduction::kMin, Reduction::kMax}) {
     EXPECT_TRUE(std::isnan(reduce_pair(Element::kFloat32, reduction, nan, 1.0f)));

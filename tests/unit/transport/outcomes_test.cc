@@ -26,5 +26,17 @@ TEST(Outcomes, ForgetsNoGroupWhileItIsKept) {
   }
 }
 
+TEST(Outcomes, ForgetsOldTagsBeforeAnyCollective) {
+  Outcomes outcomes;
+  outcomes.record_success(1, 9, 0, 0);
+  for (uint32_t tag = 1; tag < 70'000; ++tag) {
+    const Sequence send = with_tag(kFirstSendSequence, tag);
+    outcomes.record_success(1, 9, send, send);
+    ASSERT_TRUE(outcomes.succeeded_for({1, send}));
+  }
+  EXPECT_TRUE(outcomes.succeeded_for({1, 0}));
+  EXPECT_FALSE(outcomes.succeeded_for({1, with_tag(kFirstSendSequence, 1)}));
+}
+
 }  // namespace
 }  // namespace weft

@@ -30,6 +30,18 @@ TEST(SuccessLog, KeepsTheLatestAcrossRestarts) {
   EXPECT_THAT(sequences_in(words), ElementsAre(2, 3, 4));
 }
 
+TEST(SuccessLog, KeepsTagsApart) {
+  std::array<uint64_t, SuccessLog::words_for(2)> words{};
+  for (const uint32_t tag : {0, 1, INT32_MAX}) {
+    for (const uint64_t number : {5, 6}) SuccessLog(words, 0).append({7, with_tag(number, tag)}, 9);
+  }
+  std::vector<Sequence> ends;
+  for (const SuccessLog::Run& run : SuccessLog(words, 0).runs())
+    ends.insert(ends.end(), {run.first, run.last});
+  EXPECT_THAT(ends, ElementsAre(with_tag(5, 1), with_tag(6, 1), with_tag(5, INT32_MAX),
+                                with_tag(6, INT32_MAX)));
+}
+
 TEST(SuccessLog, NeverReportsADamagedEntry) {
   std::array<uint64_t, SuccessLog::words_for(1)> words{};
   for (const uint64_t sequence : {1, 2}) SuccessLog(words, 0).append({7, sequence}, 9);

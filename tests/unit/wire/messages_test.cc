@@ -96,6 +96,15 @@ Message sent_and_read(const Message& message) {
   return Message::from(message.to_packet()).value();
 }
 
+TEST(Messages, CarryTheTagOfASend) {
+  for (const uint32_t tag : {1, INT32_MAX}) {
+    const Sequence sequence = with_tag(UINT64_MAX - 1, tag);
+    EXPECT_EQ(sent_and_read(Open{.sequence = sequence, .description = "send"}).sequence, sequence);
+    EXPECT_EQ(sent_and_read(ProgressQuery{.sequence = sequence}).sequence, sequence);
+    EXPECT_EQ(sent_and_read(ProgressReport{.sequence = sequence}).sequence, sequence);
+  }
+}
+
 TEST(Messages, NameAnyOfAMillionRanks) {
   for (const HighRankBits bits : {0x00, 0x01, 0xf0, 0xff}) {
     const Open open =

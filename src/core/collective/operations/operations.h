@@ -39,6 +39,7 @@ void plan_all_reduce(const Planning& planning);
 void plan_two_levels(const Planning& planning, const Relief& relief);  // Needs two owners.
 void plan_stream_to_sponsor(const Planning& planning);
 void plan_reduce_scatter(const Planning& planning);
+void plan_reduce(const Planning& planning);
 void plan_all_gather(const Planning& planning);
 void plan_broadcast(const Planning& planning);
 void plan_all_to_all(const Planning& planning);
@@ -46,6 +47,7 @@ void plan_barrier(const Planning& planning);
 void plan_send(const Planning& planning);
 void plan_permutation(const Planning& planning);
 void plan_gather(const Planning& planning);
+void plan_by_pair_counts(const Planning& planning);
 void plan_roll_call(const Planning& planning);
 
 }  // namespace weft

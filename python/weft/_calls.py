@@ -1,0 +1,74 @@
+"""Describes calls for weft_start."""
+
+import ctypes
+import enum
+import operator
+from ctypes import POINTER, c_char_p, c_double, c_int, c_size_t, c_void_p
+from typing import Sequence
+
+from ._arrays import Array, address_of, elements_of
+from ._errors import InvalidError
+
+Counts = Sequence[int]
+
+
+class Kind(enum.IntEnum):
+    ALLREDUCE = 0
+    REDUCE_SCATTER = 1
+    ALLGATHER = 2
+    ALLTOALL = 4
+    SEND = 6
+    RECEIVE = 7
+    GATHER = 8
+    SCATTER = 9
+    REDUCE = 10
+
+
+class Buffer(ctypes.Structure):
+    _fields_ = [("data", c_void_p), ("count", c_size_t)]
+
+
+class Call(ctypes.Structure):
+    _fields_ = [
+        ("kind", c_int),
+        ("type", c_int),
+        ("inputs", POINTER(Buffer)),
+        ("num_inputs", c_size_t),
+        ("outputs", POINTER(Buffer)),
+        ("num_outputs", c_size_t),
+        ("input_counts", POINTER(c_size_t)),
+        ("output_counts", POINTER(c_size_t)),
+        ("reduction", c_int),
+        ("algorithm", c_int),
+        ("factor", c_double),
+        ("rank", c_int),
+        ("tag", c_int),
+        ("label", c_char_p),
+    ]
+
+    def set_inputs(self, arrays: Sequence[Array], counts: Counts | None = None) -> None:
+        self.inputs, self.num_inputs = _buffers_of(arrays), len(arrays)
+        if counts is not None:
+            self.input_counts = _raw_counts(arrays[0], counts)
+
+    def set_outputs(self, arrays: Sequence[Array], counts: Counts | None = None) -> None:
+        self.outputs, self.num_outputs = _buffers_of(arrays), len(arrays)
+        if counts is not None:
+            self.output_counts = _raw_counts(arrays[0], counts)
+
+
+def checked_counts(counts: Counts, ranks: int) -> list[int]:
+    checked = [operator.index(count) for count in counts]
+    if len(checked) != ranks or not all(0 <= count < 1 << 48 for count in checked):
+        raise InvalidError(f"expected a count of elements for each of {ranks} ranks, not {checked}")
+    return checked
+
+
+def _buffers_of(arrays: Sequence[Array]) -> ctypes.Array:
+    return (Buffer * len(arrays))(*((address_of(each), elements_of(each)[0]) for each in arrays))
+
+
+def _raw_counts(like: Array, counts: Counts) -> ctypes.Array:
+    """A type that Weft lacks is counted in bytes."""
+    units = elements_of(like)[0] // like.size if like.size else 1
+    return (c_size_t * len(counts))(*(count * units for count in counts))

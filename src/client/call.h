@@ -1,0 +1,52 @@
+#pragma once
+
+#include <cstddef>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "client/membership.h"
+#include "client/named_types.h"
+
+struct weft_call;
+
+namespace weft::clients {
+
+// The application's memory that makes up one tensor, end to end. None of them is empty.
+using Buffers = std::vector<std::span<std::byte>>;
+
+// One rank's part in a collective or a message, checked to be valid. It refers to nothing of the
+// application's but the tensors.
+struct Call {
+  Collective collective;
+  Buffers inputs;   // Never written.
+  Buffers outputs;  // None at the root of a broadcast, whose copy is thrown away.
+  BufferSizes sizes;
+  bool receives = false;  // For kSend.
+  double factor = 1;
+  std::string type_name;
+};
+
+// Too large a value of one of the C API's enumerations must stay wrong when it is narrowed.
+template <typename Narrow>
+Narrow narrow(int value) {
+  return static_cast<Narrow>(value >= 0 && value < 0xff ? value : 0xff);
+}
+
+// For buffers that are as large as the collective needs.
+Result<Call> make_call(Collective collective, const void* input, void* output, bool receives,
+                       const Membership& membership);
+
+// `type` is what `call.type` stands for.
+Result<Call> make_call(const weft_call& call, const NamedType& type, const Membership& membership);
+
+// The library's own call (opening.h). `answer` must live until it has been staged.
+Call make_roll_call(const Membership& membership, std::span<Incarnation> answer);
+
+// Whether it writes any of what it reads.
+bool is_in_place(const Call& call);
+
+// Whether either writes what the other reads or writes.
+bool depends_on(const Call& later, const Call& earlier);
+
+}  // namespace weft::clients
