@@ -329,9 +329,17 @@ typedef enum weft_kind {
   WEFT_REDUCE = 10
 } weft_kind;
 
+typedef struct weft_axis {
+  size_t count;
+  ptrdiff_t stride; /* In bytes. */
+} weft_axis;
+
+/* `count` elements in a row. With axes, that row is repeated along each, the outermost first. */
 typedef struct weft_buffer {
   void* data;
-  size_t count; /* Of elements. */
+  size_t count;
+  const weft_axis* axes;
+  size_t num_axes;
 } weft_buffer;
 
 /* Fill it with zeros, and then set what the kind uses. The rest is ignored. */
@@ -358,15 +366,16 @@ typedef struct weft_call {
   double factor; /* For WEFT_PREMUL_SUM. */
 
   int rank; /* The root, or the other end of a message. */
-  int tag;  /* 0 or more. A message meets only those with its tag. weft_send's is 0. */
+  int tag;  /* Any but INT_MIN. A message meets only those with its tag. weft_send's is 0. */
 
   /* NULL, or any text, such as the tensors' shapes. Ranks that differ in it get WEFT_MISMATCH. */
   const char* label;
+
+  double timeout_seconds; /* For this call alone, or 0 for the group's. */
 } weft_call;
 
 /* Starts the call, which is copied with its lists. It meets the same call made by one of the
- * functions above, except that WEFT_ALLTOALL does not meet weft_alltoall. If `request` is NULL, it
- * waits for the outcome. */
+ * functions above. If `request` is NULL, it waits for the outcome. */
 WEFT_API weft_status weft_start(weft_group* group, const weft_call* call, weft_request** request);
 
 /* ---- Files --------------------------------------------------------------------------------- */

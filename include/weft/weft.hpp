@@ -234,8 +234,8 @@ class Group {
   template <typename Element>
   Request start(weft_kind kind, Tensor<Element> input, Tensor<Element> output,
                 weft_call call = {}) {
-    const weft_buffer from{const_cast<Element*>(input.data), input.count};
-    const weft_buffer to{const_cast<Element*>(output.data), output.count};
+    const weft_buffer from{const_cast<Element*>(input.data), input.count, nullptr, 0};
+    const weft_buffer to{const_cast<Element*>(output.data), output.count, nullptr, 0};
     call.kind = kind;
     call.type = TypeOf<Element>::value;
     call.inputs = &from;

@@ -12,13 +12,14 @@ constexpr int kPackets = 2000;
 Session draw_long_message(const Plan& plan, Random& random, HostId from, HostId to) {
   const uint64_t packets = static_cast<uint64_t>(kPackets) * plan.shape().spines;
   const std::vector<HostId> hosts{from, to};
+  const Collective send{.kind = CollectiveKind::kSend,
+                        .element = Element::kByte,
+                        .count = packets * plan.scenario.settings.slot_bytes(),
+                        .root = 0,
+                        .peer = 1};
   return {.tasks = {std::make_shared<sim::Task>(sim::Task{
               .id = {random.next(), 0},
-              .collective = {.kind = CollectiveKind::kSend,
-                             .element = Element::kByte,
-                             .count = packets * plan.scenario.settings.slot_bytes(),
-                             .root = 0,
-                             .peer = 1},
+              .collective = send,
               .roster = std::make_shared<const Roster>(*Roster::make(hosts, plan.shape())),
               .data_seed = random.next(),
               .timeout = plan.recovery_phase.front().tasks.front()->timeout})}};

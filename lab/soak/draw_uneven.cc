@@ -47,7 +47,7 @@ void narrow_disagreement(Collective& call, const sim::Task& usual, HostId host, 
 void make_uneven(Session& session, Random& random) {
   if (session.is_file()) return;
   const uint64_t seed = random.next();
-  const int tag = one_of(random, {0, 1, INT32_MAX});
+  const int tag = one_of(random, {0, -1, INT32_MAX});
   for (std::shared_ptr<const sim::Task>& each : session.tasks) {
     auto task = std::make_shared<sim::Task>(*each);
     make_uneven(task->collective, *task->roster, seed);

@@ -16,7 +16,9 @@ class Kind(enum.IntEnum):
     ALLREDUCE = 0
     REDUCE_SCATTER = 1
     ALLGATHER = 2
+    BROADCAST = 3
     ALLTOALL = 4
+    BARRIER = 5
     SEND = 6
     RECEIVE = 7
     GATHER = 8
@@ -24,8 +26,12 @@ class Kind(enum.IntEnum):
     REDUCE = 10
 
 
+class Axis(ctypes.Structure):
+    _fields_ = [("count", c_size_t), ("stride", ctypes.c_ssize_t)]
+
+
 class Buffer(ctypes.Structure):
-    _fields_ = [("data", c_void_p), ("count", c_size_t)]
+    _fields_ = [("data", c_void_p), ("count", c_size_t), ("axes", POINTER(Axis)), ("num_axes", c_size_t)]
 
 
 class Call(ctypes.Structure):
@@ -44,6 +50,7 @@ class Call(ctypes.Structure):
         ("rank", c_int),
         ("tag", c_int),
         ("label", c_char_p),
+        ("timeout_seconds", c_double),
     ]
 
     def set_inputs(self, arrays: Sequence[Array], counts: Counts | None = None) -> None:
@@ -64,11 +71,22 @@ def checked_counts(counts: Counts, ranks: int) -> list[int]:
     return checked
 
 
+def _units_of(array: Array) -> int:
+    """In one element. A type that Weft lacks is counted in bytes."""
+    return elements_of(array)[0] // array.size if array.size else 1
+
+
+def _buffer_of(array: Array) -> Buffer:
+    if array.flags.c_contiguous:
+        return Buffer(address_of(array), elements_of(array)[0])
+    axes = (Axis * array.ndim)(*zip(array.shape, array.strides))
+    return Buffer(address_of(array), _units_of(array), axes, array.ndim)
+
+
 def _buffers_of(arrays: Sequence[Array]) -> ctypes.Array:
-    return (Buffer * len(arrays))(*((address_of(each), elements_of(each)[0]) for each in arrays))
+    return (Buffer * len(arrays))(*map(_buffer_of, arrays))
 
 
 def _raw_counts(like: Array, counts: Counts) -> ctypes.Array:
-    """A type that Weft lacks is counted in bytes."""
-    units = elements_of(like)[0] // like.size if like.size else 1
+    units = _units_of(like)
     return (c_size_t * len(counts))(*(count * units for count in counts))

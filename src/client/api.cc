@@ -155,13 +155,13 @@ weft_status start(weft_group* group, PlainCall plain, weft_type type, weft_reque
   });
 }
 
-// For a gather or a scatter, of which the root has a part for each rank.
-weft_status start_rooted(weft_group* group, weft_kind kind, const void* input, void* output,
-                         size_t count, weft_type type, int root, weft_request** request) {
-  weft_buffer from{const_cast<void*>(input), count};
-  weft_buffer to{output, count};
-  size_t& whole = (kind == WEFT_GATHER ? to : from).count;
+// These must meet ranks whose parts are uneven, so they take the same way.
+weft_status start_with_parts(weft_group* group, weft_kind kind, const void* input, void* output,
+                             size_t count, weft_type type, int root, weft_request** request) {
+  size_t whole = 0;
   if (__builtin_mul_overflow(count, weft_group_size(group), &whole)) whole = SIZE_MAX;
+  const weft_buffer from{const_cast<void*>(input), kind == WEFT_GATHER ? count : whole};
+  const weft_buffer to{output, kind == WEFT_SCATTER ? count : whole};
   const weft_call call{.kind = kind,
                        .type = type,
                        .inputs = &from,
@@ -536,8 +536,7 @@ weft_status weft_broadcast(weft_group* group, void* buffer, size_t count, weft_t
 
 weft_status weft_alltoall(weft_group* group, const void* input, void* output, size_t count,
                           weft_type type, weft_request** request) {
-  const Collective collective = collective_of(CollectiveKind::kAllToAll, count);
-  return start(group, {collective, input, output}, type, request);
+  return start_with_parts(group, WEFT_ALLTOALL, input, output, count, type, 0, request);
 }
 
 weft_status weft_reduce(weft_group* group, const void* input, void* output, size_t count,
@@ -550,19 +549,24 @@ weft_status weft_reduce(weft_group* group, const void* input, void* output, size
 
 weft_status weft_gather(weft_group* group, const void* input, void* output, size_t count,
                         weft_type type, int root, weft_request** request) {
-  return start_rooted(group, WEFT_GATHER, input, output, count, type, root, request);
+  return start_with_parts(group, WEFT_GATHER, input, output, count, type, root, request);
 }
 
 weft_status weft_scatter(weft_group* group, const void* input, void* output, size_t count,
                          weft_type type, int root, weft_request** request) {
-  return start_rooted(group, WEFT_SCATTER, input, output, count, type, root, request);
+  return start_with_parts(group, WEFT_SCATTER, input, output, count, type, root, request);
 }
 
 weft_status weft_start(weft_group* group, const weft_call* call, weft_request** request) {
   return with_client(client_of(group), [&](Client& client) -> Status {
     if (call == nullptr) return invalid("weft_start was given a null call");
-    const Result<Call> made = make_call(*call, look_up(client, call->type), *group->membership);
+    Result<Call> made = make_call(*call, look_up(client, call->type), *group->membership);
     if (!made) return made.error();
+    if (call->timeout_seconds != 0) {
+      const Result<Duration> timeout = to_timeout(call->timeout_seconds);
+      if (!timeout) return timeout.error();
+      made->timeout = *timeout;
+    }
     return hand_over(client, client.start(group->membership, *made), request);
   });
 }
@@ -588,10 +592,8 @@ weft_status weft_find_sender(weft_group* group, int* from_rank) {
 }
 
 weft_status weft_find_sender_with_tag(weft_group* group, int tag, int* from_rank) {
-  return find(client_of(group), from_rank, [&](Client& client) -> Result<int> {
-    if (tag < 0) return invalid("a tag is 0 or more, not {}", tag);
-    return client.find_sender(*group->membership, tag);
-  });
+  return find(client_of(group), from_rank,
+              [&](Client& client) { return client.find_sender(*group->membership, tag); });
 }
 
 weft_status weft_offer_send(weft_group* group, int to_rank, int announces, int* is_awaited) {

@@ -370,8 +370,8 @@ void Arena::clear(Extent extent) const {
   std::memset(memory_->base() + extent.offset, 0, extent.bytes);
 }
 
-void Arena::copy_within(Extent from, Extent to) const {
-  std::memcpy(memory_->base() + to.offset, memory_->base() + from.offset, from.bytes);
+std::span<std::byte> Arena::bytes_of(Extent borrowed) const {
+  return {memory_->base() + borrowed.offset, borrowed.bytes};
 }
 
 // A block that the process may not have as private memory stays shared. Only what operations use

@@ -56,8 +56,7 @@ class Arena {
   Status copy_in(Extent to, const void* from) const;
   Status copy_out(Extent from, void* to) const;
 
-  // Faster, for when both ends are known to be good.
-  void copy_within(Extent from, Extent to) const;
+  std::span<std::byte> bytes_of(Extent borrowed) const;
 
   // For when the daemon has stopped answering in mid-operation: were it to wake, it would send
   // whatever the inputs then held. From now on it sees nothing that the application writes to these

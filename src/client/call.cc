@@ -29,8 +29,13 @@ struct Tensor {
   // UINT64_MAX if it would overflow.
   uint64_t elements() const {
     uint64_t sum = 0;
-    for (const weft_buffer& buffer : buffers)
-      sum = sum_of(std::array<uint64_t, 2>{sum, buffer.count});
+    for (const weft_buffer& buffer : buffers) {
+      uint64_t count = buffer.count;
+      for (const weft_axis& axis : std::span(buffer.axes, buffer.num_axes)) {
+        if (__builtin_mul_overflow(count, axis.count, &count)) count = UINT64_MAX;
+      }
+      sum = sum_of(std::array{sum, count});
+    }
     return sum;
   }
 
@@ -48,12 +53,13 @@ struct Tensor {
                      describe(collective, roster), name, elements(), bytes / size);
     }
     Buffers spans;
-    for (const auto& [data, count] : buffers) {
-      if (count == 0) continue;
-      if (data == nullptr) {
-        return invalid("\"{}\" was given a null buffer", describe(collective, roster));
+    for (const auto& [data, count, axes, num_axes] : buffers) {
+      const uint64_t before = spans.bytes();
+      if (!spans.append(static_cast<std::byte*>(data), count * size, {axes, num_axes}) ||
+          (data == nullptr && spans.bytes() > before)) {
+        return invalid("\"{}\" was given a null buffer, or one that cannot exist",
+                       describe(collective, roster));
       }
-      spans.emplace_back(static_cast<std::byte*>(data), count * size);
     }
     return spans;
   }
@@ -154,13 +160,11 @@ Result<Call> outline_of(const weft_call& given, const NamedType& type, int rank)
   return call;
 }
 
-bool overlap(const Buffers& first, const Buffers& second) {
-  const auto share_bytes = [](std::span<std::byte> one, std::span<std::byte> other) {
-    const auto a = reinterpret_cast<uintptr_t>(one.data());
-    const auto b = reinterpret_cast<uintptr_t>(other.data());
-    return a <= b ? b - a < one.size() : a - b < other.size();
+bool has_null_list(const weft_buffer* buffers, size_t count) {
+  const auto lacks_axes = [](const weft_buffer& each) {
+    return each.axes == nullptr && each.num_axes > 0;
   };
-  return std::ranges::find_first_of(first, second, share_bytes) != first.end();
+  return count > 0 && (buffers == nullptr || std::any_of(buffers, buffers + count, lacks_axes));
 }
 
 }  // namespace
@@ -181,9 +185,9 @@ Result<Call> make_call(const weft_call& given, const NamedType& type,
   if (static_cast<size_t>(kind) >= kKinds.size()) {
     return invalid("there is no kind of call number {}", static_cast<int>(kind));
   }
-  if ((given.inputs == nullptr && given.num_inputs > 0) ||
-      (given.outputs == nullptr && given.num_outputs > 0)) {
-    return invalid("weft_start was given a null list of buffers");
+  if (has_null_list(given.inputs, given.num_inputs) ||
+      has_null_list(given.outputs, given.num_outputs)) {
+    return invalid("weft_start was given a null list of buffers or of axes");
   }
   Result<Call> call = outline_of(given, type, membership.rank);
   if (!call) return call;
@@ -206,17 +210,17 @@ Result<Call> make_call(const weft_call& given, const NamedType& type,
 
 Call make_roll_call(const Membership& membership, std::span<Incarnation> answer) {
   return {.collective = roll_call_of(membership.roster),
-          .inputs = {std::as_writable_bytes(answer)},
+          .inputs = Buffers(std::as_writable_bytes(answer)),
           .sizes = {answer.size_bytes(), answer.size_bytes()}};
 }
 
 bool is_in_place(const Call& call) {
-  return overlap(call.inputs, call.outputs);
+  return call.inputs.overlap(call.outputs);
 }
 
 bool depends_on(const Call& later, const Call& earlier) {
-  return overlap(later.inputs, earlier.outputs) || overlap(later.outputs, earlier.outputs) ||
-         overlap(later.outputs, earlier.inputs);
+  return later.inputs.overlap(earlier.outputs) || later.outputs.overlap(earlier.outputs) ||
+         later.outputs.overlap(earlier.inputs);
 }
 
 }  // namespace weft::clients

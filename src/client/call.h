@@ -5,15 +5,11 @@
 #include <string>
 #include <vector>
 
+#include "client/buffers.h"
 #include "client/membership.h"
 #include "client/named_types.h"
 
-struct weft_call;
-
 namespace weft::clients {
-
-// The application's memory that makes up one tensor, end to end. None of them is empty.
-using Buffers = std::vector<std::span<std::byte>>;
 
 // One rank's part in a collective or a message, checked to be valid. It refers to nothing of the
 // application's but the tensors.
@@ -25,6 +21,7 @@ struct Call {
   bool receives = false;  // For kSend.
   double factor = 1;
   std::string type_name;
+  std::optional<Duration> timeout;  // In place of the group's.
 };
 
 // Too large a value of one of the C API's enumerations must stay wrong when it is narrowed.

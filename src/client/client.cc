@@ -344,7 +344,8 @@ Result<Operation*> Client::submit(const std::shared_ptr<Membership>& membership,
   if (status && started == most_operations(collective)) {
     status = Error{ErrorCode::kInvalid, "these two ranks have made 2^31 sends: form a new group"};
   }
-  const Result<Operation*> taken = status ? take_slot(membership->timeout) : status.error();
+  const Duration timeout = call.timeout.value_or(membership->timeout);
+  const Result<Operation*> taken = status ? take_slot(timeout) : status.error();
   if (!taken) {
     loan.return_to(arena_);
     return taken;
@@ -354,7 +355,7 @@ Result<Operation*> Client::submit(const std::shared_ptr<Membership>& membership,
   message.slot = operation.slot;
   message.member = membership->number;
   message.number = started;
-  message.timeout_ms = to_milliseconds(membership->timeout);
+  message.timeout_ms = to_milliseconds(timeout);
   message.peers = membership->peers;
   message.incarnation = membership->incarnation;
   message.weight = membership->weight;

@@ -1,13 +1,23 @@
 #include "client/loan.h"
 
 #include "client/workspace.h"
+#include "core/base/invalid.h"
 #include "core/collective/counts.h"
 
 namespace weft::clients {
+namespace {
+
+Error unusable(std::string_view what, const Buffers& buffers) {
+  return invalid(
+      "the {} is not {} bytes of usable host memory: was it freed, or is it on an accelerator?",
+      what, buffers.bytes());
+}
+
+}  // namespace
 
 Status Loan::Piece::pin(Arena& arena, const Buffers& given) {
   buffers = given;
-  for (const std::span<std::byte> buffer : buffers) {
+  for (const std::span<std::byte> buffer : buffers.hulls()) {
     const Result<std::optional<Extent>> found = arena.pin(buffer.data(), buffer.size());
     if (!found) return found.error();
     if (*found) pinned.push_back(**found);
@@ -17,12 +27,9 @@ Status Loan::Piece::pin(Arena& arena, const Buffers& given) {
 
 Status Loan::Piece::place(Arena& arena, uint64_t bytes, bool must_stage) {
   if (bytes == 0) return {};
-  const auto has_gap = [](Extent one, Extent next) {
-    return one.offset + one.bytes != next.offset;
-  };
-  if (!must_stage && pinned.size() == buffers.size() &&
-      std::ranges::adjacent_find(pinned, has_gap) == pinned.end() &&
-      arena.find(buffers.front().data(), bytes) &&
+  // Buffers that touch may yet have come from two calls of weft_alloc.
+  if (!must_stage && pinned.size() == buffers.hulls().size() && buffers.is_one_row() &&
+      arena.find(buffers.hulls().front().data(), bytes) &&
       arena.guard_ends({pinned.front().offset, bytes})) {
     is_in_place = true;
     extent = {pinned.front().offset, bytes};
@@ -77,29 +84,14 @@ void Loan::add_buffers_to(Arena::InUse& in_use) const {
 }
 
 Status Loan::stage_input(const Arena& arena) const {
-  if (!input_.is_borrowed) return {};
-  uint64_t offset = input_.extent.offset;
-  for (const std::span<std::byte> buffer : input_.buffers) {
-    if (Status copied = arena.copy_in({offset, buffer.size()}, buffer.data()); !copied)
-      return copied;
-    offset += buffer.size();
-  }
-  return {};
+  if (!input_.is_borrowed || input_.buffers.read(0, arena.bytes_of(input_.extent))) return {};
+  return unusable("input", input_.buffers);
 }
 
 Status Loan::deliver_output(const Arena& arena) const {
-  if (!output_.is_borrowed) return {};
-  if (output_.buffers.size() == 1 && output_.pinned.size() == 1) {
-    arena.copy_within(output_.extent, output_.pinned.front());
-    return {};
-  }
-  uint64_t offset = output_.extent.offset;
-  for (const std::span<std::byte> buffer : output_.buffers) {
-    if (Status copied = arena.copy_out({offset, buffer.size()}, buffer.data()); !copied)
-      return copied;
-    offset += buffer.size();
-  }
-  return {};
+  if (!output_.is_borrowed || output_.buffers.empty()) return {};
+  if (output_.buffers.write(0, arena.bytes_of(output_.extent))) return {};
+  return unusable("output", output_.buffers);
 }
 
 Submit Loan::submission_of(const Call& call) const {

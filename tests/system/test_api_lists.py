@@ -8,7 +8,7 @@ from c_api import INT32, INVALID, MISMATCH, SUM, Library, Rank, Request, failure
 from weft._calls import Call, Kind
 
 
-def start(rank: Rank, kind: int, inputs: Sequence[Any], outputs: Sequence[Any], **fields: Any) -> Request:
+def start(rank: Rank, kind: int, inputs: Sequence[Any], outputs: Sequence[Any], /, **fields: Any) -> Request:
     call = Call(kind, INT32, **fields)
     call.set_inputs(inputs)
     call.set_outputs(outputs)

@@ -228,9 +228,10 @@ class SharedNameDrawer {
     }
     if (is_first && random_.chance(0.03)) bytes = 0;
     const std::vector<HostId> ends = {sender, name_.receiver};
+    const Collective send{.kind = CollectiveKind::kSend, .element = Element::kByte, .count = bytes};
     name_.versions.push_back(
         {.id = {id, 0},
-         .collective = {.kind = CollectiveKind::kSend, .element = Element::kByte, .count = bytes},
+         .collective = send,
          .roster = std::make_shared<const Roster>(std::move(*Roster::make(ends, plan_.shape()))),
          .data_seed = random_.next(),
          .durable = true,

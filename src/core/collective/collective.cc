@@ -268,7 +268,8 @@ Status validate(const Collective& collective, const Roster& roster) {
     return invalid("the bitwise {} takes integers, not {}", name_of(collective.reduction),
                    name_of(collective.element));
   }
-  if (collective.tag < 0) return invalid("a tag is 0 or more, not {}", collective.tag);
+  // Its queue could have the number of the collectives'.
+  if (collective.tag == INT32_MIN) return invalid("a tag must be above {}", collective.tag);
   if (traits.has_root()) {
     if (Status status = validate_rank(traits.name, collective.root, roster); !status) return status;
   }

@@ -118,10 +118,13 @@ Status check_pairs_within(HostId host, const Collective& collective, const Roste
       const uint64_t sent = count_sent(collective, sender, receiver);
       const uint64_t received = count_received(collective, sender, receiver);
       if (sent == received) continue;
-      return Error{ErrorCode::kMismatch,
-                   fmt::format("ranks disagree about the counts of \"{}\": rank {} sends {} to "
-                               "rank {}, which expects {}",
-                               describe(collective, roster), sender, sent, receiver, received)};
+      return Error{
+          ErrorCode::kMismatch,
+          fmt::format("ranks on {} disagree about the counts of \"{}\": rank {} sends {} to "
+                      "rank {}, which expects {}",
+                      host_name(host), describe(collective, roster), sender, sent, receiver,
+                      received),
+          host};
     }
   }
   return {};

@@ -38,7 +38,10 @@ inline constexpr int kSendNumberBits = 31;
 inline constexpr uint64_t kFirstSendSequence = uint64_t{1} << 63;
 
 constexpr uint64_t queue_of(Sequence sequence) {
-  return sequence < kFirstSendSequence ? 0 : static_cast<uint64_t>(sequence >> kSendNumberBits);
+  if (sequence < kFirstSendSequence) return 0;
+  // The tag's top bit does not fit, and flips the bit that marks every send.
+  return static_cast<uint64_t>(sequence >> kSendNumberBits) ^ uint64_t { tag_of(sequence) >> 31 }
+                                                                  << 32;
 }
 
 // A queue of sends is numbered by its sender and its receiver, each in this many bits.
@@ -53,7 +56,8 @@ constexpr int receiving_rank(Sequence sequence) {
 }
 
 constexpr OperationId start_of_queue(const OperationId& id) {
-  return {id.group, Sequence{queue_of(id.sequence)} << kSendNumberBits};
+  return {id.group,
+          id.sequence < kFirstSendSequence ? 0 : id.sequence >> kSendNumberBits << kSendNumberBits};
 }
 
 constexpr OperationId end_of_queue(const OperationId& id) {

@@ -16,7 +16,7 @@ uint64_t seal_extent(uint64_t count, uint64_t checksum_of_head) {
 }
 
 // A head's tag is mixed into the upper half of its checksum. The rest still shows a torn head.
-constexpr int kTagShift = 33;
+constexpr int kTagShift = 32;
 
 }  // namespace
 

@@ -354,6 +354,7 @@ std::vector<RankMemory> LocalOperation::rank_memories() const {
     RankMemory& rank = ranks[roster_.local_index_of(part.rank)];
     if (!is_send || !part.receives) rank.input = part.buffers.input;
     if (!is_send || part.receives) rank.output = part.buffers.output;
+    rank.factor = part.buffers.factor;
   }
   return ranks;
 }

@@ -96,7 +96,7 @@ TEST(Counts, AreInTheDescriptionAndAreChecked) {
   EXPECT_THAT(problem({.kind = kAllGather, .counts = {1, 2}}), HasSubstr("needs 3 counts"));
   EXPECT_THAT(problem({.kind = kAllGather, .counts = {1, UINT64_MAX, 1}}), HasSubstr("too large"));
   EXPECT_THAT(problem({.reduction = Reduction::kXor}), HasSubstr("takes integers"));
-  EXPECT_THAT(problem({.kind = kSend, .tag = -1}), HasSubstr("a tag is 0 or more"));
+  EXPECT_THAT(problem({.kind = kSend, .tag = INT32_MIN}), HasSubstr("a tag must be"));
 }
 
 TEST(Reduce, PutsOneTensorOnEachLink) {

@@ -1,0 +1,157 @@
+#include "client/buffers.h"
+
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cstring>
+#include <utility>
+
+namespace weft::clients {
+namespace {
+
+uintptr_t address_of(const std::byte* pointer) {
+  return reinterpret_cast<uintptr_t>(pointer);
+}
+
+// A bad pointer must be an error, and not a crash. To ask the kernel for the pages costs a tenth of
+// the copy, while copying through the kernel would cost twice as much.
+bool is_usable(std::byte* data, uint64_t bytes, bool for_writing) {
+  const auto page_bytes = static_cast<uint64_t>(sysconf(_SC_PAGESIZE));
+  const uint64_t before = address_of(data) % page_bytes;
+  const int advice = for_writing ? MADV_POPULATE_WRITE : MADV_POPULATE_READ;
+  // Before Linux 5.14 even an empty range is refused, and the pointer has to be believed.
+  return madvise(data - before, before + bytes, advice) == 0 || madvise(nullptr, 0, advice) != 0;
+}
+
+// Gives the sizes of elements loops of their own, in which a copy is one instruction.
+template <typename Loop>
+void with_constant_size(uint64_t bytes, Loop loop) {
+  if (bytes == 1) return loop(std::integral_constant<size_t, 1>());
+  if (bytes == 2) return loop(std::integral_constant<size_t, 2>());
+  if (bytes == 4) return loop(std::integral_constant<size_t, 4>());
+  if (bytes == 8) return loop(std::integral_constant<size_t, 8>());
+  loop(bytes);
+}
+
+}  // namespace
+
+bool Buffers::append(std::byte* data, uint64_t row_bytes, std::span<const weft_axis> axes) {
+  if (row_bytes == 0 || std::ranges::count(axes, 0, &weft_axis::count) > 0) return true;
+  Region region{bytes_, data, row_bytes};
+  __int128_t lowest = address_of(data);
+  __int128_t end = lowest + row_bytes;
+  uint64_t bytes = row_bytes;
+  for (auto axis = axes.rbegin(); axis != axes.rend(); ++axis) {
+    (axis->stride < 0 ? lowest : end) += __int128_t{axis->stride} * (axis->count - 1);
+    bytes *= axis->count;
+    if (region.axes.empty() && std::cmp_equal(axis->stride, region.row_bytes)) {
+      region.row_bytes = bytes;
+    } else if (axis->count > 1) {
+      region.axes.push_back({axis->count, axis->stride});
+    }
+  }
+  if (lowest < 0 || end > UINTPTR_MAX) return false;
+  hulls_.emplace_back(data - static_cast<uint64_t>(address_of(data) - lowest),
+                      static_cast<uint64_t>(end - lowest));
+  bytes_ += bytes;
+
+  Region* const last = regions_.empty() ? nullptr : &regions_.back();
+  if (last != nullptr && last->axes.empty() && region.axes.empty() &&
+      last->data + last->row_bytes == data) {
+    last->row_bytes += bytes;
+  } else {
+    regions_.push_back(std::move(region));
+  }
+  return true;
+}
+
+bool Buffers::overlap(const Buffers& other) const {
+  using Hull = std::span<std::byte>;
+  const auto start_of = [](Hull hull) { return address_of(hull.data()); };
+  const auto end_of = [](Hull hull) { return address_of(hull.data()) + hull.size(); };
+  const auto share_bytes = [&](Hull a, Hull b) {
+    return start_of(a) < end_of(b) && start_of(b) < end_of(a);
+  };
+  if (hulls_.size() <= 1 || other.hulls_.size() <= 1) {
+    return std::ranges::find_first_of(hulls_, other.hulls_, share_bytes) != hulls_.end();
+  }
+  std::vector<Hull> ours = hulls_;
+  std::vector<Hull> theirs = other.hulls_;
+  std::ranges::sort(ours, {}, start_of);
+  std::ranges::sort(theirs, {}, start_of);
+  for (auto our = ours.begin(), their = theirs.begin();
+       our != ours.end() && their != theirs.end();) {
+    if (share_bytes(*our, *their)) return true;
+    ++(end_of(*our) <= start_of(*their) ? our : their);
+  }
+  return false;
+}
+
+bool Buffers::read(uint64_t offset, std::span<std::byte> to) const {
+  return copy<Access::kRead>(offset, to);
+}
+
+bool Buffers::write(uint64_t offset, std::span<const std::byte> from) const {
+  return copy<Access::kWrite>(offset, {const_cast<std::byte*>(from.data()), from.size()});
+}
+
+std::byte* Buffers::Region::row(uint64_t number) const {
+  std::byte* start = data;
+  for (const Axis& axis : axes) {
+    start += static_cast<int64_t>(number % axis.count) * axis.stride;
+    number /= axis.count;
+  }
+  return start;
+}
+
+template <Buffers::Access kAccess>
+bool Buffers::copy(uint64_t offset, std::span<std::byte> flat) const {
+  for (auto next = std::ranges::upper_bound(regions_, offset, {}, &Region::offset); !flat.empty();
+       ++next) {
+    const Region& region = *std::prev(next);
+    const bool is_last = next == regions_.end() || next->offset - offset >= flat.size();
+    const uint64_t length = is_last ? flat.size() : next->offset - offset;
+    if (!copy<kAccess>(region, offset - region.offset, flat.first(length))) return false;
+    if (is_last) break;
+    offset += length;
+    flat = flat.subspan(length);
+  }
+  return true;
+}
+
+template <Buffers::Access kAccess>
+bool Buffers::copy(const Region& region, uint64_t offset, std::span<std::byte> flat) {
+  constexpr bool kWrites = kAccess == Access::kWrite;
+  const auto move = [](std::byte* theirs, std::byte* ours, size_t bytes) {
+    std::memcpy(kWrites ? theirs : ours, kWrites ? ours : theirs, bytes);
+  };
+  const uint64_t row_bytes = region.row_bytes;
+  // The gaps between rows need not be usable, and to ask about every row would take too long.
+  const uint64_t in_first_row = std::min(flat.size(), row_bytes - offset % row_bytes);
+  if (!is_usable(region.row(offset / row_bytes) + offset % row_bytes, in_first_row, kWrites))
+    return false;
+
+  while (!flat.empty()) {
+    const uint64_t number = offset / row_bytes;
+    uint64_t length = std::min(flat.size(), row_bytes - offset % row_bytes);
+    std::byte* const first = region.row(number) + offset % row_bytes;
+    if (length < row_bytes || region.axes.empty()) {
+      move(first, flat.data(), length);
+    } else {
+      const Axis inner = region.axes.front();
+      const uint64_t rows = std::min(flat.size() / row_bytes, inner.count - number % inner.count);
+      with_constant_size(row_bytes, [=](auto size) {
+        for (uint64_t row = 0; row < rows; ++row) {
+          move(first + static_cast<int64_t>(row) * inner.stride, flat.data() + row * size, size);
+        }
+      });
+      length = rows * row_bytes;
+    }
+    offset += length;
+    flat = flat.subspan(length);
+  }
+  return true;
+}
+
+}  // namespace weft::clients

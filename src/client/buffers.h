@@ -1,0 +1,63 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "weft/weft.h"
+
+namespace weft::clients {
+
+// The application's memory that makes up one tensor. Offsets count the tensor's bytes end to end.
+class Buffers {
+ public:
+  Buffers() = default;
+  explicit Buffers(std::span<std::byte> row) { append(row.data(), row.size(), {}); }
+
+  // A row of bytes, repeated along each of the axes. False if its addresses would wrap around.
+  bool append(std::byte* data, uint64_t row_bytes, std::span<const weft_axis> axes);
+
+  uint64_t bytes() const { return bytes_; }
+  bool empty() const { return bytes_ == 0; }
+  bool is_one_row() const { return regions_.size() == 1 && regions_.front().axes.empty(); }
+
+  // From the lowest byte of each buffer to its highest.
+  std::span<const std::span<std::byte>> hulls() const { return hulls_; }
+  bool overlap(const Buffers& other) const;
+
+  // Whether each byte of the two tensors lies at the same address.
+  bool operator==(const Buffers& other) const { return regions_ == other.regions_; }
+
+  // These return false if the memory cannot be read, or cannot be written.
+  [[nodiscard]] bool read(uint64_t offset, std::span<std::byte> to) const;
+  [[nodiscard]] bool write(uint64_t offset, std::span<const std::byte> from) const;
+
+ private:
+  struct Axis {
+    uint64_t count = 0;
+    int64_t stride = 0;
+    bool operator==(const Axis&) const = default;
+  };
+  struct Region {
+    uint64_t offset = 0;
+    std::byte* data = nullptr;
+    uint64_t row_bytes = 0;
+    std::vector<Axis> axes;  // The innermost first.
+    bool operator==(const Region&) const = default;
+
+    std::byte* row(uint64_t number) const;
+  };
+  enum class Access : uint8_t { kRead, kWrite };
+
+  template <Access kAccess>
+  bool copy(uint64_t offset, std::span<std::byte> flat) const;
+  template <Access kAccess>
+  static bool copy(const Region& region, uint64_t offset, std::span<std::byte> flat);
+
+  std::vector<Region> regions_;  // Rows that touch are joined.
+  std::vector<std::span<std::byte>> hulls_;
+  uint64_t bytes_ = 0;
+};
+
+}  // namespace weft::clients
