@@ -213,8 +213,8 @@ class BehaviourDrawer {
   // A short fault while the session is likely to be at work.
   Fault short_fault(const Session& session, FaultKind kind) {
     Fault fault{.kind = kind};
-    const Duration into =
-        up_to(random_, session.pause) + spread_up_to(random_, plan_.fault_phase_ends);
+    Duration into = spread_up_to(random_, plan_.fault_phase_ends);
+    into += up_to(random_, session.pause);
     const Duration start = std::min(session.start, plan_.fault_phase_ends * 3 / 4);
     fault.at = start + into % (plan_.fault_phase_ends * 7 / 8 - start);
     fault.until =

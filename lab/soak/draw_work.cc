@@ -28,7 +28,9 @@ class WorkDrawer {
                           .count = draw_bytes(packets),
                           .root = 0,
                           .peer = 1};
-    auto file = task({random_.next(), 0}, send, draw_roster(2, 1));
+    // Compilers evaluate arguments in different orders, so no call may make two draws.
+    auto roster = draw_roster(2, 1);
+    auto file = task({random_.next(), 0}, send, std::move(roster));
     file->durable = true;
     return {.tasks = {file}};
   }

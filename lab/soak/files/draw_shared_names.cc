@@ -35,9 +35,11 @@ class SharedNameDrawer {
                         .target = FileStep::kTurnNotes};
     name_.fault_phase.push_back({send, newer, loss});
     const Duration absence = send.timeout + 6 * transfer_time_;
-    add_stop(name_.sender_of(older), start_ + up_to(random_, transfer_time_ / 2), absence);
-    add_stop(receiver, start_ + up_to(random_, send.timeout), pause());
-    add_stop(receiver, start_ + absence - up_to(random_, 2 * transfer_time_), pause());
+    add_stop(name_.sender_of(older),
+             {.length = absence, .at = start_ + up_to(random_, transfer_time_ / 2)});
+    add_stop(receiver, {.length = pause(), .at = start_ + up_to(random_, send.timeout)});
+    add_stop(receiver,
+             {.length = pause(), .at = start_ + absence - up_to(random_, 2 * transfer_time_)});
     if (random_.chance(0.3)) add_collection();
     add_recovery_phase();
     return std::move(name_);
@@ -71,7 +73,7 @@ class SharedNameDrawer {
       for (int count = between(random_, 0, 3); count > 0; --count) {
         at += up_to(random_, transfer_time_ / 2);
         const Duration length = pause();
-        add_stop(host, at, length);
+        add_stop(host, {.length = length, .at = at});
         at += length;
       }
     }
@@ -97,7 +99,7 @@ class SharedNameDrawer {
     for (int count = one_of(random_, {0, 0, 1, 2}); count > 0; --count) add_random_script();
     for (int count = one_of(random_, {0, 0, 1, 2}); count > 0; --count) {
       const HostId host = random_.chance(0.6) ? receiver : name_.sender_of(any_version());
-      add_stop(host, start_ + up_to(random_, 2 * transfer_time_), pause());
+      add_stop(host, {.length = pause(), .at = start_ + up_to(random_, 2 * transfer_time_)});
     }
     add_recovery_phase();
     return std::move(name_);
@@ -126,7 +128,7 @@ class SharedNameDrawer {
     name_.fault_phase.push_back({first_send(version)});
     const Duration at = start_ + transfer_time_ / 4 + up_to(random_, transfer_time_ / 2);
     const Duration length = pause();
-    add_stop(name_.receiver, at, length);
+    add_stop(name_.receiver, {.length = length, .at = at});
     name_.fault_phase.push_back({tampering(version)});
     name_.fault_phase.back().front().pause = at + length / 2;
   }
@@ -149,8 +151,8 @@ class SharedNameDrawer {
     send.timeout = short_timeout();
     name_.fault_phase.push_back({send, request(kSend, add_version())});
     const HostId host = random_.chance(0.8) ? name_.sender_of(older) : name_.receiver;
-    add_stop(host, start_ + up_to(random_, transfer_time_),
-             send.timeout + up_to(random_, 3 * transfer_time_));
+    const Duration length = send.timeout + up_to(random_, 3 * transfer_time_);
+    add_stop(host, {.length = length, .at = start_ + up_to(random_, transfer_time_)});
   }
 
   // A reader takes the file as soon as it is there, and its sender tries again regardless.
@@ -169,7 +171,8 @@ class SharedNameDrawer {
     const int version = add_version();
     name_.fault_phase.push_back({first_send(version)});
     FileScript script = {request(kCancel, version)};
-    script.front().pause = start_ + up_to(random_, transfer_time_) - start_ * random_.chance(0.1);
+    const Duration earliest = random_.chance(0.1) ? Duration{} : start_;
+    script.front().pause = earliest + up_to(random_, transfer_time_);
     if (random_.chance(0.5)) script.push_back(request(kSend, add_version()));
     if (random_.chance(0.5)) script.push_back(request(kSend, version));
     name_.fault_phase.push_back(std::move(script));
@@ -184,7 +187,8 @@ class SharedNameDrawer {
       script.push_back({.kind = kAge, .pause = up_to(random_, transfer_time_)});
     }
     name_.fault_phase.push_back(std::move(script));
-    add_stop(name_.receiver, start_ + up_to(random_, 3 * transfer_time_), pause());
+    add_stop(name_.receiver,
+             {.length = pause(), .at = start_ + up_to(random_, 3 * transfer_time_)});
   }
 
   void add_random_script() {
@@ -239,7 +243,14 @@ class SharedNameDrawer {
     return static_cast<int>(name_.versions.size()) - 1;
   }
 
-  void add_stop(HostId host, Duration at, Duration length) {
+  // Unlike arguments, fields are evaluated in order, so every compiler makes the same draws.
+  struct Stop {
+    Duration length;
+    Duration at;
+  };
+
+  void add_stop(HostId host, Stop stop) {
+    const auto [length, at] = stop;
     Fault fault{.kind = random_.chance(0.75) ? FaultKind::kKill : FaultKind::kPause,
                 .node = NodeId::host(host),
                 .at = at,
