@@ -23,6 +23,12 @@ if(WEFT_SANITIZE)
   add_compile_options(-fsanitize=${WEFT_SANITIZE} -fno-sanitize-recover=all -fno-omit-frame-pointer)
   add_compile_options($<$<CXX_COMPILER_ID:Clang>:-Wno-pass-failed>)  # Checked loops stay scalar.
   add_link_options(-fsanitize=${WEFT_SANITIZE})
+  if(CMAKE_CXX_COMPILER_ID STREQUAL Clang)
+    # A library then names its runtime, as with GCC, and so works in a program that has none.
+    execute_process(COMMAND ${CMAKE_CXX_COMPILER} -print-runtime-dir OUTPUT_VARIABLE runtimes
+                    OUTPUT_STRIP_TRAILING_WHITESPACE)
+    string(APPEND CMAKE_SHARED_LINKER_FLAGS " -shared-libsan -Wl,-rpath,${runtimes}")
+  endif()
 endif()
 
 find_program(CCACHE ccache)

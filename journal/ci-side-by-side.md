@@ -46,7 +46,7 @@ and the audit and `test_lanes.py` do less on few. Counts of seeds, worlds and sc
 ## The first whole run
 
 **It took 4,129 s, and not 35 minutes.** It began at `0d2a3339` on 32 cores, with the plain build cached and the sanitized ones not. 4% of the time was stolen, and
-other work took roughly 25,000 core-seconds beside it. A run on a quiet machine has yet to be timed.
+other work took roughly 25,000 core-seconds beside it.
 
 | tier | core-seconds | our estimate |
 |---|---|---|
@@ -61,6 +61,19 @@ other work took roughly 25,000 core-seconds beside it. A run on a quiet machine 
 That is about 76,000 core-seconds in all, or 40 minutes of 32 cores, before the tiers that run alone, of which the audit takes 13. The estimate left out the simulations among the sanitized
 unit tests, and direct sums have since made `auto` two to three times as dear to simulate. Those two must get cheaper, and the audit, which mostly waits, could run beside the simulations.
 The worlds waited for the judge's longest scenarios, and have moved to the other queue.
+
+On a quiet machine the same commit took 2,852 s.
+
+## Cheaper sanitizers, and no tier alone but the timed one
+
+| change | gain by itself |
+|---|---|
+| Clang's ASan, with its runtime linked statically, for GCC's | one simulation test took 11 s for 24, against 1.5 unchecked. The build and all its tests take 7,500 core-seconds, for about 24,000 |
+| not checking for use after return | 24 s to 14 with GCC, and 11 to 9 with Clang. Not taken: it is a weaker test |
+| huge pages for the idle tiers' heaps | 9% on 100 seeds of the soak, in one pair of runs |
+| the audit beside the idle tiers | its 13 minutes use about three cores |
+
+Clang showed that a seed drew other plans than under GCC: nine calls made two draws among their arguments. They now draw in GCC's order, so seeds keep their plans.
 
 ## Smaller changes
 

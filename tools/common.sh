@@ -155,7 +155,7 @@ system_tests() {
   use_python tests tests/requirements.txt
   # Tests load libweft.so into Python, where a sanitizer's runtime must then come first.
   local runtimes
-  runtimes=$(ldd "$1/libweft.so" | awk '/lib[at]san/ { found = 1 } found && /lib([at]san|stdc)/ { print $3 }')
+  runtimes=$(ldd "$1/libweft.so" | awk '/[at]san[-.]/ { found = 1 } found && /[at]san[-.]|libstdc/ { print $3 }')
   LD_PRELOAD=${runtimes//$'\n'/:} LSAN_OPTIONS=detect_leaks=0 \
     pytest --weft="$1/weft" --numprocesses $((CORES < 8 ? 0 : CORES / 4)) "${@:2}"
 }

@@ -12,11 +12,16 @@ export TSAN_OPTIONS=log_path=$reports/tsan
 declare -A sanitizers=([address]="address,undefined" [thread]=thread)
 declare -A unit_filter=([address]=. [thread]='^(io|testbed|client)\.|[Tt]hread')
 
+# Under Clang's ASan the tests take half as long as under GCC's, to build and to run.
+declare -A compilers=([address]="-DCMAKE_C_COMPILER=clang -DCMAKE_CXX_COMPILER=clang++" [thread]="")
+need fuzz
+
 kinds=("$@")
 [[ ${1:---prepare} != --prepare ]] || kinds=(address thread)
 for kind in "${kinds[@]}"; do
   [[ -v sanitizers[$kind] ]] || fail "name 'address' or 'thread', not '$kind'."
-  build_in "build-$kind" all "-DWEFT_SANITIZE=${sanitizers[$kind]}"
+  # shellcheck disable=SC2086
+  build_in "build-$kind" all "-DWEFT_SANITIZE=${sanitizers[$kind]}" ${compilers[$kind]}
 done
 end_of_preparation "$@"
 
