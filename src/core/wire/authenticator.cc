@@ -71,10 +71,18 @@ TagParameters Authenticator::next_parameters(NodeId destination) {
 }
 
 Tag Authenticator::tag(const TagParameters& parameters, NodeId destination,
-                       std::span<const std::byte> header, std::span<const std::byte> body) {
+                       std::span<const std::byte> header, std::span<const std::byte> body,
+                       const std::byte* upcoming) {
   const SessionId id{self_, parameters.key_number, parameters.session};
   if (own_.id != id) derive(own_, id);
-  return own_.gmac.tag(nonce_of(self_, destination, parameters.counter), header, body);
+  return own_.gmac.tag(nonce_of(self_, destination, parameters.counter), header, body, upcoming);
+}
+
+// The packets of a message share their session, so only the first has to look for it.
+std::list<Authenticator::Session>::iterator Authenticator::find(const SessionId& id) {
+  if (!sessions_.empty() && sessions_.front().key.id == id) return sessions_.begin();
+  const auto found = by_id_.find(id);
+  return found != by_id_.end() ? found->second : sessions_.end();
 }
 
 Authenticator::Finding Authenticator::verify(const Tag& tag, const TagParameters& parameters,
@@ -82,13 +90,13 @@ Authenticator::Finding Authenticator::verify(const Tag& tag, const TagParameters
                                              std::span<const std::byte> body) {
   if (!derivers_.at(parameters.key_number)) return Finding::kBadTag;
   const SessionId id{source, parameters.key_number, parameters.session};
-  const auto known = by_id_.find(id);
-  const bool is_known = known != by_id_.end();
+  const auto known = find(id);
+  const bool is_known = known != sessions_.end();
 
   // Derivations are not rationed, because a stranger could then use up the ration and shut out a
   // peer that has just restarted.
   if (!is_known && candidate_.id != id) derive(candidate_, id);
-  Gmac& gmac = is_known ? known->second->key.gmac : candidate_.gmac;
+  Gmac& gmac = is_known ? known->key.gmac : candidate_.gmac;
   if (!are_equal(tag, gmac.tag(nonce_of(source, self_, parameters.counter), header, body))) {
     return Finding::kBadTag;
   }
@@ -96,7 +104,7 @@ Authenticator::Finding Authenticator::verify(const Tag& tag, const TagParameters
   const std::optional<uint32_t> highest_seen =
       is_known ? std::nullopt : closed_[id.key_number].highest_counter(source, id.session);
   if (highest_seen && parameters.counter <= *highest_seen) return Finding::kReplayed;
-  const auto session = is_known ? known->second : keep_candidate(highest_seen);
+  const auto session = is_known ? known : keep_candidate(highest_seen);
   if (!session->window.admit(parameters.counter)) return Finding::kReplayed;
   sessions_.splice(sessions_.begin(), sessions_, session);
   return Finding::kNew;

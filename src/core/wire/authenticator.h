@@ -43,7 +43,7 @@ class Authenticator {
   // Uses up one nonce. Each result must be passed to tag() at most once, before the next call.
   TagParameters next_parameters(NodeId destination);
   Tag tag(const TagParameters& parameters, NodeId destination, std::span<const std::byte> header,
-          std::span<const std::byte> body);
+          std::span<const std::byte> body, const std::byte* upcoming = nullptr);
 
   enum class Finding : uint8_t { kNew, kReplayed, kBadTag };
 
@@ -80,6 +80,7 @@ class Authenticator {
   };
 
   void derive(SessionKey& key, const SessionId& id);
+  std::list<Session>::iterator find(const SessionId& id);
   std::list<Session>::iterator keep_candidate(std::optional<uint32_t> highest_seen);
   void close_longest_idle();
 

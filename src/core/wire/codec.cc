@@ -76,7 +76,10 @@ OwnHeaderBytes Codec::encode_own_header(const Packet& packet) {
   const TagParameters parameters = authenticator_.next_parameters(packet.destination);
   OwnHeaderBytes header =
       without_tag(fields_of(packet, std::max(packet.protocol, protocols_.oldest), parameters));
-  store(authenticator_.tag(parameters, packet.destination, header, packet.body()),
+  // Borrowed data is followed by its stream's next slot.
+  const bool has_sequel = packet.carries_application_bytes() && packet.payload.is_borrowed();
+  const std::byte* upcoming = has_sequel ? packet.payload.data() + packet.length : nullptr;
+  store(authenticator_.tag(parameters, packet.destination, header, packet.body(), upcoming),
         &header[sizeof(Fields)]);
   return header;
 }

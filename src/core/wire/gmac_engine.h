@@ -6,18 +6,21 @@
 
 namespace weft {
 
-// One library's way to compute a Gmac.
+// One way to compute a Gmac.
 class Gmac::Engine {
  public:
   virtual ~Engine() = default;
 
   virtual void set_key(const AesBlock& key) = 0;
   virtual Tag tag(const Nonce& nonce, std::span<const std::byte> header,
-                  std::span<const std::byte> body) = 0;
+                  std::span<const std::byte> body, const std::byte* upcoming) = 0;
 };
 
-// Intel's ipsec-mb, which multiplies four blocks in one instruction where OpenSSL 3.0 takes one.
-// Null if the build lacks that library, or the processor that instruction.
-std::unique_ptr<Gmac::Engine> make_vector_gmac();
+#if defined(__x86_64__)
+// Those of gmac/clmul_gmac.h, by the bits in a vector. The processor must have their instructions.
+std::unique_ptr<Gmac::Engine> make_gmac_128();
+std::unique_ptr<Gmac::Engine> make_gmac_256();
+std::unique_ptr<Gmac::Engine> make_gmac_512();
+#endif
 
 }  // namespace weft

@@ -7,6 +7,7 @@
 
 #include <string>
 
+#include "core/base/cache.h"
 #include "core/base/check.h"
 #include "core/wire/gmac_engine.h"
 
@@ -42,7 +43,8 @@ class OpenSslGmac final : public Gmac::Engine {
   }
 
   Tag tag(const Gmac::Nonce& nonce, std::span<const std::byte> header,
-          std::span<const std::byte> body) override {
+          std::span<const std::byte> body, const std::byte* upcoming) override {
+    if (upcoming != body.data()) fetch_lines(upcoming, 0, body.size());
     GCM128_CONTEXT* gcm = gcm_.get();
     CRYPTO_gcm128_setiv(gcm, raw(nonce), nonce.size());
     CRYPTO_gcm128_aad(gcm, raw(header), header.size());
@@ -63,8 +65,30 @@ bool are_equal(const Tag& one, const Tag& other) {
   return CRYPTO_memcmp(one.data(), other.data(), one.size()) == 0;
 }
 
-Gmac::Gmac(Library library) : engine_(library == Library::kFastest ? make_vector_gmac() : nullptr) {
-  if (!engine_) engine_ = std::make_unique<OpenSslGmac>();
+std::vector<Gmac::Method> Gmac::methods() {
+  std::vector methods{Method::kOpenSsl};
+#if defined(__x86_64__)
+  if (!__builtin_cpu_supports("aes") || !__builtin_cpu_supports("pclmul") ||
+      !__builtin_cpu_supports("ssse3")) {
+    return methods;
+  }
+  methods.push_back(Method::kVectors128);
+  if (!__builtin_cpu_supports("avx2") || !__builtin_cpu_supports("vpclmulqdq")) return methods;
+  methods.push_back(Method::kVectors256);
+  if (!__builtin_cpu_supports("avx512bw") || !__builtin_cpu_supports("avx512vl")) return methods;
+  methods.push_back(Method::kVectors512);
+#endif
+  return methods;
+}
+
+Gmac::Gmac(Method method) {
+  if (method == Method::kOpenSsl) engine_ = std::make_unique<OpenSslGmac>();
+#if defined(__x86_64__)
+  if (method == Method::kVectors128) engine_ = make_gmac_128();
+  if (method == Method::kVectors256) engine_ = make_gmac_256();
+  if (method == Method::kVectors512) engine_ = make_gmac_512();
+#endif
+  WEFT_CHECK(engine_ != nullptr);
 }
 
 Gmac::Gmac(Gmac&&) noexcept = default;
@@ -76,8 +100,8 @@ void Gmac::set_key(const AesBlock& key) {
 }
 
 Tag Gmac::tag(const Nonce& nonce, std::span<const std::byte> header,
-              std::span<const std::byte> body) {
-  return engine_->tag(nonce, header, body);
+              std::span<const std::byte> body, const std::byte* upcoming) {
+  return engine_->tag(nonce, header, body, upcoming != nullptr ? upcoming : body.data());
 }
 
 struct Cmac::State {

@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <memory>
 #include <span>
+#include <vector>
 
 // Two standard message authentication codes. One thread at a time may use an object of either
 // class.
@@ -24,18 +25,23 @@ class Gmac {
  public:
   using Nonce = std::array<std::byte, 12>;
 
-  // The tags are the same whichever library computes them.
-  enum class Library { kFastest, kOpenSsl };
+  // The tags are the same whichever computes them: OpenSSL, or our loop on vectors of so many bits.
+  enum class Method { kOpenSsl, kVectors128, kVectors256, kVectors512 };
 
-  explicit Gmac(Library library = Library::kFastest);
+  // Those that this processor can run, the fastest last.
+  static std::vector<Method> methods();
+
+  explicit Gmac(Method method = methods().back());
   Gmac(Gmac&&) noexcept;
   Gmac& operator=(Gmac&&) noexcept;
   ~Gmac();
 
   void set_key(const AesBlock& key);
 
-  // The tag of `header` followed by `body`.
-  Tag tag(const Nonce& nonce, std::span<const std::byte> header, std::span<const std::byte> body);
+  // The tag of `header` followed by `body`. Meanwhile it asks the cache for as many bytes at
+  // `upcoming` as the body has. They need not exist.
+  Tag tag(const Nonce& nonce, std::span<const std::byte> header, std::span<const std::byte> body,
+          const std::byte* upcoming = nullptr);
 
   class Engine;
 

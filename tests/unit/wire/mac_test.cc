@@ -5,36 +5,38 @@
 #include <random>
 #include <vector>
 
-#include "core/wire/gmac_engine.h"
-
 namespace weft {
 namespace {
 
+using GmacTest = testing::TestWithParam<Gmac::Method>;
+
 // Hosts with different processors must accept each other's packets.
-TEST(GmacTest, BothLibrariesGiveTheSameTagAtEveryLength) {
-  if (!make_vector_gmac()) GTEST_SKIP() << "this build, on this processor, has only OpenSSL's";
+TEST_P(GmacTest, GivesTheTagOfOpenSslAtEveryLength) {
   std::mt19937 random(1);
   const auto fill = [&](std::span<std::byte> bytes) {
     for (std::byte& byte : bytes) byte = static_cast<std::byte>(random());
   };
-  Gmac fastest;
-  Gmac openssl(Gmac::Library::kOpenSsl);
-  for (size_t length = 0; length <= 9000; ++length) {
+  Gmac ours(GetParam());
+  Gmac openssl(Gmac::Method::kOpenSsl);
+  for (size_t length = 0; length <= UINT16_MAX; length += length < 9000 ? 1 : 257) {
     AesBlock key;
     Gmac::Nonce nonce;
     std::vector<std::byte> body(length);
     fill(key);
     fill(nonce);
     fill(body);
-    fastest.set_key(key);
+    ours.set_key(key);
     openssl.set_key(key);
-    for (const size_t header_length : {size_t{36}, length % 49}) {
+    for (const size_t header_length : {size_t{36}, size_t{48}, length % 49}) {
       std::vector<std::byte> header(header_length);
       fill(header);
-      ASSERT_EQ(fastest.tag(nonce, header, body), openssl.tag(nonce, header, body)) << length;
+      ASSERT_EQ(ours.tag(nonce, header, body), openssl.tag(nonce, header, body)) << length;
     }
   }
 }
+
+INSTANTIATE_TEST_SUITE_P(Methods, GmacTest, testing::ValuesIn(Gmac::methods()),
+                         [](const auto& each) { return std::to_string(each.index); });
 
 }  // namespace
 }  // namespace weft
